@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.25)
+project(coflow VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/Settings.cmake)
+include(cmake/Targets.cmake)
+
+if(COFLOW_BUILD_TESTS)
+  enable_testing()
+endif()
+
+file(GLOB component_lists CONFIGURE_DEPENDS
+  src/*/CMakeLists.txt bench/*/CMakeLists.txt examples/CMakeLists.txt python/CMakeLists.txt
+  packaging/CMakeLists.txt)
+if(COFLOW_BUILD_TESTS)
+  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+endif()
+foreach(list_file IN LISTS component_lists test_lists)
+  cmake_path(GET list_file PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()

@@ -1,0 +1,128 @@
+// The client API. A Client talks to the daemon on its own host.
+//
+// Every method is thread-safe. Callbacks run on the client's I/O thread: they may call the
+// asynchronous methods but must not block. After a daemon restart the client reconnects and repeats
+// every unfinished request.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <future>
+#include <memory>
+#include <span>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+struct CoflowOptions {
+  CoflowId id = 0;
+  Duration timeout{};  // Counts from CreateSpec.
+  uint32_t weight = 1;
+  bool finish_late = false;
+  std::vector<ExpectedFlow> flows;
+};
+
+// The bytes of an outgoing flow.
+class FlowSource {
+ public:
+  // Copies `bytes`.
+  static FlowSource Copy(std::span<const std::byte> bytes);
+  // Refers to `bytes`, which must not change while the client holds `owner`.
+  static FlowSource Borrow(std::span<const std::byte> bytes, std::shared_ptr<const void> owner);
+  // Refers to a file, which must not change until the receiver releases the flow.
+  static Result<FlowSource> OpenFile(const std::filesystem::path& path);
+
+  struct Impl;
+
+ private:
+  friend class Client;
+  std::shared_ptr<Impl> impl_;
+};
+
+// A verified flow. `bytes` stays valid while `owner` lives, also after Release.
+struct ReceivedFlow {
+  FlowId id = 0;
+  std::span<const std::byte> bytes;
+  std::shared_ptr<const void> owner;
+};
+
+struct ReadResult {
+  std::optional<Status> status;       // Complete or missed; absent if the outcome is unknown.
+  std::vector<ReceivedFlow> flows;    // Sorted by id.
+  std::vector<FlowId> missing_flows;  // Empty if the status is complete.
+};
+
+struct HostInfo {
+  HostId id = kUnknownHost;
+  std::string name;
+};
+
+template <typename T = void>
+using Callback = std::function<void(Result<T>)>;
+
+class Client {
+ public:
+  // An empty `socket_path` means $COFLOW_SOCKET, or else /run/coflow/coflowd.sock.
+  static Result<std::unique_ptr<Client>> Connect(const std::filesystem::path& socket_path = {});
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  // Unfinished requests fail with kUnavailable. Flows that the daemon holds keep running.
+  ~Client();
+
+  [[nodiscard]] HostId GetHostId() const;
+  Result<std::vector<HostInfo>> ListHosts();
+
+  // Validates `options` and starts the timeout, without a round trip to the daemon.
+  [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
+
+  // Opens the coflow on the host that created `spec`. Repeating it is harmless.
+  Result<> Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows);
+  // Open and Watch in one request.
+  void OpenAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
+                 Callback<StatusUpdate> on_update);
+
+  // Sends one flow, before or after Open. `receiver` kUnknownHost means the lead. The result is
+  // success only if the coflow is complete, or finished late, with exactly these bytes.
+  std::future<Result<>> Send(const CoflowSpec& spec, FlowId flow_id, FlowSource source,
+                             HostId receiver = kUnknownHost);
+  void SendAsync(const CoflowSpec& spec, FlowId flow_id, FlowSource source, HostId receiver,
+                 Callback<> on_result);
+
+  // Reports each change, on any host. The last call is an error or a terminal status (for a missed
+  // coflow with finish_late: `finished_late`, or a miss_reason other than kDeadline). Complete,
+  // demoted, missed or `at_risk` arrives before the deadline.
+  void Watch(const CoflowSpec& spec, Callback<StatusUpdate> on_update);
+  // Blocks until the last update of Watch.
+  Result<StatusUpdate> Wait(const CoflowSpec& spec);
+
+  // Waits for the outcome, then returns the flows that this host received; all of them if
+  // `flow_ids` is empty. A complete coflow whose bytes cannot be recovered fails with kDataLoss.
+  Result<ReadResult> Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {});
+  void ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                 Callback<ReadResult> on_read);
+
+  // Frees flows that this host received, and the senders' copies; all if `flow_ids` is empty.
+  // The result arrives once the release is durable: Release forces a sync, ReleaseAsync does not.
+  Result<> Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {});
+  void ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids, Callback<> on_result);
+
+  // Asks the lead to end the coflow, and returns its terminal status, which can be complete.
+  Result<StatusUpdate> Cancel(const CoflowSpec& spec);
+  void CancelAsync(const CoflowSpec& spec, Callback<StatusUpdate> on_result);
+
+  Result<StatusUpdate> GetStatus(const CoflowSpec& spec);
+  void GetStatusAsync(const CoflowSpec& spec, Callback<StatusUpdate> on_result);
+
+  // Lists the caller's coflows (root: everyone's) that the daemon knows, optionally by id.
+  Result<std::vector<CoflowReport>> ListCoflows(std::optional<CoflowId> id = std::nullopt);
+
+  struct Impl;
+
+ private:
+  explicit Client(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace coflow

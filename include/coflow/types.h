@@ -1,0 +1,141 @@
+// Plain values shared by the client library, the daemon and the protocol.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+#include <vector>
+
+namespace coflow {
+
+using Clock = std::chrono::steady_clock;
+using Time = Clock::time_point;
+using Duration = std::chrono::nanoseconds;
+
+using CoflowId = uint64_t;  // Chosen by the job.
+using FlowId = uint64_t;    // Logical (a task or partition number), unique within a coflow.
+using HostId = uint16_t;    // A host's `id` in the cluster file.
+using BootId = uint64_t;    // Random and nonzero; drawn at each start of a daemon.
+
+inline constexpr HostId kUnknownHost = 0xFFFF;
+inline constexpr uint32_t kMaxFlowCount = 1'000'000;
+inline constexpr uint64_t kMaxFlowBytes = uint64_t{1} << 44;
+inline constexpr uint32_t kMaxWeight = 1'000'000;
+inline constexpr Duration kMaxTimeout = std::chrono::hours(24);
+// A coflow with a longer timeout is bulk: it runs on leftover bandwidth while it is on schedule,
+// and resumes after a restart of its lead.
+inline constexpr Duration kBulkTimeout = std::chrono::seconds(1);
+
+enum class ErrorCode : uint8_t {
+  kInvalidArgument = 1,
+  kPermissionDenied,
+  kNotFound,
+  kConflict,           // Another attempt of the flow, or another flow list, was accepted.
+  kResourceExhausted,  // A quota or the disk is full.
+  kMissed,             // The flow's coflow missed its deadline or was cancelled.
+  kOutcomeUnknown,     // The status cannot be established. Recovered flows stay readable.
+  kDataLoss,           // A truncated source, a checksum mismatch or an unrecoverable flow.
+  kUnavailable,        // The local daemon, or the path to a peer, is unusable.
+  kInternal,
+};
+
+struct Error {
+  ErrorCode code = ErrorCode::kInternal;
+  std::string message;
+};
+
+template <typename T = void>
+using Result = tl::expected<T, Error>;
+
+// Moves only forward: pending, then admitted or demoted, then complete or missed.
+enum class Status : uint8_t { kPending, kAdmitted, kDemoted, kComplete, kMissed };
+
+enum class MissReason : uint8_t {
+  kNone,
+  kDeadline,
+  kCancelled,
+  kFlowFailed,  // A source was truncated or changed, or the path drops its datagrams.
+  kRefused,     // A receiver's quota or disk is full.
+  kClockLost,   // The lead and its witnesses all rebooted, so the deadline cannot be derived.
+};
+
+enum class PortSide : uint8_t { kEgress, kIngress };
+
+constexpr bool IsTerminal(Status status) { return status >= Status::kComplete; }
+
+// Identifies a coflow. It travels in the job's own RPC; see EncodeSpec. Every field is part of the
+// identity, so pass it on unchanged.
+struct CoflowSpec {
+  CoflowId id = 0;
+  HostId lead = kUnknownHost;  // The host that created the spec and opens the coflow.
+  BootId lead_boot_id = 0;
+  uint32_t owner_uid = 0;
+  Duration timeout{};
+  uint64_t rank = 0;  // The deadline, in nanoseconds on the lead's monotonic clock.
+  uint32_t weight = 1;
+  uint32_t flow_count = 0;
+  uint32_t max_fan_in = 0;   // The most flows that one host receives.
+  bool finish_late = false;  // Keep transferring after a miss; the status stays missed.
+
+  bool operator==(const CoflowSpec&) const = default;
+};
+
+struct ExpectedFlow {
+  FlowId id = 0;
+  HostId receiver = kUnknownHost;  // kUnknownHost: the lead.
+  HostId sender = kUnknownHost;    // Optional.
+
+  bool operator==(const ExpectedFlow&) const = default;
+};
+
+// The port whose Moore-Hodgson pass rejected a coflow.
+struct DemotionCause {
+  HostId host = kUnknownHost;
+  PortSide side = PortSide::kIngress;
+  std::vector<CoflowId> competitors;  // The largest coflows that the port kept; at most 3.
+};
+
+// One observation of a coflow. Times are on the observing host's monotonic clock.
+struct StatusUpdate {
+  Status status = Status::kPending;
+  bool at_risk = false;        // The status may not be known before the deadline.
+  bool finished_late = false;  // Missed with finish_late, and now wholly synced.
+  MissReason miss_reason = MissReason::kNone;
+  std::optional<Time> deadline;  // Never later than the true deadline; absent until derived.
+  // Missed, at the lead: the flows that no receiver had confirmed.
+  std::vector<ExpectedFlow> late_flows;
+};
+
+// What a daemon knows of a coflow, for `coflow status`, `top` and `explain`.
+struct CoflowReport {
+  CoflowSpec spec;
+  StatusUpdate update;
+  bool is_lead = false;
+  bool outcome_unknown = false;
+  uint32_t inbound_flow_count = 0;
+  uint32_t verified_flow_count = 0;
+  uint64_t announced_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint32_t outbound_flow_count = 0;
+  uint64_t outbound_bytes = 0;
+  uint64_t sent_bytes = 0;
+  // The timeline, at the lead, relative to the creation of the spec.
+  std::optional<Duration> opened_after;
+  std::optional<Duration> admitted_after;
+  std::optional<Duration> demoted_after;
+  std::optional<Duration> finished_after;
+  std::optional<DemotionCause> demotion_cause;
+};
+
+std::string_view GetName(Status status);
+std::string_view GetName(MissReason reason);
+std::string_view GetName(ErrorCode code);
+
+// Converts a spec to and from a short, versioned, URL-safe string.
+std::string EncodeSpec(const CoflowSpec& spec);
+Result<CoflowSpec> DecodeSpec(std::string_view text);
+
+}  // namespace coflow

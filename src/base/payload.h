@@ -1,0 +1,57 @@
+// The bytes of a flow, wherever they are stored.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+using Bytes = std::span<const std::byte>;
+using MutableBytes = std::span<std::byte>;
+
+// The end-to-end checksum of a flow: XXH3, 64 bits, seed 0.
+uint64_t ComputeChecksum(Bytes bytes);
+
+struct FileRegion {
+  int descriptor = -1;  // Valid while the payload lives.
+  uint64_t offset = 0;
+};
+
+// Immutable once shared.
+class Payload {
+ public:
+  virtual ~Payload() = default;
+  [[nodiscard]] virtual uint64_t GetSize() const = 0;
+  // Fills `destination`. A short source fails with kDataLoss, naming both lengths.
+  virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
+  // All the bytes, if they stay addressable while the payload lives; otherwise empty.
+  [[nodiscard]] virtual Bytes GetResidentBytes() const { return {}; }
+  // The file that holds the bytes contiguously, if there is one.
+  [[nodiscard]] virtual std::optional<FileRegion> GetFileRegion() const { return std::nullopt; }
+  // False if holding the payload pins memory (heap or shared), so that a sender must spill it.
+  [[nodiscard]] virtual bool IsOnDisk() const { return false; }
+};
+
+using PayloadRef = std::shared_ptr<const Payload>;
+
+class MemoryPayload final : public Payload {
+ public:
+  // The bytes are uninitialized.
+  static std::shared_ptr<MemoryPayload> Allocate(size_t size);
+  static std::shared_ptr<MemoryPayload> Copy(Bytes bytes);
+
+  explicit MemoryPayload(size_t size);
+  MutableBytes GetMutableBytes() { return {bytes_.get(), size_}; }
+  [[nodiscard]] uint64_t GetSize() const override { return size_; }
+  Result<> Read(uint64_t offset, MutableBytes destination) const override;
+  [[nodiscard]] Bytes GetResidentBytes() const override { return {bytes_.get(), size_}; }
+
+ private:
+  std::unique_ptr<std::byte[]> bytes_;
+  size_t size_;
+};
+
+}  // namespace coflow

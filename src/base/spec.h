@@ -1,0 +1,51 @@
+// Construction, validation and encoding of specs.
+#pragma once
+
+#include <span>
+
+#include "base/codec.h"
+#include "coflow/client.h"
+
+namespace coflow {
+
+// A hash of every field of a spec; names the coflow on the wire and on disk.
+using CoflowKey = uint64_t;
+
+CoflowKey ComputeKey(const CoflowSpec& spec);
+
+constexpr bool IsBulk(const CoflowSpec& spec) { return spec.timeout > kBulkTimeout; }
+
+// True for the last update that a watcher of `spec` receives.
+constexpr bool IsFinalUpdate(const CoflowSpec& spec, const StatusUpdate& update) {
+  const bool is_running_late = spec.finish_late && update.status == Status::kMissed &&
+                               update.miss_reason <= MissReason::kDeadline && !update.finished_late;
+  return IsTerminal(update.status) && !is_running_late;
+}
+
+struct LeadIdentity {
+  HostId host = kUnknownHost;
+  BootId boot_id = 0;
+  uint32_t owner_uid = 0;
+};
+
+Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& lead, Time now);
+Result<> ValidateSpec(const CoflowSpec& spec);
+
+template <typename Codec>
+void Serialize(Codec& codec, CoflowSpec& spec) {
+  codec(spec.id, spec.lead, Fixed64{spec.lead_boot_id}, spec.owner_uid, spec.timeout, spec.rank,
+        spec.weight, spec.flow_count, spec.max_fan_in, spec.finish_late);
+}
+
+template <typename Codec>
+void Serialize(Codec& codec, ExpectedFlow& flow) {
+  codec(flow.id, flow.receiver, flow.sender);
+}
+
+template <typename Codec>
+void Serialize(Codec& codec, DemotionCause& cause) {
+  codec(cause.host, cause.side, cause.competitors);
+  codec.Require(cause.side <= PortSide::kIngress && cause.competitors.size() <= 3);
+}
+
+}  // namespace coflow

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// The hosts of a cluster; shared between nodes in the simulator.
+struct Membership {
+  // Indexed by HostId; 0 for an id that is not in the cluster.
+  std::vector<double> link_mbps;
+
+  [[nodiscard]] bool Contains(HostId host) const {
+    return host < link_mbps.size() && link_mbps[host] > 0;
+  }
+};
+
+// Transport parameters; journal/ records what each one gains.
+struct TransportOptions {
+  // A coflow may send this share of its timeout, in port time, to one receiver without grants...
+  double unscheduled_timeout_share = 0.04;
+  // ...but no more than this many port buffers.
+  double unscheduled_buffer_count = 16;
+  // First datagrams are spread so that they use this share of the receiver's port, or more if the
+  // spread would exceed spread_timeout_share of the timeout.
+  double spread_port_share = 0.3;
+  double spread_timeout_share = 0.2;
+  // Granted bytes may exceed the bandwidth-delay product by this share of the port buffer.
+  double window_buffer_share = 0.6;
+  // The window is divided among at most this many flows of a coflow.
+  uint32_t overcommit_flow_count = 8;
+};
+
+struct NodeOptions {
+  HostId host = 0;
+  BootId boot_id = 1;
+  // Equal between incarnations exactly if the monotonic clock is: a hash of the kernel's boot id.
+  uint64_t clock_id = 1;
+  std::shared_ptr<const Membership> membership;
+  // False only where no earlier incarnation can exist: the first start in a simulation.
+  bool greet_peers = true;
+
+  uint32_t mtu = 1500;
+  uint64_t port_buffer_bytes = 128 << 10;
+  // The wire bytes of full datagrams that the receive socket can hold.
+  uint64_t socket_buffer_bytes = 4 << 20;
+  // What the disk or the CPU sustains, if less than the link; 0 for the link rate.
+  double ingress_limit_mbps = 0;
+  Duration initial_rtt = std::chrono::microseconds(100);
+
+  uint64_t storage_quota_bytes = uint64_t{1} << 40;  // Received and unreleased.
+  uint64_t memory_quota_bytes = 256 << 20;  // Each of: senders' copies, and reassembly buffers.
+  uint32_t max_coflow_count = 200'000;      // For each role, tombstones excluded.
+  uint32_t max_flow_count = 4'000'000;      // For each role.
+
+  // Tombstones answer retries for this long after the deadline.
+  Duration retry_period = std::chrono::seconds(60);
+  // Verified flows of a missed coflow stay readable for this long.
+  Duration missed_retention = std::chrono::seconds(10);
+  // Senders keep unreleased copies, and receivers flows of unknown outcome, for this long.
+  Duration copy_retention = std::chrono::hours(1);
+  // The bounded wait for evidence before kOutcomeUnknown.
+  Duration outcome_timeout = std::chrono::seconds(2);
+
+  TransportOptions transport;
+};
+
+}  // namespace coflow

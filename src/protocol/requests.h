@@ -1,0 +1,93 @@
+// Requests from local clients to the core, and its replies. Every request can be repeated.
+#pragma once
+
+#include <variant>
+
+#include "base/payload.h"
+#include "coflow/types.h"
+
+namespace coflow {
+
+using ClientId = uint64_t;
+
+struct RequestHandle {
+  ClientId client = 0;
+  uint64_t request_id = 0;
+};
+
+// Replies: Done; with `watch`, those of WatchRequest instead.
+struct OpenRequest {
+  CoflowSpec spec;
+  std::vector<ExpectedFlow> flows;
+  bool watch = false;
+};
+
+// Reply: Done, once the coflow is complete or finished late with this attempt.
+struct SendRequest {
+  CoflowSpec spec;
+  FlowId flow_id = 0;
+  HostId receiver = kUnknownHost;  // kUnknownHost: the lead.
+  uint64_t checksum = 0;           // ComputeChecksum of the payload, taken by the client.
+  PayloadRef payload;
+};
+
+// Replies: a StatusUpdate for each change, up to the one for which IsFinalUpdate holds. On the lead
+// the deadline is Time(spec.rank) and an unchanged pending status is not reported. Elsewhere the
+// first update comes when the lead has answered, and carries the deadline.
+struct WatchRequest {
+  CoflowSpec spec;
+};
+
+// Reply: FlowData, once the outcome is final.
+struct ReadRequest {
+  CoflowSpec spec;
+  std::vector<FlowId> flow_ids;
+};
+
+// Reply: Done, once the release is durable.
+struct ReleaseRequest {
+  CoflowSpec spec;
+  std::vector<FlowId> flow_ids;
+  bool force_sync = false;
+};
+
+// Reply: the terminal StatusUpdate.
+struct CancelRequest {
+  CoflowSpec spec;
+};
+
+// Reply: one StatusUpdate.
+struct StatusRequest {
+  CoflowSpec spec;
+};
+
+// Reply: ReportList.
+struct ListRequest {
+  std::optional<CoflowId> id;
+};
+
+using Request = std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest, ReleaseRequest,
+                             CancelRequest, StatusRequest, ListRequest>;
+
+struct Done {};
+
+struct StoredFlow {
+  FlowId id = 0;
+  uint64_t checksum = 0;  // The client verifies it before delivery.
+  PayloadRef payload;
+};
+
+struct FlowData {
+  std::optional<Status> status;
+  std::vector<StoredFlow> flows;
+  std::vector<FlowId> missing_flows;
+};
+
+struct ReportList {
+  std::vector<CoflowReport> reports;
+};
+
+// An Error ends any request.
+using Reply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList>;
+
+}  // namespace coflow

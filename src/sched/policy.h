@@ -1,0 +1,70 @@
+// The scheduling decision for one port, separate from the transport that carries it out.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/spec.h"
+
+namespace coflow {
+
+// Service order at a port: lower lanes first.
+enum class Lane : uint8_t {
+  kProtected,  // The slice by which a bulk coflow is behind schedule.
+  kDeadline,
+  kDemoted,    // Demoted, and can still finish in time.
+  kBulk,       // On schedule.
+  kScavenger,  // Cannot finish in time; its flows still count as partial results.
+  kBlocked,    // Not served.
+};
+
+// One coflow's work at one port. Work is port time.
+struct PortJob {
+  CoflowKey key = 0;
+  const CoflowSpec* spec = nullptr;
+  Time deadline;  // On this host's clock, less the time that confirmation and sync need.
+  Duration total_work{};
+  Duration remaining_work{};         // Includes the estimate for flows that are not yet announced.
+  Duration announced_work{};         // The part of remaining_work whose size is known.
+  Status status = Status::kPending;  // Pending, admitted or demoted.
+
+  // Outputs. Jobs are served by (lane, order); a kProtected job is served ahead of kDeadline at
+  // PortPlan::protected_share of the port, and as kBulk beyond that.
+  Lane lane = Lane::kDeadline;
+  int64_t order = 0;
+  bool propose_demotion = false;
+  bool propose_admission = false;
+};
+
+struct PortPlan {
+  double protected_share = 0;
+  // Plan again by this time even if nothing arrives.
+  Time expiry = Time::max();
+};
+
+enum class FlowOrder : uint8_t {
+  kByCoflow,       // By (lane, order), and round-robin within a coflow.
+  kShortestFirst,  // By lane, then by the flow's remaining bytes.
+  kRoundRobin,     // By lane, then equally among flows.
+};
+
+class Policy {
+ public:
+  virtual ~Policy() = default;
+  // Fills in the outputs of `jobs`, which are sorted by deadline. Called on change, at a bounded
+  // rate, for each port that has work.
+  virtual PortPlan PlanPort(HostId host, PortSide side, Time now, std::span<PortJob> jobs) = 0;
+  [[nodiscard]] virtual FlowOrder GetFlowOrder() const { return FlowOrder::kByCoflow; }
+};
+
+struct PolicyOptions {
+  // A pending coflow is admitted once this share of its work at each port remains.
+  double admission_remaining_share = 0.5;
+  // The share of each port that bulk coflows may reserve.
+  double bulk_share = 0.5;
+};
+
+// Moore-Hodgson on every port, with lazy admission and final demotion.
+std::unique_ptr<Policy> CreateDeadlinePolicy(const PolicyOptions& options = {});
+
+}  // namespace coflow

@@ -1,0 +1,81 @@
+// Durable storage as the protocol core sees it. No method waits for a write or a sync: the driver
+// performs those elsewhere and calls Node::Poll after each completion. Single-threaded.
+#pragma once
+
+#include <compare>
+#include <functional>
+#include <memory>
+
+#include "base/payload.h"
+
+namespace coflow {
+
+// Position in the log. Everything up to GetDurableSequence survives a power loss.
+using LogSequence = uint64_t;
+
+// Records and blobs live until their group is dropped. A dropped group can be used again.
+struct Group {
+  uint64_t key = 0;
+  uint8_t kind = 0;
+
+  auto operator<=>(const Group&) const = default;
+};
+
+struct BlobState {
+  uint64_t buffered_bytes = 0;  // Appended and still held in memory.
+  uint64_t durable_bytes = 0;   // The prefix that survives a power loss.
+  // ComputeChecksum of the whole blob; set once all of it is durable. A resumed prefix is read
+  // back from disk for this.
+  std::optional<uint64_t> checksum;
+  // The resumed prefix is absent or unreadable; the caller starts again at offset 0.
+  bool is_lost = false;
+};
+
+// Writes a large flow, in order, to a file of its own. Its syncs never delay the log's.
+// Destroying the writer keeps the file.
+class BlobWriter {
+ public:
+  virtual ~BlobWriter() = default;
+  virtual void Append(PayloadRef chunk) = 0;
+  [[nodiscard]] virtual BlobState GetState() const = 0;
+};
+
+class Store {
+ public:
+  // `payload` is null if the record has none.
+  using RecordVisitor = std::function<void(Group group, Bytes record, PayloadRef payload)>;
+
+  virtual ~Store() = default;
+
+  // Visits the live records of earlier incarnations, each group's in the order of Append. Called
+  // once, first. The visitor may call GetBlob, but nothing that writes.
+  virtual void Replay(const RecordVisitor& visitor) = 0;
+
+  // Appends a record with an optional payload of any size. Returns a payload with the same bytes,
+  // whose memory the store may free once it is durable (null for null); reads from disk are
+  // checksum-verified, and it stays readable after Drop while referenced. A failed write is
+  // retried until it succeeds.
+  virtual PayloadRef Append(Group group, Bytes record, PayloadRef payload) = 0;
+  // Deletes the group's records and blobs. It takes a log sequence, like Append.
+  virtual void Drop(Group group) = 0;
+  // Starts a group commit of everything appended. Without it, writes are durable within 1 s.
+  virtual void RequestSync() = 0;
+  [[nodiscard]] virtual LogSequence GetAppendedSequence() const = 0;
+  [[nodiscard]] virtual LogSequence GetDurableSequence() const = 0;
+
+  // Opens blob `name` of `size` bytes, keeping its first `resume_offset` bytes. A blob whose group
+  // has no record is deleted at the next start.
+  virtual std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
+                                               uint64_t resume_offset) = 0;
+  // A finished blob. If its file is missing or short, reads fail with kDataLoss.
+  virtual PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) = 0;
+  // Changes whenever the state of any blob writer does.
+  [[nodiscard]] virtual uint64_t GetBlobVersion() const = 0;
+
+  // The cause, while writes fail (a full disk, for example).
+  [[nodiscard]] virtual std::optional<Error> GetWriteError() const = 0;
+  // Log bytes that are appended and not yet durable.
+  [[nodiscard]] virtual uint64_t GetUnsyncedBytes() const = 0;
+};
+
+}  // namespace coflow
