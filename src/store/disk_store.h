@@ -1,0 +1,48 @@
+// The implementation of Store. docs/disk-format.md describes its files.
+#pragma once
+
+#include "store/executor.h"
+#include "store/file_system.h"
+#include "store/store.h"
+
+namespace coflow {
+
+struct StoreOptions {
+  // Durable payloads stay in memory up to this total; the oldest are evicted first.
+  uint64_t cache_bytes = uint64_t{64} << 20;
+  // Log segments are sized between these bounds, by the write rate.
+  uint64_t min_segment_bytes = uint64_t{64} << 10;
+  uint64_t max_segment_bytes = uint64_t{32} << 20;
+  // Writes start without a RequestSync after this delay.
+  Duration flush_delay = std::chrono::milliseconds(500);
+  // Random at each start (the boot id will do). It seeds the checksums of new segments, so that
+  // stale or user-supplied bytes never parse as log frames.
+  uint64_t seed = 0;
+};
+
+struct StoreMetrics {
+  uint64_t log_disk_bytes = 0;  // Including spare segments.
+  uint64_t blob_disk_bytes = 0;
+  uint64_t live_log_bytes = 0;
+  uint64_t cached_bytes = 0;
+  // Counters since the start.
+  uint64_t log_sync_count = 0;
+  uint64_t blob_sync_count = 0;
+  uint64_t log_written_bytes = 0;
+  uint64_t relocated_bytes = 0;
+  uint64_t write_error_count = 0;
+};
+
+// Its payloads are thread-safe if the file system is, and may outlive it. Its blob writers must be
+// destroyed first.
+class DiskStore : public Store {
+ public:
+  [[nodiscard]] virtual StoreMetrics GetMetrics() const = 0;
+};
+
+// Recovers the directory, blocking. A torn tail is discarded; corruption of synced data fails with
+// kDataLoss, naming the file and offset. `executor` must outlive the store.
+Result<std::unique_ptr<DiskStore>> OpenStore(std::shared_ptr<FileSystem> file_system,
+                                             Executor& executor, const StoreOptions& options);
+
+}  // namespace coflow

@@ -1,0 +1,34 @@
+// Where the store's disk I/O runs: on threads in the daemon, in virtual time in the simulator.
+#pragma once
+
+#include <functional>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// Jobs of one lane run one at a time, in submission order. The lanes are independent.
+enum class Lane : uint8_t { kLog, kBlob };
+inline constexpr int kLaneCount = 2;
+
+struct Job {
+  std::function<void()> work;        // Blocking I/O; may run on any thread.
+  std::function<void()> completion;  // Runs after `work`, on the thread that owns the store.
+  // Estimated cost, for an executor that models time.
+  uint64_t byte_count = 0;
+  uint32_t sync_count = 0;
+};
+
+// No callback runs inside Submit or StartTimer. The driver calls Node::Poll after completions and
+// timers. Pending jobs and timers may be discarded at any time, as in a crash; after the store is
+// destroyed they must be.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+  virtual void Submit(Lane lane, Job job) = 0;
+  // Runs `callback` once after `delay`, on the thread that owns the store. An idle store has no
+  // timer.
+  virtual void StartTimer(Duration delay, std::function<void()> callback) = 0;
+};
+
+}  // namespace coflow

@@ -1,0 +1,59 @@
+// One flat directory, with POSIX durability rules: data is durable after File::Sync, and a created,
+// renamed or removed name after SyncDirectory. A full disk fails with kResourceExhausted.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/payload.h"
+
+namespace coflow {
+
+// Stays usable after its name is removed.
+class File {
+ public:
+  virtual ~File() = default;
+  // Fills `destination`; fails with kDataLoss at the end of the file.
+  virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
+  // Writes the concatenation of `parts`. A failure may have written any prefix.
+  virtual Result<> Write(uint64_t offset, std::span<const Bytes> parts) = 0;
+  // After a failure, data written since the last success may be lost even if a later Sync succeeds.
+  virtual Result<> Sync() = 0;
+  virtual Result<> Truncate(uint64_t size) = 0;
+  [[nodiscard]] virtual Result<uint64_t> GetSize() const = 0;
+  // Hint: starts writing a range to the device, without waiting.
+  virtual void StartWriteBack(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // -1 if the file is not an operating system file.
+  [[nodiscard]] virtual int GetDescriptor() const { return -1; }
+};
+
+using FileRef = std::shared_ptr<File>;
+
+enum class OpenMode : uint8_t { kRead, kReadWrite, kCreate };  // kCreate keeps existing contents.
+
+struct FileInfo {
+  std::string name;
+  uint64_t size = 0;
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  // A missing file fails with kNotFound.
+  virtual Result<FileRef> Open(const std::string& name, OpenMode mode) = 0;
+  // Sorted by name.
+  virtual Result<std::vector<FileInfo>> ListFiles() = 0;
+  virtual Result<> Rename(const std::string& from, const std::string& to) = 0;
+  // Succeeds if the file is missing.
+  virtual Result<> Remove(const std::string& name) = 0;
+  virtual Result<> SyncDirectory() = 0;
+  // For messages.
+  [[nodiscard]] virtual std::string GetPath(const std::string& name) const = 0;
+};
+
+// Creates `directory` (mode 0700) if it is missing, and locks it while the result lives. Fails with
+// kUnavailable if another process holds the lock. Thread-safe.
+Result<std::shared_ptr<FileSystem>> OpenPosixFileSystem(const std::string& directory);
+
+}  // namespace coflow
