@@ -62,13 +62,33 @@ struct HostInfo {
 template <typename T = void>
 using Callback = std::function<void(Result<T>)>;
 
+// An I/O thread. Clients that share one share its wake-ups, and their callbacks never overlap. The
+// thread stops when the last reference is gone; each of its clients holds one.
+class EventLoop;
+Result<std::shared_ptr<EventLoop>> CreateEventLoop();
+
+struct ClientOptions {
+  // Null: the client starts a thread of its own.
+  std::shared_ptr<EventLoop> event_loop;
+  // While the daemon is unreachable, Send, Watch and Read fail this long after the later of their
+  // deadline and the disconnection; any other request, this long after the latter.
+  Duration reconnect_timeout = std::chrono::seconds(30);
+  // A request past this many unfinished ones fails with kResourceExhausted.
+  uint32_t max_request_count = 2'000'000;
+  // While the daemon has not read this many bytes of requests, a new request blocks; in a callback,
+  // it fails with kResourceExhausted instead.
+  uint64_t max_queued_bytes = 64 << 20;
+};
+
 class Client {
  public:
   // An empty `socket_path` means $COFLOW_SOCKET, or else /run/coflow/coflowd.sock.
-  static Result<std::unique_ptr<Client>> Connect(const std::filesystem::path& socket_path = {});
+  static Result<std::unique_ptr<Client>> Connect(const std::filesystem::path& socket_path = {},
+                                                 const ClientOptions& options = {});
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  // Unfinished requests fail with kUnavailable. Flows that the daemon holds keep running.
+  // Unfinished requests fail with kUnavailable before it returns. Flows that the daemon holds keep
+  // running.
   ~Client();
 
   [[nodiscard]] HostId GetHostId() const;

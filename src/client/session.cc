@@ -1,0 +1,255 @@
+#include "client/session.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/spec.h"
+
+namespace coflow {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// How long before the deadline a watcher without a notice gets at_risk.
+Duration ComputeGuard(Duration timeout, Duration timer_lateness) {
+  const Duration floor = std::clamp<Duration>(timeout / 100, microseconds(500), milliseconds(100));
+  return floor + std::min(2 * timer_lateness, timeout / 4);
+}
+
+// How long a watcher on another host than the lead waits for the update that carries the deadline.
+Duration ComputeFirstUpdateTimeout(Duration timeout) {
+  return std::min<Duration>(timeout / 4, milliseconds(250));
+}
+
+// Admitted and demoted are alternatives, as are complete and missed.
+int GetStage(Status status) {
+  if (status == Status::kPending) return 0;
+  return IsTerminal(status) ? 2 : 1;
+}
+
+bool IsWaitingForOutcome(const Request& request) {
+  return IsWatch(request) || std::holds_alternative<SendRequest>(request) ||
+         std::holds_alternative<ReadRequest>(request);
+}
+
+Error MakeReconnectError(const Request& request, bool was_sent, Duration reconnect_timeout) {
+  const bool reports_outcome = IsWatch(request) || std::holds_alternative<SendRequest>(request) ||
+                               std::holds_alternative<CancelRequest>(request);
+  return MakeError(
+             was_sent && reports_outcome ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+             "the local daemon was unreachable for longer than reconnect_timeout ({} ms)",
+             std::chrono::duration_cast<milliseconds>(reconnect_timeout).count())
+      .value();
+}
+
+}  // namespace
+
+const CoflowSpec* FindSpec(const Request& request) {
+  return std::visit(
+      [](const auto& alternative) -> const CoflowSpec* {
+        if constexpr (requires { alternative.spec; }) return &alternative.spec;
+        return nullptr;
+      },
+      request);
+}
+
+bool IsWatch(const Request& request) {
+  const auto* open = std::get_if<OpenRequest>(&request);
+  return open != nullptr ? open->watch : std::holds_alternative<WatchRequest>(request);
+}
+
+ClientSession::ClientSession(SessionOptions options, SessionTransport& transport)
+    : options_(options), transport_(transport) {}
+
+uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) {
+  const uint64_t request_id = next_request_id_++;
+  Entry& entry = requests_[request_id];
+  entry.request = std::move(request);
+  entry.handler = std::move(handler);
+  entry.latest_deadline = now;
+
+  const CoflowSpec* spec = FindSpec(entry.request);
+  const bool is_lead = spec != nullptr && spec->lead == options_.host;
+  if (spec != nullptr) entry.latest_deadline += std::clamp(spec->timeout, Duration{}, kMaxTimeout);
+  if (is_lead &&
+      spec->rank < static_cast<uint64_t>(entry.latest_deadline.time_since_epoch() / Duration(1))) {
+    entry.latest_deadline = Time(Duration(spec->rank));
+  }
+  if (IsWatch(entry.request)) {
+    // Each delivery copies the handler, and the copies must share its state.
+    entry.handler = [shared = std::make_shared<ReplyHandler>(std::move(entry.handler))](
+                        Reply reply) { (*shared)(std::move(reply)); };
+    entry.watch.emplace();
+    if (is_lead) entry.watch->deadline = entry.latest_deadline;
+  }
+
+  if (!is_connected_) {
+    StartReconnectTimer(now, request_id, entry);
+    return request_id;
+  }
+  if (entry.watch && is_lead) {
+    StartGuardTimer(request_id, entry);
+  } else if (entry.watch) {
+    SetTimer(request_id, entry, now + ComputeFirstUpdateTimeout(entry.latest_deadline - now));
+  }
+  entry.was_sent = true;
+  transport_.SendRequest(request_id, entry.request);
+  return request_id;
+}
+
+void ClientSession::HandleConnect(Time /*now*/) {
+  if (is_connected_) return;
+  is_connected_ = true;
+  timers_.clear();  // Every watcher got its notice at the disconnection.
+  for (const uint64_t request_id : ListRequestIds()) {
+    Entry& entry = requests_.at(request_id);
+    entry.timeout = kNever;
+    entry.was_sent = true;
+    transport_.SendRequest(request_id, entry.request);
+  }
+}
+
+void ClientSession::HandleDisconnect(Time now) {
+  if (!is_connected_) return;
+  is_connected_ = false;
+  for (const uint64_t request_id : ListRequestIds()) {
+    StartReconnectTimer(now, request_id, requests_.at(request_id));
+  }
+}
+
+void ClientSession::HandleReply(Time /*now*/, uint64_t request_id, Reply reply) {
+  const auto position = requests_.find(request_id);
+  if (position == requests_.end()) return;
+  auto* update = std::get_if<StatusUpdate>(&reply);
+  if (update != nullptr && position->second.watch) {
+    HandleUpdate(position, std::move(*update));
+  } else {
+    Finish(position, std::move(reply));
+  }
+}
+
+void ClientSession::HandleUpdate(RequestMap::iterator position, StatusUpdate update) {
+  auto& [request_id, entry] = *position;
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the caller checked it.
+  WatchState& watch = *entry.watch;
+  const CoflowSpec& spec = *FindSpec(entry.request);
+  const bool is_first_deadline = !watch.deadline && update.deadline;
+  if (update.deadline) watch.deadline = update.deadline;
+  update.deadline = watch.deadline;
+
+  if (IsFinalUpdate(spec, update)) {
+    if (IsTerminal(watch.status) && watch.status != update.status) {
+      Finish(position, MakeError(ErrorCode::kInternal, "coflow {} was reported {} after {}",
+                                 spec.id, GetName(update.status), GetName(watch.status))
+                           .value());
+    } else {
+      Finish(position, std::move(update));
+    }
+    return;
+  }
+
+  const bool has_advanced = GetStage(update.status) > GetStage(watch.status);
+  const bool is_first_notice = update.at_risk && !watch.is_notified;
+  if (has_advanced) watch.status = update.status;
+  update.status = watch.status;
+  watch.is_notified |= update.at_risk || watch.status >= Status::kDemoted;
+  if (is_connected_) StartGuardTimer(request_id, entry);
+  if (has_advanced || is_first_notice || (is_first_deadline && watch.status == Status::kPending)) {
+    deliveries_.push_back({entry.handler, std::move(update)});
+  }
+}
+
+void ClientSession::FailRequests(const Error& error) {
+  for (const uint64_t request_id : ListRequestIds()) Finish(requests_.find(request_id), error);
+}
+
+Time ClientSession::Poll(Time now) {
+  while (GetNextTimeout() <= now) {
+    const auto position = requests_.find(timers_.begin()->second);
+    auto& [request_id, entry] = *position;
+    if (is_connected_) {
+      SetTimer(request_id, entry, kNever);
+      RaiseAtRisk(entry);
+    } else {
+      Finish(position,
+             MakeReconnectError(entry.request, entry.was_sent, options_.reconnect_timeout));
+    }
+  }
+  return GetNextTimeout();
+}
+
+Time ClientSession::GetNextTimeout() const {
+  return timers_.empty() ? kNever : timers_.begin()->first;
+}
+
+void ClientSession::RunHandlers() {
+  std::vector<Delivery> deliveries;
+  while (HasDeliveries()) {
+    TakeDeliveries(deliveries);
+    for (Delivery& delivery : deliveries) delivery.handler(std::move(delivery.reply));
+  }
+}
+
+void ClientSession::TakeDeliveries(std::vector<Delivery>& deliveries) {
+  deliveries.clear();
+  deliveries.swap(deliveries_);
+}
+
+const Request* ClientSession::FindRequest(uint64_t request_id) const {
+  const auto position = requests_.find(request_id);
+  return position == requests_.end() ? nullptr : &position->second.request;
+}
+
+void ClientSession::RaiseAtRisk(Entry& entry) {
+  if (!entry.watch || entry.watch->is_notified) return;
+  WatchState& watch = *entry.watch;
+  watch.is_notified = true;
+  deliveries_.push_back(
+      {entry.handler,
+       StatusUpdate{.status = watch.status, .at_risk = true, .deadline = watch.deadline}});
+}
+
+void ClientSession::Finish(RequestMap::iterator position, Reply reply) {
+  auto& [request_id, entry] = *position;
+  SetTimer(request_id, entry, kNever);
+  auto* send = std::get_if<SendRequest>(&entry.request);
+  deliveries_.push_back({std::move(entry.handler), std::move(reply),
+                         send != nullptr ? std::move(send->payload) : nullptr});
+  requests_.erase(position);
+}
+
+void ClientSession::StartReconnectTimer(Time now, uint64_t request_id, Entry& entry) {
+  RaiseAtRisk(entry);
+  const Time start =
+      IsWaitingForOutcome(entry.request) ? std::max(now, entry.latest_deadline) : now;
+  SetTimer(request_id, entry, start + options_.reconnect_timeout);
+}
+
+void ClientSession::StartGuardTimer(uint64_t request_id, Entry& entry) {
+  if (!entry.watch) return;
+  const WatchState& watch = *entry.watch;
+  if (watch.is_notified) {
+    SetTimer(request_id, entry, kNever);
+  } else if (watch.deadline) {
+    const Duration timeout = FindSpec(entry.request)->timeout;
+    SetTimer(request_id, entry, *watch.deadline - ComputeGuard(timeout, timer_lateness_));
+  }
+}
+
+void ClientSession::SetTimer(uint64_t request_id, Entry& entry, Time timeout) {
+  if (entry.timeout == timeout) return;
+  if (entry.timeout != kNever) timers_.erase({entry.timeout, request_id});
+  entry.timeout = timeout;
+  if (timeout != kNever) timers_.emplace(timeout, request_id);
+}
+
+std::vector<uint64_t> ClientSession::ListRequestIds() const {
+  std::vector<uint64_t> request_ids;
+  request_ids.reserve(requests_.size());
+  for (const auto& [request_id, entry] : requests_) request_ids.push_back(request_id);
+  std::ranges::sort(request_ids);
+  return request_ids;
+}
+
+}  // namespace coflow

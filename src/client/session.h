@@ -1,0 +1,115 @@
+// The client logic that the promises depend on, without I/O or a clock. libcoflow and the simulator
+// both drive it. Single-threaded.
+//
+// A driver calls the Handle methods and Submit, calls Poll no later than GetNextTimeout, and after
+// any of these runs the handlers that are due (RunHandlers or TakeDeliveries).
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "base/units.h"
+#include "protocol/requests.h"
+
+namespace coflow {
+
+struct SessionOptions {
+  HostId host = 0;  // The local host.
+  // While the daemon is unreachable, a request that waits for an outcome fails this long after the
+  // later of its deadline and the disconnection; any other request, this long after the latter.
+  Duration reconnect_timeout = std::chrono::seconds(30);
+};
+
+class SessionTransport {
+ public:
+  virtual ~SessionTransport() = default;
+  // Called only while connected. It must not call back into the session.
+  virtual void SendRequest(uint64_t request_id, const Request& request) = 0;
+};
+
+// Called once, or for a watch once per update. An Error is always the last call.
+using ReplyHandler = std::function<void(Reply)>;
+
+struct Delivery {
+  ReplyHandler handler;
+  Reply reply;
+  PayloadRef finished_payload;  // Lets a driver free a Send's payload outside its lock.
+};
+
+// Null for a request that names no coflow.
+const CoflowSpec* FindSpec(const Request& request);
+bool IsWatch(const Request& request);
+
+class ClientSession {
+ public:
+  // Starts disconnected. `transport` must outlive the session.
+  ClientSession(SessionOptions options, SessionTransport& transport);
+
+  // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase.
+  uint64_t Submit(Time now, Request request, ReplyHandler handler);
+
+  // Sends every unfinished request, in the order of Submit.
+  void HandleConnect(Time now);
+  // Raises `at_risk` for every watcher that has had no notice.
+  void HandleDisconnect(Time now);
+  // Ignores an unknown `request_id`, and an update that repeats or reverses an earlier one.
+  void HandleReply(Time now, uint64_t request_id, Reply reply);
+  // Fails every unfinished request.
+  void FailRequests(const Error& error);
+
+  // Runs the timers and returns GetNextTimeout.
+  Time Poll(Time now);
+  [[nodiscard]] Time GetNextTimeout() const;
+  // How late the driver's timers have recently fired. It widens the guard of later watchers.
+  void SetTimerLateness(Duration lateness) { timer_lateness_ = lateness; }
+
+  // Runs the handlers that are due. They may call Submit.
+  void RunHandlers();
+  // For a driver that runs handlers outside a lock: replaces the contents of `deliveries`.
+  void TakeDeliveries(std::vector<Delivery>& deliveries);
+
+  [[nodiscard]] bool HasDeliveries() const { return !deliveries_.empty(); }
+  [[nodiscard]] bool IsConnected() const { return is_connected_; }
+  [[nodiscard]] size_t GetRequestCount() const { return requests_.size(); }
+  // Null if the request has finished.
+  [[nodiscard]] const Request* FindRequest(uint64_t request_id) const;
+
+ private:
+  struct WatchState {
+    Status status = Status::kPending;
+    std::optional<Time> deadline;
+    // The watcher has had complete, demoted, missed or at_risk.
+    bool is_notified = false;
+  };
+  struct Entry {
+    Request request;
+    ReplyHandler handler;
+    Time latest_deadline;  // An upper bound.
+    Time timeout = kNever;
+    bool was_sent = false;
+    std::optional<WatchState> watch;
+  };
+  using RequestMap = absl::flat_hash_map<uint64_t, Entry>;
+
+  void HandleUpdate(RequestMap::iterator position, StatusUpdate update);
+  void RaiseAtRisk(Entry& entry);
+  void Finish(RequestMap::iterator position, Reply reply);
+  void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
+  void StartGuardTimer(uint64_t request_id, Entry& entry);
+  void SetTimer(uint64_t request_id, Entry& entry, Time timeout);
+  [[nodiscard]] std::vector<uint64_t> ListRequestIds() const;
+
+  SessionOptions options_;
+  SessionTransport& transport_;
+  bool is_connected_ = false;
+  uint64_t next_request_id_ = 1;
+  Duration timer_lateness_{};
+  RequestMap requests_;
+  // While connected, the at_risk timers; otherwise the reconnect timers.
+  absl::btree_set<std::pair<Time, uint64_t>> timers_;
+  std::vector<Delivery> deliveries_;
+};
+
+}  // namespace coflow

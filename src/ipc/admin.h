@@ -1,0 +1,30 @@
+// Administrative requests. Arguments and results are JSON objects.
+#pragma once
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// Any local user may call kGetInfo and kListHosts; the others need root or the daemon's user.
+enum class AdminCommand : uint8_t {
+  // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
+  // "host_count", "link_mbps", "mtu", "data_directory", "is_shaped", "socket_buffer_bytes",
+  // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
+  // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes", "descriptor_count",
+  // "client_count", "wakeups"}}.
+  kGetInfo,
+  // Result: {"hosts": [{"id", "name"}]}.
+  kListHosts,
+  // Reads the cluster file again. After an error the old configuration stays.
+  kReload,
+  kDrain,
+  kUndrain,
+  // Only with a shaped link. Replaces every impairment; an absent key means none. Arguments:
+  // "delay_us", "jitter_us"; "loss", "duplication", "reordering", "corruption" (probabilities);
+  // "blocked_inbound", "blocked_outbound" (arrays of host ids).
+  kSetImpairments,
+  // Only with a shaped link. Replaces every disk fault. Arguments: "sync_delay_us", "is_full".
+  kSetDiskFaults,
+};
+
+}  // namespace coflow
