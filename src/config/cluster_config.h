@@ -1,0 +1,88 @@
+// The cluster file; see docs/configuration.md.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/link.h"
+#include "protocol/options.h"
+
+namespace coflow {
+
+inline constexpr size_t kMaxClusterFileBytes = 16 << 20;
+
+// Empty and zero values inherit the cluster's; see ClusterConfig::GetEffectiveHost.
+struct HostConfig {
+  HostId id = 0;
+  std::string name;
+  std::string address;  // "host:port", for UDP.
+  double link_mbps = 0;
+  double ingress_limit_mbps = 0;
+  std::string data_directory;
+  std::string socket_path;
+  std::string metrics_address;  // "host:port", for HTTP.
+
+  bool operator==(const HostConfig&) const = default;
+};
+
+struct ShapingConfig {
+  // Emulates each host's link_mbps and port buffer, and permits impairments. Off because it only
+  // slows a real fabric; turn it on for test clusters. See journal/shaped-link.md.
+  bool enabled = false;
+  uint64_t egress_buffer_bytes = 0;  // 0: the port buffer's size.
+  Duration release_quantum = ShapingOptions().release_quantum;
+  uint64_t seed = 1;
+  Impairments impairments;  // The initial ones, without partitions.
+};
+
+struct ClusterConfig {
+  std::string key_file = "cluster.key";
+  // Defaults for the hosts.
+  double link_mbps = 10'000;
+  double ingress_limit_mbps = 0;
+  std::string data_directory = "/var/lib/coflow";
+  std::string socket_path = "/run/coflow/coflowd.sock";
+  std::string metrics_address;  // Empty: no metrics server.
+
+  uint32_t io_thread_count = 2;  // `io_threads` in the file.
+  // The file sets mtu, port_buffer_bytes, socket_buffer_bytes (the requested size), initial_rtt,
+  // the quotas, the retentions and `transport`. BuildNodeOptions fills in the rest.
+  NodeOptions node;
+  ShapingConfig shaping;
+  std::vector<HostConfig> hosts;  // In file order.
+
+  // Relative paths start here: the directory of the loaded file. Not written.
+  std::filesystem::path base_directory;
+
+  // By name (in any letter case) or by decimal id. Errors are kNotFound.
+  [[nodiscard]] Result<HostId> FindHostId(std::string_view name_or_id) const;
+  // The host with inherited values filled in and paths joined to base_directory.
+  [[nodiscard]] Result<HostConfig> GetEffectiveHost(HostId id) const;
+  [[nodiscard]] std::filesystem::path GetKeyFilePath() const { return base_directory / key_file; }
+};
+
+// Errors start with "<file>:<line>: ".
+Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path);
+Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::filesystem::path& path);
+
+// Omits values that equal their defaults.
+std::string FormatClusterConfig(const ClusterConfig& config);
+// Validates `config`, then replaces the file atomically.
+Result<> SaveClusterConfig(const ClusterConfig& config, const std::filesystem::path& path);
+
+std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config);
+// The caller still sets boot_id, clock_id, and socket_buffer_bytes from Link::GetReceiveCapacity.
+Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host);
+
+using WarningLogger = std::function<void(std::string_view)>;
+
+// Loads the key file and resolves host names, which can block: on a reload, call it off the event
+// loop. A name that does not resolve is a warning; that peer is reachable once it has greeted.
+Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, const WarningLogger& log_warning);
+// Calls BuildLinkPeers. The link binds the host's own address.
+Result<LinkOptions> BuildLinkOptions(const ClusterConfig& config, HostId host, BootId boot_id,
+                                     WarningLogger log_warning);
+
+}  // namespace coflow

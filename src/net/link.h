@@ -1,0 +1,128 @@
+// The daemon's datagram link. One thread, the event loop, calls every method:
+//
+//   link = OpenLink(options);  link->Attach(epoll_descriptor, kLinkToken);
+//   loop:
+//     wait for events until min(node_timeout, link_timeout)
+//     link->Receive(now, an event had kLinkToken, [&](const ReceivedDatagram& datagram) {
+//       node.HandleDatagram(now, datagram.peer, datagram.boot_id, datagram.plaintext); });
+//     node_timeout = node.Poll(now);
+//     link_timeout = link->Flush(Clock::now());
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "absl/functional/function_ref.h"
+#include "net/address.h"
+#include "net/impairments.h"
+#include "net/keyring.h"
+#include "net/port.h"
+#include "protocol/environment.h"
+
+namespace coflow {
+
+// X(name, help) for each monotonic counter of a link.
+#define COFLOW_LINK_COUNTERS(X)                                                                 \
+  X(link_datagrams_sent, "Datagrams that the kernel accepted")                                  \
+  X(link_bytes_sent, "UDP payload bytes that the kernel accepted")                              \
+  X(link_datagrams_received, "Datagrams read from the socket")                                  \
+  X(link_bytes_received, "UDP payload bytes read from the socket")                              \
+  X(link_send_calls, "Send system calls")                                                       \
+  X(link_receive_calls, "Receive system calls")                                                 \
+  X(link_offloaded_batches, "Batches that an I/O thread sent or received")                      \
+  X(link_unauthenticated_datagrams, "Datagrams dropped for a bad envelope, key or host")        \
+  X(link_socket_receive_drops, "Packets that the kernel dropped at the receive socket")         \
+  X(link_socket_send_drops, "Datagrams dropped because the send buffer was full")               \
+  X(link_send_errors, "Datagrams dropped for a send error or an unknown address")               \
+  X(link_oversize_errors, "Datagrams dropped because they exceed the path MTU (EMSGSIZE)")      \
+  X(link_egress_port_drops, "Shaping: datagrams tail-dropped at the host's egress port")        \
+  X(link_ingress_port_drops, "Shaping: datagrams tail-dropped at the port that faces the host") \
+  X(link_impairment_drops, "Shaping: datagrams dropped by loss, the path MTU or a partition")
+
+struct LinkCounters {
+#define COFLOW_DECLARE_COUNTER(name, help) uint64_t name = 0;
+  COFLOW_LINK_COUNTERS(COFLOW_DECLARE_COUNTER)
+#undef COFLOW_DECLARE_COUNTER
+};
+
+// The part of the options that can change at run time.
+struct LinkPeers {
+  // Indexed by HostId. Absent: not in the cluster. Port 0: a member whose name did not resolve.
+  std::vector<std::optional<SocketAddress>> addresses;
+  Keyring keyring;
+};
+
+struct ShapingOptions {
+  PortOptions egress;
+  PortOptions ingress;
+  // A backlogged port releases datagrams in batches, each at most this late.
+  Duration release_quantum = std::chrono::microseconds(250);
+  uint64_t seed = 1;
+  Impairments impairments;
+};
+
+struct SocketCalls;
+
+struct LinkOptions {
+  HostId host = 0;
+  BootId boot_id = 0;  // Must be random: the sending key is derived from it.
+  SocketAddress bind_address;
+  LinkPeers peers;
+  uint32_t mtu = 1500;
+  uint64_t socket_buffer_bytes = 4 << 20;  // Requested, for each direction.
+  // 0: none; 1: for receiving; 2: and for sending. Threads start only when the link is busy.
+  uint32_t io_thread_count = 2;
+  std::optional<ShapingOptions> shaping;
+  // Called rarely, from any thread.
+  std::function<void(std::string_view)> log_warning;
+  SocketCalls* socket_calls = nullptr;  // For tests; null for the kernel's.
+};
+
+struct ReceivedDatagram {
+  HostId peer = kUnknownHost;
+  BootId boot_id = 0;
+  Bytes plaintext;  // Valid until the handler returns.
+  uint8_t dscp = 0;
+  SocketAddress source;
+  Time arrival;  // Set only for the shaped link.
+};
+
+class Link {
+ public:
+  using Handler = absl::FunctionRef<void(const ReceivedDatagram&)>;
+
+  // Sends what was flushed to I/O threads, and stops them.
+  virtual ~Link() = default;
+
+  // Adds the link's descriptors to an epoll set, level-triggered, with data.u64 = `token`. The link
+  // changes them later, as work moves between threads. Call once, before Receive.
+  virtual Result<> Attach(int epoll_descriptor, uint64_t token) = 0;
+
+  // Passes a bounded number of authenticated datagrams to `handler`, which may call the three
+  // datagram methods. Call in every iteration; it costs no system call unless `is_readable`.
+  virtual void Receive(Time now, bool is_readable, Handler handler) = 0;
+
+  // As in Environment.
+  virtual MutableBytes ReserveDatagram() = 0;
+  virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
+  virtual void AdoptSourceAddress(HostId peer) = 0;
+
+  // Sends what was committed. Returns when the next iteration is due at the latest, or kNever.
+  virtual Time Flush(Time now) = 0;
+
+  // An adopted address stays in use unless the peer's configured address changed.
+  virtual void SetPeers(LinkPeers peers) = 0;
+  // Replaces all impairments. Fails unless the link is shaped.
+  virtual Result<> SetImpairments(const Impairments& impairments) = 0;
+
+  [[nodiscard]] virtual LinkCounters GetCounters() const = 0;
+  // For NodeOptions::socket_buffer_bytes.
+  [[nodiscard]] virtual uint64_t GetReceiveCapacity() const = 0;
+  [[nodiscard]] virtual SocketAddress GetBoundAddress() const = 0;
+};
+
+// Binds the socket. The link is shaped if `options.shaping` is set.
+Result<std::unique_ptr<Link>> OpenLink(LinkOptions options);
+
+}  // namespace coflow
