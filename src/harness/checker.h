@@ -1,0 +1,30 @@
+// Checks the promises P1 to P4 against the summary of a history.
+#pragma once
+
+#include "harness/ledger.h"
+
+namespace coflow {
+
+inline constexpr Duration kConvergenceLimit = std::chrono::milliseconds(200);
+
+struct CheckOptions {
+  // Too little progress: a smaller share of the coflows completed, of all or of those that started
+  // after the last heal. Applies to sets of at least 20 coflows.
+  double min_complete_share = 0.02;
+  double min_complete_share_with_faults = 0.1;
+};
+
+struct Verdict {
+  Violations violations;
+  std::optional<Duration> convergence_max;  // From a heal to one priority; absent without faults.
+  Duration split_priority_max{};            // The same, also from a demotion.
+  uint64_t stalled_watcher_count = 0;       // Late notices to watchers that were not running.
+  uint64_t excused_read_failure_count = 0;  // Explicit errors after two hosts lost their state.
+  uint64_t unread_complete_count = 0;       // Complete, but a failed receiver's job never read it.
+  std::vector<bool> touches_fault;          // By CoflowIndex: a host failed during its lifetime.
+};
+
+Verdict CheckPromises(const Trace& trace, const RunSummary& summary,
+                      const CheckOptions& options = {});
+
+}  // namespace coflow

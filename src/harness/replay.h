@@ -1,0 +1,132 @@
+// The job that replays a trace, for some or all hosts. Sans-IO and single-threaded: a driver calls
+// Poll at the time that Poll last returned, and after any other method.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <queue>
+#include <tuple>
+
+#include "harness/content.h"
+#include "harness/history.h"
+
+namespace coflow {
+
+struct ReplayRequest {
+  uint64_t id = 0;  // Nonzero; pass it to the Replay with the reply.
+  HostId host = 0;
+  CoflowIndex coflow = 0;
+};
+
+// The asynchronous clients of the local hosts. Methods must not call back into the Replay. As in
+// the client library, an implementation repeats unfinished requests after a daemon restart, and
+// raises at_risk from its own timer.
+class ReplayClient {
+ public:
+  virtual ~ReplayClient() = default;
+
+  virtual Time GetTime() = 0;
+  virtual Result<CoflowSpec> CreateSpec(HostId host, const CoflowOptions& options) = 0;
+  // The lead is local: hosts of other Replay objects need `spec`, through their HandleSpec.
+  virtual void PublishSpec(CoflowIndex /*coflow*/, const CoflowSpec& /*spec*/) {}
+
+  // Replies go to HandleUpdate.
+  virtual void Open(const ReplayRequest& request, const CoflowSpec& spec,
+                    std::vector<ExpectedFlow> flows) = 0;
+  virtual void Watch(const ReplayRequest& request, const CoflowSpec& spec) = 0;
+  // Replies go to HandleResult.
+  virtual void Send(const ReplayRequest& request, const CoflowSpec& spec, FlowId flow_id,
+                    HostId receiver, FlowContent content) = 0;
+  virtual void Release(const ReplayRequest& request, const CoflowSpec& spec) = 0;
+  // The reply goes through VerifyRead to HandleRead.
+  virtual void Read(const ReplayRequest& request, const CoflowSpec& spec) = 0;
+};
+
+struct ReplayOptions {
+  uint64_t seed = 1;
+  Time origin;                    // Run time 0, on the clock of ReplayClient::GetTime.
+  std::vector<bool> local_hosts;  // Indexed by HostId. Empty: all.
+  // Adds a watcher on a second host, repeats failed reads, and delays a quarter of the reads and
+  // of the releases by up to `max_delay`, so that acknowledged data must outlive crashes.
+  bool expect_faults = false;
+  Duration max_delay = std::chrono::seconds(2);
+};
+
+class Replay {
+ public:
+  // The references must outlive the replay.
+  Replay(const Trace& trace, ReplayOptions options, ReplayClient& client, EventSink& sink);
+
+  // Issues the requests that are due. Returns the next time to call it, or kNever.
+  Time Poll();
+  // Whether every coflow has started, and no request is scheduled or unfinished.
+  [[nodiscard]] bool IsIdle() const;
+
+  // `time` is when the reply reached the job. Replies to a stopped client are ignored.
+  void HandleUpdate(Time time, uint64_t request_id, const Result<StatusUpdate>& update);
+  void HandleResult(Time time, uint64_t request_id, const Result<>& result);
+  void HandleRead(Time time, uint64_t request_id, const Result<ReadSummary>& summary);
+  // Starts the local part of a coflow whose lead is elsewhere. `start` is the coflow's start on the
+  // local clock. Repetitions are ignored.
+  void HandleSpec(CoflowIndex coflow, const CoflowSpec& spec, Time start);
+
+  // The job on `host` dies. It opens no coflow until StartClient, which repeats its unfinished
+  // requests and issues those that became due.
+  void StopClient(HostId host);
+  void StartClient(HostId host);
+
+  // To continue the run of an earlier process: pass each event of its history to RestoreEvent, then
+  // each spec that it knew to HandleSpec. Finished requests are not repeated.
+  void RestoreEvent(const Event& event);
+
+ private:
+  enum class Action : uint8_t { kOpen, kWatch, kSend, kRead, kRelease, kSendReadyFlows };
+  struct Task {
+    Action action = Action::kOpen;
+    bool is_retry = false;
+    uint8_t attempt = 0;
+    HostId host = 0;
+    CoflowIndex coflow = 0;
+    uint32_t flow = 0;
+  };
+  struct Timer {
+    Time time;
+    uint64_t sequence = 0;
+    Task task;
+    bool operator<(const Timer& other) const {
+      return std::tie(other.time, other.sequence) < std::tie(time, sequence);
+    }
+  };
+  struct LiveCoflow {
+    CoflowSpec spec;
+    Time start;
+    uint32_t task_count = 0;
+  };
+  using TaskKey = std::tuple<Action, HostId, CoflowIndex, uint32_t>;
+
+  [[nodiscard]] bool IsLocal(HostId host) const;
+  [[nodiscard]] std::vector<ExpectedFlow> ListFlows(CoflowIndex coflow) const;
+  [[nodiscard]] Duration DrawDelay(const Task& task) const;
+  void OpenCoflow(CoflowIndex coflow);
+  void ScheduleReads(CoflowIndex coflow);
+  void Schedule(Time time, const Task& task);
+  void SendReadyFlows(Time now, Task task);
+  void IssueTask(Task task);
+  void FinishTask(CoflowIndex coflow);
+  Event MakeEvent(Time time, EventKind kind, const Task& task) const;
+
+  const Trace& trace_;
+  ReplayOptions options_;
+  ReplayClient& client_;
+  EventSink& sink_;
+  CoflowIndex next_coflow_ = 0;
+  uint64_t next_sequence_ = 1;
+  std::vector<bool> has_spec_;
+  std::priority_queue<Timer> timers_;
+  absl::flat_hash_map<CoflowIndex, LiveCoflow> live_coflows_;
+  absl::flat_hash_map<uint64_t, Task> requests_;
+  absl::flat_hash_map<HostId, std::vector<Task>> stopped_clients_;
+  absl::flat_hash_map<TaskKey, bool> restored_tasks_;  // The value: whether it finished.
+};
+
+}  // namespace coflow

@@ -1,0 +1,31 @@
+// The result of `sim` and `bench`. docs/benchmarking.md lists the keys.
+//
+//   Ledger ledger(trace);                       // Optionally behind a HistoryWriter.
+//   Replay replay(trace, options, client, ledger);
+//   ...
+//   auto result = BuildResult(workload, trace, ledger.Finish(end_time), totals);
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "harness/checker.h"
+
+namespace coflow {
+
+// Sums over all hosts and incarnations.
+struct TransportTotals {
+  uint64_t data_datagrams = 0;
+  uint64_t control_datagrams = 0;
+  uint64_t dropped_datagrams = 0;  // At ports and sockets; injected loss excluded.
+  std::optional<Duration> daemon_cpu;
+};
+
+// The caller may add keys.
+nlohmann::ordered_json BuildResult(const WorkloadOptions& workload, const Trace& trace,
+                                   const RunSummary& summary, const TransportTotals& totals,
+                                   const CheckOptions& check_options = {});
+
+// A few lines for a terminal.
+std::string FormatResult(const nlohmann::ordered_json& result);
+
+}  // namespace coflow

@@ -1,0 +1,78 @@
+// A workload: coflows and their flows, in a canonical order. See docs/benchmarking.md.
+#pragma once
+
+#include <filesystem>
+#include <iosfwd>
+#include <span>
+#include <vector>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+inline constexpr uint32_t kMaxTraceHostCount = 65'535;
+inline constexpr uint64_t kMaxTraceRowCount = 200'000'000;
+inline constexpr uint32_t kMaxTraceCoflowCount = 10'000'000;
+inline constexpr Duration kMaxTraceStart = std::chrono::hours(24 * 7);
+
+// A position in Trace::coflows; also the `id` in the coflow's spec.
+using CoflowIndex = uint32_t;
+
+// A flow's id is its index within its coflow.
+struct TraceFlow {
+  uint64_t bytes = 0;
+  uint32_t ready_us = 0;  // Relative to the coflow's start.
+  HostId sender = 0;
+  HostId receiver = 0;
+
+  bool operator==(const TraceFlow&) const = default;
+};
+
+struct TraceCoflow {
+  uint64_t label = 0;  // The `coflow` column.
+  Duration start{};    // Relative to the start of the run.
+  Duration timeout{};
+  uint32_t weight = 1;
+  uint32_t flow_count = 0;
+  uint64_t first_flow = 0;  // Repeated coflows share their flows.
+  // Derived by Trace::Normalize.
+  uint64_t total_bytes = 0;
+  uint32_t receiver_count = 0;
+  HostId lead = 0;  // The sole sender of a one-to-many coflow, or else one receiver.
+
+  [[nodiscard]] Duration GetDeadline() const { return start + timeout; }
+  [[nodiscard]] bool IsBulk() const { return timeout > kBulkTimeout; }
+};
+
+struct Trace {
+  uint32_t host_count = 0;
+  std::vector<TraceCoflow> coflows;  // Sorted by start, then label.
+  std::vector<TraceFlow> flows;      // Within a coflow: by ready_us, sender, receiver and bytes.
+
+  // Appends a coflow of at least one flow. Call Normalize after the last one.
+  void AddCoflow(Duration start, Duration timeout, uint32_t weight,
+                 std::span<const TraceFlow> coflow_flows);
+  // Sorts the coflows and flows, and fills the derived fields.
+  void Normalize();
+  // Repeats the coflows that are not bulk, without copying flows, so that arrivals last `duration`.
+  Result<> Repeat(Duration duration);
+
+  [[nodiscard]] std::span<const TraceFlow> GetFlows(CoflowIndex index) const {
+    return std::span(flows).subspan(coflows[index].first_flow, coflows[index].flow_count);
+  }
+  [[nodiscard]] uint64_t CountFlows() const;
+  [[nodiscard]] Duration GetLastStart() const;
+  [[nodiscard]] Duration GetLastDeadline() const;
+  // Equal for equal workloads, on any machine.
+  [[nodiscard]] uint64_t ComputeFingerprint() const;
+};
+
+// Errors name the file, the line and the cause.
+Result<Trace> ReadTrace(const std::filesystem::path& path, uint32_t host_count);
+Result<Trace> ParseTrace(std::istream& input, std::string_view name, uint32_t host_count);
+void WriteTrace(const Trace& trace, std::ostream& output);
+
+// The bytes that a flow occupies on the wire, at an MTU of 1,500.
+uint64_t EstimateWireBytes(uint64_t payload_bytes);
+
+}  // namespace coflow
