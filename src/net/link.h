@@ -22,6 +22,9 @@
 
 namespace coflow {
 
+inline constexpr uint32_t kMinMtu = 576;
+inline constexpr uint32_t kMaxMtu = 65535;
+
 // X(name, help) for each monotonic counter of a link.
 #define COFLOW_LINK_COUNTERS(X)                                                                 \
   X(link_datagrams_sent, "Datagrams that the kernel accepted")                                  \

@@ -1,0 +1,121 @@
+#include "net/datagram_receiver.h"
+
+#include <netinet/udp.h>
+
+#include <cstring>
+
+namespace coflow {
+namespace {
+
+// Holds any UDP payload, coalesced or not. Pages are touched only as far as messages reach. The odd
+// cache line keeps the buffers' first lines in different cache sets.
+constexpr size_t kBufferBytes = 65536 + 64;
+
+template <typename T>
+T ReadControl(const cmsghdr* control) {
+  T value{};
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+DatagramReceiver::DatagramReceiver(const UdpSocket& socket, HostId host)
+    : socket_(socket),
+      opener_(host),
+      buffers_(std::make_unique_for_overwrite<std::byte[]>(kMessageCount * kBufferBytes)) {
+  for (size_t index = 0; index < kMessageCount; ++index) ResetMessage(index);
+}
+
+void DatagramReceiver::ResetMessage(size_t index) {
+  MessageStorage& storage = storage_[index];
+  storage.vector = {buffers_.get() + index * kBufferBytes, kBufferBytes};
+  headers_[index].msg_hdr = {.msg_name = &storage.address,
+                             .msg_namelen = sizeof storage.address,
+                             .msg_iov = &storage.vector,
+                             .msg_iovlen = 1,
+                             .msg_control = storage.control,
+                             .msg_controllen = sizeof storage.control};
+}
+
+void DatagramReceiver::SetPeers(const LinkPeers& peers) {
+  const std::lock_guard lock(mutex_);
+  pending_peers_ = peers;
+}
+
+void DatagramReceiver::ApplyPendingPeers() {
+  const std::lock_guard lock(mutex_);
+  if (!pending_peers_) return;
+  std::vector<bool> is_member;
+  for (const auto& address : pending_peers_->addresses) is_member.push_back(address.has_value());
+  opener_.Configure(std::move(pending_peers_->keyring), is_member);
+  pending_peers_.reset();
+}
+
+bool DatagramReceiver::ReceiveBatch(Link::Handler handler) {
+  call_count_.Add(1);
+  const int count =
+      socket_.GetCalls().ReceiveMessages(socket_.GetDescriptor(), headers_.data(), kMessageCount);
+  if (count <= 0) return true;
+
+  ApplyPendingPeers();
+  const Time now = Clock::now();
+  wall_clock_offset_.reset();
+  size_t byte_count = 0;
+  for (int index = 0; index < count; ++index) {
+    byte_count += headers_[index].msg_len;
+    OpenMessage(index, now, handler);
+    ResetMessage(index);
+  }
+  byte_count_.Add(byte_count);
+  load_.Record(now, count, byte_count);
+  return static_cast<size_t>(count) < kMessageCount;
+}
+
+void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler) {
+  msghdr& header = headers_[index].msg_hdr;
+  MutableBytes bytes(buffers_.get() + index * kBufferBytes, headers_[index].msg_len);
+  ReceivedDatagram datagram{.source = ConvertFromSockaddr(storage_[index].address), .arrival = now};
+  size_t segment_bytes = bytes.size();
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
+      datagram.dscp = ReadControl<uint8_t>(control) >> 2;
+    } else if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      segment_bytes = std::max(1, ReadControl<int>(control));
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      // The timestamp is on the wall clock. A step of that clock distorts only the datagrams that
+      // are in the socket at the time, and the shaped port clamps their arrival times.
+      if (!wall_clock_offset_) {
+        wall_clock_offset_ =
+            std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+      }
+      const auto timestamp = ReadControl<timespec>(control);
+      datagram.arrival = std::min(now, Time(std::chrono::seconds(timestamp.tv_sec) +
+                                            Duration(timestamp.tv_nsec) - *wall_clock_offset_));
+    }
+  }
+  do {
+    const MutableBytes segment = bytes.first(std::min(segment_bytes, bytes.size()));
+    bytes = bytes.subspan(segment.size());
+    datagram_count_.Add(1);
+    const std::optional<OpenedEnvelope> envelope = opener_.Open(segment);
+    if (!envelope) {
+      unauthenticated_count_.Add(1);
+      continue;
+    }
+    datagram.peer = envelope->peer;
+    datagram.boot_id = envelope->boot_id;
+    datagram.plaintext = envelope->plaintext;
+    handler(datagram);
+  } while (!bytes.empty());
+}
+
+void DatagramReceiver::AddCounters(LinkCounters& counters) const {
+  counters.link_datagrams_received += datagram_count_.Get();
+  counters.link_bytes_received += byte_count_.Get();
+  counters.link_receive_calls += call_count_.Get();
+  counters.link_unauthenticated_datagrams += unauthenticated_count_.Get();
+}
+
+}  // namespace coflow

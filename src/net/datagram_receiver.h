@@ -1,0 +1,53 @@
+// Reads datagrams from the kernel and opens their envelopes.
+#pragma once
+
+#include <mutex>
+
+#include "net/envelope.h"
+#include "net/load_meter.h"
+#include "net/udp_socket.h"
+
+namespace coflow {
+
+// One thread at a time may call ReceiveBatch and IsBusy; any thread may call the rest.
+class DatagramReceiver {
+ public:
+  DatagramReceiver(const UdpSocket& socket, HostId host);
+
+  void SetPeers(const LinkPeers& peers);
+  // Makes one system call. Returns true if it emptied the socket.
+  bool ReceiveBatch(Link::Handler handler);
+  [[nodiscard]] bool IsBusy(Time now) const { return load_.IsBusy(now); }
+  void AddCounters(LinkCounters& counters) const;
+
+ private:
+  static constexpr size_t kMessageCount = 16;
+
+  struct MessageStorage {
+    sockaddr_in address;
+    iovec vector;
+    alignas(cmsghdr) std::byte control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
+  };
+
+  void ResetMessage(size_t index);
+  void ApplyPendingPeers();
+  void OpenMessage(size_t index, Time now, Link::Handler handler);
+
+  const UdpSocket& socket_;
+  EnvelopeOpener opener_;
+  LoadMeter load_{std::chrono::microseconds(1)};
+  std::unique_ptr<std::byte[]> buffers_;
+  std::array<mmsghdr, kMessageCount> headers_{};
+  std::array<MessageStorage, kMessageCount> storage_{};
+  std::optional<Duration> wall_clock_offset_;  // Of the current batch.
+
+  std::mutex mutex_;
+  std::optional<LinkPeers> pending_peers_;
+
+  SharedCounter datagram_count_;
+  SharedCounter byte_count_;
+  SharedCounter call_count_;
+  SharedCounter unauthenticated_count_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,214 @@
+#include "net/datagram_sender.h"
+
+#include <fmt/format.h>
+#include <netinet/udp.h>
+#include <poll.h>
+
+#include <cstring>
+
+namespace coflow {
+namespace {
+
+// The kernel's limits on one segmented send: UDP_MAX_SEGMENTS, and the size of an IPv4 packet.
+constexpr size_t kMaxSegmentCount = 64;
+constexpr size_t kMaxRunBytes = 65535 - kIpUdpBytes;
+constexpr size_t kFullRunsPerBatch = 2;
+constexpr size_t kMessagesPerCall = 64;
+constexpr std::chrono::milliseconds kSendBufferTimeout{1};
+
+// The storage that one mmsghdr points to.
+struct MessageStorage {
+  sockaddr_in address;
+  iovec vector;
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(uint16_t))];
+};
+
+template <typename T>
+void AppendControl(msghdr& header, int level, int type, T value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<std::byte*>(header.msg_control) +
+                                             header.msg_controllen);
+  control->cmsg_len = CMSG_LEN(sizeof value);
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+}  // namespace
+
+SendBatch::SendBatch(size_t max_datagram_bytes)
+    : max_datagram_bytes_(max_datagram_bytes),
+      capacity_bytes_(kFullRunsPerBatch * (kMaxRunBytes / max_datagram_bytes) * max_datagram_bytes),
+      bytes_(std::make_unique_for_overwrite<std::byte[]>(capacity_bytes_)) {
+  runs_.reserve(kMaxRunCount);
+}
+
+bool SendBatch::IsFull() const {
+  return runs_.size() == kMaxRunCount || used_bytes_ + max_datagram_bytes_ > capacity_bytes_;
+}
+
+MutableBytes SendBatch::ReservePlaintext() {
+  return {bytes_.get() + used_bytes_ + kEnvelopeHeaderBytes, max_datagram_bytes_ - kEnvelopeBytes};
+}
+
+void SendBatch::Commit(const Route& route, size_t plaintext_bytes,
+                       std::optional<uint32_t> corrupted_bit) {
+  const auto size = static_cast<uint32_t>(plaintext_bytes + kEnvelopeBytes);
+  const auto can_extend = [&](const Run& run) {
+    return run.route == route && size <= run.segment_bytes && !corrupted_bit &&
+           !run.corrupted_bit && run.total_bytes % run.segment_bytes == 0 &&
+           run.total_bytes + size <= std::min(kMaxRunBytes, kMaxSegmentCount * run.segment_bytes);
+  };
+  if (!runs_.empty() && can_extend(runs_.back())) {
+    runs_.back().total_bytes += size;
+  } else {
+    runs_.push_back({route, static_cast<uint32_t>(used_bytes_), size, size, corrupted_bit});
+  }
+  used_bytes_ += size;
+}
+
+void SendBatch::Clear() {
+  runs_.clear();
+  used_bytes_ = 0;
+}
+
+DatagramSender::DatagramSender(const UdpSocket& socket, HostId host, BootId boot_id,
+                               const ClusterKey& key)
+    : socket_(socket),
+      sealer_(host, boot_id, key),
+      uses_segmentation_(socket.SupportsSegmentation()) {}
+
+void DatagramSender::Send(SendBatch& batch) {
+  messages_.clear();
+  for (const SendBatch::Run& run : batch.GetRuns()) {
+    const Message message{run.route, batch.GetBytes(run), run.segment_bytes};
+    if (run.route.address.port == 0) {
+      RecordDrop(message, EDESTADDRREQ);
+      continue;
+    }
+    if (!Seal(message)) {
+      RecordDrop(message, EKEYEXPIRED);
+      continue;
+    }
+    if (const std::optional<uint32_t> bit = run.corrupted_bit) {
+      message.bytes[*bit / 8] ^= std::byte{1} << (*bit % 8);
+    }
+    if (uses_segmentation_) {
+      messages_.push_back(message);
+      continue;
+    }
+    for (size_t index = 0; index < message.GetDatagramCount(); ++index) {
+      messages_.push_back({run.route, message.GetDatagram(index), run.segment_bytes});
+    }
+  }
+  SendMessages(messages_);
+  batch.Clear();
+}
+
+bool DatagramSender::Seal(const Message& message) {
+  for (size_t index = 0, count = message.GetDatagramCount(); index < count; ++index) {
+    if (!sealer_.Seal(message.route.peer, message.GetDatagram(index))) return false;
+  }
+  return true;
+}
+
+int DatagramSender::SendPrefix(std::span<const Message> messages) {
+  std::array<mmsghdr, kMessagesPerCall> headers;
+  std::array<MessageStorage, kMessagesPerCall> storage;
+  const size_t count = std::min(messages.size(), kMessagesPerCall);
+  for (size_t index = 0; index < count; ++index) {
+    const Message& message = messages[index];
+    storage[index] = {ConvertToSockaddr(message.route.address),
+                      {message.bytes.data(), message.bytes.size()}};
+    msghdr& header = headers[index].msg_hdr;
+    header = {.msg_name = &storage[index].address,
+              .msg_namelen = sizeof(sockaddr_in),
+              .msg_iov = &storage[index].vector,
+              .msg_iovlen = 1,
+              .msg_control = storage[index].control};
+    AppendControl<int>(header, IPPROTO_IP, IP_TOS, message.route.dscp << 2);
+    if (message.bytes.size() > message.segment_bytes) {
+      AppendControl<uint16_t>(header, SOL_UDP, UDP_SEGMENT, message.segment_bytes);
+    }
+  }
+  call_count_.Add(1);
+  const int sent_count =
+      socket_.GetCalls().SendMessages(socket_.GetDescriptor(), headers.data(), count);
+  if (sent_count < 0) return -errno;
+  for (const Message& message : messages.first(sent_count)) {
+    datagram_count_.Add(message.GetDatagramCount());
+    byte_count_.Add(message.bytes.size());
+  }
+  has_waited_for_buffer_ = false;
+  return sent_count;
+}
+
+// sendmmsg reports an error only for its first message, so the call after a short count finds it.
+void DatagramSender::SendMessages(std::span<const Message> messages) {
+  while (!messages.empty()) {
+    const int result = SendPrefix(messages);
+    if (result > 0) {
+      messages = messages.subspan(result);
+      continue;
+    }
+    const int error = -result;
+    if (error == EAGAIN && !has_waited_for_buffer_) {
+      has_waited_for_buffer_ = true;
+      socket_.Wait(POLLOUT, kSendBufferTimeout);
+      continue;
+    }
+    const Message& message = messages.front();
+    if (message.GetDatagramCount() > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
+      SendSegmentsSeparately(message, error);
+    } else {
+      RecordDrop(message, error);
+    }
+    messages = messages.subspan(1);
+  }
+}
+
+// Some kernels also report a segment above the MTU as EINVAL. Offload is therefore at fault only if
+// the same datagrams can be sent without it.
+void DatagramSender::SendSegmentsSeparately(const Message& message, int error) {
+  std::array<Message, kMaxSegmentCount> datagrams;
+  const size_t count = message.GetDatagramCount();
+  for (size_t index = 0; index < count; ++index) {
+    datagrams[index] = {message.route, message.GetDatagram(index), message.segment_bytes};
+  }
+  const uint64_t previous_datagram_count = datagram_count_.Get();
+  SendMessages(std::span(datagrams).first(count));
+  if (uses_segmentation_ && datagram_count_.Get() - previous_datagram_count == count) {
+    uses_segmentation_ = false;
+    socket_.LogWarning(
+        fmt::format("UDP segmentation offload failed for {} ({}) and is now disabled",
+                    FormatAddress(message.route.address), std::strerror(error)));
+  }
+}
+
+void DatagramSender::RecordDrop(const Message& message, int error) {
+  const bool is_buffer_full = error == EAGAIN || error == ENOBUFS;
+  SharedCounter& counter = is_buffer_full      ? buffer_drop_count_
+                           : error == EMSGSIZE ? oversize_count_
+                                               : error_count_;
+  counter.Add(message.GetDatagramCount());
+  auto is_logged = logged_errors_[error % logged_errors_.size()];
+  if (is_logged) return;
+  is_logged = true;
+  socket_.LogWarning(fmt::format(
+      "dropped a {}-byte IP packet for host {} at {}: {}; further such errors are only counted",
+      std::min(message.bytes.size(), message.segment_bytes) + kIpUdpBytes, message.route.peer,
+      FormatAddress(message.route.address),
+      error == EKEYEXPIRED ? "the envelope counter is exhausted until the daemon restarts"
+                           : std::strerror(error)));
+}
+
+void DatagramSender::AddCounters(LinkCounters& counters) const {
+  counters.link_datagrams_sent += datagram_count_.Get();
+  counters.link_bytes_sent += byte_count_.Get();
+  counters.link_send_calls += call_count_.Get();
+  counters.link_socket_send_drops += buffer_drop_count_.Get();
+  counters.link_oversize_errors += oversize_count_.Get();
+  counters.link_send_errors += error_count_.Get();
+}
+
+}  // namespace coflow

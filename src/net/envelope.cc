@@ -1,0 +1,112 @@
+#include "net/envelope.h"
+
+#include <sodium.h>
+
+#include <bit>
+#include <cstring>
+
+namespace coflow {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint8_t kEnvelopeVersion = 1;
+constexpr size_t kCounterBytes = 6;
+constexpr char kDerivationContext[crypto_generichash_blake2b_PERSONALBYTES + 1] =
+    "coflow-envelope1";
+
+// The first 11 bytes of the header. They select the key, which authenticates them.
+struct [[gnu::packed]] Origin {
+  uint8_t version_and_key_id;
+  HostId host;
+  BootId boot_id;
+};
+static_assert(sizeof(Origin) + kCounterBytes == kEnvelopeHeaderBytes);
+
+Origin MakeOrigin(uint8_t key_id, HostId host, BootId boot_id) {
+  return {static_cast<uint8_t>(kEnvelopeVersion << 4 | key_id), host, boot_id};
+}
+
+void DeriveKey(const ClusterKey& cluster_key, const Origin& origin, GcmKey& key) {
+  GcmSecret secret;
+  crypto_generichash_blake2b_salt_personal(
+      secret.data(), secret.size(), reinterpret_cast<const uint8_t*>(&origin), sizeof origin,
+      cluster_key.secret.data(), cluster_key.secret.size(), nullptr,
+      reinterpret_cast<const uint8_t*>(kDerivationContext));
+  key.SetSecret(secret);
+}
+
+// The nonce authenticates the rest of the header, and the destination, which is not sent.
+GcmNonce MakeNonce(Bytes datagram, HostId destination) {
+  GcmNonce nonce{};
+  std::memcpy(nonce.data(), datagram.data() + sizeof(Origin), kCounterBytes);
+  std::memcpy(nonce.data() + kCounterBytes, &destination, sizeof destination);
+  return nonce;
+}
+
+MutableBytes GetBody(MutableBytes datagram) {
+  return datagram.subspan(kEnvelopeHeaderBytes, datagram.size() - kEnvelopeBytes);
+}
+
+}  // namespace
+
+EnvelopeSealer::EnvelopeSealer(HostId host, BootId boot_id, const ClusterKey& key,
+                               uint64_t first_counter)
+    : host_(host), boot_id_(boot_id), counter_(first_counter) {
+  SetKey(key);
+}
+
+void EnvelopeSealer::SetKey(const ClusterKey& key) {
+  key_id_ = key.id;
+  DeriveKey(key, MakeOrigin(key_id_, host_, boot_id_), key_);
+}
+
+bool EnvelopeSealer::Seal(HostId destination, MutableBytes datagram) {
+  if (counter_ > kMaxEnvelopeCounter) return false;
+  const Origin origin = MakeOrigin(key_id_, host_, boot_id_);
+  std::memcpy(datagram.data(), &origin, sizeof origin);
+  std::memcpy(datagram.data() + sizeof origin, &counter_, kCounterBytes);
+  ++counter_;
+  key_.Encrypt(MakeNonce(datagram, destination), GetBody(datagram), datagram.last<kGcmTagBytes>());
+  return true;
+}
+
+void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member) {
+  if (keyring.keys != keyring_.keys) peers_.clear();
+  keyring_ = std::move(keyring);
+  peers_.resize(is_member.size());
+  for (size_t host = 0; host < peers_.size(); ++host) peers_[host].is_member = is_member[host];
+}
+
+std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
+  if (datagram.size() < kEnvelopeBytes) return std::nullopt;
+  Origin origin{};
+  std::memcpy(&origin, datagram.data(), sizeof origin);
+  const uint8_t key_id = origin.version_and_key_id % kKeyIdCount;
+  if (origin.version_and_key_id >> 4 != kEnvelopeVersion || origin.boot_id == 0 ||
+      origin.host >= peers_.size() || !peers_[origin.host].is_member) {
+    return std::nullopt;
+  }
+
+  Peer& peer = peers_[origin.host];
+  const bool is_cached = peer.boot_id == origin.boot_id && peer.key_id == key_id;
+  if (!is_cached) {
+    const ClusterKey* cluster_key = keyring_.FindKey(key_id);
+    if (cluster_key == nullptr) return std::nullopt;
+    if (!candidate_key_) candidate_key_ = std::make_unique<GcmKey>();
+    DeriveKey(*cluster_key, origin, *candidate_key_);
+    ++derivation_count_;
+  }
+  GcmKey& key = is_cached ? *peer.key : *candidate_key_;
+  if (!key.Decrypt(MakeNonce(datagram, host_), GetBody(datagram), datagram.last<kGcmTagBytes>())) {
+    return std::nullopt;
+  }
+  if (!is_cached) {
+    peer.key.swap(candidate_key_);
+    peer.boot_id = origin.boot_id;
+    peer.key_id = key_id;
+  }
+  return OpenedEnvelope{origin.host, origin.boot_id, GetBody(datagram)};
+}
+
+}  // namespace coflow

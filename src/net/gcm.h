@@ -1,0 +1,38 @@
+// AES-128-GCM without associated data. gcm_ipsec_mb.cc implements it on x86-64, and gcm_openssl.cc
+// elsewhere; see journal/cipher.md.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/payload.h"
+
+namespace coflow {
+
+inline constexpr size_t kGcmTagBytes = 16;
+using GcmSecret = std::array<uint8_t, 16>;
+using GcmNonce = std::array<uint8_t, 12>;
+using GcmTag = std::span<std::byte, kGcmTagBytes>;
+
+// Fails if the processor or the library cannot run the cipher.
+Result<> CheckGcmSupport();
+
+// An expanded key. One thread at a time may use it.
+class GcmKey {
+ public:
+  GcmKey();
+  GcmKey(const GcmKey&) = delete;
+  GcmKey& operator=(const GcmKey&) = delete;
+  ~GcmKey();
+
+  void SetSecret(const GcmSecret& secret);
+  // Both work in place. After a failed Decrypt, `data` is unspecified.
+  void Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag);
+  [[nodiscard]] bool Decrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,138 @@
+#include "net/io_threads.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+namespace coflow {
+namespace {
+
+// Beyond either, datagrams stay in the socket until the event loop catches up.
+constexpr size_t kMaxBacklogBytes = 1 << 20;
+constexpr size_t kMaxBacklogDatagramCount = 2048;
+constexpr std::chrono::milliseconds kIdleCheckInterval{10};
+
+}  // namespace
+
+SendThread::SendThread(DatagramSender& sender, size_t max_datagram_bytes) : sender_(sender) {
+  ring_.reserve(kMaxQueuedBatchCount);
+  while (ring_.size() < kMaxQueuedBatchCount) ring_.emplace_back(max_datagram_bytes);
+  thread_ = std::thread(&SendThread::Run, this);
+}
+
+SendThread::~SendThread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_work_.notify_one();
+  thread_.join();
+}
+
+void SendThread::Submit(SendBatch& batch) {
+  {
+    std::unique_lock lock(mutex_);
+    has_progress_.wait(lock, [&] { return submitted_count_ - sent_count_ < ring_.size(); });
+    std::swap(batch, ring_[submitted_count_++ % ring_.size()]);
+  }
+  has_work_.notify_one();
+}
+
+bool SendThread::IsIdle() {
+  const std::lock_guard lock(mutex_);
+  return sent_count_ == submitted_count_;
+}
+
+void SendThread::WaitUntilIdle() {
+  std::unique_lock lock(mutex_);
+  has_progress_.wait(lock, [&] { return sent_count_ == submitted_count_; });
+}
+
+void SendThread::Run() {
+  pthread_setname_np(pthread_self(), "coflow-send");
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_work_.wait(lock, [&] { return is_stopping_ || sent_count_ < submitted_count_; });
+    if (sent_count_ == submitted_count_) return;
+    SendBatch& batch = ring_[sent_count_ % ring_.size()];
+    lock.unlock();
+    sender_.Send(batch);
+    lock.lock();
+    ++sent_count_;
+    has_progress_.notify_one();
+  }
+}
+
+ReceiveThread::ReceiveThread(const UdpSocket& socket, DatagramReceiver& receiver,
+                             int event_descriptor)
+    : socket_(socket),
+      receiver_(receiver),
+      event_descriptor_(event_descriptor),
+      thread_(&ReceiveThread::Run, this) {}
+
+ReceiveThread::~ReceiveThread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_space_.notify_one();
+  thread_.join();
+}
+
+void ReceiveThread::Run() {
+  pthread_setname_np(pthread_self(), "coflow-receive");
+  while (receiver_.IsBusy(Clock::now())) {
+    {
+      std::unique_lock lock(mutex_);
+      has_space_.wait(lock, [&] {
+        return is_stopping_ || (filling_.plaintexts.size() < kMaxBacklogBytes &&
+                                filling_.datagrams.size() < kMaxBacklogDatagramCount);
+      });
+      if (is_stopping_) return;
+    }
+    const bool is_drained = receiver_.ReceiveBatch([&](const ReceivedDatagram& datagram) {
+      const std::lock_guard lock(mutex_);
+      filling_.datagrams.push_back(datagram);
+      filling_.plaintexts.insert(filling_.plaintexts.end(), datagram.plaintext.begin(),
+                                 datagram.plaintext.end());
+    });
+    Publish(/*is_last=*/false);
+    if (is_drained) socket_.Wait(POLLIN, kIdleCheckInterval);
+  }
+  Publish(/*is_last=*/true);
+}
+
+void ReceiveThread::Publish(bool is_last) {
+  {
+    const std::lock_guard lock(mutex_);
+    is_finished_ = is_last;
+    if ((filling_.datagrams.empty() && !is_last) || is_signalled_.exchange(true)) return;
+  }
+  eventfd_write(event_descriptor_, 1);
+}
+
+bool ReceiveThread::Deliver(Link::Handler handler) {
+  // The event is consumed first, so that a signal sent after the swap is not lost.
+  eventfd_t event_count = 0;
+  if (!is_signalled_ || eventfd_read(event_descriptor_, &event_count) != 0) return true;
+  bool is_finished = false;
+  {
+    const std::lock_guard lock(mutex_);
+    std::swap(filling_, delivering_);
+    is_signalled_ = false;
+    is_finished = is_finished_;
+  }
+  has_space_.notify_one();
+
+  Bytes plaintexts = delivering_.plaintexts;
+  for (ReceivedDatagram& datagram : delivering_.datagrams) {
+    datagram.plaintext = plaintexts.first(datagram.plaintext.size());
+    plaintexts = plaintexts.subspan(datagram.plaintext.size());
+    handler(datagram);
+  }
+  delivering_.datagrams.clear();
+  delivering_.plaintexts.clear();
+  return !is_finished;
+}
+
+}  // namespace coflow

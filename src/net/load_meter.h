@@ -1,0 +1,38 @@
+#pragma once
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// Decides whether one direction of the link deserves a thread. It estimates CPU time from counts,
+// because elapsed time would include preemption and start threads on an oversubscribed machine.
+// See journal/io-threads.md.
+class LoadMeter {
+ public:
+  explicit LoadMeter(Duration message_cost) : message_cost_(message_cost) {}
+
+  // A message is one datagram, or several under segmentation offload.
+  void Record(Time now, size_t message_count, size_t byte_count) {
+    if (now >= window_end_) {
+      window_end_ = now + kWindow;
+      cost_ = {};
+    }
+    cost_ += message_cost_ * message_count + Duration(byte_count / kBytesPerNanosecond);
+    if (cost_ >= kBusyCost) busy_until_ = now + kHoldTime;
+  }
+
+  [[nodiscard]] bool IsBusy(Time now) const { return now < busy_until_; }
+
+ private:
+  static constexpr Duration kWindow = std::chrono::milliseconds(10);
+  static constexpr Duration kBusyCost = kWindow / 4;
+  static constexpr Duration kHoldTime = std::chrono::milliseconds(50);
+  static constexpr size_t kBytesPerNanosecond = 3;
+
+  Duration message_cost_;
+  Duration cost_{};
+  Time window_end_;
+  Time busy_until_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,50 @@
+// Emulates a slower, faulty fabric around a UdpLink; see docs/test-fabric.md.
+//
+// Outgoing: egress port, impairments, socket. Incoming: socket, partitions, ingress port.
+#pragma once
+
+#include <map>
+
+#include "net/shaped_port.h"
+#include "net/udp_link.h"
+
+namespace coflow {
+
+class ShapedLink final : public Link {
+ public:
+  ShapedLink(std::unique_ptr<UdpLink> link, const ShapingOptions& options, uint32_t mtu);
+
+  Result<> Attach(int epoll_descriptor, uint64_t token) override {
+    return link_->Attach(epoll_descriptor, token);
+  }
+  void Receive(Time now, bool is_readable, Handler handler) override;
+  MutableBytes ReserveDatagram() override { return reserved_; }
+  void CommitDatagram(const DatagramHeader& header, size_t size) override;
+  void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
+  Time Flush(Time now) override;
+  void SetPeers(LinkPeers peers) override { link_->SetPeers(std::move(peers)); }
+  Result<> SetImpairments(const Impairments& impairments) override;
+  [[nodiscard]] LinkCounters GetCounters() const override;
+  [[nodiscard]] uint64_t GetReceiveCapacity() const override { return link_->GetReceiveCapacity(); }
+  [[nodiscard]] SocketAddress GetBoundAddress() const override { return link_->GetBoundAddress(); }
+
+ private:
+  struct DelayedDatagram {
+    Route route;
+    std::vector<std::byte> plaintext;
+    std::optional<uint32_t> corrupted_bit;
+  };
+
+  void Transmit(Time now, const Route& route, Bytes plaintext);
+
+  std::unique_ptr<UdpLink> link_;
+  std::vector<std::byte> reserved_;
+  ShapedPort<Route> egress_;
+  ShapedPort<ReceivedDatagram> ingress_;
+  ImpairmentModel impairments_;
+  std::multimap<Time, DelayedDatagram> delayed_;
+  size_t delayed_bytes_ = 0;
+  uint64_t impairment_drop_count_ = 0;
+};
+
+}  // namespace coflow

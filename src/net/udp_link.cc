@@ -1,0 +1,182 @@
+#include "net/udp_link.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+// Bounds the time between two runs of the protocol's timers.
+constexpr int kMaxReceiveCallCount = 16;
+constexpr size_t kMaxReceiveDatagramCount = 512;
+
+}  // namespace
+
+UdpLink::UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket)
+    : socket_(std::move(socket)),
+      max_datagram_bytes_(options.mtu - kIpUdpBytes),
+      io_thread_count_(options.io_thread_count),
+      batch_(max_datagram_bytes_),
+      sender_(*socket_, options.host, options.boot_id,
+              *options.peers.keyring.FindKey(options.peers.keyring.active_id)),
+      receiver_(*socket_, options.host) {
+  SetPeers(std::move(options.peers));
+}
+
+UdpLink::~UdpLink() {
+  receive_thread_.reset();
+  if (event_descriptor_ >= 0) close(event_descriptor_);
+}
+
+Result<> UdpLink::Attach(int epoll_descriptor, uint64_t token) {
+  epoll_descriptor_ = epoll_descriptor;
+  token_ = token;
+  event_descriptor_ = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = token}};
+  if (event_descriptor_ < 0 ||
+      epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, event_descriptor_, &event) != 0 ||
+      epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, socket_->GetDescriptor(), &event) != 0) {
+    return MakeError(ErrorCode::kUnavailable, "cannot add the link to epoll descriptor {}: {}",
+                     epoll_descriptor, std::strerror(errno));
+  }
+  return {};
+}
+
+void UdpLink::SetSocketWatched(bool is_watched) {
+  if (std::exchange(is_socket_watched_, is_watched) == is_watched) return;
+  epoll_event event{.events = is_watched ? uint32_t{EPOLLIN} : 0, .data = {.u64 = token_}};
+  epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, socket_->GetDescriptor(), &event);
+}
+
+template <typename Thread, typename... Args>
+void UdpLink::StartThread(std::optional<Thread>& thread, Args&&... args) {
+  try {
+    thread.emplace(std::forward<Args>(args)...);
+  } catch (const std::system_error& error) {
+    io_thread_count_ = 0;
+    socket_->LogWarning(
+        fmt::format("cannot start an I/O thread ({}); continuing without them", error.what()));
+  }
+}
+
+void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
+  source_address_ = datagram.source;
+  handler(datagram);
+}
+
+bool UdpLink::ReceiveInline(Handler handler) {
+  size_t datagram_count = 0;
+  const auto count_and_handle = [&](const ReceivedDatagram& datagram) {
+    ++datagram_count;
+    handler(datagram);
+  };
+  for (int call = 0; call < kMaxReceiveCallCount && datagram_count < kMaxReceiveDatagramCount;
+       ++call) {
+    if (receiver_.ReceiveBatch(count_and_handle)) return true;
+  }
+  return false;
+}
+
+void UdpLink::Receive(Time now, bool is_readable, Handler handler) {
+  if (!is_readable) return;
+  const auto dispatch = [&](const ReceivedDatagram& datagram) { Dispatch(datagram, handler); };
+  if (receive_thread_) {
+    ++offloaded_batch_count_;
+    if (!receive_thread_->Deliver(dispatch)) receive_thread_.reset();
+  } else {
+    ReceiveInline(dispatch);
+    if (io_thread_count_ >= 1 && receiver_.IsBusy(now)) {
+      StartThread(receive_thread_, *socket_, receiver_, event_descriptor_);
+    }
+  }
+  SetSocketWatched(!receive_thread_);
+}
+
+MutableBytes UdpLink::ReserveDatagram() {
+  if (batch_.IsFull()) SubmitBatch(Clock::now());
+  return batch_.ReservePlaintext();
+}
+
+Route UdpLink::GetRoute(const DatagramHeader& header) const {
+  Route route{.peer = header.peer, .dscp = ConvertQueueToDscp(header.queue)};
+  if (header.to_source_address) {
+    route.address = source_address_;
+  } else if (header.peer < addresses_.size()) {
+    route.address = addresses_[header.peer].current;
+  }
+  return route;
+}
+
+void UdpLink::CommitDatagram(const DatagramHeader& header, size_t size) {
+  batch_.Commit(GetRoute(header), size, std::nullopt);
+}
+
+void UdpLink::SendCopy(const Route& route, Bytes plaintext, std::optional<uint32_t> corrupted_bit) {
+  std::ranges::copy(plaintext, ReserveDatagram().begin());
+  batch_.Commit(route, plaintext.size(), corrupted_bit);
+}
+
+void UdpLink::AdoptSourceAddress(HostId peer) {
+  if (peer < addresses_.size()) addresses_[peer].current = source_address_;
+}
+
+Time UdpLink::Flush(Time now) {
+  if (!batch_.IsEmpty()) SubmitBatch(now);
+  return kNever;
+}
+
+void UdpLink::SubmitBatch(Time now) {
+  send_load_.Record(now, batch_.GetRuns().size(), batch_.GetByteCount());
+  const bool is_busy = io_thread_count_ >= 2 && send_load_.IsBusy(now);
+  if (is_busy && !send_thread_) StartThread(send_thread_, sender_, max_datagram_bytes_);
+  if (send_thread_ && (is_busy || !send_thread_->IsIdle())) {
+    ++offloaded_batch_count_;
+    send_thread_->Submit(batch_);
+  } else {
+    sender_.Send(batch_);
+  }
+}
+
+void UdpLink::SetPeers(LinkPeers peers) {
+  addresses_.resize(peers.addresses.size());
+  for (size_t host = 0; host < addresses_.size(); ++host) {
+    const std::optional<SocketAddress>& configured = peers.addresses[host];
+    PeerAddress& address = addresses_[host];
+    // A name that stopped resolving keeps its last address.
+    const bool is_unresolved = configured && configured->port == 0 && address.configured;
+    if (configured != address.configured && !is_unresolved) {
+      address = {configured, configured.value_or(SocketAddress{})};
+    }
+  }
+  if (const ClusterKey* key = peers.keyring.FindKey(peers.keyring.active_id)) {
+    if (send_thread_) send_thread_->WaitUntilIdle();
+    sender_.SetKey(*key);
+  }
+  receiver_.SetPeers(peers);
+}
+
+Result<> UdpLink::SetImpairments(const Impairments& /*impairments*/) {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "impairments need `enabled = true` in the cluster file's [shaping] section");
+}
+
+LinkCounters UdpLink::GetCounters() const {
+  LinkCounters counters;
+  sender_.AddCounters(counters);
+  receiver_.AddCounters(counters);
+  counters.link_offloaded_batches = offloaded_batch_count_;
+  counters.link_socket_receive_drops = socket_->GetKernelDropCount();
+  return counters;
+}
+
+uint64_t UdpLink::GetReceiveCapacity() const { return socket_->GetReceiveCapacity(); }
+
+SocketAddress UdpLink::GetBoundAddress() const { return socket_->GetBoundAddress(); }
+
+}  // namespace coflow

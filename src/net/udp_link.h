@@ -1,0 +1,67 @@
+// The unshaped link. See Link for its use.
+#pragma once
+
+#include "net/io_threads.h"
+
+namespace coflow {
+
+class UdpLink final : public Link {
+ public:
+  // `options` must be valid; see OpenLink.
+  UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket);
+  ~UdpLink() override;
+
+  Result<> Attach(int epoll_descriptor, uint64_t token) override;
+  void Receive(Time now, bool is_readable, Handler handler) override;
+  MutableBytes ReserveDatagram() override;
+  void CommitDatagram(const DatagramHeader& header, size_t size) override;
+  void AdoptSourceAddress(HostId peer) override;
+  Time Flush(Time now) override;
+  void SetPeers(LinkPeers peers) override;
+  Result<> SetImpairments(const Impairments& impairments) override;
+  [[nodiscard]] LinkCounters GetCounters() const override;
+  [[nodiscard]] uint64_t GetReceiveCapacity() const override;
+  [[nodiscard]] SocketAddress GetBoundAddress() const override;
+
+  // For the shaped link, which holds datagrams between these steps.
+
+  // Reads a bounded number of datagrams on the calling thread. Returns true if none is left.
+  bool ReceiveInline(Handler handler);
+  // Calls `handler` with `datagram` as the datagram being handled.
+  void Dispatch(const ReceivedDatagram& datagram, Handler handler);
+  [[nodiscard]] Route GetRoute(const DatagramHeader& header) const;
+  void SendCopy(const Route& route, Bytes plaintext, std::optional<uint32_t> corrupted_bit);
+  // Whether a readable socket wakes the event loop.
+  void SetSocketWatched(bool is_watched);
+
+ private:
+  struct PeerAddress {
+    std::optional<SocketAddress> configured;
+    SocketAddress current;
+  };
+
+  void SubmitBatch(Time now);
+  template <typename Thread, typename... Args>
+  void StartThread(std::optional<Thread>& thread, Args&&... args);
+
+  std::unique_ptr<UdpSocket> socket_;
+  size_t max_datagram_bytes_;
+  uint32_t io_thread_count_;
+  std::vector<PeerAddress> addresses_;
+  SocketAddress source_address_;
+
+  int epoll_descriptor_ = -1;
+  int event_descriptor_ = -1;
+  uint64_t token_ = 0;
+  bool is_socket_watched_ = true;
+
+  SendBatch batch_;
+  LoadMeter send_load_{std::chrono::microseconds(3)};
+  uint64_t offloaded_batch_count_ = 0;
+  DatagramSender sender_;
+  DatagramReceiver receiver_;
+  std::optional<SendThread> send_thread_;
+  std::optional<ReceiveThread> receive_thread_;
+};
+
+}  // namespace coflow

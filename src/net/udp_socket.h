@@ -1,0 +1,61 @@
+// The link's UDP socket, and what its sending and receiving halves share.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <atomic>
+
+#include "net/link.h"
+
+namespace coflow {
+
+// The system calls that tests replace to inject failures. The defaults call the kernel.
+struct SocketCalls {
+  virtual ~SocketCalls() = default;
+  virtual int SendMessages(int descriptor, mmsghdr* messages, unsigned count);
+  virtual int ReceiveMessages(int descriptor, mmsghdr* messages, unsigned count);
+  virtual int SetOption(int descriptor, int level, int name, int value);
+};
+
+// A counter that one thread at a time increments, and that any thread reads.
+class SharedCounter {
+ public:
+  void Add(uint64_t amount) { value_.store(Get() + amount, std::memory_order_relaxed); }
+  [[nodiscard]] uint64_t Get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+};
+
+class UdpSocket {
+ public:
+  static Result<std::unique_ptr<UdpSocket>> Open(const LinkOptions& options);
+  UdpSocket(const UdpSocket&) = delete;
+  UdpSocket& operator=(const UdpSocket&) = delete;
+  ~UdpSocket();
+
+  [[nodiscard]] int GetDescriptor() const { return descriptor_; }
+  [[nodiscard]] SocketCalls& GetCalls() const { return calls_; }
+  [[nodiscard]] bool SupportsSegmentation() const { return supports_segmentation_; }
+  [[nodiscard]] uint64_t GetReceiveCapacity() const { return receive_capacity_; }
+  [[nodiscard]] SocketAddress GetBoundAddress() const;
+  // A packet that GRO coalesced counts once.
+  [[nodiscard]] uint64_t GetKernelDropCount() const;
+
+  // Waits for poll(2) `events`.
+  void Wait(short events, std::chrono::milliseconds timeout) const;
+  void LogWarning(std::string_view message) const;
+
+ private:
+  explicit UdpSocket(const LinkOptions& options);
+  Result<> Configure(const LinkOptions& options);
+  uint64_t ResizeBuffer(int option, std::string_view sysctl_name, uint64_t requested_bytes) const;
+
+  int descriptor_;
+  SocketCalls& calls_;
+  std::function<void(std::string_view)> log_warning_;
+  bool supports_segmentation_ = false;
+  uint64_t receive_capacity_ = 0;
+};
+
+}  // namespace coflow
