@@ -24,20 +24,28 @@ struct CoflowOptions {
   std::vector<ExpectedFlow> flows;
 };
 
-// The bytes of an outgoing flow.
+// The bytes of an outgoing flow, and their checksum. Copies share the bytes, so one source can be
+// sent to many receivers.
 class FlowSource {
  public:
+  FlowSource() = default;
   // Copies `bytes`.
   static FlowSource Copy(std::span<const std::byte> bytes);
-  // Refers to `bytes`, which must not change while the client holds `owner`.
+  // Refers to `bytes`, which must not change while the client holds `owner`. Above 1 MiB they are
+  // copied to shared memory instead.
   static FlowSource Borrow(std::span<const std::byte> bytes, std::shared_ptr<const void> owner);
-  // Refers to a file, which must not change until the receiver releases the flow.
+  // Calls `fill` once with `size` zeroed bytes. Above 1 MiB the daemon reads them without a copy.
+  static Result<FlowSource> Allocate(size_t size,
+                                     const std::function<void(std::span<std::byte>)>& fill);
+  // Refers to a regular file, which must not change until the receiver releases the flow. Reads the
+  // whole file once, for the checksum.
   static Result<FlowSource> OpenFile(const std::filesystem::path& path);
 
   struct Impl;
 
  private:
   friend class Client;
+  explicit FlowSource(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
   std::shared_ptr<Impl> impl_;
 };
 
@@ -75,8 +83,8 @@ struct ClientOptions {
   Duration reconnect_timeout = std::chrono::seconds(30);
   // A request past this many unfinished ones fails with kResourceExhausted.
   uint32_t max_request_count = 2'000'000;
-  // While the daemon has not read this many bytes of requests, a new request blocks; in a callback,
-  // it fails with kResourceExhausted instead.
+  // While the daemon has not read this many bytes of requests, a new request other than a watch
+  // blocks. After reconnect_timeout, or at once in a callback, it fails with kResourceExhausted.
   uint64_t max_queued_bytes = 64 << 20;
 };
 
@@ -94,7 +102,8 @@ class Client {
   [[nodiscard]] HostId GetHostId() const;
   Result<std::vector<HostInfo>> ListHosts();
 
-  // Validates `options` and starts the timeout, without a round trip to the daemon.
+  // Validates `options` and starts the timeout, without a round trip to the daemon. Fails with
+  // kUnavailable while the daemon is unreachable.
   [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
 
   // Opens the coflow on the host that created `spec`. Repeating it is harmless.

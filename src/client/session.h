@@ -50,6 +50,11 @@ class ClientSession {
   // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase.
   uint64_t Submit(Time now, Request request, ReplyHandler handler);
 
+  // Queues the failure of a request that was never submitted.
+  void Reject(ReplyHandler handler, Error error) {
+    deliveries_.push_back({std::move(handler), std::move(error)});
+  }
+
   // Sends every unfinished request, in the order of Submit.
   void HandleConnect(Time now);
   // Raises `at_risk` for every watcher that has had no notice.

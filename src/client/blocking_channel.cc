@@ -1,0 +1,42 @@
+#include "client/blocking_channel.h"
+
+#include <poll.h>
+
+namespace coflow {
+
+Result<BlockingChannel> BlockingChannel::Connect(const std::filesystem::path& socket_path,
+                                                 Duration timeout) {
+  auto socket = ipc::ConnectSocket(socket_path, timeout);
+  if (!socket) return tl::unexpected(socket.error());
+  BlockingChannel channel{std::move(*socket)};
+  ipc::WriteClientHello(channel.writer);
+  const auto greeted = channel.Exchange(timeout, [&](ipc::Frame& frame) {
+    return ipc::DecodeDaemonHello(frame).map(
+        [&](const LeadIdentity& received) { channel.identity = received; });
+  });
+  if (!greeted) {
+    return MakeError(greeted.error().code, "cannot connect to coflowd at {}: {}",
+                     socket_path.string(), greeted.error().message);
+  }
+  return channel;
+}
+
+Result<> BlockingChannel::Exchange(Duration timeout, ipc::FrameReader::Handler handler) {
+  const Time deadline = Clock::now() + timeout;
+  std::array<std::byte, 4096> scratch;
+  for (bool has_frame = false; !has_frame;) {
+    // After a failed write, the read reports the daemon's refusal or the end of the stream.
+    const bool is_writing = writer.Flush(socket.Get()) && writer.GetQueuedBytes() > 0;
+    auto result =
+        ipc::WaitForSocket(socket.Get(), is_writing ? POLLIN | POLLOUT : POLLIN, deadline);
+    if (!result) return result;
+    result = reader.Receive(socket.Get(), scratch, [&](ipc::Frame& frame) {
+      has_frame = true;
+      return handler(frame);
+    });
+    if (!result) return result;
+  }
+  return {};
+}
+
+}  // namespace coflow

@@ -1,0 +1,211 @@
+#include "coflow/client.h"
+
+#include <nlohmann/json.hpp>
+
+#include "client/admin_client.h"
+#include "client/connection.h"
+#include "client/flow_source.h"
+
+namespace coflow {
+namespace {
+
+template <typename Expected>
+Result<Expected> ExtractReply(Reply& reply) {
+  if (auto* value = std::get_if<Expected>(&reply)) return std::move(*value);
+  if (auto* error = std::get_if<Error>(&reply)) return tl::unexpected(std::move(*error));
+  return MakeError(ErrorCode::kInternal, "unexpected reply of type {}", reply.index());
+}
+
+template <typename T>
+Result<T> ConvertReply(Reply& reply) {
+  return ExtractReply<T>(reply);
+}
+
+template <>
+Result<> ConvertReply<void>(Reply& reply) {
+  return ExtractReply<Done>(reply).map([](Done) {});
+}
+
+template <>
+Result<ReadResult> ConvertReply<ReadResult>(Reply& reply) {
+  return ExtractReply<FlowData>(reply).map([](FlowData data) {
+    ReadResult result{.status = data.status, .missing_flows = std::move(data.missing_flows)};
+    result.flows.reserve(data.flows.size());
+    for (StoredFlow& flow : data.flows) {
+      const Bytes bytes = flow.payload->GetResidentBytes();
+      result.flows.push_back({flow.id, bytes, std::move(flow.payload)});
+    }
+    return result;
+  });
+}
+
+template <typename T>
+ReplyHandler MakeHandler(Callback<T> callback) {
+  return [callback = std::move(callback)](Reply reply) {
+    if (callback) callback(ConvertReply<T>(reply));
+  };
+}
+
+// Calls `start` with a callback that must run exactly once, and returns its result.
+template <typename T, typename Start>
+std::future<Result<T>> StartFuture(Start start) {
+  auto promise = std::make_shared<std::promise<Result<T>>>();
+  auto future = promise->get_future();
+  start(Callback<T>([promise](Result<T> result) { promise->set_value(std::move(result)); }));
+  return future;
+}
+
+template <typename T, typename Start>
+Result<T> WaitForResult(Start start) {
+  if (EventDispatcher::IsInCallback()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a callback must not call a blocking method; use the asynchronous one");
+  }
+  return StartFuture<T>(std::move(start)).get();
+}
+
+}  // namespace
+
+struct Client::Impl {
+  template <typename T>
+  void Submit(Request request, Callback<T> callback) {
+    connection->Submit(std::move(request), MakeHandler(std::move(callback)));
+  }
+  template <typename T>
+  Result<T> Call(Request request) {
+    return WaitForResult<T>(
+        [&](Callback<T> callback) { Submit(std::move(request), std::move(callback)); });
+  }
+
+  std::shared_ptr<EventLoop> event_loop;
+  std::shared_ptr<DaemonConnection> connection;
+};
+
+Result<std::unique_ptr<Client>> Client::Connect(const std::filesystem::path& socket_path,
+                                                const ClientOptions& options) {
+  if (options.reconnect_timeout < Duration::zero() || options.reconnect_timeout > kMaxTimeout) {
+    return MakeError(ErrorCode::kInvalidArgument, "reconnect_timeout must be 0 to 24 h, got {} ns",
+                     options.reconnect_timeout.count());
+  }
+  auto event_loop = options.event_loop ? options.event_loop : CreateEventLoop();
+  if (!event_loop) return tl::unexpected(event_loop.error());
+  auto connection = DaemonConnection::Open(ipc::ResolveSocketPath(socket_path),
+                                           (*event_loop)->GetDispatcher(), options);
+  if (!connection) return tl::unexpected(connection.error());
+  return std::unique_ptr<Client>(
+      new Client(std::make_unique<Impl>(Impl{std::move(*event_loop), std::move(*connection)})));
+}
+
+Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+Client::~Client() { impl_->connection->Close(); }
+
+HostId Client::GetHostId() const { return impl_->connection->GetHostId(); }
+
+Result<std::vector<HostInfo>> Client::ListHosts() {
+  auto admin = AdminClient::Connect(impl_->connection->GetSocketPath());
+  if (!admin) return tl::unexpected(admin.error());
+  const auto text = admin->Execute(AdminCommand::kListHosts);
+  if (!text) return tl::unexpected(text.error());
+  try {
+    std::vector<HostInfo> hosts;
+    const auto document = nlohmann::json::parse(*text);
+    for (const auto& host : document.at("hosts")) {
+      hosts.push_back({host.at("id").get<HostId>(), host.at("name").get<std::string>()});
+    }
+    return hosts;
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(ErrorCode::kInternal, "malformed host list: {}", error.what());
+  }
+}
+
+Result<CoflowSpec> Client::CreateSpec(const CoflowOptions& options) const {
+  const Time now = Clock::now();
+  return impl_->connection->GetIdentity().and_then(
+      [&](const LeadIdentity& identity) { return BuildSpec(options, identity, now); });
+}
+
+Result<> Client::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows) {
+  return impl_->Call<void>(OpenRequest{spec, std::move(flows), false});
+}
+
+void Client::OpenAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
+                       Callback<StatusUpdate> on_update) {
+  impl_->Submit(OpenRequest{spec, std::move(flows), true}, std::move(on_update));
+}
+
+std::future<Result<>> Client::Send(const CoflowSpec& spec, FlowId flow_id, FlowSource source,
+                                   HostId receiver) {
+  return StartFuture<void>([&](Callback<> callback) {
+    SendAsync(spec, flow_id, std::move(source), receiver, std::move(callback));
+  });
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand the source over.
+void Client::SendAsync(const CoflowSpec& spec, FlowId flow_id, FlowSource source, HostId receiver,
+                       Callback<> on_result) {
+  const FlowSource::Impl* content = source.impl_.get();
+  if (content != nullptr && content->payload) {
+    return impl_->Submit(SendRequest{spec, flow_id, receiver, content->checksum, *content->payload},
+                         std::move(on_result));
+  }
+  impl_->connection->Reject(
+      MakeHandler(std::move(on_result)),
+      content != nullptr
+          ? content->payload.error()
+          : Error{ErrorCode::kInvalidArgument, "source is default-constructed or moved from"});
+}
+
+void Client::Watch(const CoflowSpec& spec, Callback<StatusUpdate> on_update) {
+  impl_->Submit(WatchRequest{spec}, std::move(on_update));
+}
+
+Result<StatusUpdate> Client::Wait(const CoflowSpec& spec) {
+  return WaitForResult<StatusUpdate>([&](Callback<StatusUpdate> callback) {
+    Watch(spec, [spec, callback = std::move(callback)](Result<StatusUpdate> update) {
+      if (!update || IsFinalUpdate(spec, *update)) callback(std::move(update));
+    });
+  });
+}
+
+Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {
+  return impl_->Call<ReadResult>(ReadRequest{spec, std::move(flow_ids)});
+}
+
+void Client::ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                       Callback<ReadResult> on_read) {
+  impl_->Submit(ReadRequest{spec, std::move(flow_ids)}, std::move(on_read));
+}
+
+Result<> Client::Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {
+  return impl_->Call<void>(ReleaseRequest{spec, std::move(flow_ids), true});
+}
+
+void Client::ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                          Callback<> on_result) {
+  impl_->Submit(ReleaseRequest{spec, std::move(flow_ids), false}, std::move(on_result));
+}
+
+Result<StatusUpdate> Client::Cancel(const CoflowSpec& spec) {
+  return impl_->Call<StatusUpdate>(CancelRequest{spec});
+}
+
+void Client::CancelAsync(const CoflowSpec& spec, Callback<StatusUpdate> on_result) {
+  impl_->Submit(CancelRequest{spec}, std::move(on_result));
+}
+
+Result<StatusUpdate> Client::GetStatus(const CoflowSpec& spec) {
+  return impl_->Call<StatusUpdate>(StatusRequest{spec});
+}
+
+void Client::GetStatusAsync(const CoflowSpec& spec, Callback<StatusUpdate> on_result) {
+  impl_->Submit(StatusRequest{spec}, std::move(on_result));
+}
+
+Result<std::vector<CoflowReport>> Client::ListCoflows(std::optional<CoflowId> id) {
+  return impl_->Call<ReportList>(ListRequest{id}).map([](ReportList list) {
+    return std::move(list.reports);
+  });
+}
+
+}  // namespace coflow

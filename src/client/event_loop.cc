@@ -1,0 +1,170 @@
+#include "client/event_loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <csignal>
+
+#include "coflow/client.h"
+
+namespace coflow {
+namespace {
+
+thread_local const EventDispatcher* current_dispatcher = nullptr;
+
+bool ControlEpoll(int epoll, int operation, int descriptor, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  return epoll_ctl(epoll, operation, descriptor, &event) == 0;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<EventDispatcher>> EventDispatcher::Create() {
+  auto dispatcher = std::make_shared<EventDispatcher>();
+  dispatcher->epoll_ = ipc::Descriptor(epoll_create1(EPOLL_CLOEXEC));
+  dispatcher->wake_event_ = ipc::Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  dispatcher->timer_ = ipc::Descriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
+  // Each signal and each expiration is an edge, so neither descriptor needs to be read.
+  for (const ipc::Descriptor* source : {&dispatcher->wake_event_, &dispatcher->timer_}) {
+    if (!dispatcher->epoll_.IsOpen() || !source->IsOpen() ||
+        !ControlEpoll(dispatcher->epoll_.Get(), EPOLL_CTL_ADD, source->Get(), EPOLLIN | EPOLLET)) {
+      return ipc::MakeSystemError(errno, "cannot create an event loop");
+    }
+  }
+  return dispatcher;
+}
+
+void EventDispatcher::Run() {
+  current_dispatcher = this;
+  std::array<epoll_event, 128> events;
+  bool has_tasks = false;
+  while (!is_stopping_ || has_tasks) {
+    const int event_count =
+        epoll_wait(epoll_.Get(), events.data(), events.size(), has_tasks ? 0 : -1);
+    for (int index = 0; index < event_count; ++index) {
+      const auto position = handlers_.find(events[index].data.fd);
+      if (position == handlers_.end()) continue;
+      const std::shared_ptr<EventHandler> handler = position->second;
+      handler->HandleSocketEvents(events[index].events);
+      RunTimers();  // A long batch must not delay at_risk.
+    }
+    RunTimers();
+    has_tasks = RunTasks();
+  }
+}
+
+void EventDispatcher::Stop() {
+  Post([this] { is_stopping_ = true; });
+}
+
+void EventDispatcher::Post(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  const bool needs_wake = tasks_.empty() && !IsCurrentThread();
+  tasks_.push_back(std::move(task));
+  lock.unlock();
+  if (needs_wake) ipc::SignalEvent(wake_event_.Get());
+}
+
+bool EventDispatcher::RunTasks() {
+  std::unique_lock lock(mutex_);
+  if (tasks_.empty()) return false;
+  running_tasks_.swap(tasks_);
+  lock.unlock();
+  for (const auto& task : running_tasks_) task();
+  running_tasks_.clear();
+  lock.lock();
+  return !tasks_.empty();
+}
+
+void EventDispatcher::SetTimer(EventHandler* handler, Time old_time, Time time) {
+  const std::lock_guard lock(mutex_);
+  timers_.erase({old_time, handler});
+  if (time != kNever) timers_.emplace(time, handler);
+  if (time < armed_time_.load(std::memory_order_relaxed)) ArmTimer(time);
+}
+
+void EventDispatcher::ArmTimer(Time time) {
+  // A time in the past would count as lateness of the loop.
+  time = std::max(time, Clock::now());
+  armed_time_.store(time);
+  if (time == kNever) return;
+  const itimerspec value{.it_value = ipc::MakeTimespec(time.time_since_epoch())};
+  timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &value, nullptr);
+}
+
+void EventDispatcher::RunTimers() {
+  const Time armed_time = armed_time_.load();
+  if (armed_time == kNever) return;
+  const Time now = Clock::now();
+  if (now < armed_time) return;
+  timer_lateness_.store(std::max(now - armed_time, GetTimerLateness() * 15 / 16),
+                        std::memory_order_relaxed);
+  std::unique_lock lock(mutex_);
+  while (!timers_.empty() && timers_.begin()->first <= now) {
+    EventHandler* handler = timers_.begin()->second;
+    timers_.erase(timers_.begin());
+    lock.unlock();
+    handler->HandleTimeout();
+    lock.lock();
+  }
+  ArmTimer(timers_.empty() ? kNever : timers_.begin()->first);
+}
+
+Result<> EventDispatcher::AddSocket(int socket, std::shared_ptr<EventHandler> handler) {
+  if (!ControlEpoll(epoll_.Get(), EPOLL_CTL_ADD, socket, EPOLLIN)) {
+    return ipc::MakeSystemError(errno, "epoll_ctl");
+  }
+  handlers_[socket] = std::move(handler);
+  return {};
+}
+
+void EventDispatcher::RemoveSocket(int socket) {
+  ControlEpoll(epoll_.Get(), EPOLL_CTL_DEL, socket, 0);
+  handlers_.erase(socket);
+}
+
+void EventDispatcher::SetWriteInterest(int socket, bool is_enabled) {
+  ControlEpoll(epoll_.Get(), EPOLL_CTL_MOD, socket, is_enabled ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+bool EventDispatcher::IsCurrentThread() const { return current_dispatcher == this; }
+
+bool EventDispatcher::IsInCallback() { return current_dispatcher != nullptr; }
+
+EventLoop::EventLoop(std::shared_ptr<EventDispatcher> dispatcher)
+    : dispatcher_(std::move(dispatcher)), thread_([dispatcher = dispatcher_] {
+        pthread_setname_np(pthread_self(), "coflow-client");
+        dispatcher->Run();
+      }) {}
+
+EventLoop::~EventLoop() {
+  dispatcher_->Stop();
+  if (dispatcher_->IsCurrentThread()) {
+    thread_.detach();
+  } else {
+    thread_.join();
+  }
+}
+
+Result<std::shared_ptr<EventLoop>> CreateEventLoop() {
+  auto dispatcher = EventDispatcher::Create();
+  if (!dispatcher) return tl::unexpected(dispatcher.error());
+  // The thread inherits the mask, and so never takes the application's asynchronous signals.
+  sigset_t blocked_signals;
+  sigset_t previous_signals;
+  sigfillset(&blocked_signals);
+  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked_signals, number);
+  pthread_sigmask(SIG_BLOCK, &blocked_signals, &previous_signals);
+  Result<std::shared_ptr<EventLoop>> loop;
+  try {
+    loop = std::make_shared<EventLoop>(std::move(*dispatcher));
+  } catch (const std::system_error& error) {
+    loop = MakeError(ErrorCode::kResourceExhausted, "cannot start a thread: {}", error.what());
+  }
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return loop;
+}
+
+}  // namespace coflow

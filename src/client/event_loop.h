@@ -1,0 +1,92 @@
+// The I/O thread of one or more clients.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/payload.h"
+#include "base/units.h"
+#include "ipc/descriptor.h"
+
+namespace coflow {
+
+// Its methods run on the loop's thread. It must clear its timer there before it is destroyed.
+class EventHandler {
+ public:
+  virtual ~EventHandler() = default;
+  virtual void HandleSocketEvents(uint32_t epoll_events) = 0;
+  virtual void HandleTimeout() = 0;
+};
+
+// Thread-safe, except where noted.
+class EventDispatcher {
+ public:
+  static Result<std::shared_ptr<EventDispatcher>> Create();
+
+  // Returns after Stop, once the posted tasks have run.
+  void Run();
+  void Stop();
+
+  // Runs `task` on the loop's thread, after the current batch of events.
+  void Post(std::function<void()> task);
+  // Calls HandleTimeout at `time`. It replaces the timer of `handler` at `old_time`, if any.
+  void SetTimer(EventHandler* handler, Time old_time, Time time);
+
+  // AddSocket and RemoveSocket must run on the loop's thread.
+  Result<> AddSocket(int socket, std::shared_ptr<EventHandler> handler);
+  void RemoveSocket(int socket);
+  void SetWriteInterest(int socket, bool is_enabled);
+
+  [[nodiscard]] bool IsCurrentThread() const;
+  static bool IsInCallback();
+  // A decaying maximum of how late timers have fired.
+  [[nodiscard]] Duration GetTimerLateness() const {
+    return timer_lateness_.load(std::memory_order_relaxed);
+  }
+  // A receive buffer for the loop's thread.
+  MutableBytes GetScratchBuffer() { return scratch_.GetMutableBytes(); }
+
+ private:
+  void RunTimers();
+  // Returns true if more tasks were posted meanwhile.
+  bool RunTasks();
+  void ArmTimer(Time time);
+
+  ipc::Descriptor epoll_;
+  ipc::Descriptor wake_event_;
+  ipc::Descriptor timer_;
+  MemoryPayload scratch_{256 << 10};
+  absl::flat_hash_map<int, std::shared_ptr<EventHandler>> handlers_;
+  std::vector<std::function<void()>> running_tasks_;
+  bool is_stopping_ = false;
+  std::atomic<Duration> timer_lateness_{};
+  std::atomic<Time> armed_time_ = kNever;  // Written under mutex_.
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> tasks_;
+  absl::btree_set<std::pair<Time, EventHandler*>> timers_;
+};
+
+class EventLoop {
+ public:
+  explicit EventLoop(std::shared_ptr<EventDispatcher> dispatcher);
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  [[nodiscard]] const std::shared_ptr<EventDispatcher>& GetDispatcher() const {
+    return dispatcher_;
+  }
+
+ private:
+  // The thread shares it, so that a callback may destroy the EventLoop.
+  std::shared_ptr<EventDispatcher> dispatcher_;
+  std::thread thread_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,114 @@
+#include "client/flow_source.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "ipc/flow_stream.h"
+#include "ipc/payloads.h"
+
+namespace coflow {
+namespace {
+
+// A smaller file is copied, so that it occupies no descriptor.
+constexpr uint64_t kMaxCopiedFileBytes = 64 << 10;
+constexpr uint64_t kChecksumBlockBytes = 256 << 10;
+
+using ImplRef = std::shared_ptr<FlowSource::Impl>;
+
+ImplRef MakeResidentSource(PayloadRef payload) {
+  const uint64_t checksum = ComputeChecksum(payload->GetResidentBytes());
+  return std::make_shared<FlowSource::Impl>(FlowSource::Impl{std::move(payload), checksum});
+}
+
+Result<> WriteAll(int file, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = write(file, bytes.data(), bytes.size());
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return ipc::MakeSystemError(errno, "cannot write to shared memory");
+    bytes = bytes.subspan(size);
+  }
+  return {};
+}
+
+ImplRef CopyToSharedMemory(Bytes bytes) {
+  return std::make_shared<FlowSource::Impl>(FlowSource::Impl{
+      ipc::CreateSharedMemory(bytes.size(), [&](int file) { return WriteAll(file, bytes); }),
+      ComputeChecksum(bytes)});
+}
+
+Result<ImplRef> ReadFile(const std::filesystem::path& path) {
+  // O_NONBLOCK keeps a FIFO from blocking; it has no effect on a regular file.
+  ipc::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (!file.IsOpen()) {
+    const int error_number = errno;
+    auto error = ipc::MakeSystemError(error_number, "cannot open the file");
+    if (error_number == ENOENT) error.value().code = ErrorCode::kNotFound;
+    return error;
+  }
+  const auto size = ipc::GetRegularFileSize(file.Get());
+  if (!size) return tl::unexpected(size.error());
+  if (*size > kMaxFlowBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "the flow size must be at most {}, got {}",
+                     kMaxFlowBytes, *size);
+  }
+  PayloadRef payload = ipc::WrapFile(std::move(file), *size, true);
+  const auto buffer = MemoryPayload::Allocate(std::min(*size, kChecksumBlockBytes));
+  ipc::ChecksumState state;
+  for (uint64_t offset = 0; offset < *size; offset += kChecksumBlockBytes) {
+    const auto block =
+        buffer->GetMutableBytes().first(std::min(*size - offset, kChecksumBlockBytes));
+    if (auto read = payload->Read(offset, block); !read) return tl::unexpected(read.error());
+    state.Update(block);
+  }
+  if (*size <= kMaxCopiedFileBytes) payload = buffer;
+  return std::make_shared<FlowSource::Impl>(FlowSource::Impl{payload, state.GetChecksum()});
+}
+
+}  // namespace
+
+FlowSource FlowSource::Copy(std::span<const std::byte> bytes) {
+  return FlowSource(bytes.size() > ipc::kMaxInlineBytes
+                        ? CopyToSharedMemory(bytes)
+                        : MakeResidentSource(MemoryPayload::Copy(bytes)));
+}
+
+FlowSource FlowSource::Borrow(std::span<const std::byte> bytes, std::shared_ptr<const void> owner) {
+  return FlowSource(bytes.size() > ipc::kMaxInlineBytes
+                        ? CopyToSharedMemory(bytes)
+                        : MakeResidentSource(ipc::BorrowBytes(bytes, std::move(owner))));
+}
+
+Result<FlowSource> FlowSource::Allocate(size_t size,
+                                        const std::function<void(std::span<std::byte>)>& fill) {
+  if (size <= ipc::kMaxInlineBytes) {
+    auto payload = MemoryPayload::Allocate(size);
+    std::ranges::fill(payload->GetMutableBytes(), std::byte{0});
+    fill(payload->GetMutableBytes());
+    return FlowSource(MakeResidentSource(std::move(payload)));
+  }
+  if (size > kMaxFlowBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "size must be at most {}, got {}", kMaxFlowBytes,
+                     size);
+  }
+  uint64_t checksum = 0;
+  auto payload = ipc::CreateSharedMemory(size, [&](int file) -> Result<> {
+    void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file, 0);
+    if (address == MAP_FAILED) return ipc::MakeSystemError(errno, "cannot map shared memory");
+    const std::shared_ptr<void> mapping(address, [size](void* start) { munmap(start, size); });
+    const MutableBytes bytes(static_cast<std::byte*>(address), size);
+    fill(bytes);
+    checksum = ComputeChecksum(bytes);
+    return {};
+  });
+  if (!payload) return tl::unexpected(payload.error());
+  return FlowSource(std::make_shared<Impl>(Impl{std::move(payload), checksum}));
+}
+
+Result<FlowSource> FlowSource::OpenFile(const std::filesystem::path& path) {
+  auto impl = ReadFile(path);
+  if (!impl) return MakeError(impl.error().code, "{}: {}", path.string(), impl.error().message);
+  return FlowSource(std::move(*impl));
+}
+
+}  // namespace coflow

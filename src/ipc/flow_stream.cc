@@ -1,0 +1,214 @@
+#include "ipc/flow_stream.h"
+
+#include <fcntl.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "ipc/payloads.h"
+
+namespace coflow::ipc {
+namespace {
+
+constexpr size_t kFrameTargetBytes = 192 << 10;
+
+// Returns a read-only descriptor if the payload has a file to itself. A file that holds anything
+// else, such as a log segment, must never reach a client.
+Descriptor ReopenOwnFile(const Payload& payload) {
+  const auto region = payload.GetFileRegion();
+  if (!region || region->descriptor < 0 || region->offset != 0 ||
+      GetRegularFileSize(region->descriptor) != payload.GetSize()) {
+    return Descriptor();
+  }
+  const std::string path = fmt::format("/proc/self/fd/{}", region->descriptor);
+  return Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+}
+
+}  // namespace
+
+bool FlowStreamWriter::WriteNext(FrameWriter& writer) {
+  if (flow_index_ < data_.flows.size() && !TryWriteFile(writer)) {
+    if (auto written = WriteChunks(writer); !written) {
+      WriteReply(writer, request_id_,
+                 MakeError(written.error().code, "flow {}: {}", data_.flows[flow_index_].id,
+                           written.error().message)
+                     .value());
+      return true;
+    }
+  }
+  if (flow_index_ < data_.flows.size()) return false;
+  WriteReply(writer, request_id_, FlowData{data_.status, {}, data_.missing_flows});
+  return true;
+}
+
+bool FlowStreamWriter::TryWriteFile(FrameWriter& writer) {
+  StoredFlow& flow = data_.flows[flow_index_];
+  if (flow_offset_ != 0 || !flow.payload || flow.payload->GetSize() <= kMaxInlineBytes)
+    return false;
+  Descriptor file = ReopenOwnFile(*flow.payload);
+  if (!file.IsOpen()) return false;
+  const uint64_t size = flow.payload->GetSize();
+  const int descriptor = file.Get();
+  writer.BeginFrame(FrameType::kFlowFile, descriptor, WrapFile(std::move(file), size, true))(
+      request_id_, flow.id, Fixed64{flow.checksum}, size);
+  writer.EndFrame();
+  flow.payload = nullptr;
+  ++flow_index_;
+  return true;
+}
+
+Result<> FlowStreamWriter::WriteChunks(FrameWriter& writer) {
+  Encoder encoder = writer.BeginFrame(FrameType::kFlowChunks);
+  encoder(request_id_);
+  for (bool is_first = true; flow_index_ < data_.flows.size(); is_first = false) {
+    StoredFlow& flow = data_.flows[flow_index_];
+    const uint64_t size = flow.payload ? flow.payload->GetSize() : 0;
+    if (!is_first && writer.GetBodySize() + size > kFrameTargetBytes) break;
+    const uint64_t chunk_size = std::min<uint64_t>(size - flow_offset_, kMaxInlineBytes);
+    encoder(flow.id, Fixed64{flow.checksum}, size, chunk_size);
+    if (auto appended = writer.AppendPayload(flow.payload, flow_offset_, chunk_size); !appended) {
+      writer.AbortFrame();
+      return appended;
+    }
+    flow_offset_ += chunk_size;
+    if (flow_offset_ < size) break;
+    flow.payload = nullptr;
+    flow_offset_ = 0;
+    ++flow_index_;
+  }
+  writer.EndFrame();
+  return {};
+}
+
+struct ChecksumState::Impl {
+  XXH3_state_t state;
+};
+
+ChecksumState::ChecksumState() : impl_(std::make_shared<Impl>()) {
+  XXH3_64bits_reset(&impl_->state);
+}
+
+void ChecksumState::Update(Bytes bytes) {
+  XXH3_64bits_update(&impl_->state, bytes.data(), bytes.size());
+}
+
+uint64_t ChecksumState::GetChecksum() const { return XXH3_64bits_digest(&impl_->state); }
+
+uint64_t FlowAssembler::PeekRequestId(const Frame& frame) {
+  uint64_t request_id = 0;
+  Decoder{frame.body}(request_id);
+  return request_id;
+}
+
+Result<> FlowAssembler::HandleFrame(Frame& frame) {
+  return frame.type == FrameType::kFlowFile ? HandleFile(frame) : HandleChunks(frame);
+}
+
+Result<> FlowAssembler::HandleChunks(Frame& frame) {
+  if (!frame.owner) {
+    auto copy = MemoryPayload::Copy(frame.body);
+    frame.body = copy->GetResidentBytes();
+    frame.owner = std::move(copy);
+  }
+  Decoder decoder(frame.body);
+  uint64_t request_id = 0;
+  decoder(request_id);
+  while (decoder.GetRemainingSize() > 0) {
+    StoredFlow flow;
+    uint64_t size = 0;
+    Bytes chunk;
+    decoder(flow.id, Fixed64{flow.checksum}, size, chunk);
+    decoder.Require(size <= kMaxFlowBytes && chunk.size() <= size);
+    if (!decoder.IsValid() || error_) continue;
+    if (unfilled_bytes_.empty() && chunk.size() == size) {
+      flow.payload = BorrowBytes(chunk, frame.owner);
+      flows_.push_back(std::move(flow));
+      continue;
+    }
+    if (unfilled_bytes_.empty()) {
+      const std::shared_ptr<void> memory(std::malloc(size), std::free);
+      if (!memory) {
+        RecordError(flow.id, MakeSystemError(ENOMEM, "cannot allocate its buffer").value());
+        continue;
+      }
+      unfilled_bytes_ = {static_cast<std::byte*>(memory.get()), size};
+      partial_flow_ = {flow.id, flow.checksum, BorrowBytes(unfilled_bytes_, memory)};
+    }
+    decoder.Require(flow.id == partial_flow_.id && chunk.size() <= unfilled_bytes_.size());
+    if (!decoder.IsValid()) break;
+    std::ranges::copy(chunk, unfilled_bytes_.begin());
+    unfilled_bytes_ = unfilled_bytes_.subspan(chunk.size());
+    if (unfilled_bytes_.empty()) flows_.push_back(std::exchange(partial_flow_, {}));
+  }
+  return FinishDecoding(frame, FrameType::kFlowChunks, decoder);
+}
+
+Result<> FlowAssembler::HandleFile(Frame& frame) {
+  Decoder decoder(frame.body);
+  uint64_t request_id = 0;
+  uint64_t size = 0;
+  StoredFlow flow;
+  decoder(request_id, flow.id, Fixed64{flow.checksum}, size);
+  decoder.Require(size > 0 && frame.descriptor.has_value());
+  auto valid = FinishDecoding(frame, FrameType::kFlowFile, decoder);
+  if (!valid || !frame.descriptor) return valid;
+
+  const int file = frame.descriptor->Get();
+  const auto payload = [&]() -> Result<PayloadRef> {
+    if (file < 0) return MakeSystemError(EMFILE, "cannot receive its descriptor");
+    const uint64_t actual_size = GetRegularFileSize(file).value_or(0);
+    if (actual_size >= size) return MapFile(file, size);
+    return MakeError(ErrorCode::kDataLoss, "expected {} bytes, found {}", size, actual_size);
+  }();
+  if (payload) {
+    flow.payload = *payload;
+    flows_.push_back(std::move(flow));
+  } else {
+    RecordError(flow.id, payload.error());
+  }
+  return {};
+}
+
+bool FlowAssembler::Verify(uint64_t byte_budget) {
+  for (; verified_count_ < flows_.size() && !error_; ++verified_count_) {
+    const StoredFlow& flow = flows_[verified_count_];
+    const Bytes rest = flow.payload->GetResidentBytes().subspan(verified_offset_);
+    if (rest.size() > byte_budget) {
+      if (!checksum_state_) checksum_state_.emplace();
+      checksum_state_->Update(rest.first(byte_budget));
+      verified_offset_ += byte_budget;
+      return false;
+    }
+    byte_budget -= rest.size();
+    if (checksum_state_) checksum_state_->Update(rest);
+    const uint64_t checksum =
+        checksum_state_ ? checksum_state_->GetChecksum() : ComputeChecksum(rest);
+    checksum_state_.reset();
+    verified_offset_ = 0;
+    if (checksum != flow.checksum) {
+      RecordError(flow.id, MakeError(ErrorCode::kDataLoss, "expected checksum {:016x}, got {:016x}",
+                                     flow.checksum, checksum)
+                               .value());
+    }
+  }
+  return true;
+}
+
+Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows() {
+  if (!unfilled_bytes_.empty()) {
+    RecordError(
+        partial_flow_.id,
+        MakeError(ErrorCode::kDataLoss, "{} bytes did not arrive", unfilled_bytes_.size()).value());
+  }
+  if (error_) return tl::unexpected(*error_);
+  std::ranges::sort(flows_, {}, &StoredFlow::id);
+  return std::move(flows_);
+}
+
+void FlowAssembler::RecordError(FlowId flow_id, const Error& error) {
+  if (!error_) error_ = MakeError(error.code, "flow {}: {}", flow_id, error.message).value();
+}
+
+}  // namespace coflow::ipc

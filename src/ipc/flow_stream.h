@@ -1,0 +1,74 @@
+// The flows of a Read, which travel in bounded frames before its reply.
+//
+// kFlowChunks: the request id, then chunks of (flow id, checksum, flow size, chunk size, bytes).
+// kFlowFile: the request id, flow id, checksum and flow size, with a read-only descriptor.
+#pragma once
+
+#include "ipc/messages.h"
+
+namespace coflow::ipc {
+
+class FlowStreamWriter {
+ public:
+  FlowStreamWriter(uint64_t request_id, FlowData data)
+      : request_id_(request_id), data_(std::move(data)) {}
+
+  // Writes one frame of flows, and after the last of them the reply. Returns true once it has
+  // written the reply, which is an error if a payload is unreadable.
+  bool WriteNext(FrameWriter& writer);
+  [[nodiscard]] size_t GetFlowCount() const {
+    return data_.flows.size() + data_.missing_flows.size();
+  }
+
+ private:
+  Result<> WriteChunks(FrameWriter& writer);
+  bool TryWriteFile(FrameWriter& writer);
+
+  uint64_t request_id_;
+  FlowData data_;
+  size_t flow_index_ = 0;
+  uint64_t flow_offset_ = 0;
+};
+
+// ComputeChecksum, in parts.
+class ChecksumState {
+ public:
+  ChecksumState();
+  void Update(Bytes bytes);
+  [[nodiscard]] uint64_t GetChecksum() const;
+
+ private:
+  struct Impl;
+  std::shared_ptr<Impl> impl_;
+};
+
+// Collects and verifies the flows of one Read.
+class FlowAssembler {
+ public:
+  // Returns the request id of a kFlowChunks or kFlowFile frame.
+  static uint64_t PeekRequestId(const Frame& frame);
+
+  // Fails only if the frame is malformed; TakeFlows reports an unusable flow.
+  Result<> HandleFrame(Frame& frame);
+  // Verifies about `byte_budget` bytes, so that a large flow does not stall the caller's thread.
+  // Returns true if no flow that has arrived is unverified.
+  bool Verify(uint64_t byte_budget);
+  // Call it after the last frame, once Verify has returned true. Sorted by id.
+  Result<std::vector<StoredFlow>> TakeFlows();
+
+ private:
+  Result<> HandleChunks(Frame& frame);
+  Result<> HandleFile(Frame& frame);
+  void RecordError(FlowId flow_id, const Error& error);
+
+  std::vector<StoredFlow> flows_;
+  std::optional<Error> error_;
+  // The flow whose chunks are arriving.
+  MutableBytes unfilled_bytes_;
+  StoredFlow partial_flow_;
+  size_t verified_count_ = 0;
+  uint64_t verified_offset_ = 0;
+  std::optional<ChecksumState> checksum_state_;
+};
+
+}  // namespace coflow::ipc

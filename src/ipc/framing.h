@@ -1,0 +1,101 @@
+// Frames on a nonblocking Unix stream socket.
+//
+// A frame is a 32-bit little-endian body size, a type byte and the body. If the top bit of the type
+// byte is set, one descriptor (SCM_RIGHTS) travels with the frame's first byte.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+
+#include "base/codec.h"
+#include "ipc/descriptor.h"
+
+namespace coflow::ipc {
+
+inline constexpr size_t kFrameHeaderBytes = 5;
+// Holds an Open of kMaxFlowCount flows.
+inline constexpr size_t kMaxFrameBodyBytes = 32 << 20;
+
+enum class FrameType : uint8_t {
+  kHello = 1,
+  kRequest,
+  kReply,
+  kAdminRequest,
+  kAdminReply,
+  kFlowChunks,
+  kFlowFile,
+};
+
+struct Frame {
+  FrameType type{};
+  Bytes body;
+  // Owns `body`. If it is null, `body` is valid only during the handler.
+  std::shared_ptr<const void> owner;
+  // Absent if the frame has none; closed if this process had no free descriptor for it.
+  std::optional<Descriptor> descriptor;
+};
+
+// The output queue of one socket.
+class FrameWriter {
+ public:
+  // Returns the encoder of the frame's body. `descriptor_owner` keeps `descriptor` open.
+  Encoder BeginFrame(FrameType type, int descriptor = -1, PayloadRef descriptor_owner = nullptr);
+  // Appends raw bytes of `payload` to the frame, by reference if that is cheaper than a copy.
+  // After an error, nothing was appended that matters to an earlier frame: call AbortFrame.
+  Result<> AppendPayload(const PayloadRef& payload, uint64_t offset, size_t size);
+  [[nodiscard]] size_t GetBodySize() const;
+  void EndFrame();
+  void AbortFrame();
+
+  // Writes until the queue is empty or the socket is full.
+  Result<> Flush(int socket);
+  [[nodiscard]] uint64_t GetQueuedBytes() const {
+    return buffer_.size() - sent_size_ + referenced_bytes_;
+  }
+
+ private:
+  // Bytes, or a descriptor, that go before the buffer's byte at `position`.
+  struct Reference {
+    size_t position = 0;
+    Bytes bytes;
+    int descriptor = -1;
+    PayloadRef owner;
+  };
+
+  void Consume(size_t size);
+  void Compact();
+
+  std::vector<std::byte> buffer_;
+  size_t sent_size_ = 0;
+  std::deque<Reference> references_;
+  uint64_t referenced_bytes_ = 0;
+  // The state at BeginFrame.
+  size_t frame_position_ = 0;
+  size_t frame_reference_count_ = 0;
+  uint64_t frame_referenced_bytes_ = 0;
+};
+
+// Splits the input of one socket into frames. It holds memory only for a partial frame.
+class FrameReader {
+ public:
+  using Handler = absl::FunctionRef<Result<>(Frame&)>;
+
+  // Reads once, about `scratch.size()` bytes at most beyond the current frame, and handles each
+  // complete frame. Fails at the end of the stream, on a malformed frame, or if `handler` does.
+  Result<> Receive(int socket, MutableBytes scratch, Handler handler);
+  // The same for bytes that are already in memory.
+  Result<> Parse(Bytes input, Handler handler);
+
+ private:
+  Result<> Dispatch(Bytes body, std::shared_ptr<const void> owner, Handler handler);
+  Result<> AdvancePartialBody(size_t size, Handler handler);
+
+  std::array<std::byte, kFrameHeaderBytes> header_{};
+  size_t header_size_ = 0;
+  std::shared_ptr<MemoryPayload> partial_body_;
+  size_t partial_size_ = 0;
+  std::vector<Descriptor> descriptors_;
+};
+
+}  // namespace coflow::ipc

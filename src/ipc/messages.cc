@@ -1,0 +1,274 @@
+#include "ipc/messages.h"
+
+#include "ipc/payloads.h"
+
+namespace coflow::ipc {
+namespace {
+
+constexpr size_t kMaxAdminRequestBytes = 1 << 20;
+
+template <typename Codec>
+void SerializeBody(Codec& codec, OpenRequest& request) {
+  codec(request.spec, request.watch, request.flows);
+}
+
+// The payload's size, and its bytes if they are inline, follow.
+template <typename Codec>
+void SerializeBody(Codec& codec, SendRequest& request) {
+  codec(request.spec, request.flow_id, request.receiver, Fixed64{request.checksum});
+}
+
+template <typename Codec, typename SpecRequest>
+requires std::same_as<SpecRequest, WatchRequest> || std::same_as<SpecRequest, CancelRequest> ||
+    std::same_as<SpecRequest, StatusRequest>
+void SerializeBody(Codec& codec, SpecRequest& request) { codec(request.spec); }
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ReadRequest& request) {
+  codec(request.spec, request.flow_ids);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ReleaseRequest& request) {
+  codec(request.spec, request.force_sync, request.flow_ids);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ListRequest& request) {
+  codec(request.id);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, Error& error) {
+  codec(error.code, error.message);
+  codec.Require(error.code >= ErrorCode::kInvalidArgument && error.code <= ErrorCode::kInternal);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& /*codec*/, Done& /*done*/) {}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, StatusUpdate& update) {
+  SerializeFlags(codec, update.at_risk, update.finished_late);
+  codec(update.status, update.miss_reason, update.deadline, update.late_flows);
+  codec.Require(update.status <= Status::kMissed);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, FlowData& data) {
+  codec(data.status, data.missing_flows);
+  codec.Require(data.status <= Status::kMissed);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ReportList& list) {
+  uint64_t report_count = list.reports.size();
+  codec(report_count);
+  for (uint64_t index = 0; index < report_count; ++index) {
+    if constexpr (Codec::kIsDecoder) {
+      if (!codec.IsValid()) return;
+      list.reports.emplace_back();
+    }
+    CoflowReport& report = list.reports[index];
+    SerializeBody(codec, report.update);
+    SerializeFlags(codec, report.is_lead, report.outcome_unknown);
+    codec(report.spec, report.inbound_flow_count, report.verified_flow_count,
+          report.announced_bytes, report.received_bytes, report.outbound_flow_count,
+          report.outbound_bytes, report.sent_bytes, report.opened_after, report.admitted_after,
+          report.demoted_after, report.finished_after, report.demotion_cause);
+  }
+}
+
+// An alternative's index is its tag, so a change of Request or Reply needs a new kProtocolVersion.
+static_assert(std::variant_size_v<Request> == 8 && std::variant_size_v<Reply> == 5);
+
+template <typename Variant>
+void EncodeVariant(Encoder& encoder, const Variant& value) {
+  encoder(value.index());
+  std::visit([&](auto& alternative) { SerializeBody(encoder, alternative); },
+             const_cast<Variant&>(value));  // An Encoder only reads.
+}
+
+template <typename Variant, size_t kIndex = 0>
+void DecodeAlternative(Decoder& decoder, uint64_t index, Variant& value) {
+  if constexpr (kIndex == std::variant_size_v<Variant>) {
+    decoder.Require(false);
+  } else if (index == kIndex) {
+    SerializeBody(decoder, value.template emplace<kIndex>());
+  } else {
+    DecodeAlternative<Variant, kIndex + 1>(decoder, index, value);
+  }
+}
+
+template <typename Variant>
+void DecodeVariant(Decoder& decoder, Variant& value) {
+  uint64_t index = 0;
+  decoder(index);
+  DecodeAlternative(decoder, index, value);
+}
+
+Result<> DecodeVersion(Decoder& decoder) {
+  uint32_t version = 0;
+  decoder(version);
+  if (version == kProtocolVersion) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "client protocol version must be {}, got {}",
+                   kProtocolVersion, version);
+}
+
+Result<PayloadRef> AdoptPayload(Descriptor file, uint64_t size,
+                                const std::shared_ptr<const void>& descriptor_token) {
+  if (!file.IsOpen() || descriptor_token == nullptr) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "coflowd holds too many files; release flows or raise its RLIMIT_NOFILE");
+  }
+  return AdoptDescriptor(std::move(file), size, descriptor_token);
+}
+
+Result<> ValidateLimit(std::string_view name, uint64_t value, uint64_t limit) {
+  if (value <= limit) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{} must be at most {}, got {}", name, limit,
+                   value);
+}
+
+}  // namespace
+
+Result<> FinishDecoding(const Frame& frame, FrameType type, const Decoder& decoder) {
+  if (frame.type == type && decoder.IsValid() && decoder.GetRemainingSize() == 0) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "expected a well-formed frame of type {}, got type {} with {} bytes",
+                   static_cast<int>(type), static_cast<int>(frame.type), frame.body.size());
+}
+
+void WriteClientHello(FrameWriter& writer) {
+  writer.BeginFrame(FrameType::kHello)(kProtocolVersion);
+  writer.EndFrame();
+}
+
+Result<> DecodeClientHello(const Frame& frame) {
+  Decoder decoder(frame.body);
+  return DecodeVersion(decoder).and_then(
+      [&] { return FinishDecoding(frame, FrameType::kHello, decoder); });
+}
+
+void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity) {
+  writer.BeginFrame(FrameType::kHello)(kProtocolVersion, identity.host, identity.boot_id,
+                                       identity.owner_uid);
+  writer.EndFrame();
+}
+
+Result<LeadIdentity> DecodeDaemonHello(const Frame& frame) {
+  // A daemon that refuses the connection sends an error instead.
+  if (const auto message = DecodeReply(frame)) {
+    if (const auto* error = std::get_if<Error>(&message->reply)) return tl::unexpected(*error);
+  }
+  Decoder decoder(frame.body);
+  if (auto valid = DecodeVersion(decoder); !valid) return tl::unexpected(valid.error());
+  LeadIdentity identity;
+  decoder(identity.host, identity.boot_id, identity.owner_uid);
+  return FinishDecoding(frame, FrameType::kHello, decoder).map([&] { return identity; });
+}
+
+Result<> ValidateRequest(const Request& request) {
+  return std::visit(
+      [](const auto& body) {
+        Result<> valid;
+        if constexpr (requires { body.flows; }) {
+          valid = ValidateLimit("the size of flows", body.flows.size(), kMaxFlowCount);
+        } else if constexpr (requires { body.flow_ids; }) {
+          valid = ValidateLimit("the size of flow_ids", body.flow_ids.size(), kMaxFlowCount);
+        } else if constexpr (requires { body.payload; }) {
+          valid = ValidateLimit("the flow size", body.payload->GetSize(), kMaxFlowBytes);
+        }
+        if constexpr (requires { body.spec; }) {
+          if (valid) valid = ValidateSpec(body.spec);
+        }
+        return valid;
+      },
+      request);
+}
+
+void WriteRequest(FrameWriter& writer, uint64_t request_id, const Request& request) {
+  const auto* send = std::get_if<SendRequest>(&request);
+  const auto region = send != nullptr ? send->payload->GetFileRegion() : std::nullopt;
+  Encoder encoder = region
+                        ? writer.BeginFrame(FrameType::kRequest, region->descriptor, send->payload)
+                        : writer.BeginFrame(FrameType::kRequest);
+  encoder(request_id);
+  EncodeVariant(encoder, request);
+  if (send != nullptr) encoder(send->payload->GetSize());
+  // Appending resident bytes cannot fail.
+  if (send != nullptr && !region) writer.AppendPayload(send->payload, 0, send->payload->GetSize());
+  writer.EndFrame();
+}
+
+Result<RequestMessage> DecodeRequest(Frame& frame,
+                                     const std::shared_ptr<const void>& descriptor_token) {
+  Decoder decoder(frame.body);
+  RequestMessage message;
+  decoder(message.request_id);
+  DecodeVariant(decoder, *message.request);
+  auto* send = std::get_if<SendRequest>(&*message.request);
+  uint64_t size = 0;
+  Bytes inline_bytes;
+  if (send != nullptr) decoder(size);
+  if (send != nullptr && !frame.descriptor) inline_bytes = decoder.GetRaw(size);
+  if (auto valid = FinishDecoding(frame, FrameType::kRequest, decoder); !valid) {
+    return tl::unexpected(valid.error());
+  }
+
+  if (send != nullptr && frame.descriptor) {
+    auto payload = AdoptPayload(std::move(*frame.descriptor), size, descriptor_token);
+    if (!payload) {
+      message.request = MakeError(payload.error().code, "flow {} of coflow {}: {}", send->flow_id,
+                                  send->spec.id, payload.error().message);
+      return message;
+    }
+    send->payload = std::move(*payload);
+  } else if (send != nullptr) {
+    send->payload =
+        frame.owner ? BorrowBytes(inline_bytes, frame.owner) : MemoryPayload::Copy(inline_bytes);
+  }
+  if (auto valid = ValidateRequest(*message.request); !valid) {
+    message.request = tl::unexpected(valid.error());
+  }
+  return message;
+}
+
+void WriteReply(FrameWriter& writer, uint64_t request_id, const Reply& reply) {
+  Encoder encoder = writer.BeginFrame(FrameType::kReply);
+  encoder(request_id);
+  EncodeVariant(encoder, reply);
+  const size_t size = writer.GetBodySize();
+  if (size <= kMaxFrameBodyBytes) return writer.EndFrame();
+  writer.AbortFrame();
+  WriteReply(writer, request_id,
+             MakeError(ErrorCode::kResourceExhausted, "the reply has {} bytes; the limit is {}",
+                       size, kMaxFrameBodyBytes)
+                 .value());
+}
+
+Result<ReplyMessage> DecodeReply(const Frame& frame) {
+  Decoder decoder(frame.body);
+  ReplyMessage message;
+  decoder(message.request_id);
+  DecodeVariant(decoder, message.reply);
+  if (auto valid = FinishDecoding(frame, FrameType::kReply, decoder); !valid) {
+    return tl::unexpected(valid.error());
+  }
+  return message;
+}
+
+void WriteAdminMessage(FrameWriter& writer, FrameType type, const AdminMessage& message) {
+  writer.BeginFrame(type)(message.request_id, message.command, message.json);
+  writer.EndFrame();
+}
+
+Result<AdminMessage> DecodeAdminMessage(const Frame& frame, FrameType type) {
+  Decoder decoder(frame.body);
+  decoder.Require(type == FrameType::kAdminReply || frame.body.size() <= kMaxAdminRequestBytes);
+  AdminMessage message;
+  decoder(message.request_id, message.command, message.json);
+  return FinishDecoding(frame, type, decoder).map([&] { return std::move(message); });
+}
+
+}  // namespace coflow::ipc
