@@ -17,4 +17,22 @@ function(coflow_add_test name)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
 endfunction()
 
+# A static library of the messages and gRPC stubs of one .proto file.
+function(coflow_add_grpc_library name proto_file)
+  find_package(PkgConfig REQUIRED)
+  pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++ protobuf)
+  find_program(PROTOC protoc REQUIRED)
+  find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
+  cmake_path(ABSOLUTE_PATH proto_file)
+  cmake_path(GET proto_file PARENT_PATH proto_directory)
+  cmake_path(GET proto_file STEM stem)
+  set(outputs ${stem}.pb.cc ${stem}.pb.h ${stem}.grpc.pb.cc ${stem}.grpc.pb.h)
+  add_custom_command(OUTPUT ${outputs} DEPENDS ${proto_file}
+    COMMAND ${PROTOC} --proto_path=${proto_directory} --cpp_out=. --grpc_out=.
+      --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} ${proto_file})
+  add_library(${name} STATIC ${outputs})
+  target_include_directories(${name} SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(${name} PUBLIC PkgConfig::GRPC)
+endfunction()
+
 include(GoogleTest)

@@ -1,8 +1,15 @@
 #!/bin/bash
 # Installs the missing packages of the given groups of debian-packages.txt.
+# Usage: install-packages.sh [--list] GROUP...
 set -euo pipefail
 
 package_list=$(dirname "$0")/debian-packages.txt
+
+is_listing=false
+if [[ ${1:-} == --list ]]; then
+  is_listing=true
+  shift
+fi
 
 packages=()
 for group in "$@"; do
@@ -15,6 +22,10 @@ for group in "$@"; do
   packages+=("${members[@]}")
 done
 
+if $is_listing; then
+  printf '%s\n' "${packages[@]}"
+  exit 0
+fi
 if ! command -v apt-get >/dev/null; then
   echo "This system has no apt-get. Install the equivalents of: ${packages[*]}" >&2
   exit 0

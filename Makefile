@@ -1,0 +1,89 @@
+# Entry points for Debian 12. Each target installs the packages that it lacks, with sudo if the user
+# is not root. For other systems, see docs/installation.md.
+
+# One job for each core, and for each GiB of memory.
+JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { n = int($$2 / 1048576); \
+  print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
+PYTHON ?= /usr/bin/python3
+CMAKE_FLAGS ?=
+CTEST_FLAGS ?=
+FUZZ_SECONDS ?= 20
+# Each host is a daemon process: 8 for each core, up to 64.
+DEMO_HOSTS ?= $(shell cores=$$(nproc); echo $$((cores > 8 ? 64 : cores * 8)))
+
+INSTALL_PACKAGES := packaging/install-packages.sh
+CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) $(CTEST_FLAGS) --test-dir
+ALL_OPTIONS := -DCOFLOW_BUILD_TESTS=ON -DCOFLOW_BUILD_PYTHON=ON -DCOFLOW_BUILD_GRPC=ON \
+  -DPython_EXECUTABLE=$(PYTHON)
+SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
+
+# $(call configure,DIRECTORY,OPTIONS). A directory that is already configured keeps its generator.
+configure = CMAKE_GENERATOR=Ninja cmake -S . -B $(1) --log-level=WARNING $(2) $(CMAKE_FLAGS)
+# $(call list_files,PATTERNS)
+list_files = git ls-files --cached --others --exclude-standard -- $(1)
+CPP_FILES = $(shell $(call list_files,'*.cc' '*.c' '*.h'))
+PYTHON_FILES = $(shell $(call list_files,'*.py' '*.pyi'))
+SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
+
+.NOTPARALLEL:
+.PHONY: build demo build-tests test lint format sanitize-address sanitize-thread fuzz deb \
+  check-install clean
+
+build:
+	@$(INSTALL_PACKAGES) build
+	$(call configure,build,-DCOFLOW_BUILD_TESTS=OFF)
+	cmake --build build -j $(JOBS) --target coflow coflowd coflow_shared
+
+demo: build
+	build/bin/coflow bench --workload fanin --hosts $(DEMO_HOSTS)
+
+build-tests:
+	@$(INSTALL_PACKAGES) build test python grpc
+	$(call configure,build,$(ALL_OPTIONS))
+	cmake --build build -j $(JOBS)
+
+test: build-tests
+	$(CTEST) build
+
+# clang-tidy needs the compilation database and the generated protobuf headers.
+lint: build-tests
+	@$(INSTALL_PACKAGES) lint
+	@clang-format --dry-run --Werror $(CPP_FILES)
+	$(PYTHON) -m black --check --quiet --diff $(PYTHON_FILES)
+	$(PYTHON) -m flake8 $(PYTHON_FILES)
+	$(PYTHON) -m mypy python/coflow
+	shellcheck --external-sources $(SHELL_FILES)
+	$(call list_files,'*.cc' '*.c') | xargs -n 1 -P $(JOBS) clang-tidy -p build --quiet \
+	  --extra-arg=-fno-caret-diagnostics
+
+format:
+	@$(INSTALL_PACKAGES) lint
+	@clang-format -i $(CPP_FILES)
+	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
+
+sanitize-address: SANITIZER := address,undefined
+sanitize-thread: SANITIZER := thread
+sanitize-address sanitize-thread:
+	@$(INSTALL_PACKAGES) build test sanitize
+	$(call configure,build-$@,$(SANITIZER_OPTIONS) -DCOFLOW_SANITIZER=$(SANITIZER))
+	cmake --build build-$@ -j $(JOBS)
+	$(CTEST) build-$@
+
+fuzz:
+	@$(INSTALL_PACKAGES) build test sanitize
+	$(call configure,build-fuzz,$(SANITIZER_OPTIONS) -DCOFLOW_SANITIZER=address$(COMMA)undefined \
+	  -DCOFLOW_BUILD_FUZZERS=ON -DCOFLOW_FUZZ_SECONDS=$(FUZZ_SECONDS))
+	cmake --build build-fuzz -j $(JOBS) --target fuzzers
+	$(CTEST) build-fuzz/tests/fuzz
+
+deb:
+	@$(INSTALL_PACKAGES) build python deb
+	JOBS=$(JOBS) packaging/build-deb.sh
+
+check-install: deb
+	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
+
+clean:
+	rm -rf build build-deb build-fuzz build-sanitize-address build-sanitize-thread build-wheel dist
+
+COMMA := ,

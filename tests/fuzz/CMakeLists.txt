@@ -1,0 +1,25 @@
+# One libFuzzer target for each *_fuzzer.cc, with optional seed inputs in corpus/<target>/. Without
+# COFLOW_BUILD_FUZZERS the sources are only compiled, so that they cannot go stale.
+set(COFLOW_FUZZ_SECONDS 20 CACHE STRING "Duration of each fuzzer's test run")
+add_custom_target(fuzzers)
+
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source IN LISTS fuzzer_sources)
+  cmake_path(GET source STEM name)
+  if(COFLOW_BUILD_FUZZERS)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    set(corpus_directory ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
+    file(MAKE_DIRECTORY ${corpus_directory})
+    file(GLOB seed_directory corpus/${name})
+    add_test(NAME ${name} COMMAND ${name} -max_total_time=${COFLOW_FUZZ_SECONDS} -timeout=60
+      ${corpus_directory} ${seed_directory})
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  foreach(component base protocol store net config ipc client harness)
+    target_link_libraries(${name} PRIVATE $<TARGET_NAME_IF_EXISTS:coflow_${component}>)
+  endforeach()
+  add_dependencies(fuzzers ${name})
+endforeach()
