@@ -1,0 +1,312 @@
+// The C API, over the public C++ client.
+#include <algorithm>
+#include <cstring>
+#include <initializer_list>
+#include <new>
+
+#include "base/error.h"
+#include "base/spec.h"
+#include "coflow/client.h"
+#include "coflow/coflow.h"
+
+struct coflow_client {  // NOLINT(readability-identifier-naming)
+  std::unique_ptr<coflow::Client> client;
+};
+
+struct coflow_send {  // NOLINT(readability-identifier-naming)
+  std::future<coflow::Result<>> result;
+};
+
+namespace coflow {
+namespace {
+
+static_assert(COFLOW_UNKNOWN_HOST == kUnknownHost);
+static_assert(COFLOW_ERROR_INVALID_ARGUMENT == static_cast<int>(ErrorCode::kInvalidArgument));
+static_assert(COFLOW_ERROR_MISSED == static_cast<int>(ErrorCode::kMissed));
+static_assert(COFLOW_ERROR_INTERNAL == static_cast<int>(ErrorCode::kInternal));
+static_assert(COFLOW_STATUS_MISSED == static_cast<int>(Status::kMissed));
+static_assert(COFLOW_MISS_CLOCK_LOST == static_cast<int>(MissReason::kClockLost));
+
+// A fixed buffer, so that reporting a failed allocation does not allocate.
+thread_local char error_message[1024];
+
+struct OwnedReadResult : coflow_read_result {
+  ReadResult source;
+  std::vector<coflow_flow> flow_views;
+};
+
+struct RequiredArgument {
+  const char* name;
+  const void* pointer;
+  bool is_required = true;
+};
+using RequiredArguments = std::initializer_list<RequiredArgument>;
+
+coflow_error ReportError(ErrorCode code, std::string_view message) {
+  error_message[message.copy(error_message, sizeof(error_message) - 1)] = '\0';
+  return static_cast<coflow_error>(code);
+}
+
+// Checks `arguments` for NULL, runs `body`, and converts its error or exception to a code.
+template <typename Body>
+coflow_error RunCall(RequiredArguments arguments, Body body) {
+  try {
+    for (const RequiredArgument& argument : arguments) {
+      if (argument.is_required && argument.pointer == nullptr) {
+        return ReportError(ErrorCode::kInvalidArgument,
+                           fmt::format("{} must not be NULL", argument.name));
+      }
+    }
+    const Result<> result = body();
+    return result ? COFLOW_OK : ReportError(result.error().code, result.error().message);
+  } catch (const std::bad_alloc&) {
+    return ReportError(ErrorCode::kResourceExhausted, "out of memory");
+  } catch (const std::exception& exception) {
+    return ReportError(ErrorCode::kInternal, exception.what());
+  }
+}
+
+// RunCall for a `body` that takes the client and the decoded spec.
+template <typename Body>
+coflow_error RunSpecCall(coflow_client* client, const char* spec, RequiredArguments arguments,
+                         Body body) {
+  const auto run_body = [&] {
+    return DecodeSpec(spec).and_then(
+        [&](const CoflowSpec& decoded) { return body(*client->client, decoded); });
+  };
+  const coflow_error error =
+      RunCall({{"client", client}, {"spec", spec}}, [] { return Result<>(); });
+  return error != COFLOW_OK ? error : RunCall(arguments, run_body);
+}
+
+Result<> ValidateCount(const char* name, size_t count) {
+  if (count > kMaxFlowCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} must be at most {}, got {}", name,
+                     kMaxFlowCount, count);
+  }
+  return {};
+}
+
+Result<std::vector<ExpectedFlow>> ConvertFlows(const coflow_expected_flow* flows, size_t count) {
+  return ValidateCount("flow_count", count).map([&] {
+    std::vector<ExpectedFlow> converted;
+    converted.reserve(count);
+    for (const coflow_expected_flow& flow : std::span(flows, count)) {
+      converted.push_back({.id = flow.id, .receiver = flow.receiver, .sender = flow.sender});
+    }
+    return converted;
+  });
+}
+
+Result<std::vector<FlowId>> ConvertFlowIds(const uint64_t* flow_ids, size_t count) {
+  return ValidateCount("flow_id_count", count).map([&] {
+    return std::vector<FlowId>(flow_ids, flow_ids + count);
+  });
+}
+
+coflow_update ConvertUpdate(const CoflowSpec& spec, const StatusUpdate& update) {
+  return {.status = static_cast<coflow_status>(update.status),
+          .miss_reason = static_cast<coflow_miss_reason>(update.miss_reason),
+          .deadline_ns = update.deadline ? update.deadline->time_since_epoch().count() : -1,
+          .at_risk = update.at_risk,
+          .finished_late = update.finished_late,
+          .is_final = IsFinalUpdate(spec, update)};
+}
+
+coflow_read_result* ConvertReadResult(ReadResult source) {
+  auto owned = std::make_unique<OwnedReadResult>();
+  owned->source = std::move(source);
+  for (const ReceivedFlow& flow : owned->source.flows) {
+    owned->flow_views.push_back({flow.id, flow.bytes.data(), flow.bytes.size()});
+  }
+  const std::optional<Status> status = owned->source.status;
+  owned->status = status ? static_cast<coflow_status>(*status) : COFLOW_STATUS_UNKNOWN;
+  owned->flows = owned->flow_views.data();
+  owned->flow_count = owned->flow_views.size();
+  owned->missing_flow_ids = owned->source.missing_flows.data();
+  owned->missing_flow_count = owned->source.missing_flows.size();
+  return owned.release();
+}
+
+coflow_error RunUpdateCall(coflow_client* handle, const char* text, coflow_update* output,
+                           Result<StatusUpdate> (Client::*method)(const CoflowSpec&)) {
+  return RunSpecCall(
+      handle, text, {{"update", output}}, [&](Client& client, const CoflowSpec& spec) {
+        return (client.*method)(spec).map(
+            [&](const StatusUpdate& update) { *output = ConvertUpdate(spec, update); });
+      });
+}
+
+}  // namespace
+}  // namespace coflow
+
+using coflow::Client;
+using coflow::CoflowSpec;
+using coflow::ErrorCode;
+using coflow::FlowSource;
+using coflow::MakeError;
+using coflow::Result;
+using coflow::RunCall;
+using coflow::RunSpecCall;
+
+const char* coflow_get_version(void) { return COFLOW_VERSION; }
+
+const char* coflow_get_error_message(void) { return coflow::error_message; }
+
+coflow_error coflow_connect(const char* socket_path, coflow_client** client) {
+  return RunCall({{"client", client}}, [&] {
+    return Client::Connect(socket_path != nullptr ? socket_path : "")
+        .map([&](std::unique_ptr<Client> connected) {
+          *client = new coflow_client{std::move(connected)};
+        });
+  });
+}
+
+void coflow_close_client(coflow_client* client) { delete client; }
+
+coflow_error coflow_get_host_id(coflow_client* client, uint16_t* host_id) {
+  return RunCall({{"client", client}, {"host_id", host_id}}, [&] {
+    *host_id = client->client->GetHostId();
+    return Result<>();
+  });
+}
+
+coflow_error coflow_find_host(coflow_client* client, const char* name, uint16_t* host_id) {
+  return RunCall({{"client", client}, {"name", name}, {"host_id", host_id}}, [&] {
+    return client->client->ListHosts().and_then([&](const auto& hosts) -> Result<> {
+      const auto host = std::ranges::find(hosts, name, &coflow::HostInfo::name);
+      if (host == hosts.end()) {
+        return MakeError(ErrorCode::kNotFound, "name must be a host of the cluster, got {:?}",
+                         std::string_view(name));
+      }
+      *host_id = host->id;
+      return {};
+    });
+  });
+}
+
+coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
+                                uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
+                                size_t flow_count, coflow_spec* spec) {
+  return RunCall(
+      {{"client", client}, {"flows", flows, flow_count > 0}, {"spec", spec}}, [&]() -> Result<> {
+        if ((flags & ~COFLOW_FINISH_LATE) != 0) {
+          return MakeError(ErrorCode::kInvalidArgument,
+                           "flags must be 0 or COFLOW_FINISH_LATE, got {:#x}", flags);
+        }
+        return coflow::ConvertFlows(flows, flow_count)
+            .and_then([&](std::vector<coflow::ExpectedFlow> converted) {
+              return client->client->CreateSpec({.id = coflow_id,
+                                                 .timeout = coflow::Duration(timeout_ns),
+                                                 .weight = weight,
+                                                 .finish_late = flags == COFLOW_FINISH_LATE,
+                                                 .flows = std::move(converted)});
+            })
+            .map([&](const CoflowSpec& created) {
+              *spec = {};
+              coflow::EncodeSpec(created).copy(spec->text, sizeof(spec->text) - 1);
+            });
+      });
+}
+
+coflow_error coflow_open(coflow_client* client, const char* spec, const coflow_expected_flow* flows,
+                         size_t flow_count) {
+  return RunSpecCall(client, spec, {{"flows", flows, flow_count > 0}},
+                     [&](Client& connection, const CoflowSpec& decoded) {
+                       return coflow::ConvertFlows(flows, flow_count).and_then([&](auto converted) {
+                         return connection.Open(decoded, std::move(converted));
+                       });
+                     });
+}
+
+coflow_error coflow_send_bytes(coflow_client* client, const char* spec, uint64_t flow_id,
+                               uint16_t receiver, const void* data, size_t size,
+                               coflow_send** send) {
+  return RunSpecCall(
+      client, spec, {{"data", data, size > 0}, {"send", send}},
+      [&](Client& connection, const CoflowSpec& decoded) -> Result<> {
+        if (size > coflow::kMaxFlowBytes) {
+          return MakeError(ErrorCode::kInvalidArgument, "size must be at most {}, got {}",
+                           coflow::kMaxFlowBytes, size);
+        }
+        FlowSource source = FlowSource::Copy({static_cast<const std::byte*>(data), size});
+        *send = new coflow_send{connection.Send(decoded, flow_id, std::move(source), receiver)};
+        return {};
+      });
+}
+
+coflow_error coflow_send_file(coflow_client* client, const char* spec, uint64_t flow_id,
+                              uint16_t receiver, const char* path, coflow_send** send) {
+  return RunSpecCall(
+      client, spec, {{"path", path}, {"send", send}},
+      [&](Client& connection, const CoflowSpec& decoded) {
+        return FlowSource::OpenFile(path).map([&](FlowSource source) {
+          *send = new coflow_send{connection.Send(decoded, flow_id, std::move(source), receiver)};
+        });
+      });
+}
+
+coflow_error coflow_finish_send(coflow_send* send) {
+  const std::unique_ptr<coflow_send> owned(send);
+  return RunCall({{"send", send}}, [&] { return owned->result.get(); });
+}
+
+void coflow_free_send(coflow_send* send) { delete send; }
+
+coflow_error coflow_watch(coflow_client* client, const char* spec, coflow_update_callback callback,
+                          void* context) {
+  return RunSpecCall(
+      client, spec, {{"callback", reinterpret_cast<const void*>(callback)}},
+      [&](Client& connection, const CoflowSpec& decoded) {
+        connection.Watch(decoded, [=](const Result<coflow::StatusUpdate>& update) {
+          if (update) {
+            const coflow_update converted = coflow::ConvertUpdate(decoded, *update);
+            callback(context, COFLOW_OK, &converted);
+          } else {
+            callback(context, coflow::ReportError(update.error().code, update.error().message),
+                     nullptr);
+          }
+        });
+        return Result<>();
+      });
+}
+
+coflow_error coflow_wait(coflow_client* client, const char* spec, coflow_update* update) {
+  return coflow::RunUpdateCall(client, spec, update, &Client::Wait);
+}
+
+coflow_error coflow_get_status(coflow_client* client, const char* spec, coflow_update* update) {
+  return coflow::RunUpdateCall(client, spec, update, &Client::GetStatus);
+}
+
+coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_update* update) {
+  return coflow::RunUpdateCall(client, spec, update, &Client::Cancel);
+}
+
+coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t* flow_ids,
+                         size_t flow_id_count, coflow_read_result** result) {
+  return RunSpecCall(
+      client, spec, {{"flow_ids", flow_ids, flow_id_count > 0}, {"result", result}},
+      [&](Client& connection, const CoflowSpec& decoded) {
+        return coflow::ConvertFlowIds(flow_ids, flow_id_count)
+            .and_then([&](auto ids) { return connection.Read(decoded, std::move(ids)); })
+            .map([&](coflow::ReadResult read) {
+              *result = coflow::ConvertReadResult(std::move(read));
+            });
+      });
+}
+
+void coflow_free_read_result(coflow_read_result* result) {
+  delete static_cast<coflow::OwnedReadResult*>(result);
+}
+
+coflow_error coflow_release(coflow_client* client, const char* spec, const uint64_t* flow_ids,
+                            size_t flow_id_count) {
+  return RunSpecCall(
+      client, spec, {{"flow_ids", flow_ids, flow_id_count > 0}},
+      [&](Client& connection, const CoflowSpec& decoded) {
+        return coflow::ConvertFlowIds(flow_ids, flow_id_count).and_then([&](auto ids) {
+          return connection.Release(decoded, std::move(ids));
+        });
+      });
+}
