@@ -1,0 +1,111 @@
+"""The asyncio client."""
+
+from collections.abc import AsyncIterator, Generator, Iterable
+from typing import Any, Self
+
+from coflow._base import BaseClient, Buffer, Flows, Path, start_connect
+from coflow._native import Connection, Operation, Spec
+from coflow._values import (
+    ReadResult,
+    StatusUpdate,
+    decode_read_result,
+    decode_update,
+    encode_flow_ids,
+)
+from coflow._waiting import LoopWaiter
+
+
+class AsyncSendHandle:
+    """A flow that has been started. Awaiting it is `SendHandle.wait`."""
+
+    __slots__ = ("_operation", "_client")
+
+    def __init__(self, operation: Operation, client: "AsyncClient") -> None:
+        self._operation = operation
+        self._client = client
+
+    def is_done(self) -> bool:
+        """Returns True if the result has arrived."""
+        return self._operation.has_reply(0)
+
+    def __await__(self) -> Generator[Any, None, None]:
+        yield from self._client._wait_for_reply(self._operation).__await__()
+
+
+class AsyncClient(BaseClient):
+    """`Client` for one event loop. Cancelling a task ends its wait, but not its request."""
+
+    def __init__(self, connection: Connection, waiter: LoopWaiter) -> None:
+        """Internal; use `connect`."""
+        super().__init__(connection)
+        self._wait_for_reply = waiter.wait_for_reply
+
+    @classmethod
+    async def connect(cls, socket_path: Path | None = None) -> Self:
+        """The default `socket_path` is $COFLOW_SOCKET, or else /run/coflow/coflowd.sock."""
+        waiter = LoopWaiter()
+        return cls(await waiter.wait_for_reply(start_connect(socket_path)), waiter)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self.close()
+
+    async def list_hosts(self) -> dict[str, int]:
+        """See `Client.list_hosts`."""
+        return dict(await self._wait_for_reply(self._connection.list_hosts()))
+
+    async def open(self, spec: Spec, flows: Flows) -> None:
+        """See `Client.open`."""
+        await self._wait_for_reply(self._start_open(spec, flows))
+
+    def open_and_watch(self, spec: Spec, flows: Flows) -> AsyncIterator[StatusUpdate]:
+        """See `Client.open_and_watch`."""
+        return self._iterate_updates(self._start_open_and_watch(spec, flows))
+
+    def send(
+        self, spec: Spec, flow_id: int, data: Buffer, receiver: int | None = None
+    ) -> AsyncSendHandle:
+        """See `Client.send`. The flow starts at once, before the handle is awaited."""
+        return AsyncSendHandle(self._start_send(spec, flow_id, data, receiver), self)
+
+    def send_file(
+        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None
+    ) -> AsyncSendHandle:
+        """See `Client.send_file`. The flow starts at once, before the handle is awaited."""
+        return AsyncSendHandle(self._start_send_file(spec, flow_id, path, receiver), self)
+
+    def watch(self, spec: Spec) -> AsyncIterator[StatusUpdate]:
+        """See `Client.watch`."""
+        return self._iterate_updates(self._connection.watch(spec))
+
+    async def wait(self, spec: Spec) -> StatusUpdate:
+        """See `Client.wait`."""
+        return [update async for update in self.watch(spec)][-1]
+
+    async def read(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> ReadResult:
+        """See `Client.read`."""
+        operation = self._connection.read(spec, encode_flow_ids(flow_ids))
+        return decode_read_result(await self._wait_for_reply(operation))
+
+    async def release(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
+        """See `Client.release`."""
+        await self._wait_for_reply(self._connection.release(spec, encode_flow_ids(flow_ids)))
+
+    async def cancel(self, spec: Spec) -> StatusUpdate:
+        """See `Client.cancel`."""
+        return decode_update(await self._wait_for_reply(self._connection.cancel(spec)))
+
+    async def get_status(self, spec: Spec) -> StatusUpdate:
+        """See `Client.get_status`."""
+        return decode_update(await self._wait_for_reply(self._connection.get_status(spec)))
+
+    async def _iterate_updates(self, operation: Operation) -> AsyncIterator[StatusUpdate]:
+        reply_index = 0
+        while True:
+            update = decode_update(await self._wait_for_reply(operation, reply_index))
+            yield update
+            if update.is_final:
+                return
+            reply_index += 1

@@ -1,0 +1,61 @@
+"""One exception class for each error code of the client."""
+
+from typing import NoReturn
+
+
+class CoflowError(Exception):
+    """The base class of every error that the client or the daemon reports."""
+
+
+class InvalidArgumentError(CoflowError, ValueError):
+    """An argument is out of range or malformed."""
+
+
+class PermissionDeniedError(CoflowError):
+    """The coflow belongs to another user."""
+
+
+class NotFoundError(CoflowError):
+    """The coflow, flow or file does not exist."""
+
+
+class ConflictError(CoflowError):
+    """Another attempt of the flow, or another flow list, was accepted."""
+
+
+class ResourceExhaustedError(CoflowError):
+    """A quota or the disk is full."""
+
+
+class MissedError(CoflowError):
+    """The flow's coflow missed its deadline or was cancelled."""
+
+
+class OutcomeUnknownError(CoflowError):
+    """The status cannot be established. Recovered flows stay readable."""
+
+
+class DataLossError(CoflowError):
+    """A truncated source, a checksum mismatch or an unrecoverable flow."""
+
+
+class UnavailableError(CoflowError):
+    """The client is closed, or the local daemon or the path to a peer is unusable."""
+
+
+_CLASS_BY_CODE: dict[str, type[CoflowError]] = {
+    "invalid_argument": InvalidArgumentError,
+    "permission_denied": PermissionDeniedError,
+    "not_found": NotFoundError,
+    "conflict": ConflictError,
+    "resource_exhausted": ResourceExhaustedError,
+    "missed": MissedError,
+    "outcome_unknown": OutcomeUnknownError,
+    "data_loss": DataLossError,
+    "unavailable": UnavailableError,
+}
+
+
+def raise_error(code: str, message: str) -> NoReturn:
+    """Called by the extension module with the name of a C++ ErrorCode."""
+    raise _CLASS_BY_CODE.get(code, CoflowError)(message)

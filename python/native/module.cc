@@ -1,0 +1,350 @@
+// coflow._native: starts requests and converts replies. Waiting is left to the Python layer, which
+// polls an eventfd; see journal/python-binding.md.
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <thread>
+#include <utility>
+
+#include "base/spec.h"
+#include "borrowed_buffer.h"
+#include "operation.h"
+
+namespace coflow::python {
+namespace {
+
+namespace py = pybind11;
+
+using OperationRef = std::shared_ptr<Operation>;
+using FlowTuples = std::vector<std::tuple<FlowId, HostId, HostId>>;
+
+// Below this size a send is cheaper than handing the GIL to another thread and waiting for it.
+constexpr size_t kMaxSizeWithGil = 16 * 1024;
+
+py::str DecodeText(const std::string& text) {
+  PyObject* decoded = PyUnicode_DecodeUTF8(text.data(), text.size(), "backslashreplace");
+  if (decoded == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::str>(decoded);
+}
+
+[[noreturn]] void RaiseError(const Error& error) {
+  py::module_::import("coflow._errors")
+      .attr("raise_error")(GetName(error.code), DecodeText(error.message));
+  throw std::logic_error("raise_error returned");
+}
+
+template <typename T>
+T GetValueOrRaise(Result<T> result) {
+  if (!result) RaiseError(result.error());
+  return std::move(*result);
+}
+
+// gil_scoped_release would abort the process at shutdown: CPython ends a daemon thread that takes
+// the GIL by unwinding its stack, which a destructor does not permit.
+template <typename Function>
+void RunWithoutGil(Function function) {
+  std::exception_ptr exception;
+  PyThreadState* thread_state = PyEval_SaveThread();
+  try {
+    function();
+  } catch (...) {
+    exception = std::current_exception();
+  }
+  PyEval_RestoreThread(thread_state);
+  if (exception) std::rethrow_exception(exception);
+}
+
+template <typename T>
+Reply ConvertResult(Result<T> result) {
+  if (!result) return std::move(result.error());
+  if constexpr (std::is_void_v<T>) {
+    return std::monostate{};
+  } else {
+    return std::move(*result);
+  }
+}
+
+// For the methods of Client that only block, so that they can be awaited and interrupted.
+template <typename Function>
+OperationRef StartInThread(Function function) {
+  auto operation = std::make_shared<Operation>();
+  std::thread([operation, function = std::move(function)]() mutable {
+    // The temporary, and its reference to the client, is gone before the reply is visible.
+    Reply reply = ConvertResult(Function(std::move(function))());
+    operation->AddReply(std::move(reply));
+  }).detach();
+  return operation;
+}
+
+Callback<StatusUpdate> MakeUpdateCallback(const OperationRef& operation, const CoflowSpec& spec) {
+  return [operation, spec](Result<StatusUpdate> update) {
+    operation->AddReply(ConvertResult(std::move(update).map([&](StatusUpdate value) {
+      const bool is_final = IsFinalUpdate(spec, value);
+      return Update{std::move(value), is_final};
+    })));
+  };
+}
+
+std::vector<ExpectedFlow> ConvertFlows(const FlowTuples& tuples) {
+  std::vector<ExpectedFlow> flows;
+  flows.reserve(tuples.size());
+  for (const auto& [id, receiver, sender] : tuples) flows.push_back({id, receiver, sender});
+  return flows;
+}
+
+// Publishes a send's result once the client has also returned the buffer, so that the caller can
+// resize or close the object as soon as it has the result.
+struct BufferSend {
+  void CompleteStep() {
+    if (remaining_step_count.fetch_sub(1) == 1) operation.AddReply(std::move(reply));
+  }
+
+  Operation operation;
+  Reply reply;
+  std::atomic<int> remaining_step_count = 2;
+};
+
+class Connection {
+ public:
+  explicit Connection(std::shared_ptr<Client> client) : client_(std::move(client)) {}
+  Connection(Connection&&) = default;
+
+  void Close() {
+    if (process_id_ != getpid()) {
+      // The I/O thread does not exist in a forked child, so ~Client would never return.
+      static auto* const inherited_clients = new std::vector<std::shared_ptr<Client>>;
+      inherited_clients->push_back(std::move(client_));
+      return;
+    }
+    RunWithoutGil([client = std::move(client_)]() mutable { client.reset(); });
+    ReleaseReturnedBuffers();
+  }
+
+  [[nodiscard]] HostId GetHostId() const { return GetClient()->GetHostId(); }
+
+  [[nodiscard]] OperationRef ListHosts() const {
+    return StartInThread([client = GetClient()] { return client->ListHosts(); });
+  }
+
+  [[nodiscard]] CoflowSpec CreateSpec(CoflowId id, int64_t timeout_ns, uint32_t weight,
+                                      bool finish_late, const FlowTuples& flows) const {
+    return GetValueOrRaise(GetClient()->CreateSpec(
+        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows)}));
+  }
+
+  [[nodiscard]] OperationRef Open(const CoflowSpec& spec, const FlowTuples& flows) const {
+    return StartInThread([client = GetClient(), spec, flows = ConvertFlows(flows)]() mutable {
+      return client->Open(spec, std::move(flows));
+    });
+  }
+
+  [[nodiscard]] OperationRef OpenAndWatch(const CoflowSpec& spec, const FlowTuples& flows) const {
+    auto operation = std::make_shared<Operation>();
+    GetClient()->OpenAsync(spec, ConvertFlows(flows), MakeUpdateCallback(operation, spec));
+    return operation;
+  }
+
+  [[nodiscard]] OperationRef SendBuffer(const CoflowSpec& spec, FlowId flow_id, py::handle data,
+                                        HostId receiver) const {
+    ReleaseReturnedBuffers();
+    std::shared_ptr<Client> client = GetClient();
+    auto send = std::make_shared<BufferSend>();
+    BorrowedBuffer buffer = BorrowBuffer(data, [send] { send->CompleteStep(); });
+    const auto start_send = [&] {
+      client->SendAsync(spec, flow_id, std::move(buffer.source), receiver, [send](Result<> result) {
+        send->reply = ConvertResult(std::move(result));
+        send->CompleteStep();
+      });
+    };
+    if (buffer.size <= kMaxSizeWithGil) {
+      start_send();
+    } else {
+      RunWithoutGil(start_send);
+    }
+    return {send, &send->operation};
+  }
+
+  [[nodiscard]] OperationRef SendFile(const CoflowSpec& spec, FlowId flow_id,
+                                      const std::string& path, HostId receiver) const {
+    auto operation = std::make_shared<Operation>();
+    Result<> started;
+    RunWithoutGil([&, client = GetClient()] {
+      started = FlowSource::OpenFile(path).map([&](FlowSource source) {
+        client->SendAsync(spec, flow_id, std::move(source), receiver, MakeCallback<>(operation));
+      });
+    });
+    if (!started) RaiseError(started.error());
+    return operation;
+  }
+
+  template <void (Client::*kMethod)(const CoflowSpec&, Callback<StatusUpdate>)>
+  [[nodiscard]] OperationRef RequestUpdates(const CoflowSpec& spec) const {
+    auto operation = std::make_shared<Operation>();
+    ((*GetClient()).*kMethod)(spec, MakeUpdateCallback(operation, spec));
+    return operation;
+  }
+
+  [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids) const {
+    auto operation = std::make_shared<Operation>();
+    GetClient()->ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation));
+    return operation;
+  }
+
+  [[nodiscard]] OperationRef Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) const {
+    return StartInThread([client = GetClient(), spec, flow_ids = std::move(flow_ids)]() mutable {
+      return client->Release(spec, std::move(flow_ids));
+    });
+  }
+
+  [[nodiscard]] OperationRef ReleaseLazily(const CoflowSpec& spec,
+                                           std::vector<FlowId> flow_ids) const {
+    auto operation = std::make_shared<Operation>();
+    GetClient()->ReleaseAsync(spec, std::move(flow_ids), MakeCallback<>(operation));
+    return operation;
+  }
+
+ private:
+  template <typename T = void>
+  static Callback<T> MakeCallback(const OperationRef& operation) {
+    return [operation](Result<T> result) { operation->AddReply(ConvertResult(std::move(result))); };
+  }
+
+  [[nodiscard]] std::shared_ptr<Client> GetClient() const {
+    if (process_id_ != getpid()) {
+      RaiseError({ErrorCode::kUnavailable, "a client cannot be used after fork; connect again"});
+    }
+    if (!client_) RaiseError({ErrorCode::kUnavailable, "the client is closed"});
+    return client_;
+  }
+
+  std::shared_ptr<Client> client_;
+  pid_t process_id_ = getpid();
+};
+
+struct ReplyConverter {
+  py::object operator()(std::monostate /*done*/) const { return py::none(); }
+
+  py::object operator()(const Error& error) const { RaiseError(error); }
+
+  py::object operator()(const Update& update) const {
+    const StatusUpdate& value = update.value;
+    FlowTuples late_flows;
+    for (const ExpectedFlow& flow : value.late_flows) {
+      late_flows.emplace_back(flow.id, flow.receiver, flow.sender);
+    }
+    std::optional<double> deadline;
+    if (value.deadline) {
+      deadline = std::chrono::duration<double>(value.deadline->time_since_epoch()).count();
+    }
+    return py::make_tuple(GetName(value.status), value.at_risk, value.finished_late,
+                          GetName(value.miss_reason), deadline, late_flows, update.is_final);
+  }
+
+  py::object operator()(const ReadResult& result) const {
+    py::dict flows;
+    for (const ReceivedFlow& flow : result.flows) {
+      flows[py::int_(flow.id)] = py::memoryview(py::cast(flow, py::return_value_policy::copy));
+    }
+    std::optional<std::string_view> status;
+    if (result.status) status = GetName(*result.status);
+    return py::make_tuple(status, flows, result.missing_flows);
+  }
+
+  py::object operator()(const std::vector<HostInfo>& hosts) const {
+    py::dict host_ids;
+    for (const HostInfo& host : hosts) host_ids[DecodeText(host.name)] = host.id;
+    return host_ids;
+  }
+
+  py::object operator()(const std::shared_ptr<Client>& client) const {
+    return py::cast(Connection(client));
+  }
+};
+
+void DefineSpec(py::module_& module) {
+  const auto decode_spec = [](const std::string& text) {
+    return GetValueOrRaise(DecodeSpec(text));
+  };
+  py::class_<CoflowSpec> spec_class(
+      module, "Spec", "Identifies a coflow. str(spec) encodes it, and Spec(text) decodes it.");
+  spec_class.attr("__module__") = "coflow";
+  spec_class.def(py::init(decode_spec), py::arg("text"))
+      .def_readonly("id", &CoflowSpec::id)
+      .def_readonly("lead", &CoflowSpec::lead)
+      .def_readonly("weight", &CoflowSpec::weight)
+      .def_readonly("flow_count", &CoflowSpec::flow_count)
+      .def_readonly("finish_late", &CoflowSpec::finish_late)
+      .def_property_readonly("timeout",
+                             [](const CoflowSpec& spec) {
+                               return std::chrono::duration<double>(spec.timeout).count();
+                             })
+      .def("__str__", &EncodeSpec)
+      .def("__repr__", [](const CoflowSpec& spec) { return "Spec('" + EncodeSpec(spec) + "')"; })
+      .def("__hash__", &ComputeKey)
+      .def("__eq__", &CoflowSpec::operator==, py::is_operator())
+      .def("__reduce__", [](const CoflowSpec& spec) {
+        return py::make_tuple(py::type::of<CoflowSpec>(), py::make_tuple(EncodeSpec(spec)));
+      });
+}
+
+void DefineOperations(py::module_& module) {
+  py::class_<ReceivedFlow>(module, "FlowBuffer", py::buffer_protocol())
+      .def_buffer([](const ReceivedFlow& flow) {
+        static constexpr std::byte kEmpty{};  // A memoryview needs a non-null address.
+        const std::byte* data = flow.bytes.empty() ? &kEmpty : flow.bytes.data();
+        return py::buffer_info(reinterpret_cast<const uint8_t*>(data),
+                               static_cast<py::ssize_t>(flow.bytes.size()));
+      });
+
+  py::class_<Notifier, std::shared_ptr<Notifier>>(module, "Notifier")
+      .def(py::init())
+      .def("fileno", &Notifier::GetFileDescriptor)
+      .def("take_tokens", &Notifier::TakeTokens);
+
+  py::class_<Operation, OperationRef>(module, "Operation")
+      .def("subscribe", &Operation::Subscribe)
+      .def("has_reply",
+           [](Operation& operation, size_t index) { return operation.FindReply(index) != nullptr; })
+      .def("get_reply", [](Operation& operation, size_t index) {
+        const auto reply = operation.FindReply(index);
+        if (!reply) throw py::index_error("reply " + std::to_string(index) + " has not arrived");
+        ReleaseReturnedBuffers();
+        return std::visit(ReplyConverter{}, *reply);
+      });
+}
+
+void DefineConnection(py::module_& module) {
+  module.def("connect", [](const std::string& socket_path) {
+    return StartInThread([socket_path]() -> Result<std::shared_ptr<Client>> {
+      return Client::Connect(socket_path);
+    });
+  });
+
+  py::class_<Connection>(module, "Connection")
+      .def("close", &Connection::Close)
+      .def("get_host_id", &Connection::GetHostId)
+      .def("list_hosts", &Connection::ListHosts)
+      .def("create_spec", &Connection::CreateSpec)
+      .def("open", &Connection::Open)
+      .def("open_and_watch", &Connection::OpenAndWatch)
+      .def("send_buffer", &Connection::SendBuffer)
+      .def("send_file", &Connection::SendFile)
+      .def("watch", &Connection::RequestUpdates<&Client::Watch>)
+      .def("cancel", &Connection::RequestUpdates<&Client::CancelAsync>)
+      .def("get_status", &Connection::RequestUpdates<&Client::GetStatusAsync>)
+      .def("read", &Connection::Read)
+      .def("release", &Connection::Release)
+      .def("release_lazily", &Connection::ReleaseLazily);
+}
+
+}  // namespace
+}  // namespace coflow::python
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("VERSION") = COFLOW_VERSION;
+  coflow::python::DefineSpec(module);
+  coflow::python::DefineOperations(module);
+  coflow::python::DefineConnection(module);
+}

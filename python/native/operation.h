@@ -1,0 +1,63 @@
+// The hand-off from the client's I/O thread to Python. Nothing here uses the interpreter, so the
+// I/O thread never waits for the GIL and is safe during interpreter shutdown.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <variant>
+#include <vector>
+
+#include "coflow/client.h"
+
+namespace coflow::python {
+
+// An eventfd that becomes readable when a subscribed operation has a new reply.
+class Notifier {
+ public:
+  // Throws std::system_error if the process has no free file descriptor.
+  Notifier();
+  Notifier(const Notifier&) = delete;
+  Notifier& operator=(const Notifier&) = delete;
+  ~Notifier();
+
+  [[nodiscard]] int GetFileDescriptor() const { return file_descriptor_; }
+  void Notify(uint64_t token);
+  // Also resets the eventfd. It does not block, and can return no token.
+  std::vector<uint64_t> TakeTokens();
+
+ private:
+  int file_descriptor_;
+  std::mutex mutex_;
+  std::vector<uint64_t> tokens_;
+};
+
+struct Update {
+  StatusUpdate value;
+  bool is_final = false;
+};
+
+using Reply = std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
+                           std::shared_ptr<Client>>;
+
+// The replies to one request. They are kept, so any number of threads can wait for them.
+class Operation {
+ public:
+  void AddReply(Reply reply);
+  // Null until the reply has arrived.
+  std::shared_ptr<const Reply> FindReply(size_t reply_index);
+  // Returns false if the reply has arrived; otherwise `notifier` gets `token` at the next reply.
+  bool Subscribe(size_t reply_index, const std::shared_ptr<Notifier>& notifier, uint64_t token);
+
+ private:
+  struct Subscription {
+    std::shared_ptr<Notifier> notifier;
+    uint64_t token = 0;
+    bool operator==(const Subscription&) const = default;
+  };
+
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<const Reply>> replies_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace coflow::python
