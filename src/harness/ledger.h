@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 
@@ -45,6 +46,9 @@ struct CoflowRecord {
   std::optional<LeadRecord> lead;
   std::optional<Duration> first_demoted_stamp;
   std::vector<Interval> normal_intervals;  // When a sender stamped normal; none contains another.
+
+  void AddNormalInterval(Interval interval);
+  void AddDemotedStamp(Duration time);
 };
 
 // A last read that lacked flows and did not say missed.
@@ -61,7 +65,7 @@ struct LateNotice {
   HostId host = 0;
   Duration deadline{};
   Duration time{};
-  Duration stall{};  // How long the watcher did not run, shortly before `time`.
+  Duration stall{};  // How long the watcher was not registered, or did not run.
 };
 
 struct FaultRecord {
@@ -120,6 +124,7 @@ class Ledger final : public EventSink {
  private:
   struct Watcher {
     Duration deadline{};
+    Duration registration_lag{};
     Status status = Status::kPending;
     bool needs_notice = true;
   };
@@ -127,7 +132,7 @@ class Ledger final : public EventSink {
     absl::flat_hash_map<CoflowIndex, int64_t> request_counts;
     absl::flat_hash_map<CoflowIndex, Watcher> watchers;
     absl::flat_hash_map<CoflowIndex, Duration> normal_since;
-    absl::flat_hash_map<CoflowIndex, bool> stamped_demoted;
+    absl::flat_hash_set<CoflowIndex> stamped_demoted;
     std::vector<Interval> stalls;
     std::vector<size_t> open_faults;
   };
@@ -135,13 +140,16 @@ class Ledger final : public EventSink {
   void AddViolation(const std::string& promise, const Event& event, std::string_view description);
   void CountRequest(const Event& event, int change);
   void RecordWatch(const Event& event);
+  void RecordNotice(const Event& event);
   void RecordUpdate(const Event& event);
   void RecordSend(const Event& event);
   void RecordReadResult(const Event& event);
   void RecordStampEvent(const Event& event);
   void RecordFaultEvent(const Event& event);
   void ObserveReply(const Event& event);
+  void CloseNormalInterval(CoflowIndex coflow, Interval interval);
   void CloseStamps(HostState& host, Duration time);
+  [[nodiscard]] Duration MeasureStall(const LateNotice& notice) const;
 
   const Trace& trace_;
   RunSummary summary_;

@@ -112,6 +112,8 @@ class Replay {
   void Schedule(Time time, const Task& task);
   void SendReadyFlows(Time now, Task task);
   void IssueTask(Task task);
+  // Schedules the request that follows `task`, if any.
+  void FinishRequest(Time time, const Task& task);
   void FinishTask(CoflowIndex coflow);
   Event MakeEvent(Time time, EventKind kind, const Task& task) const;
 

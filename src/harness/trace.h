@@ -72,6 +72,16 @@ Result<Trace> ReadTrace(const std::filesystem::path& path, uint32_t host_count);
 Result<Trace> ParseTrace(std::istream& input, std::string_view name, uint32_t host_count);
 void WriteTrace(const Trace& trace, std::ostream& output);
 
+constexpr double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+constexpr double ToMilliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+constexpr Duration ToDuration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
 // The bytes that a flow occupies on the wire, at an MTU of 1,500.
 uint64_t EstimateWireBytes(uint64_t payload_bytes);
 
