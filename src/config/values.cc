@@ -1,0 +1,125 @@
+#include "config/values.h"
+
+#include <charconv>
+#include <sstream>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_replace.h"
+#include "absl/time/time.h"
+
+namespace coflow::schema {
+namespace {
+
+constexpr size_t kMaxHostNameSize = 253;
+constexpr size_t kMaxQuotedSize = 120;
+
+constexpr std::pair<std::string_view, double> kByteUnits[] = {
+    {"", 1},      {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},
+    {"tb", 1e12}, {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}, {"tib", 0x1p40}};
+
+std::string FormatNode(const toml::node& node) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+// Lower case, without spaces; empty if `node` is not a string.
+std::string NormalizeQuantity(const toml::node& node) {
+  return absl::StrReplaceAll(absl::AsciiStrToLower(node.value_or(std::string())), {{" ", ""}});
+}
+
+std::optional<uint64_t> ParseByteSize(const toml::node& node) {
+  if (node.is_number()) return node.value<uint64_t>();
+  const std::string text = NormalizeQuantity(node);
+  double number = 0;
+  const auto [unit, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  for (const auto& [name, factor] : kByteUnits) {
+    if (error == std::errc() && name == unit && number >= 0 && number * factor < 0x1p63) {
+      return static_cast<uint64_t>(number * factor);
+    }
+  }
+  return std::nullopt;
+}
+
+std::string FormatDuration(Duration duration) {
+  return absl::FormatDuration(absl::FromChrono(duration));
+}
+
+}  // namespace
+
+tl::unexpected<Error> MakeValueError(const toml::node& node, std::string_view expected) {
+  std::string actual = node.is_table()   ? "a table"
+                       : node.is_array() ? "an array"
+                                         : FormatNode(node);
+  if (actual.size() > kMaxQuotedSize)
+    actual = fmt::format("a string of {} bytes", node.value_or(std::string()).size());
+  return MakeError(ErrorCode::kInvalidArgument, "must be {}, not {}", expected, actual);
+}
+
+Result<> ReadValue(const toml::node& node, bool& field, Flag /*rule*/) {
+  if (!node.is_boolean()) return MakeValueError(node, "true or false");
+  field = node.value_or(false);
+  return {};
+}
+
+Result<> ReadValue(const toml::node& node, uint64_t& field, const ByteSize& rule) {
+  const std::optional<uint64_t> value = ParseByteSize(node);
+  if (!value || *value < rule.minimum || *value > rule.maximum) {
+    return MakeValueError(node, fmt::format("from {} to {} bytes, as an integer or like \"4 MiB\"",
+                                            rule.minimum, rule.maximum));
+  }
+  field = *value;
+  return {};
+}
+
+Result<> ReadValue(const toml::node& node, Duration& field, const Range<Duration>& rule) {
+  absl::Duration value;
+  if (!absl::ParseDuration(NormalizeQuantity(node), &value) ||
+      value < absl::FromChrono(rule.minimum) || value > absl::FromChrono(rule.maximum)) {
+    return MakeValueError(node,
+                          fmt::format("a duration from {} to {}, in quotes and with a unit",
+                                      FormatDuration(rule.minimum), FormatDuration(rule.maximum)));
+  }
+  field = absl::ToChronoNanoseconds(value);
+  return {};
+}
+
+Result<> ReadValue(const toml::node& node, std::string& field, HostName /*rule*/) {
+  field = node.value_or(std::string());
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
+           character == '_';
+  };
+  // A name of digits alone could not be told from an id.
+  if (field.size() > kMaxHostNameSize || !std::ranges::all_of(field, is_name_character) ||
+      std::ranges::all_of(field, absl::ascii_isdigit) || !absl::ascii_isalnum(field.front())) {
+    return MakeValueError(node,
+                          "a string of at most 253 letters, digits, '.', '-' and '_' that starts "
+                          "with a letter or digit and is not a number");
+  }
+  return {};
+}
+
+Result<> ReadValue(const toml::node& node, std::string& field, Address /*rule*/) {
+  if (!node.is_string()) return MakeValueError(node, "a string like \"10.0.0.1:7400\"");
+  field = node.value_or(std::string());
+  const Result<Endpoint> endpoint = ParseEndpoint(field);
+  if (endpoint) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "is invalid: {}", endpoint.error().message);
+}
+
+Result<> ReadValue(const toml::node& node, std::string& field, Path rule) {
+  field = node.value_or(std::string());
+  if (field.empty() || field.size() > rule.max_size || field.find('\0') != std::string::npos) {
+    return MakeValueError(node, fmt::format("a path of 1 to {} bytes", rule.max_size));
+  }
+  return {};
+}
+
+std::string FormatValue(const std::string& value) {
+  return FormatNode(toml::value<std::string>(value));
+}
+
+std::string FormatValue(Duration value) { return FormatValue(FormatDuration(value)); }
+
+}  // namespace coflow::schema
