@@ -4,6 +4,7 @@
 set -euo pipefail
 
 package_list=$(dirname "$0")/debian-packages.txt
+architecture=$(dpkg --print-architecture 2>/dev/null || uname -m | sed s/x86_64/amd64/)
 
 is_listing=false
 if [[ ${1:-} == --list ]]; then
@@ -13,8 +14,8 @@ fi
 
 packages=()
 for group in "$@"; do
-  mapfile -t members < <(awk -v group="$group" \
-    '$1 == group { for (i = 2; i <= NF; i++) print $i }' "$package_list")
+  mapfile -t members < <(awk -v group="$group" -v architecture="$architecture" \
+    '$1 == group || $1 == group "@" architecture { for (i = 2; i <= NF; i++) print $i }' "$package_list")
   if ((${#members[@]} == 0)); then
     echo "error: group must be listed in $package_list, got '$group'" >&2
     exit 2

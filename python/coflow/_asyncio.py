@@ -41,10 +41,14 @@ class AsyncClient(BaseClient):
         self._wait_for_reply = waiter.wait_for_reply
 
     @classmethod
-    async def connect(cls, socket_path: Path | None = None) -> Self:
-        """The default `socket_path` is $COFLOW_SOCKET, or else /run/coflow/coflowd.sock."""
+    async def connect(
+        cls, socket_path: Path | None = None, *, reconnect_timeout: float = 30
+    ) -> Self:
+        """See `Client.__init__`."""
         waiter = LoopWaiter()
-        return cls(await waiter.wait_for_reply(start_connect(socket_path)), waiter)
+        return cls(
+            await waiter.wait_for_reply(start_connect(socket_path, reconnect_timeout)), waiter
+        )
 
     async def __aenter__(self) -> Self:
         return self

@@ -25,8 +25,19 @@ def _encode_path(name: str, path: Path) -> bytes:
     return encoded
 
 
-def start_connect(socket_path: Path | None) -> Operation:
-    return _native.connect(_encode_path("socket_path", socket_path or ""))
+def _encode_timeout(name: str, seconds: float) -> int:
+    if not 0 < seconds <= _MAX_TIMEOUT_SECONDS:
+        raise InvalidArgumentError(
+            f"{name} must be positive and at most {_MAX_TIMEOUT_SECONDS} s, got {seconds}"
+        )
+    return round(seconds * 1e9)
+
+
+def start_connect(socket_path: Path | None, reconnect_timeout: float) -> Operation:
+    return _native.connect(
+        _encode_path("socket_path", socket_path or ""),
+        _encode_timeout("reconnect_timeout", reconnect_timeout),
+    )
 
 
 class BaseClient:
@@ -57,13 +68,9 @@ class BaseClient:
 
         With `finish_late` a missed coflow keeps transferring; its status stays missed.
         """
-        if not 0 < timeout <= _MAX_TIMEOUT_SECONDS:
-            raise InvalidArgumentError(
-                f"timeout must be positive and at most {_MAX_TIMEOUT_SECONDS} s, got {timeout}"
-            )
         return self._connection.create_spec(
             check_integer("coflow_id", coflow_id),
-            round(timeout * 1e9),
+            _encode_timeout("timeout", timeout),
             check_integer("weight", weight, 2**32),
             finish_late,
             list(map(encode_flow, flows)),

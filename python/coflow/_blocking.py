@@ -39,9 +39,13 @@ class SendHandle:
 class Client(BaseClient):
     """A thread-safe connection to the local daemon. It reconnects after a daemon restart."""
 
-    def __init__(self, socket_path: Path | None = None) -> None:
-        """The default `socket_path` is $COFLOW_SOCKET, or else /run/coflow/coflowd.sock."""
-        super().__init__(wait_for_reply(start_connect(socket_path)))
+    def __init__(self, socket_path: Path | None = None, *, reconnect_timeout: float = 30) -> None:
+        """The default `socket_path` is $COFLOW_SOCKET, or else /run/coflow/coflowd.sock.
+
+        While the daemon is unreachable, a request fails `reconnect_timeout` seconds after the
+        disconnection, or after its coflow's deadline if it waits for the outcome.
+        """
+        super().__init__(wait_for_reply(start_connect(socket_path, reconnect_timeout)))
 
     def __enter__(self) -> Self:
         return self

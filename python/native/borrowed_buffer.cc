@@ -4,6 +4,7 @@
 
 #include <mutex>
 #include <utility>
+#include <vector>
 
 namespace coflow::python {
 namespace {
@@ -41,7 +42,7 @@ BorrowedBuffer BorrowBuffer(pybind11::handle data, std::function<void()> on_retu
     on_return();
   };
   std::shared_ptr<Py_buffer> owner(buffer.release(), std::move(return_buffer));
-  return {FlowSource::Borrow(bytes, std::move(owner)), bytes.size()};
+  return {bytes, std::move(owner)};
 }
 
 void ReleaseReturnedBuffers() {

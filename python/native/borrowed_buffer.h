@@ -4,18 +4,18 @@
 #include <pybind11/pybind11.h>
 
 #include <functional>
-
-#include "coflow/client.h"
+#include <memory>
+#include <span>
 
 namespace coflow::python {
 
 struct BorrowedBuffer {
-  FlowSource source;
-  size_t size = 0;
+  std::span<const std::byte> bytes;
+  std::shared_ptr<const void> owner;
 };
 
-// Exports `data` through the buffer protocol, without a copy. When the client no longer needs the
-// memory, the export is queued for ReleaseReturnedBuffers and `on_return` runs, on any thread.
+// Exports `data` through the buffer protocol, without a copy. When `owner` is destroyed,
+// the export is queued for ReleaseReturnedBuffers and `on_return` runs, on any thread.
 BorrowedBuffer BorrowBuffer(pybind11::handle data, std::function<void()> on_return);
 
 // Ends the queued exports. Needs the GIL.

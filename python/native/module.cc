@@ -20,9 +20,6 @@ namespace py = pybind11;
 using OperationRef = std::shared_ptr<Operation>;
 using FlowTuples = std::vector<std::tuple<FlowId, HostId, HostId>>;
 
-// Below this size a send is cheaper than handing the GIL to another thread and waiting for it.
-constexpr size_t kMaxSizeWithGil = 16 * 1024;
-
 py::str DecodeText(const std::string& text) {
   PyObject* decoded = PyUnicode_DecodeUTF8(text.data(), text.size(), "backslashreplace");
   if (decoded == nullptr) throw py::error_already_set();
@@ -98,10 +95,10 @@ std::vector<ExpectedFlow> ConvertFlows(const FlowTuples& tuples) {
 // resize or close the object as soon as it has the result.
 struct BufferSend {
   void CompleteStep() {
-    if (remaining_step_count.fetch_sub(1) == 1) operation.AddReply(std::move(reply));
+    if (remaining_step_count.fetch_sub(1) == 1) operation->AddReply(std::move(reply));
   }
 
-  Operation operation;
+  OperationRef operation;
   Reply reply;
   std::atomic<int> remaining_step_count = 2;
 };
@@ -141,55 +138,47 @@ class Connection {
   }
 
   [[nodiscard]] OperationRef OpenAndWatch(const CoflowSpec& spec, const FlowTuples& flows) const {
-    auto operation = std::make_shared<Operation>();
-    GetClient()->OpenAsync(spec, ConvertFlows(flows), MakeUpdateCallback(operation, spec));
-    return operation;
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.OpenAsync(spec, ConvertFlows(flows), MakeUpdateCallback(operation, spec));
+    });
   }
 
   [[nodiscard]] OperationRef SendBuffer(const CoflowSpec& spec, FlowId flow_id, py::handle data,
                                         HostId receiver) const {
     ReleaseReturnedBuffers();
-    std::shared_ptr<Client> client = GetClient();
-    auto send = std::make_shared<BufferSend>();
+    const auto send = std::make_shared<BufferSend>();
     BorrowedBuffer buffer = BorrowBuffer(data, [send] { send->CompleteStep(); });
-    const auto start_send = [&] {
-      client->SendAsync(spec, flow_id, std::move(buffer.source), receiver, [send](Result<> result) {
-        send->reply = ConvertResult(std::move(result));
-        send->CompleteStep();
-      });
-    };
-    if (buffer.size <= kMaxSizeWithGil) {
-      start_send();
-    } else {
-      RunWithoutGil(start_send);
-    }
-    return {send, &send->operation};
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      send->operation = operation;
+      client.SendAsync(spec, flow_id, FlowSource::Borrow(buffer.bytes, std::move(buffer.owner)),
+                       receiver, [send](Result<> result) {
+                         send->reply = ConvertResult(std::move(result));
+                         send->CompleteStep();
+                       });
+    });
   }
 
   [[nodiscard]] OperationRef SendFile(const CoflowSpec& spec, FlowId flow_id,
                                       const std::string& path, HostId receiver) const {
-    auto operation = std::make_shared<Operation>();
-    Result<> started;
-    RunWithoutGil([&, client = GetClient()] {
-      started = FlowSource::OpenFile(path).map([&](FlowSource source) {
-        client->SendAsync(spec, flow_id, std::move(source), receiver, MakeCallback<>(operation));
-      });
+    Result<FlowSource> opened;
+    RunWithoutGil([&] { opened = FlowSource::OpenFile(path); });
+    const FlowSource source = GetValueOrRaise(std::move(opened));
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.SendAsync(spec, flow_id, source, receiver, MakeCallback<>(operation));
     });
-    if (!started) RaiseError(started.error());
-    return operation;
   }
 
   template <void (Client::*kMethod)(const CoflowSpec&, Callback<StatusUpdate>)>
   [[nodiscard]] OperationRef RequestUpdates(const CoflowSpec& spec) const {
-    auto operation = std::make_shared<Operation>();
-    ((*GetClient()).*kMethod)(spec, MakeUpdateCallback(operation, spec));
-    return operation;
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      (client.*kMethod)(spec, MakeUpdateCallback(operation, spec));
+    });
   }
 
   [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids) const {
-    auto operation = std::make_shared<Operation>();
-    GetClient()->ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation));
-    return operation;
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation));
+    });
   }
 
   [[nodiscard]] OperationRef Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) const {
@@ -200,15 +189,23 @@ class Connection {
 
   [[nodiscard]] OperationRef ReleaseLazily(const CoflowSpec& spec,
                                            std::vector<FlowId> flow_ids) const {
-    auto operation = std::make_shared<Operation>();
-    GetClient()->ReleaseAsync(spec, std::move(flow_ids), MakeCallback<>(operation));
-    return operation;
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.ReleaseAsync(spec, std::move(flow_ids), MakeCallback<>(operation));
+    });
   }
 
  private:
   template <typename T = void>
   static Callback<T> MakeCallback(const OperationRef& operation) {
     return [operation](Result<T> result) { operation->AddReply(ConvertResult(std::move(result))); };
+  }
+
+  // Even an asynchronous method can block, when the daemon has stopped reading.
+  template <typename Function>
+  [[nodiscard]] OperationRef StartRequest(Function function) const {
+    auto operation = std::make_shared<Operation>();
+    RunWithoutGil([&, client = GetClient()] { function(*client, operation); });
+    return operation;
   }
 
   [[nodiscard]] std::shared_ptr<Client> GetClient() const {
@@ -316,9 +313,9 @@ void DefineOperations(py::module_& module) {
 }
 
 void DefineConnection(py::module_& module) {
-  module.def("connect", [](const std::string& socket_path) {
-    return StartInThread([socket_path]() -> Result<std::shared_ptr<Client>> {
-      return Client::Connect(socket_path);
+  module.def("connect", [](const std::string& socket_path, int64_t reconnect_timeout_ns) {
+    return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
+      return Client::Connect(socket_path, {.reconnect_timeout = Duration(reconnect_timeout_ns)});
     });
   });
 
