@@ -1,0 +1,1 @@
+coflow_add_library(coflow_protocol coflow_sched absl::btree absl::inlined_vector)

@@ -1,0 +1,70 @@
+#include "protocol/context.h"
+
+namespace coflow {
+
+void RttEstimator::AddSample(Duration sample) {
+  // A paused peer must not raise the timeouts of all others.
+  sample = std::clamp<Duration>(sample, 1us, 4 * GetUpperBound() + 1ms);
+  base_ += sample < base_ ? (sample - base_) / 8 : std::min(sample - base_, base_) / 32;
+  deviation_ += (std::chrono::abs(sample - smoothed_) - deviation_) / 16;
+  smoothed_ += (sample - smoothed_) / 16;
+}
+
+Context::Context(NodeOptions node_options, Environment& node_environment, Store& node_store,
+                 Policy& node_policy, Time start_time)
+    : options(std::move(node_options)),
+      environment(node_environment),
+      store(node_store),
+      policy(node_policy),
+      now(start_time),
+      rtt(options.initial_rtt),
+      random(options.boot_id) {}
+
+double Context::GetLinkMbps(HostId host) const {
+  constexpr double kRemovedHostMbps = 1000;
+  const Membership& membership = *options.membership;
+  return membership.Contains(host) ? membership.link_mbps[host] : kRemovedHostMbps;
+}
+
+Duration Context::GetRetransmissionTimeout() const {
+  constexpr Duration kSchedulingAllowance = 2ms;
+  return std::min<Duration>(rtt.GetUpperBound(), 20ms + 2 * rtt.GetBase()) +
+         std::min<Duration>(GetWireTime(options.port_buffer_bytes / 2), 10ms) +
+         kSchedulingAllowance;
+}
+
+Duration Context::GetCompletionDelay(const CoflowSpec& spec) const {
+  const Duration delay =
+      spec.lead == options.host ? sync_latency : 2 * sync_latency + rtt.GetBase() / 2;
+  return std::min(delay, spec.timeout / 8);
+}
+
+Duration Context::AddJitter(Duration duration) {
+  const auto half = static_cast<uint64_t>(duration.count() / 2);
+  return duration - Duration(random() % (half + 1));
+}
+
+void Context::WaitUntilDurable(bool force_sync, std::function<void()> callback) {
+  if (force_sync) store.RequestSync();
+  durable_waiters_.push_back({store.GetAppendedSequence(),
+                              force_sync ? std::optional(now) : std::nullopt, std::move(callback)});
+}
+
+bool Context::RunDurableCallbacks() {
+  bool has_run = false;
+  while (!durable_waiters_.empty() &&
+         durable_waiters_.front().sequence <= store.GetDurableSequence()) {
+    const DurableWaiter waiter = std::move(durable_waiters_.front());
+    durable_waiters_.pop_front();
+    if (waiter.sync_time) {
+      sync_latency +=
+          (std::min<Duration>(now - *waiter.sync_time, 4 * sync_latency + 100us) - sync_latency) /
+          8;
+    }
+    waiter.callback();
+    has_run = true;
+  }
+  return has_run;
+}
+
+}  // namespace coflow

@@ -1,0 +1,134 @@
+// The state and services that the roles of a node share.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <random>
+
+#include "protocol/counters.h"
+#include "protocol/environment.h"
+#include "protocol/options.h"
+#include "protocol/records.h"
+#include "protocol/tagged.h"
+#include "protocol/timer.h"
+#include "sched/policy.h"
+
+namespace coflow {
+
+using namespace std::chrono_literals;
+
+inline constexpr size_t kDatagramOverheadBytes = kFramingBytes + kEnvelopeBytes;
+// The longest that a frame off the critical path waits for a datagram to share.
+inline constexpr Duration kLazyDelay = 20ms;
+// A delay for Transmitter::Post that only subjects the frame to pacing.
+inline constexpr Duration kPacedDelay = 1ns;
+
+// The most that two hosts' clock rates are assumed to differ, which is twice NTP's slew limit.
+inline constexpr double kClockRateTolerance = 0.001;
+// A role keeps at most this many times max_coflow_count tombstones.
+inline constexpr size_t kTombstonesPerCoflow = 10;
+
+// Expiries share wake-ups at whole seconds.
+constexpr Time RoundUpToSecond(Time time) { return std::chrono::ceil<std::chrono::seconds>(time); }
+
+template <typename Rep, typename Period>
+constexpr Duration Scale(std::chrono::duration<Rep, Period> duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
+// The longest that a receiver holds the acknowledgement of an Offer, for a Grant or the outcome to
+// replace it.
+constexpr Duration GetAcknowledgementDelay(const CoflowSpec& spec) {
+  return std::min<Duration>(spec.timeout / 6, 50ms);
+}
+
+// One estimate for all peers: they share one fabric.
+class RttEstimator {
+ public:
+  explicit RttEstimator(Duration initial) : base_(initial), smoothed_(initial) {}
+
+  void AddSample(Duration sample);
+  // A low quantile, which busy senders and queues do not inflate.
+  [[nodiscard]] Duration GetBase() const { return base_; }
+  [[nodiscard]] Duration GetSmoothed() const { return smoothed_; }
+  [[nodiscard]] Duration GetUpperBound() const { return smoothed_ + 4 * deviation_; }
+
+ private:
+  Duration base_;
+  Duration smoothed_;
+  Duration deviation_{};
+};
+
+class Context {
+ public:
+  Context(NodeOptions node_options, Environment& node_environment, Store& node_store,
+          Policy& node_policy, Time start_time);
+
+  [[nodiscard]] double GetLinkMbps(HostId host) const;
+  // The time that `wire_bytes` take on this host's link.
+  [[nodiscard]] Duration GetWireTime(uint64_t wire_bytes) const {
+    return ComputeWireTime(wire_bytes, GetLinkMbps(options.host));
+  }
+  [[nodiscard]] size_t GetMaxPlaintextSize() const {
+    return options.mtu - kIpUdpBytes - kEnvelopeBytes;
+  }
+  [[nodiscard]] Duration GetRetransmissionTimeout() const;
+  // The time between the last byte of a coflow on this host and the lead's announcement.
+  [[nodiscard]] Duration GetCompletionDelay(const CoflowSpec& spec) const;
+  [[nodiscard]] bool IsCurrentLead(const CoflowSpec& spec) const {
+    return spec.lead == options.host && spec.lead_boot_id == options.boot_id;
+  }
+  // A uniformly random duration from half of `duration` to all of it.
+  Duration AddJitter(Duration duration);
+
+  template <typename Message>
+  PayloadRef AppendRecord(Group group, const Message& record, PayloadRef payload = nullptr) {
+    record_buffer_.clear();
+    EncodeTagged<Record>(record_buffer_, record);
+    return store.Append(group, record_buffer_, std::move(payload));
+  }
+  // Calls `callback` from a later Poll, once everything appended so far is durable.
+  void WaitUntilDurable(bool force_sync, std::function<void()> callback);
+  // Returns true if a callback ran.
+  bool RunDurableCallbacks();
+  // `time` if it is on this host's current clock, otherwise `fallback` from now.
+  [[nodiscard]] Time RestoreTime(const ClockTime& time, Duration fallback) const {
+    return time.clock_id == options.clock_id ? time.time : now + fallback;
+  }
+
+  NodeOptions options;
+  Environment& environment;
+  Store& store;
+  Policy& policy;
+  Time now;
+  TimerQueue timers;
+  NodeMetrics metrics;
+  RttEstimator rtt;
+  Duration sync_latency = 300us;
+  Duration timer_lateness{};
+  bool is_draining = false;
+  std::mt19937_64 random;
+
+ private:
+  struct DurableWaiter {
+    LogSequence sequence;
+    std::optional<Time> sync_time;
+    std::function<void()> callback;
+  };
+
+  std::deque<DurableWaiter> durable_waiters_;
+  std::vector<std::byte> record_buffer_;
+};
+
+// Decodes a record's payload as one value; returns an empty value if it cannot be read.
+template <typename Value>
+Value DecodePayload(const PayloadRef& payload) {
+  std::vector<std::byte> bytes(payload->GetSize());
+  Value value{};
+  if (!payload->Read(0, bytes)) return value;
+  Decoder decoder(bytes);
+  decoder(value);
+  return decoder.IsValid() ? value : Value{};
+}
+
+}  // namespace coflow

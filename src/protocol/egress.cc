@@ -1,0 +1,283 @@
+#include "protocol/egress.h"
+
+namespace coflow {
+namespace {
+
+// The fields of a first Offer, at most, beyond those of a Data frame.
+constexpr size_t kOfferExtraBytes = 11;
+// A flow keeps the port for at most this many bytes: one segmentation offload call.
+constexpr uint64_t kBurstBytes = 60 << 10;
+// A larger flow sends nothing before its grant, so the receiver allocates its buffer only then.
+constexpr uint64_t kMaxUnscheduledFlowBytes = 64 << 10;
+constexpr double kMaxSpreadPortShare = 0.9;
+
+}  // namespace
+
+Egress::Egress(Context& context, Transmitter& transmitter, Follower& follower,
+               FailureCallback on_source_failure)
+    : context_(context),
+      transmitter_(transmitter),
+      follower_(follower),
+      on_source_failure_(std::move(on_source_failure)),
+      planner_(context, PortSide::kEgress, *this) {}
+
+uint64_t Egress::GetRemainingWireBytes(const OutboundFlow& flow) const {
+  return GetWireBytes(context_.GetMaxPlaintextSize(), flow.size - flow.sent_size);
+}
+
+void Egress::AddFlow(OutboundFlow& flow) {
+  OutboundCoflow& coflow = flow.coflow;
+  flow.is_finished = false;
+  ++coflow.unfinished_count;
+  coflow.total_wire_bytes += GetRemainingWireBytes(flow);
+  coflow.remaining_wire_bytes += GetRemainingWireBytes(flow);
+  planner_.Add(coflow);
+}
+
+void Egress::FinishFlow(OutboundFlow& flow) {
+  OutboundCoflow& coflow = flow.coflow;
+  Dequeue(flow);
+  flow.pending.Clear();
+  if (!flow.is_finished) {
+    flow.is_finished = true;
+    coflow.remaining_wire_bytes -= GetRemainingWireBytes(flow);
+    if (--coflow.unfinished_count == 0) planner_.Remove(coflow);
+  }
+  if (coflow.unfinished_count == 0 && coflow.last_stamp != StampEvent::kIdle) {
+    coflow.last_stamp = StampEvent::kIdle;
+    context_.environment.RecordStamp(coflow.spec, StampEvent::kIdle);
+  }
+}
+
+void Egress::RecordStamp(OutboundCoflow& coflow) {
+  const StampEvent stamp = coflow.outcome.IsDemoted() ? StampEvent::kDemoted : StampEvent::kNormal;
+  if (stamp == coflow.last_stamp || coflow.unfinished_count == 0) return;
+  coflow.last_stamp = stamp;
+  context_.environment.RecordStamp(coflow.spec, stamp);
+}
+
+uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
+  const CoflowSpec& spec = flow.coflow.spec;
+  const TransportOptions& transport = context_.options.transport;
+  if (flow.size > kMaxUnscheduledFlowBytes) return 0;
+  const auto buffer_bytes = static_cast<double>(context_.options.port_buffer_bytes);
+  const double timeout_bytes = static_cast<double>(std::min(spec.timeout, kBulkTimeout).count()) *
+                               context_.GetLinkMbps(flow.receiver) / 8000;
+  const double budget = std::min(timeout_bytes * transport.unscheduled_timeout_share,
+                                 buffer_bytes * transport.unscheduled_buffer_count);
+  const auto allowance =
+      static_cast<uint64_t>(std::min(budget / std::max(spec.max_fan_in, 1U), buffer_bytes / 4));
+  const size_t capacity =
+      GetDataCapacity(transmitter_.GetMaxPlaintextSize(flow.receiver), flow.id, flow.size);
+  const size_t offer_capacity = capacity - kOfferExtraBytes;
+  // A grant and a second datagram would cost more than the bytes that exceed the allowance.
+  const uint64_t stretched = std::min(allowance + 2 * kDatagramOverheadBytes, offer_capacity);
+  if (flow.size <= std::max(allowance, stretched)) return flow.size;
+  // The remainder leaves only full datagrams to grant.
+  const uint64_t remainder = flow.size % capacity;
+  return remainder <= stretched ? remainder : std::min(allowance, offer_capacity);
+}
+
+Duration Egress::GetSpreadingDelay(const OutboundFlow& flow) const {
+  const CoflowSpec& spec = flow.coflow.spec;
+  const TransportOptions& transport = context_.options.transport;
+  // The other senders are assumed to resemble this one.
+  const uint64_t incast_bytes =
+      spec.max_fan_in *
+      (GetWireBytes(context_.GetMaxPlaintextSize(), GetUnscheduledSize(flow) + kOfferExtraBytes));
+  if (spec.max_fan_in <= 1 || incast_bytes <= context_.options.port_buffer_bytes / 8) return {};
+  const Duration incast_time = ComputeWireTime(incast_bytes, context_.GetLinkMbps(flow.receiver));
+  const Duration window = std::clamp(
+      Scale(spec.timeout, transport.spread_timeout_share),
+      Scale(incast_time, 1 / kMaxSpreadPortShare),
+      Scale(incast_time, 1 / std::min(transport.spread_port_share, kMaxSpreadPortShare)));
+  // Multiples of the golden ratio spread consecutive flow ids evenly, and others like a hash.
+  constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+  const uint64_t position = flow.coflow.key + flow.id * kGoldenRatio;
+  return Scale(window, static_cast<double>(position) * 0x1p-64);
+}
+
+Lane Egress::GetLane(const OutboundFlow& flow) {
+  const Lane planned = flow.coflow.lane;
+  const bool is_protected = flow.granted_lane == Lane::kProtected && planned == Lane::kBulk;
+  if (is_protected || planned == Lane::kProtected) return Lane::kProtected;
+  return std::max(planned, flow.granted_lane);
+}
+
+void Egress::Dequeue(OutboundFlow& flow) {
+  if (flow.queue_key) queue_.erase(*flow.queue_key);
+  flow.queue_key.reset();
+}
+
+void Egress::Enqueue(OutboundFlow& flow) {
+  OutboundFlow::QueueKey key{GetLane(flow), flow.coflow.order,
+                             flow.queue_key ? flow.queue_key->sequence : next_sequence_++};
+  const FlowOrder flow_order = context_.policy.GetFlowOrder();
+  if (flow_order != FlowOrder::kByCoflow) {
+    key.order = flow_order == FlowOrder::kRoundRobin ? 0 : flow.size - flow.sent_size;
+  }
+  // The receiver cannot plan without the size, so such an Offer does not wait for its turn.
+  if (!flow.is_offered && (key.lane == Lane::kBlocked || GetUnscheduledSize(flow) < flow.size)) {
+    key.lane = Lane::kProtected;
+    key.order = std::numeric_limits<int64_t>::min();
+  }
+  if (flow.queue_key == key) return;
+  Dequeue(flow);
+  flow.queue_key = key;
+  queue_.emplace(key, &flow);
+}
+
+PortJob Egress::DescribeJob(PlannedCoflow& planned) {
+  const auto& coflow = static_cast<OutboundCoflow&>(planned);
+  const Duration remaining_work = context_.GetWireTime(coflow.remaining_wire_bytes);
+  const bool is_decided = coflow.outcome.HasEnded() || coflow.outcome.is_orphaned;
+  return {.key = coflow.key,
+          .spec = &coflow.spec,
+          .deadline = coflow.deadline - context_.GetCompletionDelay(coflow.spec) -
+                      context_.rtt.GetBase() / 2,
+          .total_work = context_.GetWireTime(coflow.total_wire_bytes),
+          .remaining_work = remaining_work,
+          .announced_work = remaining_work,
+          .status = is_decided ? Status::kDemoted : coflow.outcome.decision};
+}
+
+void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {
+  auto& coflow = static_cast<OutboundCoflow&>(planned);
+  if (coflow.lane != job.lane || coflow.order != job.order) {
+    coflow.lane = job.lane;
+    coflow.order = job.order;
+    for (auto& [key, flow] : coflow.flows) {
+      if (flow->queue_key) Enqueue(*flow);
+    }
+  }
+  if (job.propose_demotion) {
+    if (coflow.view == nullptr) coflow.view = &follower_.Acquire(coflow.spec, coflow.key);
+    if (!coflow.view->state.proposal) {
+      follower_.ProposeDemotion(*coflow.view, planner_.ExplainDemotion(job));
+    }
+  } else if (job.propose_admission && coflow.view != nullptr &&
+             coflow.flows.size() == coflow.spec.flow_count && !coflow.view->state.is_egress_ready) {
+    coflow.view->state.is_egress_ready = true;
+    follower_.Publish(*coflow.view, Follower::Delivery::kLazy);
+  }
+}
+
+OutboundFlow* Egress::SelectFlow(Lane& lane) {
+  const auto first = queue_.begin();
+  lane = first->first.lane;
+  if (lane == Lane::kProtected && first->second->is_offered && !planner_.CheckProtectedShare()) {
+    // Beyond its share, protected bulk is ordinary bulk.
+    const auto next = queue_.lower_bound({Lane::kDeadline, std::numeric_limits<int64_t>::min(), 0});
+    if (next != queue_.end() && next->first.lane < Lane::kBulk) {
+      lane = next->first.lane;
+      return next->second;
+    }
+    lane = Lane::kBulk;
+  }
+  return lane == Lane::kBlocked ? nullptr : first->second;
+}
+
+void Egress::Poll() {
+  planner_.PlanIfDue();
+  while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
+    Lane lane{};
+    OutboundFlow* flow = SelectFlow(lane);
+    if (flow == nullptr) return;
+    Dequeue(*flow);
+    if (!flow->is_offered) {
+      uint64_t unscheduled_size = GetUnscheduledSize(*flow);
+      const bool is_overtaking = unscheduled_size < flow->size && !queue_.empty() &&
+                                 transmitter_.GetLinkBacklog() > context_.GetWireTime(4096);
+      if (is_overtaking || flow->coflow.lane == Lane::kBlocked) unscheduled_size = 0;
+      flow->is_offered = true;
+      if (flow->coflow.spec.lead == context_.options.host) {
+        on_first_offer_(flow->coflow.key, flow->receiver);
+      }
+      flow->retry.Start(
+          flow->receiver,
+          GetAcknowledgementDelay(flow->coflow.spec) + 2 * context_.GetRetransmissionTimeout(),
+          Urgency::kUrgent);
+      if (!SendOffer(*flow, unscheduled_size, /*is_repeated=*/false)) continue;
+      lane = GetLane(*flow);
+    }
+    if (!SendData(*flow, lane)) continue;
+    if (!flow->pending.IsEmpty()) {
+      Enqueue(*flow);
+    } else if (flow->sent_size == flow->size) {
+      FinishFlow(*flow);
+    }
+    planner_.NoteProgress();
+  }
+}
+
+bool Egress::RepeatOffer(OutboundFlow& flow) {
+  ++context_.metrics.offers_retransmitted;
+  return SendOffer(flow, flow.is_acknowledged ? 0 : GetUnscheduledSize(flow), /*is_repeated=*/true);
+}
+
+bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_repeated) {
+  OutboundCoflow& coflow = flow.coflow;
+  OfferFrame frame{.key = coflow.key,
+                   .flow_id = flow.id,
+                   .size = flow.size,
+                   .checksum = flow.checksum,
+                   .unscheduled_size = unscheduled_size,
+                   .is_demoted = coflow.outcome.IsDemoted(),
+                   .is_poll = flow.is_acknowledged,
+                   .was_stored = flow.was_stored};
+  if (is_repeated) frame.detail = {coflow.spec, coflow.outcome.ToEvidence(), flow.manifest};
+  const Range range{
+      0, std::min<uint64_t>(unscheduled_size, transmitter_.GetMaxPlaintextSize(flow.receiver) -
+                                                  transmitter_.EncodeFrame(frame).size())};
+  if (is_repeated) frame.unscheduled_size = range.end;
+  RecordStamp(coflow);
+  if (auto sent = transmitter_.SendWithPayload(flow.receiver, kUnscheduledQueue, frame,
+                                               *flow.payload, range);
+      !sent) {
+    on_source_failure_(flow, sent.error());
+    return false;
+  }
+  NoteSent(flow, range);
+  flow.pending.Add({range.end, frame.unscheduled_size});
+  return true;
+}
+
+bool Egress::SendData(OutboundFlow& flow, Lane lane) {
+  OutboundCoflow& coflow = flow.coflow;
+  const size_t capacity =
+      GetDataCapacity(transmitter_.GetMaxPlaintextSize(flow.receiver), flow.id, flow.size);
+  // Unscheduled bytes stay in their Offer's queue, so that they cannot overtake it.
+  const uint8_t queue = flow.is_acknowledged ? GetQueue(lane) : kUnscheduledQueue;
+  const uint64_t burst_bytes =
+      context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin ? capacity : kBurstBytes;
+  uint64_t sent_bytes = 0;
+  while (!flow.pending.IsEmpty() && sent_bytes + capacity <= burst_bytes) {
+    const Range range = flow.pending.TakeFront(capacity);
+    const DataFrame frame{coflow.key, flow.id, range.begin, coflow.outcome.IsDemoted()};
+    RecordStamp(coflow);
+    if (auto sent = transmitter_.SendWithPayload(flow.receiver, queue, frame, *flow.payload, range);
+        !sent) {
+      on_source_failure_(flow, sent.error());
+      return false;
+    }
+    NoteSent(flow, range);
+    sent_bytes += range.end - range.begin;
+    if (!transmitter_.CheckLinkRoom()) break;
+  }
+  if (lane == Lane::kProtected) planner_.ChargeProtectedShare(context_.GetWireTime(sent_bytes));
+  return true;
+}
+
+void Egress::NoteSent(OutboundFlow& flow, Range range) {
+  context_.metrics.payload_bytes_sent += range.end - range.begin;
+  context_.metrics.payload_bytes_retransmitted +=
+      std::clamp(flow.sent_size, range.begin, range.end) - range.begin;
+  if (range.end <= flow.sent_size) return;
+  const uint64_t previous_wire_bytes = GetRemainingWireBytes(flow);
+  flow.sent_size = range.end;
+  if (!flow.is_finished) {
+    flow.coflow.remaining_wire_bytes -= previous_wire_bytes - GetRemainingWireBytes(flow);
+  }
+}
+
+}  // namespace coflow

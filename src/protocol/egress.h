@@ -1,0 +1,57 @@
+// Schedules the sender's port: proposes priorities, and sends offers and granted bytes in priority
+// order, paced so that the queue below it stays short.
+#pragma once
+
+#include "protocol/outbound.h"
+
+namespace coflow {
+
+class Egress final : private PortPlanner::Delegate {
+ public:
+  using FailureCallback = std::function<void(OutboundFlow&, const Error&)>;
+  using OfferCallback = std::function<void(CoflowKey, HostId receiver)>;
+
+  // `on_source_failure` must remove the flow.
+  Egress(Context& context, Transmitter& transmitter, Follower& follower,
+         FailureCallback on_source_failure);
+
+  // Counts the flow's unsent bytes as work.
+  void AddFlow(OutboundFlow& flow);
+  // Stops counting and sending them.
+  void FinishFlow(OutboundFlow& flow);
+  // How long the flow's first datagram waits, to spread the incast of its coflow.
+  [[nodiscard]] Duration GetSpreadingDelay(const OutboundFlow& flow) const;
+  // Queues the first Offer, or the pending bytes.
+  void Enqueue(OutboundFlow& flow);
+  // Sends the Offer again now. Returns false if the flow has failed.
+  bool RepeatOffer(OutboundFlow& flow);
+  void RecordStamp(OutboundCoflow& coflow);
+  void SetOfferCallback(OfferCallback callback) { on_first_offer_ = std::move(callback); }
+  void NoteChange() { planner_.NoteChange(); }
+
+  void Poll();
+
+ private:
+  PortJob DescribeJob(PlannedCoflow& planned) override;
+  void ApplyJob(PlannedCoflow& planned, const PortJob& job) override;
+
+  [[nodiscard]] uint64_t GetUnscheduledSize(const OutboundFlow& flow) const;
+  [[nodiscard]] uint64_t GetRemainingWireBytes(const OutboundFlow& flow) const;
+  [[nodiscard]] static Lane GetLane(const OutboundFlow& flow);
+  void Dequeue(OutboundFlow& flow);
+  OutboundFlow* SelectFlow(Lane& lane);
+  bool SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_repeated);
+  bool SendData(OutboundFlow& flow, Lane lane);
+  void NoteSent(OutboundFlow& flow, Range range);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Follower& follower_;
+  FailureCallback on_source_failure_;
+  OfferCallback on_first_offer_;
+  PortPlanner planner_;
+  absl::btree_map<OutboundFlow::QueueKey, OutboundFlow*> queue_;
+  uint64_t next_sequence_ = 0;
+};
+
+}  // namespace coflow

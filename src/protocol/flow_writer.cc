@@ -1,0 +1,137 @@
+#include "protocol/flow_writer.h"
+
+#include <fmt/format.h>
+
+namespace coflow {
+namespace {
+
+// A restart loses at most this much of a blob, beyond what was not yet durable.
+constexpr uint64_t kProgressIntervalBytes = 16 << 20;
+constexpr uint64_t kMaxBufferedBlobBytes = 32 << 20;
+
+}  // namespace
+
+void FlowWriter::LogCoflow(InboundCoflow& coflow) {
+  coflow.is_logged = true;
+  context_.AppendRecord(coflow.GetGroup(),
+                        InboundRecord{coflow.view->spec, coflow.outcome.ToEvidence(),
+                                      coflow.manifest, coflow.was_reported});
+}
+
+PayloadRef FlowWriter::LogFlow(InboundFlow& flow, uint64_t durable_size, PayloadRef payload) {
+  if (!flow.coflow.is_logged) LogCoflow(flow.coflow);
+  flow.logged_size = durable_size;
+  return context_.AppendRecord(
+      flow.coflow.GetGroup(),
+      FlowRecord{flow.id, flow.sender, flow.size, flow.checksum, durable_size}, std::move(payload));
+}
+
+void FlowWriter::OpenBlob(InboundFlow& flow, uint64_t resume_offset) {
+  flow.blob = context_.store.OpenBlob(flow.coflow.GetGroup(), flow.id, flow.size, resume_offset);
+  blob_flows_.push_back(&flow);
+  has_new_blob_ = true;
+}
+
+void FlowWriter::Advance(InboundFlow& flow) {
+  if (flow.is_stored) return;
+  const bool is_accepting = flow.coflow.IsAccepting();
+  if (flow.size > kMaxLoggedFlowBytes) {
+    while (PayloadRef chunk = is_accepting ? flow.reassembly.TakeChunk() : nullptr) {
+      if (!flow.blob) {
+        LogFlow(flow, 0, nullptr);
+        OpenBlob(flow, 0);
+      }
+      buffered_bytes_ += chunk->GetSize();
+      flow.blob->Append(std::move(chunk));
+    }
+    return;
+  }
+  if (!flow.IsReceived() || !is_accepting) return;
+  PayloadRef payload = flow.size == 0 ? MemoryPayload::Allocate(0) : flow.reassembly.TakeChunk();
+  if (ComputeChecksum(payload->GetResidentBytes()) != flow.checksum) {
+    Reset(flow, /*is_checksum_failure=*/true);
+    return;
+  }
+  ++context_.metrics.flows_verified;
+  flow.payload = LogFlow(flow, flow.size, std::move(payload));
+  MarkStored(flow);
+}
+
+void FlowWriter::Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef payload,
+                         bool trust_blob) {
+  flow.reassembly.Reset(durable_size);
+  flow.logged_size = flow.granted_size = durable_size;
+  if (flow.size <= kMaxLoggedFlowBytes) {
+    flow.payload = payload ? std::move(payload) : MemoryPayload::Allocate(0);
+    MarkStored(flow);
+  } else if (durable_size == flow.size && trust_blob) {
+    flow.payload = context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);
+    MarkStored(flow);
+  } else if (durable_size > 0) {
+    OpenBlob(flow, durable_size);
+  }
+}
+
+void FlowWriter::MarkStored(InboundFlow& flow) {
+  flow.is_stored = true;
+  ++flow.coflow.stored.flow_count;
+  flow.coflow.stored.digest += ComputeFingerprint(flow.id, flow.checksum);
+  callbacks_.on_stored(flow);
+}
+
+void FlowWriter::Abandon(InboundFlow& flow) {
+  if (flow.blob) {
+    buffered_bytes_ -= std::min(buffered_bytes_, flow.blob->GetState().buffered_bytes);
+    flow.blob.reset();
+    std::erase(blob_flows_, &flow);
+  }
+  flow.reassembly.Reset(0);
+  flow.granted_size = 0;
+}
+
+void FlowWriter::Reset(InboundFlow& flow, bool is_checksum_failure) {
+  if (is_checksum_failure) {
+    ++context_.metrics.checksum_failures;
+    ++flow.checksum_failure_count;
+  }
+  context_.environment.LogWarning(
+      fmt::format("flow {} of coflow {} from host {} {}; receiving it again", flow.id,
+                  flow.coflow.view->spec.id, flow.sender,
+                  is_checksum_failure ? "failed its checksum" : "lost its stored prefix"));
+  Abandon(flow);
+  callbacks_.on_reset(flow);
+}
+
+void FlowWriter::Poll() {
+  if (blob_flows_.empty()) buffered_bytes_ = 0;
+  const uint64_t version = context_.store.GetBlobVersion();
+  if (blob_flows_.empty() || (version == blob_version_ && !has_new_blob_)) return;
+  blob_version_ = version;
+  has_new_blob_ = false;
+  uint64_t buffered_bytes = 0;
+  // Backwards, because a finished flow leaves the list.
+  for (size_t index = blob_flows_.size(); index-- > 0;) {
+    InboundFlow& flow = *blob_flows_[index];
+    const BlobState state = flow.blob->GetState();
+    buffered_bytes += state.buffered_bytes;
+    if (state.is_lost || (state.checksum && *state.checksum != flow.checksum)) {
+      Reset(flow, /*is_checksum_failure=*/!state.is_lost);
+    } else if (state.checksum) {
+      flow.blob.reset();
+      blob_flows_.erase(blob_flows_.begin() + index);
+      ++context_.metrics.flows_verified;
+      LogFlow(flow, flow.size, nullptr);
+      flow.payload = context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);
+      MarkStored(flow);
+    } else if (state.durable_bytes >= flow.logged_size + kProgressIntervalBytes &&
+               state.durable_bytes < flow.size) {
+      LogFlow(flow, state.durable_bytes, nullptr);
+      context_.store.RequestSync();
+    }
+  }
+  buffered_bytes_ = buffered_bytes;
+}
+
+bool FlowWriter::CanWriteBlobs() const { return buffered_bytes_ < kMaxBufferedBlobBytes; }
+
+}  // namespace coflow

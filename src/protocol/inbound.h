@@ -1,0 +1,110 @@
+// The receiver's state, shared by Receiver (the life of a coflow), Ingress (grants) and FlowWriter
+// (verification and storage).
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/follower.h"
+#include "protocol/port_planner.h"
+#include "protocol/reassembly.h"
+
+namespace coflow {
+
+class Receiver;
+struct InboundCoflow;
+
+struct InboundFlow {
+  InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow_size);
+
+  [[nodiscard]] uint64_t GetOutstandingSize() const {
+    return granted_size - reassembly.GetReceivedSize();
+  }
+  [[nodiscard]] bool IsReceived() const { return reassembly.GetReceivedSize() == size; }
+
+  InboundCoflow& coflow;
+  const uint64_t size;
+  FlowId id = 0;
+  uint64_t checksum = 0;
+  HostId sender = 0;
+
+  Reassembly reassembly;
+  std::unique_ptr<BlobWriter> blob;
+  uint64_t logged_size = 0;  // The blob's prefix that the log records as durable.
+  PayloadRef payload;        // Set once verified.
+
+  uint64_t granted_size = 0;
+  uint64_t charged_size = 0;  // The outstanding bytes that count against the window.
+  uint64_t refill_size = 0;   // The flow gets more grants at this many outstanding bytes.
+  uint64_t remaining_wire_bytes = 0;
+  Time data_time;     // Of the last data, or of a grant when none was outstanding.
+  Time advance_time;  // The same for the contiguous prefix.
+  std::optional<Time> sample_time;
+  Retry retry;
+
+  uint8_t checksum_failure_count = 0;
+  bool is_offered = false;  // `sender` holds the flow.
+  bool is_queued = false;
+  bool is_background = false;  // Which window `charged_size` counts against.
+  bool is_stalled = false;
+  bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
+  bool has_answered_probe = false;
+  bool needs_resend = false;
+  bool needs_receipt = false;
+  bool is_stored = false;
+  bool was_stored_before = false;  // An earlier incarnation stored this attempt.
+  bool is_released = false;
+};
+
+struct InboundCoflow : PlannedCoflow {
+  InboundCoflow(Receiver& receiver, CoflowKey coflow_key);
+
+  struct Waiter {
+    RequestHandle handle;
+    std::vector<FlowId> flow_ids;
+    bool is_release = false;
+    bool force_sync = false;
+  };
+
+  // The lead no longer schedules the coflow, but its bytes may have been acknowledged.
+  [[nodiscard]] bool IsRecovering() const { return outcome.IsSuccess() || outcome.is_orphaned; }
+  // Flows may be granted and stored.
+  [[nodiscard]] bool IsAccepting() const {
+    return view != nullptr && (has_list || IsRecovering()) && !outcome.IsFailure(view->spec);
+  }
+  // Exactly the attempts that completed the coflow are stored.
+  [[nodiscard]] bool IsWhole() const { return manifest == stored; }
+  [[nodiscard]] Group GetGroup() const { return MakeGroup(key, GroupKind::kInbound); }
+
+  const CoflowKey key;
+  CoflowView* view = nullptr;  // Null until the spec is known.
+  Outcome outcome;
+
+  std::vector<ListedFlow> list;
+  RangeSet list_ranges;
+  bool has_list = false;
+  bool is_sent_by_lead = false;
+
+  absl::btree_map<FlowId, std::unique_ptr<InboundFlow>> flows;
+  std::deque<InboundFlow*> grant_queue;
+  uint32_t unreceived_count = 0;
+  uint32_t released_count = 0;
+  uint64_t total_wire_bytes = 0;
+  double squared_wire_bytes = 0;
+  uint64_t remaining_wire_bytes = 0;
+
+  Manifest stored;
+  std::optional<Manifest> manifest;
+  bool is_logged = false;
+  bool was_reported = false;
+  bool is_recovery_over = false;
+  Time progress_time;
+
+  std::vector<FlowId> unsent_receipts;
+  std::unordered_map<HostId, Retry> demotions;  // Stopped once acknowledged.
+  std::vector<Waiter> waiters;
+  Timer receipt_timer;
+  Timer recovery_timer;
+  Timer expiry_timer;
+};
+
+}  // namespace coflow

@@ -1,0 +1,71 @@
+// Schedules the receiver's port: plans it, and grants bytes in priority order.
+//
+// Two limits apply. A pacer releases grants at line rate, less what arrives without a grant, which
+// keeps the switch queue short. A window bounds granted bytes by the bandwidth-delay product plus
+// part of the port buffer, in case delayed senders answer together. A sender that does not answer
+// in time gives its share of the window to the next one.
+#pragma once
+
+#include "protocol/inbound.h"
+
+namespace coflow {
+
+class Ingress final : private PortPlanner::Delegate {
+ public:
+  Ingress(Context& context, Transmitter& transmitter, Follower& follower);
+
+  void AddFlow(InboundFlow& flow);
+  void RemoveFlow(InboundFlow& flow);
+  // Call after a flow's reassembly is reset or its sender changes: grants all that is missing.
+  void RestartFlow(InboundFlow& flow, uint64_t unscheduled_size);
+  // Call after the list, the outcome or the deadline changes.
+  void UpdateCoflow(InboundCoflow& coflow);
+  void RemoveCoflow(InboundCoflow& coflow) { planner_.Remove(coflow); }
+
+  // Every datagram from the network, then the part of it that was payload.
+  void NoteDatagram(size_t plaintext_size);
+  void NoteData(InboundFlow& flow, uint64_t new_size, bool has_advanced);
+  void HandleFlowTimeout(InboundFlow& flow);
+
+  // `can_buffer`: new flows may allocate memory. `can_write_blobs`: the disk keeps up.
+  void Poll(bool can_buffer, bool can_write_blobs);
+  [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
+
+ private:
+  struct Limits {
+    uint64_t queue_size;  // The most that the pacer lets queue at the port.
+    uint64_t flow_size;   // The most that one flow may have outstanding.
+    uint64_t window_size;
+    uint64_t background_window_size;
+    bool can_buffer;
+    bool can_write_blobs;
+  };
+
+  PortJob DescribeJob(PlannedCoflow& planned) override;
+  void ApplyJob(PlannedCoflow& planned, const PortJob& job) override;
+
+  [[nodiscard]] Duration GetPortTime(uint64_t wire_bytes) const;
+  [[nodiscard]] Limits ComputeLimits() const;
+  [[nodiscard]] Duration GetStallTimeout(const InboundFlow& flow) const;
+  void UpdateRemainingBytes(InboundFlow& flow);
+  void Enqueue(InboundFlow& flow);
+  void Uncharge(InboundFlow& flow, uint64_t size);
+  InboundFlow* GetNextFlow(InboundCoflow& coflow, const Limits& limits);
+  InboundFlow* SelectFlow(size_t& first_index, const Limits& limits);
+  // Returns false if the pacer or the window has no room.
+  bool Grant(InboundFlow& flow, Lane lane, const Limits& limits);
+  void PostGrant(InboundFlow& flow, Range range, Lane lane);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Follower& follower_;
+  PortPlanner planner_;
+  Timer pacer_timer_;
+  Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
+  Time foreground_time_ = Time::min();
+  uint64_t foreground_size_ = 0;
+  uint64_t background_size_ = 0;
+  int64_t unscheduled_wire_bytes_ = 0;  // Arrived since the last Poll, beyond the charged grants.
+};
+
+}  // namespace coflow

@@ -1,0 +1,239 @@
+#include "protocol/peers.h"
+
+#include <fmt/format.h>
+
+namespace coflow {
+namespace {
+
+constexpr int kAttemptsBeforeProbing = 2;
+constexpr Duration kChallengeInterval = 5ms;
+// Greetings stop after these rounds: a peer that starts later greets this host, and a sender that
+// missed them all finds the new incarnation when it next asks about its flow.
+constexpr int kGreetingRoundCount = 6;
+constexpr Duration kFirstGreetingInterval = 20ms;
+constexpr int kGreetingsPerBatch = 32;
+constexpr Duration kGreetingBatchInterval = 2ms;
+// Congestion drops datagrams of every size, so this many small answers without a large one are
+// evidence of a smaller MTU.
+constexpr int kSmallAnswersBeforeReduction = 4;
+constexpr int kMaxMtuProbeRounds = 12;
+constexpr std::array<uint32_t, 3> kFallbackMtus{1500, 1280, 576};
+
+Duration GetBackoffLimit(Urgency urgency) { return urgency == Urgency::kUrgent ? 40ms : 1000ms; }
+
+}  // namespace
+
+Retry::Retry(Peers& peers, std::function<void()> callback)
+    : peers_(peers),
+      callback_(std::move(callback)),
+      timer_(peers.context_.timers, [this] { HandleTimeout(); }) {}
+
+void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
+  if (suspended_index_ >= 0) peers_.Unsuspend(*this);
+  peer_ = peer;
+  urgency_ = urgency;
+  attempt_count_ = 0;
+  last_attempt_time_ = peers_.context_.now;
+  timer_.Set(peers_.context_.now + delay);
+}
+
+void Retry::Stop() {
+  if (suspended_index_ >= 0) peers_.Unsuspend(*this);
+  timer_.Stop();
+}
+
+void Retry::HandleTimeout() {
+  Context& context = peers_.context_;
+  const bool is_silent = attempt_count_ >= kAttemptsBeforeProbing &&
+                         peer_ != context.options.host &&
+                         peers_.peers_[peer_].last_heard_time < last_attempt_time_;
+  if (is_silent || (attempt_count_ > 0 && peers_.IsUnreachable(peer_))) {
+    peers_.Suspend(*this);
+    return;
+  }
+  const Duration timeout = context.GetRetransmissionTimeout();
+  const Duration backoff = timeout * (2 << std::min<int>(attempt_count_, 10));
+  attempt_count_ = std::min(attempt_count_ + 1, 100);
+  last_attempt_time_ = context.now;
+  const Duration limit = std::max(GetBackoffLimit(urgency_), 4 * context.rtt.GetBase());
+  timer_.Set(context.now + context.AddJitter(std::min(backoff, limit)));
+  const auto callback = callback_;  // It may destroy this object.
+  callback();
+}
+
+Peers::Peers(Context& context, Transmitter& transmitter, IncarnationCallback on_incarnation)
+    : context_(context),
+      transmitter_(transmitter),
+      on_incarnation_(std::move(on_incarnation)),
+      greeting_timer_(context.timers, [this] { ContinueGreeting(); }) {}
+
+bool Peers::AcceptDatagram(HostId peer, BootId boot_id) {
+  Peer& state = peers_[peer];
+  // If the first datagram is from an earlier incarnation, it is merely a delayed one.
+  if (state.boot_id == 0) state.boot_id = boot_id;
+  if (state.boot_id == boot_id) {
+    state.last_heard_time = context_.now;
+    return true;
+  }
+  Challenge(peer);
+  return false;
+}
+
+PingFrame Peers::MakePing(HostId peer) {
+  Peer& state = peers_[peer];
+  if (state.nonce == 0) state.nonce = context_.random();
+  return {.nonce = state.nonce, .sent_time = context_.now};
+}
+
+void Peers::Challenge(HostId peer) {
+  Peer& state = peers_[peer];
+  if (context_.now < state.last_challenge_time + kChallengeInterval) return;
+  state.last_challenge_time = context_.now;
+  transmitter_.SendAlone(peer, MakePing(peer), /*to_source_address=*/true);
+}
+
+void Peers::HandlePing(HostId peer, BootId boot_id, const PingFrame& frame) {
+  // A greeting is answered only once it has had its effect, so that it is repeated until then.
+  const Peer state = peers_[peer];
+  if (!state.is_verified) Challenge(peer);
+  if (state.boot_id != boot_id && state.is_verified) return;
+  transmitter_.SendAlone(peer, PongFrame{frame.nonce, frame.sent_time, !frame.padding.empty()},
+                         /*to_source_address=*/true);
+}
+
+void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
+  Peer& state = peers_[peer];
+  if (state.nonce == 0 || frame.nonce != state.nonce) return;
+  const bool has_restarted = state.boot_id != boot_id;
+  if (has_restarted || !state.is_verified) {
+    // A new nonce keeps this answer, and any from an earlier incarnation, from counting again.
+    state = {.boot_id = boot_id, .last_heard_time = context_.now, .is_verified = true};
+    context_.environment.AdoptSourceAddress(peer);
+    if (frame.ping_time <= context_.now) context_.rtt.AddSample(context_.now - frame.ping_time);
+    context_.metrics.peer_restarts += has_restarted;
+    on_incarnation_(peer, has_restarted);
+  }
+  if (const auto found = mtu_probes_.find(peer); found != mtu_probes_.end()) {
+    found->second.has_passed |= frame.was_padded;
+    ++found->second.small_answer_count;
+  }
+  ResumeRetries(peer);
+}
+
+void Peers::StartGreeting() {
+  greeting_index_ = 0;
+  greeting_round_ = 0;
+  greeting_timer_.Set(context_.now);
+}
+
+void Peers::ContinueGreeting() {
+  const Membership& membership = *context_.options.membership;
+  const size_t host_count = membership.link_mbps.size();
+  for (int sent_count = 0; greeting_index_ < host_count; ++greeting_index_) {
+    const auto peer = static_cast<HostId>((context_.options.host + greeting_index_) % host_count);
+    if (greeting_index_ == 0 || !membership.Contains(peer) || peers_[peer].is_verified) continue;
+    if (sent_count++ == kGreetingsPerBatch) {
+      greeting_timer_.Set(context_.now + kGreetingBatchInterval);
+      return;
+    }
+    transmitter_.SendAlone(peer, MakePing(peer));
+  }
+  greeting_index_ = 0;
+  if (++greeting_round_ < kGreetingRoundCount) {
+    greeting_timer_.Set(context_.now + kFirstGreetingInterval * (1 << (greeting_round_ - 1)));
+  }
+}
+
+void Peers::Suspend(Retry& retry) {
+  Probe& probe = probes_.try_emplace(retry.peer_, *this, retry.peer_).first->second;
+  retry.suspended_index_ = static_cast<int>(probe.suspended.size());
+  probe.suspended.push_back(&retry);
+  const bool is_urgent = retry.urgency_ == Urgency::kUrgent;
+  probe.urgent_count += is_urgent;
+  if (probe.suspended.size() == 1 || (is_urgent && probe.urgent_count == 1)) {
+    probe.timer.Set(context_.now);
+  }
+}
+
+void Peers::Unsuspend(Retry& retry) {
+  Probe& probe = probes_.at(retry.peer_);
+  probe.urgent_count -= retry.urgency_ == Urgency::kUrgent;
+  probe.suspended.back()->suspended_index_ = retry.suspended_index_;
+  probe.suspended[retry.suspended_index_] = probe.suspended.back();
+  probe.suspended.pop_back();
+  retry.suspended_index_ = -1;
+  if (probe.suspended.empty()) probes_.erase(retry.peer_);
+}
+
+void Peers::ResumeRetries(HostId peer) {
+  const auto found = probes_.find(peer);
+  if (found == probes_.end()) return;
+  for (Retry* retry : found->second.suspended) {
+    retry->suspended_index_ = -1;
+    retry->last_attempt_time_ = context_.now;
+    retry->timer_.Set(context_.now);
+  }
+  probes_.erase(found);
+}
+
+void Peers::SendProbe(HostId peer) {
+  Probe& probe = probes_.at(peer);
+  const Urgency urgency = probe.urgent_count > 0 ? Urgency::kUrgent : Urgency::kBackground;
+  probe.timer.Set(context_.now + context_.AddJitter(GetBackoffLimit(urgency)));
+  transmitter_.SendAlone(peer, MakePing(peer));
+}
+
+void Peers::CheckPathMtu(HostId peer) {
+  if (peer != context_.options.host && mtu_probes_.try_emplace(peer, *this, peer).second) {
+    SendMtuProbe(peer);
+  }
+}
+
+// A finished probe stays for a second, which limits the rate of probes.
+void Peers::SendMtuProbe(HostId peer) {
+  MtuProbe& probe = mtu_probes_.at(peer);
+  if (probe.round_count > kMaxMtuProbeRounds) {
+    mtu_probes_.erase(peer);
+    return;
+  }
+  const uint32_t mtu = transmitter_.GetPathMtu(peer);
+  if (probe.has_passed || probe.round_count == kMaxMtuProbeRounds || mtu <= kFallbackMtus.back()) {
+    probe.round_count = kMaxMtuProbeRounds + 1;
+    probe.timer.Set(context_.now + (probe.has_passed ? 1s : 0s));
+    return;
+  }
+  if (probe.small_answer_count >= kSmallAnswersBeforeReduction) {
+    const uint32_t reduced = *std::ranges::find_if(kFallbackMtus, [&](auto x) { return x < mtu; });
+    transmitter_.SetPathMtu(peer, reduced);
+    context_.environment.LogWarning(fmt::format(
+        "the path to host {} drops {}-byte packets; using an MTU of {}", peer, mtu, reduced));
+    probe.round_count = 0;
+    probe.small_answer_count = 0;
+  }
+  ++probe.round_count;
+  probe.timer.Set(context_.now + context_.GetRetransmissionTimeout() / 2);
+  PingFrame ping = MakePing(peer);
+  constexpr size_t kExtraLengthBytes = 2;
+  const std::vector<std::byte> padding(transmitter_.GetMaxPlaintextSize(peer) -
+                                       transmitter_.EncodeFrame(ping).size() - kExtraLengthBytes);
+  transmitter_.SendAlone(peer, PingFrame{ping.nonce, ping.sent_time, padding});
+  transmitter_.SendAlone(peer, ping);
+}
+
+std::vector<HostId> Peers::ChooseHosts(uint64_t seed, size_t count) const {
+  const Membership& membership = *context_.options.membership;
+  const size_t host_count = membership.link_mbps.size();
+  std::vector<HostId> hosts;
+  for (const bool is_unreachable : {false, true}) {
+    for (size_t index = 0; index < host_count && hosts.size() < count; ++index) {
+      const auto host = static_cast<HostId>((seed % host_count + index) % host_count);
+      if (host != context_.options.host && membership.Contains(host) &&
+          IsUnreachable(host) == is_unreachable) {
+        hosts.push_back(host);
+      }
+    }
+  }
+  return hosts;
+}
+
+}  // namespace coflow

@@ -1,0 +1,120 @@
+// Incarnations and reachability of peers.
+//
+// Boot ids are random, so they cannot be ordered. A new one counts only once it has answered a
+// fresh challenge, which a delayed or replayed datagram cannot do. A peer that stops answering is
+// probed once for all the retransmissions that wait for it.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/transmitter.h"
+
+namespace coflow {
+
+class Peers;
+
+enum class Urgency : uint8_t {
+  kUrgent,      // Backoff is capped at 40 ms, for P3.
+  kBackground,  // Backoff is capped at 1 s.
+};
+
+// Calls a retransmission callback with jittered backoff until it is stopped. While the peer is
+// unreachable the calls are suspended, and the next one comes as soon as the peer answers a probe.
+class Retry {
+ public:
+  Retry(Peers& peers, std::function<void()> callback);
+  Retry(const Retry&) = delete;
+  Retry& operator=(const Retry&) = delete;
+  ~Retry() { Stop(); }
+
+  void Start(HostId peer, Duration delay, Urgency urgency);
+  void Stop();
+  [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || suspended_index_ >= 0; }
+  // The calls since Start.
+  [[nodiscard]] int GetAttemptCount() const { return attempt_count_; }
+
+ private:
+  friend class Peers;
+  void HandleTimeout();
+
+  Peers& peers_;
+  std::function<void()> callback_;
+  Timer timer_;
+  Time last_attempt_time_;
+  int suspended_index_ = -1;
+  HostId peer_ = 0;
+  uint8_t attempt_count_ = 0;
+  Urgency urgency_ = Urgency::kUrgent;
+};
+
+class Peers {
+ public:
+  // Runs when an incarnation is verified. `has_restarted`: this host has heard from another one.
+  // Otherwise an earlier one may still have existed, and received what this host sent.
+  using IncarnationCallback = std::function<void(HostId peer, bool has_restarted)>;
+
+  Peers(Context& context, Transmitter& transmitter, IncarnationCallback on_incarnation);
+
+  // Returns false if the datagram's other frames must be ignored.
+  bool AcceptDatagram(HostId peer, BootId boot_id);
+  void HandlePing(HostId peer, BootId boot_id, const PingFrame& frame);
+  void HandlePong(HostId peer, BootId boot_id, const PongFrame& frame);
+
+  // Tells every peer that has not yet answered this incarnation about it.
+  void StartGreeting();
+  // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause.
+  void CheckPathMtu(HostId peer);
+
+  [[nodiscard]] bool IsUnreachable(HostId peer) const { return probes_.contains(peer); }
+  [[nodiscard]] size_t GetUnreachableCount() const { return probes_.size(); }
+  // Up to `count` other hosts in an order given by `seed`; reachable ones first.
+  [[nodiscard]] std::vector<HostId> ChooseHosts(uint64_t seed, size_t count) const;
+
+ private:
+  friend class Retry;
+  struct Peer {
+    BootId boot_id = 0;
+    uint64_t nonce = 0;
+    Time last_heard_time;
+    Time last_challenge_time = Time::min();
+    bool is_verified = false;
+  };
+  struct Probe {
+    Probe(Peers& owner, HostId peer)
+        : timer(owner.context_.timers, [&owner, peer] { owner.SendProbe(peer); }) {}
+
+    std::vector<Retry*> suspended;
+    int urgent_count = 0;
+    Timer timer;
+  };
+  struct MtuProbe {
+    MtuProbe(Peers& owner, HostId peer)
+        : timer(owner.context_.timers, [&owner, peer] { owner.SendMtuProbe(peer); }) {}
+
+    int round_count = 0;
+    int small_answer_count = 0;
+    bool has_passed = false;
+    Timer timer;
+  };
+
+  PingFrame MakePing(HostId peer);
+  void Challenge(HostId peer);
+  void ContinueGreeting();
+  void Suspend(Retry& retry);
+  void Unsuspend(Retry& retry);
+  void ResumeRetries(HostId peer);
+  void SendProbe(HostId peer);
+  void SendMtuProbe(HostId peer);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  IncarnationCallback on_incarnation_;
+  absl::flat_hash_map<HostId, Peer> peers_;
+  std::unordered_map<HostId, Probe> probes_;
+  std::unordered_map<HostId, MtuProbe> mtu_probes_;
+  Timer greeting_timer_;
+  size_t greeting_index_ = 0;
+  int greeting_round_ = 0;
+};
+
+}  // namespace coflow

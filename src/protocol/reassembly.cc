@@ -1,0 +1,54 @@
+#include "protocol/reassembly.h"
+
+namespace coflow {
+namespace {
+
+constexpr uint64_t kBlobChunkBytes = 256 << 10;
+
+}  // namespace
+
+Reassembly::Reassembly(uint64_t size, uint64_t& allocated_bytes)
+    : size_(size),
+      chunk_size_(size <= kMaxLoggedFlowBytes ? size : kBlobChunkBytes),
+      allocated_bytes_(allocated_bytes) {}
+
+void Reassembly::Reset(uint64_t prefix_size) {
+  for (const auto& chunk : chunks_) allocated_bytes_ -= chunk->GetSize();
+  chunks_.clear();
+  ranges_.Clear();
+  taken_size_ = received_size_ = ranges_.Add({0, prefix_size});
+}
+
+uint64_t Reassembly::Insert(uint64_t offset, Bytes bytes) {
+  const uint64_t end = offset + bytes.size();
+  const uint64_t new_size = ranges_.Add({offset, end});
+  if (new_size == 0) return 0;
+  received_size_ += new_size;
+  for (uint64_t position = std::max(offset, taken_size_); position < end;) {
+    const size_t index = (position - taken_size_) / chunk_size_;
+    while (chunks_.size() <= index) {
+      const uint64_t begin = taken_size_ + chunks_.size() * chunk_size_;
+      chunks_.push_back(MemoryPayload::Allocate(std::min(chunk_size_, size_ - begin)));
+      allocated_bytes_ += chunks_.back()->GetSize();
+    }
+    const MutableBytes target =
+        chunks_[index]->GetMutableBytes().subspan(position - taken_size_ - index * chunk_size_);
+    const size_t count = std::min<uint64_t>(target.size(), end - position);
+    std::ranges::copy(bytes.subspan(position - offset, count), target.data());
+    position += count;
+  }
+  return new_size;
+}
+
+PayloadRef Reassembly::TakeChunk() {
+  if (chunks_.empty() || ranges_.GetPrefixLength() < taken_size_ + chunks_.front()->GetSize()) {
+    return nullptr;
+  }
+  PayloadRef chunk = std::move(chunks_.front());
+  chunks_.erase(chunks_.begin());
+  taken_size_ += chunk->GetSize();
+  allocated_bytes_ -= chunk->GetSize();
+  return chunk;
+}
+
+}  // namespace coflow

@@ -1,0 +1,484 @@
+#include "protocol/receiver.h"
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kMaxChecksumFailures = 3;
+constexpr uint64_t kMaxUnsyncedLogBytes = 64 << 20;
+
+bool IsListed(const InboundCoflow& coflow, FlowId flow_id) {
+  return std::ranges::binary_search(coflow.list, flow_id, {}, &ListedFlow::id);
+}
+
+}  // namespace
+
+InboundFlow::InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow_size)
+    : coflow(owner),
+      size(flow_size),
+      reassembly(flow_size, receiver.buffered_bytes_),
+      retry(receiver.peers_, [this, &receiver] { receiver.ingress_.HandleFlowTimeout(*this); }) {}
+
+InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
+    : key(coflow_key),
+      progress_time(receiver.context_.now),
+      receipt_timer(receiver.context_.timers, [this, &receiver] { receiver.FlushReceipts(*this); }),
+      recovery_timer(receiver.context_.timers,
+                     [this, &receiver] { receiver.CheckRecovery(*this); }),
+      expiry_timer(receiver.context_.timers, [this, &receiver] { receiver.FreeCoflow(*this); }) {}
+
+Receiver::Receiver(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
+                   std::function<void(const CoflowSpec&)> on_coflow)
+    : context_(context),
+      transmitter_(transmitter),
+      peers_(peers),
+      follower_(follower),
+      on_coflow_(std::move(on_coflow)),
+      ingress_(context, transmitter, follower),
+      writer_(context, {.on_stored = [this](InboundFlow& flow) { HandleStored(flow); },
+                        .on_reset = [this](InboundFlow& flow) { HandleReset(flow); }}),
+      tombstones_(context) {}
+
+InboundCoflow* Receiver::FindCoflow(CoflowKey key) {
+  const auto found = coflows_.find(key);
+  return found == coflows_.end() ? nullptr : &found->second;
+}
+
+InboundCoflow* Receiver::FindOrCreateCoflow(CoflowKey key) {
+  if (InboundCoflow* coflow = FindCoflow(key)) return coflow;
+  if (coflows_.size() >= context_.options.max_coflow_count) return nullptr;
+  InboundCoflow& coflow = coflows_.try_emplace(key, *this, key).first->second;
+  UpdateExpiry(coflow);
+  return &coflow;
+}
+
+InboundFlow* Receiver::FindFlow(InboundCoflow* coflow, FlowId flow_id) {
+  if (coflow == nullptr) return nullptr;
+  const auto found = coflow->flows.find(flow_id);
+  return found == coflow->flows.end() ? nullptr : found->second.get();
+}
+
+std::optional<Error> Receiver::GetRefusal() const {
+  const NodeOptions& options = context_.options;
+  if (context_.is_draining) {
+    return MakeError(ErrorCode::kUnavailable, "host {} is draining", options.host).value();
+  }
+  if (auto error = context_.store.GetWriteError()) {
+    return Error{ErrorCode::kResourceExhausted, std::move(error->message)};
+  }
+  if (context_.metrics.stored_bytes >= options.storage_quota_bytes ||
+      coflows_.size() >= options.max_coflow_count || flow_count_ >= options.max_flow_count ||
+      tombstones_.GetCount() >= kTombstonesPerCoflow * options.max_coflow_count) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} holds {} unreleased bytes in {} flows of {} coflows; the limits are "
+                     "storage_quota_bytes {}, max_flow_count {} and max_coflow_count {}",
+                     options.host, context_.metrics.stored_bytes, flow_count_, coflows_.size(),
+                     options.storage_quota_bytes, options.max_flow_count, options.max_coflow_count)
+        .value();
+  }
+  return std::nullopt;
+}
+
+void Receiver::Refuse(InboundCoflow& coflow, const Error& cause) {
+  if (coflow.view == nullptr || coflow.view->state.failure != MissReason::kNone) return;
+  ++context_.metrics.coflows_refused;
+  context_.environment.LogWarning(
+      fmt::format("refused coflow {}: {}", coflow.view->spec.id, cause.message));
+  coflow.view->state.failure = MissReason::kRefused;
+  follower_.Publish(*coflow.view, Follower::Delivery::kPrompt);
+}
+
+void Receiver::SetSpec(InboundCoflow& coflow, const CoflowSpec& spec) {
+  if (coflow.view != nullptr) return;
+  coflow.view = &follower_.Acquire(spec, coflow.key);
+  coflow.lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
+  UpdateExpiry(coflow);
+  for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, GetAcknowledgementDelay(spec) / 2);
+  on_coflow_(spec);
+}
+
+void Receiver::RequestList(InboundCoflow& coflow) {
+  CoflowView& view = *coflow.view;
+  if (coflow.has_list || view.state.needs_list || coflow.IsWhole()) return;
+  view.state.needs_list = true;
+  follower_.Publish(view, Follower::Delivery::kPrompt);
+}
+
+void Receiver::HandleExpect(HostId peer, const ExpectFrame& frame) {
+  const CoflowKey key = ComputeKey(frame.spec);
+  if (peer != frame.spec.lead || tombstones_.Find(key) != nullptr) return;
+  InboundCoflow* coflow = FindOrCreateCoflow(key);
+  if (coflow == nullptr) {
+    transmitter_.Post(peer, ReportFrame{.key = key, .state = {.failure = MissReason::kRefused}});
+    return;
+  }
+  if (coflow->has_list) return;
+  SetSpec(*coflow, frame.spec);
+  if (coflow->list_ranges.IsEmpty()) coflow->list.resize(frame.flow_count);
+  if (coflow->list.size() != frame.flow_count) return;
+  std::ranges::copy(frame.flows, coflow->list.begin() + frame.first_index);
+  coflow->list_ranges.Add({frame.first_index, frame.first_index + frame.flows.size()});
+  coflow->is_sent_by_lead = frame.is_sent_by_lead;
+  CoflowView& view = *coflow->view;
+  view.state.needs_list = coflow->list_ranges.GetPrefixLength() < frame.flow_count;
+  follower_.MergeOutcome(view, frame.outcome, frame.time_left);
+  follower_.ScheduleQuestion(view);
+  if (!view.state.needs_list) AcceptList(*coflow);
+}
+
+void Receiver::AcceptList(InboundCoflow& coflow) {
+  coflow.has_list = true;
+  ApplyOutcome(coflow);
+  if (!coflow.is_logged && !coflow.list.empty() && !coflow.outcome.HasEnded()) {
+    if (const auto refusal = GetRefusal()) Refuse(coflow, *refusal);
+  }
+  for (auto entry = coflow.flows.begin(); entry != coflow.flows.end();) {
+    InboundFlow& flow = *entry->second;
+    const FlowId id = flow.id;
+    if (IsListed(coflow, id)) {
+      writer_.Advance(flow);
+    } else {
+      PostReceipt(coflow, flow.sender, id, flow.checksum, FlowVerdict::kUnexpected);
+      RemoveFlow(flow);
+    }
+    entry = coflow.flows.upper_bound(id);
+  }
+  ingress_.UpdateCoflow(coflow);
+  CheckCompletion(coflow);
+}
+
+InboundFlow& Receiver::CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size,
+                                  uint64_t checksum) {
+  auto& flow = coflow.flows[flow_id];
+  flow = std::make_unique<InboundFlow>(*this, coflow, size);
+  flow->id = flow_id;
+  flow->checksum = checksum;
+  ++flow_count_;
+  context_.metrics.stored_bytes += size;
+  ingress_.AddFlow(*flow);
+  return *flow;
+}
+
+void Receiver::RemoveFlow(InboundFlow& flow) {
+  InboundCoflow& coflow = flow.coflow;
+  writer_.Abandon(flow);
+  ingress_.RemoveFlow(flow);
+  if (flow.is_stored) {
+    --coflow.stored.flow_count;
+    coflow.stored.digest -= ComputeFingerprint(flow.id, flow.checksum);
+  }
+  coflow.released_count -= flow.is_released;
+  --flow_count_;
+  context_.metrics.stored_bytes -= flow.size;
+  coflow.flows.erase(FlowId{flow.id});
+}
+
+InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const OfferFrame& frame) {
+  const auto answer = [&](FlowVerdict verdict) -> InboundFlow* {
+    PostReceipt(coflow, peer, frame.flow_id, frame.checksum, verdict);
+    return nullptr;
+  };
+  if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) {
+    return answer(FlowVerdict::kAccepted);
+  }
+  if (InboundFlow* flow = FindFlow(&coflow, frame.flow_id)) {
+    if (flow->checksum == frame.checksum && flow->size == frame.size) return flow;
+    const bool is_abandoned = !flow->is_stored && !flow->was_stored_before &&
+                              (!flow->is_offered || peers_.IsUnreachable(flow->sender));
+    const bool is_superseded =
+        coflow.IsRecovering() && !coflow.IsWhole() && frame.was_stored && !flow->was_stored_before;
+    if (!is_abandoned && !is_superseded) {
+      // Until the manifest is matched, either attempt may be the acknowledged one.
+      const bool is_undecided =
+          coflow.IsRecovering() && !coflow.IsWhole() && !flow->was_stored_before;
+      return answer(is_undecided ? FlowVerdict::kAccepted : FlowVerdict::kConflict);
+    }
+    PostReceipt(coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kConflict);
+    RemoveFlow(*flow);
+  } else if (coflow.has_list ? !IsListed(coflow, frame.flow_id) : coflow.IsWhole()) {
+    return answer(FlowVerdict::kUnexpected);
+  }
+  const NodeOptions& options = context_.options;
+  if (flow_count_ >= options.max_flow_count ||
+      context_.metrics.stored_bytes + frame.size > options.storage_quota_bytes) {
+    Refuse(coflow,
+           MakeError(ErrorCode::kResourceExhausted,
+                     "flow {} of {} bytes exceeds storage_quota_bytes {} or max_flow_count {}",
+                     frame.flow_id, frame.size, options.storage_quota_bytes, options.max_flow_count)
+               .value());
+    return nullptr;
+  }
+  return &CreateFlow(coflow, frame.flow_id, frame.size, frame.checksum);
+}
+
+void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
+  InboundCoflow* coflow = FindCoflow(frame.key);
+  if (coflow == nullptr) {
+    if (const Tombstones::Entry* tombstone = tombstones_.Find(frame.key)) {
+      transmitter_.Post(peer, Tombstones::AnswerOffer(*tombstone, frame));
+      return;
+    }
+    if (coflow = FindOrCreateCoflow(frame.key); coflow == nullptr) return;
+  }
+  if (frame.detail) {
+    SetSpec(*coflow, frame.detail->spec);
+    if (!coflow->manifest) coflow->manifest = frame.detail->manifest;
+    follower_.MergeOutcome(*coflow->view, frame.detail->outcome.ToEvidence());
+    RequestList(*coflow);
+    ApplyOutcome(*coflow);
+  }
+  InboundFlow* flow = AcceptAttempt(*coflow, peer, frame);
+  if (flow == nullptr) return;
+  flow->was_stored_before |= frame.was_stored;
+  // An identical attempt on another host takes over, but a poll only from a sender that is gone.
+  const bool is_new_sender = flow->sender != peer && !flow->IsReceived() &&
+                             (!frame.is_poll || peers_.IsUnreachable(flow->sender));
+  if (!flow->is_offered || is_new_sender) {
+    flow->sender = peer;
+    flow->is_offered = true;
+    flow->checksum_failure_count = 0;
+    coflow->progress_time = context_.now;
+    ingress_.RestartFlow(*flow, frame.size <= kMaxLoggedFlowBytes ? frame.unscheduled_size : 0);
+  }
+  if (flow->sender == peer) AcceptBytes(*flow, 0, frame.payload);
+  if (flow->size == 0) writer_.Advance(*flow);
+  if (coflow->view == nullptr) return;
+  if (coflow->outcome.IsDemoted() && !frame.is_demoted && !flow->IsReceived()) {
+    coflow->demotions.erase(peer);
+    SendDemotion(*coflow, peer);
+  }
+  if (flow->sender != peer || frame.detail || coflow->outcome.IsDemoted()) {
+    const HostId sender = std::exchange(flow->sender, peer);
+    const bool needs_receipt = flow->needs_receipt;
+    PostReceipt(*flow);
+    flow->sender = sender;
+    if (sender != peer) flow->needs_receipt = needs_receipt;
+  } else {
+    QueueReceipt(*flow, GetAcknowledgementDelay(coflow->view->spec));
+  }
+}
+
+void Receiver::HandleData(HostId peer, const DataFrame& frame) {
+  InboundFlow* flow = FindFlow(FindCoflow(frame.key), frame.flow_id);
+  if (flow == nullptr || flow->sender != peer || !flow->is_offered) return;
+  InboundCoflow& coflow = flow->coflow;
+  if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) return;
+  if (frame.is_demoted && coflow.view != nullptr && !coflow.outcome.IsDemoted()) {
+    follower_.MergeOutcome(*coflow.view, {.decision = Status::kDemoted});
+  }
+  AcceptBytes(*flow, frame.offset, frame.payload);
+}
+
+void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
+  if (offset + bytes.size() > flow.granted_size || flow.IsReceived()) return;
+  // Unscheduled bytes are the only ones that Poll's memory check does not cover.
+  if (buffered_bytes_ > 2 * context_.options.memory_quota_bytes && !flow.reassembly.HasBuffers() &&
+      flow.charged_size == 0) {
+    return;
+  }
+  const uint64_t prefix_size = flow.reassembly.GetRanges().GetPrefixLength();
+  const uint64_t new_size = flow.reassembly.Insert(offset, bytes);
+  if (new_size == 0) return;
+  context_.metrics.payload_bytes_received += new_size;
+  flow.coflow.progress_time = context_.now;
+  ingress_.NoteData(flow, new_size, offset <= prefix_size);
+  writer_.Advance(flow);
+}
+
+void Receiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {
+  InboundFlow* flow = FindFlow(FindCoflow(frame.key), frame.flow_id);
+  if (flow == nullptr || flow->sender != peer || !flow->is_offered || flow->IsReceived()) return;
+  flow->is_offered = false;
+  ingress_.RestartFlow(*flow, 0);
+  // In case the frame was a stale one.
+  PostReceipt(*flow);
+}
+
+void Receiver::HandleRestart(HostId peer) {
+  for (auto& [key, coflow] : coflows_) {
+    for (auto& [id, flow] : coflow.flows) {
+      if (flow->sender != peer || flow->IsReceived()) continue;
+      flow->is_offered = false;
+      ingress_.RestartFlow(*flow, 0);
+    }
+  }
+}
+
+void Receiver::HandleReset(InboundFlow& flow) {
+  if (flow.checksum_failure_count >= kMaxChecksumFailures) {
+    flow.is_offered = false;
+    PostReceipt(flow.coflow, flow.sender, flow.id, flow.checksum, FlowVerdict::kCorrupt);
+  } else if (!flow.is_offered) {
+    PostReceipt(flow);
+  }
+  ingress_.RestartFlow(flow, 0);
+}
+
+void Receiver::HandleStored(InboundFlow& flow) {
+  flow.coflow.progress_time = context_.now;
+  if (restored_.empty()) CheckCompletion(flow.coflow);
+}
+
+void Receiver::CheckCompletion(InboundCoflow& coflow) {
+  CoflowView& view = *coflow.view;
+  if (coflow.IsRecovering()) {
+    if (!coflow.IsWhole()) return;
+    // Pulled back: the senders learn that their attempts count, and the job can read.
+    view.state.needs_list = false;
+    if (coflow.is_logged) writer_.LogCoflow(coflow);
+    if (coflow.outcome.IsSuccess()) QueueAllReceipts(coflow, kLazyDelay);
+    ingress_.UpdateCoflow(coflow);
+    UpdateExpiry(coflow);
+    answerable_keys_.push_back(coflow.key);
+    return;
+  }
+  if (!coflow.has_list || coflow.stored.flow_count != coflow.list.size() || view.state.synced ||
+      coflow.outcome.IsFailure(view.spec)) {
+    return;
+  }
+  coflow.manifest = coflow.stored;
+  if (coflow.list.empty()) return;
+  const auto report = [this, key = coflow.key] {
+    InboundCoflow* synced = FindCoflow(key);
+    if (synced == nullptr) return;
+    synced->view->state.synced = synced->stored;
+    follower_.Publish(*synced->view, Follower::Delivery::kLazy);
+  };
+  // A lead on this host syncs its own record, which follows these flows in the same log.
+  if (view.spec.lead == context_.options.host) return report();
+  coflow.was_reported = true;
+  writer_.LogCoflow(coflow);
+  context_.WaitUntilDurable(/*force_sync=*/true, report);
+}
+
+void Receiver::ApplyView(CoflowKey key) {
+  InboundCoflow* coflow = FindCoflow(key);
+  if (coflow == nullptr || coflow->view == nullptr) return;
+  ApplyOutcome(*coflow);
+  ingress_.UpdateCoflow(*coflow);
+}
+
+void Receiver::ApplyOutcome(InboundCoflow& coflow) {
+  const CoflowView& view = *coflow.view;
+  const Outcome previous = std::exchange(coflow.outcome, view.GetOutcome());
+  const bool has_new_manifest = view.manifest && coflow.manifest != view.manifest;
+  if (has_new_manifest) coflow.manifest = view.manifest;
+  if (coflow.outcome == previous && !has_new_manifest) return;
+  answerable_keys_.push_back(coflow.key);
+  UpdateExpiry(coflow);
+  if (coflow.outcome.IsFinal(view.spec)) coflow.demotions.clear();
+  if (coflow.outcome.IsFailure(view.spec)) {
+    if (!previous.IsFailure(view.spec)) ApplyFailure(coflow);
+    return;
+  }
+  if (coflow.outcome.IsDemoted() && !previous.IsDemoted() && !coflow.is_sent_by_lead &&
+      !coflow.outcome.IsSuccess()) {
+    for (auto& [id, flow] : coflow.flows) {
+      if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
+    }
+    // After a disk loss, senders can be waiting that this incarnation has not heard from.
+    for (const ListedFlow& listed : IsBulk(view.spec) ? coflow.list : std::vector<ListedFlow>()) {
+      if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
+        SendDemotion(coflow, listed.sender);
+      }
+    }
+  }
+  if (coflow.outcome.is_unknown && !previous.is_unknown) QueueAllReceipts(coflow, kPacedDelay);
+  if (!coflow.IsRecovering()) return;
+  if (!coflow.IsWhole()) {
+    coflow.progress_time = context_.now;
+    for (auto& [id, flow] : coflow.flows) writer_.Advance(*flow);
+    ingress_.UpdateCoflow(coflow);
+  }
+  CheckCompletion(coflow);
+}
+
+void Receiver::ApplyFailure(InboundCoflow& coflow) {
+  ingress_.UpdateCoflow(coflow);
+  for (auto& [id, flow] : coflow.flows) {
+    if (!flow->is_stored) writer_.Abandon(*flow);
+  }
+  QueueAllReceipts(coflow, kPacedDelay);
+  if (coflow.is_logged) writer_.LogCoflow(coflow);
+  CoflowView& view = *coflow.view;
+  if (!coflow.has_list || view.state.synced) return;
+  std::vector<FlowId> late_flows;
+  for (const ListedFlow& listed : coflow.list) {
+    const InboundFlow* flow = FindFlow(&coflow, listed.id);
+    if (flow == nullptr || !flow->is_stored) late_flows.push_back(listed.id);
+  }
+  // Without this report the lead counts every flow of this host as late.
+  const bool is_local = view.spec.lead == context_.options.host;
+  if (late_flows.size() < coflow.list.size() &&
+      (is_local || late_flows.size() <= kMaxFlowsPerFrame)) {
+    transmitter_.Post(view.spec.lead, ReportFrame{.key = coflow.key,
+                                                  .outcome = coflow.outcome.ToEvidence(),
+                                                  .state = {.late_flows = std::move(late_flows)}});
+  }
+}
+
+void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
+  const auto post = [this, &coflow, sender] {
+    transmitter_.Post(sender, DemoteFrame{coflow.key}, kPacedDelay);
+  };
+  const auto [entry, is_new] =
+      coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));
+  if (!is_new) return;
+  entry->second.Start(sender, 2 * context_.GetRetransmissionTimeout(), Urgency::kUrgent);
+  post();
+}
+
+void Receiver::HandleDemoteAcknowledgement(HostId peer, CoflowKey key) {
+  if (InboundCoflow* coflow = FindCoflow(key)) coflow->demotions.erase(peer);
+}
+
+void Receiver::PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,
+                           FlowVerdict verdict, bool is_released) {
+  ReceiptFrame frame{coflow.key,  flow_id,        checksum,   verdict,
+                     is_released, coflow.outcome, kMaxTimeout};
+  if (coflow.view != nullptr) frame.time_left = coflow.view->deadline - context_.now;
+  if (verdict == FlowVerdict::kConfirmed && !is_released) frame.manifest = coflow.manifest;
+  transmitter_.Post(sender, frame, kPacedDelay);
+}
+
+void Receiver::PostReceipt(InboundFlow& flow, bool is_released) {
+  InboundCoflow& coflow = flow.coflow;
+  FlowVerdict verdict = flow.is_offered ? FlowVerdict::kAccepted : FlowVerdict::kUnoffered;
+  // While recovering, only the manifest proves that a stored attempt is the acknowledged one.
+  if (flow.is_stored && (coflow.IsWhole() || !coflow.IsRecovering())) {
+    verdict = coflow.outcome.IsSuccess() ? FlowVerdict::kConfirmed : FlowVerdict::kStored;
+  } else if (flow.IsReceived() || is_released) {
+    verdict = FlowVerdict::kAccepted;
+  }
+  flow.needs_receipt = false;
+  PostReceipt(coflow, flow.sender, flow.id, flow.checksum, verdict, is_released);
+}
+
+void Receiver::QueueReceipt(InboundFlow& flow, Duration delay) {
+  if (!std::exchange(flow.needs_receipt, true)) flow.coflow.unsent_receipts.push_back(flow.id);
+  flow.coflow.receipt_timer.SetIfEarlier(context_.now + delay);
+}
+
+void Receiver::QueueAllReceipts(InboundCoflow& coflow, Duration delay) {
+  for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, delay);
+}
+
+void Receiver::FlushReceipts(InboundCoflow& coflow) {
+  for (const FlowId id : std::exchange(coflow.unsent_receipts, {})) {
+    InboundFlow* flow = FindFlow(&coflow, id);
+    if (flow != nullptr && flow->needs_receipt) PostReceipt(*flow);
+  }
+}
+
+void Receiver::Poll() {
+  writer_.Poll();
+  for (const CoflowKey key : std::exchange(answerable_keys_, {})) {
+    if (InboundCoflow* coflow = FindCoflow(key)) AnswerWaiters(*coflow);
+  }
+  if (context_.store.GetUnsyncedBytes() < kMaxUnsyncedLogBytes) {
+    ingress_.Poll(buffered_bytes_ < context_.options.memory_quota_bytes, writer_.CanWriteBlobs());
+  }
+}
+
+}  // namespace coflow

@@ -1,0 +1,108 @@
+// The life of incoming coflows: offers, the flow list, the outcome, reads and the release.
+// receiver.cc has the exchange with senders and the lead; receiver_clients.cc has reads, releases
+// and recovery from the log.
+#pragma once
+
+#include "protocol/flow_writer.h"
+#include "protocol/ingress.h"
+#include "protocol/tombstones.h"
+
+namespace coflow {
+
+class Receiver {
+ public:
+  // `on_coflow` runs when a coflow's spec first becomes known.
+  Receiver(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
+           std::function<void(const CoflowSpec&)> on_coflow);
+
+  void NoteDatagram(size_t plaintext_size) { ingress_.NoteDatagram(plaintext_size); }
+  void HandleOffer(HostId peer, const OfferFrame& frame);
+  void HandleData(HostId peer, const DataFrame& frame);
+  void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
+  void HandleDemoteAcknowledgement(HostId peer, CoflowKey key);
+  void HandleExpect(HostId peer, const ExpectFrame& frame);
+  void HandleRestart(HostId peer);
+  void ApplyView(CoflowKey key);
+  void Poll();
+  [[nodiscard]] bool HasAnswers() const { return !answerable_keys_.empty(); }
+
+  void HandleRead(RequestHandle handle, ReadRequest request);
+  void HandleRelease(RequestHandle handle, ReleaseRequest request);
+  void HandleDisconnect(ClientId client);
+
+  void Restore(CoflowKey key, const InboundRecord& record);
+  void Restore(CoflowKey key, const FlowRecord& record, PayloadRef payload);
+  void Restore(CoflowKey key, const ReleaseRecord& record);
+  void Restore(CoflowKey key, const TombstoneRecord& record, const PayloadRef& payload) {
+    tombstones_.Restore(key, record, payload);
+  }
+  void FinishRestore();
+
+  // The cause, if this host cannot take another coflow.
+  [[nodiscard]] std::optional<Error> GetRefusal() const;
+  void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
+  [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
+  [[nodiscard]] uint64_t GetGrantedSize() const { return ingress_.GetChargedSize(); }
+
+ private:
+  friend struct InboundFlow;
+  friend struct InboundCoflow;
+  struct RestoredCoflow {
+    std::optional<InboundRecord> record;
+    absl::btree_map<FlowId, std::pair<FlowRecord, PayloadRef>> flows;
+    std::vector<FlowId> released_ids;
+  };
+
+  InboundCoflow* FindCoflow(CoflowKey key);
+  // Null if the table is full.
+  InboundCoflow* FindOrCreateCoflow(CoflowKey key);
+  static InboundFlow* FindFlow(InboundCoflow* coflow, FlowId flow_id);
+  void SetSpec(InboundCoflow& coflow, const CoflowSpec& spec);
+  void RequestList(InboundCoflow& coflow);
+  void AcceptList(InboundCoflow& coflow);
+  void Refuse(InboundCoflow& coflow, const Error& cause);
+  InboundFlow& CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size, uint64_t checksum);
+  void RemoveFlow(InboundFlow& flow);
+  // Returns the flow if this attempt is the accepted one; otherwise answers the sender.
+  InboundFlow* AcceptAttempt(InboundCoflow& coflow, HostId peer, const OfferFrame& frame);
+  void AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes);
+  void HandleStored(InboundFlow& flow);
+  void HandleReset(InboundFlow& flow);
+  void CheckCompletion(InboundCoflow& coflow);
+  void ApplyOutcome(InboundCoflow& coflow);
+  void ApplyFailure(InboundCoflow& coflow);
+  void SendDemotion(InboundCoflow& coflow, HostId sender);
+
+  void PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,
+                   FlowVerdict verdict, bool is_released = false);
+  void PostReceipt(InboundFlow& flow, bool is_released = false);
+  void QueueReceipt(InboundFlow& flow, Duration delay);
+  void QueueAllReceipts(InboundCoflow& coflow, Duration delay);
+  void FlushReceipts(InboundCoflow& coflow);
+
+  void AddWaiter(const CoflowSpec& spec, InboundCoflow::Waiter waiter);
+  void CheckRecovery(InboundCoflow& coflow);
+  void AnswerWaiters(InboundCoflow& coflow);
+  [[nodiscard]] static Reply ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids);
+  // Returns true if every flow is now released.
+  bool ReleaseFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids);
+  void ConfirmRelease(const InboundCoflow::Waiter& waiter);
+  void UpdateExpiry(InboundCoflow& coflow);
+  void FreeCoflow(InboundCoflow& coflow);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  Follower& follower_;
+  std::function<void(const CoflowSpec&)> on_coflow_;
+  Ingress ingress_;
+  FlowWriter writer_;
+  Tombstones tombstones_;
+  uint64_t buffered_bytes_ = 0;
+  size_t flow_count_ = 0;
+  std::unordered_map<CoflowKey, InboundCoflow> coflows_;
+  std::vector<CoflowKey> answerable_keys_;
+  absl::btree_map<CoflowKey, RestoredCoflow> restored_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,145 @@
+#include "protocol/replicator.h"
+
+namespace coflow {
+namespace {
+
+constexpr FlowId kDescriptionFlow = 0;
+constexpr FlowId kPayloadFlow = 1;
+constexpr int kMaxAttempts = 4;
+constexpr RequestHandle kIgnoredReply{Replicator::kClientId, 0};
+
+struct Description {
+  CoflowSpec spec;
+  FlowId flow_id = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, flow_id);
+  }
+};
+
+}  // namespace
+
+Replicator::Transfer::Transfer(Replicator& owner, uint64_t id)
+    : timer(owner.context_.timers, [&owner, id] { owner.HandleTimeout(id); }) {}
+
+Replicator::Transfer& Replicator::AddTransfer(uint64_t& id) {
+  id = next_id_++;
+  return transfers_.try_emplace(id, *this, id).first->second;
+}
+
+void Replicator::HandleSend(RequestHandle handle, SendRequest request) {
+  StartReplica(handle, std::move(request), 0);
+}
+
+void Replicator::StartReplica(RequestHandle handle, SendRequest request, int attempt_count) {
+  const NodeOptions& options = context_.options;
+  const CoflowSpec& spec = request.spec;
+  const std::vector<HostId> hosts =
+      peers_.ChooseHosts(ComputeFingerprint(request.flow_id, ComputeKey(spec)) + attempt_count, 1);
+  if (hosts.empty()) return callbacks_.send(handle, std::move(request));
+  // The coflow depends on its lead anyway, so that choice adds no host that could slow it.
+  const HostId host = spec.lead != options.host && attempt_count == 0 ? spec.lead : hosts.front();
+  const CoflowOptions replica{
+      .id = context_.random(),
+      .timeout = spec.timeout,
+      .weight = spec.weight,
+      .finish_late = true,
+      .flows = {{kDescriptionFlow, host, options.host}, {kPayloadFlow, host, options.host}}};
+  uint64_t id = 0;
+  Transfer& transfer = AddTransfer(id);
+  transfer.handle = handle;
+  transfer.replica_spec =
+      *BuildSpec(replica, {options.host, options.boot_id, kOwnerUid}, context_.now);
+  transfer.backup_host = host;
+  transfer.attempt_count = attempt_count + 1;
+  transfer.request = std::move(request);
+  transfer.timer.Set(context_.now + context_.GetRetransmissionTimeout());
+
+  const SendRequest& original = transfer.request;
+  const auto description =
+      MemoryPayload::Copy(Encode(Description{original.spec, original.flow_id}));
+  callbacks_.submit(kIgnoredReply, OpenRequest{transfer.replica_spec, replica.flows});
+  callbacks_.send(kIgnoredReply, {transfer.replica_spec, kDescriptionFlow, host,
+                                  ComputeChecksum(description->GetResidentBytes()), description});
+  callbacks_.send({kClientId, id},
+                  {transfer.replica_spec, kPayloadFlow, host, original.checksum, original.payload});
+}
+
+void Replicator::HandleInboundCoflow(const CoflowSpec& spec) {
+  if (spec.owner_uid != kOwnerUid) return;
+  uint64_t id = 0;
+  Transfer& transfer = AddTransfer(id);
+  transfer.replica_spec = spec;
+  transfer.timer.Set(context_.now);
+}
+
+void Replicator::HandleTimeout(uint64_t id) {
+  Transfer& transfer = transfers_.at(id);
+  if (transfer.backup_host == kUnknownHost) {
+    callbacks_.submit({kClientId, id}, ReadRequest{transfer.replica_spec});
+  } else if (peers_.IsUnreachable(transfer.backup_host)) {
+    HandleOriginReply(id, Error{ErrorCode::kUnavailable,
+                                "no other host is reachable to keep a second copy of the flow"});
+  } else {
+    transfer.timer.Set(context_.now + std::max(context_.GetRetransmissionTimeout(),
+                                               transfer.replica_spec.timeout / 32));
+  }
+}
+
+void Replicator::HandleOriginReply(uint64_t id, const Reply& reply) {
+  auto entry = transfers_.extract(id);
+  Transfer& transfer = entry.mapped();
+  const auto* error = std::get_if<Error>(&reply);
+  if (error == nullptr) return callbacks_.send(transfer.handle, std::move(transfer.request));
+  callbacks_.submit(kIgnoredReply, CancelRequest{transfer.replica_spec});
+  if (transfer.attempt_count < kMaxAttempts && error->code != ErrorCode::kDataLoss) {
+    StartReplica(transfer.handle, std::move(transfer.request), transfer.attempt_count);
+  } else {
+    Error failure = *error;
+    if (failure.code != ErrorCode::kDataLoss) failure.code = ErrorCode::kUnavailable;
+    context_.environment.SendReply(transfer.handle, std::move(failure));
+  }
+}
+
+void Replicator::HandleBackupReply(uint64_t id, const Reply& reply) {
+  Transfer& transfer = transfers_.at(id);
+  const auto* error = std::get_if<Error>(&reply);
+  if (error != nullptr && error->code == ErrorCode::kUnavailable) {
+    transfer.timer.Set(context_.now + 1s);
+    return;
+  }
+  if (const auto* data = std::get_if<FlowData>(&reply);
+      data != nullptr && data->flows.size() == 2) {
+    const Description description =
+        DecodePayload<Description>(data->flows[kDescriptionFlow].payload);
+    const StoredFlow& flow = data->flows[kPayloadFlow];
+    if (ValidateSpec(description.spec)) {
+      return callbacks_.backup({kClientId, id},
+                               {description.spec, description.flow_id, transfer.replica_spec.lead,
+                                flow.checksum, flow.payload});
+    }
+  }
+  callbacks_.submit(kIgnoredReply, ReleaseRequest{transfer.replica_spec});
+  transfers_.erase(id);
+}
+
+void Replicator::HandleReply(uint64_t request_id, Reply reply) {
+  if (request_id != 0) replies_.emplace_back(request_id, std::move(reply));
+}
+
+bool Replicator::Poll() {
+  if (replies_.empty()) return false;
+  for (const auto& [id, reply] : std::exchange(replies_, {})) {
+    const auto found = transfers_.find(id);
+    if (found == transfers_.end()) continue;
+    if (found->second.backup_host == kUnknownHost) {
+      HandleBackupReply(id, reply);
+    } else {
+      HandleOriginReply(id, reply);
+    }
+  }
+  return true;
+}
+
+}  // namespace coflow

@@ -1,0 +1,391 @@
+#include "protocol/sender.h"
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kFirstPollInterval = 1s;
+// A timer costs a wake-up, which takes about this long.
+constexpr Duration kMinSpreadingDelay = 30us;
+// Above the memory quota a copy is spilled at its first poll, which most never reach. Above these
+// multiples of the quota it is spilled at once, or refused.
+constexpr uint64_t kSpillQuotaMultiple = 8;
+constexpr uint64_t kRefusalQuotaMultiple = 16;
+
+Group GetCopyGroup(const OutboundFlow& flow) {
+  return MakeGroup(ComputeFingerprint(flow.id, flow.coflow.key + flow.receiver), GroupKind::kCopy);
+}
+
+Error MakeMissedError(const OutboundCoflow& coflow) {
+  return MakeError(ErrorCode::kMissed, "coflow {} is missed: {}", coflow.spec.id,
+                   GetName(coflow.outcome.miss_reason))
+      .value();
+}
+
+Error MakeFlowError(const OutboundFlow& flow, ErrorCode code, std::string_view cause) {
+  return MakeError(code, "flow {} of coflow {} to host {}: {}", flow.id, flow.coflow.spec.id,
+                   flow.receiver, cause)
+      .value();
+}
+
+constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
+
+}  // namespace
+
+OutboundFlow::OutboundFlow(Sender& sender, OutboundCoflow& owner)
+    : coflow(owner), retry(sender.peers_, [this, &sender] { sender.HandleFlowTimeout(*this); }) {}
+
+OutboundCoflow::OutboundCoflow(Sender& sender, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
+    : spec(coflow_spec),
+      key(coflow_key),
+      deadline(sender.context_.now + coflow_spec.timeout),
+      retention_end(deadline + sender.context_.options.copy_retention),
+      expiry_timer(sender.context_.timers, [this, &sender] { sender.HandleExpiry(*this); }) {
+  lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
+  order = deadline.time_since_epoch().count();
+}
+
+Sender::Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower)
+    : context_(context),
+      transmitter_(transmitter),
+      peers_(peers),
+      follower_(follower),
+      egress_(context, transmitter, follower, [this](OutboundFlow& flow, const Error& error) {
+        HandleSourceFailure(flow, error);
+      }) {}
+
+OutboundFlow* Sender::FindFlow(CoflowKey key, FlowId flow_id, HostId receiver) {
+  const auto coflow = coflows_.find(key);
+  if (coflow == coflows_.end()) return nullptr;
+  const auto flow = coflow->second.flows.find({flow_id, receiver});
+  return flow == coflow->second.flows.end() ? nullptr : flow->second.get();
+}
+
+OutboundFlow& Sender::CreateFlow(const SendRequest& request, CoflowKey key) {
+  OutboundCoflow& coflow = coflows_.try_emplace(key, *this, request.spec, key).first->second;
+  auto& flow = coflow.flows[{request.flow_id, request.receiver}];
+  flow = std::make_unique<OutboundFlow>(*this, coflow);
+  flow->id = request.flow_id;
+  flow->receiver = request.receiver;
+  flow->size = request.payload->GetSize();
+  flow->checksum = request.checksum;
+  flow->payload = request.payload;
+  flow->is_finished = true;
+  flow->is_in_memory = !request.payload->IsOnDisk();
+  if (flow->is_in_memory) context_.metrics.copy_memory_bytes += flow->size;
+  ++flow_count_;
+  coflow.expiry_timer.SetIfEarlier(std::max(coflow.deadline, context_.now) +
+                                   3 * context_.options.outcome_timeout);
+  return *flow;
+}
+
+void Sender::HandleSend(RequestHandle handle, SendRequest request) {
+  const CoflowKey key = ComputeKey(request.spec);
+  const NodeOptions& options = context_.options;
+  const uint64_t size = request.payload->GetSize();
+  if (OutboundFlow* flow = FindFlow(key, request.flow_id, request.receiver)) {
+    if (flow->checksum != request.checksum || flow->size != size) {
+      context_.environment.SendReply(handle,
+                                     MakeFlowError(*flow, ErrorCode::kConflict, kConflictCause));
+    } else if (flow->is_confirmed) {
+      context_.environment.SendReply(handle, Done{});
+    } else {
+      flow->handles.push_back(handle);
+      flow->coflow.expiry_timer.SetIfEarlier(std::max(flow->coflow.deadline, context_.now) +
+                                             3 * options.outcome_timeout);
+    }
+    return;
+  }
+  const uint64_t pinned_bytes =
+      context_.metrics.copy_memory_bytes + context_.store.GetUnsyncedBytes();
+  if (flow_count_ >= options.max_flow_count || coflows_.size() >= options.max_coflow_count ||
+      pinned_bytes > kRefusalQuotaMultiple * options.memory_quota_bytes) {
+    context_.environment.SendReply(
+        handle, MakeError(ErrorCode::kResourceExhausted,
+                          "this host holds too many unreleased flows: {} flows of {} coflows, {} "
+                          "bytes in memory",
+                          flow_count_, coflows_.size(), pinned_bytes)
+                    .value());
+    return;
+  }
+  ++context_.metrics.flows_sent;
+  OutboundFlow& flow = CreateFlow(request, key);
+  OutboundCoflow& coflow = flow.coflow;
+  flow.handles.push_back(handle);
+  if (context_.IsCurrentLead(coflow.spec) && coflow.view == nullptr) {
+    coflow.view = &follower_.Acquire(coflow.spec, key);
+    if (!MergeOutcome(coflow, coflow.view->GetOutcome(), coflow.view->deadline)) return;
+  }
+  if (context_.metrics.copy_memory_bytes > kSpillQuotaMultiple * options.memory_quota_bytes) {
+    Spill(flow);
+  }
+  egress_.AddFlow(flow);
+  if (const Duration delay = egress_.GetSpreadingDelay(flow); delay > kMinSpreadingDelay) {
+    flow.retry.Start(flow.receiver, delay, Urgency::kUrgent);
+  } else {
+    egress_.Enqueue(flow);
+  }
+}
+
+void Sender::HandleBackup(RequestHandle handle, SendRequest request) {
+  const CoflowKey key = ComputeKey(request.spec);
+  OutboundFlow* flow = FindFlow(key, request.flow_id, request.receiver);
+  if (flow != nullptr) {
+    context_.environment.SendReply(
+        handle, MakeFlowError(*flow, ErrorCode::kUnavailable, "another attempt is held here"));
+    return;
+  }
+  flow = &CreateFlow(request, key);
+  flow->handles.push_back(handle);
+  flow->is_backup = flow->is_offered = flow->is_acknowledged = true;
+  flow->retry.Start(flow->receiver, kFirstPollInterval, Urgency::kBackground);
+}
+
+void Sender::Restore(const CopyRecord& record, PayloadRef payload) {
+  const CoflowKey key = ComputeKey(record.spec);
+  if (FindFlow(key, record.flow_id, record.receiver) != nullptr) return;
+  OutboundFlow& flow = CreateFlow(
+      {record.spec, record.flow_id, record.receiver, record.checksum, std::move(payload)}, key);
+  if (std::exchange(flow.is_in_memory, false)) context_.metrics.copy_memory_bytes -= flow.size;
+  flow.is_logged = flow.is_offered = flow.is_acknowledged = true;
+  flow.was_stored = record.was_stored;
+  flow.manifest = record.manifest;
+  flow.coflow.outcome.Merge(record.outcome);
+  Reoffer(flow);
+}
+
+void Sender::Spill(OutboundFlow& flow) {
+  if (!flow.is_in_memory || flow.is_backup || context_.store.GetWriteError()) return;
+  const OutboundCoflow& coflow = flow.coflow;
+  flow.payload =
+      context_.AppendRecord(GetCopyGroup(flow),
+                            CopyRecord{coflow.spec, flow.id, flow.receiver, flow.checksum,
+                                       flow.was_stored, coflow.outcome.ToEvidence(), flow.manifest},
+                            flow.payload);
+  flow.is_in_memory = false;
+  flow.is_logged = true;
+  context_.metrics.copy_memory_bytes -= flow.size;
+  ++context_.metrics.copies_spilled;
+}
+
+void Sender::SpillAll() {
+  for (auto& [key, coflow] : coflows_) {
+    for (auto& [flow_key, flow] : coflow.flows) Spill(*flow);
+  }
+}
+
+void Sender::AnswerRequests(OutboundFlow& flow, const Reply& reply) {
+  for (const RequestHandle handle : flow.handles) context_.environment.SendReply(handle, reply);
+  flow.handles.clear();
+}
+
+void Sender::RemoveFlow(OutboundFlow& flow, const Reply& reply) {
+  OutboundCoflow& coflow = flow.coflow;
+  AnswerRequests(flow, reply);
+  egress_.FinishFlow(flow);
+  if (flow.is_logged) context_.store.Drop(GetCopyGroup(flow));
+  if (flow.is_in_memory) context_.metrics.copy_memory_bytes -= flow.size;
+  --flow_count_;
+  coflow.flows.erase({flow.id, flow.receiver});
+  if (!coflow.flows.empty()) return;
+  if (coflow.view != nullptr) follower_.Release(*coflow.view);
+  coflows_.erase(CoflowKey{coflow.key});
+}
+
+bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline) {
+  outcome.is_unknown = false;
+  if (coflow.outcome.Merge(outcome) || deadline + 100us < coflow.deadline) {
+    coflow.deadline = std::min(coflow.deadline, deadline);
+    egress_.NoteChange();
+    if (CoflowView* view = follower_.Find(coflow.key)) {
+      follower_.MergeOutcome(*view, coflow.outcome.ToEvidence());
+    }
+  }
+  if (!coflow.outcome.IsFailure(coflow.spec)) return true;
+  const Error error = MakeMissedError(coflow);
+  for (size_t count = coflow.flows.size(); count > 0; --count) {
+    RemoveFlow(*coflow.flows.begin()->second, error);
+  }
+  return false;
+}
+
+void Sender::ApplyView(CoflowKey key) {
+  const auto found = coflows_.find(key);
+  const CoflowView* view = follower_.Find(key);
+  if (found != coflows_.end() && view != nullptr) {
+    MergeOutcome(found->second, view->GetOutcome(), view->deadline);
+  }
+}
+
+void Sender::Acknowledge(OutboundFlow& flow) {
+  flow.is_acknowledged = true;
+  SchedulePoll(flow);
+}
+
+void Sender::SchedulePoll(OutboundFlow& flow) {
+  Duration delay = std::clamp(flow.poll_interval, kFirstPollInterval,
+                              std::max(kFirstPollInterval, context_.options.retry_period / 4));
+  const Time overdue_time =
+      flow.coflow.deadline + kLazyDelay + 4 * context_.GetRetransmissionTimeout();
+  if (!flow.is_confirmed && overdue_time > context_.now) {
+    delay = std::min(delay, overdue_time - context_.now);
+  }
+  // A flow that waits for grants must find a restarted receiver soon after a partition heals.
+  const bool is_live = !flow.is_finished && overdue_time > context_.now;
+  flow.retry.Start(flow.receiver, delay, is_live ? Urgency::kUrgent : Urgency::kBackground);
+}
+
+void Sender::Reoffer(OutboundFlow& flow) {
+  if (flow.is_offered) flow.retry.Start(flow.receiver, context_.AddJitter(4ms), Urgency::kUrgent);
+}
+
+void Sender::HandleFlowTimeout(OutboundFlow& flow) {
+  if (!flow.is_offered) {
+    flow.retry.Stop();
+    egress_.Enqueue(flow);
+    return;
+  }
+  if (flow.is_acknowledged && flow.retry.GetAttemptCount() == 1) {
+    flow.poll_interval =
+        std::min<Duration>(2 * std::max(flow.poll_interval, kFirstPollInterval), 1h);
+    // The job has had time to release the flow, so the copy may be needed for long.
+    if (flow.is_confirmed ||
+        context_.metrics.copy_memory_bytes > context_.options.memory_quota_bytes) {
+      Spill(flow);
+    }
+  }
+  if (!flow.is_acknowledged && flow.retry.GetAttemptCount() >= 2) {
+    peers_.CheckPathMtu(flow.receiver);
+  }
+  egress_.RepeatOffer(flow);
+}
+
+void Sender::HandleExpiry(OutboundCoflow& coflow) {
+  const Error error = MakeUnknownOutcomeError(coflow.spec);
+  if (context_.now >= coflow.retention_end) {
+    for (size_t count = coflow.flows.size(); count > 0; --count) {
+      RemoveFlow(*coflow.flows.begin()->second, error);
+    }
+    return;
+  }
+  coflow.expiry_timer.Set(coflow.retention_end);
+  for (auto& [key, flow] : coflow.flows) {
+    if (flow->is_backup || flow->handles.empty()) continue;
+    const bool may_finish_late = coflow.spec.finish_late && !coflow.outcome.IsSuccess();
+    if (may_finish_late && !peers_.IsUnreachable(flow->receiver)) {
+      coflow.expiry_timer.SetIfEarlier(context_.now + 3 * context_.options.outcome_timeout);
+    } else {
+      AnswerRequests(*flow, error);
+      Spill(*flow);
+    }
+  }
+}
+
+void Sender::HandleSourceFailure(OutboundFlow& flow, const Error& error) {
+  transmitter_.Post(flow.receiver, WithdrawFrame{flow.coflow.key, flow.id});
+  RemoveFlow(flow, MakeFlowError(flow, error.code, error.message));
+}
+
+void Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
+  OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
+  if (flow == nullptr) {
+    transmitter_.Post(peer, WithdrawFrame{frame.key, frame.flow_id});
+    return;
+  }
+  if (!flow->is_offered || frame.range.end > flow->size ||
+      !MergeOutcome(flow->coflow, frame.outcome, context_.now + frame.time_left)) {
+    return;
+  }
+  if (frame.range.begin < flow->sent_size && flow->last_resend_offset == frame.range.begin) {
+    peers_.CheckPathMtu(peer);
+  }
+  if (frame.range.begin < flow->sent_size) flow->last_resend_offset = frame.range.begin;
+  if (flow->is_finished && flow->sent_size < flow->size) egress_.AddFlow(*flow);
+  Acknowledge(*flow);
+  flow->granted_lane = frame.lane;
+  flow->pending.Add(frame.range);
+  egress_.Enqueue(*flow);
+}
+
+void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
+  OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
+  if (flow == nullptr || flow->checksum != frame.checksum ||
+      !MergeOutcome(flow->coflow, frame.outcome, context_.now + frame.time_left)) {
+    return;
+  }
+  switch (frame.verdict) {
+    case FlowVerdict::kConflict:
+      return RemoveFlow(*flow, MakeFlowError(*flow, ErrorCode::kConflict, kConflictCause));
+    case FlowVerdict::kUnexpected:
+      return RemoveFlow(*flow, MakeFlowError(*flow, ErrorCode::kInvalidArgument,
+                                             "Open did not list this flow for this receiver"));
+    case FlowVerdict::kCorrupt:
+      return RemoveFlow(*flow, MakeFlowError(*flow, ErrorCode::kDataLoss,
+                                             "the bytes do not match the checksum; the source "
+                                             "changed after Send, or the path corrupts them"));
+    case FlowVerdict::kUnoffered:
+      return Reoffer(*flow);
+    case FlowVerdict::kConfirmed:
+      flow->is_confirmed = true;
+      flow->manifest = frame.manifest;
+      if (!flow->is_backup) AnswerRequests(*flow, Done{});
+      [[fallthrough]];
+    case FlowVerdict::kStored:
+      flow->was_stored = flow->is_offered = true;
+      egress_.FinishFlow(*flow);
+      break;
+    case FlowVerdict::kAccepted:
+      break;
+  }
+  if (frame.is_released) {
+    return RemoveFlow(
+        *flow, flow->handles.empty() ? Reply(Done{}) : MakeUnknownOutcomeError(flow->coflow.spec));
+  }
+  if (frame.outcome.is_unknown && !flow->is_backup) {
+    AnswerRequests(*flow, MakeUnknownOutcomeError(flow->coflow.spec));
+  }
+  if (flow->is_offered) Acknowledge(*flow);
+}
+
+void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {
+  transmitter_.Post(peer, DemoteFrame{frame.key, /*is_acknowledgement=*/true});
+  const auto found = coflows_.find(frame.key);
+  if (found != coflows_.end() &&
+      MergeOutcome(found->second, {.decision = Status::kDemoted}, found->second.deadline)) {
+    egress_.RecordStamp(found->second);
+  }
+}
+
+void Sender::HandleDisconnect(ClientId client) {
+  for (auto& [key, coflow] : coflows_) {
+    for (auto& [flow_key, flow] : coflow.flows) {
+      auto& handles = flow->handles;
+      handles.erase(std::ranges::remove(handles, client, &RequestHandle::client).begin(),
+                    handles.end());
+    }
+  }
+}
+
+void Sender::HandleIncarnation(HostId peer) {
+  for (auto& [key, coflow] : coflows_) {
+    for (auto& [flow_key, flow] : coflow.flows) {
+      if (flow->receiver == peer) Reoffer(*flow);
+    }
+  }
+}
+
+void Sender::Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const {
+  for (const auto& [key, coflow] : coflows_) {
+    CoflowReport* report = get_report(coflow.spec);
+    if (report == nullptr) continue;
+    report->update = coflow.outcome.ToUpdate();
+    report->outbound_flow_count = coflow.flows.size();
+    for (const auto& [flow_key, flow] : coflow.flows) {
+      report->outbound_bytes += flow->size;
+      report->sent_bytes += flow->was_stored ? flow->size : flow->sent_size;
+    }
+  }
+}
+
+}  // namespace coflow

@@ -1,0 +1,64 @@
+// The life of outgoing flows: from Send, through the result, to the release of the copy.
+//
+// The sender holds the copy, so the sender asks when something is overdue; a receiver sends each
+// Receipt once.
+#pragma once
+
+#include "protocol/egress.h"
+
+namespace coflow {
+
+class Sender {
+ public:
+  Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower);
+
+  void HandleSend(RequestHandle handle, SendRequest request);
+  // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
+  // comes when the copy is no longer needed.
+  void HandleBackup(RequestHandle handle, SendRequest request);
+  void HandleGrant(HostId peer, const GrantFrame& frame);
+  void HandleReceipt(HostId peer, const ReceiptFrame& frame);
+  void HandleDemote(HostId peer, const DemoteFrame& frame);
+  void HandleDisconnect(ClientId client);
+  void HandleIncarnation(HostId peer);
+  void ApplyView(CoflowKey key);
+  void Restore(const CopyRecord& record, PayloadRef payload);
+  void SpillAll();
+  void Poll() { egress_.Poll(); }
+
+  // Runs before the first Offer of each flow of a coflow that this host leads.
+  void SetOfferCallback(Egress::OfferCallback callback) {
+    egress_.SetOfferCallback(std::move(callback));
+  }
+  void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
+  [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
+
+ private:
+  friend struct OutboundFlow;
+  friend struct OutboundCoflow;
+
+  OutboundFlow* FindFlow(CoflowKey key, FlowId flow_id, HostId receiver);
+  OutboundFlow& CreateFlow(const SendRequest& request, CoflowKey key);
+  // Ends the flow's requests with `reply`, and frees it; its coflow too if it was the last.
+  void RemoveFlow(OutboundFlow& flow, const Reply& reply);
+  void AnswerRequests(OutboundFlow& flow, const Reply& reply);
+  // Returns false if the coflow has failed and is freed.
+  bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
+  void Acknowledge(OutboundFlow& flow);
+  void SchedulePoll(OutboundFlow& flow);
+  void Reoffer(OutboundFlow& flow);
+  void HandleFlowTimeout(OutboundFlow& flow);
+  void HandleExpiry(OutboundCoflow& coflow);
+  void HandleSourceFailure(OutboundFlow& flow, const Error& error);
+  void Spill(OutboundFlow& flow);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  Follower& follower_;
+  Egress egress_;
+  std::unordered_map<CoflowKey, OutboundCoflow> coflows_;
+  size_t flow_count_ = 0;
+};
+
+}  // namespace coflow

@@ -1,0 +1,39 @@
+// What a receiver remembers of a freed coflow, to answer late senders for the retry period.
+#pragma once
+
+#include <queue>
+
+#include "protocol/transmitter.h"
+
+namespace coflow {
+
+class Tombstones {
+ public:
+  struct Entry {
+    Outcome outcome;
+    bool was_whole = false;
+    std::vector<uint64_t> fingerprints;  // Sorted.
+  };
+
+  explicit Tombstones(Context& context)
+      : context_(context), timer_(context.timers, [this] { Expire(); }) {}
+
+  void Add(CoflowKey key, Entry entry, Time expiry);
+  void Restore(CoflowKey key, const TombstoneRecord& record, const PayloadRef& payload);
+  [[nodiscard]] const Entry* Find(CoflowKey key) const;
+  [[nodiscard]] static ReceiptFrame AnswerOffer(const Entry& entry, const OfferFrame& offer);
+  [[nodiscard]] size_t GetCount() const { return entries_.size(); }
+
+ private:
+  using Expiry = std::pair<Time, CoflowKey>;
+
+  void Insert(CoflowKey key, Entry entry, Time expiry);
+  void Expire();
+
+  Context& context_;
+  absl::flat_hash_map<CoflowKey, Entry> entries_;
+  std::priority_queue<Expiry, std::vector<Expiry>, std::greater<>> expiries_;
+  Timer timer_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,1 @@
+coflow_add_library(coflow_sched coflow_base)
