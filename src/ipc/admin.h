@@ -25,6 +25,9 @@ enum class AdminCommand : uint8_t {
   kSetImpairments,
   // Only with a shaped link. Replaces every disk fault. Arguments: "sync_delay_us", "is_full".
   kSetDiskFaults,
+  // Sends echo datagrams and collects their replies. Arguments: ProbeRequest; result: ProbeResult
+  // (see doctor/prober.h).
+  kProbe,
 };
 
 }  // namespace coflow

@@ -1,0 +1,35 @@
+// The checks of `coflow doctor`.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+
+#include "coflow/client.h"
+#include "doctor/prober.h"
+
+namespace coflow {
+
+enum class Severity : uint8_t { kOk, kWarning, kFailure };
+
+struct Finding {
+  std::string check;
+  Severity severity = Severity::kOk;
+  std::string message;
+  std::string remedy;  // Empty if the severity is kOk.
+};
+
+using ProbeFunction = std::function<Result<ProbeResult>(const ProbeRequest&)>;
+
+// Reachability, matching settings and keys, path MTU, and DSCP preservation. A peer is silent after
+// `timeout`, in which it is probed several times.
+Result<std::vector<Finding>> CheckPeers(std::span<const HostInfo> peers, const ProbeFunction& probe,
+                                        Duration timeout);
+
+// The daemon's state and socket buffers, from the result of AdminCommand::kGetInfo.
+std::vector<Finding> CheckDaemon(const nlohmann::json& info);
+
+// Durability, free space and sync latency. Writes 128 KiB to an unnamed file.
+std::vector<Finding> CheckDisk(const std::filesystem::path& data_directory);
+
+}  // namespace coflow

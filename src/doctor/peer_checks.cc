@@ -1,0 +1,213 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "base/units.h"
+#include "doctor/checks.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kAttemptCount = 5;
+constexpr uint32_t kControlQueue = kQueueCount - 1;
+// Paces full batches to 100 Mbps, so that their replies do not overflow a port buffer.
+constexpr Duration kBatchInterval = std::chrono::milliseconds(2);
+constexpr std::array<uint32_t, 7> kCommonMtus{4000, 1500, 1460, 1420, 1400, 1280, 576};
+constexpr size_t kMaxListedHostCount = 8;
+
+using Replies = std::map<HostId, ProbeReply>;
+
+std::string DescribeKeys(const HostSettings& settings) {
+  std::vector<int> ids;
+  for (int id = 0; id < kKeyIdCount; ++id) {
+    if ((settings.key_mask >> id & 1) != 0) ids.push_back(id);
+  }
+  return fmt::format("keys {} with active key {}", fmt::join(ids, ", "), settings.active_key_id);
+}
+
+class PeerChecker {
+ public:
+  PeerChecker(std::span<const HostInfo> peers, const ProbeFunction& probe, Duration timeout)
+      : probe_(probe), timeout_(timeout) {
+    for (const HostInfo& peer : peers) names_[peer.id] = peer.name;
+  }
+
+  Result<std::vector<Finding>> RunChecks() {
+    const Replies replies = CheckReachability();
+    if (!replies.empty()) {
+      std::vector<HostId> reachable;
+      for (const auto& [host, reply] : replies) reachable.push_back(host);
+      CheckSettings(replies);
+      CheckMtu(reachable);
+      CheckDscp(reachable);
+    }
+    if (error_) return tl::unexpected(*error_);
+    return std::move(findings_);
+  }
+
+ private:
+  // Leaves in `pending` the hosts that never answered.
+  Replies ProbeHosts(std::vector<HostId>& pending, uint32_t queue, uint32_t packet_bytes) {
+    Replies replies;
+    ProbeRequest request{.token = random_(), .queue = queue, .packet_bytes = packet_bytes};
+    const size_t host_count = pending.size();
+    for (int attempt = 0; attempt < kAttemptCount && !pending.empty() && !error_; ++attempt) {
+      std::span<const HostId> unsent = pending;
+      Time deadline = kNever;
+      while (replies.size() < host_count && Clock::now() < deadline && !error_) {
+        const auto batch = unsent.first(std::min(unsent.size(), kMaxProbeHostCount));
+        unsent = unsent.subspan(batch.size());
+        if (!batch.empty() && unsent.empty()) deadline = Clock::now() + timeout_ / kAttemptCount;
+        request.hosts.assign(batch.begin(), batch.end());
+        CollectReplies(request, replies);
+        std::this_thread::sleep_for(kBatchInterval);
+      }
+      request.hosts.clear();
+      CollectReplies(request, replies);  // In case this process was descheduled.
+      std::erase_if(pending, [&](HostId host) { return replies.contains(host); });
+    }
+    return replies;
+  }
+
+  void CollectReplies(const ProbeRequest& request, Replies& replies) {
+    const Result<ProbeResult> result = probe_(request);
+    if (!result) {
+      error_ = result.error();
+      return;
+    }
+    settings_ = result->settings;
+    for (const ProbeReply& reply : result->replies) replies.emplace(reply.host, reply);
+  }
+
+  [[nodiscard]] std::string ListHosts(std::span<const HostId> hosts) const {
+    std::vector<std::string> names;
+    for (const HostId host : hosts.first(std::min(hosts.size(), kMaxListedHostCount))) {
+      names.push_back(names_.at(host));
+    }
+    if (names.size() < hosts.size()) {
+      names.push_back(fmt::format("and {} more", hosts.size() - names.size()));
+    }
+    return fmt::format("{}", fmt::join(names, ", "));
+  }
+
+  // Adds one finding for each distinct problem, or else `ok_message`.
+  void AddFindings(const char* check, Severity severity,
+                   const std::map<std::string, std::vector<HostId>>& hosts_by_problem,
+                   const std::string& remedy, const std::string& ok_message) {
+    if (hosts_by_problem.empty()) findings_.push_back({check, Severity::kOk, ok_message});
+    for (const auto& [problem, hosts] : hosts_by_problem) {
+      findings_.push_back({check, severity, ListHosts(hosts) + ": " + problem, remedy});
+    }
+  }
+
+  Replies CheckReachability() {
+    std::vector<HostId> silent;
+    for (const auto& [host, name] : names_) silent.push_back(host);
+    Replies replies = ProbeHosts(silent, kControlQueue, 0);
+    if (!silent.empty()) {
+      findings_.push_back(
+          {"peers", Severity::kFailure,
+           fmt::format("no answer from {} of {}: {}", silent.size(), names_.size(),
+                       ListHosts(silent)),
+           "On those hosts, check that coflowd runs, that its UDP port is open in both directions, "
+           "and that it has loaded this cluster file and key file. A rising "
+           "link_unauthenticated_datagrams there means that the files differ."});
+    } else if (replies.empty()) {
+      findings_.push_back({"peers", Severity::kOk, "no other host to probe"});
+    } else {
+      const auto slowest = std::ranges::max_element(
+          replies, {}, [](const auto& entry) { return entry.second.rtt_ns; });
+      findings_.push_back(
+          {"peers", Severity::kOk,
+           fmt::format("{0} of {0} answered; the largest RTT is {1:.2f} ms ({2})", replies.size(),
+                       static_cast<double>(slowest->second.rtt_ns) / 1e6,
+                       names_.at(slowest->first))});
+    }
+    return replies;
+  }
+
+  void CheckSettings(const Replies& replies) {
+    const auto describe = [](const HostSettings& settings) {
+      return fmt::format("{} hosts and mtu {}", settings.host_count, settings.mtu);
+    };
+    std::map<std::string, std::vector<HostId>> cluster_problems;
+    std::map<std::string, std::vector<HostId>> key_problems;
+    for (const auto& [host, reply] : replies) {
+      const auto compare = [&, host = host](auto& problems, const std::string& remote,
+                                            const std::string& local) {
+        if (remote != local) problems[remote + ", but this host has " + local].push_back(host);
+      };
+      compare(cluster_problems, describe(reply.settings), describe(settings_));
+      compare(key_problems, DescribeKeys(reply.settings), DescribeKeys(settings_));
+    }
+    AddFindings("settings", Severity::kWarning, cluster_problems,
+                "Copy one cluster file to every host and run `coflow reload` on each; a change of "
+                "mtu needs a restart.",
+                "every answering peer has " + describe(settings_));
+    AddFindings("keys", Severity::kWarning, key_problems,
+                "Copy the key file to every host and run `coflow reload` on each, before the next "
+                "step of a rotation.",
+                "every answering peer has " + DescribeKeys(settings_));
+  }
+
+  void CheckMtu(std::vector<HostId> pending) {
+    const uint32_t mtu = settings_.mtu;
+    ProbeHosts(pending, kControlQueue, mtu);
+    std::map<std::string, std::vector<HostId>> problems;
+    for (const uint32_t size : kCommonMtus) {
+      if (size >= mtu) continue;
+      for (const auto& [host, reply] : ProbeHosts(pending, kControlQueue, size)) {
+        problems[fmt::format("packets of {} bytes are lost; {} bytes pass", mtu, size)].push_back(
+            host);
+      }
+    }
+    if (!pending.empty()) problems["only the smallest packets pass"] = pending;
+    AddFindings("mtu", Severity::kFailure, problems,
+                "Raise the MTU of the path, or set `mtu` in the cluster file to a size that passes "
+                "and restart the daemons.",
+                fmt::format("packets of {} bytes pass in both directions", mtu));
+  }
+
+  void CheckDscp(const std::vector<HostId>& hosts) {
+    std::map<HostId, std::vector<std::string>> changes;
+    for (uint32_t queue = 0; queue < kQueueCount; ++queue) {
+      const uint32_t dscp = queue * 8;
+      std::vector<HostId> silent = hosts;
+      for (const auto& [host, reply] : ProbeHosts(silent, queue, 0)) {
+        if (reply.outbound_dscp == dscp && reply.inbound_dscp == dscp) continue;
+        changes[host].push_back(
+            fmt::format("{} as {}/{}", dscp, reply.outbound_dscp, reply.inbound_dscp));
+      }
+      for (const HostId host : silent) changes[host].push_back(fmt::format("{} never", dscp));
+    }
+    std::map<std::string, std::vector<HostId>> problems;
+    for (const auto& [host, items] : changes) {
+      problems[fmt::format("DSCP arrives (there/here) {}", fmt::join(items, ", "))].push_back(host);
+    }
+    AddFindings("dscp", Severity::kWarning, problems,
+                "Make every switch, hypervisor and tunnel on the path trust DSCP; see "
+                "docs/switch-queues.md. Until then, bulk traffic can delay deadline traffic.",
+                "all 8 classes arrive unchanged in both directions");
+  }
+
+  const ProbeFunction& probe_;
+  const Duration timeout_;
+  std::map<HostId, std::string> names_;
+  std::mt19937_64 random_{std::random_device()()};
+  HostSettings settings_;
+  std::optional<Error> error_;  // The first failure of `probe_` ends all probing.
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+Result<std::vector<Finding>> CheckPeers(std::span<const HostInfo> peers, const ProbeFunction& probe,
+                                        Duration timeout) {
+  return PeerChecker(peers, probe, timeout).RunChecks();
+}
+
+}  // namespace coflow

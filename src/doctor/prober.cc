@@ -1,0 +1,101 @@
+#include "doctor/prober.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "base/units.h"
+
+namespace coflow {
+namespace {
+
+constexpr uint8_t kProbeVersion = 1;
+constexpr size_t kMaxStoredReplyCount = 4096;
+constexpr size_t kOverheadBytes = kIpUdpBytes + kEnvelopeBytes;
+
+// Follows the tag, and is padded with zeros.
+struct ProbeMessage {
+  uint8_t version = kProbeVersion;
+  bool is_reply = false;
+  uint64_t token = 0;
+  Time send_time;  // On the requester's clock.
+  uint8_t queue = 0;
+  uint8_t received_dscp = 0;
+  HostSettings settings;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(version, is_reply, Fixed64{token}, send_time, queue, received_dscp, settings.mtu,
+          settings.host_count, settings.key_mask, settings.active_key_id);
+    codec.Require(version == kProbeVersion && queue < kQueueCount);
+  }
+};
+
+void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t packet_bytes) {
+  std::vector<std::byte> plaintext = Encode(Prober::kTag, message);
+  packet_bytes = std::min<size_t>(packet_bytes, message.settings.mtu);
+  plaintext.resize(std::max(plaintext.size() + kOverheadBytes, packet_bytes) - kOverheadBytes);
+  std::ranges::copy(plaintext, link.ReserveDatagram().begin());
+  link.CommitDatagram({.peer = peer, .queue = message.queue}, plaintext.size());
+}
+
+}  // namespace
+
+void Prober::Configure(const LinkPeers& peers, uint32_t mtu) {
+  settings_ = {.mtu = mtu, .active_key_id = peers.keyring.active_id};
+  for (const ClusterKey& key : peers.keyring.keys) settings_.key_mask |= 1U << key.id;
+  is_member_.clear();
+  for (const auto& address : peers.addresses) {
+    is_member_.push_back(address.has_value());
+    settings_.host_count += address.has_value();
+  }
+}
+
+void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram) {
+  ProbeMessage message;
+  Decoder decoder(datagram.plaintext.subspan(1));
+  decoder(message);
+  if (!decoder.IsValid()) return;
+  if (message.is_reply) {
+    if (replies_.size() == kMaxStoredReplyCount) replies_.pop_front();
+    replies_.emplace_back(message.token,
+                          ProbeReply{datagram.peer, (Clock::now() - message.send_time).count(),
+                                     message.received_dscp, datagram.dscp, message.settings});
+    return;
+  }
+  // The reply goes to the peer's known address, so a replayed probe reaches no third party.
+  message.is_reply = true;
+  message.received_dscp = datagram.dscp;
+  message.settings = settings_;
+  SendMessage(link, datagram.peer, message, datagram.plaintext.size() + kOverheadBytes);
+}
+
+Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
+  if (request.hosts.size() > kMaxProbeHostCount || request.queue >= kQueueCount ||
+      request.packet_bytes > settings_.mtu) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "a probe takes at most {} hosts, queue {} and packet_bytes {}; got {}, {} and {}",
+        kMaxProbeHostCount, kQueueCount - 1, settings_.mtu, request.hosts.size(), request.queue,
+        request.packet_bytes);
+  }
+  for (const HostId host : request.hosts) {
+    if (host >= is_member_.size() || !is_member_[host]) {
+      return MakeError(ErrorCode::kInvalidArgument, "host {} is not in the cluster file", host);
+    }
+  }
+  const ProbeMessage message{.token = request.token,
+                             .send_time = Clock::now(),
+                             .queue = static_cast<uint8_t>(request.queue),
+                             .settings = settings_};
+  for (const HostId host : request.hosts) SendMessage(link, host, message, request.packet_bytes);
+
+  ProbeResult result{.settings = settings_};
+  for (const auto& [token, reply] : replies_) {
+    if (token == request.token) result.replies.push_back(reply);
+  }
+  std::erase_if(replies_, [&](const auto& entry) { return entry.first == request.token; });
+  return result;
+}
+
+}  // namespace coflow

@@ -1,0 +1,67 @@
+// The daemon's part of `coflow doctor`: echo datagrams on the real link, beside the protocol core.
+// It has no timers; the doctor paces, repeats and collects probes through AdminCommand::kProbe.
+#pragma once
+
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "net/link.h"
+
+namespace coflow {
+
+inline constexpr size_t kMaxProbeHostCount = 16;
+
+// The settings that all hosts of a cluster must agree on.
+struct HostSettings {
+  uint32_t mtu = 0;
+  uint32_t host_count = 0;
+  uint32_t key_mask = 0;  // Bit i: the host accepts key i.
+  uint32_t active_key_id = 0;
+
+  bool operator==(const HostSettings&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSettings, mtu, host_count, key_mask, active_key_id)
+
+struct ProbeRequest {
+  uint64_t token = 0;         // Selects the replies that are returned.
+  std::vector<HostId> hosts;  // At most kMaxProbeHostCount; empty to collect replies only.
+  uint32_t queue = 0;
+  uint32_t packet_bytes = 0;  // The IP size, in both directions; 0 for the smallest.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeRequest, token, hosts, queue, packet_bytes)
+
+struct ProbeReply {
+  HostId host = kUnknownHost;
+  int64_t rtt_ns = 0;
+  uint8_t outbound_dscp = 0;  // Of the probe, at the peer.
+  uint8_t inbound_dscp = 0;   // Of the reply, at this host.
+  HostSettings settings;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeReply, host, rtt_ns, outbound_dscp, inbound_dscp, settings)
+
+struct ProbeResult {
+  HostSettings settings;            // This host's.
+  std::vector<ProbeReply> replies;  // Since the last request with this token.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResult, settings, replies)
+
+class Prober {
+ public:
+  // The first plaintext byte of a probe. The core's frame tags are smaller.
+  static constexpr std::byte kTag{0x7F};
+  static bool IsProbe(Bytes plaintext) { return !plaintext.empty() && plaintext.front() == kTag; }
+
+  // Call at the start and at each reload.
+  void Configure(const LinkPeers& peers, uint32_t mtu);
+  // For a datagram that IsProbe.
+  void HandleDatagram(Link& link, const ReceivedDatagram& datagram);
+  // Sends only to hosts in the cluster file.
+  Result<ProbeResult> Probe(Link& link, const ProbeRequest& request);
+
+ private:
+  HostSettings settings_;
+  std::vector<bool> is_member_;
+  std::deque<std::pair<uint64_t, ProbeReply>> replies_;  // With their tokens; oldest first.
+};
+
+}  // namespace coflow
