@@ -1,0 +1,144 @@
+#include "cli/file_io.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <random>
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kChunkBytes = 1 << 20;
+
+tl::unexpected<Error> MakeFileError(std::string_view action, const std::filesystem::path& path,
+                                    int error_number = errno) {
+  ErrorCode code = ErrorCode::kInternal;
+  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) {
+    code = ErrorCode::kResourceExhausted;
+  } else if (error_number == EACCES || error_number == EPERM || error_number == EROFS) {
+    code = ErrorCode::kPermissionDenied;
+  } else if (error_number == ENOENT || error_number == ENOTDIR || error_number == EISDIR ||
+             error_number == ENAMETOOLONG) {
+    code = ErrorCode::kInvalidArgument;
+  }
+  return MakeError(code, "cannot {} {}: {}", action, path.string(), std::strerror(error_number));
+}
+
+bool WriteAll(int descriptor, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));
+    if (count < 0) return false;
+    bytes = bytes.subspan(count);
+  }
+  return true;
+}
+
+// Returns the number of bytes read, which is short only at the end of the input, or -1.
+ssize_t ReadAll(int descriptor, MutableBytes buffer) {
+  size_t size = 0;
+  while (size < buffer.size()) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(read(descriptor, buffer.data() + size, buffer.size() - size));
+    if (count < 0) return -1;
+    if (count == 0) break;
+    size += count;
+  }
+  return static_cast<ssize_t>(size);
+}
+
+// Succeeds if `path` is a regular file that holds exactly `bytes`, and syncs it.
+Result<> AdoptExistingFile(const std::filesystem::path& path, Bytes bytes) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
+  const absl::Cleanup closer = [&] { descriptor >= 0 && close(descriptor); };
+  struct stat status {};
+  bool is_equal = descriptor >= 0 && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) &&
+                  static_cast<uint64_t>(status.st_size) == bytes.size();
+  std::vector<std::byte> chunk;
+  for (; is_equal && !bytes.empty(); bytes = bytes.subspan(chunk.size())) {
+    chunk.resize(std::min(bytes.size(), kChunkBytes));
+    is_equal = ReadAll(descriptor, chunk) == std::ssize(chunk) &&
+               std::memcmp(chunk.data(), bytes.data(), chunk.size()) == 0;
+  }
+  if (!is_equal) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} exists with other content; pass --overwrite or another path",
+                     path.string());
+  }
+  if (fsync(descriptor) != 0) return MakeFileError("sync", path);
+  return {};
+}
+
+}  // namespace
+
+Result<FlowSource> ReadFlowSource(int descriptor, size_t memory_limit_bytes) {
+  const std::shared_ptr<MemoryPayload> payload = MemoryPayload::Allocate(memory_limit_bytes);
+  const MutableBytes buffer = payload->GetMutableBytes();
+  ssize_t size = ReadAll(descriptor, buffer);
+  if (size < 0) return MakeFileError("read", "stdin");
+  if (size < std::ssize(buffer)) return FlowSource::Borrow(buffer.first(size), payload);
+
+  // /tmp is often in memory.
+  const char* const directory = std::getenv("TMPDIR");
+  std::string path = fmt::format("{}/coflow-stdin.XXXXXX", directory ? directory : "/var/tmp");
+  const int spool_descriptor = mkostemp(path.data(), O_CLOEXEC);
+  if (spool_descriptor < 0) return MakeFileError("create", path);
+  const absl::Cleanup closer = [&] { close(spool_descriptor); };
+  unlink(path.c_str());
+  while (size > 0) {
+    if (!WriteAll(spool_descriptor, buffer.first(size))) return MakeFileError("write", path);
+    size = ReadAll(descriptor, buffer);
+    if (size < 0) return MakeFileError("read", "stdin");
+  }
+  return FlowSource::OpenFile(fmt::format("/proc/self/fd/{}", spool_descriptor));
+}
+
+Result<> CreateOutputDirectory(const std::filesystem::path& directory) {
+  if (directory.empty()) return MakeError(ErrorCode::kInvalidArgument, "the output path is empty");
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : directory) {
+    prefix /= component;
+    if (mkdir(prefix.c_str(), 0777) == 0) {
+      if (auto synced = SyncDirectory(prefix / ".."); !synced) return synced;
+    } else if (errno != EEXIST) {
+      return MakeFileError("create the directory", prefix);
+    }
+  }
+  if (access((directory / ".").c_str(), R_OK | W_OK | X_OK) != 0) {
+    return MakeFileError("write to the directory", directory);
+  }
+  return {};
+}
+
+Result<> WriteFileAtomically(const std::filesystem::path& path, Bytes bytes, bool overwrite) {
+  const std::filesystem::path temporary_path =
+      path.parent_path() / fmt::format(".coflow-{}-{:08x}.tmp", getpid(), std::random_device()());
+  const int descriptor =
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+  if (descriptor < 0) return MakeFileError("create", path);
+  const absl::Cleanup remover = [&] {
+    close(descriptor);
+    unlink(temporary_path.c_str());
+  };
+  if (!WriteAll(descriptor, bytes) || fsync(descriptor) != 0) return MakeFileError("write", path);
+  // Unlike RENAME_NOREPLACE, link also works on NFS.
+  if ((overwrite ? rename : link)(temporary_path.c_str(), path.c_str()) == 0) return {};
+  if (errno == EEXIST && !overwrite) return AdoptExistingFile(path, bytes);
+  return MakeFileError("create", path);
+}
+
+Result<> SyncDirectory(const std::filesystem::path& directory) {
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError("open", directory);
+  const absl::Cleanup closer = [&] { close(descriptor); };
+  if (fsync(descriptor) != 0) return MakeFileError("sync", directory);
+  return {};
+}
+
+}  // namespace coflow

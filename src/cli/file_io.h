@@ -1,0 +1,25 @@
+// Reading a stream, and writing files that appear whole and survive a power loss.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/payload.h"
+#include "coflow/client.h"
+
+namespace coflow {
+
+// Reads `descriptor` to its end. Input beyond `memory_limit_bytes` goes to an unlinked file in
+// $TMPDIR.
+Result<FlowSource> ReadFlowSource(int descriptor, size_t memory_limit_bytes = 16 << 20);
+
+// Creates `directory` and its parents durably, and checks that it is writable.
+Result<> CreateOutputDirectory(const std::filesystem::path& directory);
+
+// Writes and syncs a temporary file, then moves it to `path`. Without `overwrite`, an existing file
+// is kept: that is a success if it holds `bytes`, otherwise kConflict. The name is durable after
+// SyncDirectory.
+Result<> WriteFileAtomically(const std::filesystem::path& path, Bytes bytes, bool overwrite);
+Result<> SyncDirectory(const std::filesystem::path& directory);
+
+}  // namespace coflow
