@@ -1,0 +1,30 @@
+#include "cli/admin.h"
+
+#include "base/error.h"
+#include "cli/connection.h"
+
+namespace coflow {
+
+Result<nlohmann::json> ExecuteAdmin(AdminClient& admin, AdminCommand command,
+                                    const nlohmann::json& arguments) {
+  const Result<std::string> text = admin.Execute(command, arguments.dump());
+  if (!text) return tl::unexpected(text.error());
+  nlohmann::json result = nlohmann::json::parse(*text, nullptr, /*allow_exceptions=*/false);
+  if (!result.is_object()) {
+    return MakeError(ErrorCode::kInternal, "the daemon's reply is not a JSON object: {:?}",
+                     text->substr(0, 100));
+  }
+  return result;
+}
+
+void DaemonCommand::AddOptions(CLI::App& app) { AddSocketOption(app, socket_path_); }
+
+Result<ExitCode> DaemonCommand::Run(const Output& output) {
+  Result<AdminClient> admin = AdminClient::Connect(socket_path_);
+  if (!admin) return tl::unexpected(admin.error());
+  return ExecuteAdmin(*admin, AdminCommand::kGetInfo).and_then([&](const nlohmann::json& info) {
+    return RunOnDaemon(*admin, info, output);
+  });
+}
+
+}  // namespace coflow

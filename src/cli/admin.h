@@ -1,0 +1,26 @@
+// Administrative requests to the local daemon, with parsed results.
+#pragma once
+
+#include "cli/command.h"
+#include "client/admin_client.h"
+
+namespace coflow {
+
+Result<nlohmann::json> ExecuteAdmin(AdminClient& admin, AdminCommand command,
+                                    const nlohmann::json& arguments = nlohmann::json::object());
+
+// A command that acts on the daemon itself.
+class DaemonCommand : public Command {
+ public:
+  void AddOptions(CLI::App& app) override;
+  Result<ExitCode> Run(const Output& output) final;
+
+ protected:
+  // `info` is the result of AdminCommand::kGetInfo.
+  virtual Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
+                                       const Output& output) = 0;
+
+  std::string socket_path_;
+};
+
+}  // namespace coflow

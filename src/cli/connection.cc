@@ -1,0 +1,93 @@
+#include "cli/connection.h"
+
+#include <charconv>
+
+#include "base/error.h"
+
+namespace coflow {
+
+void AddSocketOption(CLI::App& app, std::string& socket_path) {
+  app.add_option("-s,--socket", socket_path,
+                 "The daemon's socket (default: $COFLOW_SOCKET, or /run/coflow/coflowd.sock)")
+      ->type_name("PATH");
+}
+
+CLI::Option* AddCoflowArgument(CLI::App& app, std::string& coflow) {
+  return app.add_option("COFLOW", coflow, "A spec, or the id of a coflow that this host knows");
+}
+
+Result<uint64_t> ParseUnsigned(std::string_view parameter, std::string_view text) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} must be a decimal integer from 0 to 2^64 - 1, got {:?}", parameter, text);
+  }
+  return value;
+}
+
+HostNames::HostNames(const std::vector<HostInfo>& hosts) {
+  for (const HostInfo& host : hosts) {
+    names_[host.id] = host.name;
+    ids_[host.name] = host.id;
+  }
+}
+
+std::string HostNames::GetName(HostId host) const {
+  const auto found = names_.find(host);
+  return found != names_.end() ? found->second : std::to_string(host);
+}
+
+Result<HostId> HostNames::Resolve(std::string_view name) const {
+  if (name.empty()) return kUnknownHost;
+  if (const auto found = ids_.find(name); found != ids_.end()) return found->second;
+  const Result<uint64_t> id = ParseUnsigned("host", name);
+  if (id && *id < kUnknownHost && names_.contains(static_cast<HostId>(*id))) {
+    return static_cast<HostId>(*id);
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "host must be a name or id in the cluster file, got {:?}", name);
+}
+
+Result<Connection> Connection::Open(const std::string& socket_path) {
+  auto client = Client::Connect(socket_path);
+  if (!client) return tl::unexpected(client.error());
+  const auto hosts = (*client)->ListHosts();
+  if (!hosts) return tl::unexpected(hosts.error());
+  return Connection{std::move(*client), HostNames(*hosts)};
+}
+
+Result<CoflowSpec> Connection::ResolveCoflow(std::string_view text) const {
+  const Result<uint64_t> id = ParseUnsigned("COFLOW", text);
+  if (!id) return DecodeSpec(text);
+  const auto reports = client->ListCoflows(*id);
+  if (!reports) return tl::unexpected(reports.error());
+  if (reports->empty()) {
+    return MakeError(
+        ErrorCode::kNotFound,
+        "host {} knows no coflow with id {} that this user owns; pass the spec, or run "
+        "the command on the coflow's lead",
+        hosts.GetName(client->GetHostId()), *id);
+  }
+  if (reports->size() > 1) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} coflows have id {}; pass a spec, such as {} (`coflow top --all --json` "
+                     "lists them)",
+                     reports->size(), *id, EncodeSpec(reports->front().spec));
+  }
+  return reports->front().spec;
+}
+
+Result<CoflowReport> Connection::FindReport(const CoflowSpec& spec) const {
+  auto reports = client->ListCoflows(spec.id);
+  if (!reports) return tl::unexpected(reports.error());
+  for (CoflowReport& report : *reports) {
+    if (report.spec == spec) return std::move(report);
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   "host {} has no record of coflow {} for this user; its lead, {}, keeps one for "
+                   "retry_period after the deadline",
+                   hosts.GetName(client->GetHostId()), spec.id, hosts.GetName(spec.lead));
+}
+
+}  // namespace coflow

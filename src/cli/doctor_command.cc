@@ -1,0 +1,127 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "cli/admin.h"
+#include "cli/connection.h"
+#include "config/cluster_config.h"
+#include "config/key_file.h"
+#include "doctor/checks.h"
+
+namespace coflow {
+namespace {
+
+constexpr std::array kSeverityNames{"ok", "warning", "failure"};
+
+ExitCode PrintFindings(const std::vector<Finding>& findings, const Output& output) {
+  nlohmann::json items = nlohmann::json::array();
+  std::string text;
+  Severity worst = Severity::kOk;
+  for (const Finding& finding : findings) {
+    const char* severity = kSeverityNames.at(static_cast<size_t>(finding.severity));
+    worst = std::max(worst, finding.severity);
+    items.push_back({{"check", finding.check},
+                     {"severity", severity},
+                     {"message", finding.message},
+                     {"remedy", finding.remedy}});
+    text += fmt::format("{:<8} {:<15} {}\n", severity, finding.check, finding.message);
+    if (!finding.remedy.empty()) text += fmt::format("{:<24} {}\n", "", finding.remedy);
+  }
+  output.PrintResult(
+      {{"severity", kSeverityNames.at(static_cast<size_t>(worst))}, {"findings", std::move(items)}},
+      text);
+  return worst == Severity::kFailure ? ExitCode::kCheckFailed : ExitCode::kSuccess;
+}
+
+// Compares the file with the hosts that the daemon has loaded, and keeps in `hosts` those in both.
+Finding CheckClusterFile(const std::string& path, std::vector<HostInfo>& hosts) {
+  const Result<ClusterConfig> config = LoadClusterConfig(path);
+  const Result<Keyring> keyring = config.and_then(
+      [](const ClusterConfig& loaded) { return LoadKeyFile(loaded.GetKeyFilePath()); });
+  if (!keyring) {
+    hosts.clear();
+    return {"cluster_file", Severity::kFailure, keyring.error().message,
+            "Correct it before the next reload or restart."};
+  }
+  const size_t loaded_count = hosts.size();
+  std::map<HostId, std::string> names;
+  for (const HostConfig& host : config->hosts) names[host.id] = host.name;
+  std::erase_if(hosts, [&](const HostInfo& host) { return names[host.id] != host.name; });
+  if (hosts.size() != loaded_count || hosts.size() != config->hosts.size()) {
+    return {"cluster_file", Severity::kWarning,
+            fmt::format("{} lists {} hosts and the daemon has loaded {}; {} are in both", path,
+                        config->hosts.size(), loaded_count, hosts.size()),
+            "Run `coflow reload`."};
+  }
+  return {"cluster_file", Severity::kOk, path + " is valid and lists the daemon's hosts"};
+}
+
+class DoctorCommand final : public DaemonCommand {
+  void AddOptions(CLI::App& app) override {
+    app.add_option("-c,--config", cluster_file_,
+                   "Also validate this cluster file and its key, and probe only hosts in it")
+        ->type_name("PATH");
+    app.add_option("--peer", peers_, "Probe only this host. Repeatable")->type_name("HOST");
+    AddDurationOption(app, "-t,--timeout", timeout_, "How long each probe waits for its answers");
+    DaemonCommand::AddOptions(app);
+    app.footer(
+        "The local daemon sends about ten datagrams to each host in its cluster file, over the "
+        "path\n"
+        "and with the key that coflows use. Needs root or the daemon's user. The exit status is "
+        "11\n"
+        "after a failure; warnings leave it 0.");
+  }
+
+  Result<std::vector<HostInfo>> SelectPeers(AdminClient& admin, HostId local_host,
+                                            std::vector<Finding>& findings) const {
+    const auto listing = ExecuteAdmin(admin, AdminCommand::kListHosts);
+    if (!listing) return tl::unexpected(listing.error());
+    std::vector<HostInfo> hosts;
+    for (const auto& host : listing->at("hosts")) hosts.push_back({host.at("id"), host.at("name")});
+    const HostNames names(hosts);
+    if (!cluster_file_.empty()) findings.push_back(CheckClusterFile(cluster_file_, hosts));
+    std::set<HostId> selected;
+    for (const std::string& name : peers_) {
+      const Result<HostId> host = names.Resolve(name);
+      if (!host) return tl::unexpected(host.error());
+      selected.insert(*host);
+    }
+    std::erase_if(hosts, [&](const HostInfo& host) {
+      return host.id == local_host || (!selected.empty() && !selected.contains(host.id));
+    });
+    return hosts;
+  }
+
+  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
+                               const Output& output) override {
+    if (timeout_ == Duration::zero()) {
+      return MakeError(ErrorCode::kInvalidArgument, "--timeout must be positive, got 0");
+    }
+    std::vector<Finding> findings = CheckDaemon(info);
+    const auto peers = SelectPeers(admin, info.at("host_id"), findings);
+    if (!peers) return tl::unexpected(peers.error());
+    const auto probe = [&](const ProbeRequest& request) {
+      return ExecuteAdmin(admin, AdminCommand::kProbe, request)
+          .map([](const nlohmann::json& result) { return result.get<ProbeResult>(); });
+    };
+    const auto peer_findings = CheckPeers(*peers, probe, timeout_);
+    if (!peer_findings) return tl::unexpected(peer_findings.error());
+    std::ranges::copy(CheckDisk(info.at("data_directory").get<std::string>()),
+                      std::back_inserter(findings));
+    std::ranges::copy(*peer_findings, std::back_inserter(findings));
+    return PrintFindings(findings, output);
+  }
+
+  std::string cluster_file_;
+  std::vector<std::string> peers_;
+  Duration timeout_ = std::chrono::seconds(1);
+};
+
+const CommandRegistrar<DoctorCommand> kRegistrar(
+    "doctor", CommandGroup::kInspection,
+    "Check peers, keys, MTU, DSCP, socket buffers and the disk");
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,45 @@
+#include <fmt/format.h>
+
+#include "cli/coflow_command.h"
+#include "cli/description.h"
+#include "cli/open_options.h"
+
+namespace coflow {
+namespace {
+
+class ReleaseCommand final : public CoflowCommand {
+ public:
+  void AddOptions(CLI::App& app) override {
+    CoflowCommand::AddOptions(app);
+    app.add_option("--only", only_, "Release only these flows: 7 or 0-9. Repeatable")
+        ->type_name("IDS")
+        ->allow_extra_args(false);
+    app.footer(
+        "Run it on the receiving host. It deletes the daemon's and the senders' copies, and "
+        "cannot\n"
+        "be undone. `coflow recv` releases by itself, unless it is given --keep.");
+  }
+
+ private:
+  Result<ExitCode> RunOnCoflow(const Connection& connection, const CoflowSpec& spec,
+                               const Output& output) override {
+    const auto flow_ids = ParseFlowIds("--only", only_);
+    if (!flow_ids) return tl::unexpected(flow_ids.error());
+    return connection.client->Release(spec, *flow_ids).map([&] {
+      const std::string host = connection.hosts.GetName(connection.client->GetHostId());
+      output.PrintResult(
+          {{"id", spec.id}, {"host", host}, {"released", true}},
+          fmt::format("coflow {}: released {} on {}", spec.id,
+                      flow_ids->empty() ? "all flows" : "flows " + DescribeIds(*flow_ids), host));
+      return ExitCode::kSuccess;
+    });
+  }
+
+  std::vector<std::string> only_;
+};
+
+const CommandRegistrar<ReleaseCommand> kRegistrar("release", CommandGroup::kTransfer,
+                                                  "Free the flows that this host received");
+
+}  // namespace
+}  // namespace coflow
