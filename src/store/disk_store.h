@@ -42,7 +42,7 @@ class DiskStore : public Store {
 
 // Recovers the directory, blocking. A torn tail is discarded; corruption of synced data fails with
 // kDataLoss, naming the file and offset. `executor` must outlive the store.
-Result<std::unique_ptr<DiskStore>> OpenStore(std::shared_ptr<FileSystem> file_system,
+Result<std::unique_ptr<DiskStore>> OpenStore(const std::shared_ptr<FileSystem>& file_system,
                                              Executor& executor, const StoreOptions& options);
 
 }  // namespace coflow

@@ -1,0 +1,49 @@
+// The blocking I/O on one blob's file.
+#pragma once
+
+#include "store/shared_file.h"
+#include "store/store.h"
+
+namespace coflow {
+
+struct BlobId {
+  Group group;
+  uint64_t name = 0;
+};
+
+std::string FormatBlobName(const BlobId& id);
+std::optional<BlobId> ParseBlobName(const std::string& name);
+
+PayloadRef MakeBlobPayload(std::shared_ptr<SharedFile> file, uint64_t size);
+
+// Writes a blob in order and computes its checksum. kDataLoss means that the file's contents are
+// lost; after any other error, the call may be repeated.
+class BlobFile {
+ public:
+  BlobFile(std::shared_ptr<FileSystem> file_system, std::string name, uint64_t resume_offset);
+  ~BlobFile();
+
+  // Reads the next `size` bytes of the resumed prefix into the checksum.
+  Result<> ReadPrefix(uint64_t size);
+  Result<> AppendChunks(const std::vector<PayloadRef>& chunks);
+  // Also closes the file. It is open only while it has unsynced bytes, whose write-back errors a
+  // later descriptor could miss.
+  Result<> Sync();
+  [[nodiscard]] uint64_t GetChecksum() const;
+
+ private:
+  struct Hasher;
+
+  Result<> OpenForWriting();
+
+  std::shared_ptr<FileSystem> file_system_;
+  std::string name_;
+  uint64_t resume_offset_;
+  uint64_t offset_ = 0;
+  std::unique_ptr<Hasher> hasher_;
+  FileRef file_;
+  bool is_truncated_ = false;
+  bool is_name_synced_ = false;
+};
+
+}  // namespace coflow

@@ -1,0 +1,243 @@
+#include "store/blob_store.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "store/blob_file.h"
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+// Per job, so that blobs and segment preparation share the lane.
+constexpr uint64_t kMaxJobBytes = uint64_t{2} << 20;
+constexpr uint64_t kSyncIntervalBytes = uint64_t{28} << 20;
+// Beyond this many files with unsynced bytes, each write syncs and closes its file.
+constexpr uint64_t kMaxOpenFileCount = 256;
+
+}  // namespace
+
+struct BlobStore::Stream {
+  BlobId id;
+  uint64_t size = 0;
+  uint64_t resume_offset = 0;
+  std::shared_ptr<BlobFile> file;  // Used only by jobs. Null once the stream is stopped.
+  BlobState state;
+  uint64_t offset = 0;            // Read back or written.
+  std::deque<PayloadRef> chunks;  // Not yet written.
+  std::optional<Error> error;
+  bool is_busy = false;  // A job is in flight or awaits a retry.
+  bool is_file_open = false;
+};
+
+// Reads `byte_count` bytes of the prefix, or writes `chunks`.
+struct BlobStore::WriteTask {
+  std::shared_ptr<BlobFile> file;
+  std::vector<PayloadRef> chunks;
+  uint64_t byte_count = 0;
+  bool is_prefix = false;
+  bool should_sync = false;
+  Result<> result;
+
+  [[nodiscard]] Result<> Run() const {
+    if (is_prefix) return file->ReadPrefix(byte_count);
+    COFLOW_STORE_TRY(file->AppendChunks(chunks));
+    return should_sync ? file->Sync() : Result<>();
+  }
+};
+
+class BlobStore::Writer final : public BlobWriter {
+ public:
+  Writer(BlobStore& store, StreamRef stream) : store_(store), stream_(std::move(stream)) {}
+  Writer(const Writer&) = delete;
+  Writer& operator=(const Writer&) = delete;
+  ~Writer() override { store_.StopStream(*stream_); }
+
+  void Append(PayloadRef chunk) override {
+    if (!stream_->file) return;
+    stream_->state.buffered_bytes += chunk->GetSize();
+    stream_->chunks.push_back(std::move(chunk));
+    ++store_.version_;
+    store_.StartNextWrite(stream_);
+  }
+
+  [[nodiscard]] BlobState GetState() const override { return stream_->state; }
+
+ private:
+  BlobStore& store_;
+  StreamRef stream_;
+};
+
+BlobStore::BlobStore(std::shared_ptr<FileSystem> file_system, Executor& executor,
+                     Duration retry_delay)
+    : file_system_(std::move(file_system)), executor_(executor), retry_delay_(retry_delay) {}
+
+Result<> BlobStore::RecoverBlobs(const std::vector<FileInfo>& files,
+                                 const std::function<bool(Group)>& is_live) {
+  for (const FileInfo& file : files) {
+    const std::optional<BlobId> id = ParseBlobName(file.name);
+    if (!id) continue;
+    if (is_live(id->group)) {
+      groups_[id->group][id->name].file_size = file.size;
+      disk_bytes_ += file.size;
+    } else {
+      COFLOW_STORE_TRY(file_system_->Remove(file.name));
+    }
+  }
+  return {};
+}
+
+std::unique_ptr<BlobWriter> BlobStore::OpenBlob(Group group, uint64_t name, uint64_t size,
+                                                uint64_t resume_offset) {
+  Blob& blob = groups_[group][name];
+  if (const StreamRef previous = blob.stream.lock()) StopStream(*previous);
+  if (const auto reader_file = std::exchange(blob.reader_file, {}).lock()) reader_file->Detach();
+  auto stream = std::make_shared<Stream>();
+  stream->id = {group, name};
+  stream->size = size;
+  stream->resume_offset = resume_offset;
+  stream->state.is_lost = resume_offset > size;
+  if (!stream->state.is_lost) {
+    stream->state.durable_bytes = resume_offset;
+    stream->file =
+        std::make_shared<BlobFile>(file_system_, FormatBlobName(stream->id), resume_offset);
+  }
+  blob.stream = stream;
+  ++version_;
+  StartNextWrite(stream);
+  return std::make_unique<Writer>(*this, std::move(stream));
+}
+
+PayloadRef BlobStore::GetBlob(Group group, uint64_t name, uint64_t size) {
+  std::weak_ptr<SharedFile>& reader_file = groups_[group][name].reader_file;
+  std::shared_ptr<SharedFile> file = reader_file.lock();
+  if (!file) file = std::make_shared<SharedFile>(file_system_, FormatBlobName({group, name}));
+  reader_file = file;
+  return MakeBlobPayload(std::move(file), size);
+}
+
+std::optional<Error> BlobStore::GetWriteError() const {
+  return failed_streams_.empty() ? std::nullopt : failed_streams_.front()->error;
+}
+
+void BlobStore::BeginDrop(Group group, LogSequence sequence) {
+  auto dropped = groups_.extract(group);
+  if (!dropped) return;
+  for (const auto& [name, blob] : dropped.mapped()) {
+    if (const StreamRef stream = blob.stream.lock()) StopStream(*stream);
+  }
+  pending_drops_[{group, sequence}] = std::move(dropped.mapped());
+}
+
+void BlobStore::FinishDrop(Group group, LogSequence sequence) {
+  const auto dropped = pending_drops_.extract({group, sequence});
+  if (!dropped) return;
+  for (const auto& [name, blob] : dropped.mapped()) {
+    if (const auto reader_file = blob.reader_file.lock()) reader_file->Detach();
+    // A file that cannot be removed now is removed at the next start.
+    executor_.Submit(Lane::kBlob,
+                     {.work =
+                          [file_system = file_system_, file_name = FormatBlobName({group, name})] {
+                            std::ignore = file_system->Remove(file_name);
+                          },
+                      .completion = [this, size = blob.file_size] { disk_bytes_ -= size; }});
+  }
+  const auto reused = groups_.find(group);
+  if (reused == groups_.end()) return;
+  for (const auto& [name, blob] : reused->second) {
+    if (const StreamRef stream = blob.stream.lock()) StartNextWrite(stream);
+  }
+}
+
+bool BlobStore::IsDropPending(Group group) const {
+  const auto drop = pending_drops_.lower_bound({group, 0});
+  return drop != pending_drops_.end() && drop->first.first == group;
+}
+
+void BlobStore::AddMetrics(StoreMetrics& metrics) const {
+  metrics.blob_disk_bytes += disk_bytes_;
+  metrics.blob_sync_count += sync_count_;
+  metrics.write_error_count += write_error_count_;
+}
+
+void BlobStore::StartNextWrite(const StreamRef& stream) {
+  if (!stream->file || stream->is_busy || IsDropPending(stream->id.group)) return;
+  const bool is_prefix = stream->offset < stream->resume_offset;
+  if (!is_prefix && stream->chunks.empty() && stream->offset < stream->size) return;
+
+  auto task = std::make_shared<WriteTask>();
+  task->file = stream->file;
+  task->is_prefix = is_prefix;
+  if (is_prefix) {
+    task->byte_count = std::min(4 * kMaxJobBytes, stream->resume_offset - stream->offset);
+  } else {
+    for (const PayloadRef& chunk : stream->chunks) {
+      if (task->byte_count >= kMaxJobBytes) break;
+      task->byte_count += chunk->GetSize();
+      task->chunks.push_back(chunk);
+    }
+    if (!std::exchange(stream->is_file_open, true)) ++open_file_count_;
+    const uint64_t end = stream->offset + task->byte_count;
+    task->should_sync = end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
+                        end - stream->state.durable_bytes >= kSyncIntervalBytes;
+  }
+  const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
+  stream->is_busy = true;
+  executor_.Submit(Lane::kBlob, {.work = [task] { task->result = task->Run(); },
+                                 .completion = [this, stream, task] { FinishWrite(stream, *task); },
+                                 .byte_count = task->byte_count,
+                                 .sync_count = task->should_sync ? 1U + syncs_directory : 0U});
+}
+
+void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
+  if (!stream->file) return;
+  ++version_;
+  if (!task.result) {
+    ++write_error_count_;
+    if (task.result.error().code == ErrorCode::kDataLoss) {
+      StopStream(*stream);
+      stream->state = {.is_lost = true};
+      return;
+    }
+    if (!stream->error) failed_streams_.push_back(stream);
+    stream->error = task.result.error();
+    executor_.StartTimer(retry_delay_, [this, stream] {
+      stream->is_busy = false;
+      StartNextWrite(stream);
+    });
+    return;
+  }
+
+  if (std::exchange(stream->error, std::nullopt)) std::erase(failed_streams_, stream);
+  stream->is_busy = false;
+  stream->offset += task.byte_count;
+  if (!task.is_prefix) {
+    stream->chunks.erase(stream->chunks.begin(), stream->chunks.begin() + task.chunks.size());
+    stream->state.buffered_bytes -= task.byte_count;
+    uint64_t& file_size = groups_[stream->id.group][stream->id.name].file_size;
+    disk_bytes_ += stream->offset - std::exchange(file_size, stream->offset);
+  }
+  if (task.should_sync) {
+    ++sync_count_;
+    --open_file_count_;
+    stream->is_file_open = false;
+    stream->state.durable_bytes = stream->offset;
+    if (stream->offset >= stream->size) {
+      stream->state.checksum = task.file->GetChecksum();
+      StopStream(*stream);
+    }
+  }
+  StartNextWrite(stream);
+}
+
+void BlobStore::StopStream(Stream& stream) {
+  stream.file = nullptr;
+  stream.chunks.clear();
+  stream.state.buffered_bytes = 0;
+  if (std::exchange(stream.is_file_open, false)) --open_file_count_;
+  std::erase_if(failed_streams_, [&](const StreamRef& failed) { return failed.get() == &stream; });
+  ++version_;
+}
+
+}  // namespace coflow

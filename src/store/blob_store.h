@@ -1,0 +1,64 @@
+// Large flows, one file each. Runs on the blob lane.
+#pragma once
+
+#include <map>
+
+#include "store/disk_store.h"
+#include "store/shared_file.h"
+
+namespace coflow {
+
+class BlobStore {
+ public:
+  BlobStore(std::shared_ptr<FileSystem> file_system, Executor& executor, Duration retry_delay);
+
+  // Adopts the blobs in `files` whose group is live, and removes the others. Blocking.
+  Result<> RecoverBlobs(const std::vector<FileInfo>& files,
+                        const std::function<bool(Group)>& is_live);
+
+  // As in Store.
+  std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
+                                       uint64_t resume_offset);
+  PayloadRef GetBlob(Group group, uint64_t name, uint64_t size);
+  [[nodiscard]] uint64_t GetVersion() const { return version_; }
+  [[nodiscard]] std::optional<Error> GetWriteError() const;
+
+  // Stops the group's writers. Its files stay until the drop is durable, and writers opened in the
+  // meantime wait for that.
+  void BeginDrop(Group group, LogSequence sequence);
+  void FinishDrop(Group group, LogSequence sequence);
+  [[nodiscard]] bool IsDropPending(Group group) const;
+
+  void AddMetrics(StoreMetrics& metrics) const;
+
+ private:
+  struct Stream;
+  struct WriteTask;
+  class Writer;
+  using StreamRef = std::shared_ptr<Stream>;
+
+  struct Blob {
+    uint64_t file_size = 0;
+    std::weak_ptr<Stream> stream;
+    std::weak_ptr<SharedFile> reader_file;
+  };
+  using BlobsByName = std::map<uint64_t, Blob>;
+
+  void StartNextWrite(const StreamRef& stream);
+  void FinishWrite(const StreamRef& stream, const WriteTask& task);
+  void StopStream(Stream& stream);
+
+  std::shared_ptr<FileSystem> file_system_;
+  Executor& executor_;
+  Duration retry_delay_;
+  std::map<Group, BlobsByName> groups_;
+  std::map<std::pair<Group, LogSequence>, BlobsByName> pending_drops_;
+  std::vector<StreamRef> failed_streams_;
+  uint64_t open_file_count_ = 0;
+  uint64_t version_ = 0;
+  uint64_t disk_bytes_ = 0;
+  uint64_t sync_count_ = 0;
+  uint64_t write_error_count_ = 0;
+};
+
+}  // namespace coflow

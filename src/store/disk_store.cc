@@ -1,0 +1,93 @@
+#include "store/disk_store.h"
+
+#include "store/blob_store.h"
+#include "store/log.h"
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+class LogAndBlobStore final : public DiskStore {
+ public:
+  LogAndBlobStore(const std::shared_ptr<FileSystem>& file_system, Executor& executor,
+                  const StoreOptions& options, RecoveredLog recovered, BlobStore blobs)
+      : blobs_(std::move(blobs)),
+        log_(file_system, executor, options, std::move(recovered),
+             [this](Group group, LogSequence sequence) { blobs_.FinishDrop(group, sequence); }) {}
+
+  void Replay(const RecordVisitor& visitor) override {
+    for (const RecordRef& record : log_.GetIndex().ListRecords()) {
+      visitor(record->GetGroup(), record->GetEntry().record,
+              record->HasPayload() ? record : nullptr);
+    }
+  }
+
+  PayloadRef Append(Group group, Bytes record, PayloadRef payload) override {
+    return log_.Append(group, record, std::move(payload));
+  }
+  void Drop(Group group) override { blobs_.BeginDrop(group, log_.Drop(group)); }
+  void RequestSync() override { log_.RequestSync(); }
+  [[nodiscard]] LogSequence GetAppendedSequence() const override {
+    return log_.GetAppendedSequence();
+  }
+  [[nodiscard]] LogSequence GetDurableSequence() const override {
+    return log_.GetDurableSequence();
+  }
+
+  std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
+                                       uint64_t resume_offset) override {
+    if (blobs_.IsDropPending(group)) log_.RequestSync();
+    return blobs_.OpenBlob(group, name, size, resume_offset);
+  }
+  PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) override {
+    return blobs_.GetBlob(group, name, size);
+  }
+  [[nodiscard]] uint64_t GetBlobVersion() const override { return blobs_.GetVersion(); }
+
+  [[nodiscard]] std::optional<Error> GetWriteError() const override {
+    return log_.GetWriteError() ? log_.GetWriteError() : blobs_.GetWriteError();
+  }
+  [[nodiscard]] uint64_t GetUnsyncedBytes() const override { return log_.GetUnsyncedBytes(); }
+  [[nodiscard]] StoreMetrics GetMetrics() const override {
+    StoreMetrics metrics = log_.GetMetrics();
+    blobs_.AddMetrics(metrics);
+    return metrics;
+  }
+
+ private:
+  BlobStore blobs_;
+  Log log_;
+};
+
+Result<> ValidateOptions(const StoreOptions& options) {
+  constexpr uint64_t kSmallestSegmentBytes = 2 * ComputeReserveBytes(0);
+  if (options.min_segment_bytes < kSmallestSegmentBytes ||
+      options.min_segment_bytes > options.max_segment_bytes) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "min_segment_bytes is {}; expected {} to max_segment_bytes ({})",
+                     options.min_segment_bytes, kSmallestSegmentBytes, options.max_segment_bytes);
+  }
+  if (options.flush_delay <= Duration::zero()) {
+    return MakeError(ErrorCode::kInvalidArgument, "flush_delay is {} ns; expected a positive value",
+                     options.flush_delay.count());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DiskStore>> OpenStore(const std::shared_ptr<FileSystem>& file_system,
+                                             Executor& executor, const StoreOptions& options) {
+  COFLOW_STORE_TRY(ValidateOptions(options));
+  const Result<std::vector<FileInfo>> files = file_system->ListFiles();
+  COFLOW_STORE_TRY(files);
+  Result<RecoveredLog> log = RecoverLog(file_system, *files, options);
+  COFLOW_STORE_TRY(log);
+  BlobStore blobs(file_system, executor, options.flush_delay);
+  COFLOW_STORE_TRY(
+      blobs.RecoverBlobs(*files, [&](Group group) { return log->index.HasGroup(group); }));
+  return std::make_unique<LogAndBlobStore>(file_system, executor, options, std::move(*log),
+                                           std::move(blobs));
+}
+
+}  // namespace coflow

@@ -1,0 +1,322 @@
+#include "store/log.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+// Writing starts at this backlog without a sync request, which shortens the next sync.
+constexpr uint64_t kEarlyWriteBytes = uint64_t{256} << 10;
+constexpr uint64_t kMaxFrameBytes = uint64_t{4} << 20;
+constexpr uint64_t kMaxUnsyncedBytes = uint64_t{16} << 20;
+// Limits the zeros that follow each frame in a segment that is not prewritten.
+constexpr uint64_t kMaxExtensionBytes = uint64_t{64} << 10;
+// Relocation per sync, when changes wait for that sync and when none do.
+constexpr uint64_t kForegroundRelocationBytes = uint64_t{128} << 10;
+constexpr uint64_t kBackgroundRelocationBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+struct Log::WriteTask {
+  FileRef file;
+  OutputFrame frame;  // Not written if it has no entries.
+  uint64_t old_file_size = 0;
+  uint64_t new_file_size = 0;
+  bool should_sync = true;
+  bool is_reclaiming = false;
+  Result<> result;
+
+  [[nodiscard]] uint64_t GetEnd() const {
+    return frame.offset + (frame.entries.empty() ? 0 : frame.header.GetFrameSize());
+  }
+
+  [[nodiscard]] Result<> Write() const {
+    if (!frame.entries.empty()) COFLOW_STORE_TRY(WriteFrame(*file, frame));
+    COFLOW_STORE_TRY(WriteZeros(*file, std::max(old_file_size, GetEnd()), new_file_size));
+    if (!should_sync) {
+      file->StartWriteBack(frame.offset, GetEnd() - frame.offset);
+      return {};
+    }
+    COFLOW_STORE_TRY(file->Sync());
+    // The marker only improves the detection of corruption, so its failure is not the frame's.
+    std::ignore = WriteSyncMarker(*file, GetEnd(), frame.header.salt, frame.header.number + 1);
+    return {};
+  }
+
+  void Run() {
+    result = Write();
+    if (!result && new_file_size > old_file_size) std::ignore = file->Truncate(old_file_size);
+  }
+};
+
+uint64_t Log::Change::GetStoredSize() const {
+  constexpr uint64_t kDropEntryBytes = 16;
+  return record ? record->GetStoredSize() : kDropEntryBytes;
+}
+
+Log::Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const StoreOptions& options,
+         RecoveredLog recovered, DropListener on_drop)
+    : file_system_(std::move(file_system)),
+      executor_(executor),
+      options_(options),
+      on_drop_(std::move(on_drop)),
+      index_(std::move(recovered.index)),
+      pool_(file_system_, executor, options.seed,
+            [this] {
+              is_retry_due_ = true;
+              StartNextWrite();
+            }),
+      active_(std::move(recovered.active_segment)),
+      write_offset_(GetActiveSegment().end),
+      frame_number_(recovered.last_frame_number),
+      appended_sequence_(recovered.last_sequence),
+      durable_sequence_(recovered.last_sequence) {
+  if (index_.GetSegments().size() > 1 || NeedsRotation()) ScheduleTick();
+}
+
+PayloadRef Log::Append(Group group, Bytes record, PayloadRef payload) {
+  const Entry entry{payload ? EntryType::kPayloadRecord : EntryType::kRecord, ++appended_sequence_,
+                    group, record, payload ? payload->GetSize() : 0};
+  auto stored = std::make_shared<LogRecord>(entry, std::move(payload));
+  Enqueue({group, entry.number, stored});
+  return stored->HasPayload() ? std::move(stored) : nullptr;
+}
+
+LogSequence Log::Drop(Group group) {
+  is_reclaim_due_ = true;
+  Enqueue({group, ++appended_sequence_});
+  return appended_sequence_;
+}
+
+void Log::RequestSync() {
+  requested_sequence_ = appended_sequence_;
+  StartNextWrite();
+}
+
+StoreMetrics Log::GetMetrics() const {
+  StoreMetrics metrics = counters_;
+  metrics.log_disk_bytes = pool_.GetDiskBytes();
+  metrics.cached_bytes = index_.GetCachedBytes();
+  for (const auto& [segment_index, segment] : index_.GetSegments()) {
+    metrics.log_disk_bytes += segment.file_size;
+    metrics.live_log_bytes += segment.live_bytes;
+  }
+  return metrics;
+}
+
+void Log::Enqueue(Change change) {
+  queued_bytes_ += change.GetStoredSize();
+  tick_bytes_ += change.GetStoredSize();
+  queue_.push_back(std::move(change));
+  ScheduleTick();
+  StartNextWrite();
+}
+
+void Log::StartNextWrite() {
+  if (is_writing_) return;
+  if (write_error_) {
+    if (is_reclaim_due_ && write_error_->code == ErrorCode::kResourceExhausted) {
+      is_reclaim_due_ = false;
+      StartReclaimingWrite();
+    }
+    if (!is_writing_ && std::exchange(is_retry_due_, false)) {
+      DiscardDroppedAppends();
+      StartOrdinaryWrite(true);
+    }
+    return;
+  }
+  is_maintenance_due_ &= !victims_.empty() || (NeedsRotation() && pool_.HasReadySegment());
+  if (is_maintenance_due_ || requested_sequence_ > durable_sequence_ ||
+      queued_bytes_ >= kEarlyWriteBytes) {
+    StartOrdinaryWrite(is_maintenance_due_);
+  }
+}
+
+void Log::StartOrdinaryWrite(bool should_sync) {
+  const std::shared_ptr<WriteTask> task = BeginFrame();
+  OutputFrame& frame = task->frame;
+  // Only directly after a sync, so that a record's copy never follows the record's drop entry.
+  if (frame.offset == frame.header.synced_offset) {
+    AddCompaction(frame, queue_.empty() ? kBackgroundRelocationBytes : kForegroundRelocationBytes,
+                  !write_error_);
+  }
+  for (; !queue_.empty() && frame.header.GetFrameSize() < kMaxFrameBytes; queue_.pop_front()) {
+    AddChange(frame, std::move(queue_.front()));
+  }
+  write_offset_ = task->GetEnd();
+  const bool completes_request = requested_sequence_ > durable_sequence_ &&
+                                 (queue_.empty() || queue_.front().sequence > requested_sequence_);
+  task->should_sync = should_sync || completes_request || written_bytes_ >= kMaxUnsyncedBytes ||
+                      (NeedsRotation() && pool_.HasReadySegment());
+  const uint64_t reserve_bytes =
+      std::min(ComputeReserveBytes(active_.capacity), kMaxExtensionBytes);
+  task->new_file_size = std::max(task->old_file_size, write_offset_ + reserve_bytes);
+  SubmitFrame(task);
+}
+
+// On a full disk, uses the reserve for what frees space: compaction without payloads, and drops. A
+// drop takes along the earlier records without payloads, such as the tombstone that replaces the
+// group, but no change overtakes another of its own group.
+void Log::StartReclaimingWrite() {
+  DiscardDroppedAppends();
+  SelectVictims();
+  const std::shared_ptr<WriteTask> task = BeginFrame();
+  task->is_reclaiming = true;
+  AddCompaction(task->frame, ComputeReserveBytes(active_.capacity) / 4, false);
+
+  auto end = std::ranges::find(queue_.rbegin(), queue_.rend(), nullptr, &Change::record).base();
+  std::set<Group> blocked_groups;
+  const auto kept_end = std::remove_if(queue_.begin(), end, [&](const Change& change) {
+    if (change.record && change.record->HasPayload()) blocked_groups.insert(change.group);
+    if (blocked_groups.contains(change.group)) return false;
+    AddChange(task->frame, change);
+    return true;
+  });
+  queue_.erase(kept_end, end);
+  if (task->frame.entries.empty()) return;
+  write_offset_ = task->GetEnd();
+  task->new_file_size = std::max(task->old_file_size, write_offset_);
+  SubmitFrame(task);
+}
+
+std::shared_ptr<Log::WriteTask> Log::BeginFrame() {
+  if (write_offset_ == GetActiveSegment().end && NeedsRotation() && pool_.HasReadySegment()) {
+    RotateSegment();
+  }
+  const Segment& segment = GetActiveSegment();
+  auto task = std::make_shared<WriteTask>();
+  task->file = active_.file;
+  task->old_file_size = segment.file_size;
+  task->frame.offset = write_offset_;
+  task->frame.header = {active_.salt, frame_number_ + 1, segment.end};
+  frame_number_ += 2;  // The frame and its sync marker.
+  if (write_offset_ == kSegmentHeaderBytes) {
+    for (const auto& [segment_index, sealed] : index_.GetSegments()) {
+      if (segment_index == active_.index) continue;
+      task->frame.AddEntry(
+          {.type = EntryType::kSealedSegment, .number = segment_index, .size = sealed.end});
+    }
+  }
+  return task;
+}
+
+void Log::AddChange(OutputFrame& frame, Change change) {
+  change.payload_offset = frame.header.payload_bytes;
+  change.block_seed = frame.header.GetBlockSeed();
+  if (change.record) {
+    frame.AddEntry(change.record->GetEntry(), change.record->GetSource());
+  } else {
+    frame.AddEntry({EntryType::kDrop, change.sequence, change.group});
+  }
+  queued_bytes_ -= change.GetStoredSize();
+  written_bytes_ += change.GetStoredSize();
+  unsynced_.changes.push_back(std::move(change));
+}
+
+void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
+  // Payload offsets were relative to the end of the entries, which is known only now.
+  const FrameHeader& header = task->frame.header;
+  for (std::vector<Change>* changes : {&unsynced_.relocations, &unsynced_.changes}) {
+    for (auto change = changes->rbegin(); change != changes->rend(); ++change) {
+      if (change->block_seed != header.GetBlockSeed()) break;
+      change->payload_offset += task->frame.offset + kFrameHeaderBytes + header.entry_bytes;
+    }
+  }
+  is_writing_ = true;
+  executor_.Submit(Lane::kLog, {.work = [task] { task->Run(); },
+                                .completion = [this, task] { FinishWrite(*task); },
+                                .byte_count = task->GetEnd() - task->frame.offset,
+                                .sync_count = task->should_sync ? 1U : 0U});
+  PrepareNextSegment();
+}
+
+void Log::FinishWrite(const WriteTask& task) {
+  if (task.result) {
+    GetActiveSegment().file_size = task.new_file_size;
+    counters_.log_written_bytes += task.GetEnd() - task.frame.offset;
+    if (!task.is_reclaiming) write_error_.reset();
+    if (task.should_sync) CommitUnsynced();
+    is_reclaim_due_ |= task.is_reclaiming;
+    is_retry_due_ |= task.is_reclaiming;
+  } else {
+    RollBackUnsynced(task);
+  }
+  is_writing_ = false;
+  ScheduleTick();
+  StartNextWrite();
+}
+
+void Log::CommitUnsynced() {
+  Segment& segment = GetActiveSegment();
+  segment.end = write_offset_;
+  for (Change& change : unsynced_.relocations) {
+    counters_.relocated_bytes += change.GetStoredSize();
+    index_.AddRecord(std::move(change.record), active_.index, change.payload_offset,
+                     change.block_seed);
+  }
+  std::ranges::copy(unsynced_.relocated_drops, std::back_inserter(segment.drops));
+  for (const uint64_t segment_index : unsynced_.retired_segments) RetireSegment(segment_index);
+  for (Change& change : unsynced_.changes) {
+    if (change.record) {
+      index_.AddRecord(std::move(change.record), active_.index, change.payload_offset,
+                       change.block_seed);
+    } else {
+      index_.DropGroup(change.group, change.sequence, active_.index);
+      on_drop_(change.group, change.sequence);
+    }
+  }
+  unsynced_ = {};
+  written_bytes_ = 0;
+  durable_sequence_ = queue_.empty() ? appended_sequence_ : queue_.front().sequence - 1;
+  last_commit_tick_ = tick_;
+  ++segment_sync_count_;
+  ++counters_.log_sync_count;
+}
+
+// The retry writes everything after the last successful sync again, from memory: a failed sync may
+// have marked its pages clean without writing them.
+void Log::RollBackUnsynced(const WriteTask& task) {
+  constexpr uint64_t kRelocationRetryTicks = 120;
+  ++counters_.write_error_count;
+  is_reclaim_due_ |= !write_error_;
+  is_retry_due_ &= write_error_.has_value();
+  write_error_ = task.result.error();
+  if (task.frame.relocated_payload_count > 0) {
+    // A victim may be unreadable, which must not block the log.
+    for (const uint64_t segment_index : std::exchange(victims_, {})) {
+      Segment& victim = index_.GetSegments().at(segment_index);
+      if (std::ranges::none_of(victim.records, &LogRecord::HasPayload)) continue;
+      victim.relocation_retry_tick = tick_ + kRelocationRetryTicks;
+    }
+  }
+  std::deque<Change> merged;
+  std::ranges::merge(unsynced_.changes, queue_, std::back_inserter(merged), {}, &Change::sequence,
+                     &Change::sequence);
+  queue_ = std::move(merged);
+  queued_bytes_ += std::exchange(written_bytes_, 0);
+  unsynced_ = {};
+  write_offset_ = GetActiveSegment().end;
+  pool_.RemoveSparesAbove(0);
+}
+
+// Their payloads keep their sources, and so stay readable.
+void Log::DiscardDroppedAppends() {
+  std::map<Group, LogSequence> drop_sequences;
+  for (const Change& change : queue_) {
+    if (!change.record) drop_sequences[change.group] = change.sequence;
+  }
+  std::erase_if(queue_, [&](const Change& change) {
+    const auto drop = drop_sequences.find(change.group);
+    if (!change.record || drop == drop_sequences.end() || drop->second < change.sequence) {
+      return false;
+    }
+    queued_bytes_ -= change.GetStoredSize();
+    return true;
+  });
+}
+
+}  // namespace coflow

@@ -1,0 +1,115 @@
+// The write side of the log: group commit, segment rotation, compaction and retries.
+//
+// One frame is in flight at a time. The index changes only when frames become durable, so a failure
+// is undone by returning the unsynced changes to the queue.
+#pragma once
+
+#include <deque>
+
+#include "store/log_recovery.h"
+
+namespace coflow {
+
+class Log {
+ public:
+  // Runs for each Drop once it is durable.
+  using DropListener = std::function<void(Group group, LogSequence sequence)>;
+
+  Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const StoreOptions& options,
+      RecoveredLog recovered, DropListener on_drop);
+
+  // As in Store.
+  PayloadRef Append(Group group, Bytes record, PayloadRef payload);
+  LogSequence Drop(Group group);
+  void RequestSync();
+  [[nodiscard]] LogSequence GetAppendedSequence() const { return appended_sequence_; }
+  [[nodiscard]] LogSequence GetDurableSequence() const { return durable_sequence_; }
+  [[nodiscard]] const std::optional<Error>& GetWriteError() const { return write_error_; }
+  [[nodiscard]] uint64_t GetUnsyncedBytes() const { return queued_bytes_ + written_bytes_; }
+
+  [[nodiscard]] const LogIndex& GetIndex() const { return index_; }
+  [[nodiscard]] StoreMetrics GetMetrics() const;
+
+ private:
+  // An Append, or a Drop if `record` is null.
+  struct Change {
+    Group group;
+    LogSequence sequence = 0;
+    RecordRef record;
+    uint64_t payload_offset = 0;
+    uint64_t block_seed = 0;
+
+    [[nodiscard]] uint64_t GetStoredSize() const;
+  };
+
+  // What the frames since the last sync hold.
+  struct Unsynced {
+    std::vector<Change> relocations;
+    std::vector<DropEntry> relocated_drops;
+    std::vector<uint64_t> retired_segments;
+    std::vector<Change> changes;
+  };
+
+  struct WriteTask;
+
+  // log.cc
+  void Enqueue(Change change);
+  void StartNextWrite();
+  void StartOrdinaryWrite(bool should_sync);
+  void StartReclaimingWrite();
+  std::shared_ptr<WriteTask> BeginFrame();
+  void AddChange(OutputFrame& frame, Change change);
+  void SubmitFrame(const std::shared_ptr<WriteTask>& task);
+  void FinishWrite(const WriteTask& task);
+  void CommitUnsynced();
+  void RollBackUnsynced(const WriteTask& task);
+  void DiscardDroppedAppends();
+  Segment& GetActiveSegment() { return index_.GetSegments().at(active_.index); }
+
+  // log_maintenance.cc
+  void ScheduleTick();
+  void HandleTick();
+  [[nodiscard]] uint64_t GetTargetCapacity() const;
+  [[nodiscard]] bool NeedsRotation() const;
+  void PrepareNextSegment();
+  void RotateSegment();
+  void SelectVictims();
+  void AddCompaction(OutputFrame& frame, uint64_t byte_budget, bool allows_payloads);
+  void RetireSegment(uint64_t segment_index);
+
+  std::shared_ptr<FileSystem> file_system_;
+  Executor& executor_;
+  StoreOptions options_;
+  DropListener on_drop_;
+  LogIndex index_;
+  SegmentPool pool_;
+  StoreMetrics counters_;
+
+  WritableSegment active_;
+  uint64_t write_offset_;
+  uint64_t frame_number_;
+  uint64_t segment_sync_count_ = 0;
+
+  std::deque<Change> queue_;
+  Unsynced unsynced_;
+  uint64_t queued_bytes_ = 0;
+  uint64_t written_bytes_ = 0;  // Of `unsynced_.changes`.
+  LogSequence appended_sequence_;
+  LogSequence durable_sequence_;
+  LogSequence requested_sequence_ = 0;
+  bool is_writing_ = false;
+
+  std::optional<Error> write_error_;
+  bool is_retry_due_ = false;
+  bool is_reclaim_due_ = false;
+
+  std::deque<uint64_t> victims_;  // Sealed segments to empty and retire.
+  bool is_maintenance_due_ = false;
+  bool is_tick_scheduled_ = false;
+  uint64_t tick_ = 0;
+  uint64_t last_commit_tick_ = 0;
+  uint64_t tick_bytes_ = 0;       // Appended since the last tick.
+  uint64_t peak_tick_bytes_ = 0;  // A decaying maximum of `tick_bytes_`.
+};
+
+}  // namespace coflow

@@ -1,0 +1,93 @@
+#include "store/log_index.h"
+
+#include <algorithm>
+
+namespace coflow {
+
+void LogIndex::AddRecord(RecordRef record, uint64_t segment_index, uint64_t payload_offset,
+                         uint64_t block_seed) {
+  GroupState& group = groups_[record->GetGroup()];
+  if (group.records.empty()) group.first_segment = segment_index;
+  group.last_segment = segment_index;
+  const LogSequence sequence = record->GetSequence();
+  auto position = group.records.end();
+  if (!group.records.empty() && group.records.back()->GetSequence() >= sequence) {
+    position = std::ranges::lower_bound(group.records, sequence, {}, &LogRecord::GetSequence);
+  }
+  if (position != group.records.end() && (*position)->GetSequence() == sequence) {
+    RemoveFromSegment(**position);
+    *position = record;
+  } else {
+    group.records.insert(position, record);
+  }
+
+  Segment& segment = segments_.at(segment_index);
+  LogRecord& added = *record;
+  added.segment_index_ = segment_index;
+  added.segment_position_ = segment.records.insert(segment.records.end(), std::move(record));
+  segment.live_bytes += added.GetStoredSize();
+  if (!added.HasPayload()) return;
+  added.SetLocation({segment.file, payload_offset, block_seed});
+  if (added.GetSource() && !added.cache_position_) CacheSource(added);
+}
+
+void LogIndex::DropGroup(Group group, LogSequence sequence, uint64_t segment_index) {
+  const auto found = groups_.find(group);
+  if (found == groups_.end()) return;
+  GroupState& state = found->second;
+  if (state.first_segment != segment_index) {
+    segments_.at(segment_index)
+        .drops.push_back({group, sequence, state.first_segment, state.last_segment});
+  }
+  const auto end = std::ranges::lower_bound(state.records, sequence, {}, &LogRecord::GetSequence);
+  for (const RecordRef& record : std::span(state.records.begin(), end)) {
+    EvictSource(*record);
+    RemoveFromSegment(*record);
+  }
+  state.records.erase(state.records.begin(), end);
+  if (state.records.empty()) groups_.erase(found);
+}
+
+void LogIndex::PruneDrops(uint64_t segment_index) {
+  std::erase_if(segments_.at(segment_index).drops, [&](const DropEntry& drop) {
+    const uint64_t oldest = segments_.lower_bound(drop.first_segment)->first;
+    return oldest > drop.last_segment || oldest == segment_index;
+  });
+}
+
+std::vector<RecordRef> LogIndex::ListRecords() const {
+  std::vector<RecordRef> records;
+  for (const auto& [index, segment] : segments_) {
+    records.insert(records.end(), segment.records.begin(), segment.records.end());
+  }
+  std::ranges::sort(records, {}, &LogRecord::GetSequence);
+  return records;
+}
+
+void LogIndex::RemoveFromSegment(LogRecord& record) {
+  Segment& segment = segments_.at(record.segment_index_);
+  segment.live_bytes -= record.GetStoredSize();
+  segment.records.erase(record.segment_position_);
+}
+
+void LogIndex::CacheSource(LogRecord& record) {
+  // Other sources pin memory of a client, which is why they were appended.
+  if (dynamic_cast<const MemoryPayload*>(record.GetSource().get()) == nullptr ||
+      record.GetSize() > cache_limit_) {
+    record.ReleaseSource();
+    return;
+  }
+  record.cache_position_ = cache_.insert(cache_.end(), &record);
+  cached_bytes_ += record.GetSize();
+  while (cached_bytes_ > cache_limit_) EvictSource(*cache_.front());
+}
+
+void LogIndex::EvictSource(LogRecord& record) {
+  if (!record.cache_position_) return;
+  cache_.erase(*record.cache_position_);
+  record.cache_position_.reset();
+  cached_bytes_ -= record.GetSize();
+  record.ReleaseSource();
+}
+
+}  // namespace coflow

@@ -1,0 +1,72 @@
+// The durable state of the log, in memory: which records are live, and in which segments.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "store/log_record.h"
+
+namespace coflow {
+
+// A drop entry, which must stay in the log while another segment in [first_segment, last_segment]
+// does: those may hold copies of the records that it deletes.
+struct DropEntry {
+  Group group;
+  LogSequence sequence = 0;
+  uint64_t first_segment = 0;
+  uint64_t last_segment = 0;
+};
+
+struct Segment {
+  std::shared_ptr<SharedFile> file;
+  uint64_t file_size = 0;
+  uint64_t end = kSegmentHeaderBytes;  // Of the durable frames.
+  std::list<RecordRef> records;        // The live ones.
+  uint64_t live_bytes = 0;
+  std::vector<DropEntry> drops;
+  uint64_t sealed_tick = 0;
+  // Relocating its records failed, and is not tried again before this tick.
+  uint64_t relocation_retry_tick = 0;
+};
+
+class LogIndex {
+ public:
+  explicit LogIndex(uint64_t cache_limit) : cache_limit_(cache_limit) {}
+
+  // By index. All but the last are sealed.
+  std::map<uint64_t, Segment>& GetSegments() { return segments_; }
+  [[nodiscard]] const std::map<uint64_t, Segment>& GetSegments() const { return segments_; }
+
+  // Adds a record, or moves the one with the same sequence.
+  void AddRecord(RecordRef record, uint64_t segment_index, uint64_t payload_offset,
+                 uint64_t block_seed);
+  // Deletes the group's records that precede `sequence`.
+  void DropGroup(Group group, LogSequence sequence, uint64_t segment_index);
+  // Forgets the segment's drop entries that are no longer needed.
+  void PruneDrops(uint64_t segment_index);
+
+  [[nodiscard]] bool HasGroup(Group group) const { return groups_.contains(group); }
+  // In the order of their sequences.
+  [[nodiscard]] std::vector<RecordRef> ListRecords() const;
+  [[nodiscard]] uint64_t GetCachedBytes() const { return cached_bytes_; }
+
+ private:
+  struct GroupState {
+    std::vector<RecordRef> records;  // By sequence.
+    uint64_t first_segment = 0;
+    uint64_t last_segment = 0;
+  };
+
+  void RemoveFromSegment(LogRecord& record);
+  void CacheSource(LogRecord& record);
+  void EvictSource(LogRecord& record);
+
+  std::map<uint64_t, Segment> segments_;
+  absl::btree_map<Group, GroupState> groups_;
+  std::list<LogRecord*> cache_;  // Oldest first.
+  uint64_t cached_bytes_ = 0;
+  uint64_t cache_limit_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,138 @@
+// The part of Log that keeps disk use proportional to the live data and the write rate.
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "store/log.h"
+
+namespace coflow {
+namespace {
+
+// Files this many times larger than the target capacity are replaced.
+constexpr uint64_t kOversizeFactor = 4;
+// A segment's records get this many ticks or rotations to be dropped before they are relocated.
+constexpr uint64_t kMinVictimAge = 3;
+// The CPU cost of relocating an entry, in bytes. It keeps a busy log from copying a large number of
+// small records at each rotation.
+constexpr uint64_t kRecordCostBytes = 1024;
+constexpr uint64_t kDropCostBytes = 64;
+// With syncs this large, prewriting costs more bandwidth than it saves in metadata writes.
+constexpr uint64_t kMaxPrewrittenSyncBytes = uint64_t{4} << 20;
+
+uint64_t ComputeRelocationCost(const Segment& segment) {
+  return segment.live_bytes + segment.records.size() * kRecordCostBytes;
+}
+
+}  // namespace
+
+void Log::ScheduleTick() {
+  if (is_tick_scheduled_) return;
+  is_tick_scheduled_ = true;
+  executor_.StartTimer(options_.flush_delay, [this] { HandleTick(); });
+}
+
+// Ticks stop once everything is durable and the log has shrunk.
+void Log::HandleTick() {
+  is_tick_scheduled_ = false;
+  ++tick_;
+  peak_tick_bytes_ = std::max(std::exchange(tick_bytes_, 0), peak_tick_bytes_ * 3 / 4);
+  pool_.AllowRetry();
+  pool_.RemoveSparesAbove(kOversizeFactor * GetTargetCapacity());
+  PrepareNextSegment();
+  SelectVictims();
+  is_maintenance_due_ = is_retry_due_ = is_reclaim_due_ = true;
+  RequestSync();
+  if (write_error_ || tick_ <= last_commit_tick_ + kMinVictimAge || NeedsRotation() ||
+      GetTargetCapacity() > options_.min_segment_bytes) {
+    ScheduleTick();
+  }
+}
+
+// A segment holds about half a tick of writes.
+uint64_t Log::GetTargetCapacity() const {
+  return std::clamp(std::bit_floor(std::max(tick_bytes_, peak_tick_bytes_) / 2),
+                    options_.min_segment_bytes, options_.max_segment_bytes);
+}
+
+bool Log::NeedsRotation() const {
+  // A segment's first frame lists the sealed segments; recovery relies on each having one.
+  if (write_offset_ == kSegmentHeaderBytes) return false;
+  const uint64_t usable_bytes = active_.capacity - ComputeReserveBytes(active_.capacity);
+  // While writes fail, sealing the segment early allows its dead records to be reclaimed.
+  return write_offset_ >= (write_error_ ? usable_bytes / 2 : usable_bytes - usable_bytes / 8) ||
+         active_.capacity > kOversizeFactor * GetTargetCapacity();
+}
+
+void Log::PrepareNextSegment() {
+  if (write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
+  pool_.PrepareSegment(
+      {active_.index + 1, GetTargetCapacity(),
+       !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes});
+}
+
+void Log::RotateSegment() {
+  GetActiveSegment().sealed_tick = tick_;
+  active_ = pool_.TakeSegment();
+  index_.GetSegments()[active_.index] = {
+      std::make_shared<SharedFile>(file_system_, FormatSegmentName(active_.index)),
+      active_.file_size};
+  write_offset_ = kSegmentHeaderBytes;
+  segment_sync_count_ = 0;
+  SelectVictims();
+}
+
+// A victim costs less than half its size to relocate, so compaction always frees space.
+void Log::SelectVictims() {
+  victims_.clear();
+  for (auto& [segment_index, segment] : index_.GetSegments()) {
+    if (segment_index == active_.index) continue;
+    const bool is_old = write_error_ || active_.index > segment_index + kMinVictimAge ||
+                        tick_ >= segment.sealed_tick + kMinVictimAge;
+    if (!segment.records.empty() && (!is_old || tick_ < segment.relocation_retry_tick)) continue;
+    const uint64_t cost = ComputeRelocationCost(segment);
+    if (2 * cost >= segment.file_size) continue;
+    index_.PruneDrops(segment_index);
+    if (2 * (cost + segment.drops.size() * kDropCostBytes) >= segment.file_size) continue;
+    victims_.insert(segment.records.empty() ? victims_.begin() : victims_.end(), segment_index);
+  }
+}
+
+// Copies victims' live records into `frame` with their original sequences, and retires each victim
+// whose last record fits. A frame is atomic, so a crash leaves at least one copy.
+void Log::AddCompaction(OutputFrame& frame, uint64_t byte_budget, bool allows_payloads) {
+  const uint64_t size_limit = frame.header.GetFrameSize() + byte_budget;
+  for (const uint64_t segment_index : victims_) {
+    const Segment& segment = index_.GetSegments().at(segment_index);
+    if (!allows_payloads && std::ranges::any_of(segment.records, &LogRecord::HasPayload)) continue;
+    for (const RecordRef& record : segment.records) {
+      if (frame.header.GetFrameSize() >= size_limit) return;
+      unsynced_.relocations.push_back({record->GetGroup(), record->GetSequence(), record,
+                                       frame.header.payload_bytes, frame.header.GetBlockSeed()});
+      frame.AddEntry(record->GetEntry(), record->HasPayload() ? record : nullptr);
+      frame.relocated_payload_count = frame.payloads.size();
+    }
+    index_.PruneDrops(segment_index);
+    for (const DropEntry& drop : segment.drops) {
+      frame.AddEntry({EntryType::kDrop, drop.sequence, drop.group});
+      unsynced_.relocated_drops.push_back(drop);
+    }
+    frame.AddEntry({EntryType::kRetiredSegment, segment_index});
+    unsynced_.retired_segments.push_back(segment_index);
+  }
+}
+
+void Log::RetireSegment(uint64_t segment_index) {
+  const Segment segment = std::move(index_.GetSegments().extract(segment_index).mapped());
+  std::erase(victims_, segment_index);
+  const FileInfo file{FormatSegmentName(segment_index), segment.file_size};
+  // Payloads of dropped records may still refer to the file.
+  const bool is_referenced = segment.file.use_count() > 1;
+  if (is_referenced) segment.file->Detach();
+  if (is_referenced || write_error_ || file.size > kOversizeFactor * GetTargetCapacity()) {
+    pool_.RemoveFile(file);
+  } else {
+    pool_.RecycleFile(file);
+  }
+}
+
+}  // namespace coflow

@@ -1,0 +1,199 @@
+#include "store/log_recovery.h"
+
+#include <algorithm>
+#include <array>
+
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+constexpr uint64_t kFirstSegmentIndex = 1;
+
+struct ScanResult {
+  uint64_t end = kSegmentHeaderBytes;  // Of the valid frames.
+  uint64_t synced_offset = kSegmentHeaderBytes;
+  uint64_t last_frame_number = 0;
+};
+
+// Takes a frame and the offset of its first payload.
+using FrameVisitor = std::function<void(const InputFrame&, uint64_t)>;
+
+Result<ScanResult> ScanFrames(const WritableSegment& segment, uint64_t limit,
+                              const FrameVisitor& visitor) {
+  ScanResult scan;
+  while (true) {
+    const auto frame = ReadFrame(*segment.file, segment.salt, scan.end, limit);
+    COFLOW_STORE_TRY(frame);
+    const std::optional<InputFrame>& input = *frame;
+    if (!input || input->header.number <= scan.last_frame_number) return scan;
+    scan.end += input->header.GetFrameSize();
+    scan.synced_offset = input->header.synced_offset;
+    scan.last_frame_number = input->header.number;
+    visitor(*input, scan.end - input->header.payload_bytes);
+  }
+}
+
+class Recovery {
+ public:
+  Recovery(std::shared_ptr<FileSystem> file_system, const StoreOptions& options)
+      : file_system_(std::move(file_system)),
+        options_(options),
+        log_{LogIndex(options.cache_bytes)} {}
+
+  Result<RecoveredLog> RecoverFiles(const std::vector<FileInfo>& files) {
+    for (const FileInfo& file : files) {
+      if (const auto index = ParseSegmentName(file.name)) file_sizes_[*index] = file.size;
+    }
+    if (file_sizes_.empty()) return CreateLog();
+
+    const Result<ScanResult> scan = FindActiveSegment();
+    COFLOW_STORE_TRY(scan);
+    const uint64_t active_index = log_.active_segment.index;
+    segment_ends_.erase(segment_ends_.lower_bound(active_index), segment_ends_.end());
+    segment_ends_[active_index] = scan->end;
+    for (const auto& [index, end] : segment_ends_) COFLOW_STORE_TRY(LoadSegment(index, end));
+
+    COFLOW_STORE_TRY(SyncTail(*scan));
+    // A crash may have interrupted CreateSegment between the rename and this sync.
+    COFLOW_STORE_TRY(file_system_->SyncDirectory());
+    for (auto file = file_sizes_.rbegin(); file != file_sizes_.rend(); ++file) {
+      if (segment_ends_.contains(file->first)) continue;
+      COFLOW_STORE_TRY(file_system_->Remove(FormatSegmentName(file->first)));
+      // A gap above the active segment would look like a lost file.
+      if (file->first > active_index) COFLOW_STORE_TRY(file_system_->SyncDirectory());
+    }
+    COFLOW_STORE_TRY(file_system_->Remove(kTemporarySegmentName));
+    return std::move(log_);
+  }
+
+ private:
+  Result<RecoveredLog> CreateLog() {
+    const auto segment =
+        CreateSegment(*file_system_, kTemporarySegmentName,
+                      {kFirstSegmentIndex, options_.min_segment_bytes}, options_.seed);
+    COFLOW_STORE_TRY(segment);
+    log_.active_segment = *segment;
+    AddSegment(*segment, kSegmentHeaderBytes);
+    return std::move(log_);
+  }
+
+  [[nodiscard]] std::string GetPath(uint64_t index) const {
+    return file_system_->GetPath(FormatSegmentName(index));
+  }
+
+  Result<WritableSegment> OpenSegment(uint64_t index) {
+    if (!file_sizes_.contains(index)) {
+      return MakeCorruptionError(GetPath(index), 0, "the file is missing");
+    }
+    const Result<FileRef> file = file_system_->Open(FormatSegmentName(index), OpenMode::kReadWrite);
+    COFLOW_STORE_TRY(file);
+    const Result<uint64_t> salt = ReadSegmentHeader(**file, GetPath(index), index);
+    COFLOW_STORE_TRY(salt);
+    const uint64_t size = file_sizes_[index];
+    return WritableSegment{index, *salt, std::max(size, options_.min_segment_bytes), size, *file};
+  }
+
+  // The active segment is the last one with a frame. Its entries list the sealed segments.
+  Result<ScanResult> FindActiveSegment() {
+    for (uint64_t index = file_sizes_.rbegin()->first;; --index) {
+      const Result<WritableSegment> segment = OpenSegment(index);
+      COFLOW_STORE_TRY(segment);
+      Result<ScanResult> scan =
+          ScanFrames(*segment, segment->file_size, [&](const InputFrame& frame, uint64_t) {
+            for (const Entry& entry : frame.entries) {
+              if (entry.type == EntryType::kSealedSegment) segment_ends_[entry.number] = entry.size;
+              if (entry.type == EntryType::kRetiredSegment) segment_ends_.erase(entry.number);
+            }
+          });
+      COFLOW_STORE_TRY(scan);
+      log_.last_frame_number = scan->last_frame_number;
+      COFLOW_STORE_TRY(CheckTail(*segment, scan->end));
+      if (scan->end == kSegmentHeaderBytes && index > kFirstSegmentIndex) continue;
+      log_.active_segment = *segment;
+      return scan;
+    }
+  }
+
+  // What follows `end` is a torn write, unless a later frame shows that it had been synced.
+  Result<> CheckTail(const WritableSegment& segment, uint64_t end) {
+    const auto headers = FindFrameHeaders(*segment.file, segment.salt, end, segment.file_size);
+    COFLOW_STORE_TRY(headers);
+    for (const FrameHeader& header : *headers) {
+      if (header.synced_offset > end) {
+        return MakeCorruptionError(
+            GetPath(segment.index), end,
+            fmt::format("invalid frame in data synced up to offset {}", header.synced_offset));
+      }
+      log_.last_frame_number = std::max(log_.last_frame_number, header.number);
+    }
+    return {};
+  }
+
+  void AddSegment(const WritableSegment& segment, uint64_t end) {
+    log_.index.GetSegments()[segment.index] = {
+        std::make_shared<SharedFile>(file_system_, FormatSegmentName(segment.index)),
+        segment.file_size, end};
+  }
+
+  Result<> LoadSegment(uint64_t index, uint64_t end) {
+    const Result<WritableSegment> segment = OpenSegment(index);
+    COFLOW_STORE_TRY(segment);
+    AddSegment(*segment, end);
+    const Result<ScanResult> scan = ScanFrames(
+        *segment, std::min(end, segment->file_size),
+        [&](const InputFrame& frame, uint64_t offset) { ApplyFrame(frame, index, offset); });
+    COFLOW_STORE_TRY(scan);
+    if (scan->end == end) return {};
+    return MakeCorruptionError(GetPath(index), scan->end,
+                               fmt::format("invalid frame in data synced up to offset {}", end));
+  }
+
+  void ApplyFrame(const InputFrame& frame, uint64_t segment_index, uint64_t payload_offset) {
+    for (const Entry& entry : frame.entries) {
+      if (entry.type > EntryType::kDrop) continue;
+      log_.last_sequence = std::max(log_.last_sequence, entry.number);
+      if (entry.type == EntryType::kDrop) {
+        log_.index.DropGroup(entry.group, entry.number, segment_index);
+      } else {
+        log_.index.AddRecord(std::make_shared<LogRecord>(entry, nullptr), segment_index,
+                             payload_offset, frame.header.GetBlockSeed());
+        payload_offset += ComputeStoredSize(entry.size);
+      }
+    }
+  }
+
+  // Frames that are not known to be synced may exist only in the page cache, where a failed sync
+  // may have marked them clean. Writing them again makes the sync cover them.
+  Result<> SyncTail(const ScanResult& scan) {
+    File& file = *log_.active_segment.file;
+    std::vector<std::byte> buffer;
+    for (uint64_t offset = scan.synced_offset; offset < scan.end; offset += buffer.size()) {
+      buffer.resize(std::min(kBlockBytes, scan.end - offset));
+      COFLOW_STORE_TRY(file.Read(offset, buffer));
+      COFLOW_STORE_TRY(file.Write(offset, std::array{Bytes(buffer)}));
+    }
+    COFLOW_STORE_TRY(file.Sync());
+    // The marker is optional, and the disk may be full.
+    if (scan.end > scan.synced_offset + kFrameHeaderBytes) {
+      std::ignore =
+          WriteSyncMarker(file, scan.end, log_.active_segment.salt, ++log_.last_frame_number);
+    }
+    return {};
+  }
+
+  std::shared_ptr<FileSystem> file_system_;
+  const StoreOptions& options_;
+  RecoveredLog log_;
+  std::map<uint64_t, uint64_t> file_sizes_;    // Of all segment files, by index.
+  std::map<uint64_t, uint64_t> segment_ends_;  // Of the segments that are part of the log.
+};
+
+}  // namespace
+
+Result<RecoveredLog> RecoverLog(const std::shared_ptr<FileSystem>& file_system,
+                                const std::vector<FileInfo>& files, const StoreOptions& options) {
+  return Recovery(file_system, options).RecoverFiles(files);
+}
+
+}  // namespace coflow

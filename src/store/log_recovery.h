@@ -1,0 +1,20 @@
+#pragma once
+
+#include "store/log_index.h"
+#include "store/segment_pool.h"
+
+namespace coflow {
+
+struct RecoveredLog {
+  LogIndex index;
+  WritableSegment active_segment;
+  LogSequence last_sequence = 0;
+  uint64_t last_frame_number = 0;
+};
+
+// Rebuilds the index from `files`, or creates an empty log. Everything returned is durable, and
+// unused segments are removed. A corrupt log is left unmodified. Blocking.
+Result<RecoveredLog> RecoverLog(const std::shared_ptr<FileSystem>& file_system,
+                                const std::vector<FileInfo>& files, const StoreOptions& options);
+
+}  // namespace coflow

@@ -1,0 +1,192 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "store/file_system.h"
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+tl::unexpected<Error> MakeSystemError(const char* operation, const std::string& path,
+                                      int number = errno) {
+  ErrorCode code = ErrorCode::kUnavailable;
+  if (number == ENOSPC || number == EDQUOT || number == EFBIG) code = ErrorCode::kResourceExhausted;
+  if (number == ENOENT) code = ErrorCode::kNotFound;
+  if (number == EACCES || number == EPERM) code = ErrorCode::kPermissionDenied;
+  return MakeError(code, "cannot {} {}: {}", operation, path,
+                   std::generic_category().message(number));
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  Result<> Read(uint64_t offset, MutableBytes destination) const override {
+    const uint64_t end = offset + destination.size();
+    while (offset < end) {
+      const ssize_t count =
+          pread(descriptor_, destination.last(end - offset).data(), end - offset, offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return MakeSystemError("read", path_);
+      if (count == 0) {
+        return MakeError(ErrorCode::kDataLoss, "expected {} bytes, {} has {}", end, path_,
+                         GetSize().value_or(0));
+      }
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<> Write(uint64_t offset, std::span<const Bytes> parts) override {
+    std::vector<iovec> vectors;
+    vectors.reserve(parts.size());
+    for (const Bytes part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<std::byte*>(part.data()), part.size()});
+    }
+    for (std::span<iovec> rest = vectors; !rest.empty();) {
+      const ssize_t count =
+          pwritev(descriptor_, rest.data(), std::min<size_t>(rest.size(), IOV_MAX), offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return MakeSystemError("write", path_);
+      offset += count;
+      for (size_t remaining = count; remaining > 0;) {
+        iovec& first = rest.front();
+        const size_t step = std::min(remaining, first.iov_len);
+        first = {static_cast<std::byte*>(first.iov_base) + step, first.iov_len - step};
+        remaining -= step;
+        if (first.iov_len == 0) rest = rest.subspan(1);
+      }
+    }
+    return {};
+  }
+
+  Result<> Sync() override {
+    if (fdatasync(descriptor_) != 0) return MakeSystemError("sync", path_);
+    return {};
+  }
+
+  Result<> Truncate(uint64_t size) override {
+    if (ftruncate(descriptor_, size) != 0) return MakeSystemError("truncate", path_);
+    return {};
+  }
+
+  [[nodiscard]] Result<uint64_t> GetSize() const override {
+    struct stat status {};
+    if (fstat(descriptor_, &status) != 0) return MakeSystemError("stat", path_);
+    return status.st_size;
+  }
+
+  // Without a WAIT flag this does not consume a write-back error, so Sync still reports it.
+  void StartWriteBack(uint64_t offset, uint64_t size) override {
+    if (size > 0) sync_file_range(descriptor_, offset, size, SYNC_FILE_RANGE_WRITE);
+  }
+
+  [[nodiscard]] int GetDescriptor() const override { return descriptor_; }
+
+ private:
+  int descriptor_;
+  std::string path_;
+};
+
+Result<FileRef> OpenPath(const std::string& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
+  if (descriptor < 0) return MakeSystemError("open", path);
+  return std::make_shared<PosixFile>(descriptor, path);
+}
+
+Result<> SyncMetadata(const File& file, const std::string& path) {
+  if (fsync(file.GetDescriptor()) != 0) return MakeSystemError("sync", path);
+  return {};
+}
+
+// Creates `path` and its missing ancestors, durably.
+Result<> CreateDirectory(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  if (errno != ENOENT) return MakeSystemError("access", path);
+  COFLOW_STORE_TRY(CreateDirectory(path.parent_path()));
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return MakeSystemError("create", path);
+  return OpenPath(path.parent_path(), O_RDONLY | O_DIRECTORY).and_then([&](const FileRef& parent) {
+    return SyncMetadata(*parent, path.parent_path());
+  });
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(std::string path, FileRef directory)
+      : path_(std::move(path)), directory_(std::move(directory)) {}
+
+  Result<FileRef> Open(const std::string& name, OpenMode mode) override {
+    const int access_flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR;
+    return OpenPath(GetPath(name),
+                    access_flags | O_NOFOLLOW | (mode == OpenMode::kCreate ? O_CREAT : 0));
+  }
+
+  Result<std::vector<FileInfo>> ListFiles() override {
+    std::vector<FileInfo> files;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      struct stat status {};
+      if (lstat(entry->path().c_str(), &status) != 0) {
+        if (errno == ENOENT) continue;
+        return MakeSystemError("stat", entry->path());
+      }
+      if (!S_ISREG(status.st_mode)) continue;
+      files.push_back({entry->path().filename(), static_cast<uint64_t>(status.st_size)});
+    }
+    if (error) return MakeSystemError("list", path_, error.value());
+    std::ranges::sort(files, {}, &FileInfo::name);
+    return files;
+  }
+
+  Result<> Rename(const std::string& from, const std::string& to) override {
+    const std::string source = GetPath(from);
+    if (rename(source.c_str(), GetPath(to).c_str()) != 0) return MakeSystemError("rename", source);
+    return {};
+  }
+
+  Result<> Remove(const std::string& name) override {
+    const std::string path = GetPath(name);
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeSystemError("remove", path);
+    return {};
+  }
+
+  Result<> SyncDirectory() override { return SyncMetadata(*directory_, path_); }
+
+  [[nodiscard]] std::string GetPath(const std::string& name) const override {
+    return path_ + "/" + name;
+  }
+
+ private:
+  std::string path_;
+  FileRef directory_;  // Holds the lock.
+};
+
+}  // namespace
+
+Result<std::shared_ptr<FileSystem>> OpenPosixFileSystem(const std::string& directory) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(directory, error);
+  if (error) return MakeSystemError("resolve data directory", directory, error.value());
+  COFLOW_STORE_TRY(CreateDirectory(path));
+  const Result<FileRef> file = OpenPath(path, O_RDONLY | O_DIRECTORY);
+  COFLOW_STORE_TRY(file);
+  if (flock((*file)->GetDescriptor(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return MakeSystemError("lock", path);
+    return MakeError(ErrorCode::kUnavailable, "data directory {} is locked by another process",
+                     path.string());
+  }
+  return std::make_shared<PosixFileSystem>(path, *file);
+}
+
+}  // namespace coflow

@@ -1,0 +1,139 @@
+#include "store/segment_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "store/log_format.h"
+#include "store/try.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kMaxSpareCount = 3;
+
+// Extends the file in steps, each written back at once so that no burst delays a commit.
+Result<> PrewriteRange(File& file, uint64_t begin, uint64_t end) {
+  constexpr uint64_t kStepBytes = uint64_t{1} << 20;
+  for (uint64_t offset = begin; offset < end; offset += kStepBytes) {
+    const uint64_t size = std::min(kStepBytes, end - offset);
+    COFLOW_STORE_TRY(WriteZeros(file, offset, offset + size));
+    file.StartWriteBack(offset, size);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string& source,
+                                      const SegmentRequest& request, uint64_t seed) {
+  const std::string name = FormatSegmentName(request.index);
+  const Result<FileRef> opened = file_system.Open(source, OpenMode::kCreate);
+  COFLOW_STORE_TRY(opened);
+  File& file = **opened;
+  const Result<uint64_t> old_size = file.GetSize();
+  COFLOW_STORE_TRY(old_size);
+
+  const uint64_t capacity = std::clamp(*old_size, request.capacity, 2 * request.capacity);
+  if (*old_size > capacity) COFLOW_STORE_TRY(file.Truncate(capacity));
+  uint64_t size = std::clamp(*old_size, ComputeReserveBytes(0), capacity);
+  COFLOW_STORE_TRY(WriteZeros(file, *old_size, size));
+  if (request.should_prewrite) {
+    // On a nearly full disk, the log extends the file as far as it can instead.
+    if (PrewriteRange(file, size, capacity)) {
+      size = capacity;
+    } else {
+      COFLOW_STORE_TRY(file.Truncate(size));
+    }
+  }
+  // The header is durable before the name, so an invalid header under that name is corruption.
+  const uint64_t salt = ComputeChecksum(Encode(seed, request.index));
+  COFLOW_STORE_TRY(WriteSegmentHeader(file, request.index, salt));
+  COFLOW_STORE_TRY(file.Sync());
+  COFLOW_STORE_TRY(file_system.Rename(source, name));
+  COFLOW_STORE_TRY(file_system.SyncDirectory());
+  return file_system.Open(name, OpenMode::kReadWrite).map([&](FileRef renamed) {
+    return WritableSegment{request.index, salt, capacity, size, std::move(renamed)};
+  });
+}
+
+SegmentPool::SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& executor, uint64_t seed,
+                         std::function<void()> on_change)
+    : file_system_(std::move(file_system)),
+      executor_(executor),
+      seed_(seed),
+      on_change_(std::move(on_change)) {}
+
+void SegmentPool::PrepareSegment(const SegmentRequest& request) {
+  if (ready_ || is_preparing_ || has_failed_) return;
+  FileInfo source{kTemporarySegmentName};
+  if (!spares_.empty()) {
+    source = std::move(spares_.back());
+    spares_.pop_back();
+  }
+  is_preparing_ = true;
+  in_flight_bytes_ += source.size;
+  auto segment = std::make_shared<Result<WritableSegment>>();
+  executor_.Submit(
+      Lane::kBlob,
+      {.work =
+           [file_system = file_system_, source, request, seed = seed_, segment] {
+             *segment = CreateSegment(*file_system, source.name, request, seed);
+             if (!*segment) std::ignore = file_system->Remove(source.name);
+           },
+       .completion =
+           [this, source, segment] {
+             is_preparing_ = false;
+             in_flight_bytes_ -= source.size;
+             has_failed_ = !*segment;
+             if (has_failed_) return;
+             ready_ = std::move(**segment);
+             on_change_();
+           },
+       .byte_count =
+           request.should_prewrite ? request.capacity - std::min(request.capacity, source.size) : 0,
+       .sync_count = 2});
+}
+
+WritableSegment SegmentPool::TakeSegment() {
+  return std::exchange(ready_, std::nullopt).value_or(WritableSegment{});
+}
+
+void SegmentPool::RecycleFile(FileInfo file) {
+  if (spares_.size() < kMaxSpareCount) {
+    spares_.push_back(std::move(file));
+  } else {
+    RemoveFile(file);
+  }
+}
+
+// A file that cannot be removed now is removed at the next start.
+void SegmentPool::RemoveFile(const FileInfo& file) {
+  in_flight_bytes_ += file.size;
+  executor_.Submit(Lane::kBlob, {.work = [file_system = file_system_,
+                                          file] { std::ignore = file_system->Remove(file.name); },
+                                 .completion =
+                                     [this, size = file.size] {
+                                       in_flight_bytes_ -= size;
+                                       has_failed_ = false;
+                                       on_change_();
+                                     }});
+}
+
+void SegmentPool::RemoveSparesAbove(uint64_t size) {
+  for (FileInfo& spare : std::exchange(spares_, {})) {
+    if (spare.size > size) {
+      RemoveFile(spare);
+    } else {
+      spares_.push_back(std::move(spare));
+    }
+  }
+}
+
+uint64_t SegmentPool::GetDiskBytes() const {
+  uint64_t total = in_flight_bytes_ + (ready_ ? ready_->file_size : 0);
+  for (const FileInfo& spare : spares_) total += spare.size;
+  return total;
+}
+
+}  // namespace coflow

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <mutex>
+
+#include "store/file_system.h"
+
+namespace coflow {
+
+// A read-only file that payloads refer to. It holds no descriptor until it is pinned. Thread-safe.
+class SharedFile {
+ public:
+  SharedFile(std::shared_ptr<FileSystem> file_system, std::string name)
+      : file_system_(std::move(file_system)), name_(std::move(name)) {}
+
+  Result<FileRef> Open() {
+    const std::lock_guard lock(mutex_);
+    return pinned_file_ ? *pinned_file_ : file_system_->Open(name_, OpenMode::kRead);
+  }
+
+  // Keeps the file open from now on, if it can be opened.
+  Result<FileRef> Pin() {
+    Result<FileRef> file = Open();
+    const std::lock_guard lock(mutex_);
+    if (file && !pinned_file_) pinned_file_ = file;
+    return pinned_file_.value_or(file);
+  }
+
+  // Call before the name is removed or reused: later reads get this file or an error.
+  void Detach() {
+    Result<FileRef> file = Pin();
+    const std::lock_guard lock(mutex_);
+    if (!pinned_file_) pinned_file_ = std::move(file);
+  }
+
+  [[nodiscard]] std::string GetPath() const { return file_system_->GetPath(name_); }
+
+ private:
+  std::shared_ptr<FileSystem> file_system_;
+  std::string name_;
+  std::mutex mutex_;
+  std::optional<Result<FileRef>> pinned_file_;
+};
+
+}  // namespace coflow
