@@ -136,7 +136,7 @@ void BlobStore::FinishDrop(Group group, LogSequence sequence) {
   for (const auto& [name, blob] : dropped.mapped()) {
     if (const auto reader_file = blob.reader_file.lock()) reader_file->Detach();
     // A file that cannot be removed now is removed at the next start.
-    executor_.Submit(Lane::kBlob,
+    executor_.Submit(IoLane::kBlob,
                      {.work =
                           [file_system = file_system_, file_name = FormatBlobName({group, name})] {
                             std::ignore = file_system->Remove(file_name);
@@ -184,7 +184,7 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
   }
   const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
   stream->is_busy = true;
-  executor_.Submit(Lane::kBlob, {.work = [task] { task->result = task->Run(); },
+  executor_.Submit(IoLane::kBlob, {.work = [task] { task->result = task->Run(); },
                                  .completion = [this, stream, task] { FinishWrite(stream, *task); },
                                  .byte_count = task->byte_count,
                                  .sync_count = task->should_sync ? 1U + syncs_directory : 0U});

@@ -8,8 +8,8 @@
 namespace coflow {
 
 // Jobs of one lane run one at a time, in submission order. The lanes are independent.
-enum class Lane : uint8_t { kLog, kBlob };
-inline constexpr int kLaneCount = 2;
+enum class IoLane : uint8_t { kLog, kBlob };
+inline constexpr int kIoLaneCount = 2;
 
 struct Job {
   std::function<void()> work;        // Blocking I/O; may run on any thread.
@@ -25,7 +25,7 @@ struct Job {
 class Executor {
  public:
   virtual ~Executor() = default;
-  virtual void Submit(Lane lane, Job job) = 0;
+  virtual void Submit(IoLane lane, Job job) = 0;
   // Runs `callback` once after `delay`, on the thread that owns the store. An idle store has no
   // timer.
   virtual void StartTimer(Duration delay, std::function<void()> callback) = 0;

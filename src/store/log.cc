@@ -227,7 +227,7 @@ void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
     }
   }
   is_writing_ = true;
-  executor_.Submit(Lane::kLog, {.work = [task] { task->Run(); },
+  executor_.Submit(IoLane::kLog, {.work = [task] { task->Run(); },
                                 .completion = [this, task] { FinishWrite(*task); },
                                 .byte_count = task->GetEnd() - task->frame.offset,
                                 .sync_count = task->should_sync ? 1U : 0U});

@@ -75,7 +75,7 @@ void SegmentPool::PrepareSegment(const SegmentRequest& request) {
   in_flight_bytes_ += source.size;
   auto segment = std::make_shared<Result<WritableSegment>>();
   executor_.Submit(
-      Lane::kBlob,
+      IoLane::kBlob,
       {.work =
            [file_system = file_system_, source, request, seed = seed_, segment] {
              *segment = CreateSegment(*file_system, source.name, request, seed);
@@ -110,7 +110,7 @@ void SegmentPool::RecycleFile(FileInfo file) {
 // A file that cannot be removed now is removed at the next start.
 void SegmentPool::RemoveFile(const FileInfo& file) {
   in_flight_bytes_ += file.size;
-  executor_.Submit(Lane::kBlob, {.work = [file_system = file_system_,
+  executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_,
                                           file] { std::ignore = file_system->Remove(file.name); },
                                  .completion =
                                      [this, size = file.size] {

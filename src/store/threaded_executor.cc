@@ -10,14 +10,14 @@ ThreadedExecutor::ThreadedExecutor(std::function<void()> wake) : wake_(std::move
   const auto start_thread = [this](const char* name, auto body) {
     pthread_setname_np(threads_.emplace_back(body).native_handle(), name);
   };
-  start_thread("store-log", [this] { RunLane(lanes_[static_cast<int>(Lane::kLog)]); });
-  start_thread("store-blob", [this] { RunLane(lanes_[static_cast<int>(Lane::kBlob)]); });
+  start_thread("store-log", [this] { RunLane(lanes_[static_cast<int>(IoLane::kLog)]); });
+  start_thread("store-blob", [this] { RunLane(lanes_[static_cast<int>(IoLane::kBlob)]); });
   start_thread("store-timer", [this] { RunTimers(); });
 }
 
 ThreadedExecutor::~ThreadedExecutor() { Stop(); }
 
-void ThreadedExecutor::Submit(Lane lane, Job job) {
+void ThreadedExecutor::Submit(IoLane lane, Job job) {
   LaneQueue& queue = lanes_[static_cast<int>(lane)];
   {
     const std::lock_guard lock(mutex_);

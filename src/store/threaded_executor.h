@@ -22,7 +22,7 @@ class ThreadedExecutor final : public Executor {
   ThreadedExecutor& operator=(const ThreadedExecutor&) = delete;
   ~ThreadedExecutor() override;
 
-  void Submit(Lane lane, Job job) override;
+  void Submit(IoLane lane, Job job) override;
   void StartTimer(Duration delay, std::function<void()> callback) override;
 
   // Runs finished jobs' completions and expired timers. Returns how many ran.
@@ -42,7 +42,7 @@ class ThreadedExecutor final : public Executor {
 
   std::function<void()> wake_;
   std::mutex mutex_;
-  std::array<LaneQueue, kLaneCount> lanes_;
+  std::array<LaneQueue, kIoLaneCount> lanes_;
   std::multimap<Time, std::function<void()>> timers_;
   std::condition_variable timers_changed_;
   std::vector<Job> finished_;
