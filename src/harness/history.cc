@@ -118,6 +118,8 @@ void RecordForHosts(EventSink& sink, Duration time, EventKind kind, const Fault&
 
 }  // namespace
 
+std::string_view GetName(EventKind kind) { return kEventNames.at(static_cast<size_t>(kind)); }
+
 void EventSink::RecordFault(Duration time, const Fault& fault) {
   RecordForHosts(*this, time, EventKind::kFault, fault);
 }

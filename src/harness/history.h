@@ -30,6 +30,8 @@ enum class EventKind : uint8_t {
   kHeal,
 };
 
+std::string_view GetName(EventKind kind);
+
 enum EventFlag : uint8_t {
   kAtRiskFlag = 1,
   kFinalFlag = 2,  // The last update of a watch, or the last attempt of a read.

@@ -1,0 +1,1 @@
+coflow_add_library(coflow_sim coflow_protocol coflow_client coflow_store coflow_net coflow_harness)

@@ -1,0 +1,29 @@
+// The seeded fault campaign. See docs/simulator.md.
+#pragma once
+
+#include <ostream>
+
+#include "harness/ledger.h"
+
+namespace coflow {
+
+struct SeedReport {
+  uint64_t seed = 0;
+  uint64_t coflow_count = 0;
+  uint64_t complete_count = 0;
+  uint64_t fault_count = 0;
+  uint64_t datagram_count = 0;
+  Duration convergence_max{};
+  Violations violations;
+
+  void Merge(const SeedReport& other);
+};
+
+// Runs GenerateScenario(seed). `log`, if not null, gets the faults, requests, replies and frames.
+SeedReport RunSeed(uint64_t seed, std::ostream* log = nullptr);
+
+// Runs the seeds on `thread_count` threads. `handle_report` is called for each, in seed order.
+void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,
+                 const std::function<void(const SeedReport&)>& handle_report);
+
+}  // namespace coflow

@@ -1,0 +1,55 @@
+#include "sim/cluster.h"
+
+namespace coflow {
+
+SendRequest MakeSendRequest(const CoflowSpec& spec, FlowId flow_id, const FlowContent& content,
+                            HostId receiver) {
+  // A shuffle's flows are files, and a query's are in memory.
+  return {spec, flow_id, receiver, content.ComputeChecksum(),
+          content.MakePayload(/*is_on_disk=*/IsBulk(spec))};
+}
+
+SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
+    : options_(std::move(options)),
+      fabric_(queue_, options_.host_count, options_.fabric, options_.seed) {
+  options_.node.membership = std::make_shared<Membership>(
+      Membership{std::vector(options_.host_count, options_.fabric.link_mbps)});
+  options_.node.mtu = options_.fabric.mtu;
+  options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
+  for (size_t host = 0; host < options_.host_count; ++host) {
+    hosts_.emplace_back(static_cast<HostId>(host), options_, queue_, fabric_);
+  }
+  policy_ = options_.create_policy ? options_.create_policy(*this) : CreateDeadlinePolicy();
+  for (SimulatedHost& host : hosts_) {
+    host.policy_ = policy_.get();
+    if (!host.Start()) std::abort();  // An empty disk always opens.
+  }
+}
+
+NodeMetrics SimulatedCluster::SumMetrics() const {
+  NodeMetrics sum;
+  for (const SimulatedHost& host : hosts_) {
+    const NodeMetrics metrics = host.GetMetrics();
+#define COFLOW_ADD_METRIC(name, help) sum.name += metrics.name;
+    COFLOW_NODE_COUNTERS(COFLOW_ADD_METRIC)
+    COFLOW_NODE_GAUGES(COFLOW_ADD_METRIC)
+#undef COFLOW_ADD_METRIC
+  }
+  return sum;
+}
+
+void SimulatedCluster::RunFor(Duration duration) {
+  const Time limit = GetTime() + duration;
+  while (queue_.RunNext(limit)) {
+  }
+}
+
+bool SimulatedCluster::RunUntil(const std::function<bool()>& condition, Duration timeout) {
+  const Time limit = GetTime() + timeout;
+  while (!condition()) {
+    if (!queue_.RunNext(limit)) return condition();
+  }
+  return true;
+}
+
+}  // namespace coflow

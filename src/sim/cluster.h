@@ -1,0 +1,52 @@
+// A deterministic cluster in virtual time. See docs/simulator.md.
+//
+//   SimulatedCluster cluster({.host_count = 3});
+//   const std::vector<ExpectedFlow> flows{{.id = 7}};
+//   const auto spec = *cluster.GetHost(0).CreateSpec({.id = 1, .timeout = 50ms, .flows = flows});
+//   const auto watch = cluster.GetHost(0).Submit(OpenRequest{spec, flows, /*watch=*/true});
+//   cluster.GetHost(1).Submit(MakeSendRequest(spec, 7, FlowContent{.size = 5000}));
+//   cluster.RunUntilFinished(*watch);
+#pragma once
+
+#include "harness/content.h"
+#include "sim/host.h"
+
+namespace coflow {
+
+SendRequest MakeSendRequest(const CoflowSpec& spec, FlowId flow_id, const FlowContent& content,
+                            HostId receiver = kUnknownHost);
+
+class SimulatedCluster {
+ public:
+  static constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
+
+  // Starts every host.
+  explicit SimulatedCluster(SimulatedClusterOptions options);
+  SimulatedCluster(const SimulatedCluster&) = delete;
+  SimulatedCluster& operator=(const SimulatedCluster&) = delete;
+
+  [[nodiscard]] const SimulatedClusterOptions& GetOptions() const { return options_; }
+  // Simulated time, which starts at zero and which no host can read.
+  [[nodiscard]] Time GetTime() const { return queue_.GetTime(); }
+  EventQueue& GetQueue() { return queue_; }
+  Fabric& GetFabric() { return fabric_; }
+  SimulatedHost& GetHost(HostId host) { return hosts_.at(host); }
+  // The sum of each metric over all hosts.
+  [[nodiscard]] NodeMetrics SumMetrics() const;
+
+  void RunFor(Duration duration);
+  // Tests `condition` after each event. Returns false if `timeout` passes first.
+  bool RunUntil(const std::function<bool()>& condition, Duration timeout = kDefaultTimeout);
+  bool RunUntilFinished(const ReplyLog& log, Duration timeout = kDefaultTimeout) {
+    return RunUntil([&] { return log.is_finished; }, timeout);
+  }
+
+ private:
+  SimulatedClusterOptions options_;
+  EventQueue queue_;
+  Fabric fabric_;
+  std::unique_ptr<Policy> policy_;
+  std::deque<SimulatedHost> hosts_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,183 @@
+#include "sim/fabric.h"
+
+#include <algorithm>
+
+#include "harness/random.h"
+
+namespace coflow {
+namespace {
+
+// An event's argument is an aligned pointer, with the event type in its low bits.
+constexpr uint64_t kEventTypeMask = 3;
+
+bool Enqueue(Port<SimulatedDatagram*>& port, Time now, SimulatedDatagram* datagram) {
+  return port.Enqueue(now, ConvertQueueToDscp(datagram->queue), datagram->size + kEnvelopeBytes,
+                      &*datagram);
+}
+
+}  // namespace
+
+Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed)
+    : queue_(queue), options_(options) {
+  links_.reserve(host_count);
+  for (size_t host = 0; host < host_count; ++host) {
+    links_.push_back({Port<SimulatedDatagram*>({options.link_mbps, options.egress_buffer_bytes}),
+                      Port<SimulatedDatagram*>({options.link_mbps, options.port_buffer_bytes}),
+                      ImpairmentModel(HashValues(seed, host))});
+  }
+}
+
+SimulatedDatagram* Fabric::Allocate() {
+  if (free_datagrams_.empty()) {
+    SimulatedDatagram& datagram = datagrams_.emplace_back();
+    datagram.buffer.resize(options_.mtu - kIpUdpBytes - kEnvelopeBytes);
+    return &datagram;
+  }
+  SimulatedDatagram* datagram = free_datagrams_.back();
+  free_datagrams_.pop_back();
+  return datagram;
+}
+
+SimulatedDatagram* Fabric::Copy(const SimulatedDatagram& datagram) {
+  SimulatedDatagram* copy = Allocate();
+  const size_t capacity = copy->buffer.size();
+  *copy = datagram;
+  copy->buffer.resize(std::max(capacity, copy->buffer.size()));
+  return copy;
+}
+
+void Fabric::Send(SimulatedDatagram* datagram) {
+  ++(datagram->has_payload ? counters_.data_datagrams : counters_.control_datagrams);
+  if (filter_ && !filter_(*datagram)) {
+    Free(datagram);
+    return;
+  }
+  Link& link = links_[datagram->source];
+  AdvanceEgress(link);
+  const bool was_idle = link.egress.IsIdle();
+  if (!Enqueue(link.egress, queue_.GetTime(), datagram)) {
+    ++counters_.socket_drops;
+    Free(datagram);
+  } else if (was_idle) {
+    Propagate(link);
+  } else {
+    ScheduleEgress(link);
+  }
+}
+
+void Fabric::Inject(Time time, const SimulatedDatagram& datagram) {
+  ScheduleEvent(time, kSwitchArrival, Copy(datagram));
+}
+
+void Fabric::ChargeControlDatagram(HostId source, HostId destination, size_t plaintext_size) {
+  if (source == destination) return;
+  SimulatedDatagram* datagram = Allocate();
+  datagram->source = source;
+  datagram->destination = destination;
+  datagram->boot_id = 0;
+  datagram->queue = kQueueCount - 1;
+  datagram->has_payload = false;
+  datagram->size = static_cast<uint32_t>(std::min(plaintext_size, datagram->buffer.size()));
+  Send(datagram);
+}
+
+void Fabric::AdvanceEgress(Link& link) {
+  while (link.egress.GetNextDeparture() <= queue_.GetTime()) {
+    link.egress.Dequeue();
+    if (!link.egress.IsIdle()) Propagate(link);
+  }
+}
+
+void Fabric::ScheduleEgress(Link& link) {
+  if (link.has_egress_event || !link.egress.HasWaiting()) return;
+  link.has_egress_event = true;
+  ScheduleEvent(link.egress.GetNextDeparture(), kEgressDeparture, &link);
+}
+
+// A transmission is never preempted, so its arrival is scheduled when it starts. The egress port
+// then needs an event only while datagrams wait.
+void Fabric::Propagate(Link& link) {
+  SimulatedDatagram* datagram = link.egress.GetCurrent();
+  const Time arrival = link.egress.GetNextDeparture() + options_.rtt / 2;
+  const ImpairmentVerdict verdict =
+      link.impairments.JudgeOutgoing(datagram->destination, datagram->size + kEnvelopeBytes);
+  if (verdict.copy_count == 0) {
+    Free(datagram);
+    return;
+  }
+  if (verdict.copy_count == 2) Inject(arrival + verdict.delays[1], *datagram);
+  if (verdict.corrupted_bit) datagram->boot_id = 0;  // The envelope fails to authenticate.
+  ScheduleEvent(arrival + verdict.delays[0], kSwitchArrival, datagram);
+}
+
+void Fabric::EnqueueAtSwitch(SimulatedDatagram* datagram) {
+  Link& link = links_[datagram->destination];
+  const bool was_idle = link.ingress.IsIdle();
+  if (link.impairments.IsSourceBlocked(datagram->source)) {
+    Free(datagram);
+  } else if (!Enqueue(link.ingress, queue_.GetTime(), datagram)) {
+    ++counters_.port_drops;
+    Free(datagram);
+  } else if (was_idle) {
+    ScheduleEvent(link.ingress.GetNextDeparture(), kIngressDeparture, &link);
+  }
+}
+
+void Fabric::Deliver(Link& link) {
+  SimulatedDatagram* datagram = link.ingress.Dequeue();
+  if (!link.ingress.IsIdle()) {
+    ScheduleEvent(link.ingress.GetNextDeparture(), kIngressDeparture, &link);
+  }
+  if (datagram->boot_id == 0) {
+    Free(datagram);
+  } else {
+    link.receiver->Receive(datagram);
+  }
+}
+
+void Fabric::ScheduleEvent(Time time, EventType type, void* target) {
+  queue_.Schedule(time, *this, reinterpret_cast<uintptr_t>(target) | type);
+}
+
+void Fabric::HandleEvent(uint64_t argument) {
+  void* target = reinterpret_cast<void*>(argument & ~kEventTypeMask);
+  const uint64_t type = argument & kEventTypeMask;
+  if (type == kSwitchArrival) {
+    EnqueueAtSwitch(static_cast<SimulatedDatagram*>(target));
+  } else if (type == kIngressDeparture) {
+    Deliver(*static_cast<Link*>(target));
+  } else {
+    Link& link = *static_cast<Link*>(target);
+    link.has_egress_event = false;
+    AdvanceEgress(link);
+    ScheduleEgress(link);
+  }
+}
+
+void Fabric::Partition(const std::vector<HostId>& hosts, PartitionDirection direction,
+                       std::vector<HostId> other_hosts) {
+  if (other_hosts.empty()) {
+    for (size_t host = 0; host < links_.size(); ++host) {
+      if (std::ranges::find(hosts, host) == hosts.end()) other_hosts.push_back(host);
+    }
+  }
+  for (const HostId host : hosts) {
+    Impairments impairments = GetImpairments(host);
+    impairments.blocked_destinations.clear();
+    impairments.blocked_sources.clear();
+    if (direction != PartitionDirection::kInbound) impairments.blocked_destinations = other_hosts;
+    if (direction != PartitionDirection::kOutbound) impairments.blocked_sources = other_hosts;
+    SetImpairments(host, std::move(impairments));
+  }
+}
+
+void Fabric::HealPartitions() {
+  for (Link& link : links_) {
+    Impairments impairments = link.impairments.GetImpairments();
+    impairments.blocked_destinations.clear();
+    impairments.blocked_sources.clear();
+    link.impairments.SetImpairments(std::move(impairments));
+  }
+}
+
+}  // namespace coflow

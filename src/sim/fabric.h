@@ -1,0 +1,115 @@
+// The simulated network: each host's egress port, a fixed delay, and the switch port that faces
+// the destination.
+#pragma once
+
+#include <deque>
+
+#include "base/payload.h"
+#include "net/impairments.h"
+#include "net/port.h"
+#include "sim/event_queue.h"
+
+namespace coflow {
+
+struct FabricOptions {
+  double link_mbps = 100;
+  Duration rtt = std::chrono::microseconds(50);  // Without serialization and queueing.
+  uint64_t port_buffer_bytes = kDefaultPortBufferBytes;
+  uint64_t egress_buffer_bytes = 4 << 20;
+  uint32_t mtu = 1500;
+};
+
+struct SimulatedDatagram {
+  HostId source = 0;
+  HostId destination = 0;
+  BootId boot_id = 0;  // 0: the datagram occupies the links, and the destination discards it.
+  uint8_t queue = 0;
+  bool has_payload = false;
+  uint32_t size = 0;
+  std::vector<std::byte> buffer;
+
+  [[nodiscard]] Bytes GetPlaintext() const { return Bytes(buffer).first(size); }
+};
+
+struct FabricCounters {
+  uint64_t data_datagrams = 0;
+  uint64_t control_datagrams = 0;
+  uint64_t port_drops = 0;
+  uint64_t socket_drops = 0;
+};
+
+class DatagramReceiver {
+ public:
+  // Takes `datagram`, and later returns it with Fabric::Free.
+  virtual void Receive(SimulatedDatagram* datagram) = 0;
+
+ protected:
+  ~DatagramReceiver() = default;
+};
+
+enum class PartitionDirection : uint8_t { kBoth, kOutbound, kInbound };
+
+class Fabric final : private EventHandler {
+ public:
+  // Sees each datagram as its host sends it; returns false to drop it.
+  using Filter = std::function<bool(const SimulatedDatagram&)>;
+
+  Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed);
+
+  void Attach(HostId host, DatagramReceiver& receiver) { links_[host].receiver = &receiver; }
+  // A pooled datagram whose buffer holds the largest plaintext.
+  SimulatedDatagram* Allocate();
+  void Free(SimulatedDatagram* datagram) { free_datagrams_.push_back(datagram); }
+  // Takes `datagram`, which came from Allocate.
+  void Send(SimulatedDatagram* datagram);
+
+  // Puts a copy of `datagram` on the destination's port at `time`: a delayed or replayed datagram.
+  void Inject(Time time, const SimulatedDatagram& datagram);
+  // Sends a control datagram that only occupies the links, for a policy's coordination.
+  void ChargeControlDatagram(HostId source, HostId destination, size_t plaintext_size);
+
+  void SetFilter(Filter filter) { filter_ = std::move(filter); }
+  [[nodiscard]] const Impairments& GetImpairments(HostId host) const {
+    return links_[host].impairments.GetImpairments();
+  }
+  void SetImpairments(HostId host, Impairments impairments) {
+    links_[host].impairments.SetImpairments(std::move(impairments));
+  }
+  // Cuts `hosts` off from `other_hosts`, or from all the rest if that is empty. It replaces an
+  // earlier partition of the same hosts.
+  void Partition(const std::vector<HostId>& hosts,
+                 PartitionDirection direction = PartitionDirection::kBoth,
+                 std::vector<HostId> other_hosts = {});
+  void HealPartitions();
+
+  FabricCounters& GetCounters() { return counters_; }
+
+ private:
+  enum EventType : uint8_t { kEgressDeparture, kSwitchArrival, kIngressDeparture };
+  struct Link {
+    Port<SimulatedDatagram*> egress;
+    Port<SimulatedDatagram*> ingress;
+    ImpairmentModel impairments;
+    DatagramReceiver* receiver = nullptr;
+    bool has_egress_event = false;
+  };
+
+  void HandleEvent(uint64_t argument) override;
+  void ScheduleEvent(Time time, EventType type, void* target);
+  SimulatedDatagram* Copy(const SimulatedDatagram& datagram);
+  void AdvanceEgress(Link& link);
+  void ScheduleEgress(Link& link);
+  void Propagate(Link& link);
+  void EnqueueAtSwitch(SimulatedDatagram* datagram);
+  void Deliver(Link& link);
+
+  EventQueue& queue_;
+  FabricOptions options_;
+  std::vector<Link> links_;
+  std::deque<SimulatedDatagram> datagrams_;
+  std::vector<SimulatedDatagram*> free_datagrams_;
+  Filter filter_;
+  FabricCounters counters_;
+};
+
+}  // namespace coflow

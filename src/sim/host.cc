@@ -1,0 +1,259 @@
+#include "sim/host.h"
+
+#include "sim/timing_store.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kMinInitialClock = std::chrono::seconds(1);
+constexpr Duration kMaxInitialClock = std::chrono::hours(24);
+
+uint64_t GetWireBytes(const SimulatedDatagram& datagram) {
+  return datagram.size + kEnvelopeBytes + kFramingBytes;
+}
+
+}  // namespace
+
+SimulatedHost::SimulatedHost(HostId id, const SimulatedClusterOptions& options, EventQueue& queue,
+                             Fabric& fabric)
+    : id_(id),
+      options_(options),
+      queue_(queue),
+      fabric_(fabric),
+      wake_alarm_(queue, [this] { RunDaemon(); }),
+      node_alarm_(queue, [this] { RunDaemon(); }),
+      disk_(queue, options.disk, [this] { Wake(); }),
+      client_alarm_(queue, [this] { RunClient(); }) {
+  fabric.Attach(id, *this);
+  ResetClock();
+}
+
+uint64_t SimulatedHost::DrawRandom() { return HashValues(options_.seed, id_, ++random_counter_); }
+
+void SimulatedHost::ResetClock() {
+  clock_id_ = DrawRandom() | 1;
+  Sampler sampler(clock_id_);
+  clock_skew_ = sampler.DrawUniform(-1, 1) * options_.max_clock_skew;
+  // Log-uniform, so that a reboot often moves the clock backward.
+  const Duration initial(static_cast<int64_t>(
+      sampler.DrawLogUniform(kMinInitialClock.count(), kMaxInitialClock.count())));
+  clock_offset_ += Time(initial) - GetLocalTime();
+}
+
+Time SimulatedHost::ConvertToLocalTime(Time simulated_time) const {
+  const auto drift = static_cast<double>(simulated_time.time_since_epoch().count()) * clock_skew_;
+  return simulated_time + clock_offset_ + Duration(static_cast<int64_t>(drift));
+}
+
+Time SimulatedHost::ConvertToSimulatedTime(Time local_time) const {
+  if (local_time == kNever) return kNever;
+  Time time = local_time - clock_offset_;
+  if (clock_skew_ == 0) return time;
+  const auto elapsed = static_cast<double>(time.time_since_epoch().count());
+  time -= Duration(static_cast<int64_t>(elapsed * clock_skew_ / (1 + clock_skew_)) + 2);
+  while (ConvertToLocalTime(time) < local_time) time += Duration(1);
+  return time;
+}
+
+Result<CoflowSpec> SimulatedHost::CreateSpec(const CoflowOptions& options) const {
+  return BuildSpec(options, {id_, boot_id_, uid_}, GetLocalTime());
+}
+
+void SimulatedHost::Submit(Request request, ReplyHandler handler) {
+  session_->Submit(GetLocalTime(), std::move(request), std::move(handler));
+  client_alarm_.SetIfEarlier(session_->HasDeliveries()
+                                 ? queue_.GetTime()
+                                 : ConvertToSimulatedTime(session_->GetNextTimeout()));
+}
+
+std::shared_ptr<const ReplyLog> SimulatedHost::Submit(Request request) {
+  auto log = std::make_shared<ReplyLog>();
+  const std::optional watched_spec =
+      IsWatch(request) ? std::optional(*FindSpec(request)) : std::nullopt;
+  Submit(std::move(request), [this, log, watched_spec](Reply reply) {
+    const auto* update = std::get_if<StatusUpdate>(&reply);
+    log->is_finished = !watched_spec || update == nullptr || IsFinalUpdate(*watched_spec, *update);
+    log->replies.push_back(std::move(reply));
+    log->times.push_back(queue_.GetTime());
+  });
+  return log;
+}
+
+void SimulatedHost::StopClient() {
+  if (!session_) return;
+  session_.reset();
+  if (node_) {
+    pending_requests_.push_back({.handle = {client_id_, 0}});
+    Wake();
+  }
+  ++client_id_;
+}
+
+void SimulatedHost::StartClient() {
+  if (session_) return;
+  session_ = std::make_unique<ClientSession>(SessionOptions{.host = id_},
+                                             static_cast<SessionTransport&>(*this));
+  if (node_) session_->HandleConnect(GetLocalTime());
+}
+
+void SimulatedHost::Kill() {
+  if (!node_) return;
+  earlier_counters_ = GetMetrics();
+  node_.reset();
+  // The process dies at a random point of the I/O in progress.
+  if (options_.store_kind == StoreKind::kDisk) {
+    file_system_->FailAfterOperations(DrawRandom() % 6);
+    disk_.RunCurrentWork();
+    file_system_->FailAfterOperations(MemoryFileSystem::kUnlimited);
+  }
+  store_.reset();
+  disk_.Reset();
+  is_paused_ = false;
+  for (SimulatedDatagram* datagram : socket_buffer_) fabric_.Free(datagram);
+  socket_buffer_.clear();
+  socket_buffer_bytes_ = 0;
+  pending_requests_.clear();
+  if (session_) {
+    session_->HandleDisconnect(GetLocalTime());
+    client_alarm_.Set(queue_.GetTime());
+  }
+}
+
+void SimulatedHost::LosePower() {
+  Kill();
+  StopClient();
+  file_system_->LosePower(DrawRandom());
+  ResetClock();
+  is_powered_off_ = true;
+}
+
+Result<> SimulatedHost::Start() {
+  if (node_) return {};
+  NodeOptions node_options = options_.node;
+  node_options.host = id_;
+  node_options.boot_id = DrawRandom() | 1;
+  node_options.clock_id = clock_id_;
+  node_options.greet_peers = boot_id_ != 0;
+  if (options_.store_kind == StoreKind::kTiming) {
+    store_ = std::make_unique<TimingStore>(disk_);
+  } else {
+    StoreOptions store_options = options_.store;
+    store_options.seed = node_options.boot_id;
+    auto store = OpenStore(file_system_, disk_, store_options);
+    if (!store) {
+      disk_.Reset();
+      return tl::unexpected(store.error());
+    }
+    store_ = std::move(*store);
+  }
+  boot_id_ = node_options.boot_id;
+  node_ = std::make_unique<Node>(std::move(node_options), static_cast<Environment&>(*this), *store_,
+                                 *policy_, GetLocalTime());
+  if (std::exchange(is_powered_off_, false)) StartClient();
+  if (session_) session_->HandleConnect(GetLocalTime());
+  Wake();
+  return {};
+}
+
+void SimulatedHost::Resume() {
+  is_paused_ = false;
+  Wake();
+}
+
+void SimulatedHost::Wake() { wake_alarm_.SetIfEarlier(next_poll_time_); }
+
+NodeMetrics SimulatedHost::GetMetrics() const {
+  NodeMetrics metrics = node_ ? node_->GetMetrics() : NodeMetrics{};
+#define COFLOW_ADD_COUNTER(name, help) metrics.name += earlier_counters_.name;
+  COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)
+#undef COFLOW_ADD_COUNTER
+  return metrics;
+}
+
+const DiskStore* SimulatedHost::GetDiskStore() const {
+  return dynamic_cast<const DiskStore*>(store_.get());
+}
+
+void SimulatedHost::RunDaemon() {
+  if (!node_ || is_paused_) return;
+  if (queue_.GetTime() < next_poll_time_) {
+    Wake();
+    return;
+  }
+  wake_alarm_.Set(kNever);
+  next_poll_time_ = queue_.GetTime() + std::max(options_.poll_interval, Duration(1));
+  const Time now = GetLocalTime();
+  disk_.RunCompletions();
+  for (PendingRequest& pending : pending_requests_) {
+    if (pending.request) {
+      node_->HandleRequest(now, pending.handle, pending.uid, std::move(*pending.request));
+    } else {
+      node_->HandleDisconnect(pending.handle.client);
+    }
+  }
+  pending_requests_.clear();
+  for (SimulatedDatagram* datagram : socket_buffer_) {
+    node_->HandleDatagram(now, datagram->source, datagram->boot_id, datagram->GetPlaintext());
+    fabric_.Free(datagram);
+  }
+  socket_buffer_.clear();
+  socket_buffer_bytes_ = 0;
+  node_alarm_.Set(ConvertToSimulatedTime(std::max(now, node_->Poll(now))));
+  if (std::exchange(has_new_replies_, false)) RunClient();
+}
+
+void SimulatedHost::RunClient() {
+  if (!session_) return;
+  session_->Poll(GetLocalTime());
+  session_->RunHandlers();
+  client_alarm_.Set(ConvertToSimulatedTime(session_->GetNextTimeout()));
+}
+
+void SimulatedHost::Receive(SimulatedDatagram* datagram) {
+  if (!node_ ||
+      socket_buffer_bytes_ + GetWireBytes(*datagram) > options_.node.socket_buffer_bytes) {
+    fabric_.GetCounters().socket_drops += node_ && !is_paused_;
+    fabric_.Free(datagram);
+    return;
+  }
+  socket_buffer_.push_back(datagram);
+  socket_buffer_bytes_ += GetWireBytes(*datagram);
+  RunDaemon();
+}
+
+MutableBytes SimulatedHost::ReserveDatagram() {
+  if (reserved_datagram_ == nullptr) reserved_datagram_ = fabric_.Allocate();
+  return reserved_datagram_->buffer;
+}
+
+void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
+  SimulatedDatagram* datagram = std::exchange(reserved_datagram_, nullptr);
+  datagram->source = id_;
+  datagram->destination = header.peer;
+  datagram->boot_id = boot_id_;
+  datagram->queue = header.queue;
+  datagram->has_payload = header.has_payload;
+  datagram->size = static_cast<uint32_t>(size);
+  fabric_.Send(datagram);
+}
+
+void SimulatedHost::SendReply(RequestHandle handle, Reply reply) {
+  if (!session_ || handle.client != client_id_) return;
+  session_->HandleReply(GetLocalTime(), handle.request_id, std::move(reply));
+  has_new_replies_ = true;
+}
+
+void SimulatedHost::RecordStamp(const CoflowSpec& spec, StampEvent event) {
+  if (options_.on_stamp) options_.on_stamp(queue_.GetTime(), id_, spec, event);
+}
+
+void SimulatedHost::LogWarning(std::string_view message) {
+  if (options_.on_warning) options_.on_warning(queue_.GetTime(), id_, message);
+}
+
+void SimulatedHost::SendRequest(uint64_t request_id, const Request& request) {
+  pending_requests_.push_back({{client_id_, request_id}, uid_, request});
+  Wake();
+}
+
+}  // namespace coflow

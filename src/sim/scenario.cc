@@ -1,0 +1,217 @@
+#include "sim/scenario.h"
+
+#include <algorithm>
+#include <set>
+
+#include "harness/random.h"
+
+namespace coflow {
+namespace {
+
+using namespace std::chrono_literals;
+using Action = ScriptedStep::Action;
+
+constexpr Duration kArrivalPeriod = 3s;
+constexpr int kTraceCoflowCount = 24;
+constexpr int kScriptedCoflowCount = 24;
+// A coflow that starts this long after the last heal must complete.
+constexpr Duration kRecoveryTime = 1500ms;
+
+class ScenarioGenerator {
+ public:
+  explicit ScenarioGenerator(uint64_t seed) : seed_(seed), sampler_(HashValues(seed, 0)) {}
+
+  Scenario Generate() {
+    DrawCluster();
+    scenario_.trace.host_count = scenario_.cluster.host_count;
+    for (int index = 0; index < kTraceCoflowCount; ++index) {
+      const Duration start = index == 0 ? kArrivalPeriod : DrawStart();
+      const Duration timeout = DrawTimeout();
+      scenario_.trace.AddCoflow(start, timeout, 1 + sampler_.DrawIndex(3), DrawFlows(timeout));
+    }
+    scenario_.trace.Normalize();
+    DrawFaults();
+    for (int index = 0; index < kScriptedCoflowCount; ++index) DrawScriptedCoflow();
+    AddRecoveryCoflow();
+    return std::move(scenario_);
+  }
+
+ private:
+  bool DrawChance(double probability) { return sampler_.DrawUniform() < probability; }
+  HostId DrawHost() { return sampler_.DrawIndex(scenario_.cluster.host_count); }
+  Duration DrawDuration(Duration low, Duration high) {
+    return Duration(std::llround(sampler_.DrawLogUniform(low.count(), high.count())));
+  }
+  Duration DrawStart() { return Duration(sampler_.DrawIndex(kArrivalPeriod.count())); }
+  Duration DrawTimeout() {
+    return DrawChance(0.2) ? DrawDuration(1100ms, 8s) : DrawDuration(10ms, 600ms);
+  }
+
+  void DrawCluster() {
+    SimulatedClusterOptions& cluster = scenario_.cluster;
+    cluster.seed = seed_;
+    cluster.host_count = 3 + sampler_.DrawIndex(8);
+    cluster.fabric.link_mbps = std::array{20, 100, 100, 1000}[sampler_.DrawIndex(4)];
+    cluster.fabric.rtt = DrawDuration(50us, 3ms);
+    cluster.fabric.port_buffer_bytes = DrawChance(0.3) ? 32 << 10 : 128 << 10;
+    cluster.disk.sync_latency = DrawDuration(100us, 4ms);
+    cluster.max_clock_skew = DrawChance(0.5) ? 100e-6 : 0;
+    cluster.store.cache_bytes = DrawChance(0.5) ? 64 << 10 : 64 << 20;
+    cluster.store.max_segment_bytes = 1 << 20;
+    cluster.node.copy_retention = 300s;
+    if (DrawChance(0.2)) cluster.node.memory_quota_bytes = 4 << 20;
+    if (DrawChance(0.5)) scenario_.replay_share = sampler_.DrawLogUniform(0.002, 0.2);
+  }
+
+  std::vector<TraceFlow> DrawFlows(Duration timeout) {
+    const auto host_count = static_cast<HostId>(scenario_.cluster.host_count);
+    const HostId center = DrawHost();
+    const uint64_t shape = sampler_.DrawIndex(6);
+    const uint64_t width = 1 + sampler_.DrawIndex(DrawChance(0.1) ? 60 : 12);
+    const uint64_t side = 2 + width % 3;
+    const uint64_t flow_count = shape == 2 ? side * side : width;
+    const double max_total_bytes = timeout > kBulkTimeout ? 6e6 : DrawChance(0.2) ? 2e6 : 3e5;
+    const double mean_bytes = sampler_.DrawLogUniform(max_total_bytes / 300, max_total_bytes) /
+                              static_cast<double>(flow_count);
+    const bool has_stragglers = DrawChance(0.3);
+    std::vector<TraceFlow> flows(flow_count);
+    for (uint64_t index = 0; index < flow_count; ++index) {
+      const HostId other = DrawHost();
+      const std::array<std::pair<uint64_t, uint64_t>, 6> pairs{{
+          {other, center},                                 // Fan-in.
+          {center, other},                                 // One-to-many.
+          {center + index / side, center + index % side},  // All-to-all.
+          {center + 2 * index, center + 2 * index + 1},    // Pairs.
+          {center, center},                                // Within one host.
+          {center + 1 + index % (host_count - 1), center},
+      }};
+      TraceFlow& flow = flows[index];
+      flow.sender = pairs[shape].first % host_count;
+      flow.receiver = pairs[shape].second % host_count;
+      flow.bytes = DrawChance(0.1) ? 0 : std::llround(mean_bytes * sampler_.DrawLogNormal(0.7));
+      if (has_stragglers && DrawChance(0.3)) flow.ready_us = DrawDuration(10us, timeout) / 1us;
+    }
+    return flows;
+  }
+
+  void DrawFaults() {
+    FaultScheduleOptions options{.seed = seed_, .mean_interval = DrawDuration(40ms, 600ms)};
+    options.max_duration = DrawDuration(50ms, 2s);
+    const double kind_share = DrawChance(0.3) ? 1 : 0.3;
+    for (int kind = 0; kind < kFaultKindCount; ++kind) {
+      if (DrawChance(kind_share)) options.kinds.push_back(static_cast<FaultKind>(kind));
+    }
+    scenario_.faults = GenerateFaults(scenario_.trace, options);
+    std::optional<HostId> disk_victim;
+    for (Fault& fault : scenario_.faults) {
+      // The fault model allows the total loss of one host.
+      if (LosesDisk(fault.kind) && !disk_victim) disk_victim = fault.hosts.front();
+      if (LosesDisk(fault.kind) && fault.hosts.front() != disk_victim) {
+        fault.kind = FaultKind::kPowerLoss;
+      }
+      if (IsPartition(fault.kind) && DrawChance(0.5)) AimPartition(fault);
+      scenario_.last_heal = std::max(scenario_.last_heal, fault.start + fault.duration);
+    }
+  }
+
+  // Cuts off half of the senders, or the lead, of the coflow that started last.
+  void AimPartition(Fault& fault) {
+    const Trace& trace = scenario_.trace;
+    CoflowIndex index = 0;
+    while (index + 1 < trace.coflows.size() && trace.coflows[index + 1].start < fault.start) {
+      ++index;
+    }
+    std::set<HostId> senders;
+    for (const TraceFlow& flow : trace.GetFlows(index)) senders.insert(flow.sender);
+    if (senders.size() < 2 || DrawChance(0.5)) {
+      fault.hosts = {trace.coflows[index].lead};
+    } else {
+      fault.hosts.assign(senders.begin(), std::next(senders.begin(), senders.size() / 2));
+    }
+  }
+
+  ScriptedCoflow& AddScriptedCoflow(Duration start, Duration timeout) {
+    const CoflowId id = kFirstScriptedId + scenario_.scripted_coflows.size();
+    return scenario_.scripted_coflows.emplace_back(
+        ScriptedCoflow{.options = {.id = id, .timeout = timeout}, .start = start});
+  }
+
+  FlowContent DrawContent(uint64_t size) { return {sampler_.DrawIndex(kContentPeriod), size}; }
+
+  void DrawScriptedCoflow() {
+    const Duration timeout = DrawTimeout();
+    // Half of them start shortly before a fault or its end.
+    Duration start = DrawStart();
+    if (!scenario_.faults.empty() && DrawChance(0.5)) {
+      const Fault& fault = scenario_.faults[sampler_.DrawIndex(scenario_.faults.size())];
+      const Duration edge = fault.start + (DrawChance(0.7) ? 0s : fault.duration);
+      start = std::max<Duration>(0s, edge - DrawDuration(100us, 100ms));
+    }
+    ScriptedCoflow& coflow = AddScriptedCoflow(start, timeout);
+    const std::vector<TraceFlow> flows = DrawFlows(timeout);
+    coflow.lead = DrawChance(0.5) ? flows.front().receiver : DrawHost();
+    coflow.options.finish_late = DrawChance(0.25);
+    coflow.release_delay = DrawDuration(100us, 3s);
+    auto add_step = [&](Action action, HostId host, Duration max_delay, double delay_probability) {
+      const Duration delay = DrawChance(delay_probability) ? DrawDuration(50us, max_delay) : 0s;
+      coflow.steps.push_back({.action = action, .host = host, .delay = delay});
+    };
+    add_step(Action::kOpen, coflow.lead, timeout * 3 / 2, 0.3);
+
+    const bool has_extra_attempts = DrawChance(0.4);
+    const bool omits_flow = DrawChance(0.08);
+    std::set<HostId> receivers;
+    for (FlowId id = 0; id < flows.size(); ++id) {
+      const TraceFlow& flow = flows[id];
+      receivers.insert(flow.receiver);
+      coflow.options.flows.push_back(
+          {id, flow.receiver, DrawChance(0.5) ? flow.sender : kUnknownHost});
+      if (omits_flow && id == 0) continue;
+      ScriptedStep send{Action::kSend, flow.sender, flow.ready_us * 1us, id,
+                        DrawContent(flow.bytes)};
+      coflow.steps.push_back(send);
+      if (!has_extra_attempts || DrawChance(0.6)) continue;
+      if (DrawChance(0.7)) {
+        send.host = DrawHost();
+        coflow.options.flows.back().sender = kUnknownHost;
+      }
+      send.delay = DrawChance(0.3) ? 0s : DrawDuration(10us, 2 * timeout);
+      if (DrawChance(0.5)) send.content = DrawContent(flow.bytes + sampler_.DrawIndex(2));
+      coflow.steps.push_back(send);
+    }
+    if (DrawChance(0.15) || (omits_flow && coflow.options.finish_late)) {
+      add_step(Action::kCancel, DrawHost(), 2 * timeout, 1);
+    }
+    while (DrawChance(0.5)) add_step(Action::kWatch, DrawHost(), timeout + 3s, 0.5);
+    while (DrawChance(0.5)) add_step(Action::kGetStatus, DrawHost(), timeout + 3s, 1);
+    for (const HostId receiver : receivers) add_step(Action::kRead, receiver, timeout + 3s, 0.6);
+  }
+
+  // A small flow between every pair of hosts.
+  void AddRecoveryCoflow() {
+    ScriptedCoflow& coflow = AddScriptedCoflow(scenario_.last_heal + kRecoveryTime, 900ms);
+    const auto host_count = static_cast<HostId>(scenario_.cluster.host_count);
+    coflow.must_complete = true;
+    coflow.options.weight = kMaxWeight;
+    coflow.lead = DrawHost();
+    coflow.steps.push_back({.action = Action::kOpen, .host = coflow.lead});
+    for (HostId receiver = 0; receiver < host_count; ++receiver) {
+      coflow.steps.push_back({.action = Action::kRead, .host = receiver});
+      for (HostId sender = 0; sender < host_count; ++sender) {
+        const FlowId id = coflow.options.flows.size();
+        coflow.options.flows.push_back({id, receiver, sender});
+        coflow.steps.push_back({Action::kSend, sender, 0s, id, DrawContent(2000)});
+      }
+    }
+  }
+
+  uint64_t seed_;
+  Sampler sampler_;
+  Scenario scenario_;
+};
+
+}  // namespace
+
+Scenario GenerateScenario(uint64_t seed) { return ScenarioGenerator(seed).Generate(); }
+
+}  // namespace coflow

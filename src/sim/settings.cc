@@ -1,0 +1,72 @@
+#include "sim/settings.h"
+
+#include <absl/strings/numbers.h>
+
+#include <variant>
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+// A Duration is set in microseconds.
+struct Setting {
+  std::string_view name;
+  std::variant<double*, uint32_t*, uint64_t*, bool*, Duration*> field;
+  double minimum = 0;
+  double maximum = 1e9;
+};
+
+std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOptions& policy) {
+#define COFLOW_SETTING(options, name) Setting{#name, &(options).name}
+  TransportOptions& transport = cluster.node.transport;
+  return {
+      COFLOW_SETTING(transport, unscheduled_timeout_share),
+      COFLOW_SETTING(transport, unscheduled_buffer_count),
+      COFLOW_SETTING(transport, spread_port_share),
+      COFLOW_SETTING(transport, spread_timeout_share),
+      COFLOW_SETTING(transport, window_buffer_share),
+      COFLOW_SETTING(transport, overcommit_flow_count),
+      COFLOW_SETTING(policy, admission_remaining_share),
+      COFLOW_SETTING(policy, bulk_share),
+      COFLOW_SETTING(cluster.node, socket_buffer_bytes),
+      COFLOW_SETTING(cluster.node, ingress_limit_mbps),
+      {"mtu", &cluster.fabric.mtu, 576, 9000},
+      {"max_clock_skew", &cluster.max_clock_skew, 0, 0.1},
+      {"poll_interval_us", &cluster.poll_interval},
+      {"sync_latency_us", &cluster.disk.sync_latency},
+      {"disk_bytes_per_second", &cluster.disk.bytes_per_second, 1e3, 1e12},
+  };
+#undef COFLOW_SETTING
+}
+
+void Assign(Duration* field, double value) { *field = Duration(std::llround(value * 1e3)); }
+
+template <typename Number>
+void Assign(Number* field, double value) {
+  *field = static_cast<Number>(value);
+}
+
+}  // namespace
+
+Result<> ApplySetting(std::string_view assignment, SimulatedClusterOptions& cluster,
+                      PolicyOptions& policy) {
+  const std::string_view name = assignment.substr(0, assignment.find('='));
+  const std::string text(assignment.substr(std::min(name.size() + 1, assignment.size())));
+  std::vector<std::string_view> names;
+  for (const Setting& setting : ListSettings(cluster, policy)) {
+    names.push_back(setting.name);
+    if (setting.name != name) continue;
+    double value = 0;
+    if (!absl::SimpleAtod(text, &value) || !(value >= setting.minimum) || value > setting.maximum) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} must be a number from {} to {}, got \"{}\"",
+                       name, setting.minimum, setting.maximum, text);
+    }
+    std::visit([value](auto* field) { Assign(field, value); }, setting.field);
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "unknown setting \"{}\"; expected one of: {}", name,
+                   fmt::join(names, ", "));
+}
+
+}  // namespace coflow

@@ -1,0 +1,29 @@
+// One run of `coflow sim`.
+#pragma once
+
+#include "harness/result.h"
+#include "sim/cluster_options.h"
+
+namespace coflow {
+
+struct SimulationOptions {
+  WorkloadOptions workload;
+  // The workload sets host_count, seed and link_mbps, and faults select StoreKind::kDisk.
+  SimulatedClusterOptions cluster{.store_kind = StoreKind::kTiming};
+  std::string policy_name = "coflow";
+  PolicyOptions policy;
+  bool has_random_faults = false;
+  std::string history_path;  // Empty: no history file.
+  // Called now and then with the share of the run that is done.
+  std::function<void(double)> on_progress;
+};
+
+struct SimulationResult {
+  nlohmann::ordered_json json;
+  RunSummary summary;
+};
+
+// The result depends only on `options` and `trace`.
+Result<SimulationResult> RunSimulation(const SimulationOptions& options, const Trace& trace);
+
+}  // namespace coflow

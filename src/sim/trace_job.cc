@@ -1,0 +1,110 @@
+#include "sim/trace_job.h"
+
+#include "sim/timing_store.h"
+
+namespace coflow {
+
+TraceJob::TraceJob(SimulatedCluster& cluster, const Trace& trace, const ReplayOptions& options,
+                   EventSink& sink)
+    : cluster_(cluster),
+      trace_(trace),
+      seed_(options.seed),
+      sink_(sink),
+      deadlines_(trace.coflows.size()),
+      replay_(trace, options, *this, *this),
+      poll_alarm_(cluster.GetQueue(), [this] { poll_alarm_.Set(replay_.Poll()); }) {
+  SchedulePoll();
+}
+
+void TraceJob::HandleClientStop(HostId host) { replay_.StopClient(host); }
+
+void TraceJob::HandleClientStart(HostId host) {
+  replay_.StartClient(host);
+  SchedulePoll();
+}
+
+Result<CoflowSpec> TraceJob::CreateSpec(HostId host_id, const CoflowOptions& options) {
+  const SimulatedHost& host = cluster_.GetHost(host_id);
+  deadlines_.at(options.id) = host.ConvertToSimulatedTime(host.GetLocalTime() + options.timeout);
+  return host.CreateSpec(options);
+}
+
+// Replay assumes that all hosts share its clock; here each has its own.
+void TraceJob::Record(const Event& event) {
+  Event translated = event;
+  if (event.kind == EventKind::kOpen) {
+    translated.value = deadlines_[event.coflow].time_since_epoch().count();
+  }
+  sink_.Record(translated);
+}
+
+ReplyHandler TraceJob::MakeUpdateHandler(const ReplayRequest& request) {
+  return [this, request](Reply reply) {
+    if (auto* update = std::get_if<StatusUpdate>(&reply)) {
+      if (update->deadline) {
+        update->deadline = cluster_.GetHost(request.host).ConvertToSimulatedTime(*update->deadline);
+      }
+      replay_.HandleUpdate(GetTime(), request.id, std::move(*update));
+    } else {
+      replay_.HandleUpdate(GetTime(), request.id, tl::unexpected(std::get<Error>(reply)));
+    }
+    SchedulePoll();
+  };
+}
+
+ReplyHandler TraceJob::MakeResultHandler(const ReplayRequest& request) {
+  return [this, request_id = request.id](Reply reply) {
+    auto* error = std::get_if<Error>(&reply);
+    replay_.HandleResult(GetTime(), request_id,
+                         error != nullptr ? tl::unexpected(std::move(*error)) : Result<>());
+    SchedulePoll();
+  };
+}
+
+void TraceJob::Open(const ReplayRequest& request, const CoflowSpec& spec,
+                    std::vector<ExpectedFlow> flows) {
+  cluster_.GetHost(request.host)
+      .Submit(OpenRequest{spec, std::move(flows), /*watch=*/true}, MakeUpdateHandler(request));
+}
+
+void TraceJob::Watch(const ReplayRequest& request, const CoflowSpec& spec) {
+  cluster_.GetHost(request.host).Submit(WatchRequest{spec}, MakeUpdateHandler(request));
+}
+
+void TraceJob::Send(const ReplayRequest& request, const CoflowSpec& spec, FlowId flow_id,
+                    HostId receiver, FlowContent content) {
+  cluster_.GetHost(request.host)
+      .Submit(MakeSendRequest(spec, flow_id, content, receiver), MakeResultHandler(request));
+}
+
+void TraceJob::Release(const ReplayRequest& request, const CoflowSpec& spec) {
+  cluster_.GetHost(request.host).Submit(ReleaseRequest{spec}, MakeResultHandler(request));
+}
+
+void TraceJob::Read(const ReplayRequest& request, const CoflowSpec& spec) {
+  cluster_.GetHost(request.host).Submit(ReadRequest{spec}, [this, request](Reply reply) {
+    if (auto* data = std::get_if<FlowData>(&reply)) {
+      replay_.HandleRead(GetTime(), request.id, VerifyFlows(request, std::move(*data)));
+    } else {
+      replay_.HandleRead(GetTime(), request.id, tl::unexpected(std::get<Error>(reply)));
+    }
+    SchedulePoll();
+  });
+}
+
+// A timing store keeps only a blob's checksum. It counts as the expected content if that matches
+// the checksum of the trace's bytes; otherwise the payload stays unreadable, and so wrong.
+ReadSummary TraceJob::VerifyFlows(const ReplayRequest& request, FlowData data) const {
+  const std::span<const TraceFlow> flows = trace_.GetFlows(request.coflow);
+  for (StoredFlow& flow : data.flows) {
+    const auto* digest = dynamic_cast<const DigestPayload*>(flow.payload.get());
+    if (digest == nullptr || flow.id >= flows.size()) continue;
+    const auto content = FlowContent::Select(seed_, request.coflow, flow.id, flows[flow.id].bytes);
+    if (digest->GetSize() == content.size && digest->GetChecksum() == content.ComputeChecksum()) {
+      flow.payload = content.MakePayload();
+    }
+  }
+  return VerifyRead(trace_, seed_, request.coflow, request.host, data);
+}
+
+}  // namespace coflow

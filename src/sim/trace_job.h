@@ -1,0 +1,45 @@
+// Runs the harness's Replay on a simulated cluster.
+#pragma once
+
+#include "harness/replay.h"
+#include "sim/fault_injector.h"
+
+namespace coflow {
+
+class TraceJob final : public SimulatedJob, private ReplayClient, private EventSink {
+ public:
+  // The references must outlive the job. Run time is simulated time.
+  TraceJob(SimulatedCluster& cluster, const Trace& trace, const ReplayOptions& options,
+           EventSink& sink);
+
+  [[nodiscard]] bool IsIdle() const { return replay_.IsIdle(); }
+  void HandleClientStop(HostId host) override;
+  void HandleClientStart(HostId host) override;
+
+ private:
+  Time GetTime() override { return cluster_.GetTime(); }
+  Result<CoflowSpec> CreateSpec(HostId host, const CoflowOptions& options) override;
+  void Open(const ReplayRequest& request, const CoflowSpec& spec,
+            std::vector<ExpectedFlow> flows) override;
+  void Watch(const ReplayRequest& request, const CoflowSpec& spec) override;
+  void Send(const ReplayRequest& request, const CoflowSpec& spec, FlowId flow_id, HostId receiver,
+            FlowContent content) override;
+  void Release(const ReplayRequest& request, const CoflowSpec& spec) override;
+  void Read(const ReplayRequest& request, const CoflowSpec& spec) override;
+  void Record(const Event& event) override;
+
+  ReplyHandler MakeUpdateHandler(const ReplayRequest& request);
+  ReplyHandler MakeResultHandler(const ReplayRequest& request);
+  ReadSummary VerifyFlows(const ReplayRequest& request, FlowData data) const;
+  void SchedulePoll() { poll_alarm_.SetIfEarlier(cluster_.GetTime()); }
+
+  SimulatedCluster& cluster_;
+  const Trace& trace_;
+  uint64_t seed_;
+  EventSink& sink_;
+  std::vector<Time> deadlines_;  // By CoflowIndex: when the lead's clock reaches the deadline.
+  Replay replay_;
+  Alarm poll_alarm_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,1 @@
+coflow_add_test(sim_test coflow_sim)

@@ -1,0 +1,62 @@
+#include "sim/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include "sim/settings.h"
+
+namespace coflow {
+namespace {
+
+using testing::HasSubstr;
+
+nlohmann::ordered_json Simulate(const SimulationOptions& options) {
+  return RunSimulation(options, LoadWorkload(options.workload).value()).value().json;
+}
+
+SimulationOptions MakeOptions(uint64_t seed, bool has_random_faults) {
+  return {.workload = {.seed = seed, .duration_s = 2}, .has_random_faults = has_random_faults};
+}
+
+TEST(SimulationTest, LightWorkloadIsOnTimeWithEitherStore) {
+  for (const StoreKind kind : {StoreKind::kTiming, StoreKind::kDisk}) {
+    SimulationOptions options = MakeOptions(1, false);
+    options.cluster.store_kind = kind;
+    const auto result = Simulate(options);
+    EXPECT_EQ(result["violations"], 0) << result;
+    EXPECT_GT(result["on_time"].get<double>(), 0.9 * result["offered"].get<double>());
+  }
+}
+
+TEST(SimulationTest, OutputDependsOnlyOnTheSeed) {
+  for (const bool has_faults : {false, true}) {
+    const auto result = Simulate(MakeOptions(1, has_faults));
+    EXPECT_EQ(result["violations"], 0) << result;
+    EXPECT_EQ(result["convergence_ms_max"].is_null(), !has_faults);
+    EXPECT_EQ(result.dump(), Simulate(MakeOptions(1, has_faults)).dump());
+    EXPECT_NE(result["event_count"], Simulate(MakeOptions(2, has_faults))["event_count"]);
+  }
+}
+
+TEST(SimulationTest, UnknownPolicyIsAnErrorThatListsThePolicies) {
+  const SimulationOptions options{.policy_name = "lottery"};
+  const auto result = RunSimulation(options, LoadWorkload(options.workload).value());
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::AllOf(HasSubstr("coflow"), HasSubstr("lottery")));
+}
+
+TEST(SettingsTest, AppliesValidValuesAndNamesInvalidOnes) {
+  SimulatedClusterOptions cluster;
+  PolicyOptions policy;
+  ASSERT_TRUE(ApplySetting("bulk_share=0.25", cluster, policy));
+  ASSERT_TRUE(ApplySetting("sync_latency_us=1500", cluster, policy));
+  EXPECT_EQ(policy.bulk_share, 0.25);
+  EXPECT_EQ(cluster.disk.sync_latency, std::chrono::microseconds(1500));
+  for (const char* assignment : {"mtu", "mtu=", "mtu=100", "mtu=nan", "mtu=1e9", "mtu2=1500"}) {
+    const auto result = ApplySetting(assignment, cluster, policy);
+    ASSERT_FALSE(result) << assignment;
+    EXPECT_THAT(result.error().message, HasSubstr("mtu"));
+  }
+}
+
+}  // namespace
+}  // namespace coflow
