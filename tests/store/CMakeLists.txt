@@ -1,0 +1,1 @@
+coflow_add_test(store_test coflow_store)

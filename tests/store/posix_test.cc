@@ -1,0 +1,68 @@
+#include <unistd.h>
+
+#include <filesystem>
+#include <semaphore>
+
+#include "store/store_fixture.h"
+#include "store/threaded_executor.h"
+
+namespace coflow {
+namespace {
+
+namespace fs = std::filesystem;
+
+class PosixTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(root.data()), nullptr); }
+  void TearDown() override { fs::remove_all(root); }
+
+  std::string root = testing::TempDir() + "coflow-store-XXXXXX";
+};
+
+TEST_F(PosixTest, LocksTheDirectory) {
+  auto first = OpenPosixFileSystem(root);
+  ASSERT_TRUE(first);
+  const auto second = OpenPosixFileSystem(root);
+  ASSERT_FALSE(second);
+  EXPECT_THAT(second.error().message, testing::HasSubstr("locked by another process"));
+  *first = nullptr;
+  EXPECT_TRUE(OpenPosixFileSystem(root));
+}
+
+TEST_F(PosixTest, StoresPrivateFilesOnThreads) {
+  const std::string directory = root + "/parent/data/";
+  const std::shared_ptr<FileSystem> disk = OpenPosixFileSystem(directory).value();
+  std::counting_semaphore<> wake_count(0);
+  ThreadedExecutor executor([&] { wake_count.release(); });
+  const auto wait_until = [&](const auto& is_done) {
+    for (; !is_done(); executor.RunCompletions()) wake_count.acquire();
+  };
+  auto store = OpenStore(disk, executor, {.cache_bytes = 0}).value();
+  Contents expected;
+  for (uint64_t key = 0; key < 30; ++key) {
+    expected[key] = {MakeText(key * 10'000, key)};
+    store->Append({key}, {}, MakePayload(expected[key][0]));
+  }
+  auto writer = store->OpenBlob({1}, 1, 4, 0);
+  writer->Append(MakePayload("blob"));
+  wait_until([&] { return store->GetDurableSequence() == 30 && writer->GetState().checksum; });
+  executor.Stop();
+  writer = nullptr;
+
+  ManualExecutor idle_executor;
+  store = OpenStore(disk, idle_executor, {}).value();
+  EXPECT_TRUE(ReplayContents(*store) == expected);
+  const PayloadRef blob = store->GetBlob({1}, 1, 4);
+  const FileRegion region = blob->GetFileRegion().value_or(FileRegion{});
+  std::string text(4, '\0');
+  EXPECT_EQ(pread(region.descriptor, text.data(), 4, region.offset), 4);
+  EXPECT_EQ(text, "blob");
+  EXPECT_EQ(write(region.descriptor, "x", 1), -1);
+  EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+}
+
+}  // namespace
+}  // namespace coflow
