@@ -1,0 +1,150 @@
+// The fan-in over gRPC: each sender is a TLS server, and each flow is the reply to one unary call
+// with a deadline. Completion queues run every handler inline, with no hand-over between threads.
+#include <absl/synchronization/mutex.h>
+#include <grpcpp/grpcpp.h>
+
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "fan_in.grpc.pb.h"
+#include "fan_in.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kPostedCallCount = 32;
+// Features that cost CPU and that the fan-in does not use.
+constexpr const char* kDisabledFeatures[] = {GRPC_ARG_ENABLE_RETRIES, GRPC_ARG_ENABLE_CHANNELZ,
+                                             GRPC_ARG_HTTP2_BDP_PROBE, GRPC_ARG_ENABLE_HTTP_PROXY,
+                                             GRPC_ARG_ENABLE_PER_MESSAGE_COMPRESSION};
+// Replaces the BDP probe: no flow waits for a window update.
+constexpr int kStreamWindowBytes = 4 << 20;
+
+std::string ReadPem(const std::filesystem::path& path) {
+  std::ostringstream text;
+  if (!(text << std::ifstream(path).rdbuf())) {
+    ExitWithError(fmt::format("cannot read the PEM file '{}'", path.string()));
+  }
+  return text.str();
+}
+
+struct ServerCall {
+  grpc::ServerContext context;
+  peers::FlowRequest request;
+  grpc::ServerAsyncResponseWriter<peers::FlowReply> writer{&context};
+  bool has_replied = false;
+};
+
+struct ClientCall {
+  uint32_t round = 0;
+  uint32_t sender = 0;
+  grpc::ClientContext context;
+  peers::FlowReply reply;
+  grpc::Status status;
+  std::unique_ptr<grpc::ClientAsyncResponseReader<peers::FlowReply>> reader;
+};
+
+class GrpcFanIn final : public FanInTransport {
+ public:
+  explicit GrpcFanIn(FanIn& fan_in)
+      : fan_in_(fan_in), options_(fan_in.GetOptions()), flow_counts_(fan_in.GetRoundCount()) {}
+
+  void RunSender(uint32_t sender, const std::function<void()>& on_listening) override {
+    grpc::SslServerCredentialsOptions tls;
+    tls.pem_key_cert_pairs.push_back({ReadPem(options_.key), ReadPem(options_.certificate)});
+    peers::Sender::AsyncService service;
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort(GetTarget(sender), grpc::SslServerCredentials(tls));
+    builder.RegisterService(&service);
+    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    for (const char* feature : kDisabledFeatures) builder.AddChannelArgument(feature, 0);
+    const auto queue = builder.AddCompletionQueue();
+    const auto server = builder.BuildAndStart();
+    if (!server) ExitWithError(fmt::format("cannot listen on {}", GetTarget(sender)));
+    const auto post_call = [&] {
+      auto* call = new ServerCall;
+      service.RequestGetFlow(&call->context, &call->request, &call->writer, queue.get(),
+                             queue.get(), call);
+    };
+    for (int count = 0; count < kPostedCallCount; ++count) post_call();
+    on_listening();
+
+    peers::FlowReply reply;
+    void* tag = nullptr;
+    for (bool is_ok = false; queue->Next(&tag, &is_ok);) {
+      auto* call = static_cast<ServerCall*>(tag);
+      if (call->has_replied || !is_ok) {
+        delete call;
+        continue;
+      }
+      call->has_replied = true;
+      reply.mutable_payload()->assign(fan_in_.GetPayload(call->request.round(), sender));
+      call->writer.Finish(reply, grpc::Status::OK, call);
+      post_call();
+    }
+  }
+
+  void StartAggregator() override {
+    const auto tls = grpc::SslCredentials({.pem_root_certs = ReadPem(options_.certificate)});
+    grpc::ChannelArguments arguments;
+    arguments.SetSslTargetNameOverride("localhost");
+    arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
+    for (const char* feature : kDisabledFeatures) arguments.SetInt(feature, 0);
+    for (uint32_t sender = 0; sender < options_.sender_count; ++sender) {
+      const auto channel = grpc::CreateCustomChannel("ipv4:" + GetTarget(sender), tls, arguments);
+      if (!channel->WaitForConnected(std::chrono::system_clock::now() + std::chrono::seconds(10))) {
+        ExitWithError(fmt::format("cannot connect to {} within 10 s", GetTarget(sender)));
+      }
+      stubs_.push_back(peers::Sender::NewStub(channel));
+    }
+    for (uint32_t count = 0; count < options_.thread_count; ++count) {
+      grpc::CompletionQueue* queue = queues_.emplace_back(new grpc::CompletionQueue).get();
+      std::thread([this, queue] { ReceiveReplies(*queue); }).detach();
+    }
+  }
+
+  void StartRound(uint32_t round, Duration timeout) override {
+    const auto deadline = std::chrono::system_clock::now() + timeout;
+    peers::FlowRequest request;
+    request.set_round(round);
+    for (uint32_t sender = 0; sender < options_.sender_count; ++sender) {
+      auto* call = new ClientCall{.round = round, .sender = sender};
+      call->context.set_deadline(deadline);
+      call->reader = stubs_[sender]->AsyncGetFlow(&call->context, request,
+                                                  queues_[sender % queues_.size()].get());
+      call->reader->Finish(&call->reply, &call->status, call);
+    }
+  }
+
+ private:
+  [[nodiscard]] std::string GetTarget(uint32_t sender) const {
+    return fmt::format("{}:{}", fan_in_.GetSenderIp(sender), options_.base_port + sender);
+  }
+
+  void ReceiveReplies(grpc::CompletionQueue& queue) {
+    void* tag = nullptr;
+    for (bool is_ok = false; queue.Next(&tag, &is_ok);) {
+      const std::unique_ptr<ClientCall> call(static_cast<ClientCall*>(tag));
+      if (!call->status.ok()) continue;
+      fan_in_.VerifyFlow(call->round, call->sender, call->reply.payload());
+      if (++flow_counts_[call->round] == options_.sender_count) fan_in_.FinishRound(call->round);
+    }
+  }
+
+  FanIn& fan_in_;
+  const FanInOptions& options_;
+  std::vector<std::atomic<uint32_t>> flow_counts_;
+  std::vector<std::unique_ptr<peers::Sender::Stub>> stubs_;
+  std::vector<std::unique_ptr<grpc::CompletionQueue>> queues_;
+};
+
+}  // namespace
+
+std::unique_ptr<FanInTransport> CreateGrpcFanIn(FanIn& fan_in) {
+  // Debian's Abseil tracks lock order by default, which a production build does not pay for.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  return std::make_unique<GrpcFanIn>(fan_in);
+}
+
+}  // namespace coflow

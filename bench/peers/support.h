@@ -1,0 +1,46 @@
+// Process, socket and payload helpers of the comparison programs, which exit on the first error.
+#pragma once
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/types.h>
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "harness/trace.h"
+
+namespace coflow {
+
+[[noreturn]] void ExitWithError(std::string_view message);
+[[noreturn]] void ExitWithErrno(std::string_view operation);
+
+// Returns `result`, or exits with errno if it is negative.
+template <typename T>
+T CheckSyscall(T result, std::string_view operation) {
+  if (result < 0) ExitWithErrno(operation);
+  return result;
+}
+
+template <typename T>
+T CheckResult(Result<T> result, std::string_view operation) {
+  if (!result) ExitWithError(fmt::format("{}: {}", operation, result.error().message));
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+sockaddr_in ParseAddress(const std::string& ip_address, uint32_t port);
+void BindSocket(int descriptor, const sockaddr_in& address);
+sockaddr_in GetLocalAddress(int descriptor);
+void SetSocketOption(int descriptor, int level, int name, int value);
+
+// Runs `body` in a child process, which dies with the calling thread.
+pid_t ForkChild(const std::function<void()>& body);
+// Returns the user and system time of all threads of the processes.
+double GetCpuSeconds(std::span<const pid_t> process_ids);
+
+// Returns the nearest-rank quantile in milliseconds. `samples` is sorted and not empty.
+double GetQuantileMs(std::span<const Duration> samples, double quantile);
+
+}  // namespace coflow
