@@ -29,7 +29,7 @@ enum class ExitCode : int {
   kConflict = 8,
   kResourceExhausted = 9,
   kDataLoss = 10,
-  kCheckFailed = 11,  // `doctor` or a history checker found a fault.
+  kCheckFailed = 11,  // `doctor` or a history checker found a fault, or `drain` timed out.
 };
 
 ExitCode GetExitCode(ErrorCode code);

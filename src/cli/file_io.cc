@@ -116,7 +116,7 @@ Result<> CreateOutputDirectory(const std::filesystem::path& directory) {
   return {};
 }
 
-Result<> WriteFileAtomically(const std::filesystem::path& path, Bytes bytes, bool overwrite) {
+Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool overwrite) {
   const std::filesystem::path temporary_path =
       path.parent_path() / fmt::format(".coflow-{}-{:08x}.tmp", getpid(), std::random_device()());
   const int descriptor =

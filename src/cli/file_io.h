@@ -19,7 +19,7 @@ Result<> CreateOutputDirectory(const std::filesystem::path& directory);
 // Writes and syncs a temporary file, then moves it to `path`. Without `overwrite`, an existing file
 // is kept: that is a success if it holds `bytes`, otherwise kConflict. The name is durable after
 // SyncDirectory.
-Result<> WriteFileAtomically(const std::filesystem::path& path, Bytes bytes, bool overwrite);
+Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool overwrite);
 Result<> SyncDirectory(const std::filesystem::path& directory);
 
 }  // namespace coflow

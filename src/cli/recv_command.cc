@@ -115,7 +115,7 @@ class RecvCommand final : public Command {
       const std::filesystem::path path = GetFlowPath(flows[index].id);
       progress.Update(static_cast<double>(index) / static_cast<double>(flows.size()),
                       "writing " + path.filename().string());
-      if (auto written = WriteFileAtomically(path, flows[index].bytes, overwrite_); !written) {
+      if (auto written = WriteOutputFile(path, flows[index].bytes, overwrite_); !written) {
         return written;
       }
     }

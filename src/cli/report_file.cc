@@ -42,7 +42,7 @@ Result<> WriteReport(const std::filesystem::path& path, std::span<const NamedRes
   return CheckReportPath(path)
       .and_then([&] { return RenderReport(results); })
       .and_then([&](const std::string& page) {
-        return WriteFileAtomically(path, std::as_bytes(std::span(page)), /*overwrite=*/true);
+        return WriteOutputFile(path, std::as_bytes(std::span(page)), /*overwrite=*/true);
       });
 }
 

@@ -372,6 +372,14 @@ std::vector<ExpectedFlow> Lead::GetLateFlows(CoflowKey key) const {
   return late_flows;
 }
 
+size_t Lead::CountRunningCoflows() const {
+  return std::ranges::count_if(coflows_, [](const auto& entry) {
+    const Coflow& coflow = entry.second;
+    return (coflow.phase == Phase::kOpen || coflow.phase == Phase::kRecovering) &&
+           !coflow.announced.IsFinal(coflow.spec);
+  });
+}
+
 void Lead::Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const {
   for (const auto& [key, coflow] : coflows_) {
     CoflowReport* report = get_report(coflow.spec);

@@ -34,6 +34,7 @@ class Lead {
   [[nodiscard]] std::vector<ExpectedFlow> GetLateFlows(CoflowKey key) const;
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
+  [[nodiscard]] size_t CountRunningCoflows() const;
 
  private:
   enum class Phase : uint8_t {

@@ -326,6 +326,7 @@ void Node::PrepareShutdown(Time now) {
 NodeMetrics Node::GetMetrics() const {
   NodeMetrics metrics = impl_->context.metrics;
   metrics.lead_coflows = impl_->lead.GetCoflowCount();
+  metrics.running_lead_coflows = impl_->lead.CountRunningCoflows();
   metrics.inbound_coflows = impl_->receiver.GetCoflowCount();
   metrics.outbound_coflows = impl_->sender.GetCoflowCount();
   metrics.granted_bytes = impl_->receiver.GetGrantedSize();

@@ -1,0 +1,99 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/admin.h"
+#include "cli/description.h"
+#include "cli/progress.h"
+#include "cli/quantity.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+// What would be lost if the host were removed. It covers every user's coflows.
+struct HeldWork {
+  uint64_t running_lead_coflows = 0;
+  uint64_t inbound_coflows = 0;
+  uint64_t outbound_coflows = 0;
+  uint64_t stored_bytes = 0;
+
+  [[nodiscard]] uint64_t CountCoflows() const {
+    return running_lead_coflows + inbound_coflows + outbound_coflows;
+  }
+  [[nodiscard]] std::string Describe() const {
+    return fmt::format("leads {}, receives {} ({}), holds sent copies of {}",
+                       DescribeCount(running_lead_coflows, "coflow"), inbound_coflows,
+                       FormatSize(stored_bytes), outbound_coflows);
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, inbound_coflows,
+                                   outbound_coflows, stored_bytes)
+
+class DrainCommand final : public DaemonCommand {
+  void AddOptions(CLI::App& app) override {
+    AddDurationOption(app, "-t,--timeout", timeout_, "How long to wait; 0 to only start draining");
+    DaemonCommand::AddOptions(app);
+    app.footer(
+        "The host refuses to lead or receive new coflows until `coflow undrain` or a restart. It\n"
+        "still sends, so stop scheduling jobs on it first. The command waits until running "
+        "coflows\n"
+        "have ended, and every flow that the host received or sent is released. The exit status "
+        "is\n"
+        "11 if work remains at the timeout. Needs root or the daemon's user.");
+  }
+
+  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
+                               const Output& output) override {
+    if (const auto started = ExecuteAdmin(admin, AdminCommand::kDrain); !started) {
+      return tl::unexpected(started.error());
+    }
+    const Time deadline = Clock::now() + timeout_;
+    ProgressDisplay progress(output);
+    uint64_t max_count = 0;
+    HeldWork work;
+    while (true) {
+      const auto sample = ExecuteAdmin(admin, AdminCommand::kGetInfo);
+      if (!sample) return tl::unexpected(sample.error());
+      work = sample->at("node").get<HeldWork>();
+      if (work.CountCoflows() == 0 || Clock::now() >= deadline) break;
+      max_count = std::max(max_count, work.CountCoflows());
+      progress.Update(1 - static_cast<double>(work.CountCoflows()) / static_cast<double>(max_count),
+                      work.Describe());
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    progress.Clear();
+    const bool is_drained = work.CountCoflows() == 0;
+    const std::string host = info.at("host_name");
+    nlohmann::json json = work;
+    json.update({{"host", host}, {"is_drained", is_drained}});
+    output.PrintResult(json, is_drained
+                                 ? host + ": drained"
+                                 : fmt::format("{}: still draining: {}; see `coflow top --all`",
+                                               host, work.Describe()));
+    return is_drained ? ExitCode::kSuccess : ExitCode::kCheckFailed;
+  }
+
+  Duration timeout_ = std::chrono::minutes(10);
+};
+
+class UndrainCommand final : public DaemonCommand {
+  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
+                               const Output& output) override {
+    return ExecuteAdmin(admin, AdminCommand::kUndrain).map([&](const nlohmann::json& /*result*/) {
+      const std::string host = info.at("host_name");
+      output.PrintResult({{"host", host}, {"is_draining", false}}, host + ": serving");
+      return ExitCode::kSuccess;
+    });
+  }
+};
+
+const CommandRegistrar<DrainCommand> kDrain(
+    "drain", CommandGroup::kAdministration,
+    "Refuse new coflows, and wait until the host holds none");
+const CommandRegistrar<UndrainCommand> kUndrain("undrain", CommandGroup::kAdministration,
+                                                "Accept new coflows again");
+
+}  // namespace
+}  // namespace coflow
