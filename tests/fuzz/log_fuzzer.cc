@@ -1,42 +1,46 @@
 // Recovers a log whose entries, and then raw bytes, come from the input.
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include <cstdlib>
 
-#include "../store/manual_executor.h"
+#include "base/codec.h"
 #include "store/log_format.h"
+#include "store/manual_executor.h"
 #include "store/memory_file_system.h"
 #include "store/segment_pool.h"
 
 namespace coflow {
 namespace {
 
+// Zero at the end of the input.
+uint8_t ConsumeByte(Decoder& input) {
+  const Bytes bytes = input.GetRaw(1);
+  return bytes.empty() ? 0 : static_cast<uint8_t>(bytes[0]);
+}
+
 // Frames get valid checksums, so that the input reaches the entry decoder and the index.
-void WriteSegment(MemoryFileSystem& disk, uint64_t index, FuzzedDataProvider& input) {
+void WriteSegment(MemoryFileSystem& disk, uint64_t index, Decoder& input) {
   const WritableSegment segment =
       CreateSegment(disk, kTemporarySegmentName, {index, 32 << 10}, 0).value();
   uint64_t offset = kSegmentHeaderBytes;
-  for (uint64_t number = 1; number < 8 && input.ConsumeBool(); ++number) {
-    OutputFrame frame{offset,
-                      {segment.salt, number, input.ConsumeIntegralInRange<uint64_t>(0, 999)}};
-    frame.entries = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
+  for (uint64_t number = 1; number < 8 && ConsumeByte(input) % 2 != 0; ++number) {
+    OutputFrame frame{offset, {segment.salt, number, ConsumeByte(input)}};
+    Encoder{frame.entries}.PutRaw(input.GetRaw(ConsumeByte(input)));
     frame.header.entry_bytes = frame.entries.size();
-    if (input.ConsumeBool()) {
+    if (ConsumeByte(input) % 2 != 0) {
       frame.AddEntry({.type = EntryType::kPayloadRecord, .number = number, .size = 3},
                      MemoryPayload::Copy(std::as_bytes(std::span("abc", 3))));
     }
     if (!WriteFrame(*segment.file, frame)) std::abort();
     offset += frame.header.GetFrameSize();
   }
-  while (input.ConsumeBool()) {
-    disk.CorruptByte(FormatSegmentName(index), input.ConsumeIntegralInRange<uint64_t>(0, offset));
+  while (ConsumeByte(input) % 2 != 0) {
+    disk.CorruptByte(FormatSegmentName(index), offset * ConsumeByte(input) / 256);
   }
 }
 
-void RecoverInput(FuzzedDataProvider& input) {
+void RecoverInput(Decoder& input) {
   const auto disk = std::make_shared<MemoryFileSystem>();
   WriteSegment(*disk, 1, input);
-  if (input.ConsumeBool()) WriteSegment(*disk, 2, input);
+  if (ConsumeByte(input) % 2 != 0) WriteSegment(*disk, 2, input);
   ManualExecutor executor;
   const auto store = OpenStore(disk, executor, {});
   if (!store) return;
@@ -46,7 +50,7 @@ void RecoverInput(FuzzedDataProvider& input) {
       std::abort();
     }
   });
-  (*store)->Drop({input.ConsumeIntegral<uint8_t>()});
+  (*store)->Drop({ConsumeByte(input)});
   executor.RunUntilIdle();
 }
 
@@ -54,7 +58,7 @@ void RecoverInput(FuzzedDataProvider& input) {
 }  // namespace coflow
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  FuzzedDataProvider input(data, size);
+  coflow::Decoder input(std::as_bytes(std::span(data, size)));
   coflow::RecoverInput(input);
   return 0;
 }
