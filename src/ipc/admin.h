@@ -20,8 +20,7 @@ enum class AdminCommand : uint8_t {
   kDrain,
   kUndrain,
   // Only with a shaped link. Replaces every impairment; an absent key means none. Arguments:
-  // "delay_us", "jitter_us"; "loss", "duplication", "reordering", "corruption" (probabilities);
-  // "blocked_inbound", "blocked_outbound" (arrays of host ids).
+  // see EncodeImpairments in net/impairments.h.
   kSetImpairments,
   // Only with a shaped link. Replaces every disk fault. Arguments: "sync_delay_us", "is_full".
   kSetDiskFaults,

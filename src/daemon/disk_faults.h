@@ -1,0 +1,18 @@
+// A slow or full disk, for test clusters.
+#pragma once
+
+#include <atomic>
+
+#include "store/file_system.h"
+
+namespace coflow {
+
+struct DiskFaults {
+  std::atomic<Duration> sync_delay{};
+  std::atomic<bool> is_full = false;  // Every write fails.
+};
+
+std::shared_ptr<FileSystem> InjectDiskFaults(std::shared_ptr<FileSystem> file_system,
+                                             std::shared_ptr<const DiskFaults> faults);
+
+}  // namespace coflow

@@ -1,0 +1,60 @@
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+
+#include "daemon/daemon.h"
+#include "daemon/log.h"
+
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+int RunDaemon(int argc, char** argv) {
+  coflow::DaemonOptions options;
+  std::string log_level = "info";
+  CLI::App app("The coflow daemon; each host runs one.", "coflowd");
+  app.set_version_flag("--version", "coflowd " COFLOWD_VERSION);
+  app.add_option("--cluster", options.cluster_file, "The cluster file")
+      ->required()
+      ->type_name("FILE");
+  app.add_option("--host", options.host, "This host's name or id in the cluster file")
+      ->required()
+      ->type_name("NAME");
+  app.add_option("--data-directory", options.data_directory, "Overrides data_directory")
+      ->type_name("DIR");
+  app.add_option("--socket", options.socket_path, "Overrides socket_path")->type_name("PATH");
+  app.add_option(
+         "--stamp-log", options.stamp_log,
+         "For fault tests: append monotonic_ns,coflow_id,rank,event for each priority change")
+      ->type_name("FILE");
+  app.add_option("--log-level", log_level, "The least severe level that is logged")
+      ->check(CLI::IsMember({"info", "warning", "error"}))
+      ->capture_default_str();
+  app.footer(
+      "SIGHUP reloads hosts, addresses and keys. SIGTERM and SIGINT sync the log and exit.\n"
+      "The exit status is 0 after a clean stop, 1 after an error and 2 for bad arguments.");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  }
+
+  umask(022);  // Other users must reach the socket; private files have explicit modes.
+  coflow::ConfigureLog(spdlog::level::from_str(log_level));
+  coflow::Daemon daemon(std::move(options));
+  const auto result = daemon.Start().and_then([&] { return daemon.Run(); });
+  if (result) return EXIT_SUCCESS;
+  coflow::LogEvent(spdlog::level::err, "failed", result.error().message);
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return RunDaemon(argc, argv);
+  } catch (const std::exception& error) {  // No memory, or no thread.
+    coflow::LogEvent(spdlog::level::err, "failed", error.what());
+    return EXIT_FAILURE;
+  }
+}

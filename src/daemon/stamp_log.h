@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "ipc/descriptor.h"
+#include "protocol/environment.h"
+
+namespace coflow {
+
+// Appends "monotonic_ns,coflow_id,rank,event" lines through a shared mapping, so that a line costs
+// no system call and survives SIGKILL. The file ends in NUL bytes while the daemon runs.
+class StampLog {
+ public:
+  // Continues an existing file.
+  static Result<std::unique_ptr<StampLog>> Open(const std::filesystem::path& path);
+  StampLog(ipc::Descriptor file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  StampLog(const StampLog&) = delete;
+  StampLog& operator=(const StampLog&) = delete;
+  ~StampLog();
+
+  Result<> Append(Time now, const CoflowSpec& spec, StampEvent event);
+
+ private:
+  Result<> MapWindow();
+
+  ipc::Descriptor file_;
+  uint64_t size_;  // Of the lines.
+  char* window_ = nullptr;
+  uint64_t window_offset_ = 0;
+};
+
+}  // namespace coflow
