@@ -1,5 +1,5 @@
 # One libFuzzer target for each *_fuzzer.cc, with optional seed inputs in corpus/<target>/. Without
-# COFLOW_BUILD_FUZZERS the sources are only compiled, so that they cannot go stale.
+# COFLOW_BUILD_FUZZERS they are only listed in the compilation database, for clang-tidy.
 set(COFLOW_FUZZ_SECONDS 20 CACHE STRING "Duration of each fuzzer's test run")
 add_custom_target(fuzzers)
 
@@ -15,7 +15,7 @@ foreach(source IN LISTS fuzzer_sources)
     add_test(NAME ${name} COMMAND ${name} -max_total_time=${COFLOW_FUZZ_SECONDS} -timeout=60
       ${corpus_directory} ${seed_directory})
   else()
-    add_library(${name} OBJECT ${source})
+    add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   foreach(component base protocol store net config ipc client harness)
