@@ -36,9 +36,9 @@ class CrashTest : public StoreTest, public testing::WithParamInterface<int> {
     } else if (choice < 68) {
       store->RequestSync();
     } else if (choice < 85) {
-      executor.RunJob(Lane::kLog);
+      executor.RunJob(IoLane::kLog);
     } else if (choice < 94) {
-      executor.RunJob(Lane::kBlob);
+      executor.RunJob(IoLane::kBlob);
     } else if (choice < 98) {
       executor.FireTimers();
     } else if (has_faults && choice == 98) {

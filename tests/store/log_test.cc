@@ -91,7 +91,8 @@ TEST_F(LogTest, RewritesDataAfterAFailedSync) {
   Append(1, "", payload);
   disk->FailNextSync();
   store->RequestSync();
-  ASSERT_TRUE(executor.RunJob(Lane::kLog));  // Only the first attempt; a retry may follow at once.
+  ASSERT_TRUE(
+      executor.RunJob(IoLane::kLog));  // Only the first attempt; a retry may follow at once.
   EXPECT_EQ(store->GetDurableSequence(), 0);
   EXPECT_TRUE(store->GetWriteError());
   ASSERT_TRUE(executor.RunUntilIdle());

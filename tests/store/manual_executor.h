@@ -11,7 +11,7 @@ namespace coflow {
 // Runs jobs and timers only when told to.
 class ManualExecutor final : public Executor {
  public:
-  void Submit(Lane lane, Job job) override {
+  void Submit(IoLane lane, Job job) override {
     lanes_[static_cast<int>(lane)].push_back(std::move(job));
   }
   void StartTimer(Duration /*delay*/, std::function<void()> callback) override {
@@ -19,7 +19,7 @@ class ManualExecutor final : public Executor {
   }
 
   // False if the lane is idle.
-  bool RunJob(Lane lane) {
+  bool RunJob(IoLane lane) {
     std::deque<Job>& jobs = lanes_[static_cast<int>(lane)];
     if (jobs.empty()) return false;
     const Job job = std::move(jobs.front());
@@ -29,7 +29,7 @@ class ManualExecutor final : public Executor {
     return true;
   }
   void RunJobs() {
-    while (RunJob(Lane::kLog) || RunJob(Lane::kBlob)) {
+    while (RunJob(IoLane::kLog) || RunJob(IoLane::kBlob)) {
     }
   }
   void FireTimers() {
@@ -49,7 +49,7 @@ class ManualExecutor final : public Executor {
   }
 
  private:
-  std::array<std::deque<Job>, kLaneCount> lanes_;
+  std::array<std::deque<Job>, kIoLaneCount> lanes_;
   std::deque<std::function<void()>> timers_;
 };
 
