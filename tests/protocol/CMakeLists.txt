@@ -1,0 +1,1 @@
+coflow_add_test(protocol_test coflow_sim)

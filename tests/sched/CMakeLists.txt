@@ -1,0 +1,1 @@
+coflow_add_test(sched_test coflow_sched)
