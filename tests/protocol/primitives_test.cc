@@ -71,7 +71,8 @@ TEST(ReassemblyTest, ReturnsShuffledAndDuplicatedBytesInOrder) {
     Reassembly reassembly(size, allocated_bytes);
     std::vector<std::byte> actual;
     for (const size_t offset : offsets) {
-      reassembly.Insert(offset, Bytes(expected).subspan(offset, std::min<size_t>(1400, size - offset)));
+      reassembly.Insert(offset,
+                        Bytes(expected).subspan(offset, std::min<size_t>(1400, size - offset)));
       while (const PayloadRef chunk = reassembly.TakeChunk()) {
         std::ranges::copy(chunk->GetResidentBytes(), std::back_inserter(actual));
       }
@@ -88,13 +89,15 @@ void CheckRandomInputs() {
   const auto recode = [](Bytes input) {
     std::vector<std::byte> output;
     Decoder decoder(input);
-    DecodeTagged<Variant>(decoder, [&](const auto& message) { EncodeTagged<Variant>(output, message); });
+    DecodeTagged<Variant>(decoder,
+                          [&](const auto& message) { EncodeTagged<Variant>(output, message); });
     return output;
   };
   int valid_count = 0;
   for (int trial = 0; trial < 100'000; ++trial) {
     std::vector<std::byte> input(random() % 90);
-    for (std::byte& byte : input) byte = static_cast<std::byte>(random() % (random() % 4 == 0 ? 256 : 3));
+    for (std::byte& byte : input)
+      byte = static_cast<std::byte>(random() % (random() % 4 == 0 ? 256 : 3));
     if (!input.empty()) input[0] = static_cast<std::byte>(random() % 16);
     const std::vector<std::byte> canonical = recode(input);
     if (canonical.empty()) continue;
@@ -119,7 +122,8 @@ TEST(CodecTest, TruncatedFrameIsRefused) {
 }
 
 TEST(SpecTest, RoundTripsAndDetectsATypo) {
-  const CoflowSpec spec = *BuildSpec({.id = 9, .timeout = 5s, .flows = {{1}, {2}}}, {3, 77, 1000}, Time(1h));
+  const CoflowSpec spec =
+      *BuildSpec({.id = 9, .timeout = 5s, .flows = {{1}, {2}}}, {3, 77, 1000}, Time(1h));
   std::string text = EncodeSpec(spec);
   EXPECT_EQ(*DecodeSpec(text), spec);
   text[6] = text[6] == 'A' ? 'B' : 'A';

@@ -15,7 +15,8 @@ TYPED_TEST_SUITE(LostFrameTest, LostFrames);
 
 TYPED_TEST(LostFrameTest, CoflowStillCompletes) {
   this->template DropFrames<TypeParam>(2);
-  const auto coflow = this->Launch(0, {.timeout = 400ms, .flows = this->MakeFanIn(1, 2, 2)}, 100'000);
+  const auto coflow =
+      this->Launch(0, {.timeout = 400ms, .flows = this->MakeFanIn(1, 2, 2)}, 100'000);
   this->ExpectOnTime(coflow);
   EXPECT_THAT(this->ReadVerified(coflow, 1, 100'000), SizeIs(2));
   EXPECT_EQ(this->dropped_count, 2);
@@ -69,7 +70,8 @@ TEST_F(RecoveryTest, ReceiverWithAnEmptyDiskPullsAcknowledgedFlowsBack) {
   ExpectOnTime(coflow);
   Restart(0, /*wipe_disk=*/true);
   EXPECT_THAT(ReadVerified(coflow, 0, 30'000), ElementsAre(0, 1, 2, 3));
-  EXPECT_THAT(GetStatuses(GetHost(0).Submit(WatchRequest{coflow.spec})), ElementsAre(Status::kComplete));
+  EXPECT_THAT(GetStatuses(GetHost(0).Submit(WatchRequest{coflow.spec})),
+              ElementsAre(Status::kComplete));
 }
 
 TEST_F(RecoveryTest, ReadFailsExplicitlyWhenBothCopiesAreLost) {

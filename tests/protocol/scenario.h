@@ -40,14 +40,17 @@ class ScenarioTest : public testing::Test {
 
   Coflow Create(HostId lead, CoflowOptions options) {
     options.id = ++last_id_;
-    return {*GetHost(lead).CreateSpec(options), options.flows, cluster->GetTime() + options.timeout};
+    return {*GetHost(lead).CreateSpec(options), options.flows,
+            cluster->GetTime() + options.timeout};
   }
   void Open(Coflow& coflow) {
     coflow.watch = GetHost(coflow.spec.lead).Submit(OpenRequest{coflow.spec, coflow.flows, true});
   }
   Log Send(Coflow& coflow, const ExpectedFlow& flow, uint64_t size) {
-    return coflow.sends.emplace_back(GetHost(flow.sender).Submit(
-        MakeSendRequest(coflow.spec, flow.id, MakeContent(flow.id, size), flow.receiver)));
+    return coflow.sends.emplace_back(
+        GetHost(flow.sender)
+            .Submit(
+                MakeSendRequest(coflow.spec, flow.id, MakeContent(flow.id, size), flow.receiver)));
   }
   Coflow Launch(HostId lead, CoflowOptions options, uint64_t flow_size) {
     Coflow coflow = Create(lead, std::move(options));

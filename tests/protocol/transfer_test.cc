@@ -112,7 +112,8 @@ TEST_F(TransferTest, OneAttemptIsAcceptedAndItsTwinSucceeds) {
   Open(coflow);
   Send(coflow, coflow.flows[0], 20'000);
   cluster->RunFor(1ms);
-  const Log other = GetHost(5).Submit(MakeSendRequest(coflow.spec, 0, {.phase = 5, .size = 20'000}));
+  const Log other =
+      GetHost(5).Submit(MakeSendRequest(coflow.spec, 0, {.phase = 5, .size = 20'000}));
   const Log stray = GetHost(5).Submit(MakeSendRequest(coflow.spec, 99, {.size = 10}));
   Send(coflow, {0, 0, 6}, 20'000);
   Send(coflow, coflow.flows[1], 20'000);
