@@ -81,7 +81,7 @@ ReceiveThread::~ReceiveThread() {
 
 void ReceiveThread::Run() {
   pthread_setname_np(pthread_self(), "coflow-receive");
-  while (receiver_.IsBusy(Clock::now())) {
+  do {
     {
       std::unique_lock lock(mutex_);
       has_space_.wait(lock, [&] {
@@ -98,7 +98,7 @@ void ReceiveThread::Run() {
     });
     Publish(/*is_last=*/false);
     if (is_drained) socket_.Wait(POLLIN, kIdleCheckInterval);
-  }
+  } while (receiver_.IsBusy(Clock::now()));
   Publish(/*is_last=*/true);
 }
 

@@ -1,0 +1,1 @@
+coflow_add_test(config_test coflow_config)
