@@ -26,6 +26,7 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
   auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
                                                        channel->identity);
   connection->socket_ = std::move(channel->socket);
+  connection->session_.SetDaemonBootId(channel->identity.boot_id);
   connection->session_.HandleConnect(Clock::now());
   connection->dispatcher_->Post([connection] {
     const std::lock_guard lock(connection->mutex_);
@@ -217,6 +218,7 @@ Result<> DaemonConnection::HandleHello(const ipc::Frame& frame) {
   const std::lock_guard lock(mutex_);
   identity_ = *identity;
   reconnect_delay_ = {};
+  session_.SetDaemonBootId(identity->boot_id);
   session_.HandleConnect(Clock::now());
   Flush();
   return {};

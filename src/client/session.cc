@@ -70,7 +70,9 @@ uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) 
   entry.latest_deadline = now;
 
   const CoflowSpec* spec = FindSpec(entry.request);
-  const bool is_lead = spec != nullptr && spec->lead == options_.host;
+  const bool is_lead_host = spec != nullptr && spec->lead == options_.host;
+  const bool is_lead =
+      is_lead_host && (daemon_boot_id_ == 0 || spec->lead_boot_id == daemon_boot_id_);
   if (spec != nullptr) entry.latest_deadline += std::clamp(spec->timeout, Duration{}, kMaxTimeout);
   if (is_lead &&
       spec->rank < static_cast<uint64_t>(entry.latest_deadline.time_since_epoch() / Duration(1))) {
@@ -90,6 +92,8 @@ uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) 
   }
   if (entry.watch && is_lead) {
     StartGuardTimer(request_id, entry);
+  } else if (is_lead_host) {
+    RaiseAtRisk(entry);
   } else if (entry.watch) {
     SetTimer(request_id, entry, now + ComputeFirstUpdateTimeout(entry.latest_deadline - now));
   }

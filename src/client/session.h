@@ -55,6 +55,9 @@ class ClientSession {
     deliveries_.push_back({std::move(handler), std::move(error)});
   }
 
+  // Call before each HandleConnect. The rank of another incarnation's spec can be on the clock
+  // from before a reboot, so a watcher of that spec gets at_risk at once.
+  void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
   // Sends every unfinished request, in the order of Submit.
   void HandleConnect(Time now);
   // Raises `at_risk` for every watcher that has had no notice.
@@ -109,6 +112,7 @@ class ClientSession {
   SessionOptions options_;
   SessionTransport& transport_;
   bool is_connected_ = false;
+  BootId daemon_boot_id_ = 0;
   uint64_t next_request_id_ = 1;
   Duration timer_lateness_{};
   RequestMap requests_;

@@ -132,13 +132,15 @@ class SeedRun final : private EventSink {
   }
 
   void CheckDrain(Violations& violations) {
-    // An old disk brings back complete coflows that the job has released; they wait for the job.
+    const NodeOptions& node = scenario_.cluster.node;
+    // A host that lost its disk can get back complete coflows that the job had released. It cannot
+    // know that, so it keeps them until the job releases them again.
+    cluster_.RunFor(node.retry_period);
     for (const Fault& fault : scenario_.faults) {
-      if (fault.kind != FaultKind::kOldDisk) continue;
+      if (!LosesDisk(fault.kind)) continue;
       SimulatedHost& host = cluster_.GetHost(fault.hosts.front());
       for (const CoflowReport& report : ListCoflows(host)) host.Submit(ReleaseRequest{report.spec});
     }
-    const NodeOptions& node = scenario_.cluster.node;
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
       SimulatedHost& host = cluster_.GetHost(id);

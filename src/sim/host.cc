@@ -93,6 +93,12 @@ void SimulatedHost::StartClient() {
   if (session_) return;
   session_ = std::make_unique<ClientSession>(SessionOptions{.host = id_},
                                              static_cast<SessionTransport&>(*this));
+  ConnectClient();
+}
+
+void SimulatedHost::ConnectClient() {
+  if (!session_) return;
+  session_->SetDaemonBootId(boot_id_);
   if (node_) session_->HandleConnect(GetLocalTime());
 }
 
@@ -150,7 +156,7 @@ Result<> SimulatedHost::Start() {
   node_ = std::make_unique<Node>(std::move(node_options), static_cast<Environment&>(*this), *store_,
                                  *policy_, GetLocalTime());
   if (std::exchange(is_powered_off_, false)) StartClient();
-  if (session_) session_->HandleConnect(GetLocalTime());
+  ConnectClient();
   Wake();
   return {};
 }

@@ -91,6 +91,7 @@ class SimulatedHost final : private Environment,
 
   uint64_t DrawRandom();
   void ResetClock();
+  void ConnectClient();
   void RunDaemon();
   void RunClient();
 
