@@ -50,7 +50,8 @@ void Egress::FinishFlow(OutboundFlow& flow) {
 }
 
 void Egress::RecordStamp(OutboundCoflow& coflow) {
-  const StampEvent stamp = coflow.outcome.IsDemoted() ? StampEvent::kDemoted : StampEvent::kNormal;
+  const StampEvent stamp =
+      coflow.outcome.HasLowPriority() ? StampEvent::kDemoted : StampEvent::kNormal;
   if (stamp == coflow.last_stamp || coflow.unfinished_count == 0) return;
   coflow.last_stamp = stamp;
   context_.environment.RecordStamp(coflow.spec, stamp);

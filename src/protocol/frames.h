@@ -159,10 +159,13 @@ struct WithdrawFrame {
 struct DemoteFrame {
   CoflowKey key = 0;
   bool is_acknowledgement = false;
+  bool is_orphaned =
+      false;  // The priority is low because the lead is gone; the status is not known.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, is_acknowledgement);
+    codec(Fixed64{key});
+    SerializeFlags(codec, is_acknowledgement, is_orphaned);
   }
 };
 

@@ -24,6 +24,8 @@ struct Outcome {
   [[nodiscard]] Status GetStatus() const { return HasEnded() ? ending : decision; }
   [[nodiscard]] bool HasEnded() const { return ending != Status::kPending; }
   [[nodiscard]] bool IsDemoted() const { return decision == Status::kDemoted; }
+  // Without its lead a coflow cannot complete, and a demotion may have been forgotten with it.
+  [[nodiscard]] bool HasLowPriority() const { return IsDemoted() || is_orphaned; }
   [[nodiscard]] bool IsSuccess() const { return ending == Status::kComplete || finished_late; }
   [[nodiscard]] StatusUpdate ToUpdate() const {
     return {.status = GetStatus(), .finished_late = finished_late, .miss_reason = miss_reason};

@@ -244,11 +244,11 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   if (flow->sender == peer) AcceptBytes(*flow, 0, frame.payload);
   if (flow->size == 0) writer_.Advance(*flow);
   if (coflow->view == nullptr) return;
-  if (coflow->outcome.IsDemoted() && !frame.is_demoted && !flow->IsReceived()) {
+  if (coflow->outcome.HasLowPriority() && !frame.is_demoted && !flow->IsReceived()) {
     coflow->demotions.erase(peer);
     SendDemotion(*coflow, peer);
   }
-  if (flow->sender != peer || frame.detail || coflow->outcome.IsDemoted()) {
+  if (flow->sender != peer || frame.detail || coflow->outcome.HasLowPriority()) {
     const HostId sender = std::exchange(flow->sender, peer);
     const bool needs_receipt = flow->needs_receipt;
     PostReceipt(*flow);
@@ -372,7 +372,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
     if (!previous.IsFailure(view.spec)) ApplyFailure(coflow);
     return;
   }
-  if (coflow.outcome.IsDemoted() && !previous.IsDemoted() && !coflow.is_sent_by_lead &&
+  if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority() && !coflow.is_sent_by_lead &&
       !coflow.outcome.IsSuccess()) {
     for (auto& [id, flow] : coflow.flows) {
       if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
@@ -420,7 +420,9 @@ void Receiver::ApplyFailure(InboundCoflow& coflow) {
 
 void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
   const auto post = [this, &coflow, sender] {
-    transmitter_.Post(sender, DemoteFrame{coflow.key}, kPacedDelay);
+    transmitter_.Post(sender,
+                      DemoteFrame{.key = coflow.key, .is_orphaned = !coflow.outcome.IsDemoted()},
+                      kPacedDelay);
   };
   const auto [entry, is_new] =
       coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));

@@ -78,9 +78,9 @@ void Replicator::HandleTimeout(uint64_t id) {
   Transfer& transfer = transfers_.at(id);
   if (transfer.backup_host == kUnknownHost) {
     callbacks_.submit({kClientId, id}, ReadRequest{transfer.replica_spec});
-  } else if (peers_.IsUnreachable(transfer.backup_host)) {
-    HandleOriginReply(id, Error{ErrorCode::kUnavailable,
-                                "no other host is reachable to keep a second copy of the flow"});
+  } else if (peers_.IsUnreachable(transfer.backup_host) && transfer.attempt_count < kMaxAttempts) {
+    // The last attempt waits for its host, so that a short partition does not fail the flow.
+    HandleOriginReply(id, Error{ErrorCode::kUnavailable, "the backup host is unreachable"});
   } else {
     transfer.timer.Set(context_.now + std::max(context_.GetRetransmissionTimeout(),
                                                transfer.replica_spec.timeout / 32));
@@ -97,7 +97,10 @@ void Replicator::HandleOriginReply(uint64_t id, const Reply& reply) {
     StartReplica(transfer.handle, std::move(transfer.request), transfer.attempt_count);
   } else {
     Error failure = *error;
-    if (failure.code != ErrorCode::kDataLoss) failure.code = ErrorCode::kUnavailable;
+    if (failure.code != ErrorCode::kDataLoss) {
+      failure = {ErrorCode::kUnavailable,
+                 "no other host could keep a second copy of the flow: " + failure.message};
+    }
     context_.environment.SendReply(transfer.handle, std::move(failure));
   }
 }

@@ -113,7 +113,7 @@ void Sender::HandleSend(RequestHandle handle, SendRequest request) {
   OutboundFlow& flow = CreateFlow(request, key);
   OutboundCoflow& coflow = flow.coflow;
   flow.handles.push_back(handle);
-  if (context_.IsCurrentLead(coflow.spec) && coflow.view == nullptr) {
+  if (coflow.spec.lead == options.host && coflow.view == nullptr) {
     coflow.view = &follower_.Acquire(coflow.spec, key);
     if (!MergeOutcome(coflow, coflow.view->GetOutcome(), coflow.view->deadline)) return;
   }
@@ -198,6 +198,7 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
   if (coflow.outcome.Merge(outcome) || deadline + 100us < coflow.deadline) {
     coflow.deadline = std::min(coflow.deadline, deadline);
     egress_.NoteChange();
+    if (coflow.last_stamp == StampEvent::kNormal) egress_.RecordStamp(coflow);
     if (CoflowView* view = follower_.Find(coflow.key)) {
       follower_.MergeOutcome(*view, coflow.outcome.ToEvidence());
     }
@@ -351,8 +352,9 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
 void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {
   transmitter_.Post(peer, DemoteFrame{frame.key, /*is_acknowledgement=*/true});
   const auto found = coflows_.find(frame.key);
-  if (found != coflows_.end() &&
-      MergeOutcome(found->second, {.decision = Status::kDemoted}, found->second.deadline)) {
+  const Outcome outcome{.decision = frame.is_orphaned ? Status::kPending : Status::kDemoted,
+                        .is_orphaned = frame.is_orphaned};
+  if (found != coflows_.end() && MergeOutcome(found->second, outcome, found->second.deadline)) {
     egress_.RecordStamp(found->second);
   }
 }
