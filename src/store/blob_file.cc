@@ -12,6 +12,9 @@
 namespace coflow {
 namespace {
 
+// How much of a blob stays in the page cache for its reader.
+constexpr uint64_t kCachedPrefixBytes = uint64_t{64} << 20;
+
 Error ConvertToDataLoss(const Error& error) { return {ErrorCode::kDataLoss, error.message}; }
 
 Error ConvertMissingFile(const Error& error) {
@@ -131,6 +134,11 @@ Result<> BlobFile::Sync() {
     COFLOW_STORE_TRY(file_system_->SyncDirectory().map_error(ConvertToDataLoss));
   }
   is_name_synced_ = true;
+  // The next writes reuse these pages, which is cheaper than allocating new ones
+  // (journal/store.md).
+  if (offset_ > kCachedPrefixBytes) {
+    file_->EvictCache(kCachedPrefixBytes, offset_ - kCachedPrefixBytes);
+  }
   file_ = nullptr;
   return {};
 }

@@ -184,10 +184,11 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
   }
   const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
   stream->is_busy = true;
-  executor_.Submit(IoLane::kBlob, {.work = [task] { task->result = task->Run(); },
-                                 .completion = [this, stream, task] { FinishWrite(stream, *task); },
-                                 .byte_count = task->byte_count,
-                                 .sync_count = task->should_sync ? 1U + syncs_directory : 0U});
+  executor_.Submit(IoLane::kBlob,
+                   {.work = [task] { task->result = task->Run(); },
+                    .completion = [this, stream, task] { FinishWrite(stream, *task); },
+                    .byte_count = task->byte_count,
+                    .sync_count = task->should_sync ? 1U + syncs_directory : 0U});
 }
 
 void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {

@@ -228,9 +228,9 @@ void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
   }
   is_writing_ = true;
   executor_.Submit(IoLane::kLog, {.work = [task] { task->Run(); },
-                                .completion = [this, task] { FinishWrite(*task); },
-                                .byte_count = task->GetEnd() - task->frame.offset,
-                                .sync_count = task->should_sync ? 1U : 0U});
+                                  .completion = [this, task] { FinishWrite(*task); },
+                                  .byte_count = task->GetEnd() - task->frame.offset,
+                                  .sync_count = task->should_sync ? 1U : 0U});
   PrepareNextSegment();
 }
 

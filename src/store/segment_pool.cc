@@ -111,13 +111,13 @@ void SegmentPool::RecycleFile(FileInfo file) {
 void SegmentPool::RemoveFile(const FileInfo& file) {
   in_flight_bytes_ += file.size;
   executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_,
-                                          file] { std::ignore = file_system->Remove(file.name); },
-                                 .completion =
-                                     [this, size = file.size] {
-                                       in_flight_bytes_ -= size;
-                                       has_failed_ = false;
-                                       on_change_();
-                                     }});
+                                            file] { std::ignore = file_system->Remove(file.name); },
+                                   .completion =
+                                       [this, size = file.size] {
+                                         in_flight_bytes_ -= size;
+                                         has_failed_ = false;
+                                         on_change_();
+                                       }});
 }
 
 void SegmentPool::RemoveSparesAbove(uint64_t size) {
