@@ -58,7 +58,7 @@ class Comparison:
         with run_daemons(self.args.bin, self.directory, addresses, settings,
                          self.namespaces) as daemons:
             return self.replay_trace({"system": "coflow"}, trace, self.args.bin / "coflow", "bench",
-                                     "--json", "--config", daemons.cluster_file)
+                                     "--json", "--cluster", daemons.cluster_file)
 
     def tune_tcp(self, trace: Path, parameters: Result) -> Result:
         """Varies one parameter at a time, and keeps each value that puts more coflows on time."""

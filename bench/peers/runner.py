@@ -111,7 +111,7 @@ def run_daemons(bin_directory: Path, parent: Path, addresses: Sequence[str], set
                 prefix = ["nsenter", f"--net={namespaces[host]}"] if namespaces else []
                 with (directory / f"{host}.log").open("wb") as log:
                     processes.append(subprocess.Popen(
-                        [*prefix, bin_directory / "coflowd", "--config", cluster_file,
+                        [*prefix, bin_directory / "coflowd", "--cluster", cluster_file,
                          "--host", f"host{host}"], stdout=log, stderr=log))
             for host in hosts:
                 wait_for_daemon(processes[host], socket_paths[host], directory / f"{host}.log")

@@ -1,0 +1,53 @@
+// The baselines that need no coordination between ports.
+#include "baselines/baselines.h"
+
+namespace coflow {
+namespace {
+
+class PerFlowPolicy final : public Policy {
+ public:
+  explicit PerFlowPolicy(FlowOrder flow_order) : flow_order_(flow_order) {}
+
+  PortPlan PlanPort(HostId /*host*/, PortSide /*side*/, Time now,
+                    std::span<PortJob> jobs) override {
+    PortPlan plan;
+    for (PortJob& job : jobs) {
+      job.lane = now < job.deadline ? Lane::kDeadline : Lane::kScavenger;
+      if (now < job.deadline) plan.expiry = std::min(plan.expiry, job.deadline);
+    }
+    return plan;
+  }
+
+  [[nodiscard]] FlowOrder GetFlowOrder() const override { return flow_order_; }
+
+ private:
+  FlowOrder flow_order_;
+};
+
+class EdfDropPolicy final : public Policy {
+ public:
+  PortPlan PlanPort(HostId /*host*/, PortSide /*side*/, Time now,
+                    std::span<PortJob> jobs) override {
+    PortPlan plan;
+    for (PortJob& job : jobs) {
+      // The demotion carries the drop to the coflow's other ports.
+      const Time latest_start = job.deadline - job.remaining_work;
+      const bool is_dropped = job.status == Status::kDemoted || now > latest_start;
+      job.propose_demotion = is_dropped && job.status == Status::kPending;
+      job.lane = is_dropped ? Lane::kScavenger : Lane::kDeadline;
+      job.order = job.deadline.time_since_epoch().count();
+      if (!is_dropped) plan.expiry = std::min(plan.expiry, latest_start);
+    }
+    return plan;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Policy> CreatePerFlowPolicy(FlowOrder flow_order) {
+  return std::make_unique<PerFlowPolicy>(flow_order);
+}
+
+std::unique_ptr<Policy> CreateEdfDropPolicy() { return std::make_unique<EdfDropPolicy>(); }
+
+}  // namespace coflow

@@ -1,0 +1,54 @@
+// Varys in deadline mode (Chowdhury, Zhong and Stoica, SIGCOMM 2014): a coflow is admitted on
+// arrival if every port can reserve the rate that finishes it at its deadline, and is never
+// preempted. The transport has no per-flow rates, so admitted coflows run in deadline order, which
+// meets every deadline that the reservations meet on a port and leaves no capacity idle.
+#include <algorithm>
+
+#include "baselines/global_view.h"
+
+namespace coflow {
+namespace {
+
+class VarysPolicy final : public Policy {
+ public:
+  explicit VarysPolicy(const BaselineContext& context) : view_(context) {}
+
+  PortPlan PlanPort(HostId host, PortSide side, Time now, std::span<PortJob> jobs) override {
+    const std::vector<GlobalCoflow*> arrivals = view_.RecordPort(host, side, now, jobs);
+    for (GlobalCoflow* coflow : arrivals) coflow->lane = Lane::kBlocked;
+    for (GlobalCoflow* coflow : arrivals) {
+      if (CanReserve(*coflow)) coflow->lane = Lane::kDeadline;
+      coflow->order = coflow->deadline.time_since_epoch().count();
+    }
+    const PortPlan plan = view_.ApplyDecisions(now, jobs);
+    for (PortJob& job : jobs) {
+      job.propose_admission = job.lane == Lane::kDeadline;
+      job.propose_demotion = job.lane == Lane::kBlocked && job.status == Status::kPending;
+    }
+    return plan;
+  }
+
+ private:
+  bool CanReserve(const GlobalCoflow& arrival) {
+    std::vector<double> reserved_shares(view_.GetPortCount());
+    for (const auto& [index, coflow] : view_.GetCoflows()) {
+      if (coflow.lane != Lane::kDeadline && &coflow != &arrival) continue;
+      const std::chrono::duration<double> time_left = coflow.deadline - view_.GetTime();
+      for (const PortLoad& load : coflow.loads) {
+        reserved_shares[load.port] += view_.GetRemainingWork(load) / time_left;
+      }
+    }
+    return std::ranges::all_of(
+        arrival.loads, [&](const PortLoad& load) { return reserved_shares[load.port] <= 1; });
+  }
+
+  GlobalView view_;
+};
+
+}  // namespace
+
+std::unique_ptr<Policy> CreateVarysPolicy(const BaselineContext& context) {
+  return std::make_unique<VarysPolicy>(context);
+}
+
+}  // namespace coflow

@@ -1,0 +1,1 @@
+coflow_add_test(baselines_test coflow_baselines)
