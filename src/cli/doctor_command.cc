@@ -60,7 +60,7 @@ Finding CheckClusterFile(const std::string& path, std::vector<HostInfo>& hosts) 
 
 class DoctorCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
-    app.add_option("-c,--config", cluster_file_,
+    app.add_option("-c,--cluster", cluster_file_,
                    "Also validate this cluster file and its key, and probe only hosts in it")
         ->type_name("PATH");
     app.add_option("--peer", peers_, "Probe only this host. Repeatable")->type_name("HOST");

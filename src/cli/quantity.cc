@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
@@ -23,7 +24,7 @@ constexpr std::array<Unit, 5> kDecimalSizeUnits{
 constexpr std::array<Unit, 5> kBinarySizeUnits{
     {{"", 1}, {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}}};
 constexpr std::array<Unit, 5> kDurationUnits{
-    {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"h", 3600e9}}};
+    {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"min", 60e9}, {"h", 3600e9}}};
 
 // Integers up to this value are exact in a double.
 constexpr double kMaxSize = 0x1p53;
@@ -45,8 +46,8 @@ std::string FormatQuantity(double value, const std::array<Unit, 5>& units,
 
 Result<Duration> ParseDuration(std::string_view text) {
   absl::Duration duration;
-  if (!absl::ParseDuration(std::string(text), &duration) || duration < absl::ZeroDuration() ||
-      duration > kMaxDuration) {
+  if (!absl::ParseDuration(absl::StrReplaceAll(std::string(text), {{"min", "m"}}), &duration) ||
+      duration < absl::ZeroDuration() || duration > kMaxDuration) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "expected a duration of at most one year with a unit, such as 250ms, 30s or "
                      "5m, got {:?}",

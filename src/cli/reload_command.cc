@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/admin.h"
+#include "cli/description.h"
 
 namespace coflow {
 namespace {
@@ -16,16 +17,18 @@ class ReloadCommand final : public DaemonCommand {
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& /*info*/,
                                const Output& output) override {
-    return ExecuteAdmin(admin, AdminCommand::kReload)
-        .and_then([&](const auto&) { return ExecuteAdmin(admin, AdminCommand::kGetInfo); })
-        .map([&](const nlohmann::json& info) {
-          const std::string host = info.at("host_name");
-          const size_t host_count = info.at("host_count");
-          output.PrintResult(
-              {{"host", host}, {"host_count", host_count}},
-              fmt::format("{}: reloaded; the cluster has {} hosts", host, host_count));
-          return ExitCode::kSuccess;
-        });
+    const auto reloaded = ExecuteAdmin(admin, AdminCommand::kReload);
+    if (!reloaded) return tl::unexpected(reloaded.error());
+    const auto info = ExecuteAdmin(admin, AdminCommand::kGetInfo);
+    if (!info) return tl::unexpected(info.error());
+    const std::string host = info->at("host_name");
+    const size_t host_count = info->at("host_count");
+    const bool needs_restart = reloaded->at("needs_restart");
+    output.PrintResult(
+        {{"host", host}, {"host_count", host_count}, {"needs_restart", needs_restart}},
+        fmt::format("{}: reloaded the keys and {}{}", host, DescribeCount(host_count, "host"),
+                    needs_restart ? "; the file's other changes need a restart" : ""));
+    return ExitCode::kSuccess;
   }
 };
 

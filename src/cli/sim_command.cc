@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/progress.h"
+#include "cli/report_file.h"
 #include "harness/workload_flags.h"
 #include "sim/campaign.h"
 #include "sim/settings.h"
@@ -24,6 +25,7 @@ class SimCommand final : public Command {
         ->capture_default_str();
     app.add_option("--history", options_.history_path,
                    "Write what clients sent and got back to this file");
+    report_.AddOption(app);
     AddSizeOption(app, "--port-buffer", options_.cluster.fabric.port_buffer_bytes,
                   "Buffer of each switch port");
     AddDurationOption(app, "--rtt", options_.cluster.fabric.rtt, "Base round-trip time");
@@ -65,6 +67,9 @@ class SimCommand final : public Command {
     progress.Clear();
     if (!result) return tl::unexpected(result.error());
     output.PrintResult(result->json, FormatResult(result->json));
+    if (auto written = report_.Write("sim, " + options_.policy_name, result->json); !written) {
+      return tl::unexpected(written.error());
+    }
     return result->json["violations"] == 0 ? ExitCode::kSuccess : ExitCode::kCheckFailed;
   }
 
@@ -115,6 +120,7 @@ class SimCommand final : public Command {
   }
 
   SimulationOptions options_;
+  ReportOption report_;
   std::string faults_ = "none";
   bool uses_real_store_ = false;
   std::vector<std::string> settings_;

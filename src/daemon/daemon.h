@@ -85,7 +85,8 @@ class Daemon final : private Environment, private RequestHandler {
   void RequestReload(std::optional<RequestHandle> requester);
   void StartReload();
   void FinishReload(Result<LoadedCluster> loaded);
-  Result<> ApplyCluster(LoadedCluster loaded);
+  // Returns whether the file has changes that need a restart.
+  Result<bool> ApplyCluster(LoadedCluster loaded);
 
   DaemonOptions options_;
   ClusterConfig config_;

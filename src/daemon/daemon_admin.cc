@@ -160,7 +160,7 @@ void Daemon::StartReload() {
 
 void Daemon::FinishReload(Result<LoadedCluster> loaded) {
   reload_ = {};
-  const Result<> applied = std::move(loaded).and_then(
+  const Result<bool> applied = std::move(loaded).and_then(
       [this](LoadedCluster cluster) { return ApplyCluster(std::move(cluster)); });
   if (applied) {
     LogEvent(spdlog::level::info, "reloaded", fmt::format("{} hosts", config_.hosts.size()));
@@ -169,12 +169,14 @@ void Daemon::FinishReload(Result<LoadedCluster> loaded) {
              "the previous configuration stays: " + applied.error().message);
   }
   for (const RequestHandle& requester : std::exchange(running_reload_requesters_, {})) {
-    clients_->SendAdminReply(requester, applied.map([] { return std::string("{}"); }));
+    clients_->SendAdminReply(requester, applied.map([](bool needs_restart) {
+      return nlohmann::json{{"needs_restart", needs_restart}}.dump();
+    }));
   }
   if (is_reload_requested_) StartReload();
 }
 
-Result<> Daemon::ApplyCluster(LoadedCluster loaded) {
+Result<bool> Daemon::ApplyCluster(LoadedCluster loaded) {
   const auto host = loaded.config.GetEffectiveHost(host_.id);
   if (!host || host->name != host_.name) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must list this host, {}, with id {}",
@@ -184,7 +186,9 @@ Result<> Daemon::ApplyCluster(LoadedCluster loaded) {
   ClusterConfig effective = config_;
   effective.key_file = loaded.config.key_file;
   effective.hosts = loaded.config.hosts;
-  if (*host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config)) {
+  const bool needs_restart =
+      *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);
+  if (needs_restart) {
     LogEvent(spdlog::level::warn, "reload",
              "changes to this host's entry and to cluster-wide settings need a restart");
   }
@@ -195,7 +199,7 @@ Result<> Daemon::ApplyCluster(LoadedCluster loaded) {
   now_ = Clock::now();
   node_->SetMembership(now_, std::move(membership));
   config_ = std::move(effective);
-  return {};
+  return needs_restart;
 }
 
 }  // namespace coflow

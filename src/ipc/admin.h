@@ -16,6 +16,7 @@ enum class AdminCommand : uint8_t {
   // Result: {"hosts": [{"id", "name"}]}.
   kListHosts,
   // Reads the cluster file again. After an error the old configuration stays.
+  // Result: {"needs_restart"}.
   kReload,
   kDrain,
   kUndrain,
