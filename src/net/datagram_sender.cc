@@ -65,11 +65,13 @@ void SendBatch::Commit(const Route& route, size_t plaintext_bytes,
     runs_.push_back({route, static_cast<uint32_t>(used_bytes_), size, size, corrupted_bit});
   }
   used_bytes_ += size;
+  ++datagram_count_;
 }
 
 void SendBatch::Clear() {
   runs_.clear();
   used_bytes_ = 0;
+  datagram_count_ = 0;
 }
 
 DatagramSender::DatagramSender(const UdpSocket& socket, HostId host, BootId boot_id,

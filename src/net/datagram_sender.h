@@ -41,12 +41,14 @@ class SendBatch {
 
   [[nodiscard]] std::span<const Run> GetRuns() const { return runs_; }
   [[nodiscard]] size_t GetByteCount() const { return used_bytes_; }
+  [[nodiscard]] size_t GetDatagramCount() const { return datagram_count_; }
   MutableBytes GetBytes(const Run& run) { return {bytes_.get() + run.offset, run.total_bytes}; }
 
  private:
   size_t max_datagram_bytes_;
   size_t capacity_bytes_;
   size_t used_bytes_ = 0;
+  size_t datagram_count_ = 0;
   std::unique_ptr<std::byte[]> bytes_;
   std::vector<Run> runs_;
 };
@@ -59,6 +61,10 @@ class DatagramSender {
   void SetKey(const ClusterKey& key) { sealer_.SetKey(key); }
   // Sends or drops every datagram of `batch`, in order, and clears it.
   void Send(SendBatch& batch);
+  // The number of messages that sending `batch` takes.
+  [[nodiscard]] size_t CountMessages(const SendBatch& batch) const {
+    return uses_segmentation_ ? batch.GetRuns().size() : batch.GetDatagramCount();
+  }
   void AddCounters(LinkCounters& counters) const;
 
  private:
@@ -85,7 +91,7 @@ class DatagramSender {
 
   const UdpSocket& socket_;
   EnvelopeSealer sealer_;
-  bool uses_segmentation_;
+  std::atomic<bool> uses_segmentation_;
   bool has_waited_for_buffer_ = false;
   std::bitset<256> logged_errors_;
   std::vector<Message> messages_;

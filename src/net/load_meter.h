@@ -1,10 +1,12 @@
 #pragma once
 
+#include <ctime>
+
 #include "coflow/types.h"
 
 namespace coflow {
 
-// Decides whether one direction of the link deserves a thread. It estimates CPU time from counts,
+// Decides whether one direction of the link is worth a thread. It estimates CPU time from counts,
 // because elapsed time would include preemption and start threads on an oversubscribed machine.
 // See journal/io-threads.md.
 class LoadMeter {
@@ -33,6 +35,30 @@ class LoadMeter {
   Duration cost_{};
   Time window_end_;
   Time busy_until_;
+};
+
+// Whether the calling thread is short of CPU time. An I/O thread adds about half to the link's CPU
+// cost, so it starts only then.
+class SaturationMeter {
+ public:
+  bool IsSaturated(Time now) {
+    if (now - sample_time_ < kWindow) return is_saturated_;
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    const Duration cpu_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    is_saturated_ = cpu_time - sample_cpu_time_ >= (now - sample_time_) * kSaturatedShare;
+    sample_time_ = now;
+    sample_cpu_time_ = cpu_time;
+    return is_saturated_;
+  }
+
+ private:
+  static constexpr Duration kWindow = std::chrono::milliseconds(10);
+  static constexpr double kSaturatedShare = 0.8;
+
+  Time sample_time_;
+  Duration sample_cpu_time_{};
+  bool is_saturated_ = false;
 };
 
 }  // namespace coflow

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMaxDelayedBytes = 64 << 20;
 constexpr size_t kDelayedOverheadBytes = 128;
+// A timer is often this late. An egress port that tolerates less polls while it is backlogged.
+constexpr Duration kTimerLatency = std::chrono::microseconds(150);
 
 // Egress bursts reach a peer's ingress port all at once, so they are kept to a fraction of its
 // buffer. Ingress bursts reach only the protocol, as they would from a socket.
@@ -23,6 +25,7 @@ ShapedLink::ShapedLink(std::unique_ptr<UdpLink> link, const ShapingOptions& opti
       reserved_(mtu - kIpUdpBytes - kEnvelopeBytes),
       egress_(options.egress, ComputeEgressTiming(options, mtu)),
       ingress_(options.ingress, {.quantum = options.release_quantum}),
+      polls_egress_(ComputeEgressTiming(options, mtu).max_lag < kTimerLatency),
       impairments_(options.seed) {
   impairments_.SetImpairments(options.impairments);
 }
@@ -81,6 +84,7 @@ Time ShapedLink::Flush(Time now) {
     delayed_.erase(delayed_.begin());
   }
   link_->Flush(now);
+  if (polls_egress_ && egress_.GetTimeout() <= now + kTimerLatency) return now;
   return std::min({egress_.GetTimeout(), ingress_.GetTimeout(),
                    delayed_.empty() ? kNever : delayed_.begin()->first});
 }

@@ -91,7 +91,7 @@ void UdpLink::Receive(Time now, bool is_readable, Handler handler) {
     if (!receive_thread_->Deliver(dispatch)) receive_thread_.reset();
   } else {
     ReceiveInline(dispatch);
-    if (io_thread_count_ >= 1 && receiver_.IsBusy(now)) {
+    if (io_thread_count_ >= 1 && receiver_.IsBusy(now) && saturation_.IsSaturated(now)) {
       StartThread(receive_thread_, *socket_, receiver_, event_descriptor_);
     }
   }
@@ -132,10 +132,11 @@ Time UdpLink::Flush(Time now) {
 }
 
 void UdpLink::SubmitBatch(Time now) {
-  send_load_.Record(now, batch_.GetRuns().size(), batch_.GetByteCount());
-  const bool is_busy = io_thread_count_ >= 2 && send_load_.IsBusy(now);
-  if (is_busy && !send_thread_) StartThread(send_thread_, sender_, max_datagram_bytes_);
-  if (send_thread_ && (is_busy || !send_thread_->IsIdle())) {
+  send_load_.Record(now, sender_.CountMessages(batch_), batch_.GetByteCount());
+  is_send_offloaded_ = io_thread_count_ >= 2 && send_load_.IsBusy(now) &&
+                       (is_send_offloaded_ || saturation_.IsSaturated(now));
+  if (is_send_offloaded_ && !send_thread_) StartThread(send_thread_, sender_, max_datagram_bytes_);
+  if (send_thread_ && (is_send_offloaded_ || !send_thread_->IsIdle())) {
     ++offloaded_batch_count_;
     send_thread_->Submit(batch_);
   } else {

@@ -57,6 +57,8 @@ class UdpLink final : public Link {
 
   SendBatch batch_;
   LoadMeter send_load_{std::chrono::microseconds(3)};
+  SaturationMeter saturation_;
+  bool is_send_offloaded_ = false;
   uint64_t offloaded_batch_count_ = 0;
   DatagramSender sender_;
   DatagramReceiver receiver_;

@@ -36,7 +36,7 @@ TEST(ShapedLinkTest, IngressPortOrdersByTheDscpOnTheWireAndDropsTheTail) {
 }
 
 TEST(ShapedLinkTest, EgressPortOrdersByQueueAndDropsTheTail) {
-  TestHost sender(0, {.shaping = ShapingOptions{.egress = kStalledPort}});
+  TestHost sender(0, {.shaping = ShapingOptions{kStalledPort, kStalledPort}});
   TestHost receiver(1);
   sender.AddPeer(receiver);
   CommitOneDatagramPerQueue(sender);
