@@ -10,9 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using Action = ScriptedStep::Action;
 
-// A read that lacks flows of a coflow that may have succeeded is repeated after the last heal.
-constexpr int kMaxReadCount = 3;
-constexpr Duration kReadRetryDelay = 4s;
+constexpr int kMaxAttemptCount = 3;
+constexpr Duration kRetryDelay = 4s;
 constexpr Duration kStartRetryDelay = 50ms;
 // Reboots and skew move a deadline by at most this much.
 constexpr Duration kDeadlineTolerance = 2ms;
@@ -76,6 +75,12 @@ void ScriptedJob::ScheduleTask(Task& task, Time time) {
   cluster_.GetQueue().Schedule(time, [this, &task] { IssueTask(task); });
 }
 
+bool ScriptedJob::RetryTask(Task& task) {
+  if (++task.attempt_count == kMaxAttemptCount) return false;
+  ScheduleTask(task, std::max(cluster_.GetTime(), Time(scenario_.last_heal)) + kRetryDelay);
+  return true;
+}
+
 void ScriptedJob::HandleClientStop(HostId host) {
   for (Task& task : tasks_) {
     if (task.step.host == host && task.state == TaskState::kIssued) {
@@ -131,6 +136,11 @@ void ScriptedJob::HandleReply(Task& task, const Reply& reply) {
   const Action action = task.step.action;
   if (const auto* error = std::get_if<Error>(&reply)) {
     ObserveError(task, *error);
+    // With finish_late the coflow waits for a flow that failed, so the job must send it again.
+    const bool is_transient =
+        error->code == ErrorCode::kUnavailable || error->code == ErrorCode::kResourceExhausted;
+    if (action == Action::kSend && coflow.spec.finish_late && is_transient && RetryTask(task))
+      return;
   } else if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
     ObserveUpdate(task, *update);
     const bool is_watch = action == Action::kOpen || action == Action::kWatch;
@@ -145,11 +155,7 @@ void ScriptedJob::HandleReply(Task& task, const Reply& reply) {
     const auto* data = std::get_if<FlowData>(&reply);
     if (data == nullptr || !CheckFlows(task, *data)) {
       const bool is_missed = data != nullptr && data->status == Status::kMissed;
-      if (!is_missed && ++task.read_count < kMaxReadCount) {
-        ScheduleTask(task,
-                     std::max(cluster_.GetTime(), Time(scenario_.last_heal)) + kReadRetryDelay);
-        return;
-      }
+      if (!is_missed && RetryTask(task)) return;
       coflow.incomplete_reads[task.step.host] = cluster_.GetTime();
     }
     AddTask(coflow, {Action::kRelease, task.step.host, coflow.script.release_delay});

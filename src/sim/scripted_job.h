@@ -44,12 +44,14 @@ class ScriptedJob final : public SimulatedJob {
     Coflow& coflow;
     ScriptedStep step;
     TaskState state = TaskState::kScheduled;
-    int read_count = 0;
+    int attempt_count = 0;
   };
 
   void StartCoflow(Coflow& coflow);
   void AddTask(Coflow& coflow, const ScriptedStep& step);
   void ScheduleTask(Task& task, Time time);
+  // Repeats the task after the last heal. Returns false if it has no attempts left.
+  bool RetryTask(Task& task);
   void IssueTask(Task& task);
   [[nodiscard]] static Request MakeRequest(const Task& task);
   void HandleReply(Task& task, const Reply& reply);
