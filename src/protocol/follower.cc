@@ -150,7 +150,8 @@ void Follower::HandleVerdict(HostId peer, const VerdictFrame& frame) {
     SendReport(*view, /*is_question=*/false);
   }
   // A lead that is still recovering cannot answer a client, so the question is repeated.
-  const bool is_answer = frame.time_left || frame.outcome.is_orphaned;
+  const bool is_answer =
+      frame.time_left || frame.outcome.is_orphaned || frame.outcome.IsFinal(view->spec);
   if (is_answer && frame.report_time && *frame.report_time >= view->change_time_) {
     view->is_acknowledged_ = true;
     ScheduleQuestion(*view);

@@ -319,7 +319,9 @@ void Lead::PushVerdict(Coflow& coflow, HostId host, Participant& participant) {
 void Lead::SendVerdict(const Coflow& coflow, HostId host, std::optional<Time> report_time,
                        Duration delay) {
   VerdictFrame frame{.key = coflow.key, .outcome = coflow.announced, .report_time = report_time};
-  if (coflow.deadline && (coflow.phase == Phase::kOpen || coflow.phase == Phase::kUnopened)) {
+  // With time_left the Verdict answers clients, so it must not be older than an earlier one.
+  if (coflow.deadline && (coflow.phase == Phase::kOpen || coflow.phase == Phase::kUnopened) &&
+      coflow.announced.Covers(coflow.resumed)) {
     frame.time_left = *coflow.deadline - context_.now;
   }
   if (coflow.announced.IsSuccess() && (!coflow.manifests.empty() || coflow.spec.flow_count == 0)) {

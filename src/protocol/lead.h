@@ -73,6 +73,7 @@ class Lead {
     Outcome decided;
     Outcome durable;
     Outcome announced;
+    Outcome resumed;  // What earlier incarnations may have announced.
 
     std::vector<ExpectedFlow> flows;  // Sorted by receiver, then id.
     uint64_t flows_checksum = 0;

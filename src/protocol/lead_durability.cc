@@ -178,6 +178,7 @@ void Lead::Resume(Coflow& coflow) {
   if (!latest.IsSuccess() || epoch > coflow.epoch) coflow.manifests.clear();
   coflow.decided = coflow.announced;
   coflow.decided.Merge(latest);
+  coflow.resumed = coflow.decided.ToEvidence();
   coflow.epoch = epoch + 1;
   coflow.phase = Phase::kOpen;
   coflow.timer.Stop();

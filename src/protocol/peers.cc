@@ -115,7 +115,8 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
   }
   if (const auto found = mtu_probes_.find(peer); found != mtu_probes_.end()) {
     found->second.has_passed |= frame.was_padded;
-    ++found->second.small_answer_count;
+    // A late answer shows congestion, or belongs to a Ping that had no padded companion.
+    found->second.small_answer_count += frame.ping_time == found->second.round_time;
   }
   ResumeRetries(peer);
 }
@@ -211,6 +212,7 @@ void Peers::SendMtuProbe(HostId peer) {
     probe.small_answer_count = 0;
   }
   ++probe.round_count;
+  probe.round_time = context_.now;
   probe.timer.Set(context_.now + context_.GetRetransmissionTimeout() / 2);
   PingFrame ping = MakePing(peer);
   constexpr size_t kExtraLengthBytes = 2;

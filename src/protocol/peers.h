@@ -92,6 +92,7 @@ class Peers {
         : timer(owner.context_.timers, [&owner, peer] { owner.SendMtuProbe(peer); }) {}
 
     int round_count = 0;
+    Time round_time;
     int small_answer_count = 0;
     bool has_passed = false;
     Timer timer;
