@@ -1,0 +1,119 @@
+"""A real cluster for each test, set up by hand as docs/installation.md describes."""
+
+import contextlib
+import os
+import pathlib
+import socket
+import subprocess
+import tempfile
+import time
+
+import pytest
+
+import coflow
+
+HOST_COUNT = 3
+
+
+def wait_until(predicate, timeout=120):
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        assert time.monotonic() < deadline, f"{predicate.__name__} was false for {timeout} s"
+        time.sleep(0.01)
+
+
+def find_free_ports(count):
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
+        for udp_socket in sockets:
+            udp_socket.bind(("127.0.0.1", 0))
+        return [udp_socket.getsockname()[1] for udp_socket in sockets]
+
+
+class Cluster:
+    def __init__(self, build_directory, directory, link_mbps, start_process):
+        self._daemon_path = build_directory / "bin/coflowd"
+        self._directory = directory
+        self._start_process = start_process
+        self._daemons = {}
+        key_command = [build_directory / "bin/coflow", "key", "generate", directory / "cluster.key"]
+        subprocess.run(key_command, check=True)
+        lines = [f"link_mbps = {link_mbps}", "[shaping]", "enabled = true"]
+        for host_id, port in enumerate(find_free_ports(HOST_COUNT)):
+            lines += ["[[hosts]]", f"id = {host_id}", f'name = "host{host_id}"']
+            lines += [f'address = "127.0.0.1:{port}"', f'data_directory = "data{host_id}"']
+            lines += [f'socket_path = "{self.get_socket_path(host_id)}"']
+        (directory / "cluster.toml").write_text("\n".join(lines))
+        for host_id in range(HOST_COUNT):
+            self.start_host(host_id)
+
+    def get_socket_path(self, host_id):
+        return str(self._directory / f"host{host_id}.sock")
+
+    def start_host(self, host_id):
+        cluster_file = self._directory / "cluster.toml"
+        command = [self._daemon_path, "--cluster", cluster_file, "--host", str(host_id)]
+        self._daemons[host_id] = self._start_process(command)
+
+        def accepts_clients():
+            assert self._daemons[host_id].poll() is None
+            with contextlib.suppress(coflow.UnavailableError):
+                coflow.Client(self.get_socket_path(host_id)).close()
+                return True
+
+        wait_until(accepts_clients)
+
+    def kill_host(self, host_id):
+        self._daemons[host_id].kill()
+        self._daemons[host_id].wait()
+
+
+@pytest.fixture
+def build_directory():
+    return pathlib.Path(os.environ["COFLOW_BUILD_DIRECTORY"])
+
+
+@pytest.fixture
+def cluster_directory():
+    # Not tmp_path, which can exceed the length limit of a socket path.
+    with tempfile.TemporaryDirectory() as directory:
+        yield pathlib.Path(directory)
+
+
+@pytest.fixture
+def start_process(cluster_directory):
+    """Starts processes that are killed after the test, before `cluster_directory` is removed."""
+    with contextlib.ExitStack() as stack:
+
+        def start(command, **options):
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, **options)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        yield start
+
+
+@pytest.fixture
+def link_mbps():
+    return 1000
+
+
+@pytest.fixture
+def cluster(build_directory, cluster_directory, link_mbps, start_process):
+    return Cluster(build_directory, cluster_directory, link_mbps, start_process)
+
+
+@pytest.fixture
+def lead(cluster):
+    with coflow.Client(cluster.get_socket_path(0)) as client:
+        yield client
+
+
+@pytest.fixture
+def senders(cluster):
+    with (
+        coflow.Client(cluster.get_socket_path(1)) as first,
+        coflow.Client(cluster.get_socket_path(2)) as second,
+    ):
+        yield [first, second]
