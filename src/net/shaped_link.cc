@@ -5,11 +5,9 @@ namespace {
 
 constexpr size_t kMaxDelayedBytes = 64 << 20;
 constexpr size_t kDelayedOverheadBytes = 128;
-// A timer is often this late. An egress port that tolerates less polls while it is backlogged.
-constexpr Duration kTimerLatency = std::chrono::microseconds(150);
 
 // Egress bursts reach a peer's ingress port all at once, so they are kept to a fraction of its
-// buffer. Ingress bursts reach only the protocol, as they would from a socket.
+// buffer. The ingress port uses the same quantum, so that it adds little to the RTT of a fast link.
 ReleaseTiming ComputeEgressTiming(const ShapingOptions& options, uint32_t mtu) {
   const double link_mbps = options.egress.link_mbps;
   const Duration max_lag = ComputeWireTime(options.ingress.buffer_bytes / 4, link_mbps);
@@ -24,8 +22,7 @@ ShapedLink::ShapedLink(std::unique_ptr<UdpLink> link, const ShapingOptions& opti
     : link_(std::move(link)),
       reserved_(mtu - kIpUdpBytes - kEnvelopeBytes),
       egress_(options.egress, ComputeEgressTiming(options, mtu)),
-      ingress_(options.ingress, {.quantum = options.release_quantum}),
-      polls_egress_(ComputeEgressTiming(options, mtu).max_lag < kTimerLatency),
+      ingress_(options.ingress, {.quantum = ComputeEgressTiming(options, mtu).quantum}),
       impairments_(options.seed) {
   impairments_.SetImpairments(options.impairments);
 }
@@ -84,7 +81,6 @@ Time ShapedLink::Flush(Time now) {
     delayed_.erase(delayed_.begin());
   }
   link_->Flush(now);
-  if (polls_egress_ && egress_.GetTimeout() <= now + kTimerLatency) return now;
   return std::min({egress_.GetTimeout(), ingress_.GetTimeout(),
                    delayed_.empty() ? kNever : delayed_.begin()->first});
 }

@@ -41,7 +41,6 @@ class ShapedLink final : public Link {
   std::vector<std::byte> reserved_;
   ShapedPort<Route> egress_;
   ShapedPort<ReceivedDatagram> ingress_;
-  bool polls_egress_;
   ImpairmentModel impairments_;
   std::multimap<Time, DelayedDatagram> delayed_;
   size_t delayed_bytes_ = 0;
