@@ -186,6 +186,8 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
   ++context_.metrics.resend_requests_sent;
   if (flow.data_time > flow.advance_time || flow.has_answered_probe) {
     // Later bytes arrived, so the missing ones are lost: they are granted again in their turn.
+    // No timer runs until then, so a charge that stayed could block the window forever.
+    Uncharge(flow, flow.charged_size);
     flow.is_stalled = flow.has_answered_probe = false;
     flow.needs_resend = true;
     flow.retry.Stop();
