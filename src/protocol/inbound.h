@@ -53,6 +53,9 @@ struct InboundFlow {
   bool is_stored = false;
   bool was_stored_before = false;  // An earlier incarnation stored this attempt.
   bool is_released = false;
+  // Offered again after bytes had arrived. A restarted sender then skips those bytes, and counts
+  // the flow as unfinished even when all of it is here.
+  bool was_reoffered = false;
 };
 
 struct InboundCoflow : PlannedCoflow {

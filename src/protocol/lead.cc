@@ -111,7 +111,7 @@ Result<> Lead::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
     Decide(*coflow);
     return tl::unexpected(*refusal);
   }
-  if (IsBulk(spec) && !coflow->decided.HasEnded()) StartJournal(*coflow);
+  if (IsResumable(spec) && !coflow->decided.HasEnded()) StartJournal(*coflow);
   Decide(*coflow);
   if (coflow->decided.IsFinal(spec)) return {};
   for (auto& [host, participant] : coflow->participants) {
@@ -338,7 +338,7 @@ void Lead::Retire(Coflow& coflow) {
     coflow.flows = {};
     absl::erase_if(coflow.participants, [](const auto& entry) { return !entry.second.retry; });
   }
-  if (IsBulk(coflow.spec)) context_.store.Drop(MakeGroup(coflow.key, GroupKind::kFlowList));
+  if (IsResumable(coflow.spec)) context_.store.Drop(MakeGroup(coflow.key, GroupKind::kFlowList));
   // After a restart, receivers ask again at once, so even an old tombstone stays briefly.
   const Time end = std::max(coflow.deadline.value_or(context_.now), context_.now);
   coflow.timer.Set(RoundUpToSecond(end + context_.options.retry_period));

@@ -94,6 +94,9 @@ class Lead {
     Timer timer;
   };
 
+  // Whether the coflow resumes after a restart of the lead. A replica does not: its Send is
+  // repeated.
+  static bool IsResumable(const CoflowSpec& spec);
   Coflow* Find(CoflowKey key);
   Coflow* FindOrCreate(const CoflowSpec& spec);
   Result<> NormalizeFlows(const CoflowSpec& spec, std::vector<ExpectedFlow>& flows) const;

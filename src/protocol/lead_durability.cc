@@ -2,6 +2,7 @@
 // witness delays nothing. A restarted lead cannot trust its own disk, so it reads both witnesses
 // and continues from the record with the highest epoch.
 #include "protocol/lead.h"
+#include "protocol/replicator.h"
 
 namespace coflow {
 namespace {
@@ -13,6 +14,10 @@ constexpr size_t kWitnessCount = 2;
 Lead::WitnessLink::WitnessLink(Lead& lead, Coflow& coflow, const WitnessAnchor& witness_anchor)
     : anchor(witness_anchor),
       retry(lead.peers_, [this, &lead, &coflow] { lead.SendWitnessRequest(coflow, anchor.host); }) {
+}
+
+bool Lead::IsResumable(const CoflowSpec& spec) {
+  return IsBulk(spec) && spec.owner_uid != Replicator::kOwnerUid;
 }
 
 void Lead::Log(Coflow& coflow) {
@@ -40,7 +45,7 @@ void Lead::StartJournal(Coflow& coflow) {
 void Lead::Commit(Coflow& coflow) {
   const Outcome decided = coflow.decided;
   // Before Open nothing is journaled, so no later incarnation can resume and contradict it.
-  const bool is_journaled = IsBulk(coflow.spec) && coflow.phase == Phase::kOpen &&
+  const bool is_journaled = IsResumable(coflow.spec) && coflow.phase == Phase::kOpen &&
                             (coflow.is_logged || !decided.HasEnded());
   if (!is_journaled && !decided.IsSuccess()) {
     // If this record is lost, a later incarnation answers that the outcome is unknown.

@@ -30,6 +30,8 @@ struct OutboundFlow {
   uint64_t checksum = 0;
   PayloadRef payload;
   absl::InlinedVector<RequestHandle, 1> handles;
+  // Set while the flow is held for a flow within another host; answered when the copy is freed.
+  std::optional<RequestHandle> backup_handle;
 
   RangeSet pending;        // Granted or unscheduled, and not yet sent.
   uint64_t sent_size = 0;  // The end of the furthest byte sent.
@@ -45,7 +47,6 @@ struct OutboundFlow {
   bool is_finished = false;  // Counts for no more work at the port.
   bool was_stored = false;
   bool is_confirmed = false;
-  bool is_backup = false;  // Held for a flow within another host; sent only if that host asks.
   bool is_logged = false;
   bool is_in_memory = false;
 };

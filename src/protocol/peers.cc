@@ -44,6 +44,12 @@ void Retry::Stop() {
 
 void Retry::HandleTimeout() {
   Context& context = peers_.context_;
+  // The last attempt may still wait in this host's own queue; another would only lengthen that.
+  const Time link_idle_time = context.now + peers_.transmitter_.GetLinkBacklog();
+  if (link_idle_time > context.now + context.GetRetransmissionTimeout()) {
+    timer_.Set(link_idle_time);
+    return;
+  }
   const bool is_silent = attempt_count_ >= kAttemptsBeforeProbing &&
                          peer_ != context.options.host &&
                          peers_.peers_[peer_].last_heard_time < last_attempt_time_;

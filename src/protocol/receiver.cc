@@ -231,6 +231,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   InboundFlow* flow = AcceptAttempt(*coflow, peer, frame);
   if (flow == nullptr) return;
   flow->was_stored_before |= frame.was_stored;
+  flow->was_reoffered |= !frame.is_poll && flow->reassembly.GetReceivedSize() > 0;
   // An identical attempt on another host takes over, but a poll only from a sender that is gone.
   const bool is_new_sender = flow->sender != peer && !flow->IsReceived() &&
                              (!frame.is_poll || peers_.IsUnreachable(flow->sender));
@@ -261,7 +262,15 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
 
 void Receiver::HandleData(HostId peer, const DataFrame& frame) {
   InboundFlow* flow = FindFlow(FindCoflow(frame.key), frame.flow_id);
-  if (flow == nullptr || flow->sender != peer || !flow->is_offered) return;
+  if (flow == nullptr) {
+    // This sender has missed the end of the coflow, and would learn of it only at its next poll.
+    const Tombstones::Entry* tombstone = tombstones_.Find(frame.key);
+    if (tombstone != nullptr && tombstone->outcome.HasLowPriority() && !frame.is_demoted) {
+      PostDemotion(peer, frame.key, tombstone->outcome);
+    }
+    return;
+  }
+  if (flow->sender != peer || !flow->is_offered) return;
   InboundCoflow& coflow = flow->coflow;
   if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) return;
   if (frame.is_demoted && coflow.view != nullptr && !coflow.outcome.IsDemoted()) {
@@ -375,7 +384,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority() && !coflow.is_sent_by_lead &&
       !coflow.outcome.IsSuccess()) {
     for (auto& [id, flow] : coflow.flows) {
-      if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
+      if (!flow->IsReceived() || flow->was_reoffered) SendDemotion(coflow, flow->sender);
     }
     // After a disk loss, senders can be waiting that this incarnation has not heard from.
     for (const ListedFlow& listed : IsBulk(view.spec) ? coflow.list : std::vector<ListedFlow>()) {
@@ -418,12 +427,13 @@ void Receiver::ApplyFailure(InboundCoflow& coflow) {
   }
 }
 
+void Receiver::PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome) {
+  transmitter_.Post(sender, DemoteFrame{.key = key, .is_orphaned = !outcome.IsDemoted()},
+                    kPacedDelay);
+}
+
 void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
-  const auto post = [this, &coflow, sender] {
-    transmitter_.Post(sender,
-                      DemoteFrame{.key = coflow.key, .is_orphaned = !coflow.outcome.IsDemoted()},
-                      kPacedDelay);
-  };
+  const auto post = [this, &coflow, sender] { PostDemotion(sender, coflow.key, coflow.outcome); };
   const auto [entry, is_new] =
       coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));
   if (!is_new) return;

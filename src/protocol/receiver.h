@@ -71,6 +71,8 @@ class Receiver {
   void CheckCompletion(InboundCoflow& coflow);
   void ApplyOutcome(InboundCoflow& coflow);
   void ApplyFailure(InboundCoflow& coflow);
+  void PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome);
+  // Repeats the demotion until `sender` acknowledges it.
   void SendDemotion(InboundCoflow& coflow, HostId sender);
 
   void PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,

@@ -92,6 +92,7 @@ void Sender::HandleSend(RequestHandle handle, SendRequest request) {
       context_.environment.SendReply(handle, Done{});
     } else {
       flow->handles.push_back(handle);
+      if (flow->backup_handle) Reoffer(*flow);
       flow->coflow.expiry_timer.SetIfEarlier(std::max(flow->coflow.deadline, context_.now) +
                                              3 * options.outcome_timeout);
     }
@@ -137,8 +138,8 @@ void Sender::HandleBackup(RequestHandle handle, SendRequest request) {
     return;
   }
   flow = &CreateFlow(request, key);
-  flow->handles.push_back(handle);
-  flow->is_backup = flow->is_offered = flow->is_acknowledged = true;
+  flow->backup_handle = handle;
+  flow->is_offered = flow->is_acknowledged = true;
   flow->retry.Start(flow->receiver, kFirstPollInterval, Urgency::kBackground);
 }
 
@@ -156,7 +157,7 @@ void Sender::Restore(const CopyRecord& record, PayloadRef payload) {
 }
 
 void Sender::Spill(OutboundFlow& flow) {
-  if (!flow.is_in_memory || flow.is_backup || context_.store.GetWriteError()) return;
+  if (!flow.is_in_memory || flow.backup_handle || context_.store.GetWriteError()) return;
   const OutboundCoflow& coflow = flow.coflow;
   flow.payload =
       context_.AppendRecord(GetCopyGroup(flow),
@@ -183,6 +184,7 @@ void Sender::AnswerRequests(OutboundFlow& flow, const Reply& reply) {
 void Sender::RemoveFlow(OutboundFlow& flow, const Reply& reply) {
   OutboundCoflow& coflow = flow.coflow;
   AnswerRequests(flow, reply);
+  if (flow.backup_handle) context_.environment.SendReply(*flow.backup_handle, reply);
   egress_.FinishFlow(flow);
   if (flow.is_logged) context_.store.Drop(GetCopyGroup(flow));
   if (flow.is_in_memory) context_.metrics.copy_memory_bytes -= flow.size;
@@ -272,7 +274,7 @@ void Sender::HandleExpiry(OutboundCoflow& coflow) {
   }
   coflow.expiry_timer.Set(coflow.retention_end);
   for (auto& [key, flow] : coflow.flows) {
-    if (flow->is_backup || flow->handles.empty()) continue;
+    if (flow->handles.empty()) continue;
     const bool may_finish_late = coflow.spec.finish_late && !coflow.outcome.IsSuccess();
     if (may_finish_late && !peers_.IsUnreachable(flow->receiver)) {
       coflow.expiry_timer.SetIfEarlier(context_.now + 3 * context_.options.outcome_timeout);
@@ -330,7 +332,7 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
     case FlowVerdict::kConfirmed:
       flow->is_confirmed = true;
       flow->manifest = frame.manifest;
-      if (!flow->is_backup) AnswerRequests(*flow, Done{});
+      AnswerRequests(*flow, Done{});
       [[fallthrough]];
     case FlowVerdict::kStored:
       flow->was_stored = flow->is_offered = true;
@@ -343,7 +345,7 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
     return RemoveFlow(
         *flow, flow->handles.empty() ? Reply(Done{}) : MakeUnknownOutcomeError(flow->coflow.spec));
   }
-  if (frame.outcome.is_unknown && !flow->is_backup) {
+  if (frame.outcome.is_unknown) {
     AnswerRequests(*flow, MakeUnknownOutcomeError(flow->coflow.spec));
   }
   if (flow->is_offered) Acknowledge(*flow);
