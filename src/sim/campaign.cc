@@ -43,6 +43,7 @@ class SeedRun final : private EventSink {
     cluster_.RunFor(scenario_.last_heal);
     cluster_.RunUntil([&] { return scripted_job_.IsIdle() && trace_job_.IsIdle(); },
                       kCompletionTimeout);
+    LogGauges();
     const RunSummary summary = ledger_.Finish(cluster_.GetTime().time_since_epoch());
     is_finished_ = true;
     // The recovery coflow checks progress, so an overloaded scenario is not a violation.
@@ -91,9 +92,22 @@ class SeedRun final : private EventSink {
 
   void LogScenario() {
     const SimulatedClusterOptions& options = scenario_.cluster;
-    Log(fmt::format("{} hosts, {} Mbps, rtt {} us, sync {} us, replay_share {:.3f}",
-                    options.host_count, options.fabric.link_mbps, options.fabric.rtt / 1us,
-                    options.disk.sync_latency / 1us, scenario_.replay_share));
+    Log(fmt::format(
+        "{} hosts, {} Mbps, rtt {} us, sync {} us, replay_share {:.3f}, "
+        "memory_quota_bytes {}",
+        options.host_count, options.fabric.link_mbps, options.fabric.rtt / 1us,
+        options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes));
+  }
+
+  void LogGauges() {
+    for (uint32_t host = 0; host < scenario_.trace.host_count; ++host) {
+      const NodeMetrics metrics = cluster_.GetHost(host).GetMetrics();
+      std::string text = fmt::format("host {} gauges:", host);
+#define COFLOW_FORMAT_GAUGE(name, help) text += fmt::format(" " #name "={}", metrics.name);
+      COFLOW_NODE_GAUGES(COFLOW_FORMAT_GAUGE)
+#undef COFLOW_FORMAT_GAUGE
+      Log(text);
+    }
   }
 
   void Record(const Event& event) override {
