@@ -87,7 +87,7 @@ Result<> Daemon::OpenStorage() {
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
   if (options_.stamp_log.empty()) return {};
-  return StampLog::Open(options_.stamp_log).map([this](std::unique_ptr<StampLog> log) {
+  return StampLogWriter::Open(options_.stamp_log).map([this](std::unique_ptr<StampLogWriter> log) {
     stamp_log_ = std::move(log);
   });
 }

@@ -109,7 +109,7 @@ class Daemon final : private Environment, private RequestHandler {
   std::unique_ptr<DiskStore> store_;
   std::unique_ptr<Link> link_;
   Prober prober_;
-  std::unique_ptr<StampLog> stamp_log_;
+  std::unique_ptr<StampLogWriter> stamp_log_;
   std::unique_ptr<Policy> policy_;
   std::optional<Node> node_;
   std::optional<ClientServer> clients_;

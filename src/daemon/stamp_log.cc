@@ -16,7 +16,7 @@ constexpr uint64_t kMaxLineBytes = 128;
 
 }  // namespace
 
-Result<std::unique_ptr<StampLog>> StampLog::Open(const std::filesystem::path& path) {
+Result<std::unique_ptr<StampLogWriter>> StampLogWriter::Open(const std::filesystem::path& path) {
   const std::string failure = fmt::format("cannot open the stamp log {}", path.string());
   ipc::Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file.IsOpen()) return ipc::MakeSystemError(errno, failure);
@@ -30,16 +30,16 @@ Result<std::unique_ptr<StampLog>> StampLog::Open(const std::filesystem::path& pa
     return ipc::MakeSystemError(errno, failure);
   }
   const uint64_t end = tail.ends_with('\0') ? tail_offset + (tail.rfind('\n') + 1) : *size;
-  return std::make_unique<StampLog>(std::move(file), end);
+  return std::make_unique<StampLogWriter>(std::move(file), end);
 }
 
-StampLog::~StampLog() {
+StampLogWriter::~StampLogWriter() {
   if (window_ == nullptr) return;
   munmap(window_, kWindowBytes);
   [[maybe_unused]] const int result = ftruncate(file_.Get(), static_cast<off_t>(size_));
 }
 
-Result<> StampLog::MapWindow() {
+Result<> StampLogWriter::MapWindow() {
   const uint64_t offset = size_ - size_ % kAlignmentBytes;
   // With its blocks allocated, a store to the mapping cannot raise SIGBUS on a full disk.
   const int error_number = posix_fallocate(file_.Get(), static_cast<off_t>(offset), kWindowBytes);
@@ -53,7 +53,7 @@ Result<> StampLog::MapWindow() {
   return {};
 }
 
-Result<> StampLog::Append(Time now, const CoflowSpec& spec, StampEvent event) {
+Result<> StampLogWriter::Append(Time now, const CoflowSpec& spec, StampEvent event) {
   if (window_ == nullptr || size_ + kMaxLineBytes > window_offset_ + kWindowBytes) {
     if (auto mapped = MapWindow(); !mapped) return mapped;
   }

@@ -9,14 +9,14 @@ namespace coflow {
 
 // Appends "monotonic_ns,coflow_id,rank,event" lines through a shared mapping, so that a line costs
 // no system call and survives SIGKILL. The file ends in NUL bytes while the daemon runs.
-class StampLog {
+class StampLogWriter {
  public:
   // Continues an existing file.
-  static Result<std::unique_ptr<StampLog>> Open(const std::filesystem::path& path);
-  StampLog(ipc::Descriptor file, uint64_t size) : file_(std::move(file)), size_(size) {}
-  StampLog(const StampLog&) = delete;
-  StampLog& operator=(const StampLog&) = delete;
-  ~StampLog();
+  static Result<std::unique_ptr<StampLogWriter>> Open(const std::filesystem::path& path);
+  StampLogWriter(ipc::Descriptor file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  StampLogWriter(const StampLogWriter&) = delete;
+  StampLogWriter& operator=(const StampLogWriter&) = delete;
+  ~StampLogWriter();
 
   Result<> Append(Time now, const CoflowSpec& spec, StampEvent event);
 

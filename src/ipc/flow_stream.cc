@@ -1,6 +1,7 @@
 #include "ipc/flow_stream.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -24,6 +25,13 @@ Descriptor ReopenOwnFile(const Payload& payload) {
   }
   const std::string path = fmt::format("/proc/self/fd/{}", region->descriptor);
   return Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+}
+
+// Null if `size` bytes are not available.
+std::shared_ptr<void> AllocatePages(size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return nullptr;
+  return {address, [size](void* start) { munmap(start, size); }};
 }
 
 }  // namespace
@@ -128,7 +136,7 @@ Result<> FlowAssembler::HandleChunks(Frame& frame) {
       continue;
     }
     if (unfilled_bytes_.empty()) {
-      const std::shared_ptr<void> memory(std::malloc(size), std::free);
+      const std::shared_ptr<void> memory = AllocatePages(size);
       if (!memory) {
         RecordError(flow.id, MakeSystemError(ENOMEM, "cannot allocate its buffer").value());
         continue;

@@ -1,0 +1,1 @@
+coflow_add_test(client_test coflow_client coflow_daemon)

@@ -1,0 +1,216 @@
+// The library against the daemon's ClientServer, with scripted replies in place of the core.
+#include "coflow/client.h"
+
+#include <sys/epoll.h>
+
+#include "daemon/client_server.h"
+#include "ipc/test_data.h"
+
+namespace coflow {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ClientTest : public testing::Test, private RequestHandler {
+ protected:
+  ClientTest() { StartServer(); }
+
+  void StartServer() {
+    ++server_options_.boot_id;
+    server_.emplace(server_options_, Listener::Open(socket_path_).value(), epoll_.Get(),
+                    static_cast<RequestHandler&>(*this));
+  }
+  // The server runs only inside this call.
+  bool ServeUntil(const std::function<bool()>& condition) {
+    return WaitUntil([&] {
+      epoll_event event{};
+      server_->Flush();
+      while (epoll_wait(epoll_.Get(), &event, 1, 0) == 1) {
+        server_->HandleEvent(event.data.u64, event.events);
+        server_->Flush();
+      }
+      return condition();
+    });
+  }
+  template <typename T>
+  T ServeUntilReady(std::future<T> future) {
+    EXPECT_TRUE(ServeUntil([&] { return future.wait_for(0s) == std::future_status::ready; }));
+    return future.get();
+  }
+  Result<std::unique_ptr<Client>> Connect(const ClientOptions& options = {}) {
+    return ServeUntilReady(
+        std::async(std::launch::async, [&] { return Client::Connect(socket_path_, options); }));
+  }
+  static CoflowSpec MakeSpec(const Client& client, Duration timeout = 60s) {
+    return client.CreateSpec({.id = 1, .timeout = timeout, .flows = {{0}}}).value();
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path socket_path_ = directory_.GetPath() / "socket";
+  ipc::Descriptor epoll_{epoll_create1(0)};
+  ClientServerOptions server_options_{.host = 3};
+  std::optional<ClientServer> server_;
+  std::vector<std::pair<RequestHandle, Request>> requests_;
+  int disconnect_count_ = 0;
+
+ private:
+  void HandleRequest(RequestHandle handle, uint32_t uid, Request request) override {
+    EXPECT_EQ(uid, geteuid());
+    requests_.emplace_back(handle, std::move(request));
+  }
+  void HandleAdminRequest(RequestHandle, uint32_t, AdminCommand, const std::string&) override {}
+  void HandleDisconnect(ClientId /*client*/) override { ++disconnect_count_; }
+};
+
+TEST_F(ClientTest, ConnectNamesAMissingSocket) {
+  EXPECT_TRUE(HasError(Client::Connect(directory_.GetPath() / "absent"), ErrorCode::kUnavailable,
+                       "absent"));
+  EXPECT_TRUE(HasError(Client::Connect(std::string(200, 'x')), ErrorCode::kInvalidArgument));
+}
+
+TEST_F(ClientTest, RefusesBadArgumentsLocally) {
+  const auto client = Connect().value();
+  CoflowSpec spec = MakeSpec(*client);
+  EXPECT_TRUE(
+      HasError(client->Send(spec, 0, FlowSource()).get(), ErrorCode::kInvalidArgument, "source"));
+  spec.timeout = Duration::max();
+  EXPECT_TRUE(HasError(client->Wait(spec), ErrorCode::kInvalidArgument, "timeout"));
+  EXPECT_TRUE(
+      HasError(FlowSource::OpenFile(directory_.GetPath()), ErrorCode::kInvalidArgument, "regular"));
+  EXPECT_TRUE(HasError(FlowSource::OpenFile(directory_.GetPath() / "absent"), ErrorCode::kNotFound,
+                       "absent"));
+}
+
+TEST_F(ClientTest, RepeatsASendToTheNextIncarnation) {
+  const auto client = Connect().value();
+  const auto bytes = MakeBytes(3 << 20, 1);
+  const CoflowSpec spec = MakeSpec(*client);
+  auto sent = client->Send(spec, 0, FlowSource::Copy(bytes));
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  server_.reset();
+  StartServer();
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
+  const auto& request = std::get<SendRequest>(requests_[1].second);
+  EXPECT_EQ(request.checksum, ComputeChecksum(bytes));
+  EXPECT_TRUE(std::ranges::equal(request.payload->GetResidentBytes(), bytes));
+  EXPECT_NE(MakeSpec(*client).lead_boot_id, spec.lead_boot_id);
+  server_->SendReply(requests_[1].first, Done{});
+  EXPECT_TRUE(IsOk(ServeUntilReady(std::move(sent))));
+}
+
+TEST_F(ClientTest, FailsAfterTheReconnectTimeout) {
+  const auto client = Connect({.reconnect_timeout = 20ms}).value();
+  auto sent = client->Send(MakeSpec(*client, 10ms), 0, FlowSource::Copy({}));
+  server_.reset();
+  EXPECT_TRUE(HasError(sent.get(), ErrorCode::kOutcomeUnknown, "reconnect_timeout"));
+  EXPECT_TRUE(HasError(client->CreateSpec({.timeout = 1s}), ErrorCode::kUnavailable));
+}
+
+TEST_F(ClientTest, AStalledDaemonCausesAtRiskAndBackpressure) {
+  const auto client = Connect({.reconnect_timeout = 10ms, .max_queued_bytes = 100'000}).value();
+  const FlowSource source = FlowSource::Copy(MakeBytes(500'000, 1));
+  const CoflowSpec spec = MakeSpec(*client, 20ms);
+  for (FlowId flow = 0; flow < 5; ++flow) client->SendAsync(spec, flow, source, 0, nullptr);
+  EXPECT_TRUE(HasError(client->Send(spec, 5, source).get(), ErrorCode::kResourceExhausted,
+                       "max_queued_bytes"));
+  const auto is_at_risk = std::make_shared<std::atomic<bool>>(false);
+  client->Watch(spec,
+                [=](Result<StatusUpdate> update) { *is_at_risk = update && update->at_risk; });
+  EXPECT_TRUE(WaitUntil([&] { return is_at_risk->load(); }));
+}
+
+TEST_F(ClientTest, CallbacksMayNotBlockAndMayDestroyTheClient) {
+  auto client = Connect().value();
+  const CoflowSpec spec = MakeSpec(*client);
+  auto unfinished = client->Send(spec, 0, FlowSource::Copy({}));
+  std::atomic<bool> is_destroyed = false;
+  client->GetStatusAsync(spec, [&](const Result<StatusUpdate>&) {
+    EXPECT_TRUE(HasError(client->Wait(spec), ErrorCode::kInvalidArgument, "blocking"));
+    client.reset();
+    EXPECT_EQ(unfinished.wait_for(0s), std::future_status::ready);
+    is_destroyed = true;
+  });
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
+  server_->SendReply(requests_[1].first, StatusUpdate{});
+  ASSERT_TRUE(ServeUntil([&] { return is_destroyed && disconnect_count_ == 1; }));
+  EXPECT_TRUE(HasError(unfinished.get(), ErrorCode::kUnavailable));
+}
+
+TEST_F(ClientTest, RequestsOfADepartedClientStillArrive) {
+  auto client = Connect().value();
+  const FlowSource source = FlowSource::Copy(MakeBytes(10'000, 1));
+  for (FlowId flow = 0; flow < 10; ++flow)
+    client->SendAsync(MakeSpec(*client), flow, source, 0, nullptr);
+  client.reset();
+  ASSERT_TRUE(ServeUntil([&] { return disconnect_count_ == 1; }));
+  EXPECT_EQ(requests_.size(), 10);
+}
+
+TEST_F(ClientTest, ThreadsAndClientsShareOneEventLoop) {
+  constexpr size_t kClientCount = 8;
+  constexpr size_t kFlowCount = 500;
+  const auto event_loop = CreateEventLoop().value();
+  std::atomic<size_t> success_count = 0;
+  std::vector<std::unique_ptr<Client>> clients(kClientCount);
+  for (auto& client : clients) client = Connect({event_loop}).value();
+  std::vector<std::jthread> threads(4);
+  for (auto& thread : threads) {
+    thread = std::jthread([&] {
+      for (size_t index = 0; index < kClientCount * kFlowCount / 4; ++index) {
+        Client& client = *clients[index % kClientCount];
+        client.SendAsync(MakeSpec(client), index, FlowSource::Copy(MakeBytes(index * 9, index)), 0,
+                         [&](const Result<>& result) { success_count += result.has_value(); });
+      }
+    });
+  }
+  EXPECT_TRUE(ServeUntil([&] {
+    for (const auto& [handle, request] : std::exchange(requests_, {})) {
+      const auto& send = std::get<SendRequest>(request);
+      EXPECT_EQ(ComputeChecksum(send.payload->GetResidentBytes()), send.checksum);
+      server_->SendReply(handle, Done{});
+    }
+    return success_count == kClientCount * kFlowCount;
+  }));
+}
+
+TEST_F(ClientTest, TheDaemonEnforcesItsLimitsAndRecovers) {
+  server_.reset();
+  server_options_.max_connection_count = 2;
+  server_options_.max_payload_descriptor_count = 1;
+  server_options_.max_request_count = 2;
+  StartServer();
+  const auto client = Connect().value();
+  EXPECT_TRUE(HasError(Connect(), ErrorCode::kResourceExhausted, "connections"));
+
+  const CoflowSpec spec = MakeSpec(*client);
+  const FlowSource large = FlowSource::Copy(MakeBytes(2 << 20, 1));
+  client->SendAsync(spec, 0, large, 0, nullptr);
+  EXPECT_TRUE(HasError(ServeUntilReady(client->Send(spec, 1, large)), ErrorCode::kResourceExhausted,
+                       "files"));
+  client->Watch(spec, nullptr);
+  EXPECT_TRUE(HasError(ServeUntilReady(client->Send(spec, 2, FlowSource::Copy({}))),
+                       ErrorCode::kResourceExhausted, "unanswered"));
+
+  ASSERT_EQ(requests_.size(), 2);
+  server_->SendReply(requests_[1].first, StatusUpdate{.status = Status::kComplete});
+  requests_.clear();
+  client->SendAsync(spec, 3, large, 0, nullptr);
+  EXPECT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+}
+
+TEST_F(ClientTest, AMalformedFrameClosesOnlyItsConnection) {
+  const auto client = Connect().value();
+  const ipc::Descriptor socket = ipc::ConnectSocket(socket_path_, 1s).value();
+  const auto garbage = MakeBytes(1000, 1);
+  ipc::FrameWriter writer;
+  ipc::WriteClientHello(writer);
+  writer.BeginFrame(ipc::FrameType::kRequest).PutRaw(garbage);
+  writer.EndFrame();
+  ASSERT_TRUE(IsOk(writer.Flush(socket.Get())));
+  ASSERT_TRUE(ServeUntil([&] { return disconnect_count_ == 1; }));
+  client->Watch(MakeSpec(*client), nullptr);
+  EXPECT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+}
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,178 @@
+#include "client/session.h"
+
+#include <gmock/gmock.h>
+
+#include "base/spec.h"
+
+namespace coflow {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr HostId kLocalHost = 1;
+constexpr HostId kOtherHost = 2;
+constexpr Time kStart(1000s);
+
+CoflowSpec MakeSpec(HostId lead, Duration timeout = 100ms, bool finish_late = false) {
+  return *BuildSpec({.id = 7, .timeout = timeout, .finish_late = finish_late}, {lead, 1, 0},
+                    kStart);
+}
+
+struct RecordingTransport final : SessionTransport {
+  void SendRequest(uint64_t request_id, const Request& /*request*/) override {
+    sent_ids.push_back(request_id);
+  }
+  std::vector<uint64_t> sent_ids;
+};
+
+class SessionTest : public testing::Test {
+ protected:
+  SessionTest() { session_.HandleConnect(kStart); }
+
+  uint64_t Submit(Request request, Time now = kStart) {
+    return session_.Submit(now, std::move(request), [this](Reply reply) {
+      if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
+        replies_.push_back(std::string(GetName(update->status)) + (update->at_risk ? "!" : ""));
+      } else if (const auto* error = std::get_if<Error>(&reply)) {
+        replies_.emplace_back(GetName(error->code));
+      } else {
+        replies_.emplace_back("done");
+      }
+    });
+  }
+  // An at_risk update ends in "!".
+  std::vector<std::string> TakeReplies() {
+    session_.RunHandlers();
+    return std::exchange(replies_, {});
+  }
+  void SendUpdate(uint64_t request_id, const StatusUpdate& update) {
+    session_.HandleReply(kStart, request_id, update);
+  }
+
+  RecordingTransport transport_;
+  ClientSession session_{{.host = kLocalHost}, transport_};
+  std::vector<std::string> replies_;
+};
+
+TEST_F(SessionTest, RepeatsOnlyUnfinishedRequestsInOrder) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  std::vector<uint64_t> expected_ids;
+  for (FlowId flow = 0; flow < 50; ++flow) expected_ids.push_back(Submit(SendRequest{spec, flow}));
+  session_.HandleReply(kStart, expected_ids.front(), Done{});
+  session_.HandleReply(kStart, expected_ids.front(), Done{});
+  expected_ids.erase(expected_ids.begin());
+  session_.HandleDisconnect(kStart);
+  transport_.sent_ids.clear();
+  expected_ids.push_back(Submit(ReadRequest{spec}));
+  EXPECT_THAT(transport_.sent_ids, IsEmpty());
+  session_.HandleConnect(kStart);
+  EXPECT_EQ(transport_.sent_ids, expected_ids);
+  EXPECT_THAT(TakeReplies(), ElementsAre("done"));
+  EXPECT_EQ(session_.GetNextTimeout(), kNever);
+}
+
+TEST_F(SessionTest, DropsRepeatedAndBackwardUpdates) {
+  const uint64_t id = Submit(WatchRequest{MakeSpec(kLocalHost)});
+  for (const Status status :
+       {Status::kPending, Status::kAdmitted, Status::kAdmitted, Status::kPending, Status::kDemoted,
+        Status::kComplete, Status::kMissed}) {
+    SendUpdate(id, {.status = status});
+  }
+  EXPECT_THAT(TakeReplies(), ElementsAre("admitted", "complete"));
+  EXPECT_EQ(session_.GetRequestCount(), 0);
+  EXPECT_EQ(session_.GetNextTimeout(), kNever);
+}
+
+TEST_F(SessionTest, RaisesAtRiskOnceBeforeTheDeadline) {
+  const uint64_t id = Submit(OpenRequest{MakeSpec(kLocalHost), {}, true});
+  SendUpdate(id, {.status = Status::kAdmitted});
+  const Time timeout = session_.GetNextTimeout();
+  EXPECT_LE(timeout, kStart + 99500us);
+  EXPECT_GE(timeout, kStart + 95ms);
+  session_.Poll(timeout - 1ns);
+  EXPECT_THAT(TakeReplies(), ElementsAre("admitted"));
+  EXPECT_EQ(session_.Poll(timeout), kNever);
+  SendUpdate(id, {.status = Status::kAdmitted, .at_risk = true});
+  SendUpdate(id, {.status = Status::kComplete});
+  EXPECT_THAT(TakeReplies(), ElementsAre("admitted!", "complete"));
+}
+
+TEST_F(SessionTest, DemotionReplacesAtRisk) {
+  SendUpdate(Submit(WatchRequest{MakeSpec(kLocalHost)}), {.status = Status::kDemoted});
+  EXPECT_EQ(session_.GetNextTimeout(), kNever);
+  session_.HandleDisconnect(kStart);
+  EXPECT_THAT(TakeReplies(), ElementsAre("demoted"));
+}
+
+TEST_F(SessionTest, TimerLatenessWidensTheGuard) {
+  session_.SetTimerLateness(3ms);
+  Submit(WatchRequest{MakeSpec(kLocalHost)});
+  EXPECT_LE(session_.GetNextTimeout(), kStart + 94ms);
+}
+
+TEST_F(SessionTest, RaisesAtRiskAtOnceWhileDisconnected) {
+  Submit(WatchRequest{MakeSpec(kLocalHost)});
+  session_.HandleDisconnect(kStart);
+  EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
+  Submit(WatchRequest{MakeSpec(kOtherHost)});
+  EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
+}
+
+TEST_F(SessionTest, RaisesAtRiskWhenTheFirstUpdateIsOverdue) {
+  Submit(WatchRequest{MakeSpec(kOtherHost)});
+  session_.Poll(kStart + 25ms);
+  EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
+}
+
+TEST_F(SessionTest, UsesTheDeadlineOfTheFirstUpdateOnAnotherHost) {
+  const uint64_t id = Submit(WatchRequest{MakeSpec(kOtherHost)});
+  SendUpdate(id, {.deadline = kStart + 60ms});
+  SendUpdate(id, {.deadline = kStart + 60ms});
+  session_.Poll(kStart + 50ms);
+  EXPECT_THAT(TakeReplies(), ElementsAre("pending"));
+  session_.Poll(kStart + 59500us);
+  EXPECT_THAT(TakeReplies(), ElementsAre("pending!"));
+}
+
+TEST_F(SessionTest, KeepsWatchingALateShuffle) {
+  const CoflowSpec spec = MakeSpec(kLocalHost, 10s, true);
+  const StatusUpdate missed{.status = Status::kMissed, .miss_reason = MissReason::kDeadline};
+  const uint64_t id = Submit(WatchRequest{spec});
+  SendUpdate(id, missed);
+  SendUpdate(id, missed);
+  SendUpdate(id, {.status = Status::kMissed, .finished_late = true});
+  EXPECT_THAT(TakeReplies(), ElementsAre("missed", "missed"));
+
+  const uint64_t second_id = Submit(WatchRequest{spec});
+  SendUpdate(second_id, missed);
+  SendUpdate(second_id, {.status = Status::kComplete});
+  EXPECT_THAT(TakeReplies(), ElementsAre("missed", "internal"));
+}
+
+TEST_F(SessionTest, FailsRequestsAfterTheReconnectTimeout) {
+  const CoflowSpec spec = MakeSpec(kLocalHost, 10s);
+  Submit(SendRequest{spec});
+  Submit(StatusRequest{spec});
+  session_.HandleDisconnect(kStart);
+  Submit(SendRequest{spec, 1});
+  EXPECT_EQ(session_.Poll(kStart + 29s), kStart + 30s);
+  EXPECT_EQ(session_.Poll(kStart + 30s), kStart + 40s);
+  EXPECT_THAT(TakeReplies(), ElementsAre("unavailable"));
+  EXPECT_EQ(session_.Poll(kStart + 40s), kNever);
+  EXPECT_THAT(TakeReplies(), ElementsAre("outcome_unknown", "unavailable"));
+}
+
+TEST_F(SessionTest, HandlersMaySubmit) {
+  const CoflowSpec spec = MakeSpec(kLocalHost);
+  const uint64_t id = session_.Submit(kStart, ReadRequest{spec},
+                                      [&](const Reply&) { Submit(ReleaseRequest{spec}); });
+  session_.HandleReply(kStart, id, FlowData{});
+  session_.RunHandlers();
+  session_.FailRequests({ErrorCode::kUnavailable, ""});
+  EXPECT_THAT(TakeReplies(), ElementsAre("unavailable"));
+}
+
+}  // namespace
+}  // namespace coflow

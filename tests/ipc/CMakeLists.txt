@@ -1,0 +1,1 @@
+coflow_add_test(ipc_test coflow_ipc)
