@@ -54,7 +54,7 @@ ExitCode GetExitCode(ErrorCode code) {
   return ExitCode::kFailure;
 }
 
-void Output::PrintResult(const nlohmann::json& json, std::string_view text) const {
+void Output::PrintResult(const nlohmann::ordered_json& json, std::string_view text) const {
   if (is_json_) {
     // File names need not be valid UTF-8.
     PrintLine(stdout, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));

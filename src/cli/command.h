@@ -41,7 +41,7 @@ class Output {
 
   [[nodiscard]] bool IsJson() const { return is_json_; }
   // Prints one of the two forms, followed by a newline, and flushes. Empty `text` prints nothing.
-  void PrintResult(const nlohmann::json& json, std::string_view text) const;
+  void PrintResult(const nlohmann::ordered_json& json, std::string_view text) const;
   // Prints a line for the user to stderr, except with --json.
   void PrintNotice(std::string_view text) const;
   // Prints to stderr, and with --json also {"error": {"code", "message"}} to stdout.

@@ -7,6 +7,7 @@
 
 #include "cli/description.h"
 #include "cli/quantity.h"
+#include "sched/policy.h"
 
 namespace coflow {
 namespace {
@@ -30,17 +31,22 @@ std::string DescribeTimeline(const CoflowReport& report) {
   return text;
 }
 
-std::string DescribeDemotion(const DemotionCause& cause, std::span<const CoflowReport> competitors,
-                             const HostNames& hosts) {
+std::string DescribeDemotion(const CoflowSpec& spec, const DemotionCause& cause,
+                             std::span<const CoflowReport> competitors, const HostNames& hosts) {
   std::string text = fmt::format(
-      "\nDemotion\n  The {} port of {} could not carry it before the deadline",
+      "\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
       cause.side == PortSide::kEgress ? "egress" : "ingress", hosts.GetName(cause.host));
+  if (IsBulk(spec)) {
+    text +=
+        fmt::format("  Coflows with a timeout above {} together reserve at most {:g}% of a port.\n",
+                    FormatDuration(kBulkTimeout), 100 * PolicyOptions().bulk_share);
+  }
   if (cause.competitors.empty()) {
     return text +
-           ", and kept no other coflow.\n  Raise the timeout, or move fewer bytes through that "
+           "  It lost to no other coflow. Raise the timeout, or move fewer bytes through that "
            "port.\n";
   }
-  text += ". It lost to:\n";
+  text += "  It lost to:\n";
   for (const CoflowId id : cause.competitors) {
     text += fmt::format("    coflow {}", id);
     const auto found =
@@ -126,7 +132,8 @@ std::string ExplainCoflow(const CoflowReport& report, std::span<const CoflowRepo
                         DescribeCount(report.outbound_flow_count, "flow"));
   }
   if (report.is_lead) text += DescribeTimeline(report);
-  if (report.demotion_cause) text += DescribeDemotion(*report.demotion_cause, competitors, hosts);
+  if (report.demotion_cause)
+    text += DescribeDemotion(spec, *report.demotion_cause, competitors, hosts);
   if (!report.update.late_flows.empty()) text += DescribeLateFlows(report, hosts);
   if (!report.is_lead) {
     text += fmt::format("\nThe lead has the timeline and the late flows: run this command on {}.\n",

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kInitialDelay = std::chrono::milliseconds(500);
 constexpr Duration kDrawInterval = std::chrono::milliseconds(100);
-constexpr int kBarWidth = 20;
+constexpr int kBarWidth = 10;
 constexpr const char* kEraseLine = "\r\x1b[K";
 
 size_t GetTerminalWidth() {

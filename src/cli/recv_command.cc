@@ -64,6 +64,12 @@ class RecvCommand final : public Command {
     TransferMonitor monitor(*connection, *spec, PortSide::kIngress, output);
     const Result<ReadResult> read = monitor.WaitFor(std::move(future));
     if (!read) return tl::unexpected(read.error());
+    if (read->status == Status::kComplete && read->flows.empty() && spec->flow_count > 0) {
+      return MakeError(
+          ErrorCode::kNotFound,
+          "coflow {} is complete, but host {} holds none of its flows; run `recv` on a receiver",
+          spec->id, connection->hosts.GetName(connection->client->GetHostId()));
+    }
     return Deliver(*connection, *spec, *read, output);
   }
 

@@ -44,9 +44,9 @@ class ReportCommand final : public Command {
         ->required();
     app.footer(
         "Each result is named after its file. Example:\n"
-        "  coflow sim --json > deadline.json\n"
-        "  coflow sim --policy fair --json > fair.json\n"
-        "  coflow report deadline.json fair.json -o report.html");
+        "  coflow sim --workload fanin --json > coflow.json\n"
+        "  coflow sim --workload fanin --policy fair --json > fair.json\n"
+        "  coflow report coflow.json fair.json -o report.html");
   }
 
   Result<ExitCode> Run(const Output& output) override {

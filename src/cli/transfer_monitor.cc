@@ -12,7 +12,8 @@ std::string_view DescribeWarning(const CoflowSpec& spec, const StatusUpdate& upd
   if (IsFinalUpdate(spec, update)) return {};
   if (update.status == Status::kMissed) return "missed its deadline and is finishing late";
   if (update.at_risk) return "is at risk: its status may not be known before the deadline";
-  if (update.status == Status::kDemoted) return "was demoted and will probably miss its deadline";
+  if (update.status == Status::kDemoted)
+    return "was demoted: it runs on leftover bandwidth and may miss its deadline";
   return {};
 }
 

@@ -207,12 +207,12 @@ Result<std::string> RenderReport(std::span<const NamedResult> results) {
                                  kPageStart, cards, by_size.Render("On-time share by coflow size"),
                                  by_deadline.Render("On-time share by deadline"));
   if (!ingress_lines.empty()) {
-    html +=
-        RenderLineChart("Load of the busiest ingress port", ingress_lines) +
-        "<p>Dashed: offered. Solid: the part that was on time. Load is a share of the link rate, "
-        "derived from the trace: each coflow's bytes are spread from its start to its deadline, "
-        "and the busiest port is chosen for each interval.</p>\n" +
-        RenderLineChart("Offered load of the busiest egress port", egress_lines);
+    html += RenderLineChart("Load of the busiest ingress port", ingress_lines) +
+            "<p>Dashed: offered. Solid: the part that was on time. Load is a share of the link "
+            "rate, derived from the trace and not measured: each coflow's bytes are spread evenly "
+            "from its start to its deadline, so even the solid lines can pass 100%. The busiest "
+            "port is chosen for each interval.</p>\n" +
+            RenderLineChart("Offered load of the busiest egress port", egress_lines);
   }
   return html + RenderTable(results) + "</body></html>\n";
 }
