@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "harness/faults.h"
+#include "ipc/admin.h"
 
 namespace coflow {
 
@@ -21,6 +22,7 @@ struct LocalClusterOptions {
   // Holds the key, the cluster file and each host's files. Empty: a new temporary directory, which
   // the destructor removes.
   std::filesystem::path directory;
+  std::filesystem::path data_root;    // Holds the data directories. Empty: `directory`.
   std::filesystem::path daemon_path;  // Empty: coflowd beside this program, or in ../../bin.
   bool log_stamps = false;
   // The daemons outlive this object and this process. Otherwise the kernel kills them when this
@@ -30,6 +32,11 @@ struct LocalClusterOptions {
   // If set, nothing is generated: runs `hosts` of this cluster file.
   std::filesystem::path cluster_file;
   std::vector<HostId> hosts;
+};
+
+struct StampLog {
+  std::filesystem::path path;
+  std::optional<Time> end_time;  // When the next incarnation was started.
 };
 
 // Thread-safe, except for concurrent operations on one host.
@@ -50,12 +57,11 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path GetSocketPath(HostId host) const;
   [[nodiscard]] std::filesystem::path GetDataDirectory(HostId host) const;
   [[nodiscard]] std::filesystem::path GetLogPath(HostId host) const;
-  [[nodiscard]] std::filesystem::path GetStampLogPath(HostId host) const;
+  // One log for each incarnation, oldest first.
+  [[nodiscard]] std::vector<StampLog> ListStampLogs(HostId host) const;
   // Zero if the daemon is not running.
   [[nodiscard]] pid_t GetProcessId(HostId host) const;
-  // User and system time of all the daemons, earlier incarnations included.
-  [[nodiscard]] Duration GetCpuTime() const;
-  // The daemon's counters and gauges, by name.
+  // The result of AdminCommand::kGetInfo.
   [[nodiscard]] Result<nlohmann::json> GetMetrics(HostId host) const;
 
   // Returns once the daemon accepts clients. Does nothing if it is running.
@@ -65,6 +71,8 @@ class LocalCluster {
   // SIGTERM, then SIGKILL after 10 s.
   void StopHost(HostId host);
   void StopAllHosts();
+  // Stops the daemons and deletes the files that Start and the daemons created.
+  void RemoveFiles();
 
   // Ignore `start` and `duration`. kPowerLoss and kClientRestart fail with kInvalidArgument.
   // Partitions and datagram impairments need shape_links.
@@ -77,5 +85,9 @@ class LocalCluster {
   explicit LocalCluster(std::unique_ptr<Impl> impl);
   std::unique_ptr<Impl> impl_;
 };
+
+// Executes an administrative command on the daemon at `socket_path`.
+Result<nlohmann::json> CallDaemon(const std::filesystem::path& socket_path, AdminCommand command,
+                                  const std::string& arguments_json = "{}");
 
 }  // namespace coflow

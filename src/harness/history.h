@@ -67,6 +67,12 @@ class EventSink {
   void RecordStall(Duration end_time, HostId host, Duration duration);
 };
 
+struct EventBuffer final : EventSink {
+  void Record(const Event& event) override { events.push_back(event); }
+
+  std::vector<Event> events;
+};
+
 struct HistoryHeader {
   WorkloadOptions workload;
   uint64_t trace_fingerprint = 0;

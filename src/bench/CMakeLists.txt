@@ -1,0 +1,1 @@
+coflow_add_library(coflow_bench coflow_cluster)

@@ -1,0 +1,1 @@
+coflow_add_library(coflow_cluster coflow_harness coflow_client coflow_config Threads::Threads)
