@@ -5,6 +5,7 @@ import argparse
 import os
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 
 from runner import (Daemons, Result, compute_median, create_certificate, create_directory,
@@ -22,15 +23,18 @@ def start_cluster(args: argparse.Namespace, directory: Path,
 
 
 def compare_systems(args: argparse.Namespace, labels: Result, keys: list[str],
-                    run_peer: Callable[[], Result], run_coflow: Callable[[], Result]) -> None:
-    """Ends with coflow's median of each key divided by the peer's."""
-    peer_results, coflow_results = [], []
-    for _ in range(args.repeats):
-        peer_results.append(print_result({"system": args.peer, **labels, **run_peer()}))
-        coflow_results.append(print_result({"system": "coflow", **labels, **run_coflow()}))
-    print_result({"ratio": f"coflow/{args.peer}", **labels, **{
-        key: divide(compute_median(coflow_results, key), compute_median(peer_results, key))
-        for key in keys}})
+                    peers: dict[str, Callable[[], Result]],
+                    run_coflow: Callable[[], Result]) -> None:
+    """Ends with coflow's median of each key divided by the best median among `peers`."""
+    systems = {**peers, "coflow": run_coflow}
+    runs = [{name: print_result({"system": name, **labels, **run()})
+             for name, run in systems.items()} for _ in range(args.repeats)]
+    ratios: Result = {}
+    for key in keys:
+        medians = {name: compute_median([run[name] for run in runs], key) for name in systems}
+        select_best = max if key.endswith("_second") else min
+        ratios[key] = divide(medians["coflow"], select_best(medians[name] for name in peers))
+    print_result({"ratio": f"coflow/{args.peer}", **labels, **ratios})
 
 
 def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -> None:
@@ -38,9 +42,9 @@ def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -
               "--duration-s", args.duration_s, "--sender-addresses", args.address,
               "--aggregator-address", args.address]
 
-    def run_grpc() -> Result:
+    def run_grpc(thread_count: int) -> Result:
         return run_program(args.bin / "peer_grpc_fan_in", "grpc", *common,
-                           "--threads", args.threads, *create_certificate(directory))
+                           "--threads", thread_count, *create_certificate(directory))
 
     def run_udp() -> Result:
         with create_directory(directory) as output_directory:
@@ -54,9 +58,10 @@ def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -
                                "--sender-sockets", *daemons.socket_paths[1:],
                                "--daemon-pids", *daemons.process_ids)
 
+    peers: dict[str, Callable[[], Result]] = {"udp": run_udp} if args.peer == "udp" else {
+        f"grpc-{count}": partial(run_grpc, count) for count in args.threads}
     compare_systems(args, {"senders": args.senders, "flow_bytes": flow_bytes},
-                    ["flows_per_cpu_second", "p50_ms", "p99_ms"],
-                    run_grpc if args.peer == "grpc" else run_udp, run_coflow)
+                    ["flows_per_cpu_second", "p50_ms", "p99_ms"], peers, run_coflow)
 
 
 def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
@@ -78,16 +83,17 @@ def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
                                "--receiver-socket", daemons.socket_paths[1],
                                "--daemon-pids", *daemons.process_ids)
 
-    compare_systems(args, {}, ["gbit_per_second", "cpu_ns_per_byte"], run_tls, run_coflow)
+    compare_systems(args, {}, ["gbit_per_second", "cpu_ns_per_byte"], {"tls": run_tls}, run_coflow)
 
 
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--address", default="127.77.0.1", help="a loopback address to bind")
-    parser.add_argument("--link-mbps", type=float, default=10_000, help="coflowd's pacing rate")
+    parser.add_argument("--link-mbps", type=float, default=25_000,
+                        help="coflowd's pacing rate; the peers have none")
     parser.add_argument("--mtu", type=int, default=1500, help="coflowd's MTU")
     peers = parser.add_subparsers(dest="peer", required=True)
-    for name, senders, flow_bytes, rate, duration_s in (("grpc", 32, [1000, 20_000], 300, 5),
+    for name, senders, flow_bytes, rate, duration_s in (("grpc", 32, [1000, 20_000], 150, 5),
                                                         ("udp", 300, [1000], 20, 15)):
         peer = peers.add_parser(name, help=f"a fan-in over {name}",
                                 formatter_class=argparse.ArgumentDefaultsHelpFormatter)
@@ -96,7 +102,8 @@ def main() -> None:
         peer.add_argument("--rate", type=float, default=rate, help="coflows per second")
         peer.add_argument("--duration-s", type=float, default=duration_s, help="of each run")
         if name == "grpc":
-            peer.add_argument("--threads", type=int, default=1, help="completion queues")
+            peer.add_argument("--threads", type=int, nargs="+", default=[1, 4],
+                              help="completion queues; the best count for each figure is compared")
     peers.add_parser("tls", help="one file over TCP with TLS").add_argument(
         "--mebibytes", type=int, default=2048)
     args = parser.parse_args()

@@ -14,8 +14,8 @@ DAEMON_PORT = 7000
 ON_TIME_TARGET = 0.95
 # The first value of each parameter is the default: the best in journal/kernel-tcp.md.
 TCP_PARAMETERS: dict[str, list[object]] = {
-    "rto_min": ["5ms", "1ms", "10ms", "20ms", "200ms"],
-    "congctl": ["cubic", "reno", "bbr"],
+    "rto_min": ["5ms", "1ms", "10ms", "200ms"],
+    "congctl": ["reno", "cubic", "bbr"],
     "initcwnd": [10, 2],
     "quickack": [1, 0],
     "linear-timeouts": [1, 0],
@@ -58,7 +58,7 @@ class Comparison:
         with run_daemons(self.args.bin, self.directory, addresses, settings,
                          self.namespaces) as daemons:
             return self.replay_trace({"system": "coflow"}, trace, self.args.bin / "coflow", "bench",
-                                     "--json", "--cluster", daemons.cluster_file)
+                                     "--json", "--attach", "--cluster", daemons.cluster_file)
 
     def tune_tcp(self, trace: Path, parameters: Result) -> Result:
         """Varies one parameter at a time, and keeps each value that puts more coflows on time."""

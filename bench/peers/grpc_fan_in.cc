@@ -1,11 +1,13 @@
 // The fan-in over gRPC: each sender is a TLS server, and each flow is the reply to one unary call
 // with a deadline. Completion queues run every handler inline, with no hand-over between threads.
 #include <absl/synchronization/mutex.h>
+#include <grpcpp/alarm.h>
 #include <grpcpp/grpcpp.h>
 
 #include <fstream>
 #include <sstream>
 #include <thread>
+#include <variant>
 
 #include "fan_in.grpc.pb.h"
 #include "fan_in.h"
@@ -44,6 +46,14 @@ struct ClientCall {
   grpc::Status status;
   std::unique_ptr<grpc::ClientAsyncResponseReader<peers::FlowReply>> reader;
 };
+
+struct RoundStart {
+  uint32_t round = 0;
+  std::chrono::system_clock::time_point deadline;
+  grpc::Alarm alarm;
+};
+
+using ClientEvent = std::variant<RoundStart, ClientCall>;
 
 class GrpcFanIn final : public FanInTransport {
  public:
@@ -98,22 +108,21 @@ class GrpcFanIn final : public FanInTransport {
       }
       stubs_.push_back(peers::Sender::NewStub(channel));
     }
-    for (uint32_t count = 0; count < options_.thread_count; ++count) {
-      grpc::CompletionQueue* queue = queues_.emplace_back(new grpc::CompletionQueue).get();
-      std::thread([this, queue] { ReceiveReplies(*queue); }).detach();
+    queues_ = std::vector<grpc::CompletionQueue>(options_.thread_count);
+    for (uint32_t index = 0; index < queues_.size(); ++index) {
+      std::thread([this, index] { RunQueue(index); }).detach();
     }
   }
 
+  // Each queue's thread makes its own share of the calls.
   void StartRound(uint32_t round, Duration timeout) override {
     const auto deadline = std::chrono::system_clock::now() + timeout;
-    peers::FlowRequest request;
-    request.set_round(round);
-    for (uint32_t sender = 0; sender < options_.sender_count; ++sender) {
-      auto* call = new ClientCall{.round = round, .sender = sender};
-      call->context.set_deadline(deadline);
-      call->reader = stubs_[sender]->AsyncGetFlow(&call->context, request,
-                                                  queues_[sender % queues_.size()].get());
-      call->reader->Finish(&call->reply, &call->status, call);
+    for (grpc::CompletionQueue& queue : queues_) {
+      auto* event = new ClientEvent(std::in_place_type<RoundStart>);
+      auto& start = std::get<RoundStart>(*event);
+      start.round = round;
+      start.deadline = deadline;
+      start.alarm.Set(&queue, gpr_inf_past(GPR_CLOCK_MONOTONIC), event);
     }
   }
 
@@ -122,13 +131,31 @@ class GrpcFanIn final : public FanInTransport {
     return fmt::format("{}:{}", fan_in_.GetSenderIp(sender), options_.base_port + sender);
   }
 
-  void ReceiveReplies(grpc::CompletionQueue& queue) {
+  void StartCalls(uint32_t queue_index, const RoundStart& start) {
+    peers::FlowRequest request;
+    request.set_round(start.round);
+    for (uint32_t sender = queue_index; sender < options_.sender_count; sender += queues_.size()) {
+      auto* event = new ClientEvent(std::in_place_type<ClientCall>);
+      auto& call = std::get<ClientCall>(*event);
+      call.round = start.round;
+      call.sender = sender;
+      call.context.set_deadline(start.deadline);
+      call.reader = stubs_[sender]->AsyncGetFlow(&call.context, request, &queues_[queue_index]);
+      call.reader->Finish(&call.reply, &call.status, event);
+    }
+  }
+
+  void RunQueue(uint32_t queue_index) {
     void* tag = nullptr;
-    for (bool is_ok = false; queue.Next(&tag, &is_ok);) {
-      const std::unique_ptr<ClientCall> call(static_cast<ClientCall*>(tag));
-      if (!call->status.ok()) continue;
-      fan_in_.VerifyFlow(call->round, call->sender, call->reply.payload());
-      if (++flow_counts_[call->round] == options_.sender_count) fan_in_.FinishRound(call->round);
+    for (bool is_ok = false; queues_[queue_index].Next(&tag, &is_ok);) {
+      const std::unique_ptr<ClientEvent> event(static_cast<ClientEvent*>(tag));
+      const auto* call = std::get_if<ClientCall>(event.get());
+      if (call == nullptr) {
+        StartCalls(queue_index, std::get<RoundStart>(*event));
+      } else if (call->status.ok()) {
+        fan_in_.VerifyFlow(call->round, call->sender, call->reply.payload());
+        if (++flow_counts_[call->round] == options_.sender_count) fan_in_.FinishRound(call->round);
+      }
     }
   }
 
@@ -136,7 +163,7 @@ class GrpcFanIn final : public FanInTransport {
   const FanInOptions& options_;
   std::vector<std::atomic<uint32_t>> flow_counts_;
   std::vector<std::unique_ptr<peers::Sender::Stub>> stubs_;
-  std::vector<std::unique_ptr<grpc::CompletionQueue>> queues_;
+  std::vector<grpc::CompletionQueue> queues_;
 };
 
 }  // namespace

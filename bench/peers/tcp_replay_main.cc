@@ -53,7 +53,7 @@ nlohmann::ordered_json Summarize(const Trace& trace, const TcpProgress& progress
           {"bulk_on_time", bulk_on_time},
           {"reset_flow_share", static_cast<double>(progress.reset_count) / flow_count},
           {"queued_flow_share", static_cast<double>(progress.queued_flow_count) / flow_count},
-          {"delayed_flow_share", static_cast<double>(progress.delayed_flow_count) / flow_count}};
+          {"mean_lag_ms", ToMilliseconds(Duration(progress.total_lag_ns)) / flow_count}};
 }
 
 void ReplayTrace(const Trace& trace, const TcpOptions& options) {

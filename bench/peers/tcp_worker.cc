@@ -86,7 +86,7 @@ void TcpWorker::Replay(Time origin) {
       if (connection->flow == flow) ResetConnection(*connection);
     }
     for (; arrival != arrivals_.end() && arrival->time <= GetElapsed(); ++arrival) {
-      if (GetElapsed() - arrival->time > 1ms) ++progress_.delayed_flow_count;
+      progress_.total_lag_ns += (GetElapsed() - arrival->time).count();
       if (arrival->pair->idle_connections.empty()) ++progress_.queued_flow_count;
       arrival->pair->waiting_flows.insert(arrival->flow);
       DispatchFlows(*arrival->pair);

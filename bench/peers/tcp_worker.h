@@ -30,8 +30,8 @@ struct TcpProgress {
   std::atomic<uint32_t> ready_worker_count;
   std::atomic<Time> origin;  // Time{} until every worker is ready.
   std::atomic<uint64_t> reset_count;
-  std::atomic<uint64_t> delayed_flow_count;  // Offered over 1 ms late by the replay itself.
-  std::atomic<uint64_t> queued_flow_count;   // Found no idle connection.
+  std::atomic<int64_t> total_lag_ns;        // By which the replay itself offered flows late.
+  std::atomic<uint64_t> queued_flow_count;  // Found no idle connection.
 };
 
 class TcpWorker {
