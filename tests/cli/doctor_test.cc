@@ -1,0 +1,48 @@
+// Faults that loopback cannot produce.
+#include <gmock/gmock.h>
+
+#include "doctor/checks.h"
+
+namespace coflow {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::Field;
+using testing::HasSubstr;
+
+auto MatchFinding(const char* check, Severity severity, const char* text) {
+  return AllOf(Field(&Finding::check, check), Field(&Finding::severity, severity),
+               Field(&Finding::message, HasSubstr(text)));
+}
+
+TEST(DoctorTest, NamesThePeerBehindWhichDscpIsCleared) {
+  std::vector<HostInfo> peers;
+  for (HostId host = 1; host <= 40; ++host) peers.push_back({host, "host" + std::to_string(host)});
+  const HostSettings settings{.mtu = 1500, .host_count = 41, .key_mask = 1};
+  const auto probe = [&](const ProbeRequest& request) {
+    EXPECT_LE(request.hosts.size(), kMaxProbeHostCount);
+    ProbeResult result{settings};
+    const auto dscp = static_cast<uint8_t>(request.queue * 8);
+    for (const HostId host : request.hosts) {
+      result.replies.push_back({host, 1000, host == 33 ? uint8_t{0} : dscp, dscp, settings});
+    }
+    return result;
+  };
+  const auto findings = CheckPeers(peers, probe, std::chrono::seconds(1)).value();
+  EXPECT_THAT(findings, Contains(MatchFinding("peers", Severity::kOk, "40 of 40")));
+  EXPECT_THAT(findings, Contains(MatchFinding("dscp", Severity::kWarning,
+                                              "host33: DSCP arrives (there/here) 8 as 0/8")));
+}
+
+TEST(DoctorTest, ReportsACappedSocketBufferAndAWriteError) {
+  const std::vector<Finding> findings = CheckDaemon(R"({
+    "version": "1", "host_name": "a", "is_draining": false, "write_error": "No space left",
+    "socket_buffer_bytes": 212244, "requested_socket_buffer_bytes": 4194304,
+    "link": {"link_socket_receive_drops": 0}})"_json);
+  EXPECT_THAT(findings, Contains(MatchFinding("daemon", Severity::kFailure, "No space left")));
+  EXPECT_THAT(findings, Contains(Field(&Finding::remedy, HasSubstr("net.core.rmem_max=4194304"))));
+}
+
+}  // namespace
+}  // namespace coflow
