@@ -17,6 +17,12 @@ function(coflow_add_test name)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
 endfunction()
 
+# A test that runs `program` with the socket paths of a new local cluster as its arguments.
+function(coflow_add_cluster_test name host_count program)
+  add_test(NAME ${name} COMMAND run_with_cluster ${host_count} ${program})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 300 ${ARGN})
+endfunction()
+
 # A static library of the messages and gRPC stubs of one .proto file.
 function(coflow_add_grpc_library name proto_file)
   find_package(PkgConfig REQUIRED)

@@ -1,0 +1,26 @@
+# Install rules.
+include(CMakePackageConfigHelpers)
+
+set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/coflow)
+install(TARGETS coflow coflowd)
+install(TARGETS coflow_shared EXPORT coflow-targets)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/coflow TYPE INCLUDE)
+install(EXPORT coflow-targets NAMESPACE coflow:: FILE coflow-config.cmake
+  DESTINATION ${config_directory})
+write_basic_package_version_file(coflow-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/coflow-config-version.cmake
+  DESTINATION ${config_directory})
+
+# Relative to the .pc file, so that `cmake --install --prefix` works.
+cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_INCLUDEDIR
+  BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig OUTPUT_VARIABLE relative_include_directory)
+configure_file(coflow.pc.in coflow.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/coflow.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+if(COFLOW_BUILD_PYTHON)
+  set(COFLOW_INSTALL_PYTHONDIR lib/python3/dist-packages CACHE STRING
+    "Directory of the Python package, relative to the prefix")
+  install(TARGETS coflow_python DESTINATION ${COFLOW_INSTALL_PYTHONDIR}/coflow)
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/coflow DESTINATION ${COFLOW_INSTALL_PYTHONDIR}
+    PATTERN __pycache__ EXCLUDE)
+endif()

@@ -1,0 +1,91 @@
+#!/bin/bash
+# Installs dist/*.deb, runs a fan-in through every interface from outside the checkout, and removes
+# the packages again. It also installs the Python package with pip, from the last commit.
+set -euo pipefail
+
+source_directory=$(realpath "$(dirname "$0")/..")
+python=${PYTHON:-/usr/bin/python3}
+packages=(coflow libcoflow0 libcoflow-dev python3-coflow)
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+apt_get=("${as_root[@]}" apt-get -qq -y -o DPkg::Lock::Timeout=300)
+unset PYTHONPATH LD_LIBRARY_PATH COFLOW_SOCKET
+export PATH=/usr/bin:/bin:/usr/sbin:/sbin
+
+for package in "${packages[@]}"; do
+  if dpkg-query --status "$package" &>/dev/null; then
+    echo "error: $package is installed, and this check would remove it" >&2
+    exit 1
+  fi
+done
+
+work_directory=$(mktemp -d)
+export COFLOW_CLUSTER_DIRECTORY=$work_directory/cluster
+remove_installation() {
+  [[ ! -d $COFLOW_CLUSTER_DIRECTORY ]] || coflow cluster down || true
+  rm -rf "$work_directory"
+  "${as_root[@]}" dpkg --purge "${packages[@]}" >/dev/null
+}
+trap remove_installation EXIT
+cd "$work_directory"
+
+echo "--- Debian packages"
+# The project has no licence file yet.
+lintian --allow-root --fail-on error,warning --suppress-tags no-copyright-file \
+  "$source_directory"/dist/*.deb
+"${apt_get[@]}" install --no-install-recommends "$source_directory"/dist/*.deb >/dev/null
+getent passwd coflow
+systemd-analyze verify --man=false /lib/systemd/system/coflowd.service
+# The threshold is an exposure of 2.0 on systemd's scale of 0 to 10.
+systemd-analyze security --offline=true --threshold=20 /lib/systemd/system/coflowd.service | tail -1
+dpkg-deb --fsys-tarfile "$source_directory"/dist/coflow_*.deb |
+  tar --list ./usr/share/man/man1/coflow.1.gz ./usr/share/man/man8/coflowd.8.gz
+
+coflow cluster up --hosts 3 --json >cluster.json
+mapfile -t sockets < <("$python" -c 'import json
+for host in json.load(open("cluster.json"))["hosts"]: print(host["socket"])')
+
+echo "--- CLI"
+head -c 3000000 /dev/urandom >large
+echo small >small
+spec=$(coflow open --socket "${sockets[0]}" --flows 2 --timeout 2m)
+coflow send --socket "${sockets[1]}" "$spec" 0 large &
+send_process_id=$!
+coflow send --socket "${sockets[2]}" "$spec" 1 <small
+wait "$send_process_id"
+coflow recv --socket "${sockets[0]}" "$spec" --output received
+cmp large received/flow-0
+cmp small received/flow-1
+
+echo "--- find_package"
+mkdir consumer
+cp "$source_directory"/{packaging/consumer/CMakeLists.txt,examples/fan_out.cc} consumer/
+cmake -S consumer -B consumer/build -G Ninja >/dev/null
+cmake --build consumer/build >/dev/null
+consumer/build/fan_out "${sockets[@]}" | grep -x '2 of 2 shards replied'
+
+echo "--- pkg-config"
+cp "$source_directory/tests/capi/capi_test.c" .
+read -ra flags < <(pkg-config --cflags --libs coflow)
+cc -std=c99 capi_test.c "${flags[@]}" -o capi_test
+./capi_test "${sockets[0]}" "${sockets[1]}"
+
+# Usage: check_python INTERPRETER EXPECTED_PREFIX
+check_python() {
+  "$1" -c 'import coflow; print(coflow.__file__)' | grep "^$2"
+  "$1" distributed_sort.py large sorted "${sockets[@]}"
+  LC_ALL=C sort large | cmp - sorted
+  rm sorted
+}
+cp "$source_directory/examples/distributed_sort.py" .
+
+echo "--- python3-coflow"
+check_python /usr/bin/python3 /usr/lib/python3/
+
+echo "--- pip, from a git URL"
+"$python" -m venv --system-site-packages venv
+CMAKE_BUILD_PARALLEL_LEVEL=${JOBS:-$(nproc)} venv/bin/python -m pip install --quiet --no-index \
+  --no-build-isolation --ignore-installed "git+file://$source_directory"
+check_python venv/bin/python "$work_directory/venv/"
+
+echo "The installed packages passed."

@@ -1,0 +1,60 @@
+COFLOWD(8)
+
+# NAME
+
+coflowd - transport daemon for deadline coflows
+
+# SYNOPSIS
+
+*coflowd* *--cluster* _file_ *--host* _name_ [_options_]
+
+# DESCRIPTION
+
+Each host of a cluster runs one *coflowd*. Jobs reach it through a Unix socket.
+The daemons exchange authenticated UDP datagrams, negotiate a priority for each
+coflow, and keep received flows on disk until the job releases them.
+
+# OPTIONS
+
+*--cluster* _file_
+	The TOML file that lists the hosts, the link rates and the key file.
+
+*--host* _name_
+	This host's name or id in the cluster file.
+
+*--data-directory* _directory_, *--socket* _path_
+	Override the cluster file's *data_directory* and *socket_path*.
+
+*--log-level* *info*|*warning*|*error*
+	The least severe level that is logged.
+
+*--stamp-log* _file_
+	For fault tests: append each priority change to _file_.
+
+*--help*, *--version*
+	Print the usage or the version, and exit.
+
+# SIGNALS
+
+*SIGHUP* reloads hosts, addresses and keys. *SIGTERM* and *SIGINT* sync the log
+and exit.
+
+# EXIT STATUS
+
+0 after a clean stop, 1 after an error and 2 for bad arguments.
+
+# FILES
+
+_/etc/coflow/cluster.toml_
+	The cluster file of *coflowd.service*. The unit does not start without it,
+	and passes the short host name as *--host*.
+
+_/var/lib/coflow_
+	The default data directory.
+
+_/run/coflow/coflowd.sock_
+	The default client socket.
+
+# SEE ALSO
+
+*coflow*(1), _/usr/share/doc/coflow/docs/configuration.md_

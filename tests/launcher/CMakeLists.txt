@@ -1,0 +1,5 @@
+add_executable(run_with_cluster run_with_cluster.cc)
+set_target_properties(run_with_cluster PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+target_link_libraries(run_with_cluster PRIVATE coflow_cluster)
+add_dependencies(run_with_cluster coflowd)
