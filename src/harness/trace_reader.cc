@@ -40,6 +40,23 @@ size_t FindColumn(std::string_view field) {
   return std::ranges::find_if(kColumnNames, matches) - kColumnNames.begin();
 }
 
+// Also accepts "12.0" and "1e+05", but not "12.000", whose zeros could be a group of thousands.
+bool ParseInteger(std::string_view field, uint64_t& value) {
+  const char* const field_end = field.data() + field.size();
+  const auto [end, status] = std::from_chars(field.data(), field_end, value);
+  const std::string_view rest(end, field_end);
+  if (status != std::errc()) return false;
+  if (rest.empty() || rest == ".0" || rest == ".00") return true;
+  double number = 0;
+  if (rest.find_first_of("eE") == std::string_view::npos ||
+      std::from_chars(field.data(), field_end, number) != std::from_chars_result{field_end, {}} ||
+      number >= 0x1p53) {
+    return false;
+  }
+  value = static_cast<uint64_t>(number);
+  return static_cast<double>(value) == number;
+}
+
 struct Header {
   char separator = ',';
   std::vector<size_t> columns;  // For each field; kColumnCount if it is ignored.
@@ -138,19 +155,15 @@ class RowParser {
     }
     const size_t column = header_.columns[index];
     if (column == kColumnCount) return;
-    uint64_t& value = values_[column];
-    const auto [end, status] = std::from_chars(field.data(), field.data() + field.size(), value);
-    const std::string_view rest(end, field.data() + field.size());
-    // Three zeros after the point could be a group of thousands.
-    const bool is_integer =
-        status == std::errc() && (rest.empty() || rest == ".0" || rest == ".00");
+    const bool is_integer = ParseInteger(field, values_[column]);
+    const uint64_t value = values_[column];
     const auto [low, high] = limits_[column];
     if (is_integer && value >= low && value <= high) {
       present_columns_ |= 1U << column;
-    } else if (present_columns_ == 0 && (field.starts_with('#') || FindColumn(field) == column)) {
+    } else if (present_columns_ == 0 && (field.starts_with("# ") || FindColumn(field) == column)) {
       is_skipped_row_ = true;  // A comment, or the header again.
     } else {
-      Fail(fmt::format("{} must be a plain integer from {} to {}{}, got \"{}\"",
+      Fail(fmt::format("{} must be an integer from {} to {}{}, without digit grouping, got \"{}\"",
                        kColumnNames[column], low, high,
                        column == kSender || column == kReceiver ? " (below --hosts)" : "",
                        absl::CHexEscape(std::string(field.substr(0, 40)))));

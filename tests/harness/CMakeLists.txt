@@ -1,0 +1,1 @@
+coflow_add_test(harness_test coflow_harness)

@@ -1,0 +1,218 @@
+// Hand-made histories of one coflow: hosts 1 and 2 send to host 0, with a deadline of 900 ms.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "harness/result.h"
+
+namespace coflow {
+namespace {
+
+using std::chrono::milliseconds;
+using enum EventKind;
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    trace_.AddCoflow({}, milliseconds(900), 1, std::vector<TraceFlow>{{9, 0, 1, 0}, {9, 0, 2, 0}});
+    trace_.Normalize();
+    AddEvent(0, {.kind = kOpen, .host = 0, .value = 900'000'000});
+  }
+
+  void AddEvent(int time_ms, Event event) {
+    event.time = milliseconds(time_ms);
+    history_.Record(event);
+  }
+  void AddUpdate(int time_ms, Status status, HostId host = 0) {
+    AddEvent(time_ms, {.kind = kUpdate,
+                       .host = host,
+                       .status = status,
+                       .flags = IsTerminal(status) ? uint8_t{kFinalFlag} : uint8_t{0}});
+  }
+  void AddSend(int time_ms, std::optional<ErrorCode> error) {
+    AddEvent(time_ms, {.kind = kSend, .host = 1});
+    AddEvent(time_ms, {.kind = kSendResult, .host = 1, .error = error});
+  }
+  void AddRead(std::optional<Status> status, int flags) {
+    AddEvent(2000, {.kind = kRead, .host = 0});
+    AddEvent(2000, {.kind = kReadResult,
+                    .host = 0,
+                    .status = status,
+                    .error = status ? std::nullopt : std::optional(ErrorCode::kDataLoss),
+                    .flags = static_cast<uint8_t>(flags | kFinalFlag)});
+  }
+  void AddCompletion(int time_ms = 800) {
+    AddUpdate(time_ms, Status::kComplete);
+    AddRead(Status::kComplete, kAllFlowsFlag);
+  }
+  void AddFault(FaultKind kind, HostId host, int start_ms, int end_ms) {
+    history_.RecordFault(milliseconds(start_ms), {.kind = kind, .hosts = {host}});
+    history_.RecordHeal(milliseconds(end_ms), {.kind = kind, .hosts = {host}});
+  }
+  // Host 1 stamps demoted at 100 ms; host 2 stamps normal in the given period.
+  void AddSplitPriority(int start_ms, int end_ms) {
+    history_.RecordStamp(milliseconds(100), 1, 0, StampEvent::kDemoted);
+    history_.RecordStamp(milliseconds(start_ms), 2, 0, StampEvent::kNormal);
+    history_.RecordStamp(milliseconds(end_ms), 2, 0, StampEvent::kDemoted);
+    AddCompletion();
+  }
+
+  // Goes through a history file, as a later check does.
+  nlohmann::ordered_json CheckHistory() {
+    const std::string path = testing::TempDir() + "history-" + std::to_string(getpid());
+    EventBuffer written;
+    auto writer = HistoryWriter::Open(path, {{}, trace_.ComputeFingerprint()}, written).value();
+    for (const Event& event : history_.events) writer->Record(event);
+    EXPECT_TRUE(writer->Flush());
+    Ledger ledger(trace_);
+    EventBuffer loaded;
+    EXPECT_TRUE(ReadHistory(path, trace_, [&](const Event& event) { loaded.Record(event); }));
+    std::filesystem::remove(path);
+    EXPECT_TRUE(loaded.events == history_.events);
+    for (const Event& event : loaded.events) ledger.Record(event);
+    return BuildResult({}, trace_, ledger.Finish(milliseconds(5000)), {});
+  }
+  // The violated promises, separated by spaces.
+  std::string FindViolations() {
+    std::string promises;
+    const auto result = CheckHistory();
+    for (const auto& entry : result["violations_by_promise"].items()) {
+      promises += (promises.empty() ? "" : " ") + entry.key();
+    }
+    return promises;
+  }
+
+  Trace trace_{.host_count = 4};
+  EventBuffer history_;
+};
+
+TEST_F(CheckerTest, AcceptsADemotedCoflowThatCompletes) {
+  AddUpdate(225, Status::kDemoted);
+  AddSend(1, std::nullopt);
+  AddCompletion();
+  const auto result = CheckHistory();
+  EXPECT_EQ(result["violations"], 0);
+  EXPECT_EQ(result["on_time"], 1);
+  EXPECT_DOUBLE_EQ(result["demotion_notice_p50"], 0.75);
+  EXPECT_TRUE(result["convergence_ms_max"].is_null());
+  EXPECT_THAT(FormatResult(result), testing::HasSubstr("1 (100.0%"));
+}
+
+TEST_F(CheckerTest, CompleteAfterAnAtRiskNoticeIsAllowedButLate) {
+  AddEvent(899, {.kind = kUpdate, .host = 0, .status = Status::kPending, .flags = kAtRiskFlag});
+  AddCompletion(901);
+  EXPECT_EQ(FindViolations(), "");
+  EXPECT_EQ(CheckHistory()["on_time"], 0);
+}
+
+TEST_F(CheckerTest, FindsBadReads) {
+  AddUpdate(800, Status::kComplete);
+  const EventBuffer prefix = history_;
+  EXPECT_EQ(FindViolations(), "P1");
+  for (const int flags : {0, kAllFlowsFlag | kDuplicateFlag, kAllFlowsFlag | kWrongBytesFlag}) {
+    history_ = prefix;
+    AddRead(Status::kComplete, flags);
+    EXPECT_EQ(FindViolations(), "P1");
+    EXPECT_EQ(CheckHistory()["on_time"], 0);
+  }
+}
+
+TEST_F(CheckerTest, ExcusesLostDataOnlyAfterTheLossOfBothCopies) {
+  AddUpdate(800, Status::kComplete);
+  AddRead(std::nullopt, 0);
+  AddFault(FaultKind::kEmptyDisk, 0, 1000, 1100);
+  AddFault(FaultKind::kKill, 3, 1000, 1100);
+  EXPECT_EQ(FindViolations(), "P1");
+  AddFault(FaultKind::kKill, 1, 900, 950);
+  EXPECT_EQ(FindViolations(), "");
+  EXPECT_EQ(CheckHistory()["excused_read_failures"], 1);
+}
+
+TEST_F(CheckerTest, SuccessfulSendRequiresReadableBytes) {
+  AddEvent(10,
+           {.kind = kUpdate, .host = 0, .error = ErrorCode::kOutcomeUnknown, .flags = kFinalFlag});
+  AddRead(std::nullopt, 0);
+  EXPECT_EQ(FindViolations(), "");
+  AddSend(1, std::nullopt);
+  EXPECT_EQ(FindViolations(), "P1");
+}
+
+TEST_F(CheckerTest, FindsASuccessfulSendOfAMissedCoflow) {
+  AddUpdate(800, Status::kMissed);
+  AddRead(Status::kMissed, kAllFlowsFlag);
+  AddSend(1, std::nullopt);
+  EXPECT_EQ(FindViolations(), "P2");
+}
+
+TEST_F(CheckerTest, FindsABackwardStatus) {
+  AddUpdate(10, Status::kAdmitted);
+  AddUpdate(20, Status::kPending);
+  AddCompletion();
+  EXPECT_EQ(FindViolations(), "P2");
+}
+
+TEST_F(CheckerTest, FindsObserversThatDisagree) {
+  AddEvent(0, {.kind = kWatch, .host = 1});
+  AddUpdate(10, Status::kAdmitted);
+  AddUpdate(10, Status::kDemoted, 1);
+  AddUpdate(800, Status::kComplete, 1);
+  AddCompletion();
+  EXPECT_EQ(FindViolations(), "P2");
+}
+
+TEST_F(CheckerTest, FindsACompletionWithALateFlow) {
+  AddUpdate(10, Status::kDemoted);
+  AddSend(1500, std::nullopt);
+  AddCompletion(1600);
+  EXPECT_EQ(FindViolations(), "P2");
+}
+
+TEST_F(CheckerTest, ExcusesALateNoticeOnlyByAnEqualStall) {
+  AddUpdate(905, Status::kMissed);
+  history_.RecordStall(milliseconds(500), 0, milliseconds(100));
+  history_.RecordStall(milliseconds(905), 1, milliseconds(100));
+  history_.RecordStall(milliseconds(905), 0, milliseconds(4));
+  EXPECT_EQ(FindViolations(), "P2");
+  history_.RecordStall(milliseconds(905), kUnknownHost, milliseconds(12));
+  EXPECT_EQ(FindViolations(), "");
+  EXPECT_EQ(CheckHistory()["stalled_watchers"], 1);
+}
+
+TEST_F(CheckerTest, FindsASplitPriorityUnlessAnInvolvedHostFailed) {
+  AddSplitPriority(0, 400);
+  AddFault(FaultKind::kPartition, 3, 50, 350);
+  EXPECT_EQ(FindViolations(), "P3");
+  AddFault(FaultKind::kPartition, 2, 50, 190);
+  EXPECT_EQ(FindViolations(), "P3");
+  AddFault(FaultKind::kPause, 0, 200, 350);
+  EXPECT_EQ(FindViolations(), "");
+  EXPECT_DOUBLE_EQ(CheckHistory()["convergence_ms_max"], 50);
+}
+
+TEST_F(CheckerTest, AllowsALateSenderOneRoundTrip) {
+  AddSplitPriority(600, 610);
+  EXPECT_EQ(FindViolations(), "");
+  EXPECT_EQ(CheckHistory()["priority_changes_max"], 1);
+  history_.RecordStamp(milliseconds(700), 2, 0, StampEvent::kNormal);
+  EXPECT_EQ(FindViolations(), "P3");
+  EXPECT_EQ(CheckHistory()["priority_changes_max"], 2);
+}
+
+TEST_F(CheckerTest, FindsARequestThatNeverEnds) {
+  AddEvent(1, {.kind = kSend, .host = 2, .value = 1});
+  AddCompletion();
+  EXPECT_EQ(FindViolations(), "P4");
+  AddEvent(3000, {.kind = kClientStop, .host = 2});
+  EXPECT_EQ(FindViolations(), "");
+}
+
+TEST_F(CheckerTest, FindsTooLittleProgress) {
+  for (int count = 0; count < 60; ++count) {
+    trace_.AddCoflow(milliseconds(1), milliseconds(9), 1, std::vector<TraceFlow>{{9, 0, 1, 0}});
+  }
+  trace_.Normalize();
+  AddCompletion();
+  EXPECT_EQ(FindViolations(), "progress");
+}
+
+}  // namespace
+}  // namespace coflow
