@@ -20,6 +20,8 @@ constexpr Duration kSettleTimeout = std::chrono::seconds(15);
 constexpr Duration kCpuSampleInterval = milliseconds(250);
 // A machine stays this long after all are idle, so that the others learn it too.
 constexpr Duration kLingerTime = milliseconds(1000);
+// A machine that is silent for this long after the last arrival is not waited for.
+constexpr Duration kSilenceTimeout = std::chrono::seconds(20);
 constexpr double kMaxStartDelaySeconds = 3600;
 
 Duration GetProcessCpuTime() {
@@ -299,8 +301,7 @@ class BenchRun {
       }
       const bool is_idle = now > origin_ + last_start && injector.IsFinished() && pool_->IsIdle();
       if (exchange_) exchange_->SetIdle(is_idle);
-      if (!is_idle || (exchange_ && !exchange_->ArePeersIdle(options_.drain_timeout)))
-        busy_time = now;
+      if (!is_idle || (exchange_ && !exchange_->ArePeersIdle(kSilenceTimeout))) busy_time = now;
       if (now - busy_time > (exchange_ ? kLingerTime : Duration{})) break;
       if (now >= next_sample_time && now <= origin_ + last_start + kCpuSampleInterval) {
         cpu_monitor.Sample();

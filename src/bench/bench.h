@@ -15,7 +15,7 @@ struct BenchOptions {
   bool attach = false;  // Use running daemons, at the cluster file's socket paths.
   uint32_t thread_count = 0;
   std::filesystem::path history_path;
-  Duration drain_timeout = std::chrono::seconds(20);  // After the last deadline.
+  Duration drain_timeout = std::chrono::seconds(60);  // After the last deadline.
 
   bool inject_faults = false;
   bool expect_faults = false;  // Others inject them; see ReplayOptions.

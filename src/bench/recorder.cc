@@ -6,34 +6,9 @@
 #include <cinttypes>
 #include <cstdio>
 
-#include "ipc/descriptor.h"
-
 namespace coflow {
-namespace {
 
 using std::chrono::milliseconds;
-
-struct RunQueueSamples {
-  ipc::Descriptor file{open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)};
-  Time last_time;
-  Duration last{};
-  Duration previous{};
-
-  // The file's second field is the time spent on a run queue, in nanoseconds.
-  [[nodiscard]] Duration ReadWait() const {
-    std::array<char, 96> text{};
-    int64_t wait_ns = 0;
-    if (pread(file.Get(), text.data(), text.size() - 1, 0) <= 0 ||
-        std::sscanf(text.data(), "%*u %" SCNd64, &wait_ns) != 1) {
-      return {};
-    }
-    return Duration(wait_ns);
-  }
-};
-
-thread_local RunQueueSamples run_queue_samples;
-
-}  // namespace
 
 Result<std::vector<Event>> Recorder::OpenHistory(const std::filesystem::path& path,
                                                  const HistoryHeader& header, bool append) {
@@ -100,14 +75,31 @@ StallMonitor::StallMonitor(EventSink& sink, Time origin)
         }
       }) {}
 
-void SampleRunQueueWait(Time now) {
-  RunQueueSamples& samples = run_queue_samples;
-  if (now - samples.last_time < milliseconds(10)) return;
-  samples.last_time = now;
-  samples.previous = std::exchange(samples.last, samples.ReadWait());
+void RunQueueMonitor::Sample(Time now) {
+  if (now - last_time_ < milliseconds(10)) return;
+  last_time_ = now;
+  if (!is_open_) {
+    file_ = ipc::Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+    is_open_ = true;
+  }
+  previous_wait_ = std::exchange(last_wait_, ReadTotalWait());
 }
 
-Duration MeasureRunQueueWait() { return run_queue_samples.ReadWait() - run_queue_samples.previous; }
+Duration RunQueueMonitor::MeasureWait() const {
+  if (!is_open_) return {};
+  const Duration previous_wait = previous_wait_;
+  return ReadTotalWait() - previous_wait;
+}
+
+// The file's second field is the time spent on a run queue, in nanoseconds.
+Duration RunQueueMonitor::ReadTotalWait() const {
+  std::array<char, 96> text{};
+  int64_t wait_ns = 0;
+  if (pread(file_.Get(), text.data(), text.size() - 1, 0) > 0) {
+    std::sscanf(text.data(), "%*u %" SCNd64, &wait_ns);
+  }
+  return Duration(wait_ns);
+}
 
 CpuMonitor::CpuMonitor() : first_(ReadTicks()), last_(first_) {}
 

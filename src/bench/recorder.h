@@ -1,11 +1,13 @@
 // The evidence of a run of real processes.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "cluster/local_cluster.h"
 #include "harness/ledger.h"
+#include "ipc/descriptor.h"
 
 namespace coflow {
 
@@ -40,10 +42,23 @@ class StallMonitor {
   std::jthread thread_;
 };
 
-// How long the calling thread was runnable but not running, in about the last 20 ms of its
-// activity. It must call SampleRunQueueWait often.
-void SampleRunQueueWait(Time now);
-Duration MeasureRunQueueWait();
+// Measures how long one thread was recently runnable but not running.
+class RunQueueMonitor {
+ public:
+  // The monitored thread calls this whenever it runs; it reads the kernel's counter every 10 ms.
+  void Sample(Time now);
+  // The wait since the sample before the last. Thread-safe.
+  [[nodiscard]] Duration MeasureWait() const;
+
+ private:
+  [[nodiscard]] Duration ReadTotalWait() const;
+
+  ipc::Descriptor file_;
+  std::atomic<bool> is_open_ = false;
+  Time last_time_;
+  Duration last_wait_{};
+  std::atomic<Duration> previous_wait_{};
+};
 
 // The CPU use of the whole machine.
 class CpuMonitor {

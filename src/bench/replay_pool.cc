@@ -112,7 +112,7 @@ class ReplayPool::Shard final : public ReplayClient {
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override {
     clients_.at(request.host)->ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
       const Time time = Clock::now();
-      SampleRunQueueWait(time);
+      callback_monitor_.Sample(time);
       asio::post(pool_.workers_, [this, request, time, result = std::move(result)] {
         const auto summary = result.map([&](const ReadResult& read) {
           return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
@@ -127,8 +127,11 @@ class ReplayPool::Shard final : public ReplayClient {
     const Time deadline = options_.origin + pool_.trace_.coflows[request.coflow].GetDeadline();
     return [this, request, deadline](Result<StatusUpdate> update) {
       const Time time = Clock::now();
-      const Duration wait = time > deadline ? MeasureRunQueueWait() : Duration{};
-      SampleRunQueueWait(time);
+      callback_monitor_.Sample(time);
+      // A descheduled replay thread can hold the lock of a client, and so block its callbacks.
+      const Duration wait = time > deadline
+                                ? callback_monitor_.MeasureWait() + replay_monitor_.MeasureWait()
+                                : Duration{};
       Post([=, this, update = std::move(update)] {
         if (wait > Duration::zero())
           events_.RecordStall(time - options_.origin, request.host, wait);
@@ -140,7 +143,7 @@ class ReplayPool::Shard final : public ReplayClient {
   Callback<> MakeResultCallback(const ReplayRequest& request) {
     return [this, id = request.id](Result<> result) {
       const Time time = Clock::now();
-      SampleRunQueueWait(time);
+      callback_monitor_.Sample(time);
       Post([=, this, result = std::move(result)] { GetReplay().HandleResult(time, id, result); });
     };
   }
@@ -168,6 +171,7 @@ class ReplayPool::Shard final : public ReplayClient {
       tasks.clear();
       next_time = GetReplay().Poll();
       if (const Time now = Clock::now(); now >= next_flush_time) {
+        replay_monitor_.Sample(now);
         FlushEvents();
         next_flush_time = now + kReplyPollInterval;
       }
@@ -179,6 +183,8 @@ class ReplayPool::Shard final : public ReplayClient {
   ReplayOptions options_;
   EventBuffer events_;
   std::unique_ptr<Replay> replay_;
+  RunQueueMonitor replay_monitor_;
+  RunQueueMonitor callback_monitor_;
   bool is_stopping_ = false;
   std::atomic<bool> is_idle_ = false;
 

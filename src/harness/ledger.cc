@@ -21,13 +21,18 @@ bool IsForward(Status from, Status to) {
   return from == to || from == Status::kPending || (!IsTerminal(from) && IsTerminal(to));
 }
 
-Duration SumOverlap(const std::vector<Interval>& intervals, Interval window) {
-  Duration sum{};
+// The length of the part of `window` that any of `intervals` covers.
+Duration MeasureCoverage(std::vector<Interval> intervals, Interval window) {
+  std::ranges::sort(intervals, {}, &Interval::start);
+  Duration covered{};
   for (const Interval interval : intervals) {
-    sum += std::max(Duration{},
-                    std::min(interval.end, window.end) - std::max(interval.start, window.start));
+    const Duration start = std::max(interval.start, window.start);
+    const Duration end = std::min(interval.end, window.end);
+    if (end <= start) continue;
+    covered += end - start;
+    window.start = end;
   }
-  return sum;
+  return covered;
 }
 
 // Hash iteration order is not deterministic.
@@ -106,6 +111,7 @@ void Ledger::RecordWatch(const Event& event) {
   watcher.deadline = is_lead ? Duration(event.value) : coflow.GetDeadline();
   // Until the lead answers, another host knows only the timeout, not how much of it has passed.
   watcher.registration_lag = is_lead ? Duration{} : std::max(event.time - coflow.start, Duration{});
+  watcher.has_update = false;
   watcher.needs_notice = event.time < watcher.deadline;
   std::optional<LeadRecord>& lead = summary_.coflows[event.coflow].lead;
   if (is_lead && !lead) lead = LeadRecord{.opened = event.time};
@@ -138,7 +144,8 @@ void Ledger::RecordUpdate(const Event& event) {
   ObserveReply(event);
   const bool is_at_risk = (event.flags & kAtRiskFlag) != 0;
   // A new client's at_risk notice has no status to repeat.
-  if (event.status && !(is_at_risk && event.status == Status::kPending)) {
+  const bool is_first_update = !std::exchange(watcher->second.has_update, true);
+  if (event.status && !(is_first_update && is_at_risk && event.status == Status::kPending)) {
     const Status previous = std::exchange(watcher->second.status, *event.status);
     if (!IsForward(previous, *event.status)) {
       AddViolation("P2", event,
@@ -236,9 +243,9 @@ void Ledger::RecordFaultEvent(const Event& event) {
 }
 
 Duration Ledger::MeasureStall(const LateNotice& notice) const {
-  const Interval window{notice.deadline - kStallWindow, notice.time};
-  return std::max(SumOverlap(process_stalls_, window),
-                  SumOverlap(hosts_[notice.host].stalls, window));
+  std::vector<Interval> stalls = hosts_[notice.host].stalls;
+  stalls.insert(stalls.end(), process_stalls_.begin(), process_stalls_.end());
+  return MeasureCoverage(std::move(stalls), {notice.deadline - kStallWindow, notice.time});
 }
 
 RunSummary Ledger::Finish(Duration end_time) {

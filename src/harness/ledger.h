@@ -127,6 +127,7 @@ class Ledger final : public EventSink {
     Duration registration_lag{};
     Status status = Status::kPending;
     bool needs_notice = true;
+    bool has_update = false;  // Since the last registration.
   };
   struct HostState {
     absl::flat_hash_map<CoflowIndex, int64_t> request_counts;

@@ -8,7 +8,7 @@
 namespace coflow {
 namespace {
 
-constexpr uint8_t kMaxReadAttemptCount = 4;
+constexpr uint8_t kMaxReadAttemptCount = 3;
 constexpr Duration kReadRetryInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -256,8 +256,9 @@ void Replay::HandleRead(Time time, uint64_t request_id, const Result<ReadSummary
   } else {
     event.error = summary.error().code;
   }
-  // Copies may be on a host that is still unreachable.
-  const bool is_inconclusive = !summary || (!summary->status && !summary->has_all_flows);
+  // Copies may be on a host that is still unreachable. kDataLoss says that none is left.
+  const bool is_inconclusive =
+      summary ? !summary->status && !summary->has_all_flows : event.error != ErrorCode::kDataLoss;
   if (is_inconclusive && options_.expect_faults && ++task.attempt < kMaxReadAttemptCount) {
     Schedule(time + kReadRetryInterval, task);
     FinishTask(task.coflow);

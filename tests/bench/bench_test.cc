@@ -1,6 +1,7 @@
 // Real daemons. The deadlines are long, so that a loaded machine can meet them.
 #include "bench/bench.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
@@ -8,6 +9,7 @@
 #include <future>
 
 #include "cluster/cluster_files.h"
+#include "harness/content.h"
 
 namespace coflow {
 namespace {

@@ -171,6 +171,7 @@ TEST_F(CheckerTest, ExcusesALateNoticeOnlyByAnEqualStall) {
   history_.RecordStall(milliseconds(500), 0, milliseconds(100));
   history_.RecordStall(milliseconds(905), 1, milliseconds(100));
   history_.RecordStall(milliseconds(905), 0, milliseconds(4));
+  history_.RecordStall(milliseconds(905), 0, milliseconds(4));
   EXPECT_EQ(FindViolations(), "P2");
   history_.RecordStall(milliseconds(905), kUnknownHost, milliseconds(12));
   EXPECT_EQ(FindViolations(), "");
