@@ -82,7 +82,7 @@ uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) 
     // Each delivery copies the handler, and the copies must share its state.
     entry.handler = [shared = std::make_shared<ReplyHandler>(std::move(entry.handler))](
                         Reply reply) { (*shared)(std::move(reply)); };
-    entry.watch.emplace();
+    entry.watch = WatchState{};
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
 
