@@ -139,7 +139,9 @@ class PeerChecker {
     for (const auto& [host, reply] : replies) {
       const auto compare = [&, host = host](auto& problems, const std::string& remote,
                                             const std::string& local) {
-        if (remote != local) problems[remote + ", but this host has " + local].push_back(host);
+        if (remote != local) {
+          problems[fmt::format("{}, but this host has {}", remote, local)].push_back(host);
+        }
       };
       compare(cluster_problems, describe(reply.settings), describe(settings_));
       compare(key_problems, DescribeKeys(reply.settings), DescribeKeys(settings_));
