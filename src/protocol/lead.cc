@@ -166,12 +166,12 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
     }
   }
   if (!is_retired) {
-    Participant& participant = coflow->participants[peer];
-    MergeState(*coflow, peer, participant, frame.state);
+    // It can add a participant, which invalidates references to the others.
+    MergeState(*coflow, peer, coflow->participants[peer], frame.state);
     // After the decision to complete, a restarted receiver must pull back exactly that manifest.
     if (frame.state.needs_list && is_question && coflow->flows_checksum != 0 &&
         !coflow->decided.IsSuccess() && coflow->phase != Phase::kOrphaned) {
-      SendList(*coflow, peer, participant);
+      SendList(*coflow, peer, coflow->participants[peer]);
     }
   }
   // Only a restarted lead can learn a status from others.
