@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "protocol/follower.h"
 #include "protocol/port_planner.h"
@@ -53,9 +54,6 @@ struct InboundFlow {
   bool is_stored = false;
   bool was_stored_before = false;  // An earlier incarnation stored this attempt.
   bool is_released = false;
-  // Offered again after bytes had arrived. A restarted sender then skips those bytes, and counts
-  // the flow as unfinished even when all of it is here.
-  bool was_reoffered = false;
 };
 
 struct InboundCoflow : PlannedCoflow {
@@ -102,6 +100,9 @@ struct InboundCoflow : PlannedCoflow {
   bool is_recovery_over = false;
   Time progress_time;
 
+  // Hosts that may count a flow as unfinished although it needs no more bytes from them: they
+  // restarted in the middle of it, or another host took it over.
+  absl::btree_set<HostId> extra_senders;
   std::vector<FlowId> unsent_receipts;
   std::unordered_map<HostId, Retry> demotions;  // Stopped once acknowledged.
   std::vector<Waiter> waiters;

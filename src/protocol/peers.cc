@@ -95,6 +95,8 @@ void Peers::Challenge(HostId peer) {
   Peer& state = peers_[peer];
   if (context_.now < state.last_challenge_time + kChallengeInterval) return;
   state.last_challenge_time = context_.now;
+  // The challenge serves as the next probe.
+  if (const auto probe = probes_.find(peer); probe != probes_.end()) ScheduleProbe(probe->second);
   transmitter_.SendAlone(peer, MakePing(peer), /*to_source_address=*/true);
 }
 
@@ -183,10 +185,13 @@ void Peers::ResumeRetries(HostId peer) {
   probes_.erase(found);
 }
 
-void Peers::SendProbe(HostId peer) {
-  Probe& probe = probes_.at(peer);
+void Peers::ScheduleProbe(Probe& probe) {
   const Urgency urgency = probe.urgent_count > 0 ? Urgency::kUrgent : Urgency::kBackground;
   probe.timer.Set(context_.now + context_.AddJitter(GetBackoffLimit(urgency)));
+}
+
+void Peers::SendProbe(HostId peer) {
+  ScheduleProbe(probes_.at(peer));
   transmitter_.SendAlone(peer, MakePing(peer));
 }
 

@@ -104,6 +104,7 @@ class Peers {
   void Suspend(Retry& retry);
   void Unsuspend(Retry& retry);
   void ResumeRetries(HostId peer);
+  void ScheduleProbe(Probe& probe);
   void SendProbe(HostId peer);
   void SendMtuProbe(HostId peer);
 

@@ -231,7 +231,9 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   InboundFlow* flow = AcceptAttempt(*coflow, peer, frame);
   if (flow == nullptr) return;
   flow->was_stored_before |= frame.was_stored;
-  flow->was_reoffered |= !frame.is_poll && flow->reassembly.GetReceivedSize() > 0;
+  if (flow->is_offered && flow->sender != peer) coflow->extra_senders.insert({flow->sender, peer});
+  if (!frame.was_stored && flow->reassembly.GetReceivedSize() > 0)
+    coflow->extra_senders.insert(peer);
   // An identical attempt on another host takes over, but a poll only from a sender that is gone.
   const bool is_new_sender = flow->sender != peer && !flow->IsReceived() &&
                              (!frame.is_poll || peers_.IsUnreachable(flow->sender));
@@ -384,8 +386,9 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority() && !coflow.is_sent_by_lead &&
       !coflow.outcome.IsSuccess()) {
     for (auto& [id, flow] : coflow.flows) {
-      if (!flow->IsReceived() || flow->was_reoffered) SendDemotion(coflow, flow->sender);
+      if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
     }
+    for (const HostId sender : coflow.extra_senders) SendDemotion(coflow, sender);
     // After a disk loss, senders can be waiting that this incarnation has not heard from.
     for (const ListedFlow& listed : IsBulk(view.spec) ? coflow.list : std::vector<ListedFlow>()) {
       if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {

@@ -23,9 +23,11 @@ class Transmitter {
     PostBytes(peer, EncodeFrame(frame), delay);
   }
 
-  // Sends `frame` now, in a datagram of its own.
+  // Sends `frame` now, in a datagram of its own. Pings and Pongs are repeated, so on an overloaded
+  // link it is dropped: a standing queue of them would delay the recovery from a partition.
   template <typename Message>
   void SendAlone(HostId peer, const Message& frame, bool to_source_address = false) {
+    if (GetLinkBacklog() > 2 * context_.GetRetransmissionTimeout()) return;
     SendControl({.peer = peer, .queue = kControlQueue, .to_source_address = to_source_address},
                 EncodeFrame(frame));
   }
