@@ -1,4 +1,6 @@
 #include <absl/strings/numbers.h>
+#include <malloc.h>
+#include <sys/mman.h>
 
 #include <iostream>
 #include <thread>
@@ -15,6 +17,17 @@
 namespace coflow {
 namespace {
 
+// The hosts' state is far larger than the TLB covers with 4 KiB pages, so the heap reserves its
+// address space at once and asks for transparent huge pages (journal/fault-simulation.md).
+void RequestHugePages() {
+  constexpr size_t kHeapBytes = size_t{8} << 30;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  void* heap = valloc(kHeapBytes);
+  if (heap != nullptr) madvise(heap, kHeapBytes, MADV_HUGEPAGE);
+  std::free(heap);
+}
+
 class SimCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
@@ -29,7 +42,7 @@ class SimCommand final : public Command {
     AddSizeOption(app, "--port-buffer", options_.cluster.fabric.port_buffer_bytes,
                   "Buffer of each switch port");
     AddDurationOption(app, "--rtt", options_.cluster.fabric.rtt, "Base round-trip time");
-    app.add_flag("--real-store", uses_real_store_,
+    app.add_flag("--real-store", options_.uses_real_store,
                  "Run the real store on in-memory disks, as --faults random always does");
     app.add_option("--set", settings_, "Set a transport, policy or model parameter")
         ->type_name("NAME=VALUE");
@@ -57,7 +70,7 @@ class SimCommand final : public Command {
       if (!applied) return tl::unexpected(applied.error());
     }
     options_.has_random_faults = faults_ == "random";
-    if (uses_real_store_) options_.cluster.store_kind = StoreKind::kDisk;
+    RequestHugePages();
     const auto trace = LoadWorkload(options_.workload);
     if (!trace) return tl::unexpected(trace.error());
 
@@ -122,7 +135,6 @@ class SimCommand final : public Command {
   SimulationOptions options_;
   ReportOption report_;
   std::string faults_ = "none";
-  bool uses_real_store_ = false;
   std::vector<std::string> settings_;
   std::string campaign_seeds_;
   unsigned thread_count_ = std::max(1U, std::thread::hardware_concurrency());

@@ -34,8 +34,9 @@ Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& opti
   cluster.host_count = options.workload.host_count;
   cluster.seed = options.workload.seed;
   cluster.fabric.link_mbps = options.workload.link_mbps;
+  cluster.store_kind =
+      options.uses_real_store || options.has_random_faults ? StoreKind::kDisk : StoreKind::kTiming;
   if (options.has_random_faults) {
-    cluster.store_kind = StoreKind::kDisk;
     cluster.max_clock_skew = std::max(cluster.max_clock_skew, kClockSkewWithFaults);
   }
   cluster.create_policy = [&options, &trace, factory](SimulatedCluster& owner) {

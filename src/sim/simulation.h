@@ -8,8 +8,9 @@ namespace coflow {
 
 struct SimulationOptions {
   WorkloadOptions workload;
-  // The workload sets host_count, seed and link_mbps, and faults select StoreKind::kDisk.
-  SimulatedClusterOptions cluster{.store_kind = StoreKind::kTiming};
+  // The workload sets host_count, seed and link_mbps.
+  SimulatedClusterOptions cluster;
+  bool uses_real_store = false;  // Always so with faults; otherwise a TimingStore.
   std::string policy_name = "coflow";
   PolicyOptions policy;
   bool has_random_faults = false;

@@ -14,13 +14,17 @@ nlohmann::ordered_json Simulate(const SimulationOptions& options) {
 }
 
 SimulationOptions MakeOptions(uint64_t seed, bool has_random_faults) {
-  return {.workload = {.seed = seed, .duration_s = 2}, .has_random_faults = has_random_faults};
+  SimulationOptions options;
+  options.workload.seed = seed;
+  options.workload.duration_s = 2;
+  options.has_random_faults = has_random_faults;
+  return options;
 }
 
 TEST(SimulationTest, LightWorkloadIsOnTimeWithEitherStore) {
-  for (const StoreKind kind : {StoreKind::kTiming, StoreKind::kDisk}) {
+  for (const bool uses_real_store : {false, true}) {
     SimulationOptions options = MakeOptions(1, false);
-    options.cluster.store_kind = kind;
+    options.uses_real_store = uses_real_store;
     const auto result = Simulate(options);
     EXPECT_EQ(result["violations"], 0) << result;
     EXPECT_GT(result["on_time"].get<double>(), 0.9 * result["offered"].get<double>());
@@ -38,7 +42,8 @@ TEST(SimulationTest, OutputDependsOnlyOnTheSeed) {
 }
 
 TEST(SimulationTest, UnknownPolicyIsAnErrorThatListsThePolicies) {
-  const SimulationOptions options{.policy_name = "lottery"};
+  SimulationOptions options;
+  options.policy_name = "lottery";
   const auto result = RunSimulation(options, LoadWorkload(options.workload).value());
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, testing::AllOf(HasSubstr("coflow"), HasSubstr("lottery")));
