@@ -52,8 +52,7 @@ enum {
   COFLOW_MISS_DEADLINE = 1,
   COFLOW_MISS_CANCELLED = 2,
   COFLOW_MISS_FLOW_FAILED = 3,
-  COFLOW_MISS_REFUSED = 4,
-  COFLOW_MISS_CLOCK_LOST = 5
+  COFLOW_MISS_REFUSED = 4
 };
 
 typedef struct coflow_client coflow_client;

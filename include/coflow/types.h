@@ -59,7 +59,6 @@ enum class MissReason : uint8_t {
   kCancelled,
   kFlowFailed,  // A source was truncated or changed, or the path drops its datagrams.
   kRefused,     // A receiver's quota or disk is full.
-  kClockLost,   // The lead and its witnesses all rebooted, so the deadline cannot be derived.
 };
 
 enum class PortSide : uint8_t { kEgress, kIngress };

@@ -29,7 +29,6 @@ class MissReason(enum.StrEnum):
     CANCELLED = "cancelled"
     FLOW_FAILED = "flow_failed"
     REFUSED = "refused"
-    CLOCK_LOST = "clock_lost"
 
 
 class ExpectedFlow(NamedTuple):

@@ -43,8 +43,7 @@ std::string_view GetName(Status status) {
 }
 
 std::string_view GetName(MissReason reason) {
-  return LookUpName(
-      std::array{"none", "deadline", "cancelled", "flow_failed", "refused", "clock_lost"}, reason);
+  return LookUpName(std::array{"none", "deadline", "cancelled", "flow_failed", "refused"}, reason);
 }
 
 std::string_view GetName(ErrorCode code) {

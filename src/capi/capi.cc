@@ -25,7 +25,6 @@ static_assert(COFLOW_ERROR_INVALID_ARGUMENT == static_cast<int>(ErrorCode::kInva
 static_assert(COFLOW_ERROR_MISSED == static_cast<int>(ErrorCode::kMissed));
 static_assert(COFLOW_ERROR_INTERNAL == static_cast<int>(ErrorCode::kInternal));
 static_assert(COFLOW_STATUS_MISSED == static_cast<int>(Status::kMissed));
-static_assert(COFLOW_MISS_CLOCK_LOST == static_cast<int>(MissReason::kClockLost));
 
 // A fixed buffer, so that reporting a failed allocation does not allocate.
 thread_local char error_message[1024];

@@ -91,8 +91,6 @@ std::string_view DescribeMiss(const CoflowReport& report) {
     case MissReason::kRefused:
       return "A receiver refused it: its quota or disk is full, or it is draining. Run\n"
              "  `coflow status` on the receivers.";
-    case MissReason::kClockLost:
-      return "The lead and its witnesses all rebooted, so the deadline was lost.";
     case MissReason::kNone:
     case MissReason::kDeadline:
       break;
