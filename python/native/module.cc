@@ -279,7 +279,7 @@ void DefineSpec(py::module_& module) {
                              })
       .def("__str__", &EncodeSpec)
       .def("__repr__", [](const CoflowSpec& spec) { return "Spec('" + EncodeSpec(spec) + "')"; })
-      .def("__hash__", &ComputeKey)
+      .def("__hash__", &ComputeSpecChecksum)
       .def("__eq__", &CoflowSpec::operator==, py::is_operator())
       .def("__reduce__", [](const CoflowSpec& spec) {
         return py::make_tuple(py::type::of<CoflowSpec>(), py::make_tuple(EncodeSpec(spec)));

@@ -53,13 +53,16 @@ std::string_view GetName(ErrorCode code) {
                     code);
 }
 
-CoflowKey ComputeKey(const CoflowSpec& spec) {
-  const std::array<uint64_t, 10> fields{
-      spec.id,           spec.lead,
-      spec.lead_boot_id, spec.rank,
-      spec.owner_uid,    static_cast<uint64_t>(spec.timeout.count()),
-      spec.weight,       spec.flow_count,
-      spec.max_fan_in,   uint64_t{spec.finish_late}};
+std::array<uint64_t, 10> ListFields(const CoflowSpec& spec) {
+  return {spec.id,           spec.lead,
+          spec.lead_boot_id, spec.rank,
+          spec.owner_uid,    static_cast<uint64_t>(spec.timeout.count()),
+          spec.weight,       spec.flow_count,
+          spec.max_fan_in,   uint64_t{spec.finish_late}};
+}
+
+uint64_t ComputeSpecChecksum(const CoflowSpec& spec) {
+  const auto fields = ListFields(spec);
   return ComputeChecksum(std::as_bytes(std::span(fields)));
 }
 
@@ -97,9 +100,9 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
       .finish_late = options.finish_late};
 }
 
-// The key is appended so that a mistyped string is an error and not another coflow.
+// The checksum is appended so that a mistyped string is an error and not another coflow.
 std::string EncodeSpec(const CoflowSpec& spec) {
-  const auto bytes = Encode(spec, static_cast<uint32_t>(ComputeKey(spec)));
+  const auto bytes = Encode(spec, static_cast<uint32_t>(ComputeSpecChecksum(spec)));
   return std::string(kSpecPrefix) +
          absl::WebSafeBase64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
@@ -113,7 +116,7 @@ Result<CoflowSpec> DecodeSpec(std::string_view text) {
     Decoder decoder(std::as_bytes(std::span(bytes)));
     decoder(spec, check);
     if (decoder.IsValid() && decoder.GetRemainingSize() == 0 &&
-        check == static_cast<uint32_t>(ComputeKey(spec))) {
+        check == static_cast<uint32_t>(ComputeSpecChecksum(spec))) {
       return ValidateSpec(spec).map([&] { return spec; });
     }
   }

@@ -1,6 +1,7 @@
 // Construction, validation and encoding of specs.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "base/codec.h"
@@ -8,10 +9,12 @@
 
 namespace coflow {
 
-// A hash of every field of a spec; names the coflow on the wire and on disk.
+// Names a coflow on the wire and on disk; see protocol/key.h.
 using CoflowKey = uint64_t;
 
-CoflowKey ComputeKey(const CoflowSpec& spec);
+std::array<uint64_t, 10> ListFields(const CoflowSpec& spec);
+// Detects accidents only: a user can choose a spec with any checksum.
+uint64_t ComputeSpecChecksum(const CoflowSpec& spec);
 
 constexpr bool IsBulk(const CoflowSpec& spec) { return spec.timeout > kBulkTimeout; }
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/spec.h"
+#include "protocol/key.h"
 
 namespace coflow {
 

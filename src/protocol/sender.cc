@@ -14,7 +14,8 @@ constexpr uint64_t kSpillQuotaMultiple = 8;
 constexpr uint64_t kRefusalQuotaMultiple = 16;
 
 Group GetCopyGroup(const OutboundFlow& flow) {
-  return MakeGroup(ComputeFingerprint(flow.id, flow.coflow.key + flow.receiver), GroupKind::kCopy);
+  const std::array<uint64_t, 3> fields{flow.coflow.key, flow.id, flow.receiver};
+  return MakeGroup(HashFields(fields), GroupKind::kCopy);
 }
 
 Error MakeMissedError(const OutboundCoflow& coflow) {
