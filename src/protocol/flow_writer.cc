@@ -65,11 +65,15 @@ void FlowWriter::Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef pa
     flow.payload = payload ? std::move(payload) : MemoryPayload::Allocate(0);
     MarkStored(flow);
   } else if (durable_size == flow.size && trust_blob) {
-    flow.payload = context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);
     MarkStored(flow);
   } else if (durable_size > 0) {
     OpenBlob(flow, durable_size);
   }
+}
+
+PayloadRef FlowWriter::GetPayload(const InboundFlow& flow) const {
+  if (flow.size <= kMaxLoggedFlowBytes) return flow.payload;
+  return context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);
 }
 
 void FlowWriter::MarkStored(InboundFlow& flow) {
@@ -121,7 +125,6 @@ void FlowWriter::Poll() {
       blob_flows_.erase(blob_flows_.begin() + index);
       ++context_.metrics.flows_verified;
       LogFlow(flow, flow.size, nullptr);
-      flow.payload = context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);
       MarkStored(flow);
     } else if (state.durable_bytes >= flow.logged_size + kProgressIntervalBytes &&
                state.durable_bytes < flow.size) {

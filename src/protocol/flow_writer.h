@@ -24,6 +24,8 @@ class FlowWriter {
   void Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef payload, bool trust_blob);
   void Abandon(InboundFlow& flow);
   void LogCoflow(InboundCoflow& coflow);
+  // The bytes of a stored flow. A blob's payload can hold a descriptor, so it is not kept.
+  [[nodiscard]] PayloadRef GetPayload(const InboundFlow& flow) const;
 
   void Poll();
   [[nodiscard]] bool CanWriteBlobs() const;

@@ -31,7 +31,7 @@ struct InboundFlow {
   Reassembly reassembly;
   std::unique_ptr<BlobWriter> blob;
   uint64_t logged_size = 0;  // The blob's prefix that the log records as durable.
-  PayloadRef payload;        // Set once verified.
+  PayloadRef payload;        // Set once verified, unless the flow is a blob.
 
   uint64_t granted_size = 0;
   uint64_t charged_size = 0;  // The outstanding bytes that count against the window.

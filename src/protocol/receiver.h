@@ -85,7 +85,7 @@ class Receiver {
   void AddWaiter(const CoflowSpec& spec, InboundCoflow::Waiter waiter);
   void CheckRecovery(InboundCoflow& coflow);
   void AnswerWaiters(InboundCoflow& coflow);
-  [[nodiscard]] static Reply ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids);
+  [[nodiscard]] Reply ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) const;
   // Returns true if every flow is now released.
   bool ReleaseFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids);
   void ConfirmRelease(const InboundCoflow::Waiter& waiter);

@@ -87,7 +87,7 @@ void Receiver::AnswerWaiters(InboundCoflow& coflow) {
   for (const auto& release : releases) ConfirmRelease(release);
 }
 
-Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) {
+Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) const {
   const CoflowSpec& spec = coflow.view->spec;
   const bool is_success = coflow.outcome.IsSuccess() && coflow.manifest;
   if (is_success && !coflow.IsWhole()) {
@@ -117,7 +117,7 @@ Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow
           .value();
     }
     if (flow != nullptr && flow->is_stored) {
-      data.flows.push_back({id, flow->checksum, flow->payload});
+      data.flows.push_back({id, flow->checksum, writer_.GetPayload(*flow)});
     } else {
       data.missing_flows.push_back(id);
     }
