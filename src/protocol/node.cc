@@ -40,7 +40,8 @@ struct Node::Impl final : Environment {
                    {.submit = [this](RequestHandle handle,
                                      Request request) { Dispatch(handle, 0, std::move(request)); },
                     .send = std::bind_front(&Sender::HandleSend, &sender),
-                    .backup = std::bind_front(&Sender::HandleBackup, &sender)}) {
+                    .backup = std::bind_front(&Sender::HandleBackup, &sender),
+                    .is_closed = std::bind_front(&Follower::IsClosed, &follower)}) {
     sender.SetOfferCallback(std::bind_front(&Lead::PrepareOffer, &lead));
   }
 

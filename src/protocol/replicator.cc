@@ -6,6 +6,7 @@ namespace {
 constexpr FlowId kDescriptionFlow = 0;
 constexpr FlowId kPayloadFlow = 1;
 constexpr int kMaxAttempts = 4;
+constexpr Duration kMaxCheckInterval = 1s;
 constexpr RequestHandle kIgnoredReply{Replicator::kClientId, 0};
 
 struct Description {
@@ -37,7 +38,8 @@ void Replicator::StartReplica(RequestHandle handle, SendRequest request, int att
   const CoflowSpec& spec = request.spec;
   const std::vector<HostId> hosts =
       peers_.ChooseHosts(ComputeFingerprint(request.flow_id, ComputeKey(spec)) + attempt_count, 1);
-  if (hosts.empty()) return callbacks_.send(handle, std::move(request));
+  if (hosts.empty() || callbacks_.is_closed(spec))
+    return callbacks_.send(handle, std::move(request));
   // The coflow depends on its lead anyway, so that choice adds no host that could slow it.
   const HostId host = spec.lead != options.host && attempt_count == 0 ? spec.lead : hosts.front();
   const CoflowOptions replica{
@@ -78,12 +80,16 @@ void Replicator::HandleTimeout(uint64_t id) {
   Transfer& transfer = transfers_.at(id);
   if (transfer.backup_host == kUnknownHost) {
     callbacks_.submit({kClientId, id}, ReadRequest{transfer.replica_spec});
+  } else if (callbacks_.is_closed(transfer.request.spec)) {
+    callbacks_.submit(kIgnoredReply, CancelRequest{transfer.replica_spec});
+    HandleOriginReply(id, Done{});
   } else if (peers_.IsUnreachable(transfer.backup_host) && transfer.attempt_count < kMaxAttempts) {
     // The last attempt waits for its host, so that a short partition does not fail the flow.
     HandleOriginReply(id, Error{ErrorCode::kUnavailable, "the backup host is unreachable"});
   } else {
-    transfer.timer.Set(context_.now + std::max(context_.GetRetransmissionTimeout(),
-                                               transfer.replica_spec.timeout / 32));
+    transfer.timer.Set(context_.now +
+                       std::max(context_.GetRetransmissionTimeout(),
+                                std::min(transfer.replica_spec.timeout / 32, kMaxCheckInterval)));
   }
 }
 
