@@ -236,6 +236,16 @@ void Lead::Miss(Coflow& coflow, MissReason reason) {
 
 void Lead::Decide(Coflow& coflow) {
   if (coflow.phase != Phase::kOpen && coflow.phase != Phase::kUnopened) return;
+  DecideStatus(coflow);
+  if (coflow.witnesses.empty()) return;
+  // After this time no later incarnation resumes, so none can contradict an unwitnessed status.
+  const Time resumption_end = *coflow.deadline + context_.options.retry_period;
+  if (context_.now <= resumption_end) return coflow.timer.SetIfEarlier(resumption_end + 1ns);
+  coflow.witnesses.clear();
+  Commit(coflow);
+}
+
+void Lead::DecideStatus(Coflow& coflow) {
   Outcome& decided = coflow.decided;
   const bool is_open = coflow.phase == Phase::kOpen;
   const Time cutoff = GetCutoff(coflow);

@@ -104,6 +104,7 @@ class Lead {
   void MergeState(Coflow& coflow, HostId peer, Participant& participant, const HostState& state);
   // Takes every decision that the state and the time allow, and sets the timer for the next.
   void Decide(Coflow& coflow);
+  void DecideStatus(Coflow& coflow);
   [[nodiscard]] Time GetCutoff(const Coflow& coflow) const;
   void Miss(Coflow& coflow, MissReason reason);
   void Announce(Coflow& coflow, const Outcome& outcome);
