@@ -74,6 +74,11 @@ struct InboundCoflow : PlannedCoflow {
   }
   // Exactly the attempts that completed the coflow are stored.
   [[nodiscard]] bool IsWhole() const { return manifest == stored; }
+  // Without the list, a recovering receiver accepts flows that were sent to it by mistake.
+  [[nodiscard]] bool HasUnlistedFlows() const {
+    return outcome.IsSuccess() && manifest && flows.size() > manifest->flow_count &&
+           stored.flow_count >= manifest->flow_count;
+  }
   [[nodiscard]] Group GetGroup() const { return MakeGroup(key, GroupKind::kInbound); }
 
   const CoflowKey key;

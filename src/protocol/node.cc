@@ -71,6 +71,7 @@ struct Node::Impl final : Environment {
           Overloaded{[&](const InboundRecord& record) { receiver.Restore(key, record); },
                      [&](const FlowRecord& record) { receiver.Restore(key, record, payload); },
                      [&](const ReleaseRecord& record) { receiver.Restore(key, record); },
+                     [&](const RemovalRecord& record) { receiver.Restore(key, record); },
                      [&](const TombstoneRecord& record) { receiver.Restore(key, record, payload); },
                      [&](const CopyRecord& record) {
                        sender.Restore(record, payload ? payload : MemoryPayload::Allocate(0));

@@ -162,6 +162,7 @@ InboundFlow& Receiver::CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_
 
 void Receiver::RemoveFlow(InboundFlow& flow) {
   InboundCoflow& coflow = flow.coflow;
+  if (coflow.is_logged) context_.AppendRecord(coflow.GetGroup(), RemovalRecord{flow.id});
   writer_.Abandon(flow);
   ingress_.RemoveFlow(flow);
   if (flow.is_stored) {
@@ -334,6 +335,7 @@ void Receiver::HandleStored(InboundFlow& flow) {
 void Receiver::CheckCompletion(InboundCoflow& coflow) {
   CoflowView& view = *coflow.view;
   if (coflow.IsRecovering()) {
+    if (coflow.HasUnlistedFlows()) answerable_keys_.push_back(coflow.key);
     if (!coflow.IsWhole()) return;
     // Pulled back: the senders learn that their attempts count, and the job can read.
     view.state.needs_list = false;
@@ -489,7 +491,10 @@ void Receiver::FlushReceipts(InboundCoflow& coflow) {
 void Receiver::Poll() {
   writer_.Poll();
   for (const CoflowKey key : std::exchange(answerable_keys_, {})) {
-    if (InboundCoflow* coflow = FindCoflow(key)) AnswerWaiters(*coflow);
+    InboundCoflow* coflow = FindCoflow(key);
+    if (coflow == nullptr) continue;
+    if (coflow->HasUnlistedFlows()) RemoveUnlistedFlows(*coflow);
+    AnswerWaiters(*coflow);
   }
   if (context_.store.GetUnsyncedBytes() < kMaxUnsyncedLogBytes) {
     ingress_.Poll(buffered_bytes_ < context_.options.memory_quota_bytes, writer_.CanWriteBlobs());

@@ -33,6 +33,9 @@ class Receiver {
   void Restore(CoflowKey key, const InboundRecord& record);
   void Restore(CoflowKey key, const FlowRecord& record, PayloadRef payload);
   void Restore(CoflowKey key, const ReleaseRecord& record);
+  void Restore(CoflowKey key, const RemovalRecord& record) {
+    restored_[key].flows.erase(record.flow_id);
+  }
   void Restore(CoflowKey key, const TombstoneRecord& record, const PayloadRef& payload) {
     tombstones_.Restore(key, record, payload);
   }
@@ -84,6 +87,7 @@ class Receiver {
 
   void AddWaiter(const CoflowSpec& spec, InboundCoflow::Waiter waiter);
   void CheckRecovery(InboundCoflow& coflow);
+  void RemoveUnlistedFlows(InboundCoflow& coflow);
   void AnswerWaiters(InboundCoflow& coflow);
   [[nodiscard]] Reply ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) const;
   // Returns true if every flow is now released.

@@ -63,6 +63,37 @@ void Receiver::CheckRecovery(InboundCoflow& coflow) {
   answerable_keys_.push_back(coflow.key);
 }
 
+// The manifest is a sum, so it confirms a guess: the excess is one flow, or every flow whose sender
+// does not know it to have been stored.
+void Receiver::RemoveUnlistedFlows(InboundCoflow& coflow) {
+  const Manifest manifest = coflow.manifest.value_or(Manifest{});
+  const Manifest excess{coflow.stored.flow_count - manifest.flow_count,
+                        coflow.stored.digest - manifest.digest};
+  Manifest unconfirmed;
+  std::optional<FlowId> single_id;
+  for (const auto& [id, flow] : coflow.flows) {
+    if (!flow->is_stored) continue;
+    const uint64_t fingerprint = ComputeFingerprint(id, flow->checksum);
+    if (excess == Manifest{1, fingerprint}) single_id = id;
+    if (flow->was_stored_before) continue;
+    ++unconfirmed.flow_count;
+    unconfirmed.digest += fingerprint;
+  }
+  if (!coflow.IsWhole() && !single_id && excess != unconfirmed) return;
+  std::vector<InboundFlow*> unlisted;
+  for (const auto& [id, flow] : coflow.flows) {
+    if (!flow->is_stored || id == single_id ||
+        (excess == unconfirmed && !flow->was_stored_before)) {
+      unlisted.push_back(flow.get());
+    }
+  }
+  for (InboundFlow* flow : unlisted) {
+    PostReceipt(coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kUnexpected);
+    RemoveFlow(*flow);
+  }
+  CheckCompletion(coflow);
+}
+
 void Receiver::AnswerWaiters(InboundCoflow& coflow) {
   if (coflow.waiters.empty()) return;
   const CoflowSpec& spec = coflow.view->spec;

@@ -145,8 +145,18 @@ struct WitnessRecord {
   }
 };
 
+// kInbound: cancels the flow's earlier FlowRecords.
+struct RemovalRecord {
+  FlowId flow_id = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(flow_id);
+  }
+};
+
 // The order is the disk format: append only.
 using Record = std::variant<InboundRecord, FlowRecord, ReleaseRecord, TombstoneRecord, CopyRecord,
-                            LeadRecord, FlowListRecord, WitnessRecord>;
+                            LeadRecord, FlowListRecord, WitnessRecord, RemovalRecord>;
 
 }  // namespace coflow
