@@ -159,8 +159,8 @@ void Log::StartOrdinaryWrite(bool should_sync) {
 }
 
 // On a full disk, uses the reserve for what frees space: compaction without payloads, and drops. A
-// drop takes along the earlier records without payloads, such as the tombstone that replaces the
-// group, but no change overtakes another of its own group.
+// drop takes along the earlier records without payloads, but no change overtakes another of its own
+// group.
 void Log::StartReclaimingWrite() {
   DiscardDroppedAppends();
   SelectVictims();
