@@ -366,8 +366,8 @@ void Sender::HandleDisconnect(ClientId client) {
   for (auto& [key, coflow] : coflows_) {
     for (auto& [flow_key, flow] : coflow.flows) {
       auto& handles = flow->handles;
-      handles.erase(std::ranges::remove(handles, client, &RequestHandle::client).begin(),
-                    handles.end());
+      const auto is_client = [&](RequestHandle handle) { return handle.client == client; };
+      handles.erase(std::remove_if(handles.begin(), handles.end(), is_client), handles.end());
     }
   }
 }

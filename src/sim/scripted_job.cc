@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/key.h"
+
 namespace coflow {
 namespace {
 
