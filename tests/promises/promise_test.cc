@@ -1,0 +1,122 @@
+// Corners of the promises that the random campaign does not reach.
+#include "protocol/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+using PromiseTest = ScenarioTest;
+
+TEST_F(PromiseTest, ReceiverKeepsNoBlobOpenAfterARead) {
+  const Coflow coflow = Launch(0, {.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)}, 2'000'000);
+  Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
+  const std::weak_ptr payload = Finish(read).GetLast<FlowData>()->flows.at(0).payload;
+  read.reset();
+  EXPECT_TRUE(payload.expired());
+  EXPECT_THAT(ReadVerified(coflow, 0, 2'000'000), SizeIs(1));
+}
+
+TEST_F(PromiseTest, IdenticalAttemptOnTheBackupHostSucceedsBeforeTheRelease) {
+  // The lead keeps the second copy of flow 0.
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(1, 1, 2)});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 5000);
+  cluster->RunFor(50ms);
+  Send(coflow, {0, 1, 0}, 5000);
+  cluster->RunFor(50ms);
+  Send(coflow, coflow.flows[1], 5000);
+  ExpectOnTime(coflow);
+  Restart(1, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 1, 5000), ElementsAre(0, 1));
+}
+
+TEST_F(PromiseTest, CancelStopsTheSecondCopyOfAFlowWithinOneHost) {
+  const Coflow coflow = Launch(0, {.timeout = 600s, .flows = MakeFanIn(0, 0, 1)}, 100'000'000);
+  cluster->RunFor(100ms);
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
+  cluster->RunFor(10s);
+  EXPECT_LT(cluster->SumMetrics().payload_bytes_sent, 20'000'000U);
+}
+
+TEST_F(PromiseTest, BulkCoflowEndsAlthoughItsWitnessesNeverReturn) {
+  Start({.host_count = 3});
+  Coflow coflow = Create(0, {.timeout = 5s, .flows = MakeFanIn(0, 1, 2)});
+  Open(coflow);
+  cluster->RunFor(1s);
+  GetHost(1).Kill();
+  GetHost(2).Kill();
+  EXPECT_THAT(GetStatuses(coflow.watch), ElementsAre(Status::kDemoted, Status::kMissed));
+  cluster->RunFor(200s);
+  EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
+  EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 0U);
+}
+
+TEST_F(PromiseTest, SenderThatReturnsLateDoesNotReviveAReleasedBulkCoflow) {
+  const Coflow coflow = Launch(0, {.timeout = 5s, .flows = MakeFanIn(0, 1, 1)}, 500'000);
+  ExpectOnTime(coflow);
+  cluster->RunFor(5s);
+  GetHost(1).Kill();
+  Finish(GetHost(0).Submit(ReleaseRequest{coflow.spec}));
+  cluster->RunFor(300s);
+  ASSERT_TRUE(GetHost(1).Start());
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+  const NodeMetrics metrics = cluster->SumMetrics();
+  EXPECT_EQ(metrics.stored_bytes + metrics.outbound_coflows, 0U);
+}
+
+TEST_F(PromiseTest, UnlistedFlowsDoNotBlockTheRecoveryOfAcknowledgedOnes) {
+  const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(1, 2, 2)}, 3000);
+  ExpectOnTime(coflow);
+  cluster->GetFabric().Partition({3});
+  Restart(1, /*wipe_disk=*/true);
+  const Log first = GetHost(5).Submit(MakeSendRequest(coflow.spec, 98, {.size = 10}, 1));
+  const Log second = GetHost(6).Submit(MakeSendRequest(coflow.spec, 99, {.size = 20}, 1));
+  cluster->RunFor(500ms);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_THAT(ReadVerified(coflow, 1, 3000), ElementsAre(0, 1));
+  EXPECT_EQ(GetError(first), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(GetError(second), ErrorCode::kInvalidArgument);
+  cluster->RunFor(2s);
+  cluster->GetFabric().Partition({1});
+  Restart(1);
+  EXPECT_THAT(ReadVerified(coflow, 1, 3000), ElementsAre(0, 1));
+}
+
+// On a full disk the release's drop overtakes the blocked flow and the release's own tombstone.
+TEST_F(PromiseTest, DropThatOvertakesOtherRecordsOnAFullDiskIsSafe) {
+  const CoflowOptions options{.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)};
+  const Coflow kept = Launch(0, options, 1000);
+  const Coflow released = Launch(0, options, 1000);
+  ExpectOnTime(kept);
+  ExpectOnTime(released);
+  cluster->RunFor(3s);
+  MemoryFileSystem& disk = GetHost(0).GetFileSystem();
+  disk.SetCapacity(1);
+  const Coflow blocked = Launch(0, options, 900'000);
+  cluster->RunFor(200ms);
+  const Log release = GetHost(0).Submit(ReleaseRequest{released.spec, {}, /*force_sync=*/true});
+  cluster->RunFor(2s);
+  EXPECT_FALSE(release->is_finished);
+  EXPECT_FALSE(blocked.watch->is_finished);
+  EXPECT_FALSE(blocked.sends[0]->is_finished);
+
+  GetHost(0).LosePower();
+  disk.SetCapacity(MemoryFileSystem::kUnlimited);
+  ASSERT_TRUE(GetHost(0).Start());
+  EXPECT_EQ(GetError(blocked.sends[0]), ErrorCode::kOutcomeUnknown);
+  EXPECT_THAT(ReadVerified(kept, 0, 1000), SizeIs(1));
+  EXPECT_THAT(GetStatuses(GetHost(0).Submit(WatchRequest{released.spec})),
+              ElementsAre(Status::kComplete));
+  for (const Coflow* coflow : {&kept, &released, &blocked}) {
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow->spec})), std::nullopt);
+  }
+  cluster->RunFor(30s);
+  const NodeMetrics metrics = cluster->SumMetrics();
+  EXPECT_EQ(metrics.inbound_coflows + metrics.outbound_coflows, 0U);
+}
+
+}  // namespace
+}  // namespace coflow
