@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "harness/checker.h"
+#include "protocol/key.h"
 #include "sim/frame_format.h"
 #include "sim/scripted_job.h"
 #include "sim/trace_job.h"
