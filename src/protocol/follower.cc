@@ -60,13 +60,6 @@ CoflowView* Follower::Find(CoflowKey key) {
   return found == views_.end() ? nullptr : &found->second;
 }
 
-bool Follower::IsClosed(const CoflowSpec& spec) {
-  const bool is_expired = context_.IsCurrentLead(spec) && context_.now >= Time(Duration(spec.rank));
-  if (is_expired && !spec.finish_late) return true;
-  const CoflowView* view = Find(ComputeKey(spec));
-  return view != nullptr && view->outcome_.IsFailure(spec);
-}
-
 void Follower::Publish(CoflowView& view, Delivery delivery) {
   // Distinct times let a Verdict name the Report that it answers.
   view.change_time_ = std::max(context_.now, view.change_time_ + 1ns);

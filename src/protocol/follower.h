@@ -61,8 +61,6 @@ class Follower {
   CoflowView& Acquire(const CoflowSpec& spec, CoflowKey key);
   void Release(CoflowView& view);
   [[nodiscard]] CoflowView* Find(CoflowKey key);
-  // True if this host knows that the coflow has failed, or can no longer take a new attempt.
-  [[nodiscard]] bool IsClosed(const CoflowSpec& spec);
 
   void Publish(CoflowView& view, Delivery delivery);
   // Call instead after changing only `needs_list`, which can wait.

@@ -369,6 +369,11 @@ void Lead::HandleTimeout(Coflow& coflow) {
   }
 }
 
+bool Lead::HasFailed(CoflowKey key) const {
+  const auto found = coflows_.find(key);
+  return found != coflows_.end() && found->second.announced.IsFailure(found->second.spec);
+}
+
 std::vector<ExpectedFlow> Lead::GetLateFlows(CoflowKey key) const {
   std::vector<ExpectedFlow> late_flows;
   const auto found = coflows_.find(key);

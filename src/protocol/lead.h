@@ -31,6 +31,7 @@ class Lead {
   void RestoreFlowList(CoflowKey key, const PayloadRef& payload);
   void FinishRestore();
 
+  [[nodiscard]] bool HasFailed(CoflowKey key) const;
   [[nodiscard]] std::vector<ExpectedFlow> GetLateFlows(CoflowKey key) const;
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }

@@ -41,7 +41,7 @@ struct Node::Impl final : Environment {
                                      Request request) { Dispatch(handle, 0, std::move(request)); },
                     .send = std::bind_front(&Sender::HandleSend, &sender),
                     .backup = std::bind_front(&Sender::HandleBackup, &sender),
-                    .is_closed = std::bind_front(&Follower::IsClosed, &follower)}) {
+                    .is_closed = std::bind_front(&Impl::IsClosed, this)}) {
     sender.SetOfferCallback(std::bind_front(&Lead::PrepareOffer, &lead));
   }
 
@@ -86,6 +86,15 @@ struct Node::Impl final : Environment {
     });
     lead.FinishRestore();
     receiver.FinishRestore();
+  }
+
+  // True if this host knows that the coflow has failed, or can no longer take a new attempt.
+  bool IsClosed(const CoflowSpec& spec) {
+    const bool is_expired = context.IsCurrentLead(spec) && context.now >= Time(Duration(spec.rank));
+    if (is_expired && !spec.finish_late) return true;
+    const CoflowKey key = ComputeKey(spec);
+    const CoflowView* view = follower.Find(key);
+    return lead.HasFailed(key) || (view != nullptr && view->GetOutcome().IsFailure(spec));
   }
 
   void HandleIncarnation(HostId peer, bool has_restarted) {
