@@ -83,8 +83,9 @@ struct ClientOptions {
   Duration reconnect_timeout = std::chrono::seconds(30);
   // A request past this many unfinished ones fails with kResourceExhausted.
   uint32_t max_request_count = 2'000'000;
-  // While the daemon has not read this many bytes of requests, a new request other than a watch
-  // blocks. After reconnect_timeout, or at once in a callback, it fails with kResourceExhausted.
+  // Limits the buffer of requests that the daemon has not read; flows of 2 KiB or more are not
+  // copied into it. Past it, a new request other than a watch blocks, and fails with
+  // kResourceExhausted after reconnect_timeout (in a callback: at once).
   uint64_t max_queued_bytes = 64 << 20;
 };
 

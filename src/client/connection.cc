@@ -100,13 +100,13 @@ void DaemonConnection::Reject(ReplyHandler handler, Error error) {
 Result<> DaemonConnection::WaitForCapacity(std::unique_lock<std::mutex>& lock,
                                            const Request& request) {
   // A watcher must not wait: it needs its at_risk most when the daemon has stopped reading.
-  const auto has_capacity = [&] { return writer_.GetQueuedBytes() <= max_queued_bytes_; };
+  const auto has_capacity = [&] { return writer_.GetBufferedBytes() <= max_queued_bytes_; };
   if (!has_capacity() && !IsWatch(request) &&
       (EventDispatcher::IsInCallback() ||
        !queue_drained_.wait_for(lock, reconnect_timeout_, has_capacity))) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "coflowd has not read {} bytes of requests; max_queued_bytes is {}",
-                     writer_.GetQueuedBytes(), max_queued_bytes_);
+                     writer_.GetBufferedBytes(), max_queued_bytes_);
   }
   if (is_closed_) return tl::unexpected(MakeClosedError());
   if (session_.GetRequestCount() >= max_request_count_) {
@@ -123,7 +123,7 @@ void DaemonConnection::SendRequest(uint64_t request_id, const Request& request) 
 
 void DaemonConnection::Flush() {
   if (!socket_.IsOpen() || writer_.GetQueuedBytes() == 0) return;
-  const bool was_full = writer_.GetQueuedBytes() > max_queued_bytes_;
+  const bool was_full = writer_.GetBufferedBytes() > max_queued_bytes_;
   // After a failure the loop's thread reads the end of the stream, and reconnects.
   if (!writer_.Flush(socket_.Get())) shutdown(socket_.Get(), SHUT_RDWR);
   if (was_full) queue_drained_.notify_all();

@@ -42,7 +42,7 @@ class FrameWriter {
   // Returns the encoder of the frame's body. `descriptor_owner` keeps `descriptor` open.
   Encoder BeginFrame(FrameType type, int descriptor = -1, PayloadRef descriptor_owner = nullptr);
   // Appends raw bytes of `payload` to the frame, by reference if that is cheaper than a copy.
-  // After an error, nothing was appended that matters to an earlier frame: call AbortFrame.
+  // After an error, call AbortFrame.
   Result<> AppendPayload(const PayloadRef& payload, uint64_t offset, size_t size);
   [[nodiscard]] size_t GetBodySize() const;
   void EndFrame();
@@ -52,6 +52,10 @@ class FrameWriter {
   Result<> Flush(int socket);
   [[nodiscard]] uint64_t GetQueuedBytes() const {
     return buffer_.size() - sent_size_ + referenced_bytes_;
+  }
+  // The memory that the queue itself holds, which excludes referenced payloads.
+  [[nodiscard]] uint64_t GetBufferedBytes() const {
+    return buffer_.size() - sent_size_ + references_.size() * sizeof(Reference);
   }
 
  private:

@@ -111,6 +111,7 @@ TEST_F(ClientTest, AStalledDaemonCausesAtRiskAndBackpressure) {
   const FlowSource source = FlowSource::Copy(MakeBytes(500'000, 1));
   const CoflowSpec spec = MakeSpec(*client, 20ms);
   for (FlowId flow = 0; flow < 5; ++flow) client->SendAsync(spec, flow, source, 0, nullptr);
+  client->ReadAsync(spec, std::vector<FlowId>(100'000), nullptr);
   EXPECT_TRUE(HasError(client->Send(spec, 5, source).get(), ErrorCode::kResourceExhausted,
                        "max_queued_bytes"));
   const auto is_at_risk = std::make_shared<std::atomic<bool>>(false);
