@@ -103,7 +103,7 @@ void RunClient(const char* socket_path, clockid_t server_clock) {
             server_clock, std::min<int>(window == 1 ? 10'000 : 100'000, (256 << 20) / size), window,
             is_chained, [&](std::function<void()> finish) {
               client->SendAsync(spec, 0, FlowSource::Borrow(bytes, nullptr), 0,
-                                [finish = std::move(finish)](Result<> sent) {
+                                [finish = std::move(finish)](const Result<>& sent) {
                                   if (!sent) std::abort();
                                   finish();
                                 });

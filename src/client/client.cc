@@ -72,7 +72,7 @@ struct Client::Impl {
     connection->Submit(std::move(request), MakeHandler(std::move(callback)));
   }
   template <typename T>
-  Result<T> Call(Request request) {
+  Result<T> Call(Request&& request) {
     return WaitForResult<T>(
         [&](Callback<T> callback) { Submit(std::move(request), std::move(callback)); });
   }

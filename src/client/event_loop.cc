@@ -44,11 +44,11 @@ void EventDispatcher::Run() {
     const int event_count =
         epoll_wait(epoll_.Get(), events.data(), events.size(), has_tasks ? 0 : -1);
     for (int index = 0; index < event_count; ++index) {
+      RunTimers();  // Neither a backlog after a stall nor a long batch may delay at_risk.
       const auto position = handlers_.find(events[index].data.fd);
       if (position == handlers_.end()) continue;
       const std::shared_ptr<EventHandler> handler = position->second;
       handler->HandleSocketEvents(events[index].events);
-      RunTimers();  // A long batch must not delay at_risk.
     }
     RunTimers();
     has_tasks = RunTasks();
