@@ -47,7 +47,10 @@ def run_program(*command: object) -> Result:
                              timeout=RUN_TIMEOUT_S, check=False)
     if not process.stdout:
         raise SystemExit(f"{command[0]} printed no result and exited with {process.returncode}")
-    return {**json.loads(process.stdout), "exit_code": process.returncode}
+    result = json.loads(process.stdout)
+    if "error" in result:
+        raise SystemExit(f"{command[0]} failed: {result['error']}")
+    return {**result, "exit_code": process.returncode}
 
 
 def print_result(result: Result) -> Result:
