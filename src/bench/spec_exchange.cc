@@ -119,7 +119,9 @@ void SpecExchange::Publish(const CoflowSpec& spec) {
     for (const HostId host : {flow.sender, flow.receiver}) {
       const uint32_t machine = options_.host_machines[host];
       if (machine != options_.machine &&
-          peers_[machine].pending_specs.try_emplace(spec.id, spec, next_send_time).second) {
+          peers_[machine]
+              .pending_specs.try_emplace(spec.id, PendingSpec{spec, next_send_time})
+              .second) {
         SendMessage(machine, {.specs = {spec}});
       }
     }
