@@ -33,8 +33,10 @@ class StepTimer {
   std::vector<std::chrono::duration<double>> durations_;
 };
 
-void RunCoflow(coflow::Client& lead, coflow::Client& sender, coflow::CoflowId id,
-               const std::shared_ptr<const std::string>& payload) {
+// Returns the sender's result.
+std::future<coflow::Result<>> RunCoflow(coflow::Client& lead, coflow::Client& sender,
+                                        coflow::CoflowId id,
+                                        const std::shared_ptr<const std::string>& payload) {
   const auto bytes = std::as_bytes(std::span(*payload));
   // A bulk coflow is journaled, so the timeout follows run.py's select_timeout.
   const coflow::CoflowOptions options{
@@ -48,7 +50,6 @@ void RunCoflow(coflow::Client& lead, coflow::Client& sender, coflow::CoflowId id
   auto sent = sender.Send(spec, 0, coflow::FlowSource::Borrow(bytes, payload));
   timer.FinishStep();
   const coflow::ReadResult result = Unwrap(lead.Read(spec));
-  Unwrap(sent.get());
   timer.FinishStep();
   Unwrap(lead.Release(spec));
   timer.FinishStep();
@@ -59,6 +60,7 @@ void RunCoflow(coflow::Client& lead, coflow::Client& sender, coflow::CoflowId id
     throw std::runtime_error("the received bytes differ from the payload");
   }
   timer.PrintSteps();
+  return sent;
 }
 
 }  // namespace
@@ -72,7 +74,12 @@ int main(int argc, char** argv) try {
   const auto payload = std::make_shared<std::string>(std::filesystem::file_size(argv[3]), '\0');
   std::ifstream(argv[3], std::ios::binary).read(payload->data(), std::ssize(*payload));
   const uint64_t coflow_count = std::stoull(argv[4]);
-  for (coflow::CoflowId id = 0; id < coflow_count; ++id) RunCoflow(*lead, *sender, id, payload);
+  std::vector<std::future<coflow::Result<>>> sends;
+  sends.reserve(coflow_count);
+  for (coflow::CoflowId id = 0; id < coflow_count; ++id) {
+    sends.push_back(RunCoflow(*lead, *sender, id, payload));
+  }
+  for (auto& send : sends) Unwrap(send.get());
 } catch (const std::exception& exception) {
   std::cerr << "error: " << exception.what() << '\n';
   return 1;

@@ -5,9 +5,10 @@
     PYTHONPATH=build/python /usr/bin/python3 bench/interfaces/run.py build LEAD_SOCKET SENDER_SOCKET
 
 Each sample is one coflow of one flow, timed in four steps: create and open, the send call, the
-wait until both sides have their result, and release. The interfaces alternate in each round, and
-every received byte is compared outside the timed steps. The CLI has no separate send call or
-release: `coflow send` and `coflow recv` run concurrently, and `recv` writes and syncs a file.
+read, and release. The senders' results, which the protocol delays to share datagrams, are checked
+after each round. The interfaces alternate in each round, and every received byte is compared
+outside the timed steps. The CLI has no separate send call or release: `coflow send` and
+`coflow recv` run concurrently, and `recv` writes and syncs a file.
 """
 
 import argparse
@@ -24,7 +25,7 @@ from collections.abc import Callable
 
 import coflow
 
-STEP_NAMES = ["open", "send call", "transfer", "release"]
+STEP_NAMES = ["open", "send call", "read", "release"]
 
 Sample = list[float]  # Seconds, for each of STEP_NAMES.
 
@@ -60,27 +61,28 @@ def measure_cpp(job: Job) -> list[Sample]:
 
 
 def measure_python(job: Job) -> list[Sample]:
-    samples = []
+    samples, sends = [], []
     with coflow.Client(job.lead_socket) as lead, coflow.Client(job.sender_socket) as sender:
         for coflow_id in range(job.coflow_count):
             times = [time.perf_counter()]
             spec = lead.create_spec(coflow_id, [0], timeout=job.select_timeout())
             lead.open(spec, [0])
             times.append(time.perf_counter())
-            send = sender.send(spec, 0, job.payload)
+            sends.append(sender.send(spec, 0, job.payload))
             times.append(time.perf_counter())
             result = lead.read(spec)
-            send.wait()
             times.append(time.perf_counter())
             lead.release(spec)
             times.append(time.perf_counter())
             job.verify_bytes(result.flows.pop(0))
             samples.append(compute_steps(times))
+        for send in sends:
+            send.wait()
     return samples
 
 
 async def measure_asyncio(job: Job) -> list[Sample]:
-    samples = []
+    samples, sends = [], []
     async with (
         await coflow.AsyncClient.connect(job.lead_socket) as lead,
         await coflow.AsyncClient.connect(job.sender_socket) as sender,
@@ -90,15 +92,15 @@ async def measure_asyncio(job: Job) -> list[Sample]:
             spec = lead.create_spec(coflow_id, [0], timeout=job.select_timeout())
             await lead.open(spec, [0])
             times.append(time.perf_counter())
-            send = sender.send(spec, 0, job.payload)
+            sends.append(sender.send(spec, 0, job.payload))
             times.append(time.perf_counter())
             result = await lead.read(spec)
-            await send
             times.append(time.perf_counter())
             await lead.release(spec)
             times.append(time.perf_counter())
             job.verify_bytes(result.flows.pop(0))
             samples.append(compute_steps(times))
+        await asyncio.gather(*sends)
     return samples
 
 
@@ -119,8 +121,9 @@ def measure_cli(job: Job) -> list[Sample]:
                     ["recv", "-s", job.lead_socket, spec, "-o", output_directory],
                 )
             ]
-            exit_codes = [process.wait() for process in processes]
+            processes[1].wait()
             samples.append([opened - start, 0, time.perf_counter() - opened, 0])
+            exit_codes = [process.wait() for process in processes]
             if any(exit_codes):
                 raise RuntimeError(f"send and recv exited with {exit_codes}")
             job.verify_bytes(pathlib.Path(output_directory, "flow-0").read_bytes())
@@ -175,7 +178,7 @@ def main() -> None:
                 arguments.sender_socket,
                 pathlib.Path(directory, "payload"),
                 os.urandom(size),
-                coflow_count=max(1, min(300, 200_000_000 // size)),
+                coflow_count=max(1, min(100, 30_000_000 // size)),
             )
             with job.payload_path.open("wb") as payload_file:
                 payload_file.write(job.payload)

@@ -109,6 +109,8 @@ class Client {
 
   // Opens the coflow on the host that created `spec`. Repeating it is harmless.
   Result<> Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows);
+  void OpenWithoutWatchAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
+                             Callback<> on_result);
   // Open and Watch in one request.
   void OpenAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
                  Callback<StatusUpdate> on_update);
@@ -134,9 +136,10 @@ class Client {
                  Callback<ReadResult> on_read);
 
   // Frees flows that this host received, and the senders' copies; all if `flow_ids` is empty.
-  // The result arrives once the release is durable: Release forces a sync, ReleaseAsync does not.
+  // The result arrives once the release is durable: Release always forces a sync.
   Result<> Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {});
-  void ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids, Callback<> on_result);
+  void ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids, Callback<> on_result,
+                    bool force_sync = false);
 
   // Asks the lead to end the coflow, and returns its terminal status, which can be complete.
   Result<StatusUpdate> Cancel(const CoflowSpec& spec);

@@ -95,7 +95,7 @@ class AsyncClient(BaseClient):
 
     async def release(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
         """See `Client.release`."""
-        await self._wait_for_reply(self._connection.release(spec, encode_flow_ids(flow_ids)))
+        await self._wait_for_reply(self._start_release(spec, flow_ids, force_sync=True))
 
     async def cancel(self, spec: Spec) -> StatusUpdate:
         """See `Client.cancel`."""

@@ -78,7 +78,12 @@ class BaseClient:
 
     def release_lazily(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
         """`release` without a wait or a forced sync. An error is not reported."""
-        self._connection.release_lazily(spec, encode_flow_ids(flow_ids))
+        self._start_release(spec, flow_ids, force_sync=False)
+
+    def _start_release(
+        self, spec: Spec, flow_ids: Iterable[int] | None, force_sync: bool
+    ) -> Operation:
+        return self._connection.release(spec, encode_flow_ids(flow_ids), force_sync)
 
     def _start_open(self, spec: Spec, flows: Flows) -> Operation:
         return self._connection.open(spec, list(map(encode_flow, flows)))

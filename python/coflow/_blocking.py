@@ -93,7 +93,7 @@ class Client(BaseClient):
 
     def release(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
         """Durably frees this host's flows and the senders' copies; all of them by default."""
-        wait_for_reply(self._connection.release(spec, encode_flow_ids(flow_ids)))
+        wait_for_reply(self._start_release(spec, flow_ids, force_sync=True))
 
     def cancel(self, spec: Spec) -> StatusUpdate:
         """Asks the lead to end the coflow. The returned status can be complete."""

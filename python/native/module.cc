@@ -132,8 +132,8 @@ class Connection {
   }
 
   [[nodiscard]] OperationRef Open(const CoflowSpec& spec, const FlowTuples& flows) const {
-    return StartInThread([client = GetClient(), spec, flows = ConvertFlows(flows)]() mutable {
-      return client->Open(spec, std::move(flows));
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.OpenWithoutWatchAsync(spec, ConvertFlows(flows), MakeCallback<>(operation));
     });
   }
 
@@ -181,16 +181,10 @@ class Connection {
     });
   }
 
-  [[nodiscard]] OperationRef Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) const {
-    return StartInThread([client = GetClient(), spec, flow_ids = std::move(flow_ids)]() mutable {
-      return client->Release(spec, std::move(flow_ids));
-    });
-  }
-
-  [[nodiscard]] OperationRef ReleaseLazily(const CoflowSpec& spec,
-                                           std::vector<FlowId> flow_ids) const {
+  [[nodiscard]] OperationRef Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                                     bool force_sync) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
-      client.ReleaseAsync(spec, std::move(flow_ids), MakeCallback<>(operation));
+      client.ReleaseAsync(spec, std::move(flow_ids), MakeCallback<>(operation), force_sync);
     });
   }
 
@@ -332,8 +326,7 @@ void DefineConnection(py::module_& module) {
       .def("cancel", &Connection::RequestUpdates<&Client::CancelAsync>)
       .def("get_status", &Connection::RequestUpdates<&Client::GetStatusAsync>)
       .def("read", &Connection::Read)
-      .def("release", &Connection::Release)
-      .def("release_lazily", &Connection::ReleaseLazily);
+      .def("release", &Connection::Release);
 }
 
 }  // namespace

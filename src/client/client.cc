@@ -129,6 +129,11 @@ Result<> Client::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows) {
   return impl_->Call<void>(OpenRequest{spec, std::move(flows), false});
 }
 
+void Client::OpenWithoutWatchAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
+                                   Callback<> on_result) {
+  impl_->Submit(OpenRequest{spec, std::move(flows), false}, std::move(on_result));
+}
+
 void Client::OpenAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
                        Callback<StatusUpdate> on_update) {
   impl_->Submit(OpenRequest{spec, std::move(flows), true}, std::move(on_update));
@@ -182,8 +187,8 @@ Result<> Client::Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {
 }
 
 void Client::ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
-                          Callback<> on_result) {
-  impl_->Submit(ReleaseRequest{spec, std::move(flow_ids), false}, std::move(on_result));
+                          Callback<> on_result, bool force_sync) {
+  impl_->Submit(ReleaseRequest{spec, std::move(flow_ids), force_sync}, std::move(on_result));
 }
 
 Result<StatusUpdate> Client::Cancel(const CoflowSpec& spec) {

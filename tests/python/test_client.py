@@ -147,6 +147,18 @@ def test_different_attempt_is_a_conflict(lead, senders):
         senders[1].send(spec, 0, b"other attempt").wait()
 
 
+@pytest.mark.parametrize("method_name", ["release", "release_lazily"])
+def test_release_frees_only_the_selected_flows(lead, senders, method_name):
+    spec = open_coflow(lead, [0, 1])
+    senders[0].send(spec, 0, b"released")
+    senders[0].send(spec, 1, b"kept")
+    lead.wait(spec)
+    getattr(lead, method_name)(spec, [0])
+    assert lead.read(spec, [1]).flows == {1: b"kept"}
+    with pytest.raises(coflow.CoflowError, match="released"):
+        lead.read(spec, [0])
+
+
 def test_close_fails_unfinished_and_later_requests(lead, senders):
     spec = open_coflow(lead, [0, 1])
     send = senders[0].send(spec, 0, b"x")
