@@ -83,7 +83,7 @@ Result<> Daemon::OpenStorage() {
   const auto seed = GenerateBootId();
   if (!seed) return tl::unexpected(seed.error());
   executor_.emplace([this] { tasks_.Wake(); });
-  auto store = OpenStore(std::move(*file_system), *executor_, {.seed = *seed});
+  auto store = OpenStore(*file_system, *executor_, {.seed = *seed});
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
   if (options_.stamp_log.empty()) return {};
