@@ -8,27 +8,45 @@ from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
 
-from runner import (Daemons, Result, compute_median, create_certificate, create_directory,
-                    create_parser, divide, print_result, run_daemons, run_program)
+from runner import (
+    Daemons,
+    Result,
+    compute_median,
+    create_certificate,
+    create_directory,
+    create_parser,
+    divide,
+    print_result,
+    run_daemons,
+    run_program,
+)
 
 DAEMON_BASE_PORT = 19000
 MEBIBYTE = 1 << 20
 
 
-def start_cluster(args: argparse.Namespace, directory: Path,
-                  host_count: int) -> AbstractContextManager[Daemons]:
+def start_cluster(
+    args: argparse.Namespace, directory: Path, host_count: int
+) -> AbstractContextManager[Daemons]:
     addresses = [f"{args.address}:{DAEMON_BASE_PORT + host}" for host in range(host_count)]
-    return run_daemons(args.bin, directory, addresses,
-                       {"link_mbps": args.link_mbps, "mtu": args.mtu})
+    return run_daemons(
+        args.bin, directory, addresses, {"link_mbps": args.link_mbps, "mtu": args.mtu}
+    )
 
 
-def compare_systems(args: argparse.Namespace, labels: Result, keys: list[str],
-                    peers: dict[str, Callable[[], Result]],
-                    run_coflow: Callable[[], Result]) -> None:
+def compare_systems(
+    args: argparse.Namespace,
+    labels: Result,
+    keys: list[str],
+    peers: dict[str, Callable[[], Result]],
+    run_coflow: Callable[[], Result],
+) -> None:
     """Ends with coflow's median of each key divided by the best median among `peers`."""
     systems = {**peers, "coflow": run_coflow}
-    runs = [{name: print_result({"system": name, **labels, **run()})
-             for name, run in systems.items()} for _ in range(args.repeats)]
+    runs = [
+        {name: print_result({"system": name, **labels, **run()}) for name, run in systems.items()}
+        for _ in range(args.repeats)
+    ]
     ratios: Result = {}
     for key in keys:
         medians = {name: compute_median([run[name] for run in runs], key) for name in systems}
@@ -38,30 +56,63 @@ def compare_systems(args: argparse.Namespace, labels: Result, keys: list[str],
 
 
 def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -> None:
-    common = ["--senders", args.senders, "--flow-bytes", flow_bytes, "--rate", args.rate,
-              "--duration-s", args.duration_s, "--sender-addresses", args.address,
-              "--aggregator-address", args.address]
+    common = [
+        "--senders",
+        args.senders,
+        "--flow-bytes",
+        flow_bytes,
+        "--rate",
+        args.rate,
+        "--duration-s",
+        args.duration_s,
+        "--sender-addresses",
+        args.address,
+        "--aggregator-address",
+        args.address,
+    ]
 
     def run_grpc(thread_count: int) -> Result:
-        return run_program(args.bin / "peer_grpc_fan_in", "grpc", *common,
-                           "--threads", thread_count, *create_certificate(directory))
+        return run_program(
+            args.bin / "peer_grpc_fan_in",
+            "grpc",
+            *common,
+            "--threads",
+            thread_count,
+            *create_certificate(directory),
+        )
 
     def run_udp() -> Result:
         with create_directory(directory) as output_directory:
-            return run_program(args.bin / "peer_fan_in", "udp", *common,
-                               "--sync-file", output_directory / "rounds")
+            return run_program(
+                args.bin / "peer_fan_in", "udp", *common, "--sync-file", output_directory / "rounds"
+            )
 
     def run_coflow() -> Result:
         with start_cluster(args, directory, args.senders + 1) as daemons:
-            return run_program(args.bin / "peer_fan_in", "coflow", *common,
-                               "--aggregator-socket", daemons.socket_paths[0],
-                               "--sender-sockets", *daemons.socket_paths[1:],
-                               "--daemon-pids", *daemons.process_ids)
+            return run_program(
+                args.bin / "peer_fan_in",
+                "coflow",
+                *common,
+                "--aggregator-socket",
+                daemons.socket_paths[0],
+                "--sender-sockets",
+                *daemons.socket_paths[1:],
+                "--daemon-pids",
+                *daemons.process_ids,
+            )
 
-    peers: dict[str, Callable[[], Result]] = {"udp": run_udp} if args.peer == "udp" else {
-        f"grpc-{count}": partial(run_grpc, count) for count in args.threads}
-    compare_systems(args, {"senders": args.senders, "flow_bytes": flow_bytes},
-                    ["flows_per_cpu_second", "p50_ms", "p99_ms"], peers, run_coflow)
+    peers: dict[str, Callable[[], Result]] = (
+        {"udp": run_udp}
+        if args.peer == "udp"
+        else {f"grpc-{count}": partial(run_grpc, count) for count in args.threads}
+    )
+    compare_systems(
+        args,
+        {"senders": args.senders, "flow_bytes": flow_bytes},
+        ["flows_per_cpu_second", "p50_ms", "p99_ms"],
+        peers,
+        run_coflow,
+    )
 
 
 def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
@@ -74,14 +125,26 @@ def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
 
     def run_tls() -> Result:
         with create_directory(directory) as output_directory:
-            return run_program(*command, "tls", "--output", output_directory / "output",
-                               *create_certificate(directory))
+            return run_program(
+                *command,
+                "tls",
+                "--output",
+                output_directory / "output",
+                *create_certificate(directory),
+            )
 
     def run_coflow() -> Result:
         with start_cluster(args, directory, 2) as daemons:
-            return run_program(*command, "coflow", "--sender-socket", daemons.socket_paths[0],
-                               "--receiver-socket", daemons.socket_paths[1],
-                               "--daemon-pids", *daemons.process_ids)
+            return run_program(
+                *command,
+                "coflow",
+                "--sender-socket",
+                daemons.socket_paths[0],
+                "--receiver-socket",
+                daemons.socket_paths[1],
+                "--daemon-pids",
+                *daemons.process_ids,
+            )
 
     compare_systems(args, {}, ["gbit_per_second", "cpu_ns_per_byte"], {"tls": run_tls}, run_coflow)
 
@@ -89,23 +152,35 @@ def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--address", default="127.77.0.1", help="a loopback address to bind")
-    parser.add_argument("--link-mbps", type=float, default=25_000,
-                        help="coflowd's pacing rate; the peers have none")
+    parser.add_argument(
+        "--link-mbps", type=float, default=25_000, help="coflowd's pacing rate; the peers have none"
+    )
     parser.add_argument("--mtu", type=int, default=1500, help="coflowd's MTU")
     peers = parser.add_subparsers(dest="peer", required=True)
-    for name, senders, flow_bytes, rate, duration_s in (("grpc", 32, [1000, 20_000], 150, 5),
-                                                        ("udp", 300, [1000], 20, 15)):
-        peer = peers.add_parser(name, help=f"a fan-in over {name}",
-                                formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    for name, senders, flow_bytes, rate, duration_s in (
+        ("grpc", 32, [1000, 20_000], 150, 5),
+        ("udp", 300, [1000], 20, 15),
+    ):
+        peer = peers.add_parser(
+            name,
+            help=f"a fan-in over {name}",
+            formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+        )
         peer.add_argument("--senders", type=int, default=senders, help="sender processes")
         peer.add_argument("--flow-bytes", type=int, nargs="+", default=flow_bytes, help="sizes")
         peer.add_argument("--rate", type=float, default=rate, help="coflows per second")
         peer.add_argument("--duration-s", type=float, default=duration_s, help="of each run")
         if name == "grpc":
-            peer.add_argument("--threads", type=int, nargs="+", default=[1, 4],
-                              help="completion queues; the best count for each figure is compared")
+            peer.add_argument(
+                "--threads",
+                type=int,
+                nargs="+",
+                default=[1, 4],
+                help="completion queues; the best count for each figure is compared",
+            )
     peers.add_parser("tls", help="one file over TCP with TLS").add_argument(
-        "--mebibytes", type=int, default=2048)
+        "--mebibytes", type=int, default=2048
+    )
     args = parser.parse_args()
     with create_directory(args.directory) as directory:
         if args.peer == "tls":

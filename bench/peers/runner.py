@@ -23,12 +23,20 @@ RUN_TIMEOUT_S = 1800
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description,
-                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--bin", type=Path, help="directory of the built programs",
-                        default=Path(__file__).resolve().parents[2] / "build" / "bin")
-    parser.add_argument("--directory", default="/var/tmp",
-                        help="parent of the temporary files; must be on a disk, not a tmpfs")
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument(
+        "--bin",
+        type=Path,
+        help="directory of the built programs",
+        default=Path(__file__).resolve().parents[2] / "build" / "bin",
+    )
+    parser.add_argument(
+        "--directory",
+        default="/var/tmp",
+        help="parent of the temporary files; must be on a disk, not a tmpfs",
+    )
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each system")
     return parser
 
@@ -43,8 +51,13 @@ def create_directory(parent: str | Path) -> Iterator[Path]:
 
 def run_program(*command: object) -> Result:
     """Returns the JSON object that the command prints, even if it then exits with an error."""
-    process = subprocess.run([str(part) for part in command], stdout=subprocess.PIPE, text=True,
-                             timeout=RUN_TIMEOUT_S, check=False)
+    process = subprocess.run(
+        [str(part) for part in command],
+        stdout=subprocess.PIPE,
+        text=True,
+        timeout=RUN_TIMEOUT_S,
+        check=False,
+    )
     if not process.stdout:
         raise SystemExit(f"{command[0]} printed no result and exited with {process.returncode}")
     result = json.loads(process.stdout)
@@ -54,8 +67,15 @@ def run_program(*command: object) -> Result:
 
 
 def print_result(result: Result) -> Result:
-    print(json.dumps({key: round(value, 4) if isinstance(value, float) else value
-                      for key, value in result.items()}), flush=True)
+    print(
+        json.dumps(
+            {
+                key: round(value, 4) if isinstance(value, float) else value
+                for key, value in result.items()
+            }
+        ),
+        flush=True,
+    )
     return result
 
 
@@ -70,10 +90,30 @@ def divide(numerator: float, denominator: float) -> float | None:
 def create_certificate(directory: Path) -> list[object]:
     """Returns the --certificate and --key arguments for a new self-signed certificate."""
     certificate, key = directory / "certificate.pem", directory / "key.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
-                    "ec_paramgen_curve:P-256", "-nodes", "-days", "1", "-subj", "/CN=localhost",
-                    "-addext", "subjectAltName=DNS:localhost", "-keyout", key, "-out", certificate],
-                   check=True, capture_output=True)
+    subprocess.run(
+        [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "ec",
+            "-pkeyopt",
+            "ec_paramgen_curve:P-256",
+            "-nodes",
+            "-days",
+            "1",
+            "-subj",
+            "/CN=localhost",
+            "-addext",
+            "subjectAltName=DNS:localhost",
+            "-keyout",
+            key,
+            "-out",
+            certificate,
+        ],
+        check=True,
+        capture_output=True,
+    )
     return ["--certificate", certificate, "--key", key]
 
 
@@ -95,27 +135,50 @@ def wait_for_daemon(process: subprocess.Popen[bytes], socket_path: Path, log_pat
 
 
 @contextmanager
-def run_daemons(bin_directory: Path, parent: Path, addresses: Sequence[str], settings: Result,
-                namespaces: Sequence[str] = ()) -> Iterator[Daemons]:
+def run_daemons(
+    bin_directory: Path,
+    parent: Path,
+    addresses: Sequence[str],
+    settings: Result,
+    namespaces: Sequence[str] = (),
+) -> Iterator[Daemons]:
     """Runs one coflowd, with its own shaping off, for each "address:port"."""
     with create_directory(parent) as directory:
         cluster_file = directory / "cluster.toml"
         hosts = range(len(addresses))
         cluster_file.write_text(
-            "".join(f"{key} = {value}\n" for key, value in settings.items()) + "".join(
+            "".join(f"{key} = {value}\n" for key, value in settings.items())
+            + "".join(
                 f'[[hosts]]\nid = {host}\nname = "host{host}"\naddress = "{addresses[host]}"\n'
-                f'data_directory = "{host}"\nsocket_path = "{host}.sock"\n' for host in hosts))
-        subprocess.run([bin_directory / "coflow", "key", "generate", directory / "cluster.key"],
-                       check=True, stdout=subprocess.DEVNULL)
+                f'data_directory = "{host}"\nsocket_path = "{host}.sock"\n'
+                for host in hosts
+            )
+        )
+        subprocess.run(
+            [bin_directory / "coflow", "key", "generate", directory / "cluster.key"],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
         socket_paths = [directory / f"{host}.sock" for host in hosts]
         processes = []
         try:
             for host in hosts:
                 prefix = ["nsenter", f"--net={namespaces[host]}"] if namespaces else []
                 with (directory / f"{host}.log").open("wb") as log:
-                    processes.append(subprocess.Popen(
-                        [*prefix, bin_directory / "coflowd", "--cluster", cluster_file,
-                         "--host", f"host{host}"], stdout=log, stderr=log))
+                    processes.append(
+                        subprocess.Popen(
+                            [
+                                *prefix,
+                                bin_directory / "coflowd",
+                                "--cluster",
+                                cluster_file,
+                                "--host",
+                                f"host{host}",
+                            ],
+                            stdout=log,
+                            stderr=log,
+                        )
+                    )
             for host in hosts:
                 wait_for_daemon(processes[host], socket_paths[host], directory / f"{host}.log")
             time.sleep(1 + len(addresses) / 100)  # Every daemon greets every other.
