@@ -138,7 +138,8 @@ class Fabric:
                 f"address add {get_address(host)}/16 dev eth0",
                 "link set eth0 up",
                 *(
-                    f"neighbour add {get_address(peer)} lladdr {get_mac(peer)} dev eth0 nud permanent"
+                    f"neighbour add {get_address(peer)} lladdr {get_mac(peer)}"
+                    " dev eth0 nud permanent"
                     for peer in range(self.host_count)
                     if peer != host
                 ),
