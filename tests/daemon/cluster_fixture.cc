@@ -17,7 +17,7 @@ std::set<HostId> ListReceivers(const TestCoflow& coflow) {
 
 }  // namespace
 
-void ClusterTest::StartCluster(uint32_t host_count, double link_mbps) {
+void ClusterTest::StartCluster(HostId host_count, double link_mbps) {
   auto cluster = LocalCluster::Start({.host_count = host_count,
                                       .link_mbps = link_mbps > 0 ? link_mbps : 1000,
                                       .shape_links = link_mbps > 0,

@@ -33,7 +33,7 @@ struct TestCoflow {
 class ClusterTest : public testing::Test {
  protected:
   // Links are shaped if `link_mbps` is nonzero.
-  void StartCluster(uint32_t host_count, double link_mbps = 0);
+  void StartCluster(HostId host_count, double link_mbps = 0);
   Client& GetClient(HostId host) { return *clients_.at(host); }
   Result<nlohmann::json> ExecuteAdmin(HostId host, AdminCommand command,
                                       const std::string& arguments_json = "{}");
