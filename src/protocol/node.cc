@@ -141,12 +141,14 @@ struct Node::Impl final : Environment {
     context.metrics.malformed_datagrams += !decoder.IsValid();
   }
 
-  Result<> Authorize(const CoflowSpec& spec, uint32_t uid) const {
+  Result<> Authorize(const CoflowSpec& spec, uint32_t uid) {
     if (uid != 0 && uid != spec.owner_uid) {
       return MakeError(ErrorCode::kPermissionDenied, "coflow {} belongs to uid {}, not to uid {}",
                        spec.id, spec.owner_uid, uid);
     }
-    if (!context.options.membership->Contains(spec.lead)) {
+    // Flows stay readable after their lead is removed from the cluster.
+    if (!context.options.membership->Contains(spec.lead) &&
+        follower.Find(ComputeKey(spec)) == nullptr) {
       return MakeError(ErrorCode::kInvalidArgument, "lead {} of coflow {} is not in the cluster",
                        spec.lead, spec.id);
     }

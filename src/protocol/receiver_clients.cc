@@ -103,6 +103,8 @@ void Receiver::AnswerWaiters(InboundCoflow& coflow) {
   std::vector<InboundCoflow::Waiter> releases;
   std::erase_if(coflow.waiters, [&](InboundCoflow::Waiter& waiter) {
     if (waiter.is_release) {
+      // A flow that is still being pulled back cannot be marked as released.
+      if (!is_readable && !waiter.flow_ids.empty()) return false;
       releases.push_back(std::move(waiter));
       return true;
     }

@@ -85,6 +85,32 @@ TEST_F(PromiseTest, UnlistedFlowsDoNotBlockTheRecoveryOfAcknowledgedOnes) {
   EXPECT_THAT(ReadVerified(coflow, 1, 3000), ElementsAre(0, 1));
 }
 
+TEST_F(PromiseTest, ReleaseOfAFlowThatIsStillBeingRecoveredCounts) {
+  const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(1, 2, 2)}, 3000);
+  ExpectOnTime(coflow);
+  cluster->GetFabric().Partition({3});
+  Restart(1, /*wipe_disk=*/true);
+  const Log release = GetHost(1).Submit(ReleaseRequest{coflow.spec, {1}});
+  cluster->RunFor(1500ms);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_EQ(GetError(release), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, 1, 3000), ElementsAre(0));
+  Finish(GetHost(1).Submit(ReleaseRequest{coflow.spec, {0}}));
+  EXPECT_EQ(GetHost(1).GetMetrics().stored_bytes, 0U);
+}
+
+TEST_F(PromiseTest, AcknowledgedFlowsOutliveTheRemovalOfTheirLead) {
+  const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(1, 2, 2)}, 3000);
+  ExpectOnTime(coflow);
+  GetHost(0).Kill();
+  auto membership = std::make_shared<Membership>(Membership{std::vector<double>(8, 100)});
+  membership->link_mbps[0] = 0;
+  GetHost(1).GetNode().SetMembership(GetHost(1).GetLocalTime(), membership);
+  EXPECT_THAT(ReadVerified(coflow, 1, 3000), ElementsAre(0, 1));
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  EXPECT_EQ(GetHost(1).GetMetrics().stored_bytes, 0U);
+}
+
 // On a full disk the release's drop overtakes the blocked flow and the release's own tombstone.
 TEST_F(PromiseTest, DropThatOvertakesOtherRecordsOnAFullDiskIsSafe) {
   const CoflowOptions options{.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)};
