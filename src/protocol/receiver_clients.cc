@@ -214,13 +214,13 @@ void Receiver::FreeCoflow(InboundCoflow& coflow) {
       if (!is_failure || flow->needs_receipt) PostReceipt(*flow, /*is_released=*/true);
       if (!is_failure) tombstone.fingerprints.push_back(ComputeFingerprint(id, flow->checksum));
     }
-    // A sender that missed the release would bring the flows back, so large ones are remembered
+    // A sender that missed the release would bring the flows back, so bulk ones are remembered
     // for as long as senders keep copies.
     const NodeOptions& options = context_.options;
-    const bool is_large = IsBulk(coflow.view->spec) && !is_failure && !coflow.flows.empty();
+    const bool is_extended = IsBulk(coflow.view->spec) && !is_failure && !coflow.flows.empty();
     tombstones_.Add(coflow.key, std::move(tombstone),
-                    std::max(coflow.view->deadline, context_.now) + options.retry_period +
-                        (is_large ? options.copy_retention : Duration::zero()));
+                    std::max(coflow.view->deadline, context_.now) + options.retry_period,
+                    is_extended ? options.copy_retention : Duration::zero());
     coflow.view->state.needs_list = false;
     follower_.Release(*coflow.view);
   }

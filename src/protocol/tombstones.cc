@@ -1,8 +1,21 @@
 #include "protocol/tombstones.h"
 
 namespace coflow {
+namespace {
 
-void Tombstones::Add(CoflowKey key, Entry entry, Time expiry) {
+// In 8-byte words.
+constexpr uint64_t kMaxExtensionCost = 1 << 20;
+constexpr uint64_t kEntryCost = 32;
+
+}  // namespace
+
+void Tombstones::Add(CoflowKey key, Entry entry, Time expiry, Duration extension) {
+  const uint64_t cost = kEntryCost + entry.fingerprints.size();
+  if (extension > Duration::zero() && extension_cost_ + cost <= kMaxExtensionCost) {
+    entry.extension_cost = cost;
+    extension_cost_ += cost;
+    expiry += extension;
+  }
   std::ranges::sort(entry.fingerprints);
   context_.AppendRecord(
       MakeGroup(key, GroupKind::kTombstone),
@@ -31,7 +44,7 @@ void Tombstones::Insert(CoflowKey key, Entry entry, Time expiry) {
 
 void Tombstones::Expire() {
   for (; !expiries_.empty() && expiries_.top().first <= context_.now; expiries_.pop()) {
-    entries_.erase(expiries_.top().second);
+    extension_cost_ -= entries_.extract(expiries_.top().second).mapped().extension_cost;
     context_.store.Drop(MakeGroup(expiries_.top().second, GroupKind::kTombstone));
   }
   if (!expiries_.empty()) timer_.Set(RoundUpToSecond(expiries_.top().first));

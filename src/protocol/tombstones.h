@@ -13,12 +13,14 @@ class Tombstones {
     Outcome outcome;
     bool was_whole = false;
     std::vector<uint64_t> fingerprints;  // Sorted.
+    uint32_t extension_cost = 0;
   };
 
   explicit Tombstones(Context& context)
       : context_(context), timer_(context.timers, [this] { Expire(); }) {}
 
-  void Add(CoflowKey key, Entry entry, Time expiry);
+  // The entry stays for `extension` beyond `expiry`, unless too many others already do.
+  void Add(CoflowKey key, Entry entry, Time expiry, Duration extension);
   void Restore(CoflowKey key, const TombstoneRecord& record, const PayloadRef& payload);
   [[nodiscard]] const Entry* Find(CoflowKey key) const;
   [[nodiscard]] static ReceiptFrame AnswerOffer(const Entry& entry, const OfferFrame& offer);
@@ -33,6 +35,7 @@ class Tombstones {
   Context& context_;
   absl::flat_hash_map<CoflowKey, Entry> entries_;
   std::priority_queue<Expiry, std::vector<Expiry>, std::greater<>> expiries_;
+  uint64_t extension_cost_ = 0;
   Timer timer_;
 };
 
