@@ -23,14 +23,14 @@ constexpr Duration kMaxReplayDelay = 5s;
 
 class SeedRun final : private EventSink {
  public:
-  SeedRun(uint64_t seed, std::ostream* log)
-      : seed_(seed),
+  SeedRun(Scenario scenario, std::ostream* log)
+      : seed_(scenario.cluster.seed),
         log_(log),
-        sampler_(HashValues(seed, 1)),
-        scenario_(GenerateScenario(seed)),
+        sampler_(HashValues(seed_, 1)),
+        scenario_(std::move(scenario)),
         ledger_(scenario_.trace),
         cluster_(MakeClusterOptions()),
-        trace_job_(cluster_, scenario_.trace, {.seed = seed, .expect_faults = true}, *this),
+        trace_job_(cluster_, scenario_.trace, {.seed = seed_, .expect_faults = true}, *this),
         scripted_job_(cluster_, scenario_, MakeLogger()),
         injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_}) {
     cluster_.GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
@@ -207,8 +207,12 @@ void SeedReport::Merge(const SeedReport& other) {
   violations.Merge(other.violations);
 }
 
+SeedReport RunScenario(Scenario scenario, std::ostream* log) {
+  return std::make_unique<SeedRun>(std::move(scenario), log)->Run();
+}
+
 SeedReport RunSeed(uint64_t seed, std::ostream* log) {
-  return std::make_unique<SeedRun>(seed, log)->Run();
+  return RunScenario(GenerateScenario(seed), log);
 }
 
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,

@@ -4,6 +4,7 @@
 #include <ostream>
 
 #include "harness/ledger.h"
+#include "sim/scenario.h"
 
 namespace coflow {
 
@@ -19,7 +20,9 @@ struct SeedReport {
   void Merge(const SeedReport& other);
 };
 
-// Runs GenerateScenario(seed). `log`, if not null, gets the faults, requests, replies and frames.
+// `log`, if not null, gets the faults, requests, replies and frames.
+SeedReport RunScenario(Scenario scenario, std::ostream* log = nullptr);
+// Runs GenerateScenario(seed).
 SeedReport RunSeed(uint64_t seed, std::ostream* log = nullptr);
 
 // Runs the seeds on `thread_count` threads. `handle_report` is called for each, in seed order.

@@ -85,8 +85,8 @@ def apply_mutant(mutant: Mutant) -> str:
     return f"{source[:offsets[0]]}{mutant.insertion}\n{source[offsets[0]:]}"
 
 
-def run_campaign(source: str, arguments: argparse.Namespace) -> list[tuple[int, str]]:
-    """Returns the seed and the description of each violation."""
+def run_campaign(source: str, arguments: argparse.Namespace) -> list[tuple[str, str]]:
+    """Returns the scenario's name and the description of each violation."""
     directory = arguments.build_directory / "tests" / "mutants"
     jobs = str(arguments.jobs)
     build_command = ["cmake", "--build", arguments.build_directory, "-j", jobs]
@@ -103,7 +103,7 @@ def run_campaign(source: str, arguments: argparse.Namespace) -> list[tuple[int, 
         [directory / "mutant_campaign", str(arguments.seed_count), jobs], text=True
     )
     fields = (line.partition(" ") for line in output.splitlines())
-    return [(int(seed), description) for seed, _, description in fields]
+    return [(scenario, description) for scenario, _, description in fields]
 
 
 def check_mutant(mutant: Mutant, arguments: argparse.Namespace) -> bool:
@@ -112,9 +112,9 @@ def check_mutant(mutant: Mutant, arguments: argparse.Namespace) -> bool:
     if not matches:
         print(f"{mutant.name}: NOT CAUGHT as {mutant.promise}; other violations: {violations[:1]}")
         return False
-    seed_count = len({seed for seed, _ in matches})
-    print(f"{mutant.name}: caught in {seed_count} of {arguments.seed_count} seeds")
-    print(f"  seed {matches[0][0]}: {matches[0][1]}", flush=True)
+    scenario_count = len({scenario for scenario, _ in matches})
+    print(f"{mutant.name}: caught in {scenario_count} scenarios")
+    print(f"  {matches[0][0]}: {matches[0][1]}", flush=True)
     return True
 
 
