@@ -124,7 +124,10 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
   if (const auto found = mtu_probes_.find(peer); found != mtu_probes_.end()) {
     found->second.has_passed |= frame.was_padded;
     // A late answer shows congestion, or belongs to a Ping that had no padded companion.
-    found->second.small_answer_count += frame.ping_time == found->second.round_time;
+    MtuProbe& probe = found->second;
+    if (frame.ping_time == probe.round_time && !std::exchange(probe.is_round_answered, true)) {
+      probe.small_answer_count += probe.is_round_padded;
+    }
   }
   ResumeRetries(peer);
 }
@@ -226,6 +229,10 @@ void Peers::SendMtuProbe(HostId peer) {
   probe.round_time = context_.now;
   probe.timer.Set(context_.now + context_.GetRetransmissionTimeout() / 2);
   PingFrame ping = MakePing(peer);
+  // A congested port drops offers too, and padded Pings from all their senders would swamp it. So
+  // one is sent only if the last small Ping came back in time.
+  probe.is_round_padded = std::exchange(probe.is_round_answered, false);
+  if (!probe.is_round_padded) return transmitter_.SendAlone(peer, ping);
   constexpr size_t kExtraLengthBytes = 2;
   const std::vector<std::byte> padding(transmitter_.GetMaxPlaintextSize(peer) -
                                        transmitter_.EncodeFrame(ping).size() - kExtraLengthBytes);

@@ -95,6 +95,8 @@ class Peers {
     Time round_time;
     int small_answer_count = 0;
     bool has_passed = false;
+    bool is_round_padded = false;
+    bool is_round_answered = false;
     Timer timer;
   };
 
