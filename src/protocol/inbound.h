@@ -100,6 +100,7 @@ struct InboundCoflow : PlannedCoflow {
 
   Manifest stored;
   std::optional<Manifest> manifest;
+  absl::btree_set<std::pair<FlowId, uint64_t>> rival_attempts;  // Flow id and checksum.
   bool is_logged = false;
   bool was_reported = false;
   bool is_recovery_over = false;
@@ -112,6 +113,7 @@ struct InboundCoflow : PlannedCoflow {
   std::unordered_map<HostId, Retry> demotions;  // Stopped once acknowledged.
   std::vector<Waiter> waiters;
   Timer receipt_timer;
+  Timer demotion_timer;
   Timer recovery_timer;
   Timer expiry_timer;
 };

@@ -7,6 +7,32 @@ namespace {
 
 constexpr int kMaxChecksumFailures = 3;
 constexpr uint64_t kMaxUnsyncedLogBytes = 64 << 20;
+// Most senders have offered by this time after a demotion, and have learned of it in the answer.
+constexpr Duration kSilentSenderDelay = 50ms;
+constexpr size_t kMaxRivalAttempts = 10;
+
+// While a receiver pulls flows back, two senders may offer different attempts and neither may know
+// that its own was stored. Remembers `offer`, and returns true if it is among the rival attempts
+// whose exchange for the current ones yields the manifest.
+bool MatchRivalAttempt(InboundCoflow& coflow, const OfferFrame& offer) {
+  if (!coflow.manifest || coflow.flows.size() != coflow.manifest->flow_count) return false;
+  uint64_t digest = 0;
+  for (const auto& [id, flow] : coflow.flows) {
+    digest += ComputeFingerprint(id, id == offer.flow_id ? offer.checksum : flow->checksum);
+  }
+  std::vector<uint64_t> digests{digest};
+  for (const auto& [id, checksum] : coflow.rival_attempts) {
+    const auto flow = coflow.flows.find(id);
+    if (id == offer.flow_id || flow == coflow.flows.end()) continue;
+    const uint64_t change =
+        ComputeFingerprint(id, checksum) - ComputeFingerprint(id, flow->second->checksum);
+    for (size_t index = digests.size(); index-- > 0;) digests.push_back(digests[index] + change);
+  }
+  if (coflow.rival_attempts.size() < kMaxRivalAttempts) {
+    coflow.rival_attempts.emplace(offer.flow_id, offer.checksum);
+  }
+  return std::ranges::find(digests, coflow.manifest->digest) != digests.end();
+}
 
 bool IsListed(const InboundCoflow& coflow, FlowId flow_id) {
   return std::ranges::binary_search(coflow.list, flow_id, {}, &ListedFlow::id);
@@ -24,6 +50,8 @@ InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
     : key(coflow_key),
       progress_time(receiver.context_.now),
       receipt_timer(receiver.context_.timers, [this, &receiver] { receiver.FlushReceipts(*this); }),
+      demotion_timer(receiver.context_.timers,
+                     [this, &receiver] { receiver.DemoteSilentSenders(*this); }),
       recovery_timer(receiver.context_.timers,
                      [this, &receiver] { receiver.CheckRecovery(*this); }),
       expiry_timer(receiver.context_.timers, [this, &receiver] { receiver.FreeCoflow(*this); }) {}
@@ -187,15 +215,17 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
     if (flow->checksum == frame.checksum && flow->size == frame.size) return flow;
     const bool is_abandoned = !flow->is_stored && !flow->was_stored_before &&
                               (!flow->is_offered || peers_.IsUnreachable(flow->sender));
-    const bool is_superseded =
-        coflow.IsRecovering() && !coflow.IsWhole() && frame.was_stored && !flow->was_stored_before;
+    // Until the manifest is matched, either attempt may be the acknowledged one, so both senders
+    // keep their copies.
+    const bool is_undecided = coflow.IsRecovering() && !coflow.IsWhole();
+    const bool is_superseded = is_undecided && (MatchRivalAttempt(coflow, frame) ||
+                                                (frame.was_stored && !flow->was_stored_before));
     if (!is_abandoned && !is_superseded) {
-      // Until the manifest is matched, either attempt may be the acknowledged one.
-      const bool is_undecided =
-          coflow.IsRecovering() && !coflow.IsWhole() && !flow->was_stored_before;
       return answer(is_undecided ? FlowVerdict::kAccepted : FlowVerdict::kConflict);
     }
-    PostReceipt(coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kConflict);
+    if (!is_undecided) {
+      PostReceipt(coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kConflict);
+    }
     RemoveFlow(*flow);
   } else if (coflow.has_list ? !IsListed(coflow, frame.flow_id) : coflow.IsWhole()) {
     return answer(FlowVerdict::kUnexpected);
@@ -391,12 +421,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
       if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
     }
     for (const HostId sender : coflow.extra_senders) SendDemotion(coflow, sender);
-    // After a disk loss, senders can be waiting that this incarnation has not heard from.
-    for (const ListedFlow& listed : IsBulk(view.spec) ? coflow.list : std::vector<ListedFlow>()) {
-      if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
-        SendDemotion(coflow, listed.sender);
-      }
-    }
+    coflow.demotion_timer.Set(context_.now + (IsBulk(view.spec) ? 0ms : kSilentSenderDelay));
   }
   if (coflow.outcome.is_unknown && !previous.is_unknown) QueueAllReceipts(coflow, kPacedDelay);
   if (!coflow.IsRecovering()) return;
@@ -429,6 +454,15 @@ void Receiver::ApplyFailure(InboundCoflow& coflow) {
     transmitter_.Post(view.spec.lead, ReportFrame{.key = coflow.key,
                                                   .outcome = coflow.outcome.ToEvidence(),
                                                   .state = {.late_flows = std::move(late_flows)}});
+  }
+}
+
+// Their offers may be lost at a congested port, or with this host's disk.
+void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
+  for (const ListedFlow& listed : coflow.list) {
+    if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
+      SendDemotion(coflow, listed.sender);
+    }
   }
 }
 

@@ -74,6 +74,7 @@ class Receiver {
   void CheckCompletion(InboundCoflow& coflow);
   void ApplyOutcome(InboundCoflow& coflow);
   void ApplyFailure(InboundCoflow& coflow);
+  void DemoteSilentSenders(InboundCoflow& coflow);
   void PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome);
   // Repeats the demotion until `sender` acknowledges it.
   void SendDemotion(InboundCoflow& coflow, HostId sender);
