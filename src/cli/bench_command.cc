@@ -124,6 +124,10 @@ class BenchCommand final : public Command {
     for (const std::string& name : fault_kinds_) {
       const auto kind = ParseFaultKind(name);
       if (!kind) return tl::unexpected(kind.error());
+      if (*kind == FaultKind::kPowerLoss) {
+        return MakeError(ErrorCode::kInvalidArgument, "--fault-kinds: only `sim` can inject {}",
+                         name);
+      }
       options_.faults.kinds.push_back(*kind);
     }
     for (const std::filesystem::path& path : {options_.history_path, {record_path_}}) {

@@ -78,7 +78,7 @@ Result<std::filesystem::path> WriteClusterFiles(const ClusterConfig& config,
                                                 const std::filesystem::path& directory) {
   const auto key = CreateKeyFile(GenerateKeyring(), directory / config.key_file);
   if (!key && key.error().code != ErrorCode::kConflict) return tl::unexpected(key.error());
-  const std::filesystem::path path = directory / "cluster.toml";
+  std::filesystem::path path = directory / "cluster.toml";
   return SaveClusterConfig(config, path).map([&] { return path; });
 }
 

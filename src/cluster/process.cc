@@ -49,7 +49,7 @@ pid_t ForkAndExecute(char* const* arguments, int input, int log, bool detach) {
   const pid_t child = vfork();
   if (child != 0) return child;
   if (!detach && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) _exit(1);
-  setsid();
+  setsid();  // Also gives the child a scheduler autogroup of its own; see journal/harness.md.
   dup2(input, STDIN_FILENO);
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);

@@ -36,13 +36,14 @@ TEST(TraceTest, SoleSenderLeadsOneToMany) {
 
 TEST(TraceTest, OtherFormsGiveTheSameTrace) {
   const uint64_t expected = ParseText(kHeader + kRows)->ComputeFingerprint();
-  for (const std::string& text : std::vector<std::string>{
-           "\xEF\xBB\xBF" + kHeader + kRows,
-           "My trace, v2\n\n" + kHeader + "\n,,,,,,,\n# note\n" + kRows + kHeader,
-           kHeader + "7,10,5e+04,1,2,0,0,3\r9,20,1E5,4,3,1,300.0,0\r7,10,50000,1,1,0,100,5",
-           "Bytes;\"COFLOW\";note;Start_us;deadline_us;weight;sender;receiver;ready_us\r\n"
-           "300;9;\"a;b\";20;100000;4;3;1;0\r\n\"100\";7;;10;50000;1;1;0; 5\r\n"
-           "0;7;;10;50000;1;2;0;3\r\n"}) {
+  const std::vector<std::string> texts{
+      "\xEF\xBB\xBF" + kHeader + kRows,
+      "My trace, v2\n\n" + kHeader + "\n,,,,,,,\n# note\n" + kRows + kHeader,
+      kHeader + "7,10,5e+04,1,2,0,0,3\r9,20,1E5,4,3,1,300.0,0\r7,10,50000,1,1,0,100,5",
+      "Bytes;\"COFLOW\";note;Start_us;deadline_us;weight;sender;receiver;ready_us\r\n"
+      "300;9;\"a;b\";20;100000;4;3;1;0\r\n\"100\";7;;10;50000;1;1;0; 5\r\n"
+      "0;7;;10;50000;1;2;0;3\r\n"};
+  for (const std::string& text : texts) {
     const auto trace = ParseText(text);
     ASSERT_TRUE(trace) << trace.error().message;
     EXPECT_EQ(trace->ComputeFingerprint(), expected) << text;
