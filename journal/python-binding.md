@@ -78,6 +78,7 @@ it, because a view that escaped from the fill function would outlive its mapping
 ## A wrong first benchmark
 
 The first version also waited for the sender's result in each sample, and every 100 B flow took 21
-to 24 ms in C++ too. The receiver has the bytes long before that: the protocol holds back the
-sender's confirmation by about 20 ms so that it can share a datagram. The benchmark now times the
-receiver and checks the senders' results after each round.
+to 24 ms in C++ too. The receiver had the bytes after about 4 ms, and the rest was the sender's
+confirmation. That matches `kLazyDelay`, the 20 ms for which a frame off the critical path waits to
+share a datagram. The benchmark now times the receiver and checks the senders' results after each
+round.
