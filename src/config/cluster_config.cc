@@ -49,8 +49,7 @@ std::vector<Result<SocketAddress>> ResolveAddresses(const std::vector<HostConfig
 ShapingOptions BuildShapingOptions(const ClusterConfig& config, const HostConfig& host) {
   const ShapingConfig& shaping = config.shaping;
   const uint64_t buffer_bytes = config.node.port_buffer_bytes;
-  return {.egress = {host.link_mbps,
-                     shaping.egress_buffer_bytes != 0 ? shaping.egress_buffer_bytes : buffer_bytes},
+  return {.egress = {host.link_mbps, shaping.egress_buffer_bytes},
           .ingress = {host.link_mbps, buffer_bytes},
           .release_quantum = shaping.release_quantum,
           .seed = (shaping.seed << 16) + host.id,

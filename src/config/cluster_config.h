@@ -31,7 +31,7 @@ struct ShapingConfig {
   // Emulates each host's link_mbps and port buffer, and permits impairments. Off because it only
   // slows a real fabric; turn it on for test clusters. See journal/shaped-link.md.
   bool enabled = false;
-  uint64_t egress_buffer_bytes = 0;  // 0: the port buffer's size.
+  uint64_t egress_buffer_bytes = 4 << 20;  // A host's transmit queue, not a switch's buffer.
   Duration release_quantum = ShapingOptions().release_quantum;
   uint64_t seed = 1;
   Impairments impairments;  // The initial ones, without partitions.

@@ -149,7 +149,7 @@ void ReadHosts(const toml::array& tables, ClusterConfig& config, Diagnostics& di
 void CheckShaping(const ClusterConfig& config, TableReader& reader, Diagnostics& diagnostics) {
   const ShapingConfig& shaping = config.shaping;
   const uint64_t min_buffer_bytes = 2 * (config.node.mtu - kIpUdpBytes + kFramingBytes);
-  if (shaping.egress_buffer_bytes != 0 && shaping.egress_buffer_bytes < min_buffer_bytes) {
+  if (shaping.egress_buffer_bytes < min_buffer_bytes) {
     diagnostics.Report(reader.GetSource("egress_buffer_bytes"),
                        fmt::format("egress_buffer_bytes must hold two packets ({} bytes), not {}",
                                    min_buffer_bytes, shaping.egress_buffer_bytes));

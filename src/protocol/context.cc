@@ -39,6 +39,20 @@ Duration Context::GetCompletionDelay(const CoflowSpec& spec) const {
   return std::min(delay, spec.timeout / 8);
 }
 
+Duration Context::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
+  constexpr uint64_t kControlDatagramBytes = 130;
+  constexpr uint64_t kDelayPerPortTime = 48;
+  return std::min<Duration>(
+      ComputeWireTime(spec.flow_count * kControlDatagramBytes * kDelayPerPortTime,
+                      GetLinkMbps(host)),
+      kMaxSharingDelay);
+}
+
+Duration Context::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {
+  const Duration timeout = std::min<Duration>(spec.timeout, 400ms);
+  return std::clamp(GetSharingDelay(spec, receiver), timeout / 8, timeout * 2 / 5);
+}
+
 Duration Context::AddJitter(Duration duration) {
   const auto half = static_cast<uint64_t>(duration.count() / 2);
   return duration - Duration(random() % (half + 1));

@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 inline constexpr size_t kDatagramOverheadBytes = kFramingBytes + kEnvelopeBytes;
 // The longest that a frame off the critical path waits for a datagram to share.
 inline constexpr Duration kLazyDelay = 20ms;
+inline constexpr Duration kMaxSharingDelay = 100ms;
 // A delay for Transmitter::Post that only subjects the frame to pacing.
 inline constexpr Duration kPacedDelay = 1ns;
 
@@ -34,12 +35,6 @@ constexpr Time RoundUpToSecond(Time time) { return std::chrono::ceil<std::chrono
 template <typename Rep, typename Period>
 constexpr Duration Scale(std::chrono::duration<Rep, Period> duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
-}
-
-// The longest that a receiver holds the acknowledgement of an Offer, for a Grant or the outcome to
-// replace it.
-constexpr Duration GetAcknowledgementDelay(const CoflowSpec& spec) {
-  return std::min<Duration>(spec.timeout / 6, 50ms);
 }
 
 // One estimate for all peers: they share one fabric.
@@ -75,6 +70,14 @@ class Context {
   [[nodiscard]] Duration GetRetransmissionTimeout() const;
   // The time between the last byte of a coflow on this host and the lead's announcement.
   [[nodiscard]] Duration GetCompletionDelay(const CoflowSpec& spec) const;
+  // How long a frame that nobody waits for may wait for a datagram to share. It grows with the
+  // port time that one datagram for each flow would take, so it is negligible on a fast link.
+  [[nodiscard]] Duration GetSharingDelay(const CoflowSpec& spec, HostId host) const;
+  // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
+  // to replace it.
+  [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;
+  // The port time that a pacer keeps queued, to cover the time until this daemon next runs.
+  [[nodiscard]] Duration GetWakeUpAllowance() const { return 30us + 4 * timer_lateness; }
   [[nodiscard]] bool IsCurrentLead(const CoflowSpec& spec) const {
     return spec.lead == options.host && spec.lead_boot_id == options.boot_id;
   }

@@ -6,7 +6,7 @@ namespace {
 // The fields of a first Offer, at most, beyond those of a Data frame.
 constexpr size_t kOfferExtraBytes = 11;
 // A flow keeps the port for at most this many bytes: one segmentation offload call.
-constexpr uint64_t kBurstBytes = 60 << 10;
+constexpr uint64_t kBurstBytes = 64 << 10;
 // A larger flow sends nothing before its grant, so the receiver allocates its buffer only then.
 constexpr uint64_t kMaxUnscheduledFlowBytes = 64 << 10;
 constexpr double kMaxSpreadPortShare = 0.9;
@@ -66,8 +66,10 @@ uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
                                context_.GetLinkMbps(flow.receiver) / 8000;
   const double budget = std::min(timeout_bytes * transport.unscheduled_timeout_share,
                                  buffer_bytes * transport.unscheduled_buffer_count);
-  const auto allowance =
-      static_cast<uint64_t>(std::min(budget / std::max(spec.max_fan_in, 1U), buffer_bytes / 4));
+  // A sole sender cannot cause an incast, and its own port already orders the bytes.
+  const auto allowance = static_cast<uint64_t>(
+      spec.max_fan_in <= 1 ? buffer_bytes / 4
+                           : std::min(budget / spec.max_fan_in, buffer_bytes / 4));
   const size_t capacity =
       GetDataCapacity(transmitter_.GetMaxPlaintextSize(flow.receiver), flow.id, flow.size);
   const size_t offer_capacity = capacity - kOfferExtraBytes;
@@ -111,8 +113,11 @@ void Egress::Dequeue(OutboundFlow& flow) {
 }
 
 void Egress::Enqueue(OutboundFlow& flow) {
-  OutboundFlow::QueueKey key{GetLane(flow), flow.coflow.order,
-                             flow.queue_key ? flow.queue_key->sequence : next_sequence_++};
+  Enqueue(flow, flow.queue_key ? flow.queue_key->sequence : next_sequence_++);
+}
+
+void Egress::Enqueue(OutboundFlow& flow, uint64_t sequence) {
+  OutboundFlow::QueueKey key{GetLane(flow), flow.coflow.order, sequence};
   const FlowOrder flow_order = context_.policy.GetFlowOrder();
   if (flow_order != FlowOrder::kByCoflow) {
     key.order = flow_order == FlowOrder::kRoundRobin ? 0 : flow.size - flow.sent_size;
@@ -184,6 +189,7 @@ void Egress::Poll() {
     Lane lane{};
     OutboundFlow* flow = SelectFlow(lane);
     if (flow == nullptr) return;
+    const uint64_t sequence = flow->queue_key->sequence;
     Dequeue(*flow);
     if (!flow->is_offered) {
       uint64_t unscheduled_size = GetUnscheduledSize(*flow);
@@ -194,16 +200,18 @@ void Egress::Poll() {
       if (flow->coflow.spec.lead == context_.options.host) {
         on_first_offer_(flow->coflow.key, flow->receiver);
       }
-      flow->retry.Start(
-          flow->receiver,
-          GetAcknowledgementDelay(flow->coflow.spec) + 2 * context_.GetRetransmissionTimeout(),
-          Urgency::kUrgent);
+      flow->retry.Start(flow->receiver,
+                        context_.GetAcknowledgementDelay(flow->coflow.spec, flow->receiver) +
+                            2 * context_.GetRetransmissionTimeout(),
+                        Urgency::kUrgent);
       if (!SendOffer(*flow, unscheduled_size, /*is_repeated=*/false)) continue;
       lane = GetLane(*flow);
     }
     if (!SendData(*flow, lane)) continue;
     if (!flow->pending.IsEmpty()) {
-      Enqueue(*flow);
+      // The flow keeps its position: its receiver is waiting for the rest of the grant.
+      const bool is_round_robin = context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin;
+      Enqueue(*flow, is_round_robin ? next_sequence_++ : sequence);
     } else if (flow->sent_size == flow->size) {
       FinishFlow(*flow);
     }
@@ -227,17 +235,16 @@ bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_re
                    .is_poll = flow.is_acknowledged,
                    .was_stored = flow.was_stored};
   if (is_repeated) frame.detail = {coflow.spec, coflow.outcome.ToEvidence(), flow.manifest};
-  const Range range{
-      0, std::min<uint64_t>(unscheduled_size, transmitter_.GetMaxPlaintextSize(flow.receiver) -
-                                                  transmitter_.EncodeFrame(frame).size())};
+  const size_t room =
+      transmitter_.GetMaxPlaintextSize(flow.receiver) - transmitter_.EncodeFrame(frame).size();
+  // If a second datagram follows anyway, the first leaves room for the receiver's flow list.
+  const size_t due_size = unscheduled_size > room ? transmitter_.GetDueSize(flow.receiver) : 0;
+  const Range range{0, std::min<uint64_t>(unscheduled_size, room - std::min(room, due_size))};
   if (is_repeated) frame.unscheduled_size = range.end;
+  const std::optional<Bytes> bytes = ReadRange(flow, range);
+  if (!bytes) return false;
   RecordStamp(coflow);
-  if (auto sent = transmitter_.SendWithPayload(flow.receiver, kUnscheduledQueue, frame,
-                                               *flow.payload, range);
-      !sent) {
-    on_source_failure_(flow, sent.error());
-    return false;
-  }
+  transmitter_.SendWithPayload(flow.receiver, kUnscheduledQueue, frame, *bytes);
   NoteSent(flow, range);
   flow.pending.Add({range.end, frame.unscheduled_size});
   return true;
@@ -249,24 +256,42 @@ bool Egress::SendData(OutboundFlow& flow, Lane lane) {
       GetDataCapacity(transmitter_.GetMaxPlaintextSize(flow.receiver), flow.id, flow.size);
   // Unscheduled bytes stay in their Offer's queue, so that they cannot overtake it.
   const uint8_t queue = flow.is_acknowledged ? GetQueue(lane) : kUnscheduledQueue;
-  const uint64_t burst_bytes =
-      context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin ? capacity : kBurstBytes;
-  uint64_t sent_bytes = 0;
-  while (!flow.pending.IsEmpty() && sent_bytes + capacity <= burst_bytes) {
-    const Range range = flow.pending.TakeFront(capacity);
-    const DataFrame frame{coflow.key, flow.id, range.begin, coflow.outcome.IsDemoted()};
-    RecordStamp(coflow);
-    if (auto sent = transmitter_.SendWithPayload(flow.receiver, queue, frame, *flow.payload, range);
-        !sent) {
-      on_source_failure_(flow, sent.error());
-      return false;
-    }
-    NoteSent(flow, range);
-    sent_bytes += range.end - range.begin;
-    if (!transmitter_.CheckLinkRoom()) break;
+  if (flow.pending.IsEmpty()) return true;
+  const uint64_t datagram_count =
+      context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin
+          ? 1
+          : std::clamp<int64_t>(
+                transmitter_.GetLinkRoom() / context_.GetWireTime(context_.options.mtu), 1,
+                kBurstBytes / context_.options.mtu);
+  const Range range = flow.pending.TakeFront(datagram_count * capacity);
+  const std::optional<Bytes> bytes = ReadRange(flow, range);
+  if (!bytes) return false;
+  RecordStamp(coflow);
+  const uint64_t sent_bytes = bytes->size();
+  for (uint64_t offset = 0; offset < sent_bytes; offset += capacity) {
+    transmitter_.SendWithPayload(
+        flow.receiver, queue,
+        DataFrame{coflow.key, flow.id, range.begin + offset, coflow.outcome.IsDemoted()},
+        bytes->subspan(offset, std::min<uint64_t>(capacity, sent_bytes - offset)));
   }
+  NoteSent(flow, range);
   if (lane == Lane::kProtected) planner_.ChargeProtectedShare(context_.GetWireTime(sent_bytes));
   return true;
+}
+
+std::optional<Bytes> Egress::ReadRange(OutboundFlow& flow, Range range) {
+  const size_t size = range.end - range.begin;
+  if (size == 0) return Bytes();
+  if (const Bytes resident = flow.payload->GetResidentBytes(); !resident.empty()) {
+    return resident.subspan(range.begin, size);
+  }
+  if (read_buffer_.size() < size) read_buffer_.resize(size);
+  const MutableBytes bytes = MutableBytes(read_buffer_).first(size);
+  if (const auto read = flow.payload->Read(range.begin, bytes); !read) {
+    on_source_failure_(flow, read.error());
+    return std::nullopt;
+  }
+  return bytes;
 }
 
 void Egress::NoteSent(OutboundFlow& flow, Range range) {

@@ -38,7 +38,10 @@ class Egress final : private PortPlanner::Delegate {
   [[nodiscard]] uint64_t GetUnscheduledSize(const OutboundFlow& flow) const;
   [[nodiscard]] uint64_t GetRemainingWireBytes(const OutboundFlow& flow) const;
   [[nodiscard]] static Lane GetLane(const OutboundFlow& flow);
+  void Enqueue(OutboundFlow& flow, uint64_t sequence);
   void Dequeue(OutboundFlow& flow);
+  // Valid until the next call. Fails the flow, and returns nothing, if its source cannot be read.
+  std::optional<Bytes> ReadRange(OutboundFlow& flow, Range range);
   OutboundFlow* SelectFlow(Lane& lane);
   bool SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_repeated);
   bool SendData(OutboundFlow& flow, Lane lane);
@@ -52,6 +55,7 @@ class Egress final : private PortPlanner::Delegate {
   PortPlanner planner_;
   absl::btree_map<OutboundFlow::QueueKey, OutboundFlow*> queue_;
   uint64_t next_sequence_ = 0;
+  std::vector<std::byte> read_buffer_;
 };
 
 }  // namespace coflow

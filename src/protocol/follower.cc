@@ -121,7 +121,10 @@ void Follower::MergeOutcome(CoflowView& view, const Outcome& outcome,
 
 void Follower::HandleVerdict(HostId peer, const VerdictFrame& frame) {
   CoflowView* view = Find(frame.key);
-  const Duration acknowledgement_delay = frame.outcome.HasEnded() ? kLazyDelay : Duration::zero();
+  Duration acknowledgement_delay = frame.outcome.HasEnded() ? kLazyDelay : Duration::zero();
+  if (view != nullptr && frame.outcome.HasEnded()) {
+    acknowledgement_delay += context_.GetSharingDelay(view->spec, peer);
+  }
   if (view == nullptr) {
     if (frame.report_time) return;
     transmitter_.Post(peer, ReportFrame{.key = frame.key, .outcome = frame.outcome},

@@ -169,6 +169,18 @@ struct DemoteFrame {
   }
 };
 
+// Receiver to sender: the flow's Offer is overdue, or names a coflow that the receiver does not
+// know.
+struct SolicitFrame {
+  CoflowKey key = 0;
+  FlowId flow_id = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, flow_id);
+  }
+};
+
 struct ListedFlow {
   FlowId id = 0;
   HostId sender = kUnknownHost;
@@ -280,6 +292,6 @@ struct WitnessReplyFrame {
 // The order is the wire format: append only.
 using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, ReceiptFrame,
                            WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame, VerdictFrame,
-                           WitnessRequestFrame, WitnessReplyFrame>;
+                           WitnessRequestFrame, WitnessReplyFrame, SolicitFrame>;
 
 }  // namespace coflow

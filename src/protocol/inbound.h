@@ -39,7 +39,11 @@ struct InboundFlow {
   uint64_t remaining_wire_bytes = 0;
   Time data_time;     // Of the last data, or of a grant when none was outstanding.
   Time advance_time;  // The same for the contiguous prefix.
-  std::optional<Time> sample_time;
+  struct RttSample {
+    uint64_t offset;
+    Time time;
+  };
+  std::optional<RttSample> sample;  // A grant whose first byte is awaited.
   Retry retry;
 
   uint8_t checksum_failure_count = 0;
@@ -112,6 +116,9 @@ struct InboundCoflow : PlannedCoflow {
   std::vector<FlowId> unsent_receipts;
   std::unordered_map<HostId, Retry> demotions;  // Stopped once acknowledged.
   std::vector<Waiter> waiters;
+  Time offer_time;  // Of the last new flow.
+  int solicitation_count = 0;
+  Timer solicitation_timer;
   Timer receipt_timer;
   Timer demotion_timer;
   Timer recovery_timer;

@@ -5,15 +5,17 @@
 namespace coflow {
 namespace {
 
-// The standing queue that keeps the port busy while the daemon is descheduled.
-constexpr Duration kMaxQueueTime = 2ms;
+// The pacer's standing queue delays a more urgent coflow, so it is as short as the wake-ups allow,
+// but long enough for grants of several datagrams.
+constexpr uint64_t kMinQueueDatagrams = 12;
+constexpr Duration kMaxQueueTime = 4ms;
 // Bounds the reassembly buffers behind a hole.
 constexpr uint64_t kMaxSpanBytes = 8 << 20;
 constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
 // Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
-constexpr double kEstimateMargin = 1.5;
+constexpr double kEstimateMargin = 1;
 constexpr size_t kMinEstimateSamples = 4;
 
 bool IsBackground(Lane lane) { return lane > Lane::kDeadline; }
@@ -132,10 +134,10 @@ void Ingress::NoteData(InboundFlow& flow, uint64_t new_size, bool has_advanced) 
   if (flow.sender != context_.options.host) {
     unscheduled_wire_bytes_ -= GetWireBytes(context_.GetMaxPlaintextSize(), charged_size);
   }
-  if (flow.sample_time && context_.now > *flow.sample_time) {
-    context_.rtt.AddSample(context_.now - *flow.sample_time);
+  if (flow.sample && flow.reassembly.GetReceivedSize() > flow.sample->offset) {
+    context_.rtt.AddSample(context_.now - flow.sample->time);
+    flow.sample.reset();
   }
-  flow.sample_time.reset();
   flow.data_time = context_.now;
   if (has_advanced) flow.advance_time = context_.now;
   flow.is_stalled = false;
@@ -167,15 +169,17 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
   InboundCoflow& coflow = flow.coflow;
   if (!coflow.IsAccepting()) return;
   const Duration stall_timeout = GetStallTimeout(flow);
-  // A low queue can hold bytes for long without losing them.
+  // A low queue can hold bytes for long without losing them, and so can a sender that has many
+  // receivers and decides their order itself.
+  const bool may_be_queued = IsBackground(coflow.lane) || coflow.is_sent_by_lead;
   const Duration loss_timeout =
-      stall_timeout + context_.GetRetransmissionTimeout() * (IsBackground(coflow.lane) ? 3 : 1);
+      stall_timeout + context_.GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
   const Time stall_time = flow.data_time + stall_timeout;
   const Time loss_time = flow.advance_time + loss_timeout;
   if (context_.now >= stall_time) {
     Uncharge(flow, flow.charged_size);
     flow.is_stalled = true;
-    flow.sample_time.reset();
+    flow.sample.reset();
   }
   if (context_.now < loss_time) {
     const Time time = flow.is_stalled ? loss_time : std::min(stall_time, loss_time);
@@ -190,6 +194,7 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
     Uncharge(flow, flow.charged_size);
     flow.is_stalled = flow.has_answered_probe = false;
     flow.needs_resend = true;
+    flow.sample.reset();
     flow.retry.Stop();
     Enqueue(flow);
     return;
@@ -254,12 +259,28 @@ Ingress::Limits Ingress::ComputeLimits() const {
   const uint64_t buffer_size = std::min(options.port_buffer_bytes, options.socket_buffer_bytes);
   const uint64_t excess_size =
       std::max(minimum, static_cast<uint64_t>(buffer_size * options.transport.window_buffer_share));
-  const uint64_t path_size = get_bytes(context_.rtt.GetBase());
   // Everything granted can end up in the socket while the daemon is descheduled.
-  const uint64_t window_size =
-      std::min(path_size + excess_size, std::max(minimum, options.socket_buffer_bytes * 3 / 4));
-  const uint64_t queue_size = std::clamp(get_bytes(kMaxQueueTime), minimum, excess_size);
+  const uint64_t socket_size = std::max(minimum, options.socket_buffer_bytes * 3 / 4);
+  const uint64_t wake_up_size = get_bytes(std::min(context_.GetWakeUpAllowance(), kMaxQueueTime));
   const bool is_shared = context_.now < foreground_time_ + kForegroundMemory;
+  const std::vector<PlannedCoflow*>& coflows = planner_.GetCoflows();
+  if (coflows.size() == 1) {
+    // One sender cannot outrun this port, so only the socket bounds its window.
+    const auto& coflow = static_cast<const InboundCoflow&>(*coflows.front());
+    if (coflow.list.size() == 1 && !coflow.flows.empty() &&
+        !(is_shared && IsBackground(coflow.lane)) &&
+        context_.GetLinkMbps(coflow.flows.begin()->second->sender) <=
+            context_.GetLinkMbps(options.host)) {
+      const uint64_t size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
+      const uint64_t window_size =
+          std::min(socket_size, size + get_bytes(context_.rtt.GetUpperBound()));
+      return {size, window_size, window_size, window_size};
+    }
+  }
+  const uint64_t path_size = get_bytes(context_.rtt.GetBase());
+  const uint64_t window_size = std::min(path_size + excess_size, socket_size);
+  const uint64_t queue_size =
+      std::min(std::max<uint64_t>(wake_up_size, kMinQueueDatagrams * options.mtu), excess_size);
   return {.queue_size = queue_size,
           .flow_size = std::min(path_size + queue_size, window_size),
           .window_size = window_size,
@@ -399,11 +420,11 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
   flow.is_queued = false;
   if (outstanding_size == 0 || flow.needs_resend) {
     flow.data_time = flow.advance_time = context_.now;
-    // Only a grant that meets an empty port measures the path.
-    if (!flow.needs_resend && flow.sender != context_.options.host &&
-        port_idle_time_ <= context_.now + context_.rtt.GetBase() / 4) {
-      flow.sample_time = context_.now;
-    }
+  }
+  // Only a grant that meets an empty pacer measures the path.
+  if (!flow.sample && !flow.needs_resend && flow.sender != context_.options.host &&
+      port_idle_time_ <= context_.now + context_.rtt.GetBase() / 4) {
+    flow.sample = {flow.granted_size, context_.now};
   }
   port_idle_time_ = std::max(port_idle_time_, context_.now) + work;
   if (lane == Lane::kProtected) planner_.ChargeProtectedShare(work);

@@ -20,7 +20,7 @@ struct Membership {
 // Transport parameters; journal/ records what each one gains.
 struct TransportOptions {
   // A coflow may send this share of its timeout, in port time, to one receiver without grants...
-  double unscheduled_timeout_share = 0.04;
+  double unscheduled_timeout_share = 0.005;
   // ...but no more than this many port buffers.
   double unscheduled_buffer_count = 16;
   // First datagrams are spread so that they use this share of the receiver's port, or more if the

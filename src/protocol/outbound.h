@@ -44,6 +44,7 @@ struct OutboundFlow {
   std::optional<Manifest> manifest;
   bool is_offered = false;
   bool is_acknowledged = false;
+  bool was_solicited = false;
   bool is_finished = false;  // Counts for no more work at the port.
   bool was_stored = false;
   bool is_confirmed = false;

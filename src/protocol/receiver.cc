@@ -6,6 +6,8 @@ namespace coflow {
 namespace {
 
 constexpr int kMaxChecksumFailures = 3;
+constexpr int kMaxSolicitations = 3;
+constexpr size_t kMinSolicitedFlows = 4;
 constexpr uint64_t kMaxUnsyncedLogBytes = 64 << 20;
 // Most senders have offered by this time after a demotion, and have learned of it in the answer.
 constexpr Duration kSilentSenderDelay = 50ms;
@@ -49,6 +51,8 @@ InboundFlow::InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow
 InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
     : key(coflow_key),
       progress_time(receiver.context_.now),
+      solicitation_timer(receiver.context_.timers,
+                         [this, &receiver] { receiver.SolicitOffers(*this); }),
       receipt_timer(receiver.context_.timers, [this, &receiver] { receiver.FlushReceipts(*this); }),
       demotion_timer(receiver.context_.timers,
                      [this, &receiver] { receiver.DemoteSilentSenders(*this); }),
@@ -122,7 +126,8 @@ void Receiver::SetSpec(InboundCoflow& coflow, const CoflowSpec& spec) {
   coflow.view = &follower_.Acquire(spec, coflow.key);
   coflow.lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
   UpdateExpiry(coflow);
-  for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, GetAcknowledgementDelay(spec) / 2);
+  for (auto& [id, flow] : coflow.flows)
+    QueueReceipt(*flow, context_.GetAcknowledgementDelay(spec, context_.options.host) / 4);
   on_coflow_(spec);
 }
 
@@ -172,6 +177,7 @@ void Receiver::AcceptList(InboundCoflow& coflow) {
     }
     entry = coflow.flows.upper_bound(id);
   }
+  if (coflow.flows.size() >= coflow.list.size()) coflow.solicitation_timer.Stop();
   ingress_.UpdateCoflow(coflow);
   CheckCompletion(coflow);
 }
@@ -185,7 +191,40 @@ InboundFlow& Receiver::CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_
   ++flow_count_;
   context_.metrics.stored_bytes += size;
   ingress_.AddFlow(*flow);
+  coflow.offer_time = context_.now;
+  if (coflow.has_list && coflow.flows.size() >= coflow.list.size()) {
+    coflow.solicitation_timer.Stop();
+  } else if (!coflow.solicitation_timer.IsSet()) {
+    coflow.solicitation_timer.Set(context_.now + context_.GetRetransmissionTimeout());
+  }
   return *flow;
+}
+
+// Acknowledgements are held for long, so a sender notices a lost Offer late. The receiver notices
+// it when the other Offers of the coflow have stopped coming.
+void Receiver::SolicitOffers(InboundCoflow& coflow) {
+  const Time time = coflow.offer_time +
+                    context_.GetRetransmissionTimeout() * ((2 << coflow.solicitation_count) - 1);
+  if (context_.now < time) return coflow.solicitation_timer.Set(time);
+  const size_t missing_count =
+      coflow.list.size() - std::min(coflow.list.size(), coflow.flows.size());
+  if (coflow.view == nullptr && !coflow.flows.empty()) {
+    const InboundFlow& flow = *coflow.flows.begin()->second;
+    transmitter_.Post(flow.sender, SolicitFrame{coflow.key, flow.id});
+  } else if (!coflow.has_list || coflow.outcome.HasEnded() || missing_count == 0 ||
+             missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
+    // With that many absent, the senders are still computing.
+    return;
+  }
+  for (const ListedFlow& listed : coflow.list) {
+    if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
+      transmitter_.Post(listed.sender, SolicitFrame{coflow.key, listed.id}, kPacedDelay);
+    }
+  }
+  if (coflow.solicitation_count < kMaxSolicitations) {
+    ++coflow.solicitation_count;
+    coflow.solicitation_timer.Set(context_.now + context_.GetRetransmissionTimeout());
+  }
 }
 
 void Receiver::RemoveFlow(InboundFlow& flow) {
@@ -289,7 +328,8 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     flow->sender = sender;
     if (sender != peer) flow->needs_receipt = needs_receipt;
   } else {
-    QueueReceipt(*flow, GetAcknowledgementDelay(coflow->view->spec));
+    QueueReceipt(*flow,
+                 context_.GetAcknowledgementDelay(coflow->view->spec, context_.options.host) / 2);
   }
 }
 
@@ -485,15 +525,15 @@ void Receiver::HandleDemoteAcknowledgement(HostId peer, CoflowKey key) {
 }
 
 void Receiver::PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,
-                           FlowVerdict verdict, bool is_released) {
+                           FlowVerdict verdict, bool is_released, Duration delay) {
   ReceiptFrame frame{coflow.key,  flow_id,        checksum,   verdict,
                      is_released, coflow.outcome, kMaxTimeout};
   if (coflow.view != nullptr) frame.time_left = coflow.view->deadline - context_.now;
   if (verdict == FlowVerdict::kConfirmed && !is_released) frame.manifest = coflow.manifest;
-  transmitter_.Post(sender, frame, kPacedDelay);
+  transmitter_.Post(sender, frame, std::max(delay, kPacedDelay));
 }
 
-void Receiver::PostReceipt(InboundFlow& flow, bool is_released) {
+void Receiver::PostReceipt(InboundFlow& flow, bool is_released, Duration delay) {
   InboundCoflow& coflow = flow.coflow;
   FlowVerdict verdict = flow.is_offered ? FlowVerdict::kAccepted : FlowVerdict::kUnoffered;
   // While recovering, only the manifest proves that a stored attempt is the acknowledged one.
@@ -503,7 +543,7 @@ void Receiver::PostReceipt(InboundFlow& flow, bool is_released) {
     verdict = FlowVerdict::kAccepted;
   }
   flow.needs_receipt = false;
-  PostReceipt(coflow, flow.sender, flow.id, flow.checksum, verdict, is_released);
+  PostReceipt(coflow, flow.sender, flow.id, flow.checksum, verdict, is_released, delay);
 }
 
 void Receiver::QueueReceipt(InboundFlow& flow, Duration delay) {
@@ -515,10 +555,16 @@ void Receiver::QueueAllReceipts(InboundCoflow& coflow, Duration delay) {
   for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, delay);
 }
 
+// An acknowledgement spends half of its delay here, where a Grant can replace it, and half waiting
+// for a datagram to share.
 void Receiver::FlushReceipts(InboundCoflow& coflow) {
+  const CoflowSpec& spec = coflow.view->spec;
+  const HostId host = context_.options.host;
+  const Duration delay = std::min(context_.GetSharingDelay(spec, host),
+                                  context_.GetAcknowledgementDelay(spec, host) / 2);
   for (const FlowId id : std::exchange(coflow.unsent_receipts, {})) {
     InboundFlow* flow = FindFlow(&coflow, id);
-    if (flow != nullptr && flow->needs_receipt) PostReceipt(*flow);
+    if (flow != nullptr && flow->needs_receipt) PostReceipt(*flow, /*is_released=*/false, delay);
   }
 }
 

@@ -68,6 +68,7 @@ class Receiver {
   void RemoveFlow(InboundFlow& flow);
   // Returns the flow if this attempt is the accepted one; otherwise answers the sender.
   InboundFlow* AcceptAttempt(InboundCoflow& coflow, HostId peer, const OfferFrame& frame);
+  void SolicitOffers(InboundCoflow& coflow);
   void AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes);
   void HandleStored(InboundFlow& flow);
   void HandleReset(InboundFlow& flow);
@@ -80,8 +81,8 @@ class Receiver {
   void SendDemotion(InboundCoflow& coflow, HostId sender);
 
   void PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,
-                   FlowVerdict verdict, bool is_released = false);
-  void PostReceipt(InboundFlow& flow, bool is_released = false);
+                   FlowVerdict verdict, bool is_released = false, Duration delay = {});
+  void PostReceipt(InboundFlow& flow, bool is_released = false, Duration delay = {});
   void QueueReceipt(InboundFlow& flow, Duration delay);
   void QueueAllReceipts(InboundCoflow& coflow, Duration delay);
   void FlushReceipts(InboundCoflow& coflow);

@@ -211,7 +211,10 @@ void Receiver::FreeCoflow(InboundCoflow& coflow) {
     const bool is_failure = coflow.outcome.IsFailure(coflow.view->spec);
     Tombstones::Entry tombstone{coflow.outcome, coflow.IsWhole()};
     for (auto& [id, flow] : coflow.flows) {
-      if (!is_failure || flow->needs_receipt) PostReceipt(*flow, /*is_released=*/true);
+      if (!is_failure || flow->needs_receipt) {
+        PostReceipt(*flow, /*is_released=*/true,
+                    context_.GetSharingDelay(coflow.view->spec, context_.options.host));
+      }
       if (!is_failure) tombstone.fingerprints.push_back(ComputeFingerprint(id, flow->checksum));
     }
     // A sender that missed the release would bring the flows back, so bulk ones are remembered

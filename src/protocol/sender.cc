@@ -230,8 +230,9 @@ void Sender::Acknowledge(OutboundFlow& flow) {
 void Sender::SchedulePoll(OutboundFlow& flow) {
   Duration delay = std::clamp(flow.poll_interval, kFirstPollInterval,
                               std::max(kFirstPollInterval, context_.options.retry_period / 4));
-  const Time overdue_time =
-      flow.coflow.deadline + kLazyDelay + 4 * context_.GetRetransmissionTimeout();
+  const Time overdue_time = flow.coflow.deadline + kLazyDelay +
+                            context_.GetSharingDelay(flow.coflow.spec, flow.receiver) +
+                            4 * context_.GetRetransmissionTimeout();
   if (!flow.is_confirmed && overdue_time > context_.now) {
     delay = std::min(delay, overdue_time - context_.now);
   }
@@ -350,6 +351,13 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
     AnswerRequests(*flow, MakeUnknownOutcomeError(flow->coflow.spec));
   }
   if (flow->is_offered) Acknowledge(*flow);
+}
+
+void Sender::HandleSolicit(HostId peer, const SolicitFrame& frame) {
+  OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
+  if (flow == nullptr || !flow->is_offered || flow->is_acknowledged) return;
+  if (std::exchange(flow->was_solicited, true)) peers_.CheckPathMtu(peer);
+  egress_.RepeatOffer(*flow);
 }
 
 void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {

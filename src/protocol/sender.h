@@ -18,6 +18,7 @@ class Sender {
   void HandleBackup(RequestHandle handle, SendRequest request);
   void HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
+  void HandleSolicit(HostId peer, const SolicitFrame& frame);
   void HandleDemote(HostId peer, const DemoteFrame& frame);
   void HandleDisconnect(ClientId client);
   void HandleIncarnation(HostId peer);

@@ -7,6 +7,8 @@ namespace {
 
 // A reduced path MTU is tried again after this time.
 constexpr Duration kPathMtuLifetime = 10min;
+constexpr uint64_t kMinBurstDatagrams = 4;
+constexpr Duration kMaxBurstTime = 2ms;
 constexpr size_t kDataFixedBytes = 10;    // Type, priority and key.
 constexpr size_t kDataTypicalBytes = 14;  // With the flow id and the offset.
 
@@ -19,7 +21,7 @@ size_t GetDataCapacity(size_t max_plaintext_size, FlowId flow_id, uint64_t flow_
 }
 
 uint64_t GetWireBytes(size_t max_plaintext_size, uint64_t size) {
-  const size_t capacity = max_plaintext_size - kDataTypicalBytes;
+  const size_t capacity = GetDataCapacity(max_plaintext_size, 0, 0);
   return size + (size + capacity - 1) / capacity * (kDatagramOverheadBytes + kDataTypicalBytes);
 }
 
@@ -36,6 +38,11 @@ void Transmitter::SetPathMtu(HostId peer, uint32_t mtu) {
 
 size_t Transmitter::GetMaxPlaintextSize(HostId peer) const {
   return GetPathMtu(peer) - kIpUdpBytes - kEnvelopeBytes;
+}
+
+size_t Transmitter::GetDueSize(HostId peer) const {
+  const auto found = outboxes_.find(peer);
+  return found != outboxes_.end() && found->second->is_due ? found->second->frames.size() : 0;
 }
 
 void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
@@ -85,10 +92,15 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
   free_outboxes_.push_back(std::move(entry.mapped()));
 }
 
+// What waits below this layer cannot be reordered, so it is as little as the wake-ups allow.
+Duration Transmitter::GetBurstTime() const {
+  const Duration minimum = context_.GetWireTime(kMinBurstDatagrams * context_.options.mtu);
+  return std::max(minimum, std::min(context_.GetWakeUpAllowance(), kMaxBurstTime));
+}
+
 bool Transmitter::CheckLinkRoom() {
-  const Duration burst =
-      std::min<Duration>(context_.GetWireTime(context_.options.port_buffer_bytes / 2), 1500us);
-  if (GetLinkBacklog() < burst) return true;
+  const Duration burst = GetBurstTime();
+  if (GetLinkBacklog() < burst * 3 / 4) return true;
   link_timer_.Set(link_idle_time_ - burst / 2);
   return false;
 }
@@ -99,30 +111,25 @@ void Transmitter::SendControl(const DatagramHeader& header, Bytes frames) {
   Commit(header, frames.size());
 }
 
-Result<> Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame,
-                                       const Payload& payload, Range range) {
-  const size_t payload_size = range.end - range.begin;
+void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload) {
   // Posted frames ride only on datagrams in the two highest queues, which nothing starves.
   const auto found = queue >= kUnscheduledQueue ? outboxes_.find(peer) : outboxes_.end();
-  std::vector<std::byte> no_frames;
-  std::vector<std::byte>& posted = found == outboxes_.end() ? no_frames : found->second->frames;
-  if (posted.size() + frame.size() + payload_size > GetMaxPlaintextSize(peer)) {
-    SendControl({.peer = peer, .queue = kControlQueue}, posted);
-    posted.clear();
-  }
-  const MutableBytes datagram = Reserve(peer);
-  const size_t header_size = posted.size() + frame.size();
-  std::ranges::copy(frame, std::ranges::copy(posted, datagram.data()).out);
-  if (payload_size > 0) {
-    if (auto read = payload.Read(range.begin, datagram.subspan(header_size, payload_size)); !read) {
-      return read;
+  Bytes posted;
+  if (found != outboxes_.end()) {
+    const Outbox& outbox = *found->second;
+    if (outbox.frames.size() + frame.size() + payload.size() <= GetMaxPlaintextSize(peer)) {
+      posted = outbox.frames;
+    } else if (outbox.is_due) {
+      FlushOutbox(peer, kControlQueue);
     }
   }
-  posted.clear();
-  if (found != outboxes_.end()) due_peers_.push_back(peer);
-  Commit({.peer = peer, .queue = queue, .has_payload = payload_size > 0},
-         header_size + payload_size);
-  return {};
+  std::byte* output = Reserve(peer).data();
+  for (const Bytes part : {posted, frame, payload}) output = std::ranges::copy(part, output).out;
+  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()},
+         posted.size() + frame.size() + payload.size());
+  if (posted.empty()) return;
+  found->second->frames.clear();
+  FlushOutbox(peer, queue);
 }
 
 MutableBytes Transmitter::Reserve(HostId peer) {

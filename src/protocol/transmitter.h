@@ -32,11 +32,10 @@ class Transmitter {
                 EncodeFrame(frame));
   }
 
-  // Sends an Offer or Data `frame` now, followed by `range` of `payload`. Posted frames go first.
+  // Sends an Offer or Data `frame` now, followed by `payload`. Posted frames go first.
   template <typename Message>
-  Result<> SendWithPayload(HostId peer, uint8_t queue, const Message& frame, const Payload& payload,
-                           Range range) {
-    return SendPayloadBytes(peer, queue, EncodeFrame(frame), payload, range);
+  void SendWithPayload(HostId peer, uint8_t queue, const Message& frame, Bytes payload) {
+    SendPayloadBytes(peer, queue, EncodeFrame(frame), payload);
   }
 
   // Valid until the next call of any method.
@@ -53,9 +52,15 @@ class Transmitter {
 
   // The link time that datagrams sent so far still need.
   [[nodiscard]] Duration GetLinkBacklog() const { return link_idle_time_ - context_.now; }
+  // The link time that may still be added to the backlog.
+  [[nodiscard]] Duration GetLinkRoom() const {
+    return GetBurstTime() - std::max(GetLinkBacklog(), Duration::zero());
+  }
   // Returns false, and schedules a Poll, if more datagrams would only queue below the scheduler.
   bool CheckLinkRoom();
   [[nodiscard]] size_t GetMaxPlaintextSize(HostId peer) const;
+  // The size of the frames that the next datagram to `peer` must carry.
+  [[nodiscard]] size_t GetDueSize(HostId peer) const;
   [[nodiscard]] uint32_t GetPathMtu(HostId peer) const;
   void SetPathMtu(HostId peer, uint32_t mtu);
 
@@ -75,10 +80,10 @@ class Transmitter {
   };
 
   void PostBytes(HostId peer, Bytes frame, Duration delay);
+  [[nodiscard]] Duration GetBurstTime() const;
   void FlushOutbox(HostId peer, uint8_t queue);
   void SendControl(const DatagramHeader& header, Bytes frames);
-  Result<> SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, const Payload& payload,
-                            Range range);
+  void SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload);
   MutableBytes Reserve(HostId peer);
   void Commit(const DatagramHeader& header, size_t size);
 

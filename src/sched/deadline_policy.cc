@@ -15,6 +15,12 @@ using std::chrono::duration_cast;
 // of its timeout to all at kScheduleEnd.
 constexpr double kScheduleStart = 0.2;
 constexpr double kScheduleEnd = 0.9;
+// The rest of a port is left for the first datagrams and control traffic of later coflows.
+constexpr double kPlannedShare = 0.96;
+// A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
+constexpr double kAdmissionSlack = 1.25;
+// Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
+constexpr double kBulkDecisionShare = 0.1;
 constexpr int kBulkPlansPerTimeout = 100;
 
 double Divide(Duration numerator, Duration denominator) {
@@ -30,7 +36,7 @@ class DeadlinePolicy final : public Policy {
     PortPlan plan;
     SelectJobs(jobs, now, /*is_bulk=*/true, options_.bulk_share, plan);
     ProtectBulk(jobs, now, plan);
-    SelectJobs(jobs, now, /*is_bulk=*/false, 1 - plan.protected_share, plan);
+    SelectJobs(jobs, now, /*is_bulk=*/false, (1 - plan.protected_share) * kPlannedShare, plan);
     return plan;
   }
 
@@ -62,12 +68,22 @@ class DeadlinePolicy final : public Policy {
       finish += deadline_jobs_[index].work;
       job.lane = is_bulk ? Lane::kBulk : Lane::kDeadline;
       job.order = job.deadline.time_since_epoch().count();
-      job.propose_admission =
-          job.announced_work == job.remaining_work &&
-          (is_bulk || job.remaining_work <= job.total_work * options_.admission_remaining_share);
+      job.propose_admission = IsAdmissible(job, now, finish);
       // If the port makes no progress, this job stops fitting at that time.
       plan.expiry = std::min(plan.expiry, job.deadline - finish);
     }
+  }
+
+  // Admission is final, so it waits until eviction would no longer pay, and for some slack.
+  // `finish` is the time until the port has served the job.
+  [[nodiscard]] bool IsAdmissible(const PortJob& job, Time now, Duration finish) const {
+    if (job.announced_work != job.remaining_work) return false;
+    const Duration time_left = job.deadline - now;
+    const bool is_advanced =
+        job.remaining_work <= job.total_work * options_.admission_remaining_share;
+    if (IsBulk(*job.spec))
+      return is_advanced || time_left < job.spec->timeout * (1 - kBulkDecisionShare);
+    return is_advanced && finish * kAdmissionSlack <= time_left;
   }
 
   static void RejectJob(PortJob& job, Time now) {

@@ -42,7 +42,7 @@ TEST(DeadlinePolicyTest, AdmitsOnlyOnceMostWorkIsDoneAndAllIsAnnounced) {
 }
 
 TEST(DeadlinePolicyTest, BulkOnScheduleUsesOnlyLeftoverBandwidth) {
-  std::array jobs{MakeJob(kShuffle, 95s, 10s, 10s)};
+  std::array jobs{MakeJob(kShuffle, 85s, 10s, 10s)};
   EXPECT_EQ(Plan(jobs).protected_share, 0);
   EXPECT_EQ(jobs[0].lane, Lane::kBulk);
   EXPECT_TRUE(jobs[0].propose_admission);
