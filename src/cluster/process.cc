@@ -49,7 +49,8 @@ pid_t ForkAndExecute(char* const* arguments, int input, int log, bool detach) {
   const pid_t child = vfork();
   if (child != 0) return child;
   if (!detach && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) _exit(1);
-  setsid();  // Also gives the child a scheduler autogroup of its own; see journal/harness.md.
+  // A new session would get a scheduler autogroup with the weight of all the threads of the parent.
+  detach ? setsid() : setpgid(0, 0);
   dup2(input, STDIN_FILENO);
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
