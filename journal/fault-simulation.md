@@ -37,6 +37,7 @@ The first run of 1,500 seeds had 652 violations in 190 seeds.
 | 751, 973, 3285, 3719 | P3: 0.6 to 3.4 s | Senders that the receiver no longer needed (restarted, displaced by another host, or a woken backup) missed the demotion. | The receiver remembers them; a tombstone answers stale data. |
 | 3001 to 7000 | Segmentation fault | A Report that caused a decision inserted into the participants' B-tree, and moved the reporter's entry. | Looked up again. |
 | 12574 | **P1: acknowledged data unreadable after the loss of one disk** | Two attempts were offered back, neither sender knew that its own had been stored, and the first won. | The receiver searches the rival attempts (at most 10) for the set that yields the manifest. |
+| 4039, 8801 | P3: 0.4 and 1.6 s | A receiver pushed no demotion if the lead was the only listed sender, but backups of its flows were sending too. | Only the lead is skipped. |
 | Heal experiment, 60 s, one-way | P3: above 200 ms | Probes, challenges and Pongs for 200 senders exceeded the 20 Mbps link, and queued. | A challenge replaces the next probe; Pings and Pongs are dropped on a backlogged link. |
 | fanin, with or without faults | P3: 201 to 235 ms | A burst of coflows overflowed one port for 200 ms, so the receiver had not heard of some senders. | 50 ms after a demotion it tells the listed senders that are still silent. |
 

@@ -455,7 +455,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
     if (!previous.IsFailure(view.spec)) ApplyFailure(coflow);
     return;
   }
-  if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority() && !coflow.is_sent_by_lead &&
+  if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority() &&
       !coflow.outcome.IsSuccess()) {
     for (auto& [id, flow] : coflow.flows) {
       if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
@@ -512,6 +512,8 @@ void Receiver::PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome
 }
 
 void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
+  // The lead knows already. Even then, the holder of a backup can be a sender too.
+  if (coflow.is_sent_by_lead && sender == coflow.view->spec.lead) return;
   const auto post = [this, &coflow, sender] { PostDemotion(sender, coflow.key, coflow.outcome); };
   const auto [entry, is_new] =
       coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));
