@@ -29,7 +29,10 @@ GlobalCoflow& GlobalView::AddCoflow(CoflowIndex index, Time deadline) {
   }
   is_added_[index] = true;
   GlobalCoflow& coflow = coflows_[index];
-  coflow = {.index = index, .weight = context_.trace.coflows[index].weight, .deadline = deadline};
+  coflow = {.index = index,
+            .weight = context_.trace.coflows[index].weight,
+            .arrival_time = now_,
+            .deadline = deadline};
   for (const auto& [port, load] : loads) coflow.loads.push_back(load);
   return coflow;
 }

@@ -27,7 +27,8 @@ struct PortLoad {
 struct GlobalCoflow {
   CoflowIndex index = 0;
   uint32_t weight = 1;
-  Time deadline;                // In global time.
+  Time arrival_time;  // In global time, as is the deadline.
+  Time deadline;
   std::vector<PortLoad> loads;  // Sorted by port.
   // The policy's decision for every port.
   Lane lane = Lane::kDeadline;

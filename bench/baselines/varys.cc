@@ -1,7 +1,7 @@
 // Varys in deadline mode (Chowdhury, Zhong and Stoica, SIGCOMM 2014): a coflow is admitted on
 // arrival if every port can reserve the rate that finishes it at its deadline, and is never
 // preempted. The transport has no per-flow rates, so admitted coflows run in deadline order, which
-// meets every deadline that the reservations meet on a port and leaves no capacity idle.
+// leaves no capacity idle.
 #include <algorithm>
 
 #include "baselines/global_view.h"
@@ -29,13 +29,17 @@ class VarysPolicy final : public Policy {
   }
 
  private:
+  // An admitted coflow reserves what it still needs, but never more than it did on arrival:
+  // otherwise one that the transport delays would block every arrival as its deadline nears.
   bool CanReserve(const GlobalCoflow& arrival) {
     std::vector<double> reserved_shares(view_.GetPortCount());
     for (const auto& [index, coflow] : view_.GetCoflows()) {
       if (coflow.lane != Lane::kDeadline && &coflow != &arrival) continue;
       const std::chrono::duration<double> time_left = coflow.deadline - view_.GetTime();
+      const std::chrono::duration<double> window = coflow.deadline - coflow.arrival_time;
       for (const PortLoad& load : coflow.loads) {
-        reserved_shares[load.port] += view_.GetRemainingWork(load) / time_left;
+        reserved_shares[load.port] +=
+            std::min(view_.GetRemainingWork(load) / time_left, load.total_work / window);
       }
     }
     return std::ranges::all_of(

@@ -54,6 +54,7 @@ class Comparison:
         )
         sent, dropped = self.fabric.count_switch_packets()
         sent, dropped = sent - sent_before, dropped - dropped_before
+        result = {key: value for key, value in result.items() if not isinstance(value, list)}
         return print_result(
             {
                 **labels,

@@ -51,6 +51,7 @@ class TcpWorker {
     CoflowIndex coflow = 0;
     uint32_t id = 0;
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const Flow&) const = default;
   };
   struct Connection {

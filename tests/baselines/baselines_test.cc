@@ -121,6 +121,17 @@ TEST_F(BaselinesTest, VarysRejectsWhenReservedRatesExceedAPort) {
   EXPECT_THAT(PlanLanes(*policy, 2, kEgress), ElementsAre(kBlocked));
 }
 
+TEST_F(BaselinesTest, VarysDoesNotGrowTheReservationOfADelayedCoflow) {
+  AddCoflow(50ms, {1}, 0, 20ms);
+  AddCoflow(140ms, {2}, 0, 50ms);
+  const auto policy = CreateVarysPolicy(context_);
+  const CoflowSpec later_arrival = specs_.back();
+  specs_.pop_back();
+  PlanLanes(*policy, 0, kIngress);
+  specs_.push_back(later_arrival);
+  EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 40ms), ElementsAre(kDeadline, kDeadline));
+}
+
 TEST_F(BaselinesTest, DcoflowRejectsTheCoflowThatOverloadsSeveralPorts) {
   // The first coflow conflicts with the second at one sender, and with the third at the other.
   AddCoflow(70ms, {1, 2}, 0, 30ms);
