@@ -39,3 +39,7 @@ priorities for 220 to 342 ms; the replay itself lagged by up to 330 ms. At a loa
 a few cores for the whole benchmark, 56% of the datagrams were dropped, control datagrams rose to 10
 per flow, and senders that had answered `outcome_unknown` after 6 s kept the normal priority until
 46 s, 26 s after the last arrival.
+
+Three later runs, also on a saturated machine, had 1.7%, 7.1% and 51.7% on time, with 51%, 63% and 3%
+of the datagrams dropped, and 99 to 1,840 breaches of P3; one had 6 late notices. The guess, not
+verified, is that retransmitted offers keep a receiver behind once it has fallen behind.

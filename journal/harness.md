@@ -61,14 +61,22 @@ first such answer. Other inconclusive reads get three attempts, and the drain ti
 ## Sessions and the kernel's scheduler
 
 With `sched_autogroup_enabled`, `setsid` gives each daemon as much CPU weight as the whole replay
-process. The guess was that this starved the replay. Processes on one machine, 512 daemons, the
-fan-in trace, one run each, with other work saturating all 32 CPUs:
+process. Processes on one machine with 32 CPUs. First with CPUs to spare (36% to 82% busy): the
+built-in `fanin`, 160 daemons, 3 s, three alternating runs.
 
-| Daemons in | Load average | On time | Median send lag |
-|---|---|---|---|
-| their own sessions (kept) | 90 to 97 | 53.0% | 22 ms |
-| the replay's session | 94 to 240 | 0.1% | 1,979 ms |
+| Daemons in | On time (%) | p99 send lag (ms) |
+|---|---|---|
+| their own sessions | 91.5, 92.2, 92.9 | 7.7, 4.3, 1.4 |
+| the replay's session (kept) | 93.1, 92.7, 93.1 | 2.0, 1.6, 0.9 |
 
-In one session, the whole benchmark competed as one group with the other work and got a few cores.
-Neither figure measures coflow. The comparison has not been repeated on a quiet machine, where the
-shared session may give the lower lag.
+Then with other work saturating the CPUs: the fan-in trace, 512 daemons, at different commits and
+under different competing load.
+
+| Daemons in | On time (%) | Median send lag (ms) |
+|---|---|---|
+| their own sessions | 53.0, 1.7, 51.7 | 22, not recorded, 18 |
+| the replay's session | 0.1, 7.1 | 1,979, 185 |
+
+In one session the whole benchmark competes with other work as one group, so it does worse on a
+saturated machine. Such a run measures nothing in either case, so the variant with the lower lag on
+an unsaturated machine was kept. 512 daemons have not been run on a quiet machine.
