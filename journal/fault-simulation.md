@@ -41,6 +41,10 @@ The first run of 1,500 seeds had 652 violations in 190 seeds.
 | Heal experiment, 60 s, one-way | P3: above 200 ms | Probes, challenges and Pongs for 200 senders exceeded the 20 Mbps link, and queued. | A challenge replaces the next probe; Pings and Pongs are dropped on a backlogged link. |
 | fanin, with or without faults | P3: 201 to 235 ms | A burst of coflows overflowed one port for 200 ms, so the receiver had not heard of some senders. | 50 ms after a demotion it tells the listed senders that are still silent. |
 
+After the last of these fixes, seeds 1 to 10,000 (175,239 faults) had no violation, and a worst
+convergence of 61 ms. Those seeds guided the fixes; seeds 20,001 to 23,000, run once, had none
+either. The last two bugs each showed in about one seed in 5,000, so rarer ones are likely.
+
 ### A wrong guess
 
 In that last burst the senders' MTU probes put up to 7,066 Pings in 40 ms on the congested port, and
@@ -82,5 +86,7 @@ until every sender's daemon reports the demotion (`tests/sim/convergence_test.cc
 The profile is flat and dominated by cache and TLB misses in the hosts' tables; the event queue is
 about 4%. On 0.3 s of rialto's queries (266,000 flows, 4.9 million events), transparent huge pages
 cut the CPU time from 9.5 to 7.1 s (one pair of concurrent runs on a busy machine, switched with
-glibc's `hugetlb` tunable), so `coflow sim` asks for them. Not tried: running hosts on several
+glibc's `hugetlb` tunable), so `coflow sim` asks for them. That is not enough for rialto. With 1 s of arrivals and both shuffles it took 313 s of CPU and
+2.8 GB, before huge pages. With 10 s of arrivals it was stopped unfinished after 8 minutes of CPU
+and 3 GB, on a machine with three runnable threads for each core. Not tried: running hosts on several
 threads, with the 25 µs one-way delay as the lookahead.
