@@ -52,7 +52,7 @@ within 1.6 on dense.
   corrected CoflowSim does, and serves admitted coflows by deadline because the transport has no
   per-flow rates. It stays, as the stronger of the two.
 - **fair and srpt** are orders inside the transport and have no ideal-port form. They lose up to 7
-  points, less than the product does on the same trace; srpt on dense loses 15, as the product
+  points, about as much as the product or less; srpt on dense loses 15, as the product
   does. The gain of fair on facebook (5 points) and of dcoflow on ideal ports on the short dense
   trace (3.5; 1.6 on the whole trace) were not investigated.
 - **d2cas-periodic** has no fluid figure. It sends 12 to 16 control datagrams per flow on the query
