@@ -22,6 +22,11 @@ struct CoflowOptions {
   uint32_t weight = 1;
   bool finish_late = false;
   std::vector<ExpectedFlow> flows;
+  // Promises that each flow is sent from its listed host. On links slow enough for it to matter,
+  // receivers then ask for small flows in deadline order, which saves a datagram for each and about
+  // a fifth of the misses (journal/pulled-offers.md). It is off because an attempt from any other
+  // host would wait until the deadline. Turn it on if tasks are never moved.
+  bool has_fixed_senders = false;
 };
 
 // The bytes of an outgoing flow, and their checksum. Copies share the bytes, so one source can be

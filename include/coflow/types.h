@@ -76,8 +76,9 @@ struct CoflowSpec {
   uint64_t rank = 0;  // The deadline, in nanoseconds on the lead's monotonic clock.
   uint32_t weight = 1;
   uint32_t flow_count = 0;
-  uint32_t max_fan_in = 0;   // The most flows that one host receives.
-  bool finish_late = false;  // Keep transferring after a miss; the status stays missed.
+  uint32_t max_fan_in = 0;         // The most flows that one host receives.
+  bool finish_late = false;        // Keep transferring after a miss; the status stays missed.
+  bool has_fixed_senders = false;  // See CoflowOptions.
 
   bool operator==(const CoflowSpec&) const = default;
 };

@@ -58,7 +58,7 @@ std::array<uint64_t, 10> ListFields(const CoflowSpec& spec) {
           spec.lead_boot_id, spec.rank,
           spec.owner_uid,    static_cast<uint64_t>(spec.timeout.count()),
           spec.weight,       spec.flow_count,
-          spec.max_fan_in,   uint64_t{spec.finish_late}};
+          spec.max_fan_in,   uint64_t{spec.finish_late} | uint64_t{spec.has_fixed_senders} << 1};
 }
 
 uint64_t ComputeSpecChecksum(const CoflowSpec& spec) {
@@ -84,6 +84,10 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
   absl::flat_hash_map<HostId, uint32_t> fan_in;
   uint32_t max_fan_in = 0;
   for (const ExpectedFlow& flow : options.flows) {
+    if (options.has_fixed_senders && flow.sender == kUnknownHost) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "has_fixed_senders is set, but flow {} has no sender", flow.id);
+    }
     const HostId receiver = flow.receiver == kUnknownHost ? lead.host : flow.receiver;
     max_fan_in = std::max(max_fan_in, ++fan_in[receiver]);
   }
@@ -97,7 +101,8 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
       .weight = options.weight,
       .flow_count = static_cast<uint32_t>(options.flows.size()),
       .max_fan_in = max_fan_in,
-      .finish_late = options.finish_late};
+      .finish_late = options.finish_late,
+      .has_fixed_senders = options.has_fixed_senders};
 }
 
 // The checksum is appended so that a mistyped string is an error and not another coflow.

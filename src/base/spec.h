@@ -37,7 +37,8 @@ Result<> ValidateSpec(const CoflowSpec& spec);
 template <typename Codec>
 void Serialize(Codec& codec, CoflowSpec& spec) {
   codec(spec.id, spec.lead, Fixed64{spec.lead_boot_id}, spec.owner_uid, spec.timeout, spec.rank,
-        spec.weight, spec.flow_count, spec.max_fan_in, spec.finish_late);
+        spec.weight, spec.flow_count, spec.max_fan_in);
+  SerializeFlags(codec, spec.finish_late, spec.has_fixed_senders);
 }
 
 template <typename Codec>

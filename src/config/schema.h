@@ -84,6 +84,7 @@ void VisitTransportFields(auto& transport, auto& visit) {
   visit("spread_port_share", transport.spread_port_share, kPositiveShare);
   visit("spread_timeout_share", transport.spread_timeout_share, kShare);
   visit("window_buffer_share", transport.window_buffer_share, kPositiveShare);
+  visit("sampled_flow_count", transport.sampled_flow_count, Range<uint32_t>{1, 1024});
   visit("overcommit_flow_count", transport.overcommit_flow_count, Range<uint32_t>{1, 1024});
 }
 

@@ -74,7 +74,8 @@ Duration Replay::DrawDelay(const Task& task) const {
 void Replay::OpenCoflow(CoflowIndex coflow) {
   const TraceCoflow& entry = trace_.coflows[coflow];
   if (has_spec_[coflow] || stopped_clients_.contains(entry.lead)) return;
-  CoflowOptions options{.id = coflow, .weight = entry.weight, .flows = ListFlows(coflow)};
+  CoflowOptions options{
+      .id = coflow, .weight = entry.weight, .flows = ListFlows(coflow), .has_fixed_senders = true};
   options.timeout = options_.origin + entry.GetDeadline() - client_.GetTime();
   if (options.timeout <= Duration::zero()) return;
   const auto spec = client_.CreateSpec(entry.lead, options);

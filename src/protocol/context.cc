@@ -2,6 +2,12 @@
 
 namespace coflow {
 
+namespace {
+
+constexpr uint64_t kControlDatagramBytes = 130;
+
+}  // namespace
+
 void RttEstimator::AddSample(Duration sample) {
   // A paused peer must not raise the timeouts of all others.
   sample = std::clamp<Duration>(sample, 1us, 4 * GetUpperBound() + 1ms);
@@ -40,7 +46,6 @@ Duration Context::GetCompletionDelay(const CoflowSpec& spec) const {
 }
 
 Duration Context::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
-  constexpr uint64_t kControlDatagramBytes = 130;
   constexpr uint64_t kDelayPerPortTime = 48;
   return std::min<Duration>(
       ComputeWireTime(spec.flow_count * kControlDatagramBytes * kDelayPerPortTime,
@@ -51,6 +56,15 @@ Duration Context::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
 Duration Context::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {
   const Duration timeout = std::min<Duration>(spec.timeout, 400ms);
   return std::clamp(GetSharingDelay(spec, receiver), timeout / 8, timeout * 2 / 5);
+}
+
+bool Context::UsesPulls(const CoflowSpec& spec, HostId receiver) const {
+  // Below this share of the timeout, the Offers of a whole coflow do not matter at the port.
+  constexpr double kMinOfferShare = 0.002;
+  return spec.has_fixed_senders && !IsBulk(spec) && policy.GetFlowOrder() == FlowOrder::kByCoflow &&
+         spec.max_fan_in > 2 * options.transport.sampled_flow_count &&
+         ComputeWireTime(spec.max_fan_in * kControlDatagramBytes, GetLinkMbps(receiver)) >
+             std::max<Duration>(Scale(spec.timeout, kMinOfferShare), 200us);
 }
 
 Duration Context::AddJitter(Duration duration) {

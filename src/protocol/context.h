@@ -21,6 +21,8 @@ inline constexpr size_t kDatagramOverheadBytes = kFramingBytes + kEnvelopeBytes;
 // The longest that a frame off the critical path waits for a datagram to share.
 inline constexpr Duration kLazyDelay = 20ms;
 inline constexpr Duration kMaxSharingDelay = 100ms;
+// Only a flow up to this size waits to be pulled; for a larger one, an Offer costs little.
+inline constexpr uint64_t kMaxPulledFlowBytes = 5600;
 // A delay for Transmitter::Post that only subjects the frame to pacing.
 inline constexpr Duration kPacedDelay = 1ns;
 
@@ -78,6 +80,8 @@ class Context {
   [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;
   // The port time that a pacer keeps queued, to cover the time until this daemon next runs.
   [[nodiscard]] Duration GetWakeUpAllowance() const { return 30us + 4 * timer_lateness; }
+  // Whether small flows to `receiver` wait for it to pull them, rather than announce themselves.
+  [[nodiscard]] bool UsesPulls(const CoflowSpec& spec, HostId receiver) const;
   [[nodiscard]] bool IsCurrentLead(const CoflowSpec& spec) const {
     return spec.lead == options.host && spec.lead_boot_id == options.boot_id;
   }

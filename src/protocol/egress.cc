@@ -11,6 +11,13 @@ constexpr uint64_t kBurstBytes = 64 << 10;
 constexpr uint64_t kMaxUnscheduledFlowBytes = 64 << 10;
 constexpr double kMaxSpreadPortShare = 0.9;
 
+// The flow's position among those of its coflow, from 0 to 1. Multiples of the golden ratio spread
+// consecutive flow ids evenly, and others like a hash.
+double GetPosition(const OutboundFlow& flow) {
+  constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+  return static_cast<double>(flow.coflow.key + flow.id * kGoldenRatio) * 0x1p-64;
+}
+
 }  // namespace
 
 Egress::Egress(Context& context, Transmitter& transmitter, Follower& follower,
@@ -61,6 +68,7 @@ uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
   const CoflowSpec& spec = flow.coflow.spec;
   const TransportOptions& transport = context_.options.transport;
   if (flow.size > kMaxUnscheduledFlowBytes) return 0;
+  if (flow.is_pulled) return flow.size;
   const auto buffer_bytes = static_cast<double>(context_.options.port_buffer_bytes);
   const double timeout_bytes = static_cast<double>(std::min(spec.timeout, kBulkTimeout).count()) *
                                context_.GetLinkMbps(flow.receiver) / 8000;
@@ -94,10 +102,13 @@ Duration Egress::GetSpreadingDelay(const OutboundFlow& flow) const {
       Scale(spec.timeout, transport.spread_timeout_share),
       Scale(incast_time, 1 / kMaxSpreadPortShare),
       Scale(incast_time, 1 / std::min(transport.spread_port_share, kMaxSpreadPortShare)));
-  // Multiples of the golden ratio spread consecutive flow ids evenly, and others like a hash.
-  constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-  const uint64_t position = flow.coflow.key + flow.id * kGoldenRatio;
-  return Scale(window, static_cast<double>(position) * 0x1p-64);
+  return Scale(window, GetPosition(flow));
+}
+
+bool Egress::CanDefer(const OutboundFlow& flow) const {
+  const CoflowSpec& spec = flow.coflow.spec;
+  return flow.size <= kMaxPulledFlowBytes && context_.UsesPulls(spec, flow.receiver) &&
+         GetPosition(flow) * spec.max_fan_in >= context_.options.transport.sampled_flow_count;
 }
 
 Lane Egress::GetLane(const OutboundFlow& flow) {
@@ -123,7 +134,8 @@ void Egress::Enqueue(OutboundFlow& flow, uint64_t sequence) {
     key.order = flow_order == FlowOrder::kRoundRobin ? 0 : flow.size - flow.sent_size;
   }
   // The receiver cannot plan without the size, so such an Offer does not wait for its turn.
-  if (!flow.is_offered && (key.lane == Lane::kBlocked || GetUnscheduledSize(flow) < flow.size)) {
+  if (!flow.is_offered && !flow.is_pulled &&
+      (key.lane == Lane::kBlocked || GetUnscheduledSize(flow) < flow.size)) {
     key.lane = Lane::kProtected;
     key.order = std::numeric_limits<int64_t>::min();
   }
@@ -200,9 +212,14 @@ void Egress::Poll() {
       if (flow->coflow.spec.lead == context_.options.host) {
         on_first_offer_(flow->coflow.key, flow->receiver);
       }
-      flow->retry.Start(flow->receiver,
-                        context_.GetAcknowledgementDelay(flow->coflow.spec, flow->receiver) +
-                            2 * context_.GetRetransmissionTimeout(),
+      flow->is_deferred = false;
+      // A receiver that pulled the flow asks again if it does not arrive.
+      const CoflowSpec& spec = flow->coflow.spec;
+      const Duration delay =
+          flow->is_pulled ? std::max(flow->coflow.deadline - context_.now, Duration::zero()) +
+                                kLazyDelay + context_.GetSharingDelay(spec, flow->receiver)
+                          : context_.GetAcknowledgementDelay(spec, flow->receiver);
+      flow->retry.Start(flow->receiver, delay + 2 * context_.GetRetransmissionTimeout(),
                         Urgency::kUrgent);
       if (!SendOffer(*flow, unscheduled_size, /*is_repeated=*/false)) continue;
       lane = GetLane(*flow);
@@ -233,7 +250,8 @@ bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_re
                    .unscheduled_size = unscheduled_size,
                    .is_demoted = coflow.outcome.IsDemoted(),
                    .is_poll = flow.is_acknowledged,
-                   .was_stored = flow.was_stored};
+                   .was_stored = flow.was_stored,
+                   .is_pulled = flow.is_pulled && !is_repeated};
   if (is_repeated) frame.detail = {coflow.spec, coflow.outcome.ToEvidence(), flow.manifest};
   const size_t room =
       transmitter_.GetMaxPlaintextSize(flow.receiver) - transmitter_.EncodeFrame(frame).size();
@@ -244,7 +262,8 @@ bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_re
   const std::optional<Bytes> bytes = ReadRange(flow, range);
   if (!bytes) return false;
   RecordStamp(coflow);
-  transmitter_.SendWithPayload(flow.receiver, kUnscheduledQueue, frame, *bytes);
+  transmitter_.SendWithPayload(
+      flow.receiver, frame.is_pulled ? GetQueue(GetLane(flow)) : kUnscheduledQueue, frame, *bytes);
   NoteSent(flow, range);
   flow.pending.Add({range.end, frame.unscheduled_size});
   return true;
@@ -255,7 +274,7 @@ bool Egress::SendData(OutboundFlow& flow, Lane lane) {
   const size_t capacity =
       GetDataCapacity(transmitter_.GetMaxPlaintextSize(flow.receiver), flow.id, flow.size);
   // Unscheduled bytes stay in their Offer's queue, so that they cannot overtake it.
-  const uint8_t queue = flow.is_acknowledged ? GetQueue(lane) : kUnscheduledQueue;
+  const uint8_t queue = flow.is_acknowledged || flow.is_pulled ? GetQueue(lane) : kUnscheduledQueue;
   if (flow.pending.IsEmpty()) return true;
   const uint64_t datagram_count =
       context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin

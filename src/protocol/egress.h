@@ -21,6 +21,8 @@ class Egress final : private PortPlanner::Delegate {
   void FinishFlow(OutboundFlow& flow);
   // How long the flow's first datagram waits, to spread the incast of its coflow.
   [[nodiscard]] Duration GetSpreadingDelay(const OutboundFlow& flow) const;
+  // Whether the flow should wait until its receiver pulls it.
+  [[nodiscard]] bool CanDefer(const OutboundFlow& flow) const;
   // Queues the first Offer, or the pending bytes.
   void Enqueue(OutboundFlow& flow);
   // Sends the Offer again now. Returns false if the flow has failed.

@@ -68,13 +68,14 @@ struct OfferFrame {
   bool is_demoted = false;
   bool is_poll = false;     // The offer was acknowledged before.
   bool was_stored = false;  // A receiver has confirmed that it stored this attempt.
+  bool is_pulled = false;   // The receiver tracks the flow, so the offer needs no acknowledgement.
   std::optional<OfferDetail> detail;
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     bool has_detail = detail.has_value();
-    SerializeFlags(codec, is_demoted, is_poll, was_stored, has_detail);
+    SerializeFlags(codec, is_demoted, is_poll, was_stored, has_detail, is_pulled);
     codec(Fixed64{key}, flow_id, size, Fixed64{checksum}, unscheduled_size);
     if (has_detail) codec(detail ? *detail : detail.emplace());
     SerializeTail(codec, payload);
@@ -178,6 +179,21 @@ struct SolicitFrame {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, flow_id);
+  }
+};
+
+// Receiver to sender: send this small flow now, whole. With a failed outcome: never mind it.
+struct PullFrame {
+  CoflowKey key = 0;
+  FlowId flow_id = 0;
+  Lane lane = Lane::kDeadline;
+  Outcome outcome;
+  Duration time_left{};
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, flow_id, lane, outcome, time_left);
+    codec.Require(lane < Lane::kBlocked);
   }
 };
 
@@ -292,6 +308,6 @@ struct WitnessReplyFrame {
 // The order is the wire format: append only.
 using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, ReceiptFrame,
                            WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame, VerdictFrame,
-                           WitnessRequestFrame, WitnessReplyFrame, SolicitFrame>;
+                           WitnessRequestFrame, WitnessReplyFrame, SolicitFrame, PullFrame>;
 
 }  // namespace coflow

@@ -14,6 +14,12 @@ namespace coflow {
 class Receiver;
 struct InboundCoflow;
 
+// Awaited bytes that count against one of the receiver's two windows.
+struct WindowCharge {
+  uint64_t size = 0;
+  bool is_background = false;
+};
+
 struct InboundFlow {
   InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow_size);
 
@@ -34,8 +40,8 @@ struct InboundFlow {
   PayloadRef payload;        // Set once verified, unless the flow is a blob.
 
   uint64_t granted_size = 0;
-  uint64_t charged_size = 0;  // The outstanding bytes that count against the window.
-  uint64_t refill_size = 0;   // The flow gets more grants at this many outstanding bytes.
+  WindowCharge charge;
+  uint64_t refill_size = 0;  // The flow gets more grants at this many outstanding bytes.
   uint64_t remaining_wire_bytes = 0;
   Time data_time;     // Of the last data, or of a grant when none was outstanding.
   Time advance_time;  // The same for the contiguous prefix.
@@ -49,7 +55,6 @@ struct InboundFlow {
   uint8_t checksum_failure_count = 0;
   bool is_offered = false;  // `sender` holds the flow.
   bool is_queued = false;
-  bool is_background = false;  // Which window `charged_size` counts against.
   bool is_stalled = false;
   bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
   bool has_answered_probe = false;
@@ -101,6 +106,17 @@ struct InboundCoflow : PlannedCoflow {
   uint64_t total_wire_bytes = 0;
   double squared_wire_bytes = 0;
   uint64_t remaining_wire_bytes = 0;
+
+  // Of the flows that are small enough to be pulled.
+  uint32_t small_count = 0;
+  uint64_t small_wire_bytes = 0;
+  size_t pull_index = 0;      // The flows before this one in `list` were pulled or have announced.
+  uint32_t pulled_count = 0;  // Pulled and awaited.
+  WindowCharge pull_charge;   // Their estimated size.
+  Time pull_time;             // Of the last pull or answer.
+  bool has_pull_answer = false;
+  bool is_pull_paused = true;  // Until an Offer shows that the senders have their bytes.
+  Timer pull_timer;
 
   Manifest stored;
   std::optional<Manifest> manifest;

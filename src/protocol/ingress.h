@@ -4,6 +4,9 @@
 // keeps the switch queue short. A window bounds granted bytes by the bandwidth-delay product plus
 // part of the port buffer, in case delayed senders answer together. A sender that does not answer
 // in time gives its share of the window to the next one.
+//
+// ingress.cc has the state of flows and the plan, ingress_grants.cc the limits and the grants, and
+// ingress_pulls.cc the pulls of small flows.
 #pragma once
 
 #include "protocol/inbound.h"
@@ -20,12 +23,17 @@ class Ingress final : private PortPlanner::Delegate {
   void RestartFlow(InboundFlow& flow, uint64_t unscheduled_size);
   // Call after the list, the outcome or the deadline changes.
   void UpdateCoflow(InboundCoflow& coflow);
-  void RemoveCoflow(InboundCoflow& coflow) { planner_.Remove(coflow); }
+  void RemoveCoflow(InboundCoflow& coflow);
 
   // Every datagram from the network, then the part of it that was payload.
   void NoteDatagram(size_t plaintext_size);
   void NoteData(InboundFlow& flow, uint64_t new_size, bool has_advanced);
   void HandleFlowTimeout(InboundFlow& flow);
+
+  [[nodiscard]] bool HasUnpulledFlows(const InboundCoflow& coflow) const;
+  // Tells senders that still wait for a pull about the coflow's failure.
+  void DismissUnpulledFlows(InboundCoflow& coflow);
+  void HandlePullTimeout(InboundCoflow& coflow);
 
   // `can_buffer`: new flows may allocate memory. `can_write_blobs`: the disk keeps up.
   void Poll(bool can_buffer, bool can_write_blobs);
@@ -46,14 +54,22 @@ class Ingress final : private PortPlanner::Delegate {
 
   [[nodiscard]] Duration GetPortTime(uint64_t wire_bytes) const;
   [[nodiscard]] Limits ComputeLimits() const;
-  [[nodiscard]] Duration GetStallTimeout(const InboundFlow& flow) const;
+  [[nodiscard]] Duration GetStallTimeout(const WindowCharge& charge) const;
   void UpdateRemainingBytes(InboundFlow& flow);
   void Enqueue(InboundFlow& flow);
-  void Uncharge(InboundFlow& flow, uint64_t size);
+  [[nodiscard]] uint64_t EstimateFlowWireBytes(const InboundCoflow& coflow, double margin) const;
+  void Uncharge(WindowCharge& charge, uint64_t size);
+  // Charges `size` bytes to the pacer and the window; returns false if either has no room.
+  bool TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Limits& limits);
   InboundFlow* GetNextFlow(InboundCoflow& coflow, const Limits& limits);
-  InboundFlow* SelectFlow(size_t& first_index, const Limits& limits);
-  // Returns false if the pacer or the window has no room.
+  // These return false once the pacer or the window has no room.
+  bool ServeByCoflow(const Limits& limits);
+  bool ServeByFlow(const Limits& limits);
+  bool ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits);
   bool Grant(InboundFlow& flow, Lane lane, const Limits& limits);
+  bool PullFlows(InboundCoflow& coflow, Lane lane, const Limits& limits);
+  void NotePullAnswer(InboundFlow& flow);
+  void PostPull(const InboundCoflow& coflow, const ListedFlow& flow, Lane lane, Duration delay);
   void PostGrant(InboundFlow& flow, Range range, Lane lane);
 
   Context& context_;

@@ -115,6 +115,7 @@ struct Node::Impl final : Environment {
         [&](const GrantFrame& frame) { sender.HandleGrant(peer, frame); },
         [&](const ReceiptFrame& frame) { sender.HandleReceipt(peer, frame); },
         [&](const SolicitFrame& frame) { sender.HandleSolicit(peer, frame); },
+        [&](const PullFrame& frame) { sender.HandlePull(peer, frame); },
         [&](const WithdrawFrame& frame) { receiver.HandleWithdraw(peer, frame); },
         [&](const DemoteFrame& frame) {
           if (frame.is_acknowledgement) {

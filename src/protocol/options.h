@@ -31,6 +31,8 @@ struct TransportOptions {
   double window_buffer_share = 0.6;
   // The window is divided among at most this many flows of a coflow.
   uint32_t overcommit_flow_count = 8;
+  // Where flows are pulled, this many of a receiver's announce themselves, for its estimate.
+  uint32_t sampled_flow_count = 16;
 };
 
 struct NodeOptions {

@@ -45,6 +45,8 @@ struct OutboundFlow {
   bool is_offered = false;
   bool is_acknowledged = false;
   bool was_solicited = false;
+  bool is_deferred = false;  // Waits for the receiver to pull it.
+  bool is_pulled = false;
   bool is_finished = false;  // Counts for no more work at the port.
   bool was_stored = false;
   bool is_confirmed = false;

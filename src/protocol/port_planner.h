@@ -12,6 +12,8 @@ struct PlannedCoflow {
   bool is_planned = false;
 };
 
+constexpr bool IsBackground(Lane lane) { return lane > Lane::kDeadline; }
+
 // The switch queue for granted data in `lane`.
 constexpr uint8_t GetQueue(Lane lane) {
   constexpr std::array<uint8_t, 6> kQueues{5, 4, 2, 1, 0, 0};

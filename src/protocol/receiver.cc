@@ -50,6 +50,8 @@ InboundFlow::InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow
 
 InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
     : key(coflow_key),
+      pull_timer(receiver.context_.timers,
+                 [this, &receiver] { receiver.ingress_.HandlePullTimeout(*this); }),
       progress_time(receiver.context_.now),
       solicitation_timer(receiver.context_.timers,
                          [this, &receiver] { receiver.SolicitOffers(*this); }),
@@ -211,6 +213,8 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
   if (coflow.view == nullptr && !coflow.flows.empty()) {
     const InboundFlow& flow = *coflow.flows.begin()->second;
     transmitter_.Post(flow.sender, SolicitFrame{coflow.key, flow.id});
+  } else if (ingress_.HasUnpulledFlows(coflow)) {
+    return;
   } else if (!coflow.has_list || coflow.outcome.HasEnded() || missing_count == 0 ||
              missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
     // With that many absent, the senders are still computing.
@@ -321,13 +325,14 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     coflow->demotions.erase(peer);
     SendDemotion(*coflow, peer);
   }
-  if (flow->sender != peer || frame.detail || coflow->outcome.HasLowPriority()) {
+  if (flow->sender != peer || frame.detail ||
+      (coflow->outcome.HasLowPriority() && !frame.is_pulled)) {
     const HostId sender = std::exchange(flow->sender, peer);
     const bool needs_receipt = flow->needs_receipt;
     PostReceipt(*flow);
     flow->sender = sender;
     if (sender != peer) flow->needs_receipt = needs_receipt;
-  } else {
+  } else if (!frame.is_pulled) {
     QueueReceipt(*flow,
                  context_.GetAcknowledgementDelay(coflow->view->spec, context_.options.host) / 2);
   }
@@ -356,7 +361,7 @@ void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
   if (offset + bytes.size() > flow.granted_size || flow.IsReceived()) return;
   // Unscheduled bytes are the only ones that Poll's memory check does not cover.
   if (buffered_bytes_ > 2 * context_.options.memory_quota_bytes && !flow.reassembly.HasBuffers() &&
-      flow.charged_size == 0) {
+      flow.charge.size == 0) {
     return;
   }
   const uint64_t prefix_size = flow.reassembly.GetRanges().GetPrefixLength();
@@ -482,6 +487,7 @@ void Receiver::ApplyFailure(InboundCoflow& coflow) {
   if (coflow.is_logged) writer_.LogCoflow(coflow);
   CoflowView& view = *coflow.view;
   if (!coflow.has_list || view.state.synced) return;
+  ingress_.DismissUnpulledFlows(coflow);
   std::vector<FlowId> late_flows;
   for (const ListedFlow& listed : coflow.list) {
     const InboundFlow* flow = FindFlow(&coflow, listed.id);

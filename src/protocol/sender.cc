@@ -123,7 +123,12 @@ void Sender::HandleSend(RequestHandle handle, SendRequest request) {
     Spill(flow);
   }
   egress_.AddFlow(flow);
-  if (const Duration delay = egress_.GetSpreadingDelay(flow); delay > kMinSpreadingDelay) {
+  const uint64_t fingerprint = ComputeFingerprint(flow.id, key);
+  flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
+                     !early_pulls_[1].contains(fingerprint);
+  if (flow.is_deferred) {
+    flow.retry.Start(flow.receiver, GetOverdueTime(flow) - context_.now, Urgency::kUrgent);
+  } else if (const Duration delay = egress_.GetSpreadingDelay(flow); delay > kMinSpreadingDelay) {
     flow.retry.Start(flow.receiver, delay, Urgency::kUrgent);
   } else {
     egress_.Enqueue(flow);
@@ -227,12 +232,16 @@ void Sender::Acknowledge(OutboundFlow& flow) {
   SchedulePoll(flow);
 }
 
+Time Sender::GetOverdueTime(const OutboundFlow& flow) const {
+  return flow.coflow.deadline + kLazyDelay +
+         context_.GetSharingDelay(flow.coflow.spec, flow.receiver) +
+         4 * context_.GetRetransmissionTimeout();
+}
+
 void Sender::SchedulePoll(OutboundFlow& flow) {
   Duration delay = std::clamp(flow.poll_interval, kFirstPollInterval,
                               std::max(kFirstPollInterval, context_.options.retry_period / 4));
-  const Time overdue_time = flow.coflow.deadline + kLazyDelay +
-                            context_.GetSharingDelay(flow.coflow.spec, flow.receiver) +
-                            4 * context_.GetRetransmissionTimeout();
+  const Time overdue_time = GetOverdueTime(flow);
   if (!flow.is_confirmed && overdue_time > context_.now) {
     delay = std::min(delay, overdue_time - context_.now);
   }
@@ -242,7 +251,11 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
 }
 
 void Sender::Reoffer(OutboundFlow& flow) {
-  if (flow.is_offered) flow.retry.Start(flow.receiver, context_.AddJitter(4ms), Urgency::kUrgent);
+  if (flow.is_offered) {
+    flow.retry.Start(flow.receiver, context_.AddJitter(4ms), Urgency::kUrgent);
+  } else if (std::exchange(flow.is_deferred, false) && !flow.queue_key) {
+    flow.retry.Start(flow.receiver, egress_.GetSpreadingDelay(flow), Urgency::kUrgent);
+  }
 }
 
 void Sender::HandleFlowTimeout(OutboundFlow& flow) {
@@ -353,8 +366,29 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
   if (flow->is_offered) Acknowledge(*flow);
 }
 
+void Sender::HandlePull(HostId peer, const PullFrame& frame) {
+  OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
+  if (flow == nullptr) {
+    if (context_.now > early_pull_time_ + kBulkTimeout ||
+        early_pulls_[0].size() >= context_.options.max_coflow_count) {
+      early_pulls_[1] = std::exchange(early_pulls_[0], {});
+      early_pull_time_ = context_.now;
+    }
+    early_pulls_[0].insert(ComputeFingerprint(frame.flow_id, frame.key));
+    return;
+  }
+  if (!MergeOutcome(flow->coflow, frame.outcome, context_.now + frame.time_left) ||
+      flow->is_offered)
+    return;
+  flow->is_pulled = flow->size <= kMaxPulledFlowBytes;
+  flow->granted_lane = frame.lane;
+  flow->retry.Stop();
+  egress_.Enqueue(*flow);
+}
+
 void Sender::HandleSolicit(HostId peer, const SolicitFrame& frame) {
   OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
+  if (flow != nullptr && flow->is_deferred) Reoffer(*flow);
   if (flow == nullptr || !flow->is_offered || flow->is_acknowledged) return;
   if (std::exchange(flow->was_solicited, true)) peers_.CheckPathMtu(peer);
   egress_.RepeatOffer(*flow);

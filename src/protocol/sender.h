@@ -4,6 +4,8 @@
 // Receipt once.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "protocol/egress.h"
 
 namespace coflow {
@@ -18,6 +20,7 @@ class Sender {
   void HandleBackup(RequestHandle handle, SendRequest request);
   void HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
+  void HandlePull(HostId peer, const PullFrame& frame);
   void HandleSolicit(HostId peer, const SolicitFrame& frame);
   void HandleDemote(HostId peer, const DemoteFrame& frame);
   void HandleDisconnect(ClientId client);
@@ -46,6 +49,8 @@ class Sender {
   // Returns false if the coflow has failed and is freed.
   bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
   void Acknowledge(OutboundFlow& flow);
+  // The time by which the outcome should have arrived.
+  [[nodiscard]] Time GetOverdueTime(const OutboundFlow& flow) const;
   void SchedulePoll(OutboundFlow& flow);
   void Reoffer(OutboundFlow& flow);
   void HandleFlowTimeout(OutboundFlow& flow);
@@ -60,6 +65,10 @@ class Sender {
   Egress egress_;
   std::unordered_map<CoflowKey, OutboundCoflow> coflows_;
   size_t flow_count_ = 0;
+  // Fingerprints of flows that were pulled before their Send. The newer set replaces the older once
+  // it is as old as the longest timeout that uses pulls.
+  std::array<absl::flat_hash_set<uint64_t>, 2> early_pulls_;
+  Time early_pull_time_;
 };
 
 }  // namespace coflow

@@ -15,8 +15,6 @@ using std::chrono::duration_cast;
 // of its timeout to all at kScheduleEnd.
 constexpr double kScheduleStart = 0.2;
 constexpr double kScheduleEnd = 0.9;
-// The rest of a port is left for the first datagrams and control traffic of later coflows.
-constexpr double kPlannedShare = 0.96;
 // A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
 constexpr double kAdmissionSlack = 1.25;
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
@@ -36,7 +34,7 @@ class DeadlinePolicy final : public Policy {
     PortPlan plan;
     SelectJobs(jobs, now, /*is_bulk=*/true, options_.bulk_share, plan);
     ProtectBulk(jobs, now, plan);
-    SelectJobs(jobs, now, /*is_bulk=*/false, (1 - plan.protected_share) * kPlannedShare, plan);
+    SelectJobs(jobs, now, /*is_bulk=*/false, 1 - plan.protected_share, plan);
     return plan;
   }
 

@@ -27,6 +27,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       COFLOW_SETTING(transport, spread_timeout_share),
       COFLOW_SETTING(transport, window_buffer_share),
       COFLOW_SETTING(transport, overcommit_flow_count),
+      COFLOW_SETTING(transport, sampled_flow_count),
       COFLOW_SETTING(policy, admission_remaining_share),
       COFLOW_SETTING(policy, bulk_share),
       COFLOW_SETTING(cluster.node, socket_buffer_bytes),

@@ -1,0 +1,243 @@
+#include "protocol/ingress.h"
+
+namespace coflow {
+namespace {
+
+// The pacer's standing queue delays a more urgent coflow, so it is as short as the wake-ups allow,
+// but long enough for grants of several datagrams.
+constexpr uint64_t kMinQueueDatagrams = 12;
+constexpr Duration kMaxQueueTime = 4ms;
+constexpr size_t kMaxResendRanges = 32;
+// Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
+constexpr Duration kForegroundMemory = 100ms;
+
+}  // namespace
+
+Ingress::Limits Ingress::ComputeLimits() const {
+  const NodeOptions& options = context_.options;
+  constexpr uint64_t kReferenceBytes = 1 << 20;
+  const auto get_bytes = [rate = kReferenceBytes /
+                                 static_cast<double>(GetPortTime(kReferenceBytes).count())](
+                             Duration time) { return static_cast<uint64_t>(time.count() * rate); };
+  const uint64_t minimum = 2 * (options.mtu + kFramingBytes);
+  const uint64_t buffer_size = std::min(options.port_buffer_bytes, options.socket_buffer_bytes);
+  const uint64_t excess_size =
+      std::max(minimum, static_cast<uint64_t>(buffer_size * options.transport.window_buffer_share));
+  // Everything granted can end up in the socket while the daemon is descheduled.
+  const uint64_t socket_size = std::max(minimum, options.socket_buffer_bytes * 3 / 4);
+  const uint64_t wake_up_size = get_bytes(std::min(context_.GetWakeUpAllowance(), kMaxQueueTime));
+  const bool is_shared = context_.now < foreground_time_ + kForegroundMemory;
+  const std::vector<PlannedCoflow*>& coflows = planner_.GetCoflows();
+  if (coflows.size() == 1) {
+    // One sender cannot outrun this port, so only the socket bounds its window.
+    const auto& coflow = static_cast<const InboundCoflow&>(*coflows.front());
+    if (coflow.list.size() == 1 && !coflow.flows.empty() &&
+        !(is_shared && IsBackground(coflow.lane)) &&
+        context_.GetLinkMbps(coflow.flows.begin()->second->sender) <=
+            context_.GetLinkMbps(options.host)) {
+      const uint64_t size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
+      const uint64_t window_size =
+          std::min(socket_size, size + get_bytes(context_.rtt.GetUpperBound()));
+      return {size, window_size, window_size, window_size};
+    }
+  }
+  const uint64_t path_size = get_bytes(context_.rtt.GetBase());
+  const uint64_t window_size = std::min(path_size + excess_size, socket_size);
+  const uint64_t queue_size =
+      std::min(std::max<uint64_t>(wake_up_size, kMinQueueDatagrams * options.mtu), excess_size);
+  return {.queue_size = queue_size,
+          .flow_size = std::min(path_size + queue_size, window_size),
+          .window_size = window_size,
+          .background_window_size =
+              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size};
+}
+
+InboundFlow* Ingress::GetNextFlow(InboundCoflow& coflow, const Limits& limits) {
+  auto& queue = coflow.grant_queue;
+  for (size_t skipped_count = 0; skipped_count < queue.size();) {
+    InboundFlow* flow = queue.front();
+    if (!flow->is_offered || flow->is_stalled ||
+        (flow->granted_size == flow->size && !flow->needs_resend)) {
+      flow->is_queued = false;
+      queue.pop_front();
+    } else if (flow->size > kMaxLoggedFlowBytes && !limits.can_write_blobs) {
+      return nullptr;
+    } else if (!limits.can_buffer && flow->granted_size == 0) {
+      queue.pop_front();
+      queue.push_back(flow);
+      ++skipped_count;
+    } else {
+      return flow;
+    }
+  }
+  return nullptr;
+}
+
+void Ingress::Poll(bool can_buffer, bool can_write_blobs) {
+  // These bytes have already passed the port; they delayed the granted bytes queued there.
+  if (unscheduled_wire_bytes_ != 0 && GetChargedSize() > 0) {
+    const Duration delay = GetPortTime(std::abs(unscheduled_wire_bytes_));
+    port_idle_time_ =
+        std::clamp(port_idle_time_ + (unscheduled_wire_bytes_ > 0 ? delay : -delay), context_.now,
+                   context_.now + GetPortTime(context_.options.port_buffer_bytes));
+  }
+  unscheduled_wire_bytes_ = 0;
+  planner_.PlanIfDue();
+  pacer_timer_.Stop();
+  if (planner_.GetCoflows().empty()) return;
+  Limits limits = ComputeLimits();
+  limits.can_buffer = can_buffer;
+  limits.can_write_blobs = can_write_blobs;
+  if (context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
+    ServeByCoflow(limits);
+  } else {
+    ServeByFlow(limits);
+  }
+}
+
+bool Ingress::ServeByCoflow(const Limits& limits) {
+  for (const Lane lane :
+       {Lane::kProtected, Lane::kDeadline, Lane::kDemoted, Lane::kBulk, Lane::kScavenger}) {
+    for (PlannedCoflow* coflow : planner_.GetCoflows()) {
+      // Beyond its share, protected bulk is ordinary bulk.
+      const bool is_in_lane =
+          coflow->lane == lane || (coflow->lane == Lane::kProtected && lane == Lane::kBulk);
+      if (is_in_lane && !ServeCoflow(static_cast<InboundCoflow&>(*coflow), lane, limits))
+        return false;
+    }
+  }
+  return true;
+}
+
+bool Ingress::ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits) {
+  while (InboundFlow* flow = GetNextFlow(coflow, limits)) {
+    if (lane == Lane::kProtected && !planner_.CheckProtectedShare()) return true;
+    if (!Grant(*flow, lane, limits)) return false;
+  }
+  return PullFlows(coflow, lane, limits);
+}
+
+bool Ingress::ServeByFlow(const Limits& limits) {
+  const bool is_shortest_first = context_.policy.GetFlowOrder() == FlowOrder::kShortestFirst;
+  const auto get_key = [&](const InboundFlow* flow) {
+    return std::pair(flow->coflow.lane, is_shortest_first
+                                            ? static_cast<int64_t>(flow->remaining_wire_bytes)
+                                            : flow->data_time.time_since_epoch().count());
+  };
+  while (true) {
+    InboundFlow* best = nullptr;
+    for (PlannedCoflow* planned : planner_.GetCoflows()) {
+      auto& coflow = static_cast<InboundCoflow&>(*planned);
+      if (coflow.lane == Lane::kBlocked || coflow.grant_queue.empty()) continue;
+      if (is_shortest_first) {
+        std::iter_swap(coflow.grant_queue.begin(),
+                       std::ranges::min_element(coflow.grant_queue, {}, get_key));
+      }
+      InboundFlow* flow = GetNextFlow(coflow, limits);
+      if (flow != nullptr && (best == nullptr || get_key(flow) < get_key(best))) best = flow;
+    }
+    if (best == nullptr) return true;
+    if (!Grant(*best, best->coflow.lane, limits)) return false;
+  }
+}
+
+void Ingress::Uncharge(WindowCharge& charge, uint64_t size) {
+  charge.size -= size;
+  (charge.is_background ? background_size_ : foreground_size_) -= size;
+}
+
+bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Limits& limits) {
+  const bool is_background = IsBackground(lane);
+  const uint64_t used_size =
+      foreground_size_ +
+      (is_background ? background_size_ : std::min(background_size_, limits.window_size / 3));
+  if (used_size > 0 &&
+      used_size + size > (is_background ? limits.background_window_size : limits.window_size)) {
+    return false;
+  }
+  const Duration work = GetPortTime(GetWireBytes(context_.GetMaxPlaintextSize(), size));
+  const Time grant_time =
+      port_idle_time_ + work -
+      GetPortTime(is_background ? limits.queue_size * 3 / 4 : limits.queue_size);
+  if (grant_time > context_.now && port_idle_time_ > context_.now) {
+    // Waking for a quarter of the queue at a time lets grants share wake-ups.
+    pacer_timer_.Set(std::max(std::min(grant_time, port_idle_time_),
+                              port_idle_time_ - GetPortTime(limits.queue_size * 3 / 4)));
+    return false;
+  }
+  port_idle_time_ = std::max(port_idle_time_, context_.now) + work;
+  if (lane == Lane::kProtected) planner_.ChargeProtectedShare(work);
+  if (!is_background) foreground_time_ = context_.now;
+  const uint64_t charged_size = charge.size + size;
+  Uncharge(charge, charge.size);
+  charge = {charged_size, is_background};
+  (is_background ? background_size_ : foreground_size_) += charged_size;
+  return true;
+}
+
+bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
+  InboundCoflow& coflow = flow.coflow;
+  const bool is_background = IsBackground(lane);
+  const uint64_t capacity = GetDataCapacity(context_.GetMaxPlaintextSize(), flow.id, flow.size);
+  const uint64_t window_size = is_background ? limits.background_window_size : limits.window_size;
+  const uint32_t sharing_count =
+      std::clamp(coflow.unreceived_count, 1U,
+                 IsBulk(coflow.view->spec) ? 2U : context_.options.transport.overcommit_flow_count);
+  const uint64_t flow_limit =
+      std::max(2 * capacity, std::min(window_size / sharing_count, limits.flow_size));
+  const uint64_t quantum =
+      context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin
+          ? capacity
+          : std::max(capacity, std::min({flow_limit, limits.queue_size / 2, window_size / 2}) /
+                                   capacity * capacity);
+  const uint64_t outstanding_size = flow.GetOutstandingSize();
+  uint64_t size =
+      std::min(flow.needs_resend ? outstanding_size : flow.size - flow.granted_size, quantum);
+  if (!flow.needs_resend && size + outstanding_size > flow_limit) {
+    size = std::min(size, std::max(capacity, (flow_limit - std::min(flow_limit, outstanding_size)) /
+                                                 capacity * capacity));
+  }
+
+  const bool is_pacer_empty = port_idle_time_ <= context_.now + context_.rtt.GetBase() / 4;
+  if (!TryCharge(flow.charge, size, lane, limits)) return false;
+
+  coflow.grant_queue.pop_front();
+  flow.is_queued = false;
+  if (outstanding_size == 0 || flow.needs_resend) {
+    flow.data_time = flow.advance_time = context_.now;
+  }
+  // Only a grant that meets an empty pacer measures the path.
+  if (is_pacer_empty && !flow.sample && !flow.needs_resend &&
+      flow.sender != context_.options.host) {
+    flow.sample = {flow.granted_size, context_.now};
+  }
+  if (std::exchange(flow.needs_resend, false)) {
+    Range gap;
+    for (size_t count = 0; count < kMaxResendRanges && size > 0; ++count) {
+      gap = flow.reassembly.GetRanges().FindGap(gap.end, flow.granted_size);
+      gap.end = std::min(gap.end, gap.begin + size);
+      size -= gap.end - gap.begin;
+      PostGrant(flow, gap, lane);
+    }
+    flow.is_probed = true;
+  } else {
+    PostGrant(flow, {flow.granted_size, flow.granted_size + size}, lane);
+    flow.granted_size += size;
+  }
+  flow.refill_size = flow_limit - std::min(quantum, flow_limit / 2);
+  if (!flow.retry.IsRunning())
+    flow.retry.Start(flow.sender, GetStallTimeout(flow.charge), Urgency::kUrgent);
+  Enqueue(flow);
+  return true;
+}
+
+void Ingress::PostGrant(InboundFlow& flow, Range range, Lane lane) {
+  if (range.begin == range.end) return;
+  const InboundCoflow& coflow = flow.coflow;
+  ++context_.metrics.grants_sent;
+  flow.needs_receipt = false;
+  transmitter_.Post(flow.sender, GrantFrame{coflow.key, flow.id, range, lane, coflow.outcome,
+                                            coflow.view->deadline - context_.now});
+}
+
+}  // namespace coflow
