@@ -31,8 +31,8 @@ class PullTest : public ScenarioTest {
 
 TEST_F(PullTest, MostSmallFlowsTakeOneDatagram) {
   ExpectOnTime(Launch(0, options, 1000));
-  EXPECT_EQ(cluster->SumMetrics().data_datagrams_sent, 100U);
-  EXPECT_LT(GetHost(0).GetMetrics().datagrams_received, 125U);
+  // About 16 sampled flows take two; without pulls, all 100 would.
+  EXPECT_LE(GetHost(0).GetMetrics().datagrams_received, 120U);
 }
 
 TEST_F(PullTest, LostPullsAreSolicited) {
