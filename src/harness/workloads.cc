@@ -17,9 +17,11 @@ struct Profile {
   // Sets the arrival rate: the offered load of the busiest port, as a share of the link rate.
   double busiest_port_load = 1.3;
   double coflows_per_host_s = 0;                   // If positive, sets the arrival rate instead.
+  double coflows_per_s = 0;                        // The same, whatever the number of hosts.
   uint32_t hub_count = 8;                          // At most half of the hosts. Zero: every host.
   double hub_skew = 0.5;                           // The exponent of the hubs' Zipf distribution.
   std::pair<double, double> leaf_count{100, 400};  // Scaled down in a smaller cluster.
+  bool repeats_leaves = false;  // A smaller cluster keeps leaf_count: a host has several flows.
   std::pair<double, double> total_bytes{50e3, 5e6};
   bool scales_with_link = true;  // total_bytes is for 100 Mbps, and grows up to tenfold.
   double shuffle_share = 0;
@@ -83,6 +85,11 @@ const std::vector<Profile>& GetProfiles() {
        .scales_with_link = false,
        .shuffle_share = 0.05,
        .fan_out_share = 0.05},
+      {.description = {"aggregator", "700 queries a second to host 0, in a cluster of any size"},
+       .coflows_per_s = 704,
+       .hub_count = 1,
+       .repeats_leaves = true,
+       .scales_with_link = false},
   };
   return profiles;
 }
@@ -106,6 +113,7 @@ class Generator {
 
   // Measures a sample of coflows. Returns coflows per second.
   double CalibrateRate() {
+    if (profile_.coflows_per_s > 0) return profile_.coflows_per_s;
     if (profile_.coflows_per_host_s > 0) return profile_.coflows_per_host_s * options_.host_count;
     constexpr int kSampleCount = 2000;
     std::vector<double> totals(port_bytes_.size());
@@ -150,6 +158,7 @@ class Generator {
   }
 
   [[nodiscard]] std::pair<double, double> GetLeafRange() const {
+    if (profile_.repeats_leaves) return profile_.leaf_count;
     const double scale = std::min(1.0, (options_.host_count - 1) / profile_.leaf_count.second);
     return {std::max(1.0, profile_.leaf_count.first * scale), profile_.leaf_count.second * scale};
   }
@@ -176,6 +185,9 @@ class Generator {
     for (size_t index = 0; index < hosts_.size() && leaves.size() < count; ++index) {
       std::swap(hosts_[index], hosts_[index + sampler_.DrawIndex(hosts_.size() - index)]);
       if (std::ranges::count(hubs, hosts_[index]) == 0) leaves.push_back(hosts_[index]);
+    }
+    for (size_t index = 0; profile_.repeats_leaves && leaves.size() < count; ++index) {
+      leaves.push_back(leaves[index]);
     }
     return leaves;
   }

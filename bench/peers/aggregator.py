@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Sends the `aggregator` workload to one daemon that is pinned to a few cores.
+
+The senders and the replay run on the other cores. Prints one JSON object for each run.
+"""
+
+import argparse
+import os
+from pathlib import Path
+
+from runner import Result, create_parser, print_result, run_daemons, run_program
+
+DAEMON_BASE_PORT = 21000
+REPORTED_KEYS = (
+    "offered",
+    "on_time",
+    "violations",
+    "control_datagrams_per_flow",
+    "drop_share",
+    "cpu_us_per_flow",
+)
+
+
+def list_threads(process_id: int) -> list[Path]:
+    return list(Path(f"/proc/{process_id}/task").iterdir())
+
+
+def read_cpu_seconds(stat_path: Path) -> float:
+    fields = stat_path.read_text().rpartition(")")[2].split()
+    user_ticks, system_ticks = int(fields[11]), int(fields[12])
+    return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def run_once(args: argparse.Namespace, receiver_cpus: list[int]) -> Result:
+    addresses = [f"{args.address}:{DAEMON_BASE_PORT + host}" for host in range(args.senders + 1)]
+    settings = {"link_mbps": args.link_mbps}
+    with run_daemons(args.bin, args.directory, addresses, settings) as daemons:
+        receiver_id = daemons.process_ids[0]
+        for thread in list_threads(receiver_id):
+            os.sched_setaffinity(int(thread.name), receiver_cpus)
+        result = run_program(
+            args.bin / "coflow",
+            "bench",
+            "--workload=aggregator",
+            f"--cluster={daemons.cluster_file}",
+            "--attach",
+            f"--load={args.load}",
+            f"--duration-s={args.duration_s}",
+            f"--seed={args.seed}",
+            "--json",
+        )
+        process = Path(f"/proc/{receiver_id}")
+        return {
+            **{key: result[key] for key in REPORTED_KEYS},
+            "receiver_cores": read_cpu_seconds(process / "stat") / args.duration_s,
+            "event_loop_cores": read_cpu_seconds(process / f"task/{receiver_id}/stat")
+            / args.duration_s,
+            **({"bench": result} if args.verbose else {}),
+        }
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--address", default="127.77.0.1", help="a loopback address to bind")
+    parser.add_argument("--link-mbps", type=float, default=10_000, help="coflowd's pacing rate")
+    parser.add_argument("--senders", type=int, default=48, help="sender daemons")
+    parser.add_argument("--cores", type=int, default=4, help="of the receiver")
+    parser.add_argument("--load", type=float, default=1, help="multiplies the arrival rate")
+    parser.add_argument("--duration-s", type=float, default=10, help="of each run")
+    parser.add_argument("--seed", type=int, default=1, help="of the workload")
+    parser.add_argument("--verbose", action="store_true", help="also print the whole result")
+    args = parser.parse_args()
+    cpus = sorted(os.sched_getaffinity(0))
+    if not 0 < args.cores < len(cpus):
+        parser.error(f"--cores must be 1 to {len(cpus) - 1}, got {args.cores}")
+    os.sched_setaffinity(0, cpus[: -args.cores])
+    for _ in range(args.repeats):
+        print_result(run_once(args, cpus[-args.cores :]))
+
+
+if __name__ == "__main__":
+    main()
