@@ -52,6 +52,21 @@ They are why the replay now prints `mean_lag_ms`.
 
 ## Beside coflow
 
-On smoke (16 hosts, `tbf`, busy machine), TCP had 92 of 93 coflows on time and coflow 93. A run of
-4 s of fanin with every core saturated by other work gave 1% and 0%, with both replays 76 ms or
-more behind: it shows only that the comparison needs an idle machine.
+First figures: one run each, on a shared machine, and not alternated. fanin is cut to its first 4 s
+(seed 1, 472 coflows, 512 hosts), on which the fluid model gives 75.2% for ideal TCP and 95.3% for
+coflow's policy.
+
+| Run | TCP on time, % | coflow on time, % | Ratio of misses |
+|---|---|---|---|
+| fanin, `tbf` | 51.9 | 85.6 | 0.30 |
+| fanin, `htb` | - | 85.4 | - |
+| smoke at load 12, 2 s, 16 hosts, `htb` | 64.6 | 97.5 | 0.07 |
+
+On fanin, the switch dropped 29% of TCP's packets and 0.01% of coflow's. Priority queues gained
+nothing.
+
+Two earlier fanin runs failed. With every core saturated by other work, TCP had 1% on time and
+coflow 0%, with both replays 76 ms or more behind. In the next, coflow had 48%, with 17.9 control
+datagrams per flow and 21% dropped at the switch. The CPUs were saturated for part of that run, and
+the script then waited only a fixed 6 s for 512 daemons to greet each other; which of the two
+started the overload is not known. The script now waits until the daemons are idle.

@@ -20,6 +20,7 @@ Result = dict[str, Any]
 DAEMON_START_TIMEOUT_S = 120
 DAEMON_STOP_TIMEOUT_S = 30
 RUN_TIMEOUT_S = 1800
+IDLE_TICKS_PER_SECOND = 20
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
@@ -134,6 +135,22 @@ def wait_for_daemon(process: subprocess.Popen[bytes], socket_path: Path, log_pat
     raise SystemExit(f"coflowd is not listening on {socket_path}:\n{log_path.read_text()}")
 
 
+def count_cpu_ticks(process_ids: Sequence[int]) -> int:
+    """Sums utime and stime, which are fields 14 and 15 of /proc/PID/stat."""
+    stats = (Path(f"/proc/{process_id}/stat").read_text() for process_id in process_ids)
+    return sum(int(ticks) for stat in stats for ticks in stat.rpartition(")")[2].split()[11:13])
+
+
+def wait_until_idle(process_ids: Sequence[int]) -> None:
+    """Waits for the daemons to finish greeting each other."""
+    for _ in range(DAEMON_START_TIMEOUT_S):
+        ticks_before = count_cpu_ticks(process_ids)
+        time.sleep(1)
+        if count_cpu_ticks(process_ids) - ticks_before <= IDLE_TICKS_PER_SECOND:
+            return
+    raise SystemExit(f"the daemons are still busy after {DAEMON_START_TIMEOUT_S} s")
+
+
 @contextmanager
 def run_daemons(
     bin_directory: Path,
@@ -181,7 +198,7 @@ def run_daemons(
                     )
             for host in hosts:
                 wait_for_daemon(processes[host], socket_paths[host], directory / f"{host}.log")
-            time.sleep(1 + len(addresses) / 100)  # Every daemon greets every other.
+            wait_until_idle([process.pid for process in processes])
             yield Daemons(cluster_file, socket_paths, [process.pid for process in processes])
         finally:
             for process in processes:
