@@ -157,7 +157,7 @@ def main() -> None:
     )
     parser.add_argument("--mtu", type=int, default=1500, help="coflowd's MTU")
     peers = parser.add_subparsers(dest="peer", required=True)
-    for name, senders, flow_bytes, rate, duration_s in (
+    for name, senders, flow_sizes, rate, duration_s in (
         ("grpc", 32, [1000, 20_000], 150, 5),
         ("udp", 300, [1000], 20, 15),
     ):
@@ -167,7 +167,7 @@ def main() -> None:
             formatter_class=argparse.ArgumentDefaultsHelpFormatter,
         )
         peer.add_argument("--senders", type=int, default=senders, help="sender processes")
-        peer.add_argument("--flow-bytes", type=int, nargs="+", default=flow_bytes, help="sizes")
+        peer.add_argument("--flow-bytes", type=int, nargs="+", default=flow_sizes, help="sizes")
         peer.add_argument("--rate", type=float, default=rate, help="coflows per second")
         peer.add_argument("--duration-s", type=float, default=duration_s, help="of each run")
         if name == "grpc":
