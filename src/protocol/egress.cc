@@ -236,9 +236,10 @@ void Egress::Poll() {
   }
 }
 
-bool Egress::RepeatOffer(OutboundFlow& flow) {
+bool Egress::RepeatOffer(OutboundFlow& flow, bool with_payload) {
   ++context_.metrics.offers_retransmitted;
-  return SendOffer(flow, flow.is_acknowledged ? 0 : GetUnscheduledSize(flow), /*is_repeated=*/true);
+  return SendOffer(flow, with_payload && !flow.is_acknowledged ? GetUnscheduledSize(flow) : 0,
+                   /*is_repeated=*/true);
 }
 
 bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_repeated) {

@@ -26,7 +26,7 @@ class Egress final : private PortPlanner::Delegate {
   // Queues the first Offer, or the pending bytes.
   void Enqueue(OutboundFlow& flow);
   // Sends the Offer again now. Returns false if the flow has failed.
-  bool RepeatOffer(OutboundFlow& flow);
+  bool RepeatOffer(OutboundFlow& flow, bool with_payload);
   void RecordStamp(OutboundCoflow& coflow);
   void SetOfferCallback(OfferCallback callback) { on_first_offer_ = std::move(callback); }
   void NoteChange() { planner_.NoteChange(); }

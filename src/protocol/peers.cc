@@ -6,6 +6,10 @@ namespace coflow {
 namespace {
 
 constexpr int kAttemptsBeforeProbing = 2;
+constexpr Duration kMinBackgroundTimeout = 40ms;
+// Resumed retries are spaced, or a peer that was silent from overload would be overloaded again.
+constexpr Duration kUrgentResumptionSpan = 20ms;
+constexpr Duration kBackgroundResumptionSpan = 400ms;
 constexpr Duration kChallengeInterval = 5ms;
 // Greetings stop after these rounds: a peer that starts later greets this host, and a sender that
 // missed them all finds the new incarnation when it next asks about its flow.
@@ -57,7 +61,9 @@ void Retry::HandleTimeout() {
     peers_.Suspend(*this);
     return;
   }
-  const Duration timeout = context.GetRetransmissionTimeout();
+  const Duration timeout =
+      std::max(context.GetRetransmissionTimeout(),
+               urgency_ == Urgency::kUrgent ? Duration::zero() : kMinBackgroundTimeout);
   const Duration backoff = timeout * (2 << std::min<int>(attempt_count_, 10));
   attempt_count_ = std::min(attempt_count_ + 1, 100);
   last_attempt_time_ = context.now;
@@ -180,10 +186,13 @@ void Peers::Unsuspend(Retry& retry) {
 void Peers::ResumeRetries(HostId peer) {
   const auto found = probes_.find(peer);
   if (found == probes_.end()) return;
+  int64_t index = 0;
   for (Retry* retry : found->second.suspended) {
     retry->suspended_index_ = -1;
     retry->last_attempt_time_ = context_.now;
-    retry->timer_.Set(context_.now);
+    const Duration span =
+        retry->urgency_ == Urgency::kUrgent ? kUrgentResumptionSpan : kBackgroundResumptionSpan;
+    retry->timer_.Set(context_.now + span * index++ / found->second.suspended.size());
   }
   probes_.erase(found);
 }

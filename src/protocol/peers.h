@@ -29,6 +29,8 @@ class Retry {
 
   void Start(HostId peer, Duration delay, Urgency urgency);
   void Stop();
+  // For use in the callback; applies from the next call on.
+  void SetUrgency(Urgency urgency) { urgency_ = urgency; }
   [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || suspended_index_ >= 0; }
   // The calls since Start.
   [[nodiscard]] int GetAttemptCount() const { return attempt_count_; }

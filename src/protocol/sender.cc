@@ -6,6 +6,8 @@ namespace coflow {
 namespace {
 
 constexpr Duration kFirstPollInterval = 1s;
+// Spreads the polls of all the senders of a coflow whose outcome is overdue.
+constexpr Duration kPollJitter = 40ms;
 // A timer costs a wake-up, which takes about this long.
 constexpr Duration kMinSpreadingDelay = 30us;
 // Above the memory quota a copy is spilled at its first poll, which most never reach. Above these
@@ -127,7 +129,9 @@ void Sender::HandleSend(RequestHandle handle, SendRequest request) {
   flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
                      !early_pulls_[1].contains(fingerprint);
   if (flow.is_deferred) {
-    flow.retry.Start(flow.receiver, GetOverdueTime(flow) - context_.now, Urgency::kUrgent);
+    flow.retry.Start(flow.receiver,
+                     GetOverdueTime(flow) - context_.now + context_.AddJitter(kPollJitter),
+                     Urgency::kBackground);
   } else if (const Duration delay = egress_.GetSpreadingDelay(flow); delay > kMinSpreadingDelay) {
     flow.retry.Start(flow.receiver, delay, Urgency::kUrgent);
   } else {
@@ -243,7 +247,7 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
                               std::max(kFirstPollInterval, context_.options.retry_period / 4));
   const Time overdue_time = GetOverdueTime(flow);
   if (!flow.is_confirmed && overdue_time > context_.now) {
-    delay = std::min(delay, overdue_time - context_.now);
+    delay = std::min(delay, overdue_time - context_.now + context_.AddJitter(kPollJitter));
   }
   // A flow that waits for grants must find a restarted receiver soon after a partition heals.
   const bool is_live = !flow.is_finished && overdue_time > context_.now;
@@ -259,7 +263,9 @@ void Sender::Reoffer(OutboundFlow& flow) {
 }
 
 void Sender::HandleFlowTimeout(OutboundFlow& flow) {
-  if (!flow.is_offered) {
+  if (!flow.is_offered && context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late) {
+    flow.is_offered = true;
+  } else if (!flow.is_offered) {
     flow.retry.Stop();
     egress_.Enqueue(flow);
     return;
@@ -273,10 +279,15 @@ void Sender::HandleFlowTimeout(OutboundFlow& flow) {
       Spill(flow);
     }
   }
-  if (!flow.is_acknowledged && flow.retry.GetAttemptCount() >= 2) {
+  // Past the deadline an Offer only asks for the outcome. Repeated urgently and with its payload,
+  // it would keep an overloaded receiver overloaded.
+  const bool is_late = context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late;
+  if (is_late && !flow.coflow.outcome.is_orphaned) egress_.FinishFlow(flow);
+  if (is_late && flow.is_finished) flow.retry.SetUrgency(Urgency::kBackground);
+  if (!flow.is_acknowledged && !is_late && flow.retry.GetAttemptCount() >= 2) {
     peers_.CheckPathMtu(flow.receiver);
   }
-  egress_.RepeatOffer(flow);
+  egress_.RepeatOffer(flow, /*with_payload=*/!is_late);
 }
 
 void Sender::HandleExpiry(OutboundCoflow& coflow) {
@@ -391,7 +402,7 @@ void Sender::HandleSolicit(HostId peer, const SolicitFrame& frame) {
   if (flow != nullptr && flow->is_deferred) Reoffer(*flow);
   if (flow == nullptr || !flow->is_offered || flow->is_acknowledged) return;
   if (std::exchange(flow->was_solicited, true)) peers_.CheckPathMtu(peer);
-  egress_.RepeatOffer(*flow);
+  egress_.RepeatOffer(*flow, /*with_payload=*/true);
 }
 
 void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {
