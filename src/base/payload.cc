@@ -20,7 +20,7 @@ std::shared_ptr<MemoryPayload> MemoryPayload::Allocate(size_t size) {
 
 std::shared_ptr<MemoryPayload> MemoryPayload::Copy(Bytes bytes) {
   auto payload = Allocate(bytes.size());
-  std::ranges::copy(bytes, payload->bytes_.get());
+  CopyBytes(bytes, payload->bytes_.get());
   return payload;
 }
 

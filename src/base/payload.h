@@ -1,6 +1,7 @@
 // The bytes of a flow, wherever they are stored.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -11,6 +12,12 @@ namespace coflow {
 
 using Bytes = std::span<const std::byte>;
 using MutableBytes = std::span<std::byte>;
+
+// Returns the end of the copy. GCC 12 compiles std::ranges::copy of a span to a loop over single
+// bytes, but this to memmove.
+inline std::byte* CopyBytes(Bytes source, std::byte* destination) {
+  return std::copy_n(source.data(), source.size(), destination);
+}
 
 // The end-to-end checksum of a flow: XXH3, 64 bits, seed 0.
 uint64_t ComputeChecksum(Bytes bytes);
@@ -29,6 +36,8 @@ class Payload {
   virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
   // All the bytes, if they stay addressable while the payload lives; otherwise empty.
   [[nodiscard]] virtual Bytes GetResidentBytes() const { return {}; }
+  // A resident payload with the same bytes, if a cache has one now; otherwise null.
+  [[nodiscard]] virtual std::shared_ptr<const Payload> FindCachedCopy() const { return nullptr; }
   // The file that holds the bytes contiguously, if there is one.
   [[nodiscard]] virtual std::optional<FileRegion> GetFileRegion() const { return std::nullopt; }
   // False if holding the payload pins memory (heap or shared), so that a sender must spill it.

@@ -35,7 +35,7 @@ void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t pa
   std::vector<std::byte> plaintext = Encode(Prober::kTag, message);
   packet_bytes = std::min<size_t>(packet_bytes, message.settings.mtu);
   plaintext.resize(std::max(plaintext.size() + kOverheadBytes, packet_bytes) - kOverheadBytes);
-  std::ranges::copy(plaintext, link.ReserveDatagram().begin());
+  CopyBytes(plaintext, link.ReserveDatagram().data());
   link.CommitDatagram({.peer = peer, .queue = message.queue}, plaintext.size());
 }
 

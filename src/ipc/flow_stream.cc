@@ -146,7 +146,7 @@ Result<> FlowAssembler::HandleChunks(Frame& frame) {
     }
     decoder.Require(flow.id == partial_flow_.id && chunk.size() <= unfilled_bytes_.size());
     if (!decoder.IsValid()) break;
-    std::ranges::copy(chunk, unfilled_bytes_.begin());
+    CopyBytes(chunk, unfilled_bytes_.data());
     unfilled_bytes_ = unfilled_bytes_.subspan(chunk.size());
     if (unfilled_bytes_.empty()) flows_.push_back(std::exchange(partial_flow_, {}));
   }

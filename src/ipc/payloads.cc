@@ -34,7 +34,7 @@ class BorrowedPayload final : public Payload {
     if (offset > bytes_.size() || destination.size() > bytes_.size() - offset) {
       return MakeTruncationError(offset + destination.size(), bytes_.size());
     }
-    std::ranges::copy(bytes_.subspan(offset, destination.size()), destination.begin());
+    CopyBytes(bytes_.subspan(offset, destination.size()), destination.data());
     return {};
   }
 

@@ -118,7 +118,7 @@ void UdpLink::CommitDatagram(const DatagramHeader& header, size_t size) {
 }
 
 void UdpLink::SendCopy(const Route& route, Bytes plaintext, std::optional<uint32_t> corrupted_bit) {
-  std::ranges::copy(plaintext, ReserveDatagram().begin());
+  CopyBytes(plaintext, ReserveDatagram().data());
   batch_.Commit(route, plaintext.size(), corrupted_bit);
 }
 

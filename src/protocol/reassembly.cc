@@ -34,7 +34,7 @@ uint64_t Reassembly::Insert(uint64_t offset, Bytes bytes) {
     const MutableBytes target =
         chunks_[index]->GetMutableBytes().subspan(position - taken_size_ - index * chunk_size_);
     const size_t count = std::min<uint64_t>(target.size(), end - position);
-    std::ranges::copy(bytes.subspan(position - offset, count), target.data());
+    CopyBytes(bytes.subspan(position - offset, count), target.data());
     position += count;
   }
   return new_size;

@@ -107,7 +107,7 @@ bool Transmitter::CheckLinkRoom() {
 
 void Transmitter::SendControl(const DatagramHeader& header, Bytes frames) {
   if (frames.empty()) return;
-  std::ranges::copy(frames, Reserve(header.peer).data());
+  CopyBytes(frames, Reserve(header.peer).data());
   Commit(header, frames.size());
 }
 
@@ -124,7 +124,7 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
     }
   }
   std::byte* output = Reserve(peer).data();
-  for (const Bytes part : {posted, frame, payload}) output = std::ranges::copy(part, output).out;
+  for (const Bytes part : {posted, frame, payload}) output = CopyBytes(part, output);
   Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()},
          posted.size() + frame.size() + payload.size());
   if (posted.empty()) return;

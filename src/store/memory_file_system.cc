@@ -53,7 +53,7 @@ struct Inode {
       if (&GetPage(index) != &kZeroPage ||
           std::memcmp(piece.data(), kZeroPage.data(), piece.size()) != 0) {
         MarkDirty(index);
-        std::ranges::copy(piece, GetExclusivePage(index).begin() + offset % kPageBytes);
+        CopyBytes(piece, GetExclusivePage(index).data() + offset % kPageBytes);
       }
       offset += piece.size();
       bytes = bytes.subspan(piece.size());
