@@ -36,7 +36,7 @@ void Tombstones::Restore(CoflowKey key, const TombstoneRecord& record, const Pay
                   context_.now + 2 * context_.options.outcome_timeout));
 }
 
-void Tombstones::Insert(CoflowKey key, Entry entry, Time expiry) {
+void Tombstones::Insert(CoflowKey key, Entry&& entry, Time expiry) {
   if (!entries_.try_emplace(key, std::move(entry)).second) return;
   expiries_.emplace(expiry, key);
   timer_.SetIfEarlier(RoundUpToSecond(expiry));

@@ -29,7 +29,7 @@ class Tombstones {
  private:
   using Expiry = std::pair<Time, CoflowKey>;
 
-  void Insert(CoflowKey key, Entry entry, Time expiry);
+  void Insert(CoflowKey key, Entry&& entry, Time expiry);
   void Expire();
 
   Context& context_;

@@ -15,9 +15,10 @@ inline Scenario GeneratePowerLossScenario(uint64_t seed) {
   Sampler sampler(seed);
   for (Duration period{}; period < 3s; period += 300ms) {
     const Duration start = period + 1ms * sampler.DrawIndex(250);
-    for (HostId host = 0; host < scenario.cluster.host_count; ++host) {
+    for (size_t host = 0; host < scenario.cluster.host_count; ++host) {
       const Duration duration = 1ms * (1 + sampler.DrawIndex(40));
-      scenario.faults.push_back({FaultKind::kPowerLoss, start, duration, {host}});
+      scenario.faults.push_back(
+          {FaultKind::kPowerLoss, start, duration, {static_cast<HostId>(host)}});
     }
   }
   scenario.last_heal = 3s;
