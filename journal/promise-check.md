@@ -93,3 +93,5 @@ in a release build, each of up to 48 steps, found nothing. That is a shallow sea
 |---|---|---|
 | Simulator, `--campaign 500001:1500`, at 206c273 | 25,321 | 0; one priority within 38 ms |
 | Processes on one machine, `bench --workload mixed --hosts 12 --load 0.5 --seed 77 --faults random`, at 206c273 | 23 | 0 |
+| Simulator, campaign seeds 1 to 1500 and 300 power-loss scenarios, at c4816e8 (with pulled flows) | not counted | 0 |
+| Simulator, seeds 1 to 2000 with `sampled_flow_count` 1, so that narrow coflows are pulled | not counted | 0 |
