@@ -9,6 +9,8 @@ constexpr size_t kOfferExtraBytes = 11;
 constexpr uint64_t kBurstBytes = 64 << 10;
 // A larger flow sends nothing before its grant, so the receiver allocates its buffer only then.
 constexpr uint64_t kMaxUnscheduledFlowBytes = 64 << 10;
+// Any coflow may use this much port time without grants: a round trip would cost it as much.
+constexpr Duration kMinUnscheduledTime = 700us;
 constexpr double kMaxSpreadPortShare = 0.9;
 
 // The flow's position among those of its coflow, from 0 to 1. Multiples of the golden ratio spread
@@ -70,10 +72,12 @@ uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
   if (flow.size > kMaxUnscheduledFlowBytes) return 0;
   if (flow.is_pulled) return flow.size;
   const auto buffer_bytes = static_cast<double>(context_.options.port_buffer_bytes);
-  const double timeout_bytes = static_cast<double>(std::min(spec.timeout, kBulkTimeout).count()) *
-                               context_.GetLinkMbps(flow.receiver) / 8000;
-  const double budget = std::min(timeout_bytes * transport.unscheduled_timeout_share,
-                                 buffer_bytes * transport.unscheduled_buffer_count);
+  const Duration budget_time = std::max<Duration>(
+      Scale(std::min(spec.timeout, kBulkTimeout), transport.unscheduled_timeout_share),
+      kMinUnscheduledTime);
+  const double budget = std::min(
+      static_cast<double>(budget_time.count()) * context_.GetLinkMbps(flow.receiver) / 8000,
+      buffer_bytes * transport.unscheduled_buffer_count);
   // A sole sender cannot cause an incast, and its own port already orders the bytes.
   const auto allowance = static_cast<uint64_t>(
       spec.max_fan_in <= 1 ? buffer_bytes / 4

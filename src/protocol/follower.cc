@@ -74,6 +74,10 @@ void Follower::Publish(CoflowView& view, Delivery delivery) {
   SendReport(view, delivery == Delivery::kPrompt);
 }
 
+void Follower::PublishAfter(CoflowView& view, Duration delay) {
+  if (view.is_acknowledged_) view.retry_.Start(view.spec.lead, delay, Urgency::kUrgent);
+}
+
 void Follower::ProposeDemotion(CoflowView& view, DemotionCause cause) {
   view.state.proposal = std::move(cause);
   Publish(view, Delivery::kPrompt);

@@ -63,6 +63,8 @@ class Follower {
   [[nodiscard]] CoflowView* Find(CoflowKey key);
 
   void Publish(CoflowView& view, Delivery delivery);
+  // Asks the lead only if nothing else makes the question unnecessary within `delay`.
+  void PublishAfter(CoflowView& view, Duration delay);
   // Call instead after changing only `needs_list`, which can wait.
   void ScheduleQuestion(CoflowView& view);
   void ProposeDemotion(CoflowView& view, DemotionCause cause);

@@ -60,6 +60,7 @@ struct InboundFlow {
   bool has_answered_probe = false;
   bool needs_resend = false;
   bool needs_receipt = false;
+  bool needs_acknowledgement = false;  // The sender repeats its Offer unless a frame comes soon.
   bool is_stored = false;
   bool was_stored_before = false;  // An earlier incarnation stored this attempt.
   bool is_released = false;
@@ -97,6 +98,7 @@ struct InboundCoflow : PlannedCoflow {
   std::vector<ListedFlow> list;
   RangeSet list_ranges;
   bool has_list = false;
+  bool has_requested_list = false;
   bool is_sent_by_lead = false;
 
   absl::btree_map<FlowId, std::unique_ptr<InboundFlow>> flows;

@@ -235,7 +235,7 @@ void Ingress::PostGrant(InboundFlow& flow, Range range, Lane lane) {
   if (range.begin == range.end) return;
   const InboundCoflow& coflow = flow.coflow;
   ++context_.metrics.grants_sent;
-  flow.needs_receipt = false;
+  flow.needs_receipt = flow.needs_acknowledgement = false;
   transmitter_.Post(flow.sender, GrantFrame{coflow.key, flow.id, range, lane, coflow.outcome,
                                             coflow.view->deadline - context_.now});
 }

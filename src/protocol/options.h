@@ -19,7 +19,8 @@ struct Membership {
 
 // Transport parameters; journal/ records what each one gains.
 struct TransportOptions {
-  // A coflow may send this share of its timeout, in port time, to one receiver without grants...
+  // A coflow may send this share of its timeout, in port time, to one receiver without grants (at
+  // least 0.7 ms)...
   double unscheduled_timeout_share = 0.005;
   // ...but no more than this many port buffers.
   double unscheduled_buffer_count = 16;

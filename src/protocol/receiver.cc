@@ -133,11 +133,15 @@ void Receiver::SetSpec(InboundCoflow& coflow, const CoflowSpec& spec) {
   on_coflow_(spec);
 }
 
-void Receiver::RequestList(InboundCoflow& coflow) {
+void Receiver::RequestList(InboundCoflow& coflow, Duration delay) {
   CoflowView& view = *coflow.view;
-  if (coflow.has_list || view.state.needs_list || coflow.IsWhole()) return;
-  view.state.needs_list = true;
-  follower_.Publish(view, Follower::Delivery::kPrompt);
+  if (coflow.has_list || coflow.IsWhole()) return;
+  if (delay > Duration::zero() && view.spec.lead != context_.options.host) {
+    if (!std::exchange(view.state.needs_list, true)) follower_.PublishAfter(view, delay);
+  } else if (!std::exchange(coflow.has_requested_list, true)) {
+    view.state.needs_list = true;
+    follower_.Publish(view, Follower::Delivery::kPrompt);
+  }
 }
 
 void Receiver::HandleExpect(HostId peer, const ExpectFrame& frame) {
@@ -333,6 +337,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     flow->sender = sender;
     if (sender != peer) flow->needs_receipt = needs_receipt;
   } else if (!frame.is_pulled) {
+    flow->needs_acknowledgement = true;
     QueueReceipt(*flow,
                  context_.GetAcknowledgementDelay(coflow->view->spec, context_.options.host) / 2);
   }
@@ -550,7 +555,7 @@ void Receiver::PostReceipt(InboundFlow& flow, bool is_released, Duration delay) 
   } else if (flow.IsReceived() || is_released) {
     verdict = FlowVerdict::kAccepted;
   }
-  flow.needs_receipt = false;
+  flow.needs_receipt = flow.needs_acknowledgement = false;
   PostReceipt(coflow, flow.sender, flow.id, flow.checksum, verdict, is_released, delay);
 }
 
@@ -563,16 +568,22 @@ void Receiver::QueueAllReceipts(InboundCoflow& coflow, Duration delay) {
   for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, delay);
 }
 
-// An acknowledgement spends half of its delay here, where a Grant can replace it, and half waiting
-// for a datagram to share.
-void Receiver::FlushReceipts(InboundCoflow& coflow) {
+// An acknowledgement spends half of its delay in the coflow, where a Grant can replace it, and half
+// waiting for a datagram to share.
+Duration Receiver::GetReceiptDelay(const InboundCoflow& coflow, bool is_acknowledgement) const {
   const CoflowSpec& spec = coflow.view->spec;
   const HostId host = context_.options.host;
-  const Duration delay = std::min(context_.GetSharingDelay(spec, host),
-                                  context_.GetAcknowledgementDelay(spec, host) / 2);
+  const Duration delay = context_.GetSharingDelay(spec, host);
+  return is_acknowledgement ? std::min(delay, context_.GetAcknowledgementDelay(spec, host) / 2)
+                            : delay;
+}
+
+void Receiver::FlushReceipts(InboundCoflow& coflow) {
   for (const FlowId id : std::exchange(coflow.unsent_receipts, {})) {
     InboundFlow* flow = FindFlow(&coflow, id);
-    if (flow != nullptr && flow->needs_receipt) PostReceipt(*flow, /*is_released=*/false, delay);
+    if (flow == nullptr || !flow->needs_receipt) continue;
+    const bool is_awaited = flow->needs_acknowledgement || !coflow.outcome.IsSuccess();
+    PostReceipt(*flow, /*is_released=*/false, GetReceiptDelay(coflow, is_awaited));
   }
 }
 

@@ -61,7 +61,10 @@ class Receiver {
   InboundCoflow* FindOrCreateCoflow(CoflowKey key);
   static InboundFlow* FindFlow(InboundCoflow* coflow, FlowId flow_id);
   void SetSpec(InboundCoflow& coflow, const CoflowSpec& spec);
-  void RequestList(InboundCoflow& coflow);
+  void RequestList(InboundCoflow& coflow, Duration delay = {});
+  // How long a Receipt may wait for a datagram to share.
+  [[nodiscard]] Duration GetReceiptDelay(const InboundCoflow& coflow,
+                                         bool is_acknowledgement) const;
   void AcceptList(InboundCoflow& coflow);
   void Refuse(InboundCoflow& coflow, const Error& cause);
   InboundFlow& CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size, uint64_t checksum);

@@ -6,6 +6,7 @@ namespace {
 
 // How long a read waits without progress for acknowledged flows, in outcome timeouts.
 constexpr int kRecoveryTimeoutMultiple = 5;
+constexpr Duration kMaxListWait = 300ms;
 
 }  // namespace
 
@@ -32,7 +33,8 @@ void Receiver::AddWaiter(const CoflowSpec& spec, InboundCoflow::Waiter waiter) {
   InboundCoflow* coflow = FindOrCreateCoflow(key);
   if (coflow == nullptr) return fail(tl::unexpected(GetRefusal().value_or(Error{})));
   SetSpec(*coflow, spec);
-  RequestList(*coflow);
+  // The lead sends the list by itself, unless the coflow is over or its lead has restarted.
+  RequestList(*coflow, std::min<Duration>(spec.timeout, kMaxListWait));
   ApplyOutcome(*coflow);
   coflow->waiters.push_back(std::move(waiter));
   if (coflow->is_recovery_over && !coflow->IsWhole() && !coflow->waiters.back().is_release &&
@@ -213,7 +215,7 @@ void Receiver::FreeCoflow(InboundCoflow& coflow) {
     for (auto& [id, flow] : coflow.flows) {
       if (!is_failure || flow->needs_receipt) {
         PostReceipt(*flow, /*is_released=*/true,
-                    context_.GetSharingDelay(coflow.view->spec, context_.options.host));
+                    GetReceiptDelay(coflow, flow->needs_acknowledgement));
       }
       if (!is_failure) tombstone.fingerprints.push_back(ComputeFingerprint(id, flow->checksum));
     }

@@ -17,6 +17,7 @@ constexpr double kScheduleStart = 0.2;
 constexpr double kScheduleEnd = 0.9;
 // A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
 constexpr double kAdmissionSlack = 1.25;
+constexpr Duration kSmallJobWork = std::chrono::milliseconds(1);
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
 constexpr int kBulkPlansPerTimeout = 100;
@@ -29,12 +30,12 @@ class DeadlinePolicy final : public Policy {
  public:
   explicit DeadlinePolicy(const PolicyOptions& options) : options_(options) {}
 
-  PortPlan PlanPort(HostId /*host*/, PortSide /*side*/, Time now,
-                    std::span<PortJob> jobs) override {
+  PortPlan PlanPort(HostId /*host*/, PortSide side, Time now, std::span<PortJob> jobs) override {
     PortPlan plan;
     SelectJobs(jobs, now, /*is_bulk=*/true, options_.bulk_share, plan);
     ProtectBulk(jobs, now, plan);
     SelectJobs(jobs, now, /*is_bulk=*/false, 1 - plan.protected_share, plan);
+    if (side == PortSide::kEgress) AdvanceSmallJobs(jobs);
     return plan;
   }
 
@@ -82,6 +83,15 @@ class DeadlinePolicy final : public Policy {
     if (IsBulk(*job.spec))
       return is_advanced || time_left < job.spec->timeout * (1 - kBulkDecisionShare);
     return is_advanced && finish * kAdmissionSlack <= time_left;
+  }
+
+  // One small flow that waits behind a long job holds up its whole coflow at the receiver, and
+  // sending it first costs that job little.
+  static void AdvanceSmallJobs(std::span<PortJob> jobs) {
+    for (PortJob& job : jobs) {
+      if (job.lane == Lane::kDeadline && job.total_work <= kSmallJobWork)
+        job.order = job.total_work.count();
+    }
   }
 
   static void RejectJob(PortJob& job, Time now) {
