@@ -7,6 +7,7 @@ namespace {
 
 // A restart loses at most this much of a blob, beyond what was not yet durable.
 constexpr uint64_t kProgressIntervalBytes = 16 << 20;
+constexpr uint64_t kEarlySyncBytes = 256 << 10;
 constexpr uint64_t kMaxBufferedBlobBytes = 32 << 20;
 
 }  // namespace
@@ -54,6 +55,8 @@ void FlowWriter::Advance(InboundFlow& flow) {
   }
   ++context_.metrics.flows_verified;
   flow.payload = LogFlow(flow, flow.size, std::move(payload));
+  // Syncing as the flows arrive leaves little for the sync that the deadline waits for.
+  if (context_.store.GetUnsyncedBytes() >= kEarlySyncBytes) context_.store.RequestSync();
   MarkStored(flow);
 }
 
