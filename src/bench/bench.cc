@@ -262,7 +262,8 @@ class BenchRun {
     const ReplayOptions replay_options{
         .seed = options_.workload.seed,
         .origin = origin_,
-        .expect_faults = options_.inject_faults || options_.expect_faults};
+        .expect_faults = options_.inject_faults || options_.expect_faults,
+        .has_fixed_senders = options_.workload.has_fixed_senders};
     if (!exchange_) return pool_->Start(replay_options, {}, {}, nullptr);
     pool_->Start(replay_options, earlier_events_, exchange_->GetEarlierSpecs(),
                  [this](const CoflowSpec& spec) { exchange_->Publish(spec); });

@@ -74,8 +74,10 @@ Duration Replay::DrawDelay(const Task& task) const {
 void Replay::OpenCoflow(CoflowIndex coflow) {
   const TraceCoflow& entry = trace_.coflows[coflow];
   if (has_spec_[coflow] || stopped_clients_.contains(entry.lead)) return;
-  CoflowOptions options{
-      .id = coflow, .weight = entry.weight, .flows = ListFlows(coflow), .has_fixed_senders = true};
+  CoflowOptions options{.id = coflow,
+                        .weight = entry.weight,
+                        .flows = ListFlows(coflow),
+                        .has_fixed_senders = options_.has_fixed_senders};
   options.timeout = options_.origin + entry.GetDeadline() - client_.GetTime();
   if (options.timeout <= Duration::zero()) return;
   const auto spec = client_.CreateSpec(entry.lead, options);

@@ -50,6 +50,7 @@ struct ReplayOptions {
   // of the releases by up to `max_delay`, so that acknowledged data must outlive crashes.
   bool expect_faults = false;
   Duration max_delay = std::chrono::seconds(2);
+  bool has_fixed_senders = true;
 };
 
 class Replay {

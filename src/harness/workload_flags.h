@@ -27,6 +27,8 @@ inline void AddWorkloadFlags(CLI::App& command, WorkloadOptions& options) {
   command.add_option("--duration-s", options.duration_s, "Arrival period of the built-in workload")
       ->capture_default_str()
       ->excludes(trace);
+  command.add_flag("!--movable-senders", options.has_fixed_senders,
+                   "Do not promise that each flow comes from its listed host");
   command.add_option("--repeat-s", options.repeat_s, "Repeat the arrivals until this time");
 }
 

@@ -16,7 +16,9 @@ struct WorkloadOptions {
   uint64_t seed = 1;      // Also selects payload content and faults.
   double load = 1;        // Multiplies the arrival rate of a built-in workload.
   double duration_s = 5;  // Of a built-in workload's arrivals.
-  double repeat_s = 0;    // If positive, the trace repeats until this time.
+  // Jobs set CoflowOptions::has_fixed_senders, because a trace fixes the host of each flow.
+  bool has_fixed_senders = true;
+  double repeat_s = 0;  // If positive, the trace repeats until this time.
 };
 
 struct WorkloadDescription {

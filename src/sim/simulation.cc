@@ -78,7 +78,11 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
 
   const uint64_t seed = options.workload.seed;
   SimulatedCluster cluster(std::move(*cluster_options));
-  TraceJob job(cluster, trace, {.seed = seed, .expect_faults = options.has_random_faults}, sink);
+  TraceJob job(cluster, trace,
+               {.seed = seed,
+                .expect_faults = options.has_random_faults,
+                .has_fixed_senders = options.workload.has_fixed_senders},
+               sink);
   const FaultInjector injector(
       cluster,
       options.has_random_faults ? GenerateFaults(trace, {.seed = seed}) : std::vector<Fault>(),
