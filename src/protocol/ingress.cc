@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the reassembly buffers behind a hole.
 constexpr uint64_t kMaxSpanBytes = 8 << 20;
+constexpr size_t kBulkWorkingSetSize = 16;
 // Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
 constexpr double kEstimateMargin = 1;
 constexpr size_t kMinEstimateSamples = 4;
@@ -111,15 +112,18 @@ void Ingress::Enqueue(InboundFlow& flow) {
     return;
   }
   flow.is_queued = true;
-  // Bulk flows finish a few at a time, which bounds buffers and open files. Others advance
-  // together, so that the end of the coflow does not depend on a few senders.
-  const InboundCoflow& coflow = flow.coflow;
-  if (flow.reassembly.GetReceivedSize() > kMaxLoggedFlowBytes / 16 && coflow.view != nullptr &&
-      IsBulk(coflow.view->spec) && context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
-    flow.coflow.grant_queue.push_front(&flow);
-  } else {
-    flow.coflow.grant_queue.push_back(&flow);
+  // Flows advance together, so that the port never depends on a few senders. Bulk flows do so in
+  // sets, which bounds the buffers and what a restart loses.
+  InboundCoflow& coflow = flow.coflow;
+  auto& queue = coflow.grant_queue;
+  size_t index = queue.size();
+  if (flow.size > kMaxLoggedFlowBytes && coflow.view != nullptr && IsBulk(coflow.view->spec) &&
+      context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
+    // A random first position keeps the receivers of a shuffle from choosing the same senders.
+    index = flow.granted_size == 0 ? context_.random() % (index + 1)
+                                   : std::min(index, kBulkWorkingSetSize);
   }
+  queue.insert(queue.begin() + index, &flow);
 }
 
 void Ingress::NoteDatagram(size_t plaintext_size) {
@@ -181,8 +185,7 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
   }
   if (context_.now < loss_time) {
     const Time time = flow.is_stalled ? loss_time : std::min(stall_time, loss_time);
-    flow.retry.Start(flow.sender, time - context_.now,
-                     IsBulk(coflow.view->spec) ? Urgency::kBackground : Urgency::kUrgent);
+    flow.retry.Start(flow.sender, time - context_.now, Urgency::kUrgent);
     return;
   }
   ++context_.metrics.resend_requests_sent;
@@ -201,6 +204,9 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
   const Range gap = flow.reassembly.GetRanges().FindGap(0, flow.granted_size);
   const size_t capacity = GetDataCapacity(context_.GetMaxPlaintextSize(), flow.id, flow.size);
   flow.is_probed = true;
+  // A bulk coflow can be starved for minutes.
+  if (context_.now > coflow.progress_time + kBulkTimeout)
+    flow.retry.SetUrgency(Urgency::kBackground);
   PostGrant(flow, {gap.begin, std::min(gap.end, gap.begin + capacity)},
             std::min(coflow.lane, Lane::kScavenger));
 }
