@@ -20,6 +20,8 @@ extern "C" {
 #define COFLOW_UNKNOWN_HOST 0xFFFF
 /* Keep transferring after a miss; the status stays missed. */
 #define COFLOW_FINISH_LATE 1u
+/* Each flow is sent from its listed sender. See CoflowOptions::has_fixed_senders in client.h. */
+#define COFLOW_FIXED_SENDERS 2u
 
 typedef int32_t coflow_error;
 enum {
@@ -111,7 +113,8 @@ void coflow_close_client(coflow_client* client);
 coflow_error coflow_get_host_id(coflow_client* client, uint16_t* host_id);
 coflow_error coflow_find_host(coflow_client* client, const char* name, uint16_t* host_id);
 
-/* Starts the timeout. `flags` is 0 or COFLOW_FINISH_LATE. */
+/* Starts the timeout. `flags` is 0 or a bitwise OR of COFLOW_FINISH_LATE and
+ * COFLOW_FIXED_SENDERS. */
 coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
                                 size_t flow_count, coflow_spec* spec);

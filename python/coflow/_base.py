@@ -63,16 +63,19 @@ class BaseClient:
         timeout: float,
         weight: int = 1,
         finish_late: bool = False,
+        has_fixed_senders: bool = False,
     ) -> Spec:
         """Starts `timeout`, in seconds. An int in `flows` is the id of a flow to this host.
 
         With `finish_late` a missed coflow keeps transferring; its status stays missed.
+        `has_fixed_senders` promises that each flow is sent from its listed sender.
         """
         return self._connection.create_spec(
             check_integer("coflow_id", coflow_id),
             _encode_timeout("timeout", timeout),
             check_integer("weight", weight, 2**32),
             finish_late,
+            has_fixed_senders,
             list(map(encode_flow, flows)),
         )
 

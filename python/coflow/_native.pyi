@@ -16,6 +16,8 @@ class Spec:
     def flow_count(self) -> int: ...
     @property
     def finish_late(self) -> bool: ...
+    @property
+    def has_fixed_senders(self) -> bool: ...
 
 class Notifier:
     def fileno(self) -> int: ...
@@ -36,6 +38,7 @@ class Connection:
         timeout_ns: int,
         weight: int,
         finish_late: bool,
+        has_fixed_senders: bool,
         flows: list[tuple[int, int, int]],
         /,
     ) -> Spec: ...

@@ -126,9 +126,10 @@ class Connection {
   }
 
   [[nodiscard]] CoflowSpec CreateSpec(CoflowId id, int64_t timeout_ns, uint32_t weight,
-                                      bool finish_late, const FlowTuples& flows) const {
+                                      bool finish_late, bool has_fixed_senders,
+                                      const FlowTuples& flows) const {
     return GetValueOrRaise(GetClient()->CreateSpec(
-        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows)}));
+        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows), has_fixed_senders}));
   }
 
   [[nodiscard]] OperationRef Open(const CoflowSpec& spec, const FlowTuples& flows) const {
@@ -267,6 +268,7 @@ void DefineSpec(py::module_& module) {
       .def_readonly("weight", &CoflowSpec::weight)
       .def_readonly("flow_count", &CoflowSpec::flow_count)
       .def_readonly("finish_late", &CoflowSpec::finish_late)
+      .def_readonly("has_fixed_senders", &CoflowSpec::has_fixed_senders)
       .def_property_readonly("timeout",
                              [](const CoflowSpec& spec) {
                                return std::chrono::duration<double>(spec.timeout).count();

@@ -189,17 +189,21 @@ coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64
                                 size_t flow_count, coflow_spec* spec) {
   return RunCall(
       {{"client", client}, {"flows", flows, flow_count > 0}, {"spec", spec}}, [&]() -> Result<> {
-        if ((flags & ~COFLOW_FINISH_LATE) != 0) {
-          return MakeError(ErrorCode::kInvalidArgument,
-                           "flags must be 0 or COFLOW_FINISH_LATE, got {:#x}", flags);
+        if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_FIXED_SENDERS)) != 0) {
+          return MakeError(
+              ErrorCode::kInvalidArgument,
+              "flags may contain only COFLOW_FINISH_LATE and COFLOW_FIXED_SENDERS, got {:#x}",
+              flags);
         }
         return coflow::ConvertFlows(flows, flow_count)
             .and_then([&](std::vector<coflow::ExpectedFlow> converted) {
-              return client->client->CreateSpec({.id = coflow_id,
-                                                 .timeout = coflow::Duration(timeout_ns),
-                                                 .weight = weight,
-                                                 .finish_late = flags == COFLOW_FINISH_LATE,
-                                                 .flows = std::move(converted)});
+              return client->client->CreateSpec(
+                  {.id = coflow_id,
+                   .timeout = coflow::Duration(timeout_ns),
+                   .weight = weight,
+                   .finish_late = (flags & COFLOW_FINISH_LATE) != 0,
+                   .flows = std::move(converted),
+                   .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0});
             })
             .map([&](const CoflowSpec& created) {
               *spec = {};

@@ -75,10 +75,15 @@ std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {
 }
 
 nlohmann::json ToJson(const CoflowSpec& spec, const HostNames& hosts) {
-  return {{"spec", EncodeSpec(spec)},           {"id", spec.id},
-          {"lead", hosts.GetName(spec.lead)},   {"owner_uid", spec.owner_uid},
-          {"timeout_ms", ToJson(spec.timeout)}, {"weight", spec.weight},
-          {"flow_count", spec.flow_count},      {"finish_late", spec.finish_late}};
+  return {{"spec", EncodeSpec(spec)},
+          {"id", spec.id},
+          {"lead", hosts.GetName(spec.lead)},
+          {"owner_uid", spec.owner_uid},
+          {"timeout_ms", ToJson(spec.timeout)},
+          {"weight", spec.weight},
+          {"flow_count", spec.flow_count},
+          {"finish_late", spec.finish_late},
+          {"has_fixed_senders", spec.has_fixed_senders}};
 }
 
 nlohmann::json ToJson(const CoflowSpec& spec, const StatusUpdate& update, const HostNames& hosts) {

@@ -81,14 +81,19 @@ std::vector<CLI::Option*> OpenOptions::AddOptions(CLI::App& app) {
           ->check(CLI::Range(uint32_t{1}, kMaxWeight).description(""))
           ->capture_default_str(),
       app.add_flag("--finish-late", finish_late_,
-                   "Keep transferring after the deadline; the status stays missed")};
+                   "Keep transferring after the deadline; the status stays missed"),
+      app.add_flag("--fixed-senders", has_fixed_senders_,
+                   "Promise that each flow is sent from the SENDER of its --flow")};
 }
 
 Result<CoflowOptions> OpenOptions::Resolve(const HostNames& hosts) const {
   const Result<CoflowId> id = id_.empty() ? DrawCoflowId() : ParseUnsigned("--id", id_);
   if (!id) return tl::unexpected(id.error());
-  CoflowOptions options{
-      .id = *id, .timeout = timeout_, .weight = weight_, .finish_late = finish_late_};
+  CoflowOptions options{.id = *id,
+                        .timeout = timeout_,
+                        .weight = weight_,
+                        .finish_late = finish_late_,
+                        .has_fixed_senders = has_fixed_senders_};
   if (flows_.empty()) {
     for (FlowId flow_id = 0; flow_id < flow_count_; ++flow_id) options.flows.push_back({flow_id});
   }

@@ -23,6 +23,7 @@ class OpenOptions {
   Duration timeout_ = std::chrono::minutes(5);
   uint32_t weight_ = 1;
   bool finish_late_ = false;
+  bool has_fixed_senders_ = false;
   uint32_t flow_count_ = 1;
   std::vector<std::string> flows_;
 };
