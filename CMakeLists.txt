@@ -17,5 +17,9 @@ endif()
 foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
+  # A unity build's generated files include .cc files.
+  get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
+  set_property(TARGET ${targets} PROPERTY UNITY_BUILD_CODE_BEFORE_INCLUDE
+    "// NOLINTNEXTLINE(bugprone-suspicious-include)")
 endforeach()
 add_subdirectory(packaging)

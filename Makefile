@@ -8,6 +8,9 @@ PYTHON ?= /usr/bin/python3
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 FUZZ_SECONDS ?= 20
+# ON compiles and lints several sources as one unit, which shortens a clean run and lengthens an
+# incremental one. .ci/run turns it on. See journal/sanitizers.md.
+UNITY ?= OFF
 # Each host is a daemon process: 8 for each core, up to 64.
 DEMO_HOSTS ?= $(shell cores=$$(nproc); echo $$((cores > 8 ? 64 : cores * 8)))
 
@@ -18,7 +21,8 @@ ALL_OPTIONS := -DCOFLOW_BUILD_TESTS=ON -DCOFLOW_BUILD_PYTHON=ON -DCOFLOW_BUILD_G
 SANITIZER_OPTIONS := -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
 
 # $(call configure,DIRECTORY,OPTIONS). A directory that is already configured keeps its generator.
-configure = CMAKE_GENERATOR=Ninja cmake -S . -B $(1) --log-level=WARNING $(2) $(CMAKE_FLAGS)
+configure = CMAKE_GENERATOR=Ninja cmake -S . -B $(1) --log-level=WARNING \
+  -DCMAKE_UNITY_BUILD=$(UNITY) $(2) $(CMAKE_FLAGS)
 # $(call list_files,PATTERNS)
 list_files = git ls-files --cached --others --exclude-standard -- $(1)
 CPP_FILES = $(shell $(call list_files,'*.cc' '*.c' '*.h'))
@@ -53,8 +57,7 @@ lint: build-tests
 	$(PYTHON) -m flake8 $(PYTHON_FILES)
 	$(PYTHON) -m mypy python/coflow
 	shellcheck --external-sources $(SHELL_FILES)
-	$(call list_files,'*.cc' '*.c') | xargs -n 1 -P $(JOBS) clang-tidy -p build --quiet \
-	  --extra-arg=-fno-caret-diagnostics
+	run-clang-tidy -p build -j $(JOBS) -quiet -extra-arg=-fno-caret-diagnostics '(?<!\.pb\.cc)$$'
 
 format:
 	@$(INSTALL_PACKAGES) lint

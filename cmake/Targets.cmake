@@ -37,6 +37,7 @@ function(coflow_add_grpc_library name proto_file)
     COMMAND ${PROTOC} --proto_path=${proto_directory} --cpp_out=. --grpc_out=.
       --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} ${proto_file})
   add_library(${name} STATIC ${outputs})
+  set_target_properties(${name} PROPERTIES UNITY_BUILD OFF)
   target_include_directories(${name} SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${name} PUBLIC PkgConfig::GRPC)
 endfunction()

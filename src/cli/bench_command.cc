@@ -289,13 +289,13 @@ class TraceCommand final : public Command {
   WorkloadOptions options_;
 };
 
-constexpr CommandGroup kGroup = CommandGroup::kTesting;
-const CommandRegistrar<BenchCommand> kBench("bench", kGroup, "Replay a workload on real daemons");
-const CommandRegistrar<MergeCommand> kMerge("bench merge", kGroup,
+const CommandRegistrar<BenchCommand> kBench("bench", CommandGroup::kTesting,
+                                            "Replay a workload on real daemons");
+const CommandRegistrar<MergeCommand> kMerge("bench merge", CommandGroup::kTesting,
                                             "Check and summarize a run on several machines");
-const CommandRegistrar<CheckCommand> kCheck("bench check", kGroup,
+const CommandRegistrar<CheckCommand> kCheck("bench check", CommandGroup::kTesting,
                                             "Check a history against the promises");
-const CommandRegistrar<TraceCommand> kTrace("bench trace", kGroup,
+const CommandRegistrar<TraceCommand> kTrace("bench trace", CommandGroup::kTesting,
                                             "Print a workload as CSV, or with --json its size");
 
 }  // namespace

@@ -24,8 +24,8 @@ class CancelCommand final : public CoflowCommand {
   }
 };
 
-const CommandRegistrar<CancelCommand> kRegistrar("cancel", CommandGroup::kTransfer,
-                                                 "End an unfinished coflow, from any host");
+const CommandRegistrar<CancelCommand> kCancel("cancel", CommandGroup::kTransfer,
+                                              "End an unfinished coflow, from any host");
 
 }  // namespace
 }  // namespace coflow

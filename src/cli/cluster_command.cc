@@ -164,13 +164,17 @@ class GenerateCommand final : public Command {
   LocalClusterOptions options_;
 };
 
-constexpr CommandGroup kGroup = CommandGroup::kTesting;
-const CommandRegistrar<void> kCluster("cluster", kGroup, "Run a test cluster on this machine");
-const CommandRegistrar<UpCommand> kUp("cluster up", kGroup, "Start daemons in the background");
-const CommandRegistrar<DownCommand> kDown("cluster down", kGroup, "Stop the daemons");
-const CommandRegistrar<FaultCommand> kFault("cluster fault", kGroup, "Inject or heal a fault");
+const CommandRegistrar<void> kCluster("cluster", CommandGroup::kTesting,
+                                      "Run a test cluster on this machine");
+const CommandRegistrar<UpCommand> kUp("cluster up", CommandGroup::kTesting,
+                                      "Start daemons in the background");
+const CommandRegistrar<DownCommand> kDown("cluster down", CommandGroup::kTesting,
+                                          "Stop the daemons");
+const CommandRegistrar<FaultCommand> kFault("cluster fault", CommandGroup::kTesting,
+                                            "Inject or heal a fault");
 const CommandRegistrar<GenerateCommand> kGenerate(
-    "cluster generate", kGroup, "Write a key and a cluster file for `bench` on several machines");
+    "cluster generate", CommandGroup::kTesting,
+    "Write a key and a cluster file for `bench` on several machines");
 
 }  // namespace
 }  // namespace coflow

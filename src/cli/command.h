@@ -2,7 +2,7 @@
 //
 // A subcommand is one file, src/cli/<name>_command.cc, that defines a Command and registers it:
 //
-//   const CommandRegistrar<ExampleCommand> kRegistrar("example", CommandGroup::kTesting, "Help");
+//   const CommandRegistrar<ExampleCommand> kExample("example", CommandGroup::kTesting, "Help");
 #pragma once
 
 #include <CLI/CLI.hpp>

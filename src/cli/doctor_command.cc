@@ -119,7 +119,7 @@ class DoctorCommand final : public DaemonCommand {
   Duration timeout_ = std::chrono::seconds(1);
 };
 
-const CommandRegistrar<DoctorCommand> kRegistrar(
+const CommandRegistrar<DoctorCommand> kDoctor(
     "doctor", CommandGroup::kInspection,
     "Check peers, keys, MTU, DSCP, socket buffers and the disk");
 

@@ -30,7 +30,7 @@ class ExplainCommand final : public CoflowCommand {
   }
 };
 
-const CommandRegistrar<ExplainCommand> kRegistrar(
+const CommandRegistrar<ExplainCommand> kExplain(
     "explain", CommandGroup::kInspection,
     "Show a coflow's timeline and why it was demoted or missed");
 

@@ -30,7 +30,7 @@ class KeyCommand : public Command {
   std::string path_;
 };
 
-class GenerateCommand final : public KeyCommand {
+class GenerateKeyCommand final : public KeyCommand {
   Result<ExitCode> Run(const Output& output) override {
     const Keyring keyring = GenerateKeyring();
     return CreateKeyFile(keyring, path_).map([&] { return PrintKeyring(keyring, output); });
@@ -83,7 +83,7 @@ class EditCommand final : public KeyCommand {
 constexpr CommandGroup kGroup = CommandGroup::kAdministration;
 const CommandRegistrar<void> kKey("key", kGroup,
                                   "Create the cluster key file, or rotate: add, activate, remove");
-const CommandRegistrar<GenerateCommand> kGenerate(
+const CommandRegistrar<GenerateKeyCommand> kGenerateKey(
     "key generate", kGroup, "Create a key file with mode 0600; never replaces a file");
 const CommandRegistrar<ListCommand> kList("key list", kGroup, "Print the ids of the keys");
 const CommandRegistrar<AddCommand> kAdd(

@@ -36,8 +36,8 @@ class MetricsCommand final : public DaemonCommand {
   }
 };
 
-const CommandRegistrar<MetricsCommand> kRegistrar("metrics", CommandGroup::kInspection,
-                                                  "Print the daemon's counters and gauges");
+const CommandRegistrar<MetricsCommand> kMetrics("metrics", CommandGroup::kInspection,
+                                                "Print the daemon's counters and gauges");
 
 }  // namespace
 }  // namespace coflow

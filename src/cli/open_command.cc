@@ -29,8 +29,8 @@ class OpenCommand final : public Command {
   std::string socket_path_;
 };
 
-const CommandRegistrar<OpenCommand> kRegistrar("open", CommandGroup::kTransfer,
-                                               "Open a coflow and print its spec");
+const CommandRegistrar<OpenCommand> kOpen("open", CommandGroup::kTransfer,
+                                          "Open a coflow and print its spec");
 
 }  // namespace
 }  // namespace coflow

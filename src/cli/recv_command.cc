@@ -192,8 +192,8 @@ class RecvCommand final : public Command {
   std::vector<CLI::Option*> open_options_;
 };
 
-const CommandRegistrar<RecvCommand> kRegistrar(
-    "recv", CommandGroup::kTransfer, "Receive a new or an existing coflow into a directory");
+const CommandRegistrar<RecvCommand> kRecv("recv", CommandGroup::kTransfer,
+                                          "Receive a new or an existing coflow into a directory");
 
 }  // namespace
 }  // namespace coflow

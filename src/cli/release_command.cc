@@ -38,8 +38,8 @@ class ReleaseCommand final : public CoflowCommand {
   std::vector<std::string> only_;
 };
 
-const CommandRegistrar<ReleaseCommand> kRegistrar("release", CommandGroup::kTransfer,
-                                                  "Free the flows that this host received");
+const CommandRegistrar<ReleaseCommand> kRelease("release", CommandGroup::kTransfer,
+                                                "Free the flows that this host received");
 
 }  // namespace
 }  // namespace coflow

@@ -32,7 +32,7 @@ class ReloadCommand final : public DaemonCommand {
   }
 };
 
-const CommandRegistrar<ReloadCommand> kRegistrar(
+const CommandRegistrar<ReloadCommand> kReload(
     "reload", CommandGroup::kAdministration,
     "Make the daemon read its cluster and key files again");
 

@@ -72,7 +72,7 @@ class ReportCommand final : public Command {
   std::string output_path_;
 };
 
-const CommandRegistrar<ReportCommand> kRegistrar(
+const CommandRegistrar<ReportCommand> kReport(
     "report", CommandGroup::kTesting, "Compare results of `sim` and `bench` on one HTML page");
 
 }  // namespace

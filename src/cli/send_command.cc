@@ -60,8 +60,8 @@ class SendCommand final : public Command {
   std::string socket_path_;
 };
 
-const CommandRegistrar<SendCommand> kRegistrar("send", CommandGroup::kTransfer,
-                                               "Send a file or stdin as one flow of a coflow");
+const CommandRegistrar<SendCommand> kSend("send", CommandGroup::kTransfer,
+                                          "Send a file or stdin as one flow of a coflow");
 
 }  // namespace
 }  // namespace coflow

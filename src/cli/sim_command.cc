@@ -141,8 +141,8 @@ class SimCommand final : public Command {
   bool is_verbose_ = false;
 };
 
-const CommandRegistrar<SimCommand> kRegistrar(
-    "sim", CommandGroup::kTesting, "Replay a workload on a deterministic simulated cluster");
+const CommandRegistrar<SimCommand> kSim("sim", CommandGroup::kTesting,
+                                        "Replay a workload on a deterministic simulated cluster");
 
 }  // namespace
 }  // namespace coflow

@@ -63,8 +63,8 @@ class StatusCommand final : public DaemonCommand {
   bool waits_ = false;
 };
 
-const CommandRegistrar<StatusCommand> kRegistrar("status", CommandGroup::kInspection,
-                                                 "Print the status of a coflow, or of the daemon");
+const CommandRegistrar<StatusCommand> kStatus("status", CommandGroup::kInspection,
+                                              "Print the status of a coflow, or of the daemon");
 
 }  // namespace
 }  // namespace coflow

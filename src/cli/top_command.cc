@@ -126,8 +126,8 @@ class TopCommand final : public DaemonCommand {
   std::optional<uint32_t> sample_count_;
 };
 
-const CommandRegistrar<TopCommand> kRegistrar("top", CommandGroup::kInspection,
-                                              "Show this host's rates and coflows, continuously");
+const CommandRegistrar<TopCommand> kTop("top", CommandGroup::kInspection,
+                                        "Show this host's rates and coflows, continuously");
 
 }  // namespace
 }  // namespace coflow

@@ -18,7 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Every request must finish within this time of the start.
-constexpr Duration kCompletionTimeout = 50s;
+constexpr Duration kCampaignCompletionTimeout = 50s;
 constexpr Duration kMaxReplayDelay = 5s;
 
 class SeedRun final : private EventSink {
@@ -43,7 +43,7 @@ class SeedRun final : private EventSink {
     LogScenario();
     cluster_.RunFor(scenario_.last_heal);
     cluster_.RunUntil([&] { return scripted_job_.IsIdle() && trace_job_.IsIdle(); },
-                      kCompletionTimeout);
+                      kCampaignCompletionTimeout);
     LogGauges();
     const RunSummary summary = ledger_.Finish(cluster_.GetTime().time_since_epoch());
     is_finished_ = true;

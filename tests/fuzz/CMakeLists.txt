@@ -14,6 +14,8 @@ foreach(source IN LISTS fuzzer_sources)
     file(GLOB seed_directory corpus/${name})
     add_test(NAME ${name} COMMAND ${name} -max_total_time=${COFLOW_FUZZ_SECONDS} -timeout=60
       ${corpus_directory} ${seed_directory})
+    math(EXPR timeout_seconds "${COFLOW_FUZZ_SECONDS} + 300")
+    set_tests_properties(${name} PROPERTIES TIMEOUT ${timeout_seconds})
   else()
     add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
