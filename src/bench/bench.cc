@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "base/descriptor_limit.h"
 #include "bench/fault_injector.h"
 #include "bench/replay_pool.h"
 #include "bench/spec_exchange.h"

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/descriptor_limit.h"
 #include "client/admin_client.h"
 #include "cluster/cluster_files.h"
 #include "cluster/process.h"

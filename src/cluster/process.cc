@@ -131,11 +131,4 @@ Result<Process> Spawner::Spawn(const std::vector<std::string>& arguments,
   return asio::post(thread_, std::move(task)).get();
 }
 
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace coflow

@@ -45,7 +45,4 @@ class Spawner {
   asio::thread_pool thread_{1};
 };
 
-// Raises the soft limit on descriptors to the hard limit.
-void RaiseDescriptorLimit();
-
 }  // namespace coflow

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/descriptor_limit.h"
 #include "daemon/log.h"
 #include "daemon/process.h"
 

@@ -1,7 +1,6 @@
 #include "daemon/process.h"
 
 #include <sys/random.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 
@@ -12,8 +11,6 @@
 
 namespace coflow {
 namespace {
-
-constexpr rlim_t kMaxDescriptorLimit = 1 << 17;
 
 std::string ReadText(const char* path) {
   std::string text;
@@ -39,14 +36,6 @@ uint64_t ComputeClockId(BootId boot_id) {
   if (text.empty()) return boot_id;
   text += ReadText("/proc/self/timens_offsets");  // A time namespace shifts the clock.
   return ComputeChecksum(std::as_bytes(std::span(text)));
-}
-
-uint64_t RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised{std::max(limit.rlim_cur, std::min(limit.rlim_max, kMaxDescriptorLimit)),
-                      limit.rlim_max};
-  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
 }
 
 Result<ipc::Descriptor> OpenSignalDescriptor() {

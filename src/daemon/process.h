@@ -10,9 +10,6 @@ Result<BootId> GenerateBootId();
 // established, it is `boot_id`, which equals no other.
 uint64_t ComputeClockId(BootId boot_id);
 
-// Raises the soft RLIMIT_NOFILE and returns it.
-uint64_t RaiseDescriptorLimit();
-
 // Blocks SIGHUP, SIGINT and SIGTERM, and returns their signalfd. Call it before starting a thread.
 Result<ipc::Descriptor> OpenSignalDescriptor();
 
