@@ -23,7 +23,7 @@ struct CoflowOptions {
   bool finish_late = false;
   std::vector<ExpectedFlow> flows;
   // Promises that each flow is sent from its listed host. On links slow enough for it to matter,
-  // receivers then ask for small flows in deadline order, which saves a datagram for each and about
+  // receivers then ask for small flows in deadline order, which saves a datagram for each and up to
   // a fifth of the misses (journal/pulled-offers.md). It is off because an attempt from any other
   // host would wait until the deadline. Turn it on if tasks are never moved.
   bool has_fixed_senders = false;

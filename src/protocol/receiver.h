@@ -1,6 +1,6 @@
 // The life of incoming coflows: offers, the flow list, the outcome, reads and the release.
-// receiver.cc has the exchange with senders and the lead; receiver_clients.cc has reads, releases
-// and recovery from the log.
+// receiver.cc handles frames from senders and the lead; receiver_notices.cc sends receipts,
+// demotions and solicitations; receiver_clients.cc has reads, releases and recovery from the log.
 #pragma once
 
 #include "protocol/flow_writer.h"

@@ -1,0 +1,119 @@
+#include "protocol/receiver.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kMaxSolicitations = 3;
+constexpr size_t kMinSolicitedFlows = 4;
+
+}  // namespace
+
+// Acknowledgements are held for long, so a sender notices a lost Offer late. The receiver notices
+// it when the other Offers of the coflow have stopped coming.
+void Receiver::SolicitOffers(InboundCoflow& coflow) {
+  const Time time = coflow.offer_time +
+                    context_.GetRetransmissionTimeout() * ((2 << coflow.solicitation_count) - 1);
+  if (context_.now < time) return coflow.solicitation_timer.Set(time);
+  const size_t missing_count =
+      coflow.list.size() - std::min(coflow.list.size(), coflow.flows.size());
+  if (coflow.view == nullptr && !coflow.flows.empty()) {
+    const InboundFlow& flow = *coflow.flows.begin()->second;
+    transmitter_.Post(flow.sender, SolicitFrame{coflow.key, flow.id});
+  } else if (ingress_.HasUnpulledFlows(coflow)) {
+    return;
+  } else if (!coflow.has_list || coflow.outcome.HasEnded() || missing_count == 0 ||
+             missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
+    // With that many absent, the senders are still computing.
+    return;
+  }
+  for (const ListedFlow& listed : coflow.list) {
+    if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
+      transmitter_.Post(listed.sender, SolicitFrame{coflow.key, listed.id}, kPacedDelay);
+    }
+  }
+  if (coflow.solicitation_count < kMaxSolicitations) {
+    ++coflow.solicitation_count;
+    coflow.solicitation_timer.Set(context_.now + context_.GetRetransmissionTimeout());
+  }
+}
+
+// Their offers may be lost at a congested port, or with this host's disk.
+void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
+  for (const ListedFlow& listed : coflow.list) {
+    if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
+      SendDemotion(coflow, listed.sender);
+    }
+  }
+}
+
+void Receiver::PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome) {
+  transmitter_.Post(sender, DemoteFrame{.key = key, .is_orphaned = !outcome.IsDemoted()},
+                    kPacedDelay);
+}
+
+void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
+  // The lead knows already. Even then, the holder of a backup can be a sender too.
+  if (coflow.is_sent_by_lead && sender == coflow.view->spec.lead) return;
+  const auto post = [this, &coflow, sender] { PostDemotion(sender, coflow.key, coflow.outcome); };
+  const auto [entry, is_new] =
+      coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));
+  if (!is_new) return;
+  entry->second.Start(sender, 2 * context_.GetRetransmissionTimeout(), Urgency::kUrgent);
+  post();
+}
+
+void Receiver::HandleDemoteAcknowledgement(HostId peer, CoflowKey key) {
+  if (InboundCoflow* coflow = FindCoflow(key)) coflow->demotions.erase(peer);
+}
+
+void Receiver::PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,
+                           FlowVerdict verdict, bool is_released, Duration delay) {
+  ReceiptFrame frame{coflow.key,  flow_id,        checksum,   verdict,
+                     is_released, coflow.outcome, kMaxTimeout};
+  if (coflow.view != nullptr) frame.time_left = coflow.view->deadline - context_.now;
+  if (verdict == FlowVerdict::kConfirmed && !is_released) frame.manifest = coflow.manifest;
+  transmitter_.Post(sender, frame, std::max(delay, kPacedDelay));
+}
+
+void Receiver::PostReceipt(InboundFlow& flow, bool is_released, Duration delay) {
+  InboundCoflow& coflow = flow.coflow;
+  FlowVerdict verdict = flow.is_offered ? FlowVerdict::kAccepted : FlowVerdict::kUnoffered;
+  // While recovering, only the manifest proves that a stored attempt is the acknowledged one.
+  if (flow.is_stored && (coflow.IsWhole() || !coflow.IsRecovering())) {
+    verdict = coflow.outcome.IsSuccess() ? FlowVerdict::kConfirmed : FlowVerdict::kStored;
+  } else if (flow.IsReceived() || is_released) {
+    verdict = FlowVerdict::kAccepted;
+  }
+  flow.needs_receipt = flow.needs_acknowledgement = false;
+  PostReceipt(coflow, flow.sender, flow.id, flow.checksum, verdict, is_released, delay);
+}
+
+void Receiver::QueueReceipt(InboundFlow& flow, Duration delay) {
+  if (!std::exchange(flow.needs_receipt, true)) flow.coflow.unsent_receipts.push_back(flow.id);
+  flow.coflow.receipt_timer.SetIfEarlier(context_.now + delay);
+}
+
+void Receiver::QueueAllReceipts(InboundCoflow& coflow, Duration delay) {
+  for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, delay);
+}
+
+// An acknowledgement spends half of its delay in the coflow, where a Grant can replace it, and half
+// waiting for a datagram to share.
+Duration Receiver::GetReceiptDelay(const InboundCoflow& coflow, bool is_acknowledgement) const {
+  const CoflowSpec& spec = coflow.view->spec;
+  const HostId host = context_.options.host;
+  const Duration delay = context_.GetSharingDelay(spec, host);
+  return is_acknowledgement ? std::min(delay, context_.GetAcknowledgementDelay(spec, host) / 2)
+                            : delay;
+}
+
+void Receiver::FlushReceipts(InboundCoflow& coflow) {
+  for (const FlowId id : std::exchange(coflow.unsent_receipts, {})) {
+    InboundFlow* flow = FindFlow(&coflow, id);
+    if (flow == nullptr || !flow->needs_receipt) continue;
+    const bool is_awaited = flow->needs_acknowledgement || !coflow.outcome.IsSuccess();
+    PostReceipt(*flow, /*is_released=*/false, GetReceiptDelay(coflow, is_awaited));
+  }
+}
+
+}  // namespace coflow
