@@ -75,3 +75,10 @@ only by waiting for it. Feedback from senders, as in SIRD, is the next thing to 
 fanin at load 3 (seed 14) with one weight-1 shuffle into the busiest receiver: needing 20% or 40% of
 the port, it finished at 5.4 s of 6 s, and queries fell from 74.9% to 73.0% and 69.3%. A shuffle with
 slack (30 MB in 60 s) left fanin at 94.5% against 94.4%.
+
+## A trade-off left on the side of the main metric
+
+Requiring 8% of the timeout as further slack before admission cut crossed's admitted misses from 15 to
+4 and from 14 to 6 (seeds 11 and 12), at no cost there. But dense fell from 71.7% to 68.6%: more
+coflows are still pending at the last notice, and a demotion then costs them their lane. It was not
+kept, so crossed stays above the 0.5% limit for admitted misses.
