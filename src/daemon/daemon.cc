@@ -228,7 +228,6 @@ Result<> Daemon::ShutDown() {
     executor_->RunCompletions();
     HandleSignals();
   }
-  LogEvent(spdlog::level::info, "stopped", "the log is durable");
   return {};
 }
 

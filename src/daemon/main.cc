@@ -41,9 +41,15 @@ int RunDaemon(int argc, char** argv) {
 
   umask(022);  // Other users must reach the socket; private files have explicit modes.
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
-  coflow::Daemon daemon(std::move(options));
-  const auto result = daemon.Start().and_then([&] { return daemon.Run(); });
-  if (result) return EXIT_SUCCESS;
+  // The daemon unlocks its data directory and closes its sockets before the last line is logged.
+  const auto result = [&] {
+    coflow::Daemon daemon(std::move(options));
+    return daemon.Start().and_then([&] { return daemon.Run(); });
+  }();
+  if (result) {
+    coflow::LogEvent(spdlog::level::info, "stopped", "the log is durable");
+    return EXIT_SUCCESS;
+  }
   coflow::LogEvent(spdlog::level::err, "failed", result.error().message);
   return EXIT_FAILURE;
 }
