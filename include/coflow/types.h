@@ -57,7 +57,7 @@ enum class MissReason : uint8_t {
   kNone,
   kDeadline,
   kCancelled,
-  kFlowFailed,  // A source was truncated or changed, or the path drops its datagrams.
+  kFlowFailed,  // With finish_late: a flow was still absent copy_retention after the deadline.
   kRefused,     // A receiver's quota or disk is full.
 };
 

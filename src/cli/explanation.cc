@@ -86,8 +86,8 @@ std::string_view DescribeMiss(const CoflowReport& report) {
     case MissReason::kCancelled:
       return "A client cancelled it.";
     case MissReason::kFlowFailed:
-      return "A source was truncated or changed, or a path drops full-size datagrams. See the\n"
-             "  sender's error, and run `coflow doctor` on the sender.";
+      return "A flow was still absent copy_retention after the deadline. See its sender's error,\n"
+             "  and run `coflow doctor` on the sender.";
     case MissReason::kRefused:
       return "A receiver refused it: its quota or disk is full, or it is draining. Run\n"
              "  `coflow status` on the receivers.";
