@@ -77,6 +77,12 @@ Result<> ValidateSpec(const CoflowSpec& spec) {
   return ValidateLimits(spec.timeout, spec.weight, spec.flow_count);
 }
 
+Duration GetMinRiskGuard(Duration timeout) {
+  using std::chrono::milliseconds;
+  return std::min(std::clamp<Duration>(timeout / 25, milliseconds(3), milliseconds(100)),
+                  timeout / 8);
+}
+
 Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& lead, Time now) {
   if (auto valid = ValidateLimits(options.timeout, options.weight, options.flows.size()); !valid) {
     return tl::unexpected(valid.error());

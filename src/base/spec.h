@@ -25,6 +25,10 @@ constexpr bool IsFinalUpdate(const CoflowSpec& spec, const StatusUpdate& update)
   return IsTerminal(update.status) && !is_running_late;
 }
 
+// How long before the deadline a client raises at_risk, if its timers are punctual. The lead
+// demotes a pending coflow earlier than that. See journal/promise-check-processes.md.
+Duration GetMinRiskGuard(Duration timeout);
+
 struct LeadIdentity {
   HostId host = kUnknownHost;
   BootId boot_id = 0;

@@ -5,12 +5,18 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <cmath>
 #include <csignal>
 
 #include "coflow/client.h"
 
 namespace coflow {
 namespace {
+
+// Stalls are rare, so the maximum decays with time and not with the count of punctual timers.
+constexpr std::chrono::duration<double> kLatenessHalfLife(5);
+// A pause of the process says nothing about later timers.
+constexpr Duration kMaxLatenessSample = std::chrono::milliseconds(50);
 
 thread_local const EventDispatcher* current_dispatcher = nullptr;
 
@@ -99,7 +105,9 @@ void EventDispatcher::RunTimers() {
   if (armed_time == kNever) return;
   const Time now = Clock::now();
   if (now < armed_time) return;
-  timer_lateness_.store(std::max(now - armed_time, GetTimerLateness() * 15 / 16),
+  const double decay = std::exp2((std::exchange(lateness_time_, now) - now) / kLatenessHalfLife);
+  timer_lateness_.store(std::max(std::min(now - armed_time, kMaxLatenessSample),
+                                 std::chrono::duration_cast<Duration>(GetTimerLateness() * decay)),
                         std::memory_order_relaxed);
   std::unique_lock lock(mutex_);
   while (!timers_.empty() && timers_.begin()->first <= now) {

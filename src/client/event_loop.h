@@ -65,6 +65,7 @@ class EventDispatcher {
   std::vector<std::function<void()>> running_tasks_;
   bool is_stopping_ = false;
   std::atomic<Duration> timer_lateness_{};
+  Time lateness_time_;
   std::atomic<Time> armed_time_ = kNever;  // Written under mutex_.
 
   std::mutex mutex_;

@@ -8,13 +8,11 @@
 namespace coflow {
 namespace {
 
-using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 // How long before the deadline a watcher without a notice gets at_risk.
 Duration ComputeGuard(Duration timeout, Duration timer_lateness) {
-  const Duration floor = std::clamp<Duration>(timeout / 100, microseconds(500), milliseconds(100));
-  return floor + std::min(2 * timer_lateness, timeout / 4);
+  return std::max(GetMinRiskGuard(timeout), std::min(2 * timer_lateness, timeout / 4));
 }
 
 // How long a watcher on another host than the lead waits for the update that carries the deadline.

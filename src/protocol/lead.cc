@@ -7,6 +7,8 @@ namespace {
 
 // Covers the timer and the client's wake-up, so that a demotion is seen before the deadline.
 constexpr Duration kMinNoticeGuard = 1500us;
+// A demotion reaches the client this long before the client would raise at_risk.
+constexpr Duration kDeliveryAllowance = 500us;
 constexpr Duration kBulkNoticeGuard = 100ms;
 
 }  // namespace
@@ -270,7 +272,11 @@ void Lead::DecideStatus(Coflow& coflow) {
   const Duration guard =
       IsBulk(coflow.spec) ? kBulkNoticeGuard
                           : kMinNoticeGuard + 2 * context_.timer_lateness + context_.rtt.GetBase();
-  const Time notice_time = cutoff - std::min(guard, coflow.spec.timeout / 4);
+  const Duration client_guard =
+      GetMinRiskGuard(coflow.spec.timeout) + kDeliveryAllowance + 2 * context_.timer_lateness;
+  const Time notice_time =
+      std::min(cutoff - std::min(guard, coflow.spec.timeout / 4),
+               *coflow.deadline - std::min(client_guard, coflow.spec.timeout / 4));
   if (decided.decision == Status::kPending) {
     const bool is_ready = coflow.is_sole_sender && !IsBulk(coflow.spec) ? coflow.is_egress_ready
                                                                         : coflow.unready_count == 0;

@@ -89,7 +89,7 @@ TEST_F(SessionTest, RaisesAtRiskOnceBeforeTheDeadline) {
   const uint64_t id = Submit(OpenRequest{MakeSpec(kLocalHost), {}, true});
   SendUpdate(id, {.status = Status::kAdmitted});
   const Time timeout = session_.GetNextTimeout();
-  EXPECT_LE(timeout, kStart + 99500us);
+  EXPECT_LE(timeout, kStart + 97ms);
   EXPECT_GE(timeout, kStart + 95ms);
   session_.Poll(timeout - 1ns);
   EXPECT_THAT(TakeReplies(), ElementsAre("admitted"));
