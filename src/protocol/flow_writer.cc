@@ -24,7 +24,8 @@ PayloadRef FlowWriter::LogFlow(InboundFlow& flow, uint64_t durable_size, Payload
   flow.logged_size = durable_size;
   return context_.AppendRecord(
       flow.coflow.GetGroup(),
-      FlowRecord{flow.id, flow.sender, flow.size, flow.checksum, durable_size}, std::move(payload));
+      FlowRecord{flow.id, flow.sender, flow.size, flow.checksum, durable_size, flow.sender_boot_id},
+      std::move(payload));
 }
 
 void FlowWriter::OpenBlob(InboundFlow& flow, uint64_t resume_offset) {

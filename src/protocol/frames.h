@@ -305,9 +305,25 @@ struct WitnessReplyFrame {
   }
 };
 
+// Restarted receiver to sender: was this flow, which incarnation `sender_boot_id` offered,
+// released? The same frame returns with is_released if the sender can prove it; otherwise nothing
+// does.
+struct ReleaseCheckFrame {
+  CoflowKey key = 0;
+  FlowId flow_id = 0;
+  BootId sender_boot_id = 0;
+  bool is_released = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, flow_id, Fixed64{sender_boot_id}, is_released);
+  }
+};
+
 // The order is the wire format: append only.
 using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, ReceiptFrame,
                            WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame, VerdictFrame,
-                           WitnessRequestFrame, WitnessReplyFrame, SolicitFrame, PullFrame>;
+                           WitnessRequestFrame, WitnessReplyFrame, SolicitFrame, PullFrame,
+                           ReleaseCheckFrame>;
 
 }  // namespace coflow

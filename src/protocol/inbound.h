@@ -33,6 +33,7 @@ struct InboundFlow {
   FlowId id = 0;
   uint64_t checksum = 0;
   HostId sender = 0;
+  BootId sender_boot_id = 0;  // The incarnation of `sender` that offered the flow.
 
   Reassembly reassembly;
   std::unique_ptr<BlobWriter> blob;
@@ -141,6 +142,8 @@ struct InboundCoflow : PlannedCoflow {
   Timer demotion_timer;
   Timer recovery_timer;
   Timer expiry_timer;
+  int release_check_count = 0;
+  Timer release_check_timer;
 };
 
 }  // namespace coflow

@@ -124,6 +124,13 @@ struct Node::Impl final : Environment {
             sender.HandleDemote(peer, frame);
           }
         },
+        [&](const ReleaseCheckFrame& frame) {
+          if (frame.is_released) {
+            receiver.HandleReleaseProof(peer, frame);
+          } else {
+            sender.HandleReleaseCheck(peer, frame);
+          }
+        },
         [&](const ExpectFrame& frame) { receiver.HandleExpect(peer, frame); },
         [&](const ReportFrame& frame) { lead.HandleReport(peer, frame); },
         [&](const VerdictFrame& frame) { follower.HandleVerdict(peer, frame); },
@@ -173,6 +180,12 @@ struct Node::Impl final : Environment {
                        request.flow_id, request.payload->GetSize(), kMaxFlowBytes);
     }
     if (request.receiver == context.options.host) {
+      // A second copy of a refused attempt could be pulled back in place of the accepted one.
+      if (receiver.HasOtherAttempt(request)) {
+        return MakeError(ErrorCode::kConflict,
+                         "flow {} of coflow {}: an attempt with other bytes was accepted",
+                         request.flow_id, request.spec.id);
+      }
       replicator.HandleSend(handle, std::move(request));
     } else {
       sender.HandleSend(handle, std::move(request));

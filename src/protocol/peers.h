@@ -67,6 +67,11 @@ class Peers {
   // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause.
   void CheckPathMtu(HostId peer);
 
+  // The verified incarnation of `peer`, or 0.
+  [[nodiscard]] BootId GetBootId(HostId peer) const {
+    const auto found = peers_.find(peer);
+    return found == peers_.end() ? 0 : found->second.boot_id;
+  }
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return probes_.contains(peer); }
   [[nodiscard]] size_t GetUnreachableCount() const { return probes_.size(); }
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.

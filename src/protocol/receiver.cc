@@ -58,7 +58,9 @@ InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
                      [this, &receiver] { receiver.DemoteSilentSenders(*this); }),
       recovery_timer(receiver.context_.timers,
                      [this, &receiver] { receiver.CheckRecovery(*this); }),
-      expiry_timer(receiver.context_.timers, [this, &receiver] { receiver.FreeCoflow(*this); }) {}
+      expiry_timer(receiver.context_.timers, [this, &receiver] { receiver.FreeCoflow(*this); }),
+      release_check_timer(receiver.context_.timers,
+                          [this, &receiver] { receiver.SendReleaseChecks(*this); }) {}
 
 Receiver::Receiver(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
                    std::function<void(const CoflowSpec&)> on_coflow)
@@ -89,6 +91,12 @@ InboundFlow* Receiver::FindFlow(InboundCoflow* coflow, FlowId flow_id) {
   if (coflow == nullptr) return nullptr;
   const auto found = coflow->flows.find(flow_id);
   return found == coflow->flows.end() ? nullptr : found->second.get();
+}
+
+bool Receiver::HasOtherAttempt(const SendRequest& request) {
+  const InboundFlow* flow = FindFlow(FindCoflow(ComputeKey(request.spec)), request.flow_id);
+  return flow != nullptr && flow->is_stored && flow->checksum != request.checksum &&
+         flow->coflow.has_list && !flow->coflow.IsRecovering();
 }
 
 std::optional<Error> Receiver::GetRefusal() const {
@@ -286,6 +294,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
                              (!frame.is_poll || peers_.IsUnreachable(flow->sender));
   if (!flow->is_offered || is_new_sender) {
     flow->sender = peer;
+    flow->sender_boot_id = peers_.GetBootId(peer);
     flow->is_offered = true;
     flow->checksum_failure_count = 0;
     coflow->progress_time = context_.now;

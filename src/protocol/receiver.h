@@ -21,6 +21,7 @@ class Receiver {
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
   void HandleDemoteAcknowledgement(HostId peer, CoflowKey key);
   void HandleExpect(HostId peer, const ExpectFrame& frame);
+  void HandleReleaseProof(HostId peer, const ReleaseCheckFrame& frame);
   void HandleRestart(HostId peer);
   void ApplyView(CoflowKey key);
   void Poll();
@@ -41,6 +42,8 @@ class Receiver {
   }
   void FinishRestore();
 
+  // True if `request` will be refused, because another attempt of its flow is stored for good.
+  [[nodiscard]] bool HasOtherAttempt(const SendRequest& request);
   // The cause, if this host cannot take another coflow.
   [[nodiscard]] std::optional<Error> GetRefusal() const;
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
@@ -98,6 +101,7 @@ class Receiver {
   // Returns true if every flow is now released.
   bool ReleaseFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids);
   void ConfirmRelease(const InboundCoflow::Waiter& waiter);
+  void SendReleaseChecks(InboundCoflow& coflow);
   void UpdateExpiry(InboundCoflow& coflow);
   void FreeCoflow(InboundCoflow& coflow);
 

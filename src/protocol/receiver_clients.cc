@@ -7,6 +7,8 @@ namespace {
 // How long a read waits without progress for acknowledged flows, in outcome timeouts.
 constexpr int kRecoveryTimeoutMultiple = 5;
 constexpr Duration kMaxListWait = 300ms;
+constexpr int kMaxReleaseCheckCount = 8;
+constexpr size_t kSendersPerReleaseCheck = 4;
 
 }  // namespace
 
@@ -177,6 +179,36 @@ void Receiver::ConfirmRelease(const InboundCoflow::Waiter& waiter) {
   });
 }
 
+// An old disk holds coflows that were released after its snapshot. A sender that still has its copy
+// has offered it to this incarnation; the others are asked. See journal/promise-check-processes.md.
+void Receiver::SendReleaseChecks(InboundCoflow& coflow) {
+  if (coflow.outcome.IsFailure(coflow.view->spec)) return;
+  std::vector<const InboundFlow*> silent_flows;
+  for (const auto& [id, flow] : coflow.flows) {
+    if (!flow->is_offered && flow->sender != context_.options.host &&
+        context_.options.membership->Contains(flow->sender)) {
+      silent_flows.push_back(flow.get());
+    }
+  }
+  const size_t first_index = coflow.release_check_count * kSendersPerReleaseCheck;
+  for (size_t index = 0; index < std::min(silent_flows.size(), kSendersPerReleaseCheck); ++index) {
+    const InboundFlow& flow = *silent_flows[(first_index + index) % silent_flows.size()];
+    transmitter_.Post(flow.sender, ReleaseCheckFrame{coflow.key, flow.id, flow.sender_boot_id},
+                      kLazyDelay);
+  }
+  if (silent_flows.empty() || ++coflow.release_check_count == kMaxReleaseCheckCount) return;
+  coflow.release_check_timer.Set(
+      context_.now +
+      context_.AddJitter(context_.options.missed_retention * (1 << coflow.release_check_count)));
+}
+
+void Receiver::HandleReleaseProof(HostId peer, const ReleaseCheckFrame& frame) {
+  const InboundFlow* flow = FindFlow(FindCoflow(frame.key), frame.flow_id);
+  if (flow != nullptr && flow->sender == peer && flow->sender_boot_id == frame.sender_boot_id) {
+    FreeCoflow(flow->coflow);
+  }
+}
+
 void Receiver::UpdateExpiry(InboundCoflow& coflow) {
   const NodeOptions& options = context_.options;
   std::optional<Duration> retention;
@@ -271,6 +303,7 @@ void Receiver::FinishRestore() {
       const FlowRecord& flow_record = entry.first;
       InboundFlow& flow = CreateFlow(coflow, id, flow_record.size, flow_record.checksum);
       flow.sender = flow_record.sender;
+      flow.sender_boot_id = flow_record.sender_boot_id;
       // Clients verify what they read, so an acknowledged blob need not be read back now.
       writer_.Restore(flow, flow_record.durable_size, std::move(entry.second),
                       /*trust_blob=*/record.outcome.IsFinal(record.spec));
@@ -287,6 +320,8 @@ void Receiver::FinishRestore() {
       follower_.Publish(*coflow.view, Follower::Delivery::kPrompt);
     }
     ApplyOutcome(coflow);
+    coflow.release_check_timer.Set(context_.now +
+                                   context_.AddJitter(context_.options.missed_retention));
   }
   restored_.clear();
 }

@@ -45,10 +45,11 @@ struct FlowRecord {
   uint64_t size = 0;
   uint64_t checksum = 0;
   uint64_t durable_size = 0;
+  BootId sender_boot_id = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(flow_id, sender, size, Fixed64{checksum}, durable_size);
+    codec(flow_id, sender, size, Fixed64{checksum}, durable_size, Fixed64{sender_boot_id});
     codec.Require(durable_size <= size);
   }
 };

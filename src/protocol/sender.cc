@@ -14,6 +14,7 @@ constexpr Duration kMinSpreadingDelay = 30us;
 // multiples of the quota it is spilled at once, or refused.
 constexpr uint64_t kSpillQuotaMultiple = 8;
 constexpr uint64_t kRefusalQuotaMultiple = 16;
+constexpr size_t kDroppedKeyBitCount = 1 << 18;
 
 Group GetCopyGroup(const OutboundFlow& flow) {
   const std::array<uint64_t, 3> fields{flow.coflow.key, flow.id, flow.receiver};
@@ -191,8 +192,12 @@ void Sender::AnswerRequests(OutboundFlow& flow, const Reply& reply) {
   flow.handles.clear();
 }
 
-void Sender::RemoveFlow(OutboundFlow& flow, const Reply& reply) {
+void Sender::RemoveFlow(OutboundFlow& flow, const Reply& reply, bool is_obsolete) {
   OutboundCoflow& coflow = flow.coflow;
+  if (!is_obsolete) {
+    dropped_keys_.resize(kDroppedKeyBitCount);
+    dropped_keys_[coflow.key % kDroppedKeyBitCount] = true;
+  }
   AnswerRequests(flow, reply);
   if (flow.backup_handle) context_.environment.SendReply(*flow.backup_handle, reply);
   egress_.FinishFlow(flow);
@@ -218,7 +223,7 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
   if (!coflow.outcome.IsFailure(coflow.spec)) return true;
   const Error error = MakeMissedError(coflow);
   for (size_t count = coflow.flows.size(); count > 0; --count) {
-    RemoveFlow(*coflow.flows.begin()->second, error);
+    RemoveFlow(*coflow.flows.begin()->second, error, /*is_obsolete=*/true);
   }
   return false;
 }
@@ -368,8 +373,10 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
       break;
   }
   if (frame.is_released) {
+    // With another verdict, the receiver's retention may have ended instead.
     return RemoveFlow(
-        *flow, flow->handles.empty() ? Reply(Done{}) : MakeUnknownOutcomeError(flow->coflow.spec));
+        *flow, flow->handles.empty() ? Reply(Done{}) : MakeUnknownOutcomeError(flow->coflow.spec),
+        /*is_obsolete=*/frame.verdict == FlowVerdict::kConfirmed);
   }
   if (frame.outcome.is_unknown) {
     AnswerRequests(*flow, MakeUnknownOutcomeError(flow->coflow.spec));
@@ -413,6 +420,14 @@ void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {
   if (found != coflows_.end() && MergeOutcome(found->second, outcome, found->second.deadline)) {
     egress_.RecordStamp(found->second);
   }
+}
+
+// This incarnation held the flow and no longer does, so it became obsolete unless it was dropped.
+void Sender::HandleReleaseCheck(HostId peer, ReleaseCheckFrame frame) {
+  frame.is_released = frame.sender_boot_id == context_.options.boot_id &&
+                      FindFlow(frame.key, frame.flow_id, peer) == nullptr &&
+                      (dropped_keys_.empty() || !dropped_keys_[frame.key % kDroppedKeyBitCount]);
+  if (frame.is_released) transmitter_.Post(peer, frame, kLazyDelay);
 }
 
 void Sender::HandleDisconnect(ClientId client) {

@@ -23,6 +23,7 @@ class Sender {
   void HandlePull(HostId peer, const PullFrame& frame);
   void HandleSolicit(HostId peer, const SolicitFrame& frame);
   void HandleDemote(HostId peer, const DemoteFrame& frame);
+  void HandleReleaseCheck(HostId peer, ReleaseCheckFrame frame);
   void HandleDisconnect(ClientId client);
   void HandleIncarnation(HostId peer);
   void ApplyView(CoflowKey key);
@@ -44,7 +45,8 @@ class Sender {
   OutboundFlow* FindFlow(CoflowKey key, FlowId flow_id, HostId receiver);
   OutboundFlow& CreateFlow(const SendRequest& request, CoflowKey key);
   // Ends the flow's requests with `reply`, and frees it; its coflow too if it was the last.
-  void RemoveFlow(OutboundFlow& flow, const Reply& reply);
+  // `is_obsolete`: no receiver needs the flow, because the job released it or its coflow failed.
+  void RemoveFlow(OutboundFlow& flow, const Reply& reply, bool is_obsolete = false);
   void AnswerRequests(OutboundFlow& flow, const Reply& reply);
   // Returns false if the coflow has failed and is freed.
   bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
@@ -69,6 +71,9 @@ class Sender {
   // it is as old as the longest timeout that uses pulls.
   std::array<absl::flat_hash_set<uint64_t>, 2> early_pulls_;
   Time early_pull_time_;
+  // A Bloom filter of the coflows of which this incarnation dropped a flow that was not obsolete.
+  // Empty until the first one. A false positive only withholds the proof of a release.
+  std::vector<bool> dropped_keys_;
 };
 
 }  // namespace coflow

@@ -67,6 +67,44 @@ TEST_F(PromiseTest, SenderThatReturnsLateDoesNotReviveAReleasedBulkCoflow) {
   EXPECT_EQ(metrics.stored_bytes + metrics.outbound_coflows, 0U);
 }
 
+TEST_F(PromiseTest, OldDiskKeepsOnlyUnreleasedCoflows) {
+  const CoflowOptions options{.timeout = 100ms, .flows = MakeFanIn(1, 2, 2)};
+  const Coflow released = Launch(0, options, 3000);
+  const Coflow unreleased = Launch(0, options, 3000);
+  const Coflow of_restarted_sender =
+      Launch(0, {.timeout = 100ms, .flows = MakeFanIn(1, 4, 1)}, 3000);
+  for (const Coflow* coflow : {&released, &unreleased, &of_restarted_sender}) ExpectOnTime(*coflow);
+  const auto snapshot = GetHost(1).GetFileSystem().TakeSnapshot();
+  Restart(4, /*wipe_disk=*/true);
+  Finish(GetHost(1).Submit(ReleaseRequest{released.spec}));
+  // No sender has a copy any more, and no host has a tombstone.
+  cluster->RunFor(2h);
+  ASSERT_EQ(cluster->SumMetrics().outbound_coflows, 0U);
+  GetHost(1).Kill();
+  GetHost(1).GetFileSystem().Restore(snapshot);
+  ASSERT_TRUE(GetHost(1).Start());
+  ASSERT_EQ(GetHost(1).GetMetrics().inbound_coflows, 3U);
+  cluster->RunFor(15s);
+  EXPECT_EQ(GetError(GetHost(1).Submit(ReadRequest{released.spec})), ErrorCode::kNotFound);
+  cluster->RunFor(3h);
+  EXPECT_EQ(GetHost(1).GetMetrics().inbound_coflows, 2U);
+  EXPECT_THAT(ReadVerified(unreleased, 1, 3000), ElementsAre(0, 1));
+  EXPECT_THAT(ReadVerified(of_restarted_sender, 1, 3000), ElementsAre(0));
+}
+
+TEST_F(PromiseTest, RefusedAttemptWithinOneHostLeavesNoSecondCopy) {
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 2)});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 5000);
+  cluster->RunFor(50ms);
+  EXPECT_EQ(GetError(Send(coflow, {0, 0, 0}, 4000)), ErrorCode::kConflict);
+  Send(coflow, coflow.flows[1], 5000);
+  ASSERT_THAT(GetStatuses(coflow.watch), ElementsAre(testing::_, Status::kComplete));
+  GetHost(1).Kill();
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 0, 5000), testing::Not(testing::Contains(0)));
+}
+
 TEST_F(PromiseTest, UnlistedFlowsDoNotBlockTheRecoveryOfAcknowledgedOnes) {
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(1, 2, 2)}, 3000);
   ExpectOnTime(coflow);
