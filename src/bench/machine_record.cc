@@ -14,7 +14,7 @@ void Serialize(Codec& codec, Interval& interval) {
 }
 
 template <typename Codec>
-void Serialize(Codec& codec, LeadRecord& lead) {
+void Serialize(Codec& codec, LeadObservation& lead) {
   codec(lead.opened, lead.admitted, lead.demoted, lead.completed, lead.miss_reason);
   SerializeFlags(codec, lead.is_missed, lead.is_at_risk, lead.is_outcome_unknown, lead.is_refused);
 }

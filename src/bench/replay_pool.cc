@@ -128,10 +128,7 @@ class ReplayPool::Shard final : public ReplayClient {
     return [this, request, deadline](Result<StatusUpdate> update) {
       const Time time = Clock::now();
       callback_monitor_.Sample(time);
-      // A descheduled replay thread can hold the lock of a client, and so block its callbacks.
-      const Duration wait = time > deadline
-                                ? callback_monitor_.MeasureWait() + replay_monitor_.MeasureWait()
-                                : Duration{};
+      const Duration wait = time > deadline ? callback_monitor_.MeasureWait() : Duration{};
       Post([=, this, update = std::move(update)] {
         if (wait > Duration::zero())
           events_.RecordStall(time - options_.origin, request.host, wait);
@@ -171,7 +168,6 @@ class ReplayPool::Shard final : public ReplayClient {
       tasks.clear();
       next_time = GetReplay().Poll();
       if (const Time now = Clock::now(); now >= next_flush_time) {
-        replay_monitor_.Sample(now);
         FlushEvents();
         next_flush_time = now + kReplyPollInterval;
       }
@@ -183,7 +179,6 @@ class ReplayPool::Shard final : public ReplayClient {
   ReplayOptions options_;
   EventBuffer events_;
   std::unique_ptr<Replay> replay_;
-  RunQueueMonitor replay_monitor_;
   RunQueueMonitor callback_monitor_;
   bool is_stopping_ = false;
   std::atomic<bool> is_idle_ = false;

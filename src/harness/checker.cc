@@ -91,7 +91,13 @@ class Checker {
     const uint32_t read_count = summary_.coflows[coflow].verified_receiver_count +
                                 (failed == failed_read_counts_.end() ? 0 : failed->second);
     if (!HasObserved(coflow, kSawComplete) || read_count >= entry.receiver_count) return;
-    if (FindFaults(coflow, {entry.start, Duration::max()}).empty()) {
+    const auto stops_receiving_job = [&](const FaultRecord& fault) {
+      const auto flows = trace_.GetFlows(coflow);
+      return (KillsDaemon(fault.kind) || fault.kind == FaultKind::kClientRestart) &&
+             std::ranges::find(flows, fault.host, &TraceFlow::receiver) != flows.end();
+    };
+    if (std::ranges::none_of(FindFaults(coflow, {entry.start, Duration::max()}),
+                             stops_receiving_job)) {
       AddViolation("P1", coflow,
                    fmt::format("complete, but only {} of {} receivers read their flows", read_count,
                                entry.receiver_count));

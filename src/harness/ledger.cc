@@ -113,8 +113,8 @@ void Ledger::RecordWatch(const Event& event) {
   watcher.registration_lag = is_lead ? Duration{} : std::max(event.time - coflow.start, Duration{});
   watcher.has_update = false;
   watcher.needs_notice = event.time < watcher.deadline;
-  std::optional<LeadRecord>& lead = summary_.coflows[event.coflow].lead;
-  if (is_lead && !lead) lead = LeadRecord{.opened = event.time};
+  std::optional<LeadObservation>& lead = summary_.coflows[event.coflow].lead;
+  if (is_lead && !lead) lead = LeadObservation{.opened = event.time};
   if (is_lead && !is_retry) summary_.open_lag.Add(event.time - coflow.start);
 }
 
@@ -135,6 +135,12 @@ void Ledger::ObserveReply(const Event& event) {
     observations |= kSawMissed;
   }
   if (event.error == ErrorCode::kOutcomeUnknown) observations |= kSawOutcomeUnknown;
+  // The replay sends one attempt of each listed flow, as one user. The client library reports
+  // conflicting terminal statuses as kInternal.
+  if (event.error == ErrorCode::kInternal || event.error == ErrorCode::kConflict ||
+      event.error == ErrorCode::kInvalidArgument || event.error == ErrorCode::kPermissionDenied) {
+    AddViolation("api", event, fmt::format("unexpected error {}", GetName(*event.error)));
+  }
 }
 
 void Ledger::RecordUpdate(const Event& event) {
@@ -154,7 +160,7 @@ void Ledger::RecordUpdate(const Event& event) {
   }
   if (is_at_risk || event.error || event.status >= Status::kDemoted) RecordNotice(event);
 
-  std::optional<LeadRecord>& lead = summary_.coflows[event.coflow].lead;
+  std::optional<LeadObservation>& lead = summary_.coflows[event.coflow].lead;
   if (lead && event.host == trace_.coflows[event.coflow].lead) {
     if (event.status == Status::kAdmitted && !lead->admitted) lead->admitted = event.time;
     if (event.status == Status::kDemoted && !lead->demoted) lead->demoted = event.time;

@@ -28,7 +28,7 @@ struct Interval {
 };
 
 // What the lead's watcher saw, and when.
-struct LeadRecord {
+struct LeadObservation {
   Duration opened{};
   std::optional<Duration> admitted;
   std::optional<Duration> demoted;
@@ -43,7 +43,7 @@ struct LeadRecord {
 struct CoflowRecord {
   uint16_t observations = 0;
   uint32_t verified_receiver_count = 0;  // Receivers that read all their flows.
-  std::optional<LeadRecord> lead;
+  std::optional<LeadObservation> lead;
   std::optional<Duration> first_demoted_stamp;
   std::vector<Interval> normal_intervals;  // When a sender stamped normal; none contains another.
 

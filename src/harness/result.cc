@@ -149,7 +149,7 @@ struct Outcomes {
       ++not_opened;
       return;
     }
-    const LeadRecord& lead = *record.lead;
+    const LeadObservation& lead = *record.lead;
     const auto get_remaining_share = [&](Duration time) {
       return ToSeconds(coflow.GetDeadline() - time) / ToSeconds(coflow.timeout);
     };

@@ -7,7 +7,10 @@
 #include <thread>
 
 #include "harness/checker.h"
+#include "protocol/frames.h"
 #include "protocol/key.h"
+#include "protocol/port_planner.h"
+#include "protocol/tagged.h"
 #include "sim/frame_format.h"
 #include "sim/scripted_job.h"
 #include "sim/trace_job.h"
@@ -20,6 +23,8 @@ using namespace std::chrono_literals;
 // Every request must finish within this time of the start.
 constexpr Duration kCampaignCompletionTimeout = 50s;
 constexpr Duration kMaxReplayDelay = 5s;
+// A sender's next plan moves a demoted coflow to a lower queue.
+constexpr Duration kMaxPlanDelay = 2ms;
 
 class SeedRun final : private EventSink {
  public:
@@ -60,6 +65,7 @@ class SeedRun final : private EventSink {
       report.complete_count += (coflow.observations & kSawComplete) != 0;
     }
     report.violations.Merge(scripted_job_.Finish());
+    report.violations.Merge(queue_violations_);
     for (const std::string& error : injector_.GetStartErrors()) {
       report.violations.Add("progress", error);
     }
@@ -74,6 +80,9 @@ class SeedRun final : private EventSink {
     SimulatedClusterOptions options = scenario_.cluster;
     options.on_stamp = [this](Time time, HostId host, const CoflowSpec& spec, StampEvent stamp) {
       if (spec.id < kFirstScriptedId) RecordStamp(time.time_since_epoch(), host, spec.id, stamp);
+      const std::pair key(host, ComputeKey(spec));
+      demotion_times_.erase(key);
+      if (stamp == StampEvent::kDemoted) demotion_times_.emplace(key, time);
     };
     options.on_warning = [this](Time /*time*/, HostId host, std::string_view message) {
       Log(fmt::format("host {} warning: {}", host, message));
@@ -126,7 +135,26 @@ class SeedRun final : private EventSink {
                     event.error ? GetName(*event.error) : "-", event.flags));
   }
 
+  // The checker reads the stamps that senders report. This compares them with the datagrams.
+  void CheckQueue(const SimulatedDatagram& datagram) {
+    if (datagram.queue != GetQueue(Lane::kDeadline) && datagram.queue != GetQueue(Lane::kProtected))
+      return;
+    Decoder decoder(datagram.GetPlaintext());
+    DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
+      if constexpr (std::is_same_v<Message, DataFrame> || std::is_same_v<Message, OfferFrame>) {
+        const auto demotion = demotion_times_.find({datagram.source, frame.key});
+        if (demotion == demotion_times_.end() ||
+            cluster_.GetTime() < demotion->second + kMaxPlanDelay)
+          return;
+        queue_violations_.Add(
+            "P3", fmt::format("host {} sent key {:x} in queue {} after its demoted stamp",
+                              datagram.source, frame.key, datagram.queue));
+      }
+    });
+  }
+
   void InspectDatagram(const SimulatedDatagram& datagram) {
+    CheckQueue(datagram);
     if (log_ != nullptr) {
       for (const std::string& frame : FormatFrames(datagram.GetPlaintext())) {
         Log(fmt::format("{} > {} {}", datagram.source, datagram.destination, frame));
@@ -187,6 +215,8 @@ class SeedRun final : private EventSink {
   uint64_t seed_;
   std::ostream* log_;
   bool is_finished_ = false;
+  std::map<std::pair<HostId, CoflowKey>, Time> demotion_times_;  // By sender and coflow.
+  Violations queue_violations_;
   Sampler sampler_;
   Scenario scenario_;
   Ledger ledger_;
