@@ -223,7 +223,7 @@ class SeedRun final : private EventSink {
   SimulatedCluster cluster_;
   TraceJob trace_job_;
   ScriptedJob scripted_job_;
-  FaultInjector injector_;
+  SimulatedFaultInjector injector_;
 };
 
 }  // namespace

@@ -14,7 +14,7 @@ struct DiskOptions {
 };
 
 // Runs each job's work when its modelled time has passed, so a crash loses the job in progress.
-class DiskModel final : public Executor, private EventHandler {
+class DiskModel final : public Executor, private SimulatedEventHandler {
  public:
   // `on_completion` runs when RunCompletions has something to do.
   DiskModel(EventQueue& queue, const DiskOptions& options, std::function<void()> on_completion)

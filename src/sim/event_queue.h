@@ -9,23 +9,23 @@
 
 namespace coflow {
 
-class EventHandler {
+class SimulatedEventHandler {
  public:
   virtual void HandleEvent(uint64_t argument) = 0;
 
  protected:
-  ~EventHandler() = default;
+  ~SimulatedEventHandler() = default;
 };
 
 // A hierarchical timing wheel with nanosecond resolution. Time starts at zero. Events with equal
 // times run in the order in which they were scheduled; a time in the past means now.
-class EventQueue final : private EventHandler {
+class EventQueue final : private SimulatedEventHandler {
  public:
   [[nodiscard]] Time GetTime() const { return now_; }
   [[nodiscard]] uint64_t GetEventCount() const { return event_count_; }
 
   // `handler` must outlive the event, or the queue's last RunNext.
-  void Schedule(Time time, EventHandler& handler, uint64_t argument = 0) {
+  void Schedule(Time time, SimulatedEventHandler& handler, uint64_t argument = 0) {
     Insert({std::max(time, now_), &handler, argument});
   }
   void Schedule(Time time, std::function<void()> callback);
@@ -40,7 +40,7 @@ class EventQueue final : private EventHandler {
 
   struct Event {
     Time time;
-    EventHandler* handler;
+    SimulatedEventHandler* handler;
     uint64_t argument;
   };
   // An event is in the level of the highest digit in which its time differs from `origin_`.
@@ -64,7 +64,7 @@ class EventQueue final : private EventHandler {
 };
 
 // A timer that can be moved. Moving it to a later time schedules no event.
-class Alarm final : private EventHandler {
+class Alarm final : private SimulatedEventHandler {
  public:
   Alarm(EventQueue& queue, std::function<void()> callback)
       : queue_(queue), callback_(std::move(callback)) {}

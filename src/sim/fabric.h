@@ -38,25 +38,25 @@ struct FabricCounters {
   uint64_t socket_drops = 0;
 };
 
-class DatagramReceiver {
+class FabricEndpoint {
  public:
   // Takes `datagram`, and later returns it with Fabric::Free.
   virtual void Receive(SimulatedDatagram* datagram) = 0;
 
  protected:
-  ~DatagramReceiver() = default;
+  ~FabricEndpoint() = default;
 };
 
 enum class PartitionDirection : uint8_t { kBoth, kOutbound, kInbound };
 
-class Fabric final : private EventHandler {
+class Fabric final : private SimulatedEventHandler {
  public:
   // Sees each datagram as its host sends it; returns false to drop it.
   using Filter = std::function<bool(const SimulatedDatagram&)>;
 
   Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed);
 
-  void Attach(HostId host, DatagramReceiver& receiver) { links_[host].receiver = &receiver; }
+  void Attach(HostId host, FabricEndpoint& receiver) { links_[host].receiver = &receiver; }
   // A pooled datagram whose buffer holds the largest plaintext.
   SimulatedDatagram* Allocate();
   void Free(SimulatedDatagram* datagram) { free_datagrams_.push_back(datagram); }
@@ -90,7 +90,7 @@ class Fabric final : private EventHandler {
     Port<SimulatedDatagram*> egress;
     Port<SimulatedDatagram*> ingress;
     ImpairmentModel impairments;
-    DatagramReceiver* receiver = nullptr;
+    FabricEndpoint* receiver = nullptr;
     bool has_egress_event = false;
   };
 

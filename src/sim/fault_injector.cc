@@ -4,8 +4,8 @@
 
 namespace coflow {
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<Fault> faults, EventSink& sink,
-                             std::vector<SimulatedJob*> jobs)
+SimulatedFaultInjector::SimulatedFaultInjector(SimulatedCluster& cluster, std::vector<Fault> faults,
+                                               EventSink& sink, std::vector<SimulatedJob*> jobs)
     : cluster_(cluster), faults_(std::move(faults)), sink_(sink), jobs_(std::move(jobs)) {
   for (const Fault& fault : faults_) {
     const Time heal_time(fault.start + fault.duration);
@@ -15,7 +15,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<Fault> fault
   }
 }
 
-void FaultInjector::SetFault(const Fault& fault, bool is_active) {
+void SimulatedFaultInjector::SetFault(const Fault& fault, bool is_active) {
   const Duration now = cluster_.GetTime().time_since_epoch();
   if (is_active) sink_.RecordFault(now, fault);
   if (!IsPartition(fault.kind)) {
@@ -32,7 +32,7 @@ void FaultInjector::SetFault(const Fault& fault, bool is_active) {
   if (!is_active) sink_.RecordHeal(now, fault);
 }
 
-void FaultInjector::SetHostFault(const Fault& fault, HostId host_id, bool is_active) {
+void SimulatedFaultInjector::SetHostFault(const Fault& fault, HostId host_id, bool is_active) {
   SimulatedHost& host = cluster_.GetHost(host_id);
   MemoryFileSystem& file_system = host.GetFileSystem();
   const double intensity = is_active ? fault.intensity : 0;
@@ -91,25 +91,26 @@ void FaultInjector::SetHostFault(const Fault& fault, HostId host_id, bool is_act
   }
 }
 
-void FaultInjector::SetImpairment(HostId host, double Impairments::*probability, double value) {
+void SimulatedFaultInjector::SetImpairment(HostId host, double Impairments::*probability,
+                                           double value) {
   Impairments impairments = cluster_.GetFabric().GetImpairments(host);
   impairments.*probability = value;
   cluster_.GetFabric().SetImpairments(host, std::move(impairments));
 }
 
-void FaultInjector::KillDaemon(HostId host) {
+void SimulatedFaultInjector::KillDaemon(HostId host) {
   cluster_.GetHost(host).Kill();
   sink_.RecordDaemonStop(cluster_.GetTime().time_since_epoch(), host);
 }
 
-void FaultInjector::StartDaemon(HostId host) {
+void SimulatedFaultInjector::StartDaemon(HostId host) {
   if (const auto started = cluster_.GetHost(host).Start(); !started) {
     start_errors_.push_back(
         fmt::format("host {} did not start: {}", host, started.error().message));
   }
 }
 
-void FaultInjector::NotifyJobs(HostId host, bool is_stopped) {
+void SimulatedFaultInjector::NotifyJobs(HostId host, bool is_stopped) {
   for (SimulatedJob* job : jobs_) {
     is_stopped ? job->HandleClientStop(host) : job->HandleClientStart(host);
   }

@@ -18,13 +18,13 @@ class SimulatedJob {
   ~SimulatedJob() = default;
 };
 
-class FaultInjector {
+class SimulatedFaultInjector {
  public:
   // Schedules `faults`. The references and `jobs` must outlive the injector's events.
-  FaultInjector(SimulatedCluster& cluster, std::vector<Fault> faults, EventSink& sink,
-                std::vector<SimulatedJob*> jobs);
-  FaultInjector(const FaultInjector&) = delete;
-  FaultInjector& operator=(const FaultInjector&) = delete;
+  SimulatedFaultInjector(SimulatedCluster& cluster, std::vector<Fault> faults, EventSink& sink,
+                         std::vector<SimulatedJob*> jobs);
+  SimulatedFaultInjector(const SimulatedFaultInjector&) = delete;
+  SimulatedFaultInjector& operator=(const SimulatedFaultInjector&) = delete;
 
   [[nodiscard]] Time GetLastHealTime() const { return last_heal_time_; }
   // Daemons that did not start again.

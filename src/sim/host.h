@@ -25,9 +25,7 @@ struct ReplyLog {
   }
 };
 
-class SimulatedHost final : private Environment,
-                            private SessionTransport,
-                            private DatagramReceiver {
+class SimulatedHost final : private Environment, private SessionTransport, private FabricEndpoint {
  public:
   SimulatedHost(HostId id, const SimulatedClusterOptions& options, EventQueue& queue,
                 Fabric& fabric);

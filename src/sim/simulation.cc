@@ -83,7 +83,7 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
                 .expect_faults = options.has_random_faults,
                 .has_fixed_senders = options.workload.has_fixed_senders},
                sink);
-  const FaultInjector injector(
+  const SimulatedFaultInjector injector(
       cluster,
       options.has_random_faults ? GenerateFaults(trace, {.seed = seed}) : std::vector<Fault>(),
       sink, {&job});

@@ -10,7 +10,7 @@ using testing::ElementsAre;
 using testing::Pair;
 
 // At 100 Mbps, a datagram of 1,250 wire bytes takes 100 us on each port.
-class FabricTest : public testing::Test, public DatagramReceiver {
+class FabricTest : public testing::Test, public FabricEndpoint {
  protected:
   static constexpr HostId kHostCount = 8;
 
