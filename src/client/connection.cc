@@ -25,12 +25,12 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
   if (!channel) return tl::unexpected(channel.error());
   auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
                                                        channel->identity);
-  connection->socket_ = std::move(channel->socket);
+  connection->socket_ = std::make_shared<ipc::Descriptor>(std::move(channel->socket));
   connection->session_.SetDaemonBootId(channel->identity.boot_id);
   connection->session_.HandleConnect(Clock::now());
   connection->dispatcher_->Post([connection] {
     const std::lock_guard lock(connection->mutex_);
-    if (!connection->is_closed_) connection->AttachSocket(std::move(connection->socket_));
+    if (!connection->is_closed_) connection->AttachSocket(connection->socket_);
   });
   return connection;
 }
@@ -86,9 +86,9 @@ void DaemonConnection::Submit(Request request, ReplyHandler handler) {
   session_.SetTimerLateness(dispatcher_->GetTimerLateness());
   session_.Submit(Clock::now(), std::move(request), std::move(handler));
   const bool is_batched = dispatcher_->IsCurrentThread() && writer_.GetQueuedBytes() < kBatchBytes;
-  if (!is_batched && !is_write_blocked_) Flush();
   if (is_batched || session_.HasDeliveries()) ScheduleDelivery();
   UpdateTimer();
+  if (!is_batched && !is_write_blocked_) Flush();
 }
 
 void DaemonConnection::Reject(ReplyHandler handler, Error error) {
@@ -100,13 +100,13 @@ void DaemonConnection::Reject(ReplyHandler handler, Error error) {
 Result<> DaemonConnection::WaitForCapacity(std::unique_lock<std::mutex>& lock,
                                            const Request& request) {
   // A watcher must not wait: it needs its at_risk most when the daemon has stopped reading.
-  const auto has_capacity = [&] { return writer_.GetBufferedBytes() <= max_queued_bytes_; };
+  const auto has_capacity = [&] { return GetBufferedBytes() <= max_queued_bytes_; };
   if (!has_capacity() && !IsWatch(request) &&
       (EventDispatcher::IsInCallback() ||
        !queue_drained_.wait_for(lock, reconnect_timeout_, has_capacity))) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "coflowd has not read {} bytes of requests; max_queued_bytes is {}",
-                     writer_.GetBufferedBytes(), max_queued_bytes_);
+                     GetBufferedBytes(), max_queued_bytes_);
   }
   if (is_closed_) return tl::unexpected(MakeClosedError());
   if (session_.GetRequestCount() >= max_request_count_) {
@@ -121,16 +121,28 @@ void DaemonConnection::SendRequest(uint64_t request_id, const Request& request) 
   ipc::WriteRequest(writer_, request_id, request);
 }
 
+// A write wakes the daemon, which can preempt this thread. With the mutex held, that would block
+// the loop's thread, and so delay at_risk.
 void DaemonConnection::Flush() {
-  if (!socket_.IsOpen() || writer_.GetQueuedBytes() == 0) return;
-  const bool was_full = writer_.GetBufferedBytes() > max_queued_bytes_;
+  if (!socket_ || is_writing_) return;
+  if (outgoing_.GetQueuedBytes() == 0) std::swap(outgoing_, writer_);
+  if (outgoing_.GetQueuedBytes() == 0) return;
+  outgoing_bytes_ = outgoing_.GetBufferedBytes();
+  const std::shared_ptr socket = socket_;
+  is_writing_ = true;
+  mutex_.unlock();
   // After a failure the loop's thread reads the end of the stream, and reconnects.
-  if (!writer_.Flush(socket_.Get())) shutdown(socket_.Get(), SHUT_RDWR);
-  if (was_full) queue_drained_.notify_all();
-  const bool is_blocked = writer_.GetQueuedBytes() > 0;
-  if (std::exchange(is_write_blocked_, is_blocked) != is_blocked) {
-    dispatcher_->SetWriteInterest(socket_.Get(), is_blocked);
+  if (!outgoing_.Flush(socket->Get())) shutdown(socket->Get(), SHUT_RDWR);
+  mutex_.lock();
+  is_writing_ = false;
+  if (GetBufferedBytes() > max_queued_bytes_) queue_drained_.notify_all();
+  if (socket != socket_) outgoing_ = {};
+  outgoing_bytes_ = outgoing_.GetBufferedBytes();
+  const bool is_blocked = outgoing_.GetQueuedBytes() > 0;
+  if (socket == socket_ && std::exchange(is_write_blocked_, is_blocked) != is_blocked) {
+    dispatcher_->SetWriteInterest(socket->Get(), is_blocked);
   }
+  if (!is_blocked && writer_.GetQueuedBytes() > 0) ScheduleDelivery();
 }
 
 void DaemonConnection::ScheduleDelivery() {
@@ -152,21 +164,23 @@ void DaemonConnection::UpdateTimer() {
   dispatcher_->SetTimer(this, std::exchange(timer_time_, time), time);
 }
 
-void DaemonConnection::AttachSocket(Result<ipc::Descriptor> socket) {
+void DaemonConnection::AttachSocket(std::shared_ptr<ipc::Descriptor> socket) {
   if (!socket || !dispatcher_->AddSocket(socket->Get(), shared_from_this())) {
     DetachSocket();
     return ScheduleDelivery();
   }
-  socket_ = std::move(*socket);
+  socket_ = std::move(socket);
   is_write_blocked_ = false;
   Flush();
 }
 
 void DaemonConnection::DetachSocket() {
   const Time now = Clock::now();
-  if (socket_.IsOpen()) dispatcher_->RemoveSocket(socket_.Get());
-  socket_.Close();
+  if (socket_) dispatcher_->RemoveSocket(socket_->Get());
+  socket_.reset();
   writer_ = {};
+  if (!is_writing_) outgoing_ = {};
+  outgoing_bytes_ = 0;
   has_hello_ = false;
   session_.HandleDisconnect(now);
   queue_drained_.notify_all();
@@ -186,7 +200,8 @@ void DaemonConnection::HandleTimeout() {
       reconnect_time_ = kNever;
       reader_ = {};
       ipc::WriteClientHello(writer_);
-      AttachSocket(ipc::ConnectSocket(socket_path_, Duration::zero()));
+      auto socket = ipc::ConnectSocket(socket_path_, Duration::zero());
+      AttachSocket(socket ? std::make_shared<ipc::Descriptor>(std::move(*socket)) : nullptr);
     }
   }
   DeliverReplies();
@@ -198,7 +213,7 @@ void DaemonConnection::HandleSocketEvents(uint32_t epoll_events) {
     Flush();
   }
   if (epoll_events == EPOLLOUT) return;
-  const auto received = reader_.Receive(socket_.Get(), dispatcher_->GetScratchBuffer(),
+  const auto received = reader_.Receive(socket_->Get(), dispatcher_->GetScratchBuffer(),
                                         [this](ipc::Frame& frame) { return HandleFrame(frame); });
   if (!received) {
     reads_.clear();  // They are repeated.

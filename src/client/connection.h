@@ -1,7 +1,7 @@
 // Drives a ClientSession over the daemon's socket, and reconnects.
 //
-// Any thread submits and writes, under the mutex. Only the loop's thread reads, connects, closes
-// and runs handlers; handlers run outside the mutex.
+// Any thread submits, under the mutex, and one at a time writes. Only the loop's thread reads,
+// connects, closes and runs handlers. Writes and handlers run outside the mutex.
 #pragma once
 
 #include <condition_variable>
@@ -54,9 +54,12 @@ class DaemonConnection final : public EventHandler,
 
   // These need the mutex.
   Result<> WaitForCapacity(std::unique_lock<std::mutex>& lock, const Request& request);
-  void AttachSocket(Result<ipc::Descriptor> socket);
+  void AttachSocket(std::shared_ptr<ipc::Descriptor> socket);
   void DetachSocket();
-  void Flush();
+  void Flush();  // Releases the mutex during the write.
+  [[nodiscard]] uint64_t GetBufferedBytes() const {
+    return writer_.GetBufferedBytes() + outgoing_bytes_;
+  }
   void ScheduleDelivery();
   void UpdateTimer();
 
@@ -79,8 +82,13 @@ class DaemonConnection final : public EventHandler,
   std::condition_variable queue_drained_;
   ClientSession session_;
   LeadIdentity identity_;
-  ipc::Descriptor socket_;
+  // Null while detached. Only the loop's thread changes it; a write in progress shares it.
+  std::shared_ptr<ipc::Descriptor> socket_;
   ipc::FrameWriter writer_;
+  // The frames before those of writer_. While is_writing_, only the writing thread uses it.
+  ipc::FrameWriter outgoing_;
+  uint64_t outgoing_bytes_ = 0;
+  bool is_writing_ = false;
   bool is_write_blocked_ = false;
   bool is_delivery_scheduled_ = false;
   bool is_closed_ = false;
