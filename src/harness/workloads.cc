@@ -346,8 +346,14 @@ void to_json(nlohmann::json& json, const WorkloadOptions& options) {
 }
 
 void from_json(const nlohmann::json& json, WorkloadOptions& options) {
-  options = {json.at("trace_path"), json.at("name"), json.at("host_count"), json.at("link_mbps"),
-             json.at("seed"),       json.at("load"), json.at("duration_s"), json.at("repeat_s")};
+  options = {.trace_path = json.at("trace_path"),
+             .name = json.at("name"),
+             .host_count = json.at("host_count"),
+             .link_mbps = json.at("link_mbps"),
+             .seed = json.at("seed"),
+             .load = json.at("load"),
+             .duration_s = json.at("duration_s"),
+             .repeat_s = json.at("repeat_s")};
 }
 
 }  // namespace coflow
