@@ -68,7 +68,7 @@ Result<T> WaitForResult(Start start) {
 
 struct Client::Impl {
   template <typename T>
-  void Submit(Request request, Callback<T> callback) {
+  void Submit(Request&& request, Callback<T> callback) {
     connection->Submit(std::move(request), MakeHandler(std::move(callback)));
   }
   template <typename T>

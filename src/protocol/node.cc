@@ -188,7 +188,7 @@ struct Node::Impl final : Environment {
       }
       replicator.HandleSend(handle, std::move(request));
     } else {
-      sender.HandleSend(handle, std::move(request));
+      sender.HandleSend(handle, request);
     }
     return {};
   }

@@ -20,6 +20,7 @@ struct OutboundFlow {
     int64_t order;
     uint64_t sequence;
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const QueueKey&) const = default;
   };
 

@@ -19,10 +19,8 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
   if (coflow.view == nullptr && !coflow.flows.empty()) {
     const InboundFlow& flow = *coflow.flows.begin()->second;
     transmitter_.Post(flow.sender, SolicitFrame{coflow.key, flow.id});
-  } else if (ingress_.HasUnpulledFlows(coflow)) {
-    return;
-  } else if (!coflow.has_list || coflow.outcome.HasEnded() || missing_count == 0 ||
-             missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
+  } else if (ingress_.HasUnpulledFlows(coflow) || !coflow.has_list || coflow.outcome.HasEnded() ||
+             missing_count == 0 || missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
     // With that many absent, the senders are still computing.
     return;
   }

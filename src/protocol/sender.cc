@@ -84,7 +84,7 @@ OutboundFlow& Sender::CreateFlow(const SendRequest& request, CoflowKey key) {
   return *flow;
 }
 
-void Sender::HandleSend(RequestHandle handle, SendRequest request) {
+void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   const CoflowKey key = ComputeKey(request.spec);
   const NodeOptions& options = context_.options;
   const uint64_t size = request.payload->GetSize();
@@ -140,7 +140,7 @@ void Sender::HandleSend(RequestHandle handle, SendRequest request) {
   }
 }
 
-void Sender::HandleBackup(RequestHandle handle, SendRequest request) {
+void Sender::HandleBackup(RequestHandle handle, const SendRequest& request) {
   const CoflowKey key = ComputeKey(request.spec);
   OutboundFlow* flow = FindFlow(key, request.flow_id, request.receiver);
   if (flow != nullptr) {

@@ -14,10 +14,10 @@ class Sender {
  public:
   Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower);
 
-  void HandleSend(RequestHandle handle, SendRequest request);
+  void HandleSend(RequestHandle handle, const SendRequest& request);
   // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
   // comes when the copy is no longer needed.
-  void HandleBackup(RequestHandle handle, SendRequest request);
+  void HandleBackup(RequestHandle handle, const SendRequest& request);
   void HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
   void HandlePull(HostId peer, const PullFrame& frame);

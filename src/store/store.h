@@ -18,6 +18,7 @@ struct Group {
   uint64_t key = 0;
   uint8_t kind = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const Group&) const = default;
 };
 

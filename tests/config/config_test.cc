@@ -195,7 +195,8 @@ TEST_F(ConfigFileTest, BuildsLinkOptions) {
                                                    std::nullopt, options.bind_address));
   const ShapingOptions shaping = options.shaping.value_or(ShapingOptions{});
   EXPECT_EQ(shaping.ingress.link_mbps, 2500.5);
-  EXPECT_EQ(shaping.egress.buffer_bytes, 32768);
+  EXPECT_EQ(shaping.ingress.buffer_bytes, 32768);
+  EXPECT_EQ(shaping.egress.buffer_bytes, 4 << 20);
   EXPECT_EQ(shaping.impairments.delay, 250us);
 }
 
