@@ -2,6 +2,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
@@ -234,6 +235,9 @@ Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& path) {
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
     if (!error) config->base_directory = absolute_path.parent_path();
   }
+  // Under a replacement allocator the first call initializes glibc's, which is not thread-safe.
+  static std::mutex trim_mutex;
+  const std::lock_guard lock(trim_mutex);
   malloc_trim(0);  // Returns the parse tree's pages to the kernel.
   return config;
 }
