@@ -9,6 +9,7 @@ All figures are from processes on one 32-core machine under other load, one run 
 | `coflow sim` crashed on exit | The TSan build, as a SEGV | The simulator and the benchmark each had a class `FaultInjector`. The linker kept one inline destructor for both | Distinct names. A search found three more such pairs: `EventHandler`, `DatagramReceiver` and `LeadRecord`. `make lint` now rejects them |
 | `daemon_test` did not link | The unity build | Two functions `RaiseDescriptorLimit` with different return types. Static libraries had hidden the conflict | One definition, in `src/base` |
 | `LoadClusterConfig` crashed in `malloc_trim`, in one of two runs | The TSan build, as a SEGV | Inferred from the stack: with `malloc` replaced, two threads raced to initialize glibc's allocator | A mutex around the call |
+| P2 violation in `PowerLossTest`, seed 10 (simulator): `pending` after `admitted` | Both Clang builds; GCC's passed | A rebooted watcher accepted a delayed Verdict that answered its previous boot's Report, and derived its deadline from the old clock | An echoed time counts only within the range of the view's own questions |
 
 The first bug passed in the release and ASan builds, so a passing test says little about such a
 pair. In 452 tests, ASan and UBSan reported nothing, and TSan reported no data race.

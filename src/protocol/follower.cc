@@ -87,7 +87,8 @@ void Follower::SendReport(CoflowView& view, bool is_question, Duration delay) {
   ReportFrame frame{.key = view.key, .outcome = view.outcome_, .state = view.state};
   if (is_question) {
     frame.spec = view.spec;
-    frame.sent_time = std::max(context_.now, view.change_time_);
+    frame.sent_time = view.last_question_time_ = std::max(context_.now, view.change_time_);
+    view.first_question_time_ = std::min(view.first_question_time_, view.last_question_time_);
   }
   transmitter_.Post(view.spec.lead, frame, delay);
 }
@@ -142,10 +143,13 @@ void Follower::HandleVerdict(HostId peer, const VerdictFrame& frame) {
   MergeOutcome(*view, frame.outcome, frame.time_left);
   changed_keys_.push_back(view->key);
   CheckAbandonment(*view);
+  // A delayed answer to an earlier incarnation has an old status, and may echo another clock.
+  const bool is_own_echo = frame.report_time && *frame.report_time >= view->first_question_time_ &&
+                           *frame.report_time <= view->last_question_time_;
   if (!frame.report_time) {
     transmitter_.Post(peer, ReportFrame{.key = frame.key, .outcome = view->outcome_},
                       acknowledgement_delay);
-  } else if (frame.time_left) {
+  } else if (is_own_echo && frame.time_left) {
     // The lead measured time_left after the Report left, so this is never late.
     view->answer_time_ = std::max(view->answer_time_, *frame.report_time);
     if (!view->safe_deadline_) {
@@ -159,7 +163,7 @@ void Follower::HandleVerdict(HostId peer, const VerdictFrame& frame) {
   // A lead that is still recovering cannot answer a client, so the question is repeated.
   const bool is_answer =
       frame.time_left || frame.outcome.is_orphaned || frame.outcome.IsFinal(view->spec);
-  if (is_answer && frame.report_time && *frame.report_time >= view->change_time_) {
+  if (is_answer && is_own_echo && *frame.report_time >= view->change_time_) {
     view->is_acknowledged_ = true;
     ScheduleQuestion(*view);
   }

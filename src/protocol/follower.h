@@ -37,6 +37,8 @@ class CoflowView {
 
   Outcome outcome_;
   std::optional<Time> safe_deadline_;
+  Time first_question_time_ = Time::max();
+  Time last_question_time_ = Time::min();
   Time change_time_ = Time::min();  // Of the last change of `state`.
   Time answer_time_ = Time::min();  // Of the last Report that a deciding lead answered.
   Time heard_time_;
