@@ -10,6 +10,8 @@ constexpr uint64_t kMaxSpanBytes = 8 << 20;
 constexpr size_t kBulkWorkingSetSize = 16;
 // Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
 constexpr double kEstimateMargin = 1;
+// This much of the unscheduled traffic is already counted: estimated flows, and late granted bytes.
+constexpr double kIgnoredUnscheduledShare = 0.1;
 constexpr size_t kMinEstimateSamples = 4;
 
 }  // namespace
@@ -243,6 +245,13 @@ PortJob Ingress::DescribeJob(PlannedCoflow& planned) {
               .remaining_work = GetPortTime(coflow.remaining_wire_bytes + estimated_bytes),
               .announced_work = GetPortTime(coflow.remaining_wire_bytes),
               .status = coflow.outcome.decision};
+  // Flows before pull_index that are neither announced nor awaited have missed their pull.
+  const size_t unpulled_count =
+      HasUnpulledFlows(coflow) ? coflow.list.size() - coflow.pull_index : 0;
+  job.has_silent_senders =
+      announced_count + unpulled_count + coflow.pulled_count < coflow.list.size() ||
+      announced_count == 0;
+  job.available_share = 1 - std::clamp(unscheduled_share_ - kIgnoredUnscheduledShare, 0.0, 0.9);
   if (coflow.outcome.HasEnded() || coflow.outcome.is_orphaned) job.status = Status::kDemoted;
   return job;
 }

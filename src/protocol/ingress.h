@@ -35,8 +35,9 @@ class Ingress final : private PortPlanner::Delegate {
   void DismissUnpulledFlows(InboundCoflow& coflow);
   void HandlePullTimeout(InboundCoflow& coflow);
 
-  // `can_buffer`: new flows may allocate memory. `can_write_blobs`: the disk keeps up.
-  void Poll(bool can_buffer, bool can_write_blobs);
+  // `memory_use`: the reassembly buffers, as a share of their quota. `can_write_blobs`: the disk
+  // keeps up.
+  void Poll(double memory_use, bool can_write_blobs);
   [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
 
  private:
@@ -45,7 +46,7 @@ class Ingress final : private PortPlanner::Delegate {
     uint64_t flow_size;   // The most that one flow may have outstanding.
     uint64_t window_size;
     uint64_t background_window_size;
-    bool can_buffer;
+    double memory_use;
     bool can_write_blobs;
   };
 
@@ -55,6 +56,7 @@ class Ingress final : private PortPlanner::Delegate {
   [[nodiscard]] Duration GetPortTime(uint64_t wire_bytes) const;
   [[nodiscard]] Limits ComputeLimits() const;
   [[nodiscard]] Duration GetStallTimeout(const WindowCharge& charge) const;
+  void UpdateUnscheduledShare();
   void UpdateRemainingBytes(InboundFlow& flow);
   void Enqueue(InboundFlow& flow);
   [[nodiscard]] uint64_t EstimateFlowWireBytes(const InboundCoflow& coflow, double margin) const;
@@ -78,6 +80,9 @@ class Ingress final : private PortPlanner::Delegate {
   PortPlanner planner_;
   Timer pacer_timer_;
   Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
+  // The recent share of the port that went to bytes without a grant.
+  double unscheduled_share_ = 0;
+  Time unscheduled_share_time_;
   Time foreground_time_ = Time::min();
   uint64_t foreground_size_ = 0;
   uint64_t background_size_ = 0;

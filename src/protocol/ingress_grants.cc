@@ -7,6 +7,8 @@ namespace {
 // but long enough for grants of several datagrams.
 constexpr uint64_t kMinQueueDatagrams = 12;
 constexpr Duration kMaxQueueTime = 4ms;
+constexpr double kMaxMemoryUse = 3;
+constexpr Duration kUnscheduledShareWindow = 100ms;
 constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
@@ -54,6 +56,9 @@ Ingress::Limits Ingress::ComputeLimits() const {
 
 InboundFlow* Ingress::GetNextFlow(InboundCoflow& coflow, const Limits& limits) {
   auto& queue = coflow.grant_queue;
+  // The first bytes of waiting coflows can fill the quota; they must not block the one being
+  // served.
+  const bool can_buffer = limits.memory_use < (IsBackground(coflow.lane) ? 1 : kMaxMemoryUse);
   for (size_t skipped_count = 0; skipped_count < queue.size();) {
     InboundFlow* flow = queue.front();
     if (!flow->is_offered || flow->is_stalled ||
@@ -62,7 +67,7 @@ InboundFlow* Ingress::GetNextFlow(InboundCoflow& coflow, const Limits& limits) {
       queue.pop_front();
     } else if (flow->size > kMaxLoggedFlowBytes && !limits.can_write_blobs) {
       return nullptr;
-    } else if (!limits.can_buffer && flow->granted_size == 0) {
+    } else if (!can_buffer && flow->granted_size == 0) {
       queue.pop_front();
       queue.push_back(flow);
       ++skipped_count;
@@ -73,7 +78,18 @@ InboundFlow* Ingress::GetNextFlow(InboundCoflow& coflow, const Limits& limits) {
   return nullptr;
 }
 
-void Ingress::Poll(bool can_buffer, bool can_write_blobs) {
+void Ingress::UpdateUnscheduledShare() {
+  const auto get_fraction = [](Duration duration) {
+    return std::chrono::duration<double>(duration) / kUnscheduledShareWindow;
+  };
+  const double decay = 1 / (1 + get_fraction(context_.now - unscheduled_share_time_));
+  const double added = get_fraction(GetPortTime(std::abs(unscheduled_wire_bytes_)));
+  unscheduled_share_ = unscheduled_share_ * decay + (unscheduled_wire_bytes_ > 0 ? added : -added);
+  unscheduled_share_time_ = context_.now;
+}
+
+void Ingress::Poll(double memory_use, bool can_write_blobs) {
+  UpdateUnscheduledShare();
   // These bytes have already passed the port; they delayed the granted bytes queued there.
   if (unscheduled_wire_bytes_ != 0 && GetChargedSize() > 0) {
     const Duration delay = GetPortTime(std::abs(unscheduled_wire_bytes_));
@@ -86,7 +102,7 @@ void Ingress::Poll(bool can_buffer, bool can_write_blobs) {
   pacer_timer_.Stop();
   if (planner_.GetCoflows().empty()) return;
   Limits limits = ComputeLimits();
-  limits.can_buffer = can_buffer;
+  limits.memory_use = memory_use;
   limits.can_write_blobs = can_write_blobs;
   if (context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
     ServeByCoflow(limits);

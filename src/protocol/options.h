@@ -23,7 +23,7 @@ struct TransportOptions {
   // least 0.7 ms)...
   double unscheduled_timeout_share = 0.005;
   // ...but no more than this many port buffers.
-  double unscheduled_buffer_count = 16;
+  double unscheduled_buffer_count = 6;
   // First datagrams are spread so that they use this share of the receiver's port, or more if the
   // spread would exceed spread_timeout_share of the timeout.
   double spread_port_share = 0.3;

@@ -495,7 +495,8 @@ void Receiver::Poll() {
     AnswerWaiters(*coflow);
   }
   if (context_.store.GetUnsyncedBytes() < kMaxUnsyncedLogBytes) {
-    ingress_.Poll(buffered_bytes_ < context_.options.memory_quota_bytes, writer_.CanWriteBlobs());
+    ingress_.Poll(static_cast<double>(buffered_bytes_) / context_.options.memory_quota_bytes,
+                  writer_.CanWriteBlobs());
   }
 }
 

@@ -17,6 +17,8 @@ constexpr double kScheduleStart = 0.2;
 constexpr double kScheduleEnd = 0.9;
 // A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
 constexpr double kAdmissionSlack = 1.25;
+constexpr Duration kNoticeAllowance = std::chrono::milliseconds(1);
+constexpr double kShortJobShare = 0.02;
 constexpr Duration kSmallJobWork = std::chrono::milliseconds(1);
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
@@ -24,6 +26,11 @@ constexpr int kBulkPlansPerTimeout = 100;
 
 double Divide(Duration numerator, Duration denominator) {
   return static_cast<double>(numerator.count()) / static_cast<double>(denominator.count());
+}
+
+// The lead demotes a coflow that is still pending about this long before its deadline.
+Duration GetNoticeTime(const PortJob& job) {
+  return GetMinRiskGuard(job.spec->timeout) + kNoticeAllowance;
 }
 
 class DeadlinePolicy final : public Policy {
@@ -50,11 +57,16 @@ class DeadlinePolicy final : public Policy {
         RejectJob(job, now);
         continue;
       }
+      // On a full port every coflow ends just in time. Ending a short one before the notice is due
+      // costs little, and spares its job a false alarm.
+      const bool ends_early = !is_bulk && job.total_work < job.spec->timeout * kShortJobShare;
       contenders_.push_back(&job);
-      deadline_jobs_.push_back({.work = duration_cast<Duration>(job.remaining_work / share),
-                                .time_left = job.deadline - now,
-                                .weight = job.spec->weight,
-                                .is_evictable = job.status == Status::kPending});
+      deadline_jobs_.push_back(
+          {.work = duration_cast<Duration>(job.remaining_work /
+                                           (is_bulk ? share : share * job.available_share)),
+           .time_left = job.deadline - now - (ends_early ? GetNoticeTime(job) : Duration::zero()),
+           .weight = job.spec->weight,
+           .is_evictable = job.status == Status::kPending});
     }
     RunMooreHodgson(deadline_jobs_);
     Duration finish{};
@@ -76,8 +88,10 @@ class DeadlinePolicy final : public Policy {
   // Admission is final, so it waits until eviction would no longer pay, and for some slack.
   // `finish` is the time until the port has served the job.
   [[nodiscard]] bool IsAdmissible(const PortJob& job, Time now, Duration finish) const {
-    if (job.announced_work != job.remaining_work) return false;
     const Duration time_left = job.deadline - now;
+    // A coflow that still fits is better admitted than demoted for being undecided.
+    if (time_left <= GetNoticeTime(job) + kNoticeAllowance && !job.has_silent_senders) return true;
+    if (job.announced_work != job.remaining_work) return false;
     const bool is_advanced =
         job.remaining_work <= job.total_work * options_.admission_remaining_share;
     if (IsBulk(*job.spec))

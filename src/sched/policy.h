@@ -28,6 +28,10 @@ struct PortJob {
   Duration announced_work{};         // The part of remaining_work whose size is known.
   Status status = Status::kPending;  // Pending, admitted or demoted.
 
+  bool has_silent_senders = false;  // A flow should have announced itself, and has not.
+  // The share of the port that first datagrams of later coflows are expected to leave.
+  double available_share = 1;
+
   // Outputs. Jobs are served by (lane, order); a kProtected job is served ahead of kDeadline at
   // PortPlan::protected_share of the port, and as kBulk beyond that.
   Lane lane = Lane::kDeadline;
