@@ -36,6 +36,8 @@ class SimCommand final : public Command {
     app.add_option("--faults", faults_, "Inject faults, chosen by the seed")
         ->check(CLI::IsMember({"none", "random"}))
         ->capture_default_str();
+    AddDurationOption(app, "--fault-interval", options_.fault_interval,
+                      "Mean time between faults; default: a 25th of the run, at most 1s");
     app.add_option("--history", options_.history_path,
                    "Write what clients sent and got back to this file");
     report_.AddOption(app);

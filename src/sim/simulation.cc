@@ -85,7 +85,9 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
                sink);
   const SimulatedFaultInjector injector(
       cluster,
-      options.has_random_faults ? GenerateFaults(trace, {.seed = seed}) : std::vector<Fault>(),
+      options.has_random_faults
+          ? GenerateFaults(trace, {.seed = seed, .mean_interval = options.fault_interval})
+          : std::vector<Fault>(),
       sink, {&job});
   const Time limit(trace.GetLastDeadline() + kCompletionTimeout);
   while ((!job.IsIdle() || cluster.GetTime() <= injector.GetLastHealTime()) &&
