@@ -17,10 +17,13 @@ constexpr int kGreetingRoundCount = 6;
 constexpr Duration kFirstGreetingInterval = 20ms;
 constexpr int kGreetingsPerBatch = 32;
 constexpr Duration kGreetingBatchInterval = 2ms;
-// Congestion drops datagrams of every size, so this many small answers without a large one are
-// evidence of a smaller MTU.
+// This many small answers without a large one are evidence of a smaller MTU.
 constexpr int kSmallAnswersBeforeReduction = 4;
 constexpr int kMaxMtuProbeRounds = 12;
+// A full port buffer also drops only large datagrams, so a reduction is checked again, at intervals
+// that double. See journal/promise-check-processes.md.
+constexpr Duration kFirstMtuRecheckInterval = 50ms;
+constexpr int kMaxMtuRecheckCount = 10;
 constexpr std::array<uint32_t, 3> kFallbackMtus{1500, 1280, 576};
 
 Duration GetBackoffLimit(Urgency urgency) { return urgency == Urgency::kUrgent ? 40ms : 1000ms; }
@@ -135,6 +138,13 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
       probe.small_answer_count += probe.is_round_padded;
     }
   }
+  if (const auto found = mtu_rechecks_.find(peer); found != mtu_rechecks_.end() &&
+                                                   frame.was_padded &&
+                                                   frame.ping_time == found->second.ping_time) {
+    context_.environment.LogWarning(
+        fmt::format("the path to host {} passes {}-byte packets again", peer, found->second.mtu));
+    SetPathMtu(peer, found->second.mtu);
+  }
   ResumeRetries(peer);
 }
 
@@ -228,7 +238,7 @@ void Peers::SendMtuProbe(HostId peer) {
   }
   if (probe.small_answer_count >= kSmallAnswersBeforeReduction) {
     const uint32_t reduced = *std::ranges::find_if(kFallbackMtus, [&](auto x) { return x < mtu; });
-    transmitter_.SetPathMtu(peer, reduced);
+    SetPathMtu(peer, reduced);
     context_.environment.LogWarning(fmt::format(
         "the path to host {} drops {}-byte packets; using an MTU of {}", peer, mtu, reduced));
     probe.round_count = 0;
@@ -242,11 +252,41 @@ void Peers::SendMtuProbe(HostId peer) {
   // one is sent only if the last small Ping came back in time.
   probe.is_round_padded = std::exchange(probe.is_round_answered, false);
   if (!probe.is_round_padded) return transmitter_.SendAlone(peer, ping);
+  SendPaddedPing(peer, ping, mtu);
+  transmitter_.SendAlone(peer, ping);
+}
+
+void Peers::SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu) {
   constexpr size_t kExtraLengthBytes = 2;
-  const std::vector<std::byte> padding(transmitter_.GetMaxPlaintextSize(peer) -
+  const std::vector<std::byte> padding(mtu - kIpUdpBytes - kEnvelopeBytes -
                                        transmitter_.EncodeFrame(ping).size() - kExtraLengthBytes);
   transmitter_.SendAlone(peer, PingFrame{ping.nonce, ping.sent_time, padding});
-  transmitter_.SendAlone(peer, ping);
+}
+
+void Peers::SetPathMtu(HostId peer, uint32_t mtu) {
+  transmitter_.SetPathMtu(peer, mtu);
+  mtu_rechecks_.erase(peer);
+  if (mtu == context_.options.mtu) return;
+  MtuRecheck& recheck = mtu_rechecks_.try_emplace(peer, *this, peer).first->second;
+  recheck.mtu = context_.options.mtu;
+  for (const uint32_t fallback : kFallbackMtus) {
+    if (fallback > mtu) recheck.mtu = std::min(recheck.mtu, fallback);
+  }
+  recheck.timer.Set(context_.now + context_.AddJitter(kFirstMtuRecheckInterval));
+}
+
+void Peers::SendMtuRecheck(HostId peer) {
+  MtuRecheck& recheck = mtu_rechecks_.at(peer);
+  if (++recheck.attempt_count > kMaxMtuRecheckCount) {
+    mtu_rechecks_.erase(peer);
+    return;
+  }
+  recheck.timer.Set(context_.now +
+                    context_.AddJitter(kFirstMtuRecheckInterval * (1 << recheck.attempt_count)));
+  PingFrame ping = MakePing(peer);
+  // The time tells its Pong from that of a smaller probe in the same Poll.
+  recheck.ping_time = ping.sent_time -= 1ns;
+  SendPaddedPing(peer, ping, recheck.mtu);
 }
 
 std::vector<HostId> Peers::ChooseHosts(uint64_t seed, size_t count) const {

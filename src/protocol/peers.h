@@ -107,7 +107,21 @@ class Peers {
     Timer timer;
   };
 
+  // Tries the next larger size after a reduction.
+  struct MtuRecheck {
+    MtuRecheck(Peers& owner, HostId peer)
+        : timer(owner.context_.timers, [&owner, peer] { owner.SendMtuRecheck(peer); }) {}
+
+    uint32_t mtu = 0;
+    int attempt_count = 0;
+    Time ping_time = kNever;
+    Timer timer;
+  };
+
   PingFrame MakePing(HostId peer);
+  void SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu);
+  void SetPathMtu(HostId peer, uint32_t mtu);
+  void SendMtuRecheck(HostId peer);
   void Challenge(HostId peer);
   void ContinueGreeting();
   void Suspend(Retry& retry);
@@ -123,6 +137,7 @@ class Peers {
   absl::flat_hash_map<HostId, Peer> peers_;
   std::unordered_map<HostId, Probe> probes_;
   std::unordered_map<HostId, MtuProbe> mtu_probes_;
+  std::unordered_map<HostId, MtuRecheck> mtu_rechecks_;
   Timer greeting_timer_;
   size_t greeting_index_ = 0;
   int greeting_round_ = 0;

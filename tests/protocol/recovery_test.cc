@@ -64,6 +64,20 @@ TEST_F(RecoveryTest, SmallerPathMtuIsDiscovered) {
   ExpectOnTime(Launch(0, {.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)}, 200'000));
 }
 
+TEST_F(RecoveryTest, BriefLossOfLargeDatagramsDoesNotKeepTheMtuReduced) {
+  const auto count_datagrams = [&] {
+    const uint64_t before = cluster->SumMetrics().data_datagrams_sent;
+    ExpectOnTime(Launch(0, {.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)}, 200'000));
+    return cluster->SumMetrics().data_datagrams_sent - before;
+  };
+  const uint64_t initial_count = count_datagrams();
+  cluster->GetFabric().SetImpairments(1, {.path_mtu = 576});
+  ASSERT_GT(count_datagrams(), 2 * initial_count);
+  cluster->GetFabric().SetImpairments(1, {});
+  cluster->RunFor(2s);
+  EXPECT_LT(count_datagrams(), initial_count * 21 / 20);
+}
+
 TEST_F(RecoveryTest, RandomLossDoesNotReduceTheDatagramSize) {
   int warning_count = 0;
   Start({.host_count = 2, .on_warning = [&](Time, HostId, std::string_view) { ++warning_count; }});
