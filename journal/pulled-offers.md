@@ -17,7 +17,8 @@ Simulator, fanin seed 11 (fluid 95.1%). The allowance is a share of the timeout,
 
 A larger port buffer (91.1) and planning with a 10% or 2 ms margin (90.6, 90.9) did not help at 4%.
 The default is 0.5%, but at least 0.7 ms: the facebook trace, with deadlines of a few milliseconds,
-gained 1.7 points at 3%.
+gained 1.7 points at 3%. On fast links the cap of 6 port buffers applies first; see
+[full-fast-port.md](full-fast-port.md).
 
 ## Pulls
 

@@ -18,7 +18,7 @@ constexpr double kScheduleEnd = 0.9;
 // A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
 constexpr double kAdmissionSlack = 1.25;
 constexpr Duration kNoticeAllowance = std::chrono::milliseconds(1);
-constexpr double kShortJobShare = 0.02;
+constexpr Duration kShortJobWork = std::chrono::microseconds(4500);
 constexpr Duration kSmallJobWork = std::chrono::milliseconds(1);
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
@@ -59,7 +59,7 @@ class DeadlinePolicy final : public Policy {
       }
       // On a full port every coflow ends just in time. Ending a short one before the notice is due
       // costs little, and spares its job a false alarm.
-      const bool ends_early = !is_bulk && job.total_work < job.spec->timeout * kShortJobShare;
+      const bool ends_early = !is_bulk && job.total_work < kShortJobWork;
       contenders_.push_back(&job);
       deadline_jobs_.push_back(
           {.work = duration_cast<Duration>(job.remaining_work /
