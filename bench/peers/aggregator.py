@@ -8,16 +8,16 @@ import argparse
 import os
 from pathlib import Path
 
-from runner import Result, create_parser, print_result, run_daemons, run_program
+from runner import Daemons, Result, create_parser, print_result, run_daemons, run_program
 
 DAEMON_BASE_PORT = 21000
+WARM_UP_S = 2  # The heap and the log grow to their working size.
 REPORTED_KEYS = (
     "offered",
     "on_time",
     "violations",
     "control_datagrams_per_flow",
     "drop_share",
-    "cpu_us_per_flow",
 )
 
 
@@ -31,31 +31,45 @@ def read_cpu_seconds(stat_path: Path) -> float:
     return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
 
 
+def replay_workload(
+    args: argparse.Namespace, daemons: Daemons, duration_s: float, seed: int
+) -> Result:
+    receiver_id = daemons.process_ids[0]
+    stat_paths = {
+        "receiver_cores": Path(f"/proc/{receiver_id}/stat"),
+        "event_loop_cores": Path(f"/proc/{receiver_id}/task/{receiver_id}/stat"),
+    }
+    start_seconds = {key: read_cpu_seconds(path) for key, path in stat_paths.items()}
+    result = run_program(
+        args.bin / "coflow",
+        "bench",
+        "--workload=aggregator",
+        f"--cluster={daemons.cluster_file}",
+        "--attach",
+        f"--load={args.load}",
+        f"--duration-s={duration_s}",
+        f"--seed={seed}",
+        "--json",
+    )
+    return {
+        **{key: result[key] for key in REPORTED_KEYS},
+        **{
+            key: (read_cpu_seconds(path) - start_seconds[key]) / duration_s
+            for key, path in stat_paths.items()
+        },
+    }
+
+
 def run_once(args: argparse.Namespace, receiver_cpus: list[int]) -> Result:
     addresses = [f"{args.address}:{DAEMON_BASE_PORT + host}" for host in range(args.senders + 1)]
-    settings = {"link_mbps": args.link_mbps}
+    settings = {"link_mbps": args.link_mbps, "port_buffer_bytes": args.port_buffer_bytes}
     with run_daemons(args.bin, args.directory, addresses, settings) as daemons:
-        receiver_id = daemons.process_ids[0]
-        for thread in list_threads(receiver_id):
+        for thread in list_threads(daemons.process_ids[0]):
             os.sched_setaffinity(int(thread.name), receiver_cpus)
-        result = run_program(
-            args.bin / "coflow",
-            "bench",
-            "--workload=aggregator",
-            f"--cluster={daemons.cluster_file}",
-            "--attach",
-            f"--load={args.load}",
-            f"--duration-s={args.duration_s}",
-            f"--seed={args.seed}",
-            "--json",
-        )
-        process = Path(f"/proc/{receiver_id}")
+        warm_up = replay_workload(args, daemons, WARM_UP_S, args.seed + 1)
         return {
-            **{key: result[key] for key in REPORTED_KEYS},
-            "receiver_cores": read_cpu_seconds(process / "stat") / args.duration_s,
-            "event_loop_cores": read_cpu_seconds(process / f"task/{receiver_id}/stat")
-            / args.duration_s,
-            **({"bench": result} if args.verbose else {}),
+            **replay_workload(args, daemons, args.duration_s, args.seed),
+            "warm_up_on_time_share": warm_up["on_time"] / warm_up["offered"],
         }
 
 
@@ -63,12 +77,12 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--address", default="127.77.0.1", help="a loopback address to bind")
     parser.add_argument("--link-mbps", type=float, default=10_000, help="coflowd's pacing rate")
+    parser.add_argument("--port-buffer-bytes", type=int, default=128 << 10, help="as configured")
     parser.add_argument("--senders", type=int, default=48, help="sender daemons")
     parser.add_argument("--cores", type=int, default=4, help="of the receiver")
     parser.add_argument("--load", type=float, default=1, help="multiplies the arrival rate")
     parser.add_argument("--duration-s", type=float, default=10, help="of each run")
     parser.add_argument("--seed", type=int, default=1, help="of the workload")
-    parser.add_argument("--verbose", action="store_true", help="also print the whole result")
     args = parser.parse_args()
     cpus = sorted(os.sched_getaffinity(0))
     if not 0 < args.cores < len(cpus):
