@@ -1,1 +1,3 @@
-coflow_add_library(coflow_base fmt::fmt absl::strings absl::flat_hash_map)
+find_library(XXHASH_LIBRARY xxhash REQUIRED)
+
+coflow_add_library(coflow_base ${XXHASH_LIBRARY} fmt::fmt absl::strings absl::flat_hash_map)

@@ -13,6 +13,9 @@ namespace coflow {
 using Bytes = std::span<const std::byte>;
 using MutableBytes = std::span<std::byte>;
 
+// Of the addresses, sizes and offsets of writes that bypass the page cache.
+inline constexpr size_t kDirectIoAlignment = 4096;
+
 // Returns the end of the copy. GCC 12 compiles std::ranges::copy of a span to a loop over single
 // bytes, but this to memmove.
 inline std::byte* CopyBytes(Bytes source, std::byte* destination) {
@@ -48,18 +51,23 @@ using PayloadRef = std::shared_ptr<const Payload>;
 
 class MemoryPayload final : public Payload {
  public:
-  // The bytes are uninitialized.
+  // The bytes are uninitialized. From 64 KiB, a multiple of kDirectIoAlignment is also aligned to
+  // it.
   static std::shared_ptr<MemoryPayload> Allocate(size_t size);
   static std::shared_ptr<MemoryPayload> Copy(Bytes bytes);
 
   explicit MemoryPayload(size_t size);
-  MutableBytes GetMutableBytes() { return {bytes_.get(), size_}; }
+  MemoryPayload(const MemoryPayload&) = delete;
+  MemoryPayload& operator=(const MemoryPayload&) = delete;
+  ~MemoryPayload() override;
+
+  MutableBytes GetMutableBytes() { return {bytes_, size_}; }
   [[nodiscard]] uint64_t GetSize() const override { return size_; }
   Result<> Read(uint64_t offset, MutableBytes destination) const override;
-  [[nodiscard]] Bytes GetResidentBytes() const override { return {bytes_.get(), size_}; }
+  [[nodiscard]] Bytes GetResidentBytes() const override { return {bytes_, size_}; }
 
  private:
-  std::unique_ptr<std::byte[]> bytes_;
+  std::byte* bytes_;
   size_t size_;
 };
 

@@ -3,11 +3,9 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 
+#include "base/xxh3.h"
 #include "ipc/payloads.h"
 
 namespace coflow::ipc {

@@ -67,6 +67,7 @@ Result<> FrameWriter::AppendPayload(const PayloadRef& payload, uint64_t offset, 
   if (size == 0) return {};
   const Bytes resident = payload->GetResidentBytes();
   if (resident.empty()) {
+    if (const PayloadRef copy = payload->FindCachedCopy()) return AppendPayload(copy, offset, size);
     buffer_.resize(buffer_.size() + size);
     return payload->Read(offset, std::span(buffer_).last(size));
   }

@@ -1,12 +1,11 @@
 #include "store/blob_file.h"
 
-#define XXH_INLINE_ALL
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
+#include "base/xxh3.h"
 #include "store/try.h"
 
 namespace coflow {
@@ -119,7 +118,8 @@ Result<> BlobFile::AppendChunks(const std::vector<PayloadRef>& chunks) {
     COFLOW_STORE_TRY(chunk->Read(0, copies.emplace_back(chunk->GetSize())));
     parts.back() = copies.back();
   }
-  COFLOW_STORE_TRY(file_->Write(offset_, parts));
+  COFLOW_STORE_TRY(offset_ < kCachedPrefixBytes ? file_->Write(offset_, parts)
+                                                : file_->WriteUncached(offset_, parts));
   const uint64_t begin = offset_;
   for (const Bytes part : parts) offset_ += part.size();
   file_->StartWriteBack(begin, offset_ - begin);

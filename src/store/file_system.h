@@ -18,6 +18,11 @@ class File {
   virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
   // Writes the concatenation of `parts`. A failure may have written any prefix.
   virtual Result<> Write(uint64_t offset, std::span<const Bytes> parts) = 0;
+  // The same, but may bypass the page cache. Sync is still needed. No other thread may use the
+  // file.
+  virtual Result<> WriteUncached(uint64_t offset, std::span<const Bytes> parts) {
+    return Write(offset, parts);
+  }
   // After a failure, data written since the last success may be lost even if a later Sync succeeds.
   virtual Result<> Sync() = 0;
   virtual Result<> Truncate(uint64_t size) = 0;

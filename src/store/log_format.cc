@@ -1,8 +1,5 @@
 #include "store/log_format.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -11,6 +8,7 @@
 #include <deque>
 
 #include "base/codec.h"
+#include "base/xxh3.h"
 #include "store/try.h"
 
 namespace coflow {

@@ -77,6 +77,11 @@ Result<> LogRecord::Read(uint64_t offset, MutableBytes destination) const {
   return {};
 }
 
+PayloadRef LogRecord::FindCachedCopy() const {
+  const std::lock_guard lock(mutex_);
+  return source_ && !source_->GetResidentBytes().empty() ? source_ : nullptr;
+}
+
 Entry LogRecord::GetEntry() const {
   return {has_payload_ ? EntryType::kPayloadRecord : EntryType::kRecord, sequence_, group_,
           Bytes(bytes_.data(), bytes_.size()), payload_size_};

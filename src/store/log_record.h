@@ -23,6 +23,7 @@ class LogRecord final : public Payload {
 
   [[nodiscard]] uint64_t GetSize() const override { return payload_size_; }
   Result<> Read(uint64_t offset, MutableBytes destination) const override;
+  [[nodiscard]] PayloadRef FindCachedCopy() const override;
   [[nodiscard]] bool IsOnDisk() const override { return true; }
 
   [[nodiscard]] Entry GetEntry() const;

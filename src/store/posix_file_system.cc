@@ -70,6 +70,18 @@ class PosixFile final : public File {
     return {};
   }
 
+  // A file system can refuse O_DIRECT, or need a larger alignment; the page cache is then used.
+  Result<> WriteUncached(uint64_t offset, std::span<const Bytes> parts) override {
+    uint64_t bits = offset;
+    for (const Bytes part : parts) bits |= reinterpret_cast<uintptr_t>(part.data()) | part.size();
+    if (bits % kDirectIoAlignment == 0 && fcntl(descriptor_, F_SETFL, O_DIRECT) == 0) {
+      const bool is_written = Write(offset, parts).has_value();
+      if (fcntl(descriptor_, F_SETFL, 0) != 0) return MakeSystemError("clear O_DIRECT of", path_);
+      if (is_written) return {};
+    }
+    return Write(offset, parts);
+  }
+
   Result<> Sync() override {
     if (fdatasync(descriptor_) != 0) return MakeSystemError("sync", path_);
     return {};
