@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/daemon.h"
+#include "daemon/heap.h"
 #include "daemon/log.h"
 
 namespace {
@@ -39,6 +40,7 @@ int RunDaemon(int argc, char** argv) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   }
 
+  coflow::ConfigureHeap();
   umask(022);  // Other users must reach the socket; private files have explicit modes.
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
   // The daemon unlocks its data directory and closes its sockets before the last line is logged.

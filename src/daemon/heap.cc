@@ -1,0 +1,54 @@
+#include "daemon/heap.h"
+
+#ifdef COFLOW_USES_TCMALLOC
+
+#include <gperftools/malloc_extension.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace coflow {
+namespace {
+
+constexpr size_t kHugePageBytes = 2 << 20;
+// A quiet daemon stays below this, so that it pays only for the pages that it touches.
+constexpr size_t kSmallPageHeapBytes = 16 << 20;
+
+// tcmalloc calls it with its page heap locked.
+class HugePageAllocator final : public SysAllocator {
+ public:
+  explicit HugePageAllocator(SysAllocator& base) : base_(base) {}
+
+  void* Alloc(size_t size, size_t* actual_size, size_t alignment) override {
+    heap_bytes_ += size;
+    // Without `actual_size`, the caller cannot use a larger block.
+    if (heap_bytes_ <= kSmallPageHeapBytes || actual_size == nullptr) {
+      return base_.Alloc(size, actual_size, alignment);
+    }
+    void* address = base_.Alloc(std::max(size, kHugePageBytes), actual_size,
+                                std::max(alignment, kHugePageBytes));
+    if (address != nullptr) madvise(address, *actual_size, MADV_HUGEPAGE);  // Only a hint.
+    return address;
+  }
+
+ private:
+  SysAllocator& base_;
+  size_t heap_bytes_ = 0;
+};
+
+}  // namespace
+
+void ConfigureHeap() {
+  MallocExtension& heap = *MallocExtension::instance();
+  // Never destroyed: the heap can grow until the process exits.
+  static auto* const allocator = new HugePageAllocator(*heap.GetSystemAllocator());
+  heap.SetSystemAllocator(allocator);
+}
+
+}  // namespace coflow
+
+#else
+
+void coflow::ConfigureHeap() {}
+
+#endif
