@@ -8,8 +8,8 @@ namespace coflow {
 namespace {
 
 // Beyond either, datagrams stay in the socket until the event loop catches up.
-constexpr size_t kMaxBacklogBytes = 1 << 20;
-constexpr size_t kMaxBacklogDatagramCount = 2048;
+constexpr size_t kMaxBacklogBytes = 8 << 20;
+constexpr size_t kMaxBacklogDatagramCount = 8192;
 constexpr std::chrono::milliseconds kIdleCheckInterval{10};
 
 }  // namespace

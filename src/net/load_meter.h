@@ -27,7 +27,7 @@ class LoadMeter {
 
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds(10);
-  static constexpr Duration kBusyCost = kWindow / 4;
+  static constexpr Duration kBusyCost = kWindow / 10;
   static constexpr Duration kHoldTime = std::chrono::milliseconds(50);
   static constexpr size_t kBytesPerNanosecond = 3;
 

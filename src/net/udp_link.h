@@ -56,7 +56,7 @@ class UdpLink final : public Link {
   bool is_socket_watched_ = true;
 
   SendBatch batch_;
-  LoadMeter send_load_{std::chrono::microseconds(3)};
+  LoadMeter send_load_{std::chrono::microseconds(10)};
   SaturationMeter saturation_;
   bool is_send_offloaded_ = false;
   uint64_t offloaded_batch_count_ = 0;
