@@ -11,14 +11,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(LoadMeterTest, IsBusyFromAQuarterOfACoreUntilTheHoldTimeEnds) {
+TEST(LoadMeterTest, IsBusyFromATenthOfACoreUntilTheHoldTimeEnds) {
   LoadMeter meter(1us);
   Time now(1s);
   for (int step = 0; step < 100; ++step, now += 1ms) {
-    meter.Record(now, 240, 0);
+    meter.Record(now, 96, 0);
     ASSERT_FALSE(meter.IsBusy(now));
   }
-  for (int step = 0; step < 10; ++step, now += 1ms) meter.Record(now, 260, 0);
+  for (int step = 0; step < 10; ++step, now += 1ms) meter.Record(now, 104, 0);
   EXPECT_TRUE(meter.IsBusy(now + 40ms));
   EXPECT_FALSE(meter.IsBusy(now + 60ms));
 }
