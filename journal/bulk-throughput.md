@@ -4,8 +4,7 @@
 
 One flow between two unshaped daemons should reach 9.5 Gbit/s, with no more CPU per byte than TCP with
 TLS writing the same synced file. All figures are from processes on one machine: a 32-core AMD EPYC VM,
-ext4, a 2 GiB file, CPU of both daemons and the client. Changes 2 and 3 were made on the branch
-`cpu-wip`, and are not in a commit that lacks `src/daemon/heap.cc`.
+ext4, a 2 GiB file, CPU of both daemons and the client.
 
 ## Roofline
 

@@ -1,7 +1,7 @@
 # CPU per flow
 
-All figures are from processes on one machine, a 32-core AMD EPYC VM. Commit 0ff1772 is on the branch
-`cpu-wip`. Of its changes, only the `memmove` copies are in a commit that lacks `src/daemon/heap.cc`.
+All figures are from processes on one machine, a 32-core AMD EPYC VM. Commit 0ff1772 is "Start the I/O threads of a
+saturated daemon at a lower link load" as it was before it was rebased onto later protocol changes.
 
 ## The busiest aggregator
 

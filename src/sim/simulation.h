@@ -15,7 +15,7 @@ struct SimulationOptions {
   PolicyOptions policy;
   bool has_random_faults = false;
   Duration fault_interval{};  // The mean; zero: see FaultScheduleOptions.
-  std::string history_path;  // Empty: no history file.
+  std::string history_path;   // Empty: no history file.
   // Called now and then with the share of the run that is done.
   std::function<void(double)> on_progress;
 };
