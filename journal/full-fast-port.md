@@ -31,6 +31,7 @@ coflows were still pending then, and were demoted although they fitted.
 |---|---|
 | A coflow demoted by the notice keeps its lane | Rejected by the fault campaign in 52 of 500 seeds: senders used a high switch queue after the demoted stamp. The check was right, and the option was removed |
 | **A port admits a coflow that still fits when the notice is due, unless a sender is silent** | dense 69.5 to 71.4, fanin 92.3 to 92.5, with a few more admitted misses |
-| Aim early for coflows below 2% of their timeout | Cost 0.2 to 0.5 points on fanin, where the smallest coflows qualify |
-| **Aim early for coflows below 4.5 ms of port time** | Every query at 10 Gbps, and no whole query at 100 Mbps |
+| Aim early, on both sides, for jobs below 2% of their timeout | Cost 0.2 to 0.5 points on fanin. I blamed the smallest coflows, but every *sender's* part is that short, and senders proposed demotions |
+| The same for jobs below 4.5 ms | No better on fanin, and dense (seed 1) fell from 69 to 62 |
+| **At receivers only, below both limits** | fanin and dense as without it, and the 10 Gbps port as above |
 | A client guard of 1% of the timeout | fanin at load 1.5: `at_risk` 5 instead of 28, of 1,876. Not taken: the larger guard is what keeps P2 on real timers |

@@ -18,6 +18,7 @@ constexpr double kScheduleEnd = 0.9;
 // A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
 constexpr double kAdmissionSlack = 1.25;
 constexpr Duration kNoticeAllowance = std::chrono::milliseconds(1);
+constexpr int kShortJobsPerTimeout = 50;
 constexpr Duration kShortJobWork = std::chrono::microseconds(4500);
 constexpr Duration kSmallJobWork = std::chrono::milliseconds(1);
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
@@ -39,16 +40,17 @@ class DeadlinePolicy final : public Policy {
 
   PortPlan PlanPort(HostId /*host*/, PortSide side, Time now, std::span<PortJob> jobs) override {
     PortPlan plan;
-    SelectJobs(jobs, now, /*is_bulk=*/true, options_.bulk_share, plan);
+    SelectJobs(jobs, side, now, /*is_bulk=*/true, options_.bulk_share, plan);
     ProtectBulk(jobs, now, plan);
-    SelectJobs(jobs, now, /*is_bulk=*/false, 1 - plan.protected_share, plan);
+    SelectJobs(jobs, side, now, /*is_bulk=*/false, 1 - plan.protected_share, plan);
     if (side == PortSide::kEgress) AdvanceSmallJobs(jobs);
     return plan;
   }
 
  private:
   // Runs Moore-Hodgson over the bulk jobs or the others, on `share` of the port.
-  void SelectJobs(std::span<PortJob> jobs, Time now, bool is_bulk, double share, PortPlan& plan) {
+  void SelectJobs(std::span<PortJob> jobs, PortSide side, Time now, bool is_bulk, double share,
+                  PortPlan& plan) {
     contenders_.clear();
     deadline_jobs_.clear();
     for (PortJob& job : jobs) {
@@ -59,7 +61,9 @@ class DeadlinePolicy final : public Policy {
       }
       // On a full port every coflow ends just in time. Ending a short one before the notice is due
       // costs little, and spares its job a false alarm.
-      const bool ends_early = !is_bulk && job.total_work < kShortJobWork;
+      const bool ends_early =
+          !is_bulk && side == PortSide::kIngress &&
+          job.total_work < std::min(kShortJobWork, job.spec->timeout / kShortJobsPerTimeout);
       contenders_.push_back(&job);
       deadline_jobs_.push_back(
           {.work = duration_cast<Duration>(job.remaining_work /
