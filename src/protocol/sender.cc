@@ -254,6 +254,12 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
   if (!flow.is_confirmed && overdue_time > context_.now) {
     delay = std::min(delay, overdue_time - context_.now + context_.AddJitter(kPollJitter));
   }
+  // A Grant that arrives after the deadline can predate the demotion.
+  const Outcome& outcome = flow.coflow.outcome;
+  if (!flow.is_finished && overdue_time <= context_.now && !flow.coflow.spec.finish_late &&
+      !outcome.HasEnded() && !outcome.HasLowPriority()) {
+    delay = context_.AddJitter(kPollJitter);
+  }
   // A flow that waits for grants must find a restarted receiver soon after a partition heals.
   const bool is_live = !flow.is_finished && overdue_time > context_.now;
   flow.retry.Start(flow.receiver, delay, is_live ? Urgency::kUrgent : Urgency::kBackground);
