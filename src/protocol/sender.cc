@@ -14,6 +14,7 @@ constexpr Duration kMinSpreadingDelay = 30us;
 // multiples of the quota it is spilled at once, or refused.
 constexpr uint64_t kSpillQuotaMultiple = 8;
 constexpr uint64_t kRefusalQuotaMultiple = 16;
+constexpr int kReofferSharingMultiple = 4;
 constexpr size_t kDroppedKeyBitCount = 1 << 18;
 
 Group GetCopyGroup(const OutboundFlow& flow) {
@@ -266,7 +267,13 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
 }
 
 void Sender::Reoffer(OutboundFlow& flow) {
-  if (flow.is_offered) {
+  if (flow.is_confirmed) {
+    // Every copy that a restarted receiver has not released is offered, which must not crowd out
+    // the Offers of live coflows.
+    const Duration span =
+        4ms + kReofferSharingMultiple * context_.GetSharingDelay(flow.coflow.spec, flow.receiver);
+    flow.retry.Start(flow.receiver, Duration(context_.random() % span.count()), Urgency::kUrgent);
+  } else if (flow.is_offered) {
     flow.retry.Start(flow.receiver, context_.AddJitter(4ms), Urgency::kUrgent);
   } else if (std::exchange(flow.is_deferred, false) && !flow.queue_key) {
     flow.retry.Start(flow.receiver, egress_.GetSpreadingDelay(flow), Urgency::kUrgent);
