@@ -260,11 +260,13 @@ class BenchRun {
 
   void StartReplay() {
     RecordAbsence();
+    const bool may_have_lost_specs = exchange_ && earlier_events_.empty();
     const ReplayOptions replay_options{
         .seed = options_.workload.seed,
         .origin = origin_,
         .expect_faults = options_.inject_faults || options_.expect_faults,
-        .has_fixed_senders = options_.workload.has_fixed_senders};
+        .has_fixed_senders = options_.workload.has_fixed_senders,
+        .first_open_time = may_have_lost_specs ? Clock::now() - origin_ : Duration{}};
     if (!exchange_) return pool_->Start(replay_options, {}, {}, nullptr);
     pool_->Start(replay_options, earlier_events_, exchange_->GetEarlierSpecs(),
                  [this](const CoflowSpec& spec) { exchange_->Publish(spec); });

@@ -74,6 +74,7 @@ Duration Replay::DrawDelay(const Task& task) const {
 void Replay::OpenCoflow(CoflowIndex coflow) {
   const TraceCoflow& entry = trace_.coflows[coflow];
   if (has_spec_[coflow] || stopped_clients_.contains(entry.lead)) return;
+  if (entry.start < options_.first_open_time) return;
   CoflowOptions options{.id = coflow,
                         .weight = entry.weight,
                         .flows = ListFlows(coflow),

@@ -51,6 +51,9 @@ struct ReplayOptions {
   bool expect_faults = false;
   Duration max_delay = std::chrono::seconds(2);
   bool has_fixed_senders = true;
+  // Coflows that start before this run time are not opened. A process whose specs are lost may
+  // have opened them, and a second spec would be another coflow with the same index.
+  Duration first_open_time{};
 };
 
 class Replay {

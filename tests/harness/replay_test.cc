@@ -84,6 +84,14 @@ TEST_F(ReplayTest, RestartedClientRepeatsItsRequests) {
   EXPECT_THAT(PollAt(replay, 41), ElementsAre("send 1", "send 2"));
 }
 
+TEST_F(ReplayTest, OpensNoCoflowThatStartsBeforeTheFirstOpenTime) {
+  Replay replacement(trace_, {.first_open_time = milliseconds(11)}, *this, history_);
+  EXPECT_THAT(PollAt(replacement, 15), ElementsAre());
+  EXPECT_TRUE(replacement.IsIdle());
+  Replay original(trace_, {.first_open_time = milliseconds(10)}, *this, history_);
+  EXPECT_THAT(PollAt(original, 15), ElementsAre("open 0", "send 1"));
+}
+
 TEST_F(ReplayTest, LaterProcessSkipsFinishedRequests) {
   Replay first(trace_, {}, *this, history_);
   PollAt(first, 30);
