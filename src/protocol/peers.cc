@@ -17,6 +17,9 @@ constexpr int kGreetingRoundCount = 6;
 constexpr Duration kFirstGreetingInterval = 20ms;
 constexpr int kGreetingsPerBatch = 32;
 constexpr Duration kGreetingBatchInterval = 2ms;
+// A slower answer waited behind other greetings, for seconds if thousands of hosts start together.
+// Few samples follow, so it would stay in the estimate; see journal/separate-machines.md.
+constexpr Duration kMaxGreetingRtt = 10ms;
 // This many small answers without a large one are evidence of a smaller MTU.
 constexpr int kSmallAnswersBeforeReduction = 4;
 constexpr int kMaxMtuProbeRounds = 12;
@@ -126,7 +129,9 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
     // A new nonce keeps this answer, and any from an earlier incarnation, from counting again.
     state = {.boot_id = boot_id, .last_heard_time = context_.now, .is_verified = true};
     context_.environment.AdoptSourceAddress(peer);
-    if (frame.ping_time <= context_.now) context_.rtt.AddSample(context_.now - frame.ping_time);
+    const Duration rtt = context_.now - frame.ping_time;
+    const Duration max_rtt = std::max(kMaxGreetingRtt, 2 * context_.options.initial_rtt);
+    if (rtt >= Duration::zero() && rtt <= max_rtt) context_.rtt.AddSample(rtt);
     context_.metrics.peer_restarts += has_restarted;
     on_incarnation_(peer, has_restarted);
   }

@@ -59,6 +59,19 @@ TEST_F(PullTest, UnpulledSendersLearnOfAMiss) {
   EXPECT_LT(cluster->GetTime(), coflow.deadline);
 }
 
+TEST_F(RecoveryTest, DelayedGreetingsDoNotDemoteLaterCoflows) {
+  constexpr HostId kHostCount = 300;
+  Start({.host_count = kHostCount});
+  for (HostId host = 1; host < kHostCount; ++host) GetHost(host).Pause();
+  Restart(0);
+  cluster->RunFor(3s);
+  for (HostId host = 1; host < kHostCount; ++host) GetHost(host).Resume();
+  cluster->RunFor(1s);
+  const Coflow coflow = Launch(0, {.timeout = 50ms, .flows = MakeFanIn(0, 1, 4)}, 1'000);
+  EXPECT_THAT(GetStatuses(coflow.watch),
+              testing::ElementsAre(Status::kAdmitted, Status::kComplete));
+}
+
 TEST_F(RecoveryTest, SmallerPathMtuIsDiscovered) {
   cluster->GetFabric().SetImpairments(1, {.path_mtu = 1280});
   ExpectOnTime(Launch(0, {.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)}, 200'000));
