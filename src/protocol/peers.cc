@@ -127,7 +127,10 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
   const bool has_restarted = state.boot_id != boot_id;
   if (has_restarted || !state.is_verified) {
     // A new nonce keeps this answer, and any from an earlier incarnation, from counting again.
-    state = {.boot_id = boot_id, .last_heard_time = context_.now, .is_verified = true};
+    state = {.boot_id = boot_id,
+             .previous_boot_id = has_restarted ? state.boot_id : 0,
+             .last_heard_time = context_.now,
+             .is_verified = true};
     context_.environment.AdoptSourceAddress(peer);
     const Duration rtt = context_.now - frame.ping_time;
     const Duration max_rtt = std::max(kMaxGreetingRtt, 2 * context_.options.initial_rtt);

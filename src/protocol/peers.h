@@ -72,6 +72,11 @@ class Peers {
     const auto found = peers_.find(peer);
     return found == peers_.end() ? 0 : found->second.boot_id;
   }
+  // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
+  [[nodiscard]] bool IsReplaced(HostId peer, BootId boot_id) const {
+    const auto found = peers_.find(peer);
+    return found != peers_.end() && found->second.previous_boot_id == boot_id;
+  }
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return probes_.contains(peer); }
   [[nodiscard]] size_t GetUnreachableCount() const { return probes_.size(); }
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.
@@ -81,6 +86,7 @@ class Peers {
   friend class Retry;
   struct Peer {
     BootId boot_id = 0;
+    BootId previous_boot_id = 0;
     uint64_t nonce = 0;
     Time last_heard_time;
     Time last_challenge_time = Time::min();

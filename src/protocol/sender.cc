@@ -126,6 +126,7 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   if (context_.metrics.copy_memory_bytes > kSpillQuotaMultiple * options.memory_quota_bytes) {
     Spill(flow);
   }
+  CheckLeadRestart(coflow);
   egress_.AddFlow(flow);
   const uint64_t fingerprint = ComputeFingerprint(flow.id, key);
   flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
@@ -227,6 +228,16 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
     RemoveFlow(*coflow.flows.begin()->second, error, /*is_obsolete=*/true);
   }
   return false;
+}
+
+// A restarted lead orphans its short coflows. It has lost their lists, so a sender whose Offers are
+// dropped at the congested port would not be told.
+void Sender::CheckLeadRestart(OutboundCoflow& coflow) {
+  const CoflowSpec& spec = coflow.spec;
+  if (!IsBulk(spec) && !coflow.outcome.IsFinal(spec) &&
+      peers_.IsReplaced(spec.lead, spec.lead_boot_id)) {
+    MergeOutcome(coflow, {.is_orphaned = true}, coflow.deadline);
+  }
 }
 
 void Sender::ApplyView(CoflowKey key) {
@@ -455,6 +466,7 @@ void Sender::HandleDisconnect(ClientId client) {
 
 void Sender::HandleIncarnation(HostId peer) {
   for (auto& [key, coflow] : coflows_) {
+    if (coflow.spec.lead == peer) CheckLeadRestart(coflow);
     for (auto& [flow_key, flow] : coflow.flows) {
       if (flow->receiver == peer) Reoffer(*flow);
     }

@@ -50,6 +50,7 @@ class Sender {
   void AnswerRequests(OutboundFlow& flow, const Reply& reply);
   // Returns false if the coflow has failed and is freed.
   bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
+  void CheckLeadRestart(OutboundCoflow& coflow);
   void Acknowledge(OutboundFlow& flow);
   // The time by which the outcome should have arrived.
   [[nodiscard]] Time GetOverdueTime(const OutboundFlow& flow) const;
