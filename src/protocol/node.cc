@@ -181,7 +181,8 @@ struct Node::Impl final : Environment {
     }
     if (request.receiver == context.options.host) {
       // A second copy of a refused attempt could be pulled back in place of the accepted one.
-      if (receiver.HasOtherAttempt(request)) {
+      if (receiver.HasOtherAttempt(request) || sender.HasOtherAttempt(request) ||
+          replicator.HasOtherAttempt(request)) {
         return MakeError(ErrorCode::kConflict,
                          "flow {} of coflow {}: an attempt with other bytes was accepted",
                          request.flow_id, request.spec.id);

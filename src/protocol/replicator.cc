@@ -33,6 +33,13 @@ void Replicator::HandleSend(RequestHandle handle, SendRequest request) {
   StartReplica(handle, std::move(request), 0);
 }
 
+bool Replicator::HasOtherAttempt(const SendRequest& request) const {
+  const CoflowKey key = ComputeKey(request.spec);
+  const auto first = attempts_.lower_bound({key, request.flow_id, 0});
+  return first != attempts_.end() && (*first)[0] == key && (*first)[1] == request.flow_id &&
+         (*first)[2] != request.checksum;
+}
+
 void Replicator::StartReplica(RequestHandle handle, SendRequest request, int attempt_count) {
   const NodeOptions& options = context_.options;
   const CoflowSpec& spec = request.spec;
@@ -50,6 +57,7 @@ void Replicator::StartReplica(RequestHandle handle, SendRequest request, int att
       .flows = {{kDescriptionFlow, host, options.host}, {kPayloadFlow, host, options.host}}};
   uint64_t id = 0;
   Transfer& transfer = AddTransfer(id);
+  attempts_.insert({ComputeKey(spec), request.flow_id, request.checksum});
   transfer.handle = handle;
   transfer.replica_spec =
       *BuildSpec(replica, {options.host, options.boot_id, kOwnerUid}, context_.now);
@@ -96,6 +104,8 @@ void Replicator::HandleTimeout(uint64_t id) {
 void Replicator::HandleOriginReply(uint64_t id, const Reply& reply) {
   auto entry = transfers_.extract(id);
   Transfer& transfer = entry.mapped();
+  const SendRequest& original = transfer.request;
+  attempts_.erase(attempts_.find({ComputeKey(original.spec), original.flow_id, original.checksum}));
   const auto* error = std::get_if<Error>(&reply);
   if (error == nullptr) return callbacks_.send(transfer.handle, std::move(transfer.request));
   callbacks_.submit(kIgnoredReply, CancelRequest{transfer.replica_spec});

@@ -6,6 +6,8 @@
 // the backup host it reads that coflow and holds it as a dormant sender until the origin's release.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "protocol/peers.h"
 
 namespace coflow {
@@ -29,6 +31,8 @@ class Replicator {
       : context_(context), peers_(peers), callbacks_(std::move(callbacks)) {}
 
   void HandleSend(RequestHandle handle, SendRequest request);
+  // True if another attempt of the flow is being copied.
+  [[nodiscard]] bool HasOtherAttempt(const SendRequest& request) const;
   void HandleInboundCoflow(const CoflowSpec& spec);
   void HandleReply(uint64_t request_id, Reply reply);
   // Returns true if it did anything.
@@ -57,6 +61,8 @@ class Replicator {
   Callbacks callbacks_;
   std::unordered_map<uint64_t, Transfer> transfers_;
   std::vector<std::pair<uint64_t, Reply>> replies_;
+  // The key, flow id and checksum of each transfer that this host originates.
+  absl::btree_multiset<std::array<uint64_t, 3>> attempts_;
   uint64_t next_id_ = 1;  // 0 marks requests whose replies are ignored.
 };
 

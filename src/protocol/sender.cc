@@ -142,6 +142,11 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   }
 }
 
+bool Sender::HasOtherAttempt(const SendRequest& request) {
+  const OutboundFlow* flow = FindFlow(ComputeKey(request.spec), request.flow_id, request.receiver);
+  return flow != nullptr && flow->checksum != request.checksum;
+}
+
 void Sender::HandleBackup(RequestHandle handle, const SendRequest& request) {
   const CoflowKey key = ComputeKey(request.spec);
   OutboundFlow* flow = FindFlow(key, request.flow_id, request.receiver);

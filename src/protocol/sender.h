@@ -18,6 +18,8 @@ class Sender {
   // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
   // comes when the copy is no longer needed.
   void HandleBackup(RequestHandle handle, const SendRequest& request);
+  // True if this host holds another attempt of the flow.
+  [[nodiscard]] bool HasOtherAttempt(const SendRequest& request);
   void HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
   void HandlePull(HostId peer, const PullFrame& frame);

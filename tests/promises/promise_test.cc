@@ -105,6 +105,16 @@ TEST_F(PromiseTest, RefusedAttemptWithinOneHostLeavesNoSecondCopy) {
   EXPECT_THAT(ReadVerified(coflow, 0, 5000), testing::Not(testing::Contains(0)));
 }
 
+TEST_F(PromiseTest, SimultaneousAttemptsWithinOneHostLeaveOnlyTheAcceptedCopy) {
+  Coflow coflow = Create(1, {.timeout = 500ms, .flows = MakeFanIn(0, 0, 1)});
+  Open(coflow);
+  const Log accepted = Send(coflow, coflow.flows[0], 50'000);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], 10)), ErrorCode::kConflict);
+  EXPECT_EQ(GetError(accepted), std::nullopt);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 0, 50'000), ElementsAre(0));
+}
+
 TEST_F(PromiseTest, UnlistedFlowsDoNotBlockTheRecoveryOfAcknowledgedOnes) {
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(1, 2, 2)}, 3000);
   ExpectOnTime(coflow);
