@@ -19,6 +19,9 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
   if (coflow.view == nullptr && !coflow.flows.empty()) {
     const InboundFlow& flow = *coflow.flows.begin()->second;
     transmitter_.Post(flow.sender, SolicitFrame{coflow.key, flow.id});
+  } else if (!coflow.has_list && !coflow.flows.empty()) {
+    // The list was lost, or the lead refused the coflow and sends none.
+    return RequestList(coflow);
   } else if (ingress_.HasUnpulledFlows(coflow) || !coflow.has_list || coflow.outcome.HasEnded() ||
              missing_count == 0 || missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
     // With that many absent, the senders are still computing.
