@@ -43,3 +43,5 @@ per flow, and senders that had answered `outcome_unknown` after 6 s kept the nor
 Three later runs, also on a saturated machine, had 1.7%, 7.1% and 51.7% on time, with 51%, 63% and 3%
 of the datagrams dropped, and 99 to 1,840 breaches of P3; one had 6 late notices. The guess, not
 verified, is that retransmitted offers keep a receiver behind once it has fallen behind.
+
+`promise-check-processes.md` continues these three.

@@ -58,7 +58,8 @@ datagrams, so the congestion itself is not solved.
 Seed 11850, before the key change. The lead was also the receiver and lost its disk, and the
 acknowledged attempt's sender lost power, which is beyond the fault model. The backup of an attempt
 that had been refused with `kConflict` was still held (it is freed at its first poll, after 1 s) and
-was offered back. With no manifest left, Read returned it, without a status. It should be an error.
+was offered back. With no manifest left, Read returned it, without a status. See
+`promise-check-processes.md`.
 
 ## Changes to the campaign's job
 

@@ -1,0 +1,106 @@
+# The promise check on real processes
+
+A review of the checks by a model that wrote none of the code, and the faults that it found. Figures
+are from processes on one virtual machine with 32 CPUs, usually saturated by other work, unless marked
+as the simulator's.
+
+## Checks that had been changed after a failure
+
+| Change | Finding | Result |
+|---|---|---|
+| A late notice was excused by the replay thread's run-queue wait | It hid a product fault (see `at_risk`). The wait also counted when that thread held no lock, and was added to the callback thread's. | Removed |
+| Drain timeout 60 s instead of 20 s | It bounds only liveness, and a documented read can take 10 s, three times. | Kept |
+| The campaign resends failed flows of `finish_late` coflows | P4 allows a reported failure, and the coflow ends at `copy_retention`. | Kept |
+| The campaign releases again after a lost disk | It hides coflows that return. Some can now be freed; for the rest no evidence exists. | Kept, with a strict test of the provable case |
+| A sender records the demoted stamp when it learns of the demotion | Sound, because later frames read the same field. But nothing compared stamps with datagrams. | The campaign now checks the queue of each Offer and Data frame |
+| The truncated-file test does not expect `kFlowFailed` | Right: another attempt may replace the flow. Three descriptions of `kFlowFailed` were wrong. | Corrected |
+
+The checker had two holes. Any fault of any host of a coflow, at any later time, excused a complete
+coflow that was never read. And no error was a violation, although the client library reports
+conflicting terminal statuses as `internal`.
+
+What it still does not check: the client library drops a repeated or backward update before the
+checker sees it; `SIGKILL` keeps the page cache, so only the simulator tests syncs; a delay above 10 ms
+of the monitor thread excuses every watcher; a sender's return to the normal priority is only counted.
+
+Including both headers in one file showed two types named `LeadRecord`. A search found three more
+pairs, and `coflow` linked two definitions of `FaultInjector::~FaultInjector`.
+
+## `at_risk` after the deadline (P2)
+
+The guard was 1% of the timeout plus twice a timer lateness that decayed with every punctual timer.
+A larger guard makes the lead demote pending coflows earlier, which costs completions. Simulator, no
+faults; coflows on time, and in parentheses those with `at_risk`:
+
+| Guard | fan-in trace (2,372) | mixed trace (2,355) | `stragglers` (704) | `crossed` (614) |
+|---|---|---|---|---|
+| 1%, at least 0.5 ms | 2,196 (0) | 2,222 (3) | 680 (0) | 560 (1) |
+| 4%, at least 2 ms | 2,192 (1) | 2,220 (5) | 679 (1) | 557 (2) |
+| 4%, at least 3 ms (kept) | 2,192 (1) | 2,220 (5) | 679 (1) | 557 (2) |
+| 6.25%, at least 4 ms | 2,183 (2) | 2,214 (10) | 678 (2) | 552 (6) |
+
+The measured lateness now halves in 5 s. The lead follows only the fixed part: following a guard of a
+quarter of the timeout would demote feasible coflows. So a busy machine raises `at_risk` often (3.3%
+on 64 daemons without faults, at 77% CPU use).
+
+That run still had two late notices, in which the replay thread and the callback thread fell silent
+together. `Submit` wrote to the socket under the client's mutex, and the write wakes the daemon, which
+can preempt the writer. The write is now outside the mutex. Late notices remain on a saturated
+machine (below). The guess, not verified, is a descheduled holder of that mutex or of the allocator's.
+
+## A refused attempt in place of the accepted one (P1)
+
+It had been seen only beyond the fault model. Campaign seeds 101513 and 104405 showed it with one lost
+disk. Two attempts of a flow within one host were both copied, the backup host kept the first to
+arrive, and the origin accepted the other. Now the origin refuses the second attempt before copying it.
+
+One case remains: a rival from another host wins while the copy is in progress. Without a manifest,
+its backup looks exactly like that of an accepted attempt whose sender has not heard the outcome, and
+that one must be readable. `guarantees.md` states the limit.
+
+## Released coflows that return
+
+| Option | Why not |
+|---|---|
+| Expire a recovered coflow | It drops acknowledged data that was never released. |
+| The client library repeats its releases | A host that loses its disk has usually lost its jobs too. |
+| Senders keep tombstones | A disk can be older than any retention. |
+
+None of these was built. The kept design needs no state for each release. The receiver logs the boot
+id that offered a flow. If that incarnation still runs, no longer has the flow, and did not drop it
+for another reason (a 32 KiB Bloom filter), the flow was released or its coflow missed. It costs 8
+bytes in each flow record. If no running host heard of the release, nothing can tell.
+
+## A restart slowed uninvolved coflows for 10 minutes
+
+Simulator, mixed trace, 22 faults. Of 1,795 coflows that touched no failed host, 1,651 were on time,
+against 1,693 without faults. The replay's delayed releases and second watchers explain 9 of the 42.
+The rest went on for seconds after any fault. The bulk coflow's delay looked like the cause, and was
+not. After a restart of the busiest receiver its port overflowed, a full buffer passed small Pings
+and dropped padded ones, and senders reduced their MTU 613 times. Rechecking a reduction brought 1,651
+to 1,675 (1,684 without faults). On the fan-in trace it was 1,722 against 1,721 before that fix.
+
+## Two priorities for over 200 ms (P3)
+
+| Where | Cause | Fix |
+|---|---|---|
+| Simulator, fan-in trace, seed 301, 143 faults: 258 and 235 ms | A restarted lead has no list of senders, and their Offers were dropped at its port. | A sender that sees its lead restart orphans the coflow: 136 ms. |
+| The same | The first guess: the Offers of all unreleased copies within 4 ms. | Spreading them cut the dropped share from 3.3% to 1.9%, but the split only to 255 ms. |
+| Campaign seeds 100146, 100420, 102447, 104361: up to 310 ms | After a refused Open, a reading receiver asked for its list only after 300 ms. | It asks once Offers have come. |
+| 512 daemons: 1,562 ms | A sender stamped normal 4 s after the deadline, and until its next poll. Inferred from the code: a delayed Grant. | It polls within 40 ms. Not reproduced in a test. |
+
+## Soak
+
+`bench/soak/soak.py`: 16 daemons, `light`, 20 minutes, 87,219 coflows, 330 faults, seed 71. The first
+run had one notice 7 µs late. The second, after the two `at_risk` fixes, had no violation. In it the
+largest daemon had 17.2 MiB resident in the first tenth and 18.2 MiB in the last, at most 15
+descriptors, and at most 8.2 MiB on disk. Daemons older than 10 minutes had at most 16.7 MiB.
+
+## Collapse of 512 daemons (open)
+
+Fan-in trace. The daemons need about 10 cores, and the busiest 0.55 of one. In three runs with
+faults and one without, completions stopped, and did not resume while arrivals lasted: 51% to 80% of
+the datagrams were dropped, and one run had 10 control datagrams for each flow. These runs had up to
+447 breaches of P3 and 17 late notices, and no lost or wrong byte. One of the seeds did not collapse on
+a quieter machine, and the simulator had 82% on time with another's faults. So a shortage of CPU
+starts it. What sustains it is not established.
