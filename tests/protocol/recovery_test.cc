@@ -62,11 +62,12 @@ TEST_F(PullTest, UnpulledSendersLearnOfAMiss) {
 TEST_F(RecoveryTest, DelayedGreetingsDoNotDemoteLaterCoflows) {
   constexpr HostId kHostCount = 300;
   Start({.host_count = kHostCount});
+  for (HostId host = 0; host < kHostCount; ++host) Restart(host);
   for (HostId host = 1; host < kHostCount; ++host) GetHost(host).Pause();
-  Restart(0);
   cluster->RunFor(3s);
   for (HostId host = 1; host < kHostCount; ++host) GetHost(host).Resume();
   cluster->RunFor(1s);
+  EXPECT_LT(Duration(GetHost(0).GetMetrics().rtt_ns), 10ms);
   const Coflow coflow = Launch(0, {.timeout = 50ms, .flows = MakeFanIn(0, 1, 4)}, 1'000);
   EXPECT_THAT(GetStatuses(coflow.watch),
               testing::ElementsAre(Status::kAdmitted, Status::kComplete));
