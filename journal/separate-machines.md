@@ -1,0 +1,125 @@
+# Runs on separate machines
+
+## Setup
+
+VMs with 8 AMD EPYC vCPUs on a tunnelled network; `docs/performance-machines.md` has their measured
+limits. MTU 9000, `initial_rtt` 3 ms, no shaping. The checks were made by someone who had written none
+of the code. Each run is one sample unless it says otherwise.
+
+A second checker, a script that shares no code with the harness, read the raw histories of the four
+promise runs. It checked flow counts and byte verdicts of reads, conflicting and backward statuses,
+and requests without a reply; not the timing of notices, or P3. It agreed with the harness each time.
+
+## Promise runs
+
+16 machines, one daemon each, 400 Mbit/s, 1 MiB port buffer, `mixed`, and a 6 x 6 shuffle of 10 MB
+flows every 8 s with a timeout of 25 s.
+
+Schedule A (seed 21, 110 s). A power loss drops unsynced writes, and the machine restarts 1 to 3 s
+later. The loss period was not declared to the checker, so P3 had to hold during it. Clock rates were
+not skewed.
+
+| Time (s) | Fault |
+|---|---|
+| before 0, 17, 61, 97 to 99 | wall clocks of hosts 5, 1 and 0 step by +600, -900 and +300 s, and then back |
+| 5, 56, 71, 72 | power loss of host 0, 1, 14, 4 |
+| 32, 84 | power loss of host 3, 6, which return with an empty disk |
+| 11 to 14, 80 to 92 | two-way partition of 5 hosts; of host 0 |
+| 25 to 28, 39 to 42 | outbound, inbound partition of 2 hosts |
+| 19 to 22, 45 to 48 | pause of host 2's daemon and job; of host 0's daemon alone |
+| 51 to 67 | 5% loss, 10% reordering and 3% duplication on every machine |
+
+Schedule B (seed 22, 70 s) destroys host 2's machine at 7 s. Its replacement joins at about 53 s.
+
+| Schedule | Commit | On time | Bulk on time | Heal to one priority | Excused late notices | Violations |
+|---|---|---|---|---|---|---|
+| A | 3e9aad7 | 7,260 of 12,001 | 13 of 13 | 8 ms | 21 | 1 of P2: `at_risk` 3.0 ms late |
+| B | 3e9aad7 | 3,685 of 7,612 | 6 of 8 | 0 | 3 | 1 of P2: admitted and demoted |
+| A | 8258b6b | 7,132 of 12,001 | 13 of 13 | 125 ms | 8 | 2 of P2: `at_risk` 3.5 and 5.3 ms late |
+| B | 8258b6b | 3,677 of 7,612 | 6 of 8 | 0 | 0 | 0 |
+
+A heal is declared when the command that makes it returns, so convergence can be understated by about
+0.2 s for partitions and 0.5 s for the paused daemon.
+
+### Late `at_risk` (open)
+
+All three were for timeouts of 23 to 47 ms, without a fault in progress. The guard's floor rose from
+0.5 to 3 ms between the two runs (677c0cc), which was not enough. The last two were on one VM within
+0.2 s. Its job recorded no event for 6 and 11 ms across the deadlines, and the kernel counted only
+2.7 ms and nothing as run-queue wait. A descheduled vCPU fits, but steal time was not recorded, so
+they stay violations. Two timer threads on different CPUs might help; that was not tried.
+
+### Admitted and demoted (a bug in the harness, fixed)
+
+The replacement's replay had lost its specs, so it created a second spec for a 70 s shuffle that its
+predecessor had opened. Those are two coflows with one index: the first was admitted and then had an
+unknown outcome, and the second was demoted. A replay that joins late without a history now opens only
+later coflows (40d23fc). The checker is unchanged.
+
+### A sender returns to the normal priority (open)
+
+`priority_changes_max` is 2 under schedule A. In the two cases examined, the coflow had missed, the
+sender had failed its flows, and a later `Send` of the same coflow stamped the normal priority for 2
+to 3 ms, until the answer came. That is within P3.
+
+## Scale
+
+`search` generated for 10 Gbit/s; 8 daemons per machine at 1,000 Mbit/s, 1 MiB port buffer.
+
+| Machines | Coflows/s | Commit | On time | Demoted | Violations | Notes |
+|---|---|---|---|---|---|---|
+| 16 | 390, 10 s | 3e9aad7 | 97.9% | 1.3% | 0 | 371 us of daemon CPU per flow |
+| 250 | 1,000 | 13e1a70 | no run | | | the history's header could not be read back; already fixed on main |
+| 250 | 1,000 | 13e1a70 | no run | | | the replays were started after the last arrival |
+| 250 | 1,000, 10 s | 13e1a70 | 17.2% | 96% | 377 of P3, up to 1,478 ms | p99 send lag 93 ms; the median machine 29% busy |
+| 250 | 1,000, 10 s | 3c93bbb and option 1 below | no result | | | stopped 24 s after the last arrival, with the tunnels congested |
+| 250 | 300, 20 s | 3c93bbb | 75.8% | 97% | 8 of P3, up to 268 ms | starts spread over 10 s |
+| 250 | 300, 20 s | 3c93bbb | 48.4% | 97% | 250 of P3, up to 2,901 ms | also a 20 GB shuffle and 3 power losses; 221 MB peak memory |
+
+3,000 coflows/s and runs of 60 s were not tried. In the last run the queries were 0% to 20% on time
+from the shuffle's start at 8 s until 15 s, and the failed machines were back by 12 s. The shuffle's
+receivers are the busiest aggregators, and the tunnels are not known to give DSCP any priority. The
+shuffle and the faults were not run apart.
+
+The bare UDP fan-in (`peer_fan_in`, every machine both an aggregator and a sender, 3 s) finished every
+round within 300 ms, even at 3,000 rounds/s. But a fan-in from 250 machines takes 27 ms at the lowest
+rate, ten times the idle round trip. So the machines rule out 99.9%, and coflow lost far more than
+they force.
+
+### Greetings inflated the RTT estimate (fixed)
+
+Each new daemon greets every peer, which was 90,000 to 190,000 datagrams per machine. The answers
+queued, and each was an RTT sample. Four daemons reported 0.9 to 3.0 s before the first arrival. Later
+samples come only from grants, and most hosts issue few. The lead's notice guard includes the base
+RTT, so it demoted nearly every coflow at once. The cap of the retry backoff is at least four base
+RTTs, which probably explains the breaches of P3; that was not shown separately.
+
+1. Feed the minimum of the greetings' samples. It picked a daemon on the same machine (0.14 to 0.54
+   ms), and the run at 1,000 coflows/s did not drain. The guess is that timeouts far below the real
+   round trip caused a retransmission collapse. Reverted. That risk is open for option 2 as well.
+2. Discard greeting samples above 10 ms, or twice `initial_rtt` if that is more (kept, 8258b6b).
+   `RecoveryTest.DelayedGreetingsDoNotDemoteLaterCoflows` reproduces an estimate of 3.0 s without it.
+
+Option 2 was not run on 250 machines. On 16 machines with 512 daemons, which gives a machine as many
+greetings, 572 coflows in 8 s, alternately (in three runs a replay started late):
+
+| | Demoted | On time (%) | Busiest machine's CPU (%) | Control datagrams per flow | Violations |
+|---|---|---|---|---|---|
+| Without | 437, 542, 524 | 96.9, 88.1, 96.0 | 34, 73, 44 | 2.8, 3.0, 2.9 | 0 |
+| With | 26, 27, 10 | 88.8, 88.3, 97.7 | 67, 70, 47 | 2.2, 2.3, 2.1 | 0 |
+
+It removes the false demotions. It shows no gain in the on-time share, which follows the CPU load.
+
+## Shuffles
+
+One daemon per machine at 2,000 Mbit/s.
+
+| Shape | Commit | Port buffer | Admitted | Complete | Per receiver | Peak memory |
+|---|---|---|---|---|---|---|
+| 8 x 8 flows of 200 MB | 3e9aad7 | 1 MiB | 6.7 s | 25.3 s | 63 MB/s | 48 MB |
+| 100 x 100 flows of 8 MB | 13e1a70 | 4 MiB | 3.7 s | 9.9 s | 81 MB/s | 57 MB |
+
+Just before the second run, the same shuffle over bare TCP without a disk gave the receivers 111 to 177
+MB/s, and their disks wrote 158 to 286 MB/s. In both runs admission took about 4.4 s per GB of a
+sender's files, which suggests that checksumming the sources delays the flows. It was not profiled, and
+the runs predate c2c6806. A run of 8 x 8 flows of 100 MB was void: half of its replays never started.
