@@ -34,6 +34,9 @@ class EdfDropPolicy final : public Policy {
       const Time latest_start = job.deadline - job.remaining_work;
       const bool is_dropped = job.status == Status::kDemoted || now > latest_start;
       job.propose_demotion = is_dropped && job.status == Status::kPending;
+      // Otherwise the lead's last notice would demote a coflow that this policy keeps.
+      job.propose_admission =
+          !is_dropped && job.deadline - now <= 2 * GetMinRiskGuard(job.spec->timeout);
       job.lane = is_dropped ? Lane::kScavenger : Lane::kDeadline;
       job.order = job.deadline.time_since_epoch().count();
       if (!is_dropped) plan.expiry = std::min(plan.expiry, latest_start);
