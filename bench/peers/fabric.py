@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-SUBNET = "10.77.0.0/16"
+SUBNET = "10.201.0.0/16"
 MAX_HOST_COUNT = 1023  # A Linux bridge has no more ports.
 QUEUE_COUNT = 8
 # A qdisc sees the Ethernet header, but not the checksum (4), the preamble (8) or the gap (12).
@@ -19,7 +19,7 @@ BURST_US = 250
 
 
 def get_address(host: int) -> str:
-    return f"10.77.{(host + 1) >> 8}.{(host + 1) & 255}"
+    return f"10.201.{(host + 1) >> 8}.{(host + 1) & 255}"
 
 
 def get_mac(host: int) -> str:
