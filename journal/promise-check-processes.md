@@ -104,3 +104,22 @@ the datagrams were dropped, and one run had 10 control datagrams for each flow. 
 447 breaches of P3 and 17 late notices, and no lost or wrong byte. One of the seeds did not collapse on
 a quieter machine, and the simulator had 82% on time with another's faults. So a shortage of CPU
 starts it. What sustains it is not established.
+
+## The repeated check
+
+At 91c0612. Every run is listed. The first campaign over seeds 100,001 to 110,000, at 4bfb61a, had the
+six violations described above, so only the second range is fresh.
+
+| Run | Faults | On time | Violations | Peak CPU use |
+|---|---|---|---|---|
+| Campaign 100,001 to 110,000 (simulator) | 176,475 | | 0 | |
+| Campaign 110,001 to 120,000 (simulator) | 176,346 | | Seed 113566: the remaining case of a refused attempt, beyond the fault model | |
+| `mixed`, 64 daemons, seed 401 | 220 | 83.4% | 0 | 79% |
+| The same with `--faults external` | 0 | 91.9% | 2 late notices | 100% |
+| Fan-in trace, 512 daemons, seed 402 | 21 | 0.5% | Collapse: 133 of P3, 7 late notices | 100% |
+| Mixed trace, 512 daemons, seed 403 | 24 | 8.7% | Collapse: 370 of P3, 106 late notices | 91% |
+| Fan-in trace, 512 daemons, seed 404 | 18 | 76.6% | 6 of P3, up to 325 ms | 100% |
+
+No run on real processes violated P1 or P4. On 64 daemons, 1,848 of 1,946 uninvolved coflows were on
+time with faults, and 1,731 without. That says little: other work disturbed the second run, and faults
+relieve an overloaded port. An earlier pair, before the MTU fix, had 616 and 640 of 696.
