@@ -66,3 +66,14 @@ ports. On the transport, an admitted coflow that runs late needs an unbounded ra
 deadline, and blocked every arrival on its ports. Capping the reservation at its initial value, by
 itself (simulator): crossed 51.7 to 73.1, mixed 80.2 to 85.6, fanin at load 1.5 69.6 to 72.9. A
 check on fanin alone (86.2 against a fluid 86.4) would have missed it.
+
+## After the transport changes
+
+The table above is from an early transport; docs/performance.md has the current comparison on whole
+traces. There, d2cas and dcoflow are within 1.1 points of their fluid figures on the fanin traces and
+within 1.6 on mixed. On crossed they are 8.9 and 5.7 below, and the product 4.7.
+
+One change weakened a baseline by accident. The lead's last notice moved to 4% of the timeout, and it
+demotes whatever is still pending. `edf-drop` never admitted anything, so it lost those coflows: 86.9%
+fell to 85.6% on fanin at load 1.5, and 61.4% to 57.5% on dense. It now admits what it keeps before
+the notice, which gives 87.0% and 65.2%.
