@@ -38,3 +38,22 @@ On a nearly idle machine, earlier: bare UDP had a p50 of 9.3 ms and a p99 of 10.
 runs in a row gave 2.5, 5.5 and 5.6 Gbit/s at 4.3, 2.5 and 2.6 ns per byte. The first run of a
 series is slow, probably from the virtual machine's first touch of page-cache memory, so the single
 TLS run in the table understates TLS. The script compares medians of three.
+
+## Alternating runs at d0e9f70
+
+Three runs each (3 s for gRPC, 8 s for UDP) on a 32-core VM that ran nothing else; every fan-in was on
+time. This commit precedes the changes in [bulk-throughput.md](bulk-throughput.md).
+
+| Run | Flows per CPU-second | p50, ms | p99, ms |
+|---|---|---|---|
+| 32 x 1 KB, gRPC, 1 queue | 2,799, 3,360, 2,935 | 4.5, 4.1, 4.4 | 5.7, 5.6, 5.7 |
+| gRPC, 4 queues | 2,364, 2,354, 2,376 | 3.1, 3.2, 3.2 | 5.0, 5.7, 6.9 |
+| coflow | 2,718, 2,697, 2,946 | 2.4, 2.5, 2.2 | 3.3, 4.3, 3.0 |
+| 32 x 20 KB, gRPC, 1 queue | 3,293, 2,914, 2,724 | 3.8, 4.3, 4.9 | 5.4, 5.7, 10.1 |
+| gRPC, 4 queues | 2,354, 2,248, 1,824 | 3.0, 3.1, 4.3 | 4.7, 4.9, 11.5 |
+| coflow | 2,060, 2,094, 1,737 | 4.3, 4.2, 5.0 | 6.0, 5.5, 11.2 |
+| 300 x 1 KB, UDP and one sync | 14,490, 14,400, 17,650 | 7.6, 7.6, 6.2 | 10.3, 10.8, 7.9 |
+| coflow | 2,593, 2,469, 3,028 | 10.5, 11.4, 8.9 | 24.2, 22.7, 10.6 |
+
+For 2 GiB, TLS gave 2.0, 5.9 and 6.2 Gbit/s at 5.08, 2.37 and 2.25 ns per byte; coflow gave 5.0, 4.9 and
+4.6 Gbit/s at 4.13, 4.12 and 4.21.

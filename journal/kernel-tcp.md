@@ -70,3 +70,22 @@ coflow 0%, with both replays 76 ms or more behind. In the next, coflow had 48%, 
 datagrams per flow and 21% dropped at the switch. The CPUs were saturated for part of that run, and
 the script then waited only a fixed 6 s for 512 daemons to greet each other; which of the two
 started the overload is not known. The script now waits until the daemons are idle.
+
+## Alternating runs at d0e9f70
+
+fanin, seed 1, 512 hosts, `tbf`, reno and the other defaults, on a 32-core VM that ran nothing else but
+whose host was contended (4.2 vCPUs waiting on average at load 1, 1.3 in the sweep).
+
+| Load, length | TCP on time | Dropped, % | `mean_lag_ms` | coflow on time | Violations | `cpu_busy_share_peak` |
+|---|---|---|---|---|---|---|
+| 0.05, 8 s | 51 of 53 | 14 | 0.70 | 53 | 0 | 0.10 |
+| 0.1, 8 s | 92 of 95 | 13 | 0.73 | 95 | 0 | 0.12 |
+| 0.25, 8 s | 201 of 225 | 18 | 0.75 | 218 | 0 | 0.29 |
+| 0.5, 8 s | 362 of 472 | 23 | 0.79 | 456 | 0 | 0.34 |
+| 0.75, 8 s | 459 of 726 | 28 | 0.71 | 664 | 0 | 0.50 |
+| 1, 20 s | 867 of 2,372 | 30 | 7.9 | 1,076 | 3 | 0.97 |
+| 1, 20 s | 1,004 of 2,372 | 31 | 3.6 | 281 | 7 | 0.96 |
+
+The interpolated rates at 95% on time are 15.9 and 69.0 coflows a second. At load 1 both systems were
+short of CPU, and coflow degraded further than TCP although the switch dropped at most 0.01% of its
+packets. The examples of those violations were not kept.
