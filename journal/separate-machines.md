@@ -100,7 +100,7 @@ RTTs, which probably explains the breaches of P3; that was not shown separately.
 2. Discard greeting samples above 10 ms, or twice `initial_rtt` if that is more (kept, 8258b6b).
    `RecoveryTest.DelayedGreetingsDoNotDemoteLaterCoflows` reproduces an estimate of 3.0 s without it.
 
-Option 2 was not run on 250 machines. On 16 machines with 512 daemons, which gives a machine as many
+Option 2's runs on 250 machines are in the next section. On 16 machines with 512 daemons, which gives a machine as many
 greetings, 572 coflows in 8 s, alternately (in three runs a replay started late):
 
 | | Demoted | On time (%) | Busiest machine's CPU (%) | Control datagrams per flow | Violations |
@@ -109,6 +109,32 @@ greetings, 572 coflows in 8 s, alternately (in three runs a replay started late)
 | With | 26, 27, 10 | 88.8, 88.3, 97.7 | 67, 70, 47 | 2.2, 2.3, 2.1 | 0 |
 
 It removes the false demotions. It shows no gain in the on-time share, which follows the CPU load.
+
+### Collapse on 250 machines with 4 vCPUs (open)
+
+Commit 1b14227, which has option 2. The configuration and seed are as above, with starts spread over
+10 s, but the VMs have half the vCPUs. Only the harness's checker was used.
+
+| 300 coflows/s | 8 vCPUs, 3c93bbb, 20 s | 4 vCPUs, 1b14227, 15 s |
+|---|---|---|
+| On time | 75.8% | 3.7% (166 of 4,473; 242 not opened) |
+| Demoted | 97% | 85%, of which 1 coflow was on time |
+| Violations | 8 of P3, up to 268 ms | 1,850 of P3, up to 35.4 s; 1 of P2, 9.5 ms late; 2 of `progress` |
+| Control datagrams per flow | 4.6 | 23.1 |
+| Send lag, p99 and maximum | 29 ms, 0.6 s | 1.9 s, 37.7 s |
+| CPU of the median and the busiest machine | 14%, 63% | 35%, 95% |
+
+No fault was injected, but the harness recorded one, probably a replay that started late. Nothing was
+on time in about the first 7 s, and the run took 58 s. The control traffic fits the retransmission
+collapse suspected under option 1. So does CPU saturation of a few machines, and the two changes were
+not run apart. The next run should be this commit with 8 vCPUs. 1,000 coflows/s was not tried.
+
+The promise run that followed (25 s of arrivals) gave no result: no replay had finished at 80 s, and
+none had written a record when the machines were released about 15 s later. So violations, convergence
+and the share of uninvolved coflows are unmeasured. Its faults also came about 17 s later than intended,
+mostly after the last arrival: power losses at 22, 26 and 32 s, a pause from 29 to 31 s, and a partition
+of 2 machines from 34 to 39 s. The tunnels to three machines were reported unresponsive at times. It
+was not repeated.
 
 ## Shuffles
 
