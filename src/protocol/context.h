@@ -75,6 +75,10 @@ class Context {
   // How long a frame that nobody waits for may wait for a datagram to share. It grows with the
   // port time that one datagram for each flow would take, so it is negligible on a fast link.
   [[nodiscard]] Duration GetSharingDelay(const CoflowSpec& spec, HostId host) const;
+  // The longest that an outcome from `host`, or its acknowledgement, is held before it is sent.
+  [[nodiscard]] Duration GetOutcomeDelay(const CoflowSpec& spec, HostId host) const {
+    return kLazyDelay + GetSharingDelay(spec, host);
+  }
   // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
   // to replace it.
   [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;

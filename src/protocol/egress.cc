@@ -23,11 +23,12 @@ double GetPosition(const OutboundFlow& flow) {
 }  // namespace
 
 Egress::Egress(Context& context, Transmitter& transmitter, Follower& follower,
-               FailureCallback on_source_failure)
+               FailureCallback on_source_failure, OfferCallback on_first_offer)
     : context_(context),
       transmitter_(transmitter),
       follower_(follower),
       on_source_failure_(std::move(on_source_failure)),
+      on_first_offer_(std::move(on_first_offer)),
       planner_(context, PortSide::kEgress, *this) {}
 
 uint64_t Egress::GetRemainingWireBytes(const OutboundFlow& flow) const {
@@ -213,18 +214,8 @@ void Egress::Poll() {
                                  transmitter_.GetLinkBacklog() > context_.GetWireTime(4096);
       if (is_overtaking || flow->coflow.lane == Lane::kBlocked) unscheduled_size = 0;
       flow->is_offered = true;
-      if (flow->coflow.spec.lead == context_.options.host) {
-        on_first_offer_(flow->coflow.key, flow->receiver);
-      }
       flow->is_deferred = false;
-      // A receiver that pulled the flow asks again if it does not arrive.
-      const CoflowSpec& spec = flow->coflow.spec;
-      const Duration delay =
-          flow->is_pulled ? std::max(flow->coflow.deadline - context_.now, Duration::zero()) +
-                                kLazyDelay + context_.GetSharingDelay(spec, flow->receiver)
-                          : context_.GetAcknowledgementDelay(spec, flow->receiver);
-      flow->retry.Start(flow->receiver, delay + 2 * context_.GetRetransmissionTimeout(),
-                        Urgency::kUrgent);
+      on_first_offer_(*flow);
       if (!SendOffer(*flow, unscheduled_size, /*is_repeated=*/false)) continue;
       lane = GetLane(*flow);
     }

@@ -9,11 +9,12 @@ namespace coflow {
 class Egress final : private PortPlanner::Delegate {
  public:
   using FailureCallback = std::function<void(OutboundFlow&, const Error&)>;
-  using OfferCallback = std::function<void(CoflowKey, HostId receiver)>;
+  using OfferCallback = std::function<void(OutboundFlow&)>;
 
-  // `on_source_failure` must remove the flow.
+  // `on_source_failure` must remove the flow. `on_first_offer` runs just before a flow's first
+  // Offer.
   Egress(Context& context, Transmitter& transmitter, Follower& follower,
-         FailureCallback on_source_failure);
+         FailureCallback on_source_failure, OfferCallback on_first_offer);
 
   // Counts the flow's unsent bytes as work.
   void AddFlow(OutboundFlow& flow);
@@ -28,7 +29,7 @@ class Egress final : private PortPlanner::Delegate {
   // Sends the Offer again now. Returns false if the flow has failed.
   bool RepeatOffer(OutboundFlow& flow, bool with_payload);
   void RecordStamp(OutboundCoflow& coflow);
-  void SetOfferCallback(OfferCallback callback) { on_first_offer_ = std::move(callback); }
+
   void NoteChange() { planner_.NoteChange(); }
 
   void Poll();

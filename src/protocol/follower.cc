@@ -126,9 +126,10 @@ void Follower::MergeOutcome(CoflowView& view, const Outcome& outcome,
 
 void Follower::HandleVerdict(HostId peer, const VerdictFrame& frame) {
   CoflowView* view = Find(frame.key);
-  Duration acknowledgement_delay = frame.outcome.HasEnded() ? kLazyDelay : Duration::zero();
-  if (view != nullptr && frame.outcome.HasEnded()) {
-    acknowledgement_delay += context_.GetSharingDelay(view->spec, peer);
+  Duration acknowledgement_delay{};
+  if (frame.outcome.HasEnded()) {
+    acknowledgement_delay =
+        view == nullptr ? kLazyDelay : context_.GetOutcomeDelay(view->spec, peer);
   }
   if (view == nullptr) {
     if (frame.report_time) return;

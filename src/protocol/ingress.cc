@@ -163,56 +163,6 @@ void Ingress::NoteData(InboundFlow& flow, uint64_t new_size, bool has_advanced) 
   }
 }
 
-Duration Ingress::GetStallTimeout(const WindowCharge& charge) const {
-  const Duration timeout = std::max(2 * context_.rtt.GetBase(), context_.rtt.GetSmoothed()) +
-                           GetPortTime(ComputeLimits().queue_size * 3 / 2);
-  return charge.is_background ? 2 * timeout : timeout;
-}
-
-void Ingress::HandleFlowTimeout(InboundFlow& flow) {
-  InboundCoflow& coflow = flow.coflow;
-  if (!coflow.IsAccepting()) return;
-  const Duration stall_timeout = GetStallTimeout(flow.charge);
-  // A low queue can hold bytes for long without losing them, and so can a sender that has many
-  // receivers and decides their order itself.
-  const bool may_be_queued = IsBackground(coflow.lane) || coflow.is_sent_by_lead;
-  const Duration loss_timeout =
-      stall_timeout + context_.GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
-  const Time stall_time = flow.data_time + stall_timeout;
-  const Time loss_time = flow.advance_time + loss_timeout;
-  if (context_.now >= stall_time) {
-    Uncharge(flow.charge, flow.charge.size);
-    flow.is_stalled = true;
-    flow.sample.reset();
-  }
-  if (context_.now < loss_time) {
-    const Time time = flow.is_stalled ? loss_time : std::min(stall_time, loss_time);
-    flow.retry.Start(flow.sender, time - context_.now, Urgency::kUrgent);
-    return;
-  }
-  ++context_.metrics.resend_requests_sent;
-  if (flow.data_time > flow.advance_time || flow.has_answered_probe) {
-    // Later bytes arrived, so the missing ones are lost: they are granted again in their turn.
-    // No timer runs until then, so a charge that stayed could block the window forever.
-    Uncharge(flow.charge, flow.charge.size);
-    flow.is_stalled = flow.has_answered_probe = false;
-    flow.needs_resend = true;
-    flow.sample.reset();
-    flow.retry.Stop();
-    Enqueue(flow);
-    return;
-  }
-  // The sender may only be busy or cut off: one datagram tests that without risking an incast.
-  const Range gap = flow.reassembly.GetRanges().FindGap(0, flow.granted_size);
-  const size_t capacity = GetDataCapacity(context_.GetMaxPlaintextSize(), flow.id, flow.size);
-  flow.is_probed = true;
-  // A bulk coflow can be starved for minutes.
-  if (context_.now > coflow.progress_time + kBulkTimeout)
-    flow.retry.SetUrgency(Urgency::kBackground);
-  PostGrant(flow, {gap.begin, std::min(gap.end, gap.begin + capacity)},
-            std::min(coflow.lane, Lane::kScavenger));
-}
-
 // The mean size of the flows that have not announced themselves, less `margin` standard errors.
 uint64_t Ingress::EstimateFlowWireBytes(const InboundCoflow& coflow, double margin) const {
   const size_t sample_count = coflow.flows.size();

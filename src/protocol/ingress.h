@@ -5,8 +5,8 @@
 // part of the port buffer, in case delayed senders answer together. A sender that does not answer
 // in time gives its share of the window to the next one.
 //
-// ingress.cc has the state of flows and the plan, ingress_grants.cc the limits and the grants, and
-// ingress_pulls.cc the pulls of small flows.
+// ingress.cc has the state of flows and the plan, ingress_grants.cc the limits and the grants,
+// ingress_pulls.cc the pulls of small flows, and ingress_timeouts.cc the overdue bytes.
 #pragma once
 
 #include "protocol/inbound.h"

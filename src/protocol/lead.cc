@@ -327,8 +327,7 @@ void Lead::PushVerdict(Coflow& coflow, HostId host, Participant& participant) {
   }
   const Duration timeout = 2 * context_.GetRetransmissionTimeout();
   const bool is_final = coflow.announced.IsFinal(coflow.spec) || coflow.announced.is_unknown;
-  const Duration lazy_delay =
-      kLazyDelay + context_.GetSharingDelay(coflow.spec, context_.options.host);
+  const Duration lazy_delay = context_.GetOutcomeDelay(coflow.spec, context_.options.host);
   participant.retry->Start(
       host, coflow.announced.HasEnded() ? timeout + lazy_delay : timeout,
       is_final && !participant.is_watching ? Urgency::kBackground : Urgency::kUrgent);

@@ -33,7 +33,7 @@ struct Node::Impl final : Environment {
         witness(context, transmitter),
         follower(context, transmitter, peers,
                  [this](CoflowKey key) { return lead.GetLateFlows(key); }),
-        sender(context, transmitter, peers, follower),
+        sender(context, transmitter, peers, follower, std::bind_front(&Lead::PrepareOffer, &lead)),
         receiver(context, transmitter, peers, follower,
                  [this](const CoflowSpec& spec) { replicator.HandleInboundCoflow(spec); }),
         replicator(context, peers,
@@ -41,9 +41,7 @@ struct Node::Impl final : Environment {
                                      Request request) { Dispatch(handle, 0, std::move(request)); },
                     .send = std::bind_front(&Sender::HandleSend, &sender),
                     .backup = std::bind_front(&Sender::HandleBackup, &sender),
-                    .is_closed = std::bind_front(&Impl::IsClosed, this)}) {
-    sender.SetOfferCallback(std::bind_front(&Lead::PrepareOffer, &lead));
-  }
+                    .is_closed = std::bind_front(&Impl::IsClosed, this)}) {}
 
   MutableBytes ReserveDatagram() override { return driver.ReserveDatagram(); }
   void CommitDatagram(const DatagramHeader& header, size_t size) override {

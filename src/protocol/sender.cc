@@ -51,14 +51,15 @@ OutboundCoflow::OutboundCoflow(Sender& sender, const CoflowSpec& coflow_spec, Co
   order = deadline.time_since_epoch().count();
 }
 
-Sender::Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower)
+Sender::Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
+               LeadOfferCallback on_lead_offer)
     : context_(context),
       transmitter_(transmitter),
       peers_(peers),
       follower_(follower),
-      egress_(context, transmitter, follower, [this](OutboundFlow& flow, const Error& error) {
-        HandleSourceFailure(flow, error);
-      }) {}
+      on_lead_offer_(std::move(on_lead_offer)),
+      egress_(context, transmitter, follower, std::bind_front(&Sender::HandleSourceFailure, this),
+              std::bind_front(&Sender::HandleFirstOffer, this)) {}
 
 OutboundFlow* Sender::FindFlow(CoflowKey key, FlowId flow_id, HostId receiver) {
   const auto coflow = coflows_.find(key);
@@ -253,14 +254,25 @@ void Sender::ApplyView(CoflowKey key) {
   }
 }
 
+void Sender::HandleFirstOffer(OutboundFlow& flow) {
+  const OutboundCoflow& coflow = flow.coflow;
+  if (coflow.spec.lead == context_.options.host) on_lead_offer_(coflow.key, flow.receiver);
+  // A receiver that pulled the flow asks again if it does not arrive.
+  const Duration delay = flow.is_pulled
+                             ? std::max(coflow.deadline - context_.now, Duration::zero()) +
+                                   context_.GetOutcomeDelay(coflow.spec, flow.receiver)
+                             : context_.GetAcknowledgementDelay(coflow.spec, flow.receiver);
+  flow.retry.Start(flow.receiver, delay + 2 * context_.GetRetransmissionTimeout(),
+                   Urgency::kUrgent);
+}
+
 void Sender::Acknowledge(OutboundFlow& flow) {
   flow.is_acknowledged = true;
   SchedulePoll(flow);
 }
 
 Time Sender::GetOverdueTime(const OutboundFlow& flow) const {
-  return flow.coflow.deadline + kLazyDelay +
-         context_.GetSharingDelay(flow.coflow.spec, flow.receiver) +
+  return flow.coflow.deadline + context_.GetOutcomeDelay(flow.coflow.spec, flow.receiver) +
          4 * context_.GetRetransmissionTimeout();
 }
 

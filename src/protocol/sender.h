@@ -12,7 +12,11 @@ namespace coflow {
 
 class Sender {
  public:
-  Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower);
+  using LeadOfferCallback = std::function<void(CoflowKey, HostId receiver)>;
+
+  // `on_lead_offer` runs before the first Offer of each flow of a coflow that this host leads.
+  Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
+         LeadOfferCallback on_lead_offer);
 
   void HandleSend(RequestHandle handle, const SendRequest& request);
   // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
@@ -33,10 +37,6 @@ class Sender {
   void SpillAll();
   void Poll() { egress_.Poll(); }
 
-  // Runs before the first Offer of each flow of a coflow that this host leads.
-  void SetOfferCallback(Egress::OfferCallback callback) {
-    egress_.SetOfferCallback(std::move(callback));
-  }
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
 
@@ -53,6 +53,7 @@ class Sender {
   // Returns false if the coflow has failed and is freed.
   bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
   void CheckLeadRestart(OutboundCoflow& coflow);
+  void HandleFirstOffer(OutboundFlow& flow);
   void Acknowledge(OutboundFlow& flow);
   // The time by which the outcome should have arrived.
   [[nodiscard]] Time GetOverdueTime(const OutboundFlow& flow) const;
@@ -67,6 +68,7 @@ class Sender {
   Transmitter& transmitter_;
   Peers& peers_;
   Follower& follower_;
+  LeadOfferCallback on_lead_offer_;
   Egress egress_;
   std::unordered_map<CoflowKey, OutboundCoflow> coflows_;
   size_t flow_count_ = 0;
