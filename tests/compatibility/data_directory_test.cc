@@ -1,0 +1,126 @@
+// Opens a data directory that coflowd 0.1.0 wrote; see write_data_directory.sh.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "ipc/test_data.h"
+#include "protocol/records.h"
+#include "protocol/scenario.h"
+#include "store/manual_executor.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+const std::filesystem::path kReleaseDirectory = RELEASE_DIRECTORY;
+constexpr size_t kReleasedRecordTypeCount = 9;
+
+CoflowSpec LoadSpec(const std::string& name) {
+  const std::string text = ReadText(kReleaseDirectory / "specs" / name);
+  return DecodeSpec(text.substr(0, text.find('\n'))).value();
+}
+
+void CopyDataDirectory(FileSystem& destination) {
+  for (const auto& entry : std::filesystem::directory_iterator(kReleaseDirectory / "data")) {
+    const std::string contents = ReadText(entry.path());
+    const FileRef file = destination.Open(entry.path().filename(), OpenMode::kCreate).value();
+    ASSERT_TRUE(IsOk(file->Write(0, std::array{std::as_bytes(std::span(contents))})));
+    ASSERT_TRUE(IsOk(file->Sync()));
+  }
+  ASSERT_TRUE(IsOk(destination.SyncDirectory()));
+}
+
+// The bytes that write_data_directory.sh sends.
+std::string MakeFlowText(FlowId flow_id, size_t size) {
+  std::string text;
+  while (text.size() < size) text += fmt::format("flow {}\n", flow_id);
+  return text.substr(0, size);
+}
+
+TEST(ReleasedLogTest, HasRecordsOfEveryTypeAndAllDecode) {
+  const auto disk = std::make_shared<MemoryFileSystem>();
+  CopyDataDirectory(*disk);
+  ManualExecutor executor;
+  const auto store = OpenStore(disk, executor, {});
+  ASSERT_TRUE(IsOk(store));
+  std::set<size_t> types;
+  (*store)->Replay([&](Group /*group*/, Bytes bytes, const PayloadRef& /*payload*/) {
+    Decoder decoder(bytes);
+    DecodeTagged<Record>(decoder,
+                         [&](const auto& record) { types.insert(Record(record).index()); });
+    EXPECT_TRUE(decoder.IsValid());
+    EXPECT_EQ(decoder.GetRemainingSize(), 0);
+  });
+  EXPECT_EQ(types.size(), kReleasedRecordTypeCount) << testing::PrintToString(types);
+}
+
+// Host 0 starts on the directory. The other hosts have empty disks, so they cannot supply its data.
+class ReleasedDataDirectoryTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    Start({.host_count = 3,
+           .on_warning = [](Time /*time*/, HostId /*host*/, std::string_view message) {
+             EXPECT_THAT(std::string(message), testing::Not(testing::HasSubstr("decode")));
+           }});
+    for (HostId host = 0; host < 3; ++host) GetHost(host).SetUid(LoadSpec("complete").owner_uid);
+    GetHost(0).Kill();
+    GetHost(0).GetFileSystem().Wipe();
+    CopyDataDirectory(GetHost(0).GetFileSystem());
+    ASSERT_TRUE(IsOk(GetHost(0).Start()));
+  }
+
+  // Verifies every byte, and returns each flow's size.
+  std::map<FlowId, uint64_t> ReadFlows(HostId host, const std::string& name) {
+    const Log log = GetHost(host).Submit(ReadRequest{LoadSpec(name)});
+    const auto* data = Finish(log).GetLast<FlowData>();
+    std::map<FlowId, uint64_t> sizes;
+    if (data == nullptr) return sizes;
+    EXPECT_EQ(data->status, Status::kComplete);
+    for (const StoredFlow& flow : data->flows) {
+      std::string text(flow.payload->GetSize(), '\0');
+      const MutableBytes bytes = std::as_writable_bytes(std::span(text));
+      EXPECT_TRUE(IsOk(flow.payload->Read(0, bytes)));
+      EXPECT_TRUE(text == MakeFlowText(flow.id, text.size())) << flow.id;
+      EXPECT_EQ(flow.checksum, ComputeChecksum(bytes));
+      sizes[flow.id] = text.size();
+    }
+    return sizes;
+  }
+  void ExpectUnreleasedFlows() {
+    EXPECT_THAT(ReadFlows(0, "complete"),
+                ElementsAre(Pair(0, 0), Pair(1, 70'000), Pair(2, 1'100'000)));
+    EXPECT_THAT(ReadFlows(0, "retried"), ElementsAre(Pair(0, 100), Pair(1, 200)));
+  }
+  std::vector<Status> QueryStatus(const std::string& name) {
+    return GetStatuses(GetHost(0).Submit(StatusRequest{LoadSpec(name)}));
+  }
+};
+
+TEST_F(ReleasedDataDirectoryTest, ReturnsUnreleasedFlows) { ExpectUnreleasedFlows(); }
+
+TEST_F(ReleasedDataDirectoryTest, RepeatsStatuses) {
+  EXPECT_THAT(QueryStatus("complete"), ElementsAre(Status::kComplete));
+  EXPECT_THAT(QueryStatus("cancelled"), ElementsAre(Status::kMissed));
+}
+
+TEST_F(ReleasedDataDirectoryTest, KeepsReleasedFlowsReleased) {
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{LoadSpec("released")})), ErrorCode::kNotFound);
+}
+
+TEST_F(ReleasedDataDirectoryTest, OffersItsCopyToAReceiverWithAnEmptyDisk) {
+  EXPECT_THAT(ReadFlows(1, "sent"), ElementsAre(Pair(0, 5000)));
+}
+
+TEST_F(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {
+  const Coflow coflow = Launch(0, {.timeout = 1s, .flows = MakeFanIn(0, 1, 2)}, 100'000);
+  ExpectOnTime(coflow);
+  GetHost(0).LosePower();
+  ASSERT_TRUE(IsOk(GetHost(0).Start()));
+  ExpectUnreleasedFlows();
+  EXPECT_THAT(ReadVerified(coflow, 0, 100'000), ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,360 @@
+// The bytes that version 0.1.0 wrote for each wire frame, log record and client message. Each must
+// decode and be encoded as before, so never edit a hexadecimal string.
+#include <absl/strings/escaping.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "ipc/flow_stream.h"
+#include "ipc/test_data.h"
+#include "protocol/frames.h"
+#include "protocol/records.h"
+#include "protocol/tagged.h"
+
+namespace coflow {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Neighbouring fields differ, so that a change of their order changes the bytes.
+constexpr CoflowSpec kSpec{.id = 4711,
+                           .lead = 300,
+                           .lead_boot_id = 0x0102030405060708,
+                           .owner_uid = 1000,
+                           .timeout = 50ms,
+                           .rank = 123'456'789'000,
+                           .weight = 7,
+                           .flow_count = 5,
+                           .max_fan_in = 4,
+                           .finish_late = true};
+constexpr CoflowKey kKey = 0x62b194bc2533e7bc;
+constexpr uint64_t kChecksum = 0x1112131415161718;
+constexpr uint64_t kNonce = 0x2122232425262728;
+constexpr Time kTime(987'654'321ns);
+constexpr Outcome kOutcome{.decision = Status::kDemoted,
+                           .ending = Status::kMissed,
+                           .miss_reason = MissReason::kDeadline,
+                           .finished_late = true,
+                           .is_unknown = true};
+constexpr Outcome kOtherOutcome{
+    .decision = Status::kAdmitted, .ending = Status::kComplete, .is_orphaned = true};
+constexpr Manifest kManifest{.flow_count = 3, .digest = 0x3132333435363738};
+constexpr ClockTime kClockTime{.clock_id = kNonce, .time = kTime};
+constexpr std::array kPayload{std::byte{'a'}, std::byte{'b'}, std::byte{'c'}};
+
+DemotionCause MakeCause() { return {.host = 2, .side = PortSide::kIngress, .competitors = {8, 9}}; }
+
+std::string FormatHex(Bytes bytes) {
+  return absl::BytesToHexString({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+std::vector<std::byte> ParseHex(const std::string& hex) {
+  const std::string text = absl::HexStringToBytes(hex);
+  const Bytes bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
+
+template <typename Variant, typename Message>
+std::string EncodeAsHex(const Message& message) {
+  std::vector<std::byte> bytes;
+  EncodeTagged<Variant>(bytes, message);
+  return FormatHex(bytes);
+}
+
+template <typename Variant, typename Message>
+void ExpectTagged(const Message& message, const std::string& hex) {
+  EXPECT_EQ(EncodeAsHex<Variant>(message), hex);
+  const std::vector<std::byte> bytes = ParseHex(hex);
+  Decoder decoder(bytes);
+  std::string decoded_hex;
+  DecodeTagged<Variant>(decoder,
+                        [&](const auto& decoded) { decoded_hex = EncodeAsHex<Variant>(decoded); });
+  EXPECT_EQ(decoded_hex, hex);
+}
+
+TEST(ReleasedMessagesTest, SpecAndKey) {
+  const std::string text = "cf1.5ySsAggHBgUEAwIB6AeAwtcviLTk9MsDBwUEAcDE2qIK";
+  EXPECT_EQ(EncodeSpec(kSpec), text);
+  EXPECT_EQ(DecodeSpec(text).value_or(CoflowSpec{}), kSpec);
+  EXPECT_EQ(ComputeKey(kSpec), kKey);
+  EXPECT_EQ(ComputeFingerprint(3, kChecksum), 0x982ecf34781622d3);
+}
+
+TEST(ReleasedMessagesTest, WireFrames) {
+  const auto expect = [](const auto& frame, const char* hex) { ExpectTagged<Frame>(frame, hex); };
+  expect(PingFrame{.nonce = kNonce, .sent_time = kTime, .padding = kPayload},
+         "002827262524232221e2a2f3ad0703616263");
+  expect(PongFrame{.nonce = kNonce, .ping_time = kTime, .was_padded = true},
+         "012827262524232221e2a2f3ad0701");
+  expect(OfferFrame{.key = kKey,
+                    .flow_id = 3,
+                    .size = 2000,
+                    .checksum = kChecksum,
+                    .unscheduled_size = 1000,
+                    .is_demoted = true,
+                    .was_stored = true,
+                    .detail = OfferDetail{kSpec, kOutcome, kManifest},
+                    .payload = kPayload},
+         "020dbce73325bc94b16203d00f1817161514131211e807e724ac020807060504030201e80780c2d72f88b4e4f"
+         "4cb03070504019a0501033837363534333231616263");
+  expect(OfferFrame{.key = kKey, .is_demoted = true, .is_poll = true},
+         "0203bce73325bc94b1620000000000000000000000");
+  expect(OfferFrame{.key = kKey, .is_pulled = true}, "0210bce73325bc94b1620000000000000000000000");
+  expect(
+      DataFrame{.key = kKey, .flow_id = 3, .offset = 1000, .is_demoted = true, .payload = kPayload},
+      "0301bce73325bc94b16203e807616263");
+  expect(GrantFrame{.key = kKey,
+                    .flow_id = 3,
+                    .range = {1000, 2000},
+                    .lane = Lane::kScavenger,
+                    .outcome = kOutcome,
+                    .time_left = -1ms},
+         "04bce73325bc94b16203e807d00f049a05ff887a");
+  expect(ReceiptFrame{.key = kKey,
+                      .flow_id = 3,
+                      .checksum = kChecksum,
+                      .verdict = FlowVerdict::kCorrupt,
+                      .is_released = true,
+                      .outcome = kOtherOutcome,
+                      .time_left = 1ms,
+                      .manifest = kManifest},
+         "05bce73325bc94b1620318171615141312110601850280897a01033837363534333231");
+  expect(WithdrawFrame{.key = kKey, .flow_id = 3}, "06bce73325bc94b16203");
+  expect(DemoteFrame{.key = kKey, .is_orphaned = true}, "07bce73325bc94b16202");
+  expect(
+      ExpectFrame{.spec = kSpec,
+                  .outcome = kOutcome,
+                  .time_left = 1ms,
+                  .flow_count = 4,
+                  .first_index = 2,
+                  .is_sent_by_lead = true,
+                  .flows = {{3, 6}, {4}}},
+      "08e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a050180897a04020102030604ffff03");
+  expect(ReportFrame{.key = kKey,
+                     .outcome = kOutcome,
+                     .state = {.is_watching = true,
+                               .is_ingress_ready = true,
+                               .synced = kManifest,
+                               .proposal = MakeCause(),
+                               .failure = MissReason::kRefused,
+                               .late_flows = std::vector<FlowId>{3, 4}},
+                     .spec = kSpec,
+                     .sent_time = kTime},
+         "09bce73325bc94b1629a050501033837363534333231010201020809040102030401e724ac020807060504030"
+         "201e80780c2d72f88b4e4f4cb030705040101e2a2f3ad07");
+  expect(ReportFrame{.key = kKey, .state = {.is_watching = true, .needs_list = true}},
+         "09bce73325bc94b1620003000000000000");
+  expect(VerdictFrame{.key = kKey,
+                      .outcome = kOtherOutcome,
+                      .time_left = 1ms,
+                      .report_time = kTime,
+                      .manifest = kManifest},
+         "0abce73325bc94b16285020180897a01e2a2f3ad0701033837363534333231");
+  expect(
+      WitnessRequestFrame{
+          .key = kKey, .epoch = 2, .outcome = kOutcome, .retention = 1h, .sent_time = kTime},
+      "0bbce73325bc94b162029a058080c58bc6d101e2a2f3ad07");
+  expect(WitnessReplyFrame{.key = kKey,
+                           .epoch = 2,
+                           .outcome = kOutcome,
+                           .request_time = kTime,
+                           .clock_id = kNonce,
+                           .witness_time = kTime + 1s},
+         "0cbce73325bc94b162029a05e2a2f3ad072827262524232221e2cac9e70e");
+  expect(SolicitFrame{.key = kKey, .flow_id = 3}, "0dbce73325bc94b16203");
+  expect(
+      PullFrame{
+          .key = kKey, .flow_id = 3, .lane = Lane::kDemoted, .outcome = kOutcome, .time_left = 1ms},
+      "0ebce73325bc94b16203029a0580897a");
+  expect(
+      ReleaseCheckFrame{.key = kKey, .flow_id = 3, .sender_boot_id = kNonce, .is_released = true},
+      "0fbce73325bc94b16203282726252423222101");
+}
+
+TEST(ReleasedMessagesTest, LogRecords) {
+  const auto expect = [](const auto& record, const char* hex) {
+    ExpectTagged<Record>(record, hex);
+  };
+  expect(
+      InboundRecord{
+          .spec = kSpec, .outcome = kOutcome, .manifest = kManifest, .was_reported = true},
+      "00e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a050103383736353433323101");
+  expect(FlowRecord{.flow_id = 3,
+                    .sender = 6,
+                    .size = 2000,
+                    .checksum = kChecksum,
+                    .durable_size = 1000,
+                    .sender_boot_id = kNonce},
+         "010306d00f1817161514131211e8072827262524232221");
+  expect(ReleaseRecord{.flow_ids = {3, 4}}, "02020304");
+  expect(TombstoneRecord{.outcome = kOutcome, .was_whole = true, .expiry = kClockTime},
+         "039a05012827262524232221e2a2f3ad07");
+  expect(CopyRecord{.spec = kSpec,
+                    .flow_id = 3,
+                    .receiver = 6,
+                    .checksum = kChecksum,
+                    .was_stored = true,
+                    .outcome = kOutcome,
+                    .manifest = kManifest},
+         "04e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040103061817161514131211019a0501033"
+         "837363534333231");
+  expect(LeadRecord{.spec = kSpec,
+                    .epoch = 2,
+                    .decided = kOutcome,
+                    .announced = kOtherOutcome,
+                    .deadline = kClockTime,
+                    .witnesses = {{6, kClockTime}, {7}}},
+         "05e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401029a0585022827262524232221e2a2f"
+         "3ad070206012827262524232221e2a2f3ad070700");
+  expect(FlowListRecord{}, "06");
+  expect(WitnessRecord{.epoch = 2, .outcome = kOutcome, .retention = 1h, .expiry = kClockTime},
+         "07029a058080c58bc6d1012827262524232221e2a2f3ad07");
+  expect(RemovalRecord{.flow_id = 3}, "0803");
+}
+
+constexpr uint64_t kRequestId = 200;
+
+using Write = std::function<void(ipc::FrameWriter&)>;
+
+std::string CaptureAsHex(const Write& write) {
+  std::array<int, 2> sockets{};
+  EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+  const ipc::Descriptor output(sockets[0]);
+  const ipc::Descriptor input(sockets[1]);
+  ipc::FrameWriter writer;
+  write(writer);
+  EXPECT_TRUE(IsOk(writer.Flush(output.Get())));
+  std::array<std::byte, 4096> bytes{};
+  const ssize_t size = read(input.Get(), bytes.data(), bytes.size());
+  return FormatHex(Bytes(bytes).first(std::max<ssize_t>(size, 0)));
+}
+
+// `rewrite` decodes one frame and writes it again.
+void ExpectStream(const Write& write, const std::string& hex,
+                  const std::function<Result<>(ipc::Frame&, ipc::FrameWriter&)>& rewrite) {
+  EXPECT_EQ(CaptureAsHex(write), hex);
+  const Write decode_and_write = [&](ipc::FrameWriter& writer) {
+    EXPECT_TRUE(IsOk(ipc::FrameReader().Parse(
+        ParseHex(hex), [&](ipc::Frame& frame) { return rewrite(frame, writer); })));
+  };
+  EXPECT_EQ(CaptureAsHex(decode_and_write), hex);
+}
+
+void ExpectRequest(const Request& request, const std::string& hex) {
+  ExpectStream([&](auto& writer) { ipc::WriteRequest(writer, kRequestId, request); }, hex,
+               [](ipc::Frame& frame, ipc::FrameWriter& writer) {
+                 return ipc::DecodeRequest(frame, nullptr).map([&](const auto& message) {
+                   ipc::WriteRequest(writer, message.request_id, message.request.value());
+                 });
+               });
+}
+
+void ExpectReply(const Reply& reply, const std::string& hex) {
+  ExpectStream([&](auto& writer) { ipc::WriteReply(writer, kRequestId, reply); }, hex,
+               [](ipc::Frame& frame, ipc::FrameWriter& writer) {
+                 return ipc::DecodeReply(frame).map([&](const auto& message) {
+                   ipc::WriteReply(writer, message.request_id, message.reply);
+                 });
+               });
+}
+
+TEST(ReleasedMessagesTest, ClientHandshake) {
+  ExpectStream(ipc::WriteClientHello, "010000000101",
+               [](ipc::Frame& frame, ipc::FrameWriter& writer) {
+                 return ipc::DecodeClientHello(frame).map([&] { ipc::WriteClientHello(writer); });
+               });
+  ExpectStream(
+      [](auto& writer) {
+        ipc::WriteDaemonHello(writer, {300, kNonce, 1000});
+      },
+      "0e0000000101ac02a8ce98a9c2e4889121e807",
+      [](ipc::Frame& frame, ipc::FrameWriter& writer) {
+        return ipc::DecodeDaemonHello(frame).map(
+            [&](const LeadIdentity& identity) { ipc::WriteDaemonHello(writer, identity); });
+      });
+}
+
+TEST(ReleasedMessagesTest, ClientRequests) {
+  ExpectRequest(OpenRequest{.spec = kSpec, .flows = {{3, 6, 7}, {4}}, .watch = true},
+                "2b00000002c80100e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504010102030607"
+                "04ffff03ffff03");
+  ExpectRequest(SendRequest{.spec = kSpec,
+                            .flow_id = 3,
+                            .receiver = 6,
+                            .checksum = kChecksum,
+                            .payload = MemoryPayload::Copy(kPayload)},
+                "2d00000002c80101e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504010306181716"
+                "151413121103616263");
+  ExpectRequest(WatchRequest{kSpec},
+                "1f00000002c80102e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
+  ExpectRequest(ReadRequest{.spec = kSpec, .flow_ids = {3, 4}},
+                "2200000002c80103e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401020304");
+  ExpectRequest(ReleaseRequest{.spec = kSpec, .flow_ids = {3, 4}, .force_sync = true},
+                "2300000002c80104e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040101020304");
+  ExpectRequest(CancelRequest{kSpec},
+                "1f00000002c80105e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
+  ExpectRequest(StatusRequest{kSpec},
+                "1f00000002c80106e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
+  ExpectRequest(ListRequest{.id = 4711}, "0600000002c8010701e724");
+}
+
+TEST(ReleasedMessagesTest, ClientReplies) {
+  const StatusUpdate update{.status = Status::kMissed,
+                            .at_risk = true,
+                            .miss_reason = MissReason::kCancelled,
+                            .deadline = kTime,
+                            .late_flows = {{3, 6, 7}}};
+  const CoflowReport report{.spec = kSpec,
+                            .update = update,
+                            .is_lead = true,
+                            .inbound_flow_count = 1,
+                            .verified_flow_count = 2,
+                            .announced_bytes = 3,
+                            .received_bytes = 4,
+                            .outbound_flow_count = 5,
+                            .outbound_bytes = 6,
+                            .sent_bytes = 7,
+                            .opened_after = 8ns,
+                            .admitted_after = 9ns,
+                            .demoted_after = 10ns,
+                            .finished_after = 11ns,
+                            .demotion_cause = MakeCause()};
+  ExpectReply(Error{ErrorCode::kUnavailable, "abc"}, "0800000003c801000903616263");
+  ExpectReply(Done{}, "0300000003c80101");
+  ExpectReply(update, "1000000003c8010201040201e2a2f3ad0701030607");
+  ExpectReply(FlowData{.status = Status::kMissed, .missing_flows = {3, 4}},
+              "0800000003c801030104020304");
+  ExpectReply(ReportList{{report}},
+              "4300000003c801040101040201e2a2f3ad070103060701e724ac020807060504030201e80780c2d72f88"
+              "b4e4f4cb0307050401010203040506070110011201140116010201020809");
+}
+
+TEST(ReleasedMessagesTest, AdminRequest) {
+  constexpr auto kType = ipc::FrameType::kAdminRequest;
+  const ipc::AdminMessage probe{kRequestId, AdminCommand::kProbe, "{}"};
+  ExpectStream([&](auto& writer) { ipc::WriteAdminMessage(writer, kType, probe); },
+               "0600000004c80107027b7d",
+               [](ipc::Frame& frame, ipc::FrameWriter& writer) {
+                 return ipc::DecodeAdminMessage(frame, kType).map([&](const auto& message) {
+                   ipc::WriteAdminMessage(writer, kType, message);
+                 });
+               });
+}
+
+TEST(ReleasedMessagesTest, FlowsOfARead) {
+  const auto write_flows = [](ipc::FrameWriter& writer, std::vector<StoredFlow> flows) {
+    ipc::FlowStreamWriter stream(kRequestId, {.flows = std::move(flows)});
+    while (!stream.WriteNext(writer)) continue;
+  };
+  const StoredFlow flow{3, ComputeChecksum(kPayload), MemoryPayload::Copy(kPayload)};
+  ipc::FlowAssembler assembler;
+  ExpectStream([&](auto& writer) { write_flows(writer, {flow}); },
+               "1000000006c8010350392f89945faf7803036162630500000003c801030000",
+               [&](ipc::Frame& frame, ipc::FrameWriter& writer) {
+                 if (frame.type != ipc::FrameType::kReply) return assembler.HandleFrame(frame);
+                 while (!assembler.Verify(kPayload.size())) continue;
+                 return assembler.TakeFlows().map(std::bind_front(write_flows, std::ref(writer)));
+               });
+}
+
+}  // namespace
+}  // namespace coflow
