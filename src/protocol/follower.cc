@@ -65,17 +65,19 @@ void Follower::Publish(CoflowView& view, Delivery delivery) {
   view.change_time_ = std::max(context_.now, view.change_time_ + 1ns);
   const Duration timeout = context_.GetRetransmissionTimeout();
   if (delivery == Delivery::kPrompt) {
-    view.retry_.Start(view.spec.lead, timeout, Urgency::kUrgent);
+    view.retry_.AwaitAnswer(view.spec.lead, timeout, GetUrgency(view.spec, view.deadline));
   } else if (view.is_acknowledged_) {
     const Duration delay = std::min((view.deadline - context_.now) / 2, kMaxLazyRetry);
-    view.retry_.Start(view.spec.lead, std::max(delay, timeout), Urgency::kUrgent);
+    view.retry_.AwaitAnswer(view.spec.lead, std::max(delay, timeout),
+                            GetUrgency(view.spec, view.deadline));
   }
   view.is_acknowledged_ = false;
   SendReport(view, delivery == Delivery::kPrompt);
 }
 
 void Follower::PublishAfter(CoflowView& view, Duration delay) {
-  if (view.is_acknowledged_) view.retry_.Start(view.spec.lead, delay, Urgency::kUrgent);
+  if (view.is_acknowledged_)
+    view.retry_.AwaitAnswer(view.spec.lead, delay, GetUrgency(view.spec, view.deadline));
 }
 
 void Follower::ProposeDemotion(CoflowView& view, DemotionCause cause) {
@@ -105,11 +107,12 @@ void Follower::ScheduleQuestion(CoflowView& view) {
   const Duration time_left = view.deadline - context_.now;
   if (view.state.needs_list && !view.outcome_.is_orphaned) {
     const Duration delay = std::min(view.spec.timeout / 16, kMaxLazyRetry);
-    view.retry_.Start(view.spec.lead, std::max(delay, timeout), Urgency::kUrgent);
+    view.retry_.AwaitAnswer(view.spec.lead, std::max(delay, timeout),
+                            GetUrgency(view.spec, view.deadline));
   } else {
     const Duration delay =
         time_left > Duration::zero() ? time_left + timeout : kLateQuestionInterval;
-    view.retry_.Start(view.spec.lead, delay, Urgency::kBackground);
+    view.retry_.AwaitAnswer(view.spec.lead, delay, Urgency::kBackground);
   }
 }
 

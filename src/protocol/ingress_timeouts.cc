@@ -26,8 +26,12 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
     flow.sample.reset();
   }
   if (context_.now < loss_time) {
-    const Time time = flow.is_stalled ? loss_time : std::min(stall_time, loss_time);
-    flow.retry.Start(flow.sender, time - context_.now, Urgency::kUrgent);
+    if (flow.is_stalled) {
+      flow.retry.AwaitAnswer(flow.sender, loss_time - context_.now, Urgency::kUrgent);
+    } else {
+      flow.retry.Start(flow.sender, std::min(stall_time, loss_time) - context_.now,
+                       Urgency::kUrgent);
+    }
     return;
   }
   ++context_.metrics.resend_requests_sent;

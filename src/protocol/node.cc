@@ -357,7 +357,7 @@ NodeMetrics Node::GetMetrics() const {
   metrics.inbound_coflows = impl_->receiver.GetCoflowCount();
   metrics.outbound_coflows = impl_->sender.GetCoflowCount();
   metrics.granted_bytes = impl_->receiver.GetGrantedSize();
-  metrics.unreachable_peers = impl_->peers.GetUnreachableCount();
+  metrics.unreachable_peers = impl_->peers.GetRetryLimiter().CountUnreachablePeers();
   metrics.rtt_ns = impl_->context.rtt.GetSmoothed().count();
   metrics.sync_latency_ns = impl_->context.sync_latency.count();
   return metrics;

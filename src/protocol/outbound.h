@@ -70,6 +70,7 @@ struct OutboundCoflow : PlannedCoflow {
   uint64_t remaining_wire_bytes = 0;
   StampEvent last_stamp = StampEvent::kIdle;
   Time retention_end;
+  Timer deadline_timer;  // Set while a flow is unfinished.
   Timer expiry_timer;
 };
 

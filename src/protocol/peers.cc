@@ -5,11 +5,6 @@
 namespace coflow {
 namespace {
 
-constexpr int kAttemptsBeforeProbing = 2;
-constexpr Duration kMinBackgroundTimeout = 40ms;
-// Resumed retries are spaced, or a peer that was silent from overload would be overloaded again.
-constexpr Duration kUrgentResumptionSpan = 20ms;
-constexpr Duration kBackgroundResumptionSpan = 400ms;
 constexpr Duration kChallengeInterval = 5ms;
 // Greetings stop after these rounds: a peer that starts later greets this host, and a sender that
 // missed them all finds the new incarnation when it next asks about its flow.
@@ -29,60 +24,13 @@ constexpr Duration kFirstMtuRecheckInterval = 50ms;
 constexpr int kMaxMtuRecheckCount = 10;
 constexpr std::array<uint32_t, 3> kFallbackMtus{1500, 1280, 576};
 
-Duration GetBackoffLimit(Urgency urgency) { return urgency == Urgency::kUrgent ? 40ms : 1000ms; }
-
 }  // namespace
-
-Retry::Retry(Peers& peers, std::function<void()> callback)
-    : peers_(peers),
-      callback_(std::move(callback)),
-      timer_(peers.context_.timers, [this] { HandleTimeout(); }) {}
-
-void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
-  if (suspended_index_ >= 0) peers_.Unsuspend(*this);
-  peer_ = peer;
-  urgency_ = urgency;
-  attempt_count_ = 0;
-  last_attempt_time_ = peers_.context_.now;
-  timer_.Set(peers_.context_.now + delay);
-}
-
-void Retry::Stop() {
-  if (suspended_index_ >= 0) peers_.Unsuspend(*this);
-  timer_.Stop();
-}
-
-void Retry::HandleTimeout() {
-  Context& context = peers_.context_;
-  // The last attempt may still wait in this host's own queue; another would only lengthen that.
-  const Time link_idle_time = context.now + peers_.transmitter_.GetLinkBacklog();
-  if (link_idle_time > context.now + context.GetRetransmissionTimeout()) {
-    timer_.Set(link_idle_time);
-    return;
-  }
-  const bool is_silent = attempt_count_ >= kAttemptsBeforeProbing &&
-                         peer_ != context.options.host &&
-                         peers_.peers_[peer_].last_heard_time < last_attempt_time_;
-  if (is_silent || (attempt_count_ > 0 && peers_.IsUnreachable(peer_))) {
-    peers_.Suspend(*this);
-    return;
-  }
-  const Duration timeout =
-      std::max(context.GetRetransmissionTimeout(),
-               urgency_ == Urgency::kUrgent ? Duration::zero() : kMinBackgroundTimeout);
-  const Duration backoff = timeout * (2 << std::min<int>(attempt_count_, 10));
-  attempt_count_ = std::min(attempt_count_ + 1, 100);
-  last_attempt_time_ = context.now;
-  const Duration limit = std::max(GetBackoffLimit(urgency_), 4 * context.rtt.GetBase());
-  timer_.Set(context.now + context.AddJitter(std::min(backoff, limit)));
-  const auto callback = callback_;  // It may destroy this object.
-  callback();
-}
 
 Peers::Peers(Context& context, Transmitter& transmitter, IncarnationCallback on_incarnation)
     : context_(context),
       transmitter_(transmitter),
       on_incarnation_(std::move(on_incarnation)),
+      retry_limiter_(context, transmitter, *this),
       greeting_timer_(context.timers, [this] { ContinueGreeting(); }) {}
 
 bool Peers::AcceptDatagram(HostId peer, BootId boot_id) {
@@ -107,8 +55,6 @@ void Peers::Challenge(HostId peer) {
   Peer& state = peers_[peer];
   if (context_.now < state.last_challenge_time + kChallengeInterval) return;
   state.last_challenge_time = context_.now;
-  // The challenge serves as the next probe.
-  if (const auto probe = probes_.find(peer); probe != probes_.end()) ScheduleProbe(probe->second);
   transmitter_.SendAlone(peer, MakePing(peer), /*to_source_address=*/true);
 }
 
@@ -117,8 +63,9 @@ void Peers::HandlePing(HostId peer, BootId boot_id, const PingFrame& frame) {
   const Peer state = peers_[peer];
   if (!state.is_verified) Challenge(peer);
   if (state.boot_id != boot_id && state.is_verified) return;
-  transmitter_.SendAlone(peer, PongFrame{frame.nonce, frame.sent_time, !frame.padding.empty()},
-                         /*to_source_address=*/true);
+  const PongFrame pong{frame.nonce, frame.sent_time, !frame.padding.empty()};
+  if (state.is_verified) return transmitter_.PostProbe(peer, pong);
+  transmitter_.SendAlone(peer, pong, /*to_source_address=*/true);
 }
 
 void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
@@ -153,7 +100,7 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
         fmt::format("the path to host {} passes {}-byte packets again", peer, found->second.mtu));
     SetPathMtu(peer, found->second.mtu);
   }
-  ResumeRetries(peer);
+  retry_limiter_.HandlePong(peer, frame.ping_time);
 }
 
 void Peers::StartGreeting() {
@@ -180,53 +127,9 @@ void Peers::ContinueGreeting() {
   }
 }
 
-void Peers::Suspend(Retry& retry) {
-  Probe& probe = probes_.try_emplace(retry.peer_, *this, retry.peer_).first->second;
-  retry.suspended_index_ = static_cast<int>(probe.suspended.size());
-  probe.suspended.push_back(&retry);
-  const bool is_urgent = retry.urgency_ == Urgency::kUrgent;
-  probe.urgent_count += is_urgent;
-  if (probe.suspended.size() == 1 || (is_urgent && probe.urgent_count == 1)) {
-    probe.timer.Set(context_.now);
-  }
-}
-
-void Peers::Unsuspend(Retry& retry) {
-  Probe& probe = probes_.at(retry.peer_);
-  probe.urgent_count -= retry.urgency_ == Urgency::kUrgent;
-  probe.suspended.back()->suspended_index_ = retry.suspended_index_;
-  probe.suspended[retry.suspended_index_] = probe.suspended.back();
-  probe.suspended.pop_back();
-  retry.suspended_index_ = -1;
-  if (probe.suspended.empty()) probes_.erase(retry.peer_);
-}
-
-void Peers::ResumeRetries(HostId peer) {
-  const auto found = probes_.find(peer);
-  if (found == probes_.end()) return;
-  int64_t index = 0;
-  for (Retry* retry : found->second.suspended) {
-    retry->suspended_index_ = -1;
-    retry->last_attempt_time_ = context_.now;
-    const Duration span =
-        retry->urgency_ == Urgency::kUrgent ? kUrgentResumptionSpan : kBackgroundResumptionSpan;
-    retry->timer_.Set(context_.now + span * index++ / found->second.suspended.size());
-  }
-  probes_.erase(found);
-}
-
-void Peers::ScheduleProbe(Probe& probe) {
-  const Urgency urgency = probe.urgent_count > 0 ? Urgency::kUrgent : Urgency::kBackground;
-  probe.timer.Set(context_.now + context_.AddJitter(GetBackoffLimit(urgency)));
-}
-
-void Peers::SendProbe(HostId peer) {
-  ScheduleProbe(probes_.at(peer));
-  transmitter_.SendAlone(peer, MakePing(peer));
-}
-
 void Peers::CheckPathMtu(HostId peer) {
-  if (peer != context_.options.host && mtu_probes_.try_emplace(peer, *this, peer).second) {
+  if (peer != context_.options.host && !retry_limiter_.IsCongested(peer) &&
+      mtu_probes_.try_emplace(peer, *this, peer).second) {
     SendMtuProbe(peer);
   }
 }

@@ -1,53 +1,14 @@
 // Incarnations and reachability of peers.
 //
 // Boot ids are random, so they cannot be ordered. A new one counts only once it has answered a
-// fresh challenge, which a delayed or replayed datagram cannot do. A peer that stops answering is
-// probed once for all the retransmissions that wait for it.
+// fresh challenge, which a delayed or replayed datagram cannot do.
 #pragma once
 
 #include <unordered_map>
 
-#include "protocol/transmitter.h"
+#include "protocol/retry_limiter.h"
 
 namespace coflow {
-
-class Peers;
-
-enum class Urgency : uint8_t {
-  kUrgent,      // Backoff is capped at 40 ms, for P3.
-  kBackground,  // Backoff is capped at 1 s.
-};
-
-// Calls a retransmission callback with jittered backoff until it is stopped. While the peer is
-// unreachable the calls are suspended, and the next one comes as soon as the peer answers a probe.
-class Retry {
- public:
-  Retry(Peers& peers, std::function<void()> callback);
-  Retry(const Retry&) = delete;
-  Retry& operator=(const Retry&) = delete;
-  ~Retry() { Stop(); }
-
-  void Start(HostId peer, Duration delay, Urgency urgency);
-  void Stop();
-  // For use in the callback; applies from the next call on.
-  void SetUrgency(Urgency urgency) { urgency_ = urgency; }
-  [[nodiscard]] bool IsRunning() const { return timer_.IsSet() || suspended_index_ >= 0; }
-  // The calls since Start.
-  [[nodiscard]] int GetAttemptCount() const { return attempt_count_; }
-
- private:
-  friend class Peers;
-  void HandleTimeout();
-
-  Peers& peers_;
-  std::function<void()> callback_;
-  Timer timer_;
-  Time last_attempt_time_;
-  int suspended_index_ = -1;
-  HostId peer_ = 0;
-  uint8_t attempt_count_ = 0;
-  Urgency urgency_ = Urgency::kUrgent;
-};
 
 class Peers {
  public:
@@ -77,13 +38,14 @@ class Peers {
     const auto found = peers_.find(peer);
     return found != peers_.end() && found->second.previous_boot_id == boot_id;
   }
-  [[nodiscard]] bool IsUnreachable(HostId peer) const { return probes_.contains(peer); }
-  [[nodiscard]] size_t GetUnreachableCount() const { return probes_.size(); }
+  [[nodiscard]] bool IsUnreachable(HostId peer) const { return retry_limiter_.IsUnreachable(peer); }
+  [[nodiscard]] Time GetLastHeardTime(HostId peer) { return peers_[peer].last_heard_time; }
+  RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
+  PingFrame MakePing(HostId peer);
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.
   [[nodiscard]] std::vector<HostId> ChooseHosts(uint64_t seed, size_t count) const;
 
  private:
-  friend class Retry;
   struct Peer {
     BootId boot_id = 0;
     BootId previous_boot_id = 0;
@@ -91,14 +53,6 @@ class Peers {
     Time last_heard_time;
     Time last_challenge_time = Time::min();
     bool is_verified = false;
-  };
-  struct Probe {
-    Probe(Peers& owner, HostId peer)
-        : timer(owner.context_.timers, [&owner, peer] { owner.SendProbe(peer); }) {}
-
-    std::vector<Retry*> suspended;
-    int urgent_count = 0;
-    Timer timer;
   };
   struct MtuProbe {
     MtuProbe(Peers& owner, HostId peer)
@@ -124,24 +78,18 @@ class Peers {
     Timer timer;
   };
 
-  PingFrame MakePing(HostId peer);
   void SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu);
   void SetPathMtu(HostId peer, uint32_t mtu);
   void SendMtuRecheck(HostId peer);
   void Challenge(HostId peer);
   void ContinueGreeting();
-  void Suspend(Retry& retry);
-  void Unsuspend(Retry& retry);
-  void ResumeRetries(HostId peer);
-  void ScheduleProbe(Probe& probe);
-  void SendProbe(HostId peer);
   void SendMtuProbe(HostId peer);
 
   Context& context_;
   Transmitter& transmitter_;
   IncarnationCallback on_incarnation_;
   absl::flat_hash_map<HostId, Peer> peers_;
-  std::unordered_map<HostId, Probe> probes_;
+  RetryLimiter retry_limiter_;
   std::unordered_map<HostId, MtuProbe> mtu_probes_;
   std::unordered_map<HostId, MtuRecheck> mtu_rechecks_;
   Timer greeting_timer_;

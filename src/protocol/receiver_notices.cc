@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_set.h>
+
 #include "protocol/receiver.h"
 
 namespace coflow {
@@ -40,9 +42,17 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
 
 // Their offers may be lost at a congested port, or with this host's disk.
 void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
-  for (const ListedFlow& listed : coflow.list) {
-    if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
-      SendDemotion(coflow, listed.sender);
+  // A sender that only waits for a pull has stamped nothing, and the pull carries the priority.
+  const bool is_sole_puller =
+      ingress_.HasUnpulledFlows(coflow) && coflow.list.size() == coflow.view->spec.flow_count;
+  absl::flat_hash_set<HostId> started_senders;
+  for (const auto& [id, flow] : coflow.flows) started_senders.insert(flow->sender);
+  for (size_t index = 0; index < coflow.list.size(); ++index) {
+    const auto [id, sender] = coflow.list[index];
+    const bool is_waiting =
+        is_sole_puller && index >= coflow.pull_index && !started_senders.contains(sender);
+    if (sender != kUnknownHost && !is_waiting && !coflow.flows.contains(id)) {
+      SendDemotion(coflow, sender);
     }
   }
 }
@@ -59,7 +69,7 @@ void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
   const auto [entry, is_new] =
       coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));
   if (!is_new) return;
-  entry->second.Start(sender, 2 * context_.GetRetransmissionTimeout(), Urgency::kUrgent);
+  entry->second.AwaitAnswer(sender, 2 * context_.GetRetransmissionTimeout(), Urgency::kUrgent);
   post();
 }
 

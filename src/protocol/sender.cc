@@ -46,6 +46,7 @@ OutboundCoflow::OutboundCoflow(Sender& sender, const CoflowSpec& coflow_spec, Co
       key(coflow_key),
       deadline(sender.context_.now + coflow_spec.timeout),
       retention_end(deadline + sender.context_.options.copy_retention),
+      deadline_timer(sender.context_.timers, [this, &sender] { sender.HandleDeadline(*this); }),
       expiry_timer(sender.context_.timers, [this, &sender] { sender.HandleExpiry(*this); }) {
   lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
   order = deadline.time_since_epoch().count();
@@ -129,13 +130,14 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   }
   CheckLeadRestart(coflow);
   egress_.AddFlow(flow);
+  if (!coflow.spec.finish_late) coflow.deadline_timer.Set(coflow.deadline);
   const uint64_t fingerprint = ComputeFingerprint(flow.id, key);
   flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
                      !early_pulls_[1].contains(fingerprint);
   if (flow.is_deferred) {
-    flow.retry.Start(flow.receiver,
-                     GetOverdueTime(flow) - context_.now + context_.AddJitter(kPollJitter),
-                     Urgency::kBackground);
+    flow.retry.AwaitAnswer(flow.receiver,
+                           GetOverdueTime(flow) - context_.now + context_.AddJitter(kPollJitter),
+                           Urgency::kBackground);
   } else if (const Duration delay = egress_.GetSpreadingDelay(flow); delay > kMinSpreadingDelay) {
     flow.retry.Start(flow.receiver, delay, Urgency::kUrgent);
   } else {
@@ -222,6 +224,7 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
   outcome.is_unknown = false;
   if (coflow.outcome.Merge(outcome) || deadline + 100us < coflow.deadline) {
     coflow.deadline = std::min(coflow.deadline, deadline);
+    if (coflow.deadline_timer.IsSet()) coflow.deadline_timer.Set(coflow.deadline);
     egress_.NoteChange();
     if (coflow.last_stamp == StampEvent::kNormal) egress_.RecordStamp(coflow);
     if (CoflowView* view = follower_.Find(coflow.key)) {
@@ -262,8 +265,8 @@ void Sender::HandleFirstOffer(OutboundFlow& flow) {
                              ? std::max(coflow.deadline - context_.now, Duration::zero()) +
                                    context_.GetOutcomeDelay(coflow.spec, flow.receiver)
                              : context_.GetAcknowledgementDelay(coflow.spec, flow.receiver);
-  flow.retry.Start(flow.receiver, delay + 2 * context_.GetRetransmissionTimeout(),
-                   Urgency::kUrgent);
+  flow.retry.AwaitAnswer(flow.receiver, delay + 2 * context_.GetRetransmissionTimeout(),
+                         GetUrgency(coflow.spec, coflow.deadline));
 }
 
 void Sender::Acknowledge(OutboundFlow& flow) {
@@ -290,8 +293,8 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
     delay = context_.AddJitter(kPollJitter);
   }
   // A flow that waits for grants must find a restarted receiver soon after a partition heals.
-  const bool is_live = !flow.is_finished && overdue_time > context_.now;
-  flow.retry.Start(flow.receiver, delay, is_live ? Urgency::kUrgent : Urgency::kBackground);
+  flow.retry.AwaitAnswer(flow.receiver, delay,
+                         flow.is_finished ? Urgency::kBackground : Urgency{overdue_time});
 }
 
 void Sender::Reoffer(OutboundFlow& flow) {
@@ -334,6 +337,18 @@ void Sender::HandleFlowTimeout(OutboundFlow& flow) {
     peers_.CheckPathMtu(flow.receiver);
   }
   egress_.RepeatOffer(flow, /*with_payload=*/!is_late);
+}
+
+// Later bytes are useless, and would compete with those of live coflows. A receiver that recovers
+// acknowledged bytes grants them again.
+void Sender::HandleDeadline(OutboundCoflow& coflow) {
+  if (coflow.outcome.IsSuccess() || coflow.outcome.is_orphaned) return;
+  for (auto& [key, flow] : coflow.flows) {
+    if (flow->is_finished) continue;
+    egress_.FinishFlow(*flow);
+    flow->is_offered = true;
+    SchedulePoll(*flow);
+  }
 }
 
 void Sender::HandleExpiry(OutboundCoflow& coflow) {

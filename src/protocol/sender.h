@@ -60,6 +60,7 @@ class Sender {
   void SchedulePoll(OutboundFlow& flow);
   void Reoffer(OutboundFlow& flow);
   void HandleFlowTimeout(OutboundFlow& flow);
+  void HandleDeadline(OutboundCoflow& coflow);
   void HandleExpiry(OutboundCoflow& coflow);
   void HandleSourceFailure(OutboundFlow& flow, const Error& error);
   void Spill(OutboundFlow& flow);

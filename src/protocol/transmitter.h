@@ -23,11 +23,16 @@ class Transmitter {
     PostBytes(peer, EncodeFrame(frame), delay);
   }
 
-  // Sends `frame` now, in a datagram of its own. Pings and Pongs are repeated, so on an overloaded
-  // link it is dropped: a standing queue of them would delay the recovery from a partition.
+  // These send a Ping or a Pong: in this Poll, or now and in a datagram of its own. Both are
+  // repeated, so on an overloaded link they are dropped: a standing queue of them would delay the
+  // recovery from a partition.
+  template <typename Message>
+  void PostProbe(HostId peer, const Message& frame) {
+    if (!IsOverloaded()) Post(peer, frame);
+  }
   template <typename Message>
   void SendAlone(HostId peer, const Message& frame, bool to_source_address = false) {
-    if (GetLinkBacklog() > 2 * context_.GetRetransmissionTimeout()) return;
+    if (IsOverloaded()) return;
     SendControl({.peer = peer, .queue = kControlQueue, .to_source_address = to_source_address},
                 EncodeFrame(frame));
   }
@@ -79,6 +84,9 @@ class Transmitter {
     Time expiry;
   };
 
+  [[nodiscard]] bool IsOverloaded() const {
+    return GetLinkBacklog() > 2 * context_.GetRetransmissionTimeout();
+  }
   void PostBytes(HostId peer, Bytes frame, Duration delay);
   [[nodiscard]] Duration GetBurstTime() const;
   void FlushOutbox(HostId peer, uint8_t queue);

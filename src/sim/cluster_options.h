@@ -27,6 +27,8 @@ struct SimulatedClusterOptions {
   NodeOptions node;
   // A daemon handles its inputs and polls at most this often, so a busy one works in batches.
   Duration poll_interval = std::chrono::microseconds(10);
+  // The CPU time of a daemon for each datagram that it receives or sends. Input waits meanwhile.
+  Duration datagram_cpu_time{};
   // Each clock starts at a random time, and its rate is off by up to this share.
   double max_clock_skew = 0;
 

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kMinInitialClock = std::chrono::seconds(1);
 constexpr Duration kMaxInitialClock = std::chrono::hours(24);
 
+// As in the daemon, timers run after this many datagrams.
+constexpr size_t kMaxBatchSize = 512;
+
 uint64_t GetWireBytes(const SimulatedDatagram& datagram) {
   return datagram.size + kEnvelopeBytes + kFramingBytes;
 }
@@ -198,12 +201,15 @@ void SimulatedHost::RunDaemon() {
     }
   }
   pending_requests_.clear();
-  for (SimulatedDatagram* datagram : socket_buffer_) {
+  const auto batch_end = socket_buffer_.begin() + std::min(socket_buffer_.size(), kMaxBatchSize);
+  for (SimulatedDatagram* datagram : std::span(socket_buffer_.begin(), batch_end)) {
+    next_poll_time_ += options_.datagram_cpu_time;
+    socket_buffer_bytes_ -= GetWireBytes(*datagram);
     node_->HandleDatagram(now, datagram->source, datagram->boot_id, datagram->GetPlaintext());
     fabric_.Free(datagram);
   }
-  socket_buffer_.clear();
-  socket_buffer_bytes_ = 0;
+  socket_buffer_.erase(socket_buffer_.begin(), batch_end);
+  if (!socket_buffer_.empty()) Wake();
   node_alarm_.Set(ConvertToSimulatedTime(std::max(now, node_->Poll(now))));
   if (std::exchange(has_new_replies_, false)) RunClient();
 }
@@ -234,6 +240,7 @@ MutableBytes SimulatedHost::ReserveDatagram() {
 
 void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   SimulatedDatagram* datagram = std::exchange(reserved_datagram_, nullptr);
+  next_poll_time_ += options_.datagram_cpu_time;
   datagram->source = id_;
   datagram->destination = header.peer;
   datagram->boot_id = boot_id_;

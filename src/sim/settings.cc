@@ -35,6 +35,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       {"mtu", &cluster.fabric.mtu, 576, 9000},
       {"max_clock_skew", &cluster.max_clock_skew, 0, 0.1},
       {"poll_interval_us", &cluster.poll_interval},
+      {"datagram_cpu_us", &cluster.datagram_cpu_time},
       {"sync_latency_us", &cluster.disk.sync_latency},
       {"disk_bytes_per_second", &cluster.disk.bytes_per_second, 1e3, 1e12},
   };

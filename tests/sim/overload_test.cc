@@ -1,0 +1,33 @@
+// Daemons whose CPU cannot carry the offered load. The simulator is deterministic, so no result
+// depends on the machine that runs the test.
+#include <gtest/gtest.h>
+
+#include "sim/simulation.h"
+
+namespace coflow {
+namespace {
+
+nlohmann::ordered_json SimulateOverload(const std::string& workload, Duration datagram_cpu_time) {
+  SimulationOptions options;
+  options.workload.name = workload;
+  options.workload.host_count = 128;
+  options.workload.duration_s = 2;
+  options.cluster.datagram_cpu_time = datagram_cpu_time;
+  return RunSimulation(options, LoadWorkload(options.workload).value()).value().json;
+}
+
+TEST(OverloadTest, RetransmissionsDoNotAddToTheOverload) {
+  for (const std::string workload : {"fanin", "crossed"}) {
+    const auto healthy = SimulateOverload(workload, Duration::zero());
+    const auto result = SimulateOverload(workload, std::chrono::microseconds(120));
+    EXPECT_LT(result["on_time"], healthy["on_time"]) << workload;
+    EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+    EXPECT_LT(result["datagrams_per_flow"].get<double>(),
+              1.25 * healthy["datagrams_per_flow"].get<double>())
+        << workload;
+    EXPECT_LT(result["drop_share"], 0.01) << workload;
+  }
+}
+
+}  // namespace
+}  // namespace coflow
