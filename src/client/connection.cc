@@ -11,10 +11,31 @@ constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(40);
 // Verifying this much takes a fraction of the smallest at_risk guard.
 constexpr uint64_t kVerificationSliceBytes = 1 << 20;
+// A thread polls for capacity, because a condition variable would need a mutex.
+constexpr Duration kCapacityPollInterval = std::chrono::microseconds(200);
 // Callbacks' requests are written together, up to this size.
 constexpr uint64_t kBatchBytes = 128 << 10;
 
 Error MakeClosedError() { return {ErrorCode::kUnavailable, "the client was destroyed"}; }
+
+// About what `request` adds to a FrameWriter's buffer; never 0.
+uint64_t EstimateBufferedBytes(const Request& request) {
+  constexpr uint64_t kHeaderBytes = 64;
+  constexpr uint64_t kBytesPerFlow = 4;
+  return kHeaderBytes + std::visit(
+                            [](const auto& alternative) -> uint64_t {
+                              if constexpr (requires { alternative.flows; }) {
+                                return kBytesPerFlow * alternative.flows.size();
+                              } else if constexpr (requires { alternative.flow_ids; }) {
+                                return kBytesPerFlow * alternative.flow_ids.size();
+                              } else if constexpr (requires { alternative.payload; }) {
+                                const uint64_t size = alternative.payload->GetSize();
+                                return size < ipc::kMinReferencedBytes ? size : 0;
+                              }
+                              return 0;
+                            },
+                            request);
+}
 
 }  // namespace
 
@@ -24,28 +45,26 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
   auto channel = BlockingChannel::Connect(socket_path, kConnectTimeout);
   if (!channel) return tl::unexpected(channel.error());
   auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
-                                                       channel->identity);
+                                                       channel->identity.host);
   connection->socket_ = std::make_shared<ipc::Descriptor>(std::move(channel->socket));
-  connection->session_.SetDaemonBootId(channel->identity.boot_id);
-  connection->session_.HandleConnect(Clock::now());
+  connection->ResetWriter();
+  connection->HandleConnect(channel->identity);
   connection->dispatcher_->Post([connection] {
-    const std::lock_guard lock(connection->mutex_);
-    if (!connection->is_closed_) connection->AttachSocket(connection->socket_);
+    if (connection->socket_) connection->AttachSocket();
   });
   return connection;
 }
 
 DaemonConnection::DaemonConnection(std::filesystem::path socket_path,
                                    std::shared_ptr<EventDispatcher> dispatcher,
-                                   const ClientOptions& options, const LeadIdentity& identity)
+                                   const ClientOptions& options, HostId host)
     : socket_path_(std::move(socket_path)),
       dispatcher_(std::move(dispatcher)),
-      host_(identity.host),
+      host_(host),
       reconnect_timeout_(options.reconnect_timeout),
       max_request_count_(options.max_request_count),
       max_queued_bytes_(options.max_queued_bytes),
-      session_({identity.host, options.reconnect_timeout}, *this),
-      identity_(identity) {}
+      session_({host, options.reconnect_timeout}, *this) {}
 
 void DaemonConnection::Close() {
   if (dispatcher_->IsCurrentThread()) return CloseOnLoop();
@@ -59,102 +78,145 @@ void DaemonConnection::Close() {
 }
 
 void DaemonConnection::CloseOnLoop() {
-  {
-    const std::lock_guard lock(mutex_);
-    Flush();
-    is_closed_ = true;
-    session_.FailRequests(MakeClosedError());
-    DetachSocket();
-  }
+  AcceptSubmissions();
+  WriteBacklog();
+  is_closed_ = true;
+  session_.FailRequests(MakeClosedError());
+  DetachSocket();
   DeliverReplies();
 }
 
-Result<LeadIdentity> DaemonConnection::GetIdentity() {
-  const std::lock_guard lock(mutex_);
-  if (session_.IsConnected()) return identity_;
+Result<LeadIdentity> DaemonConnection::GetIdentity() const {
+  if (is_connected_) return LeadIdentity{host_, boot_id_, owner_uid_};
   return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
 }
 
 void DaemonConnection::Submit(Request request, ReplyHandler handler) {
-  Result<> accepted = ipc::ValidateRequest(request);
-  std::unique_lock lock(mutex_);
-  if (accepted) accepted = WaitForCapacity(lock, request);
-  if (!accepted) {
-    lock.unlock();
-    return Reject(std::move(handler), std::move(accepted.error()));
+  auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
+  if (!accepted) return Reject(std::move(handler), std::move(accepted.error()));
+  const bool is_watch = IsWatch(request);
+  const bool has_writer = TryAcquireWriter();
+  const bool is_direct = has_writer && is_connected_ && backlog_bytes_ == 0;
+  const uint64_t wire_id = is_direct ? ++last_wire_id_ : 0;
+  if (is_direct) {
+    ipc::WriteRequest(writer_, wire_id, request);
+  } else {
+    backlog_bytes_ += EstimateBufferedBytes(request);
   }
-  session_.SetTimerLateness(dispatcher_->GetTimerLateness());
-  session_.Submit(Clock::now(), std::move(request), std::move(handler));
-  const bool is_batched = dispatcher_->IsCurrentThread() && writer_.GetQueuedBytes() < kBatchBytes;
-  if (is_batched || session_.HasDeliveries()) ScheduleDelivery();
-  UpdateTimer();
-  if (!is_batched && !is_write_blocked_) Flush();
+  submissions_.Push({Clock::now(), std::move(request), std::move(handler), wire_id});
+  // The at_risk timer starts before the write, which wakes the daemon and can preempt this thread.
+  if (is_watch) {
+    PostDelivery();
+  } else if (!is_direct) {
+    ScheduleDelivery();
+  }
+  if (is_direct && !is_write_blocked_) {
+    if (!dispatcher_->IsCurrentThread() || writer_.GetQueuedBytes() >= kBatchBytes) FlushWriter();
+    if (writer_.GetQueuedBytes() > 0) is_write_needed_ = true;
+  }
+  if (has_writer) ReleaseWriter();
 }
 
 void DaemonConnection::Reject(ReplyHandler handler, Error error) {
-  const std::lock_guard lock(mutex_);
-  session_.Reject(std::move(handler), std::move(error));
+  submissions_.Push({.request = tl::unexpected(std::move(error)), .handler = std::move(handler)});
   ScheduleDelivery();
 }
 
-Result<> DaemonConnection::WaitForCapacity(std::unique_lock<std::mutex>& lock,
-                                           const Request& request) {
+Result<> DaemonConnection::ReserveCapacity(const Request& request) {
   // A watcher must not wait: it needs its at_risk most when the daemon has stopped reading.
-  const auto has_capacity = [&] { return GetBufferedBytes() <= max_queued_bytes_; };
-  if (!has_capacity() && !IsWatch(request) &&
-      (EventDispatcher::IsInCallback() ||
-       !queue_drained_.wait_for(lock, reconnect_timeout_, has_capacity))) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "coflowd has not read {} bytes of requests; max_queued_bytes is {}",
-                     GetBufferedBytes(), max_queued_bytes_);
+  for (Time end = kNever; !IsWatch(request); std::this_thread::sleep_for(kCapacityPollInterval)) {
+    const uint64_t queued_bytes = backlog_bytes_ + buffered_bytes_;
+    if (queued_bytes <= max_queued_bytes_) break;
+    end = std::min(end, Clock::now() + reconnect_timeout_);
+    if (EventDispatcher::IsInCallback() || Clock::now() >= end) {
+      return MakeError(ErrorCode::kResourceExhausted,
+                       "coflowd has not read {} bytes of requests; max_queued_bytes is {}",
+                       queued_bytes, max_queued_bytes_);
+    }
   }
-  if (is_closed_) return tl::unexpected(MakeClosedError());
-  if (session_.GetRequestCount() >= max_request_count_) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "the client has max_request_count ({}) unfinished requests",
-                     max_request_count_);
-  }
-  return {};
+  if (++request_count_ <= max_request_count_) return {};
+  --request_count_;
+  return MakeError(ErrorCode::kResourceExhausted,
+                   "the client has max_request_count ({}) unfinished requests", max_request_count_);
 }
 
-void DaemonConnection::SendRequest(uint64_t request_id, const Request& request) {
-  ipc::WriteRequest(writer_, request_id, request);
+void DaemonConnection::ReleaseWriter() {
+  buffered_bytes_ = writer_.GetBufferedBytes();
+  is_writer_taken_ = false;
+  if (is_write_needed_) ScheduleDelivery();
 }
 
-// A write wakes the daemon, which can preempt this thread. With the mutex held, that would block
-// the loop's thread, and so delay at_risk.
-void DaemonConnection::Flush() {
-  if (!socket_ || is_writing_) return;
-  if (outgoing_.GetQueuedBytes() == 0) std::swap(outgoing_, writer_);
-  if (outgoing_.GetQueuedBytes() == 0) return;
-  outgoing_bytes_ = outgoing_.GetBufferedBytes();
-  const std::shared_ptr socket = socket_;
-  is_writing_ = true;
-  mutex_.unlock();
+void DaemonConnection::FlushWriter() {
   // After a failure the loop's thread reads the end of the stream, and reconnects.
-  if (!outgoing_.Flush(socket->Get())) shutdown(socket->Get(), SHUT_RDWR);
-  mutex_.lock();
-  is_writing_ = false;
-  if (GetBufferedBytes() > max_queued_bytes_) queue_drained_.notify_all();
-  if (socket != socket_) outgoing_ = {};
-  outgoing_bytes_ = outgoing_.GetBufferedBytes();
-  const bool is_blocked = outgoing_.GetQueuedBytes() > 0;
-  if (socket == socket_ && std::exchange(is_write_blocked_, is_blocked) != is_blocked) {
-    dispatcher_->SetWriteInterest(socket->Get(), is_blocked);
-  }
-  if (!is_blocked && writer_.GetQueuedBytes() > 0) ScheduleDelivery();
+  if (!writer_.Flush(writer_socket_->Get())) shutdown(writer_socket_->Get(), SHUT_RDWR);
+  is_write_blocked_ = writer_.GetQueuedBytes() > 0;
 }
 
 void DaemonConnection::ScheduleDelivery() {
-  if (std::exchange(is_delivery_scheduled_, true)) return;
+  if (!is_delivery_scheduled_.exchange(true)) PostDelivery();
+}
+
+void DaemonConnection::PostDelivery() {
   dispatcher_->Post([self = shared_from_this()] {
-    {
-      const std::lock_guard lock(self->mutex_);
-      self->is_delivery_scheduled_ = false;
-      if (!self->is_write_blocked_) self->Flush();
-    }
+    self->is_delivery_scheduled_ = false;
+    self->AcceptSubmissions();
+    if (self->is_write_needed_) self->WriteBacklog();
     self->DeliverReplies();
   });
+}
+
+void DaemonConnection::AcceptSubmissions() {
+  session_.SetTimerLateness(dispatcher_->GetTimerLateness());
+  submissions_.Drain([this](Submission& submission) {
+    auto& [time, request, handler, wire_id] = submission;
+    if (!request || is_closed_) {
+      return session_.Reject(std::move(handler), request ? MakeClosedError() : request.error());
+    }
+    const uint64_t estimated_bytes = wire_id == 0 ? EstimateBufferedBytes(*request) : 0;
+    ++accepted_count_;
+    submitted_wire_id_ = wire_id;
+    session_.Submit(time, std::move(*request), std::move(handler));
+    submitted_wire_id_ = 0;
+    backlog_bytes_ -= estimated_bytes;
+  });
+}
+
+void DaemonConnection::SendRequest(uint64_t request_id, const Request& request) {
+  if (submitted_wire_id_ != 0) {
+    request_ids_by_wire_id_[submitted_wire_id_] = request_id;
+    return;
+  }
+  const uint64_t estimated_bytes = EstimateBufferedBytes(request);
+  unwritten_request_ids_.push_back(request_id);
+  unwritten_bytes_ += estimated_bytes;
+  backlog_bytes_ += estimated_bytes;
+  is_write_needed_ = true;
+}
+
+void DaemonConnection::WriteBacklog() {
+  is_write_needed_ = socket_ != nullptr;
+  // A thread that has the writer schedules another attempt when it releases it.
+  if (!socket_ || !TryAcquireWriter()) return SetWriteInterest(false);
+  is_write_needed_ = false;
+  for (const uint64_t request_id : unwritten_request_ids_) {
+    request_ids_by_wire_id_[++last_wire_id_] = request_id;
+    ipc::WriteRequest(writer_, last_wire_id_, *session_.FindRequest(request_id));
+  }
+  FlushWriter();
+  SetWriteInterest(is_write_blocked_);
+  buffered_bytes_ = writer_.GetBufferedBytes();  // Before the backlog stops counting these bytes.
+  ClearBacklog();
+  ReleaseWriter();
+}
+
+void DaemonConnection::ClearBacklog() {
+  unwritten_request_ids_.clear();
+  backlog_bytes_ -= std::exchange(unwritten_bytes_, 0);
+}
+
+void DaemonConnection::SetWriteInterest(bool is_enabled) {
+  if (std::exchange(has_write_interest_, is_enabled) == is_enabled) return;
+  dispatcher_->SetWriteInterest(socket_->Get(), is_enabled);
 }
 
 // A timer that is no longer needed stays set: cancelling it would cost a system call per coflow.
@@ -164,62 +226,68 @@ void DaemonConnection::UpdateTimer() {
   dispatcher_->SetTimer(this, std::exchange(timer_time_, time), time);
 }
 
-void DaemonConnection::AttachSocket(std::shared_ptr<ipc::Descriptor> socket) {
-  if (!socket || !dispatcher_->AddSocket(socket->Get(), shared_from_this())) {
-    DetachSocket();
-    return ScheduleDelivery();
-  }
-  socket_ = std::move(socket);
-  is_write_blocked_ = false;
-  Flush();
+bool DaemonConnection::ResetWriter() {
+  if (!TryAcquireWriter()) return false;
+  AcceptSubmissions();  // While disconnected, so that their wire ids are forgotten.
+  writer_ = {};
+  writer_socket_ = socket_;
+  is_write_blocked_ = is_write_needed_ = false;
+  ReleaseWriter();
+  return true;
+}
+
+void DaemonConnection::AttachSocket() {
+  if (dispatcher_->AddSocket(socket_->Get(), shared_from_this())) return;
+  DetachSocket();
+  PostDelivery();
 }
 
 void DaemonConnection::DetachSocket() {
-  const Time now = Clock::now();
-  if (socket_) dispatcher_->RemoveSocket(socket_->Get());
+  is_connected_ = false;
+  if (socket_) {
+    shutdown(socket_->Get(), SHUT_RDWR);  // A thread that has the writer keeps it open.
+    dispatcher_->RemoveSocket(socket_->Get());
+  }
   socket_.reset();
-  writer_ = {};
-  if (!is_writing_) outgoing_ = {};
-  outgoing_bytes_ = 0;
-  has_hello_ = false;
+  has_write_interest_ = false;
+  AcceptSubmissions();  // While connected, because the daemon may have read them.
+  const Time now = Clock::now();
   session_.HandleDisconnect(now);
-  queue_drained_.notify_all();
+  request_ids_by_wire_id_.clear();
+  reads_.clear();  // They are repeated.
+  ClearBacklog();
+  ResetWriter();
   reconnect_delay_ = std::clamp(reconnect_delay_ * 2, kMinReconnectDelay, kMaxReconnectDelay);
   reconnect_time_ = now + reconnect_delay_;
-  UpdateTimer();
+}
+
+void DaemonConnection::Reconnect() {
+  reconnect_time_ = kNever;
+  reader_ = {};
+  auto socket = ipc::ConnectSocket(socket_path_, Duration::zero());
+  if (!socket) return DetachSocket();
+  socket_ = std::make_shared<ipc::Descriptor>(std::move(*socket));
+  ipc::FrameWriter hello;  // It always fits a new socket.
+  ipc::WriteClientHello(hello);
+  if (!hello.Flush(socket_->Get()) || !ResetWriter()) return DetachSocket();
+  AttachSocket();
 }
 
 void DaemonConnection::HandleTimeout() {
   const auto self = shared_from_this();  // A handler may destroy the client.
-  {
-    const std::lock_guard lock(mutex_);
-    const Time now = Clock::now();
-    dispatcher_->SetTimer(this, std::exchange(timer_time_, kNever), kNever);
-    session_.Poll(now);
-    if (reconnect_time_ <= now) {
-      reconnect_time_ = kNever;
-      reader_ = {};
-      ipc::WriteClientHello(writer_);
-      auto socket = ipc::ConnectSocket(socket_path_, Duration::zero());
-      AttachSocket(socket ? std::make_shared<ipc::Descriptor>(std::move(*socket)) : nullptr);
-    }
-  }
+  const Time now = Clock::now();
+  timer_time_ = kNever;
+  session_.Poll(now);
+  if (reconnect_time_ <= now) Reconnect();
   DeliverReplies();
 }
 
 void DaemonConnection::HandleSocketEvents(uint32_t epoll_events) {
-  if ((epoll_events & EPOLLOUT) != 0) {
-    const std::lock_guard lock(mutex_);
-    Flush();
-  }
+  if ((epoll_events & EPOLLOUT) != 0) WriteBacklog();
   if (epoll_events == EPOLLOUT) return;
   const auto received = reader_.Receive(socket_->Get(), dispatcher_->GetScratchBuffer(),
                                         [this](ipc::Frame& frame) { return HandleFrame(frame); });
-  if (!received) {
-    reads_.clear();  // They are repeated.
-    const std::lock_guard lock(mutex_);
-    DetachSocket();
-  }
+  if (!received) DetachSocket();
   DeliverReplies();
 }
 
@@ -229,18 +297,22 @@ Result<> DaemonConnection::HandleHello(const ipc::Frame& frame) {
   if (identity->host != host_) {
     return MakeError(ErrorCode::kUnavailable, "expected host {}, got {}", host_, identity->host);
   }
-  has_hello_ = true;
-  const std::lock_guard lock(mutex_);
-  identity_ = *identity;
-  reconnect_delay_ = {};
-  session_.SetDaemonBootId(identity->boot_id);
-  session_.HandleConnect(Clock::now());
-  Flush();
+  HandleConnect(*identity);
+  WriteBacklog();
   return {};
 }
 
+void DaemonConnection::HandleConnect(const LeadIdentity& identity) {
+  boot_id_ = identity.boot_id;
+  owner_uid_ = identity.owner_uid;
+  reconnect_delay_ = {};
+  session_.SetDaemonBootId(identity.boot_id);
+  session_.HandleConnect(Clock::now());
+  is_connected_ = true;
+}
+
 Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
-  if (!has_hello_) return HandleHello(frame);
+  if (!session_.IsConnected()) return HandleHello(frame);
   if (frame.type == ipc::FrameType::kFlowChunks || frame.type == ipc::FrameType::kFlowFile) {
     ipc::FlowAssembler& assembler = reads_[ipc::FlowAssembler::PeekRequestId(frame)].assembler;
     auto handled = assembler.HandleFrame(frame);
@@ -254,31 +326,35 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
     return {};
   }
   if (!reads_.empty()) reads_.erase(message->request_id);
-  replies_.push_back(std::move(*message));
+  HandleReply(message->request_id, std::move(message->reply));
   return {};
 }
 
+void DaemonConnection::HandleReply(uint64_t wire_id, Reply reply) {
+  if (!submissions_.IsEmpty()) AcceptSubmissions();
+  const auto position = request_ids_by_wire_id_.find(wire_id);
+  if (position == request_ids_by_wire_id_.end()) return;
+  session_.HandleReply(Clock::now(), position->second, std::move(reply));
+  if (session_.FindRequest(position->second) == nullptr) request_ids_by_wire_id_.erase(position);
+}
+
 void DaemonConnection::VerifyReads() {
-  bool is_unfinished = false;
   for (auto next = reads_.begin(); next != reads_.end();) {
     const auto position = next++;
-    auto& [request_id, read] = *position;
+    auto& [wire_id, read] = *position;
     if (!read.reply) continue;
     if (!read.assembler.Verify(kVerificationSliceBytes)) {
-      is_unfinished = true;
+      ScheduleDelivery();
       continue;
     }
     if (auto flows = read.assembler.TakeFlows()) {
       read.reply->flows = std::move(*flows);
-      replies_.push_back({request_id, std::move(*read.reply)});
+      HandleReply(wire_id, std::move(*read.reply));
     } else {
-      replies_.push_back({request_id, std::move(flows.error())});
+      HandleReply(wire_id, std::move(flows.error()));
     }
     reads_.erase(position);
   }
-  if (!is_unfinished) return;
-  const std::lock_guard lock(mutex_);
-  if (!is_closed_) ScheduleDelivery();
 }
 
 void DaemonConnection::DeliverReplies() {
@@ -290,11 +366,9 @@ void DaemonConnection::DeliverReplies() {
       delivery.handler(std::move(delivery.reply));
     }
     if (is_last_batch) return;
-    const std::lock_guard lock(mutex_);
-    const Time now = Clock::now();
-    for (auto& [request_id, reply] : replies_)
-      session_.HandleReply(now, request_id, std::move(reply));
-    replies_.clear();
+    if (is_closed_) AcceptSubmissions();
+    const uint64_t unfinished_count = session_.GetRequestCount();
+    request_count_ -= std::exchange(accepted_count_, unfinished_count) - unfinished_count;
     session_.TakeDeliveries(deliveries_);
     next_delivery_index_ = 0;
     UpdateTimer();

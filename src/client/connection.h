@@ -1,10 +1,10 @@
 // Drives a ClientSession over the daemon's socket, and reconnects.
 //
-// Any thread submits, under the mutex, and one at a time writes. Only the loop's thread reads,
-// connects, closes and runs handlers. Writes and handlers run outside the mutex.
+// The loop's thread raises at_risk, so it never waits for another thread, which may be descheduled:
+// there is no mutex. It alone owns the session, reads, connects and runs handlers. A submitting
+// thread leaves its request in an inbox. If it can take the writer, it also writes the request, and
+// the loop's thread sleeps until the reply. See journal/client-without-locks.md.
 #pragma once
-
-#include <condition_variable>
 
 #include "client/blocking_channel.h"
 #include "client/event_loop.h"
@@ -21,7 +21,7 @@ class DaemonConnection final : public EventHandler,
                                                         std::shared_ptr<EventDispatcher> dispatcher,
                                                         const ClientOptions& options);
   DaemonConnection(std::filesystem::path socket_path, std::shared_ptr<EventDispatcher> dispatcher,
-                   const ClientOptions& options, const LeadIdentity& identity);
+                   const ClientOptions& options, HostId host);
 
   // Fails the unfinished requests and runs their handlers before it returns.
   void Close();
@@ -33,7 +33,7 @@ class DaemonConnection final : public EventHandler,
   [[nodiscard]] HostId GetHostId() const { return host_; }
   [[nodiscard]] const std::filesystem::path& GetSocketPath() const { return socket_path_; }
   // Fails while the daemon is unreachable.
-  Result<LeadIdentity> GetIdentity();
+  [[nodiscard]] Result<LeadIdentity> GetIdentity() const;
 
  private:
   struct IncomingRead {
@@ -41,26 +41,41 @@ class DaemonConnection final : public EventHandler,
     std::optional<FlowData> reply;  // Waits for the verification.
   };
 
+  struct Submission {
+    Time time;
+    Result<Request> request;
+    ReplyHandler handler;
+    uint64_t wire_id = 0;  // 0 if the loop's thread must write the request.
+  };
+
+  // These run on any thread.
+  Result<> ReserveCapacity(const Request& request);
+  [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
+  void ReleaseWriter();
+  void FlushWriter();  // Needs the writer.
+  void ScheduleDelivery();
+  void PostDelivery();
+
+  // These run on the loop's thread.
   void HandleSocketEvents(uint32_t epoll_events) override;
   void HandleTimeout() override;
   void SendRequest(uint64_t request_id, const Request& request) override;
-
-  // These run on the loop's thread, without the mutex.
+  void AcceptSubmissions();
+  void WriteBacklog();
+  void ClearBacklog();
+  void SetWriteInterest(bool is_enabled);
   Result<> HandleFrame(ipc::Frame& frame);
   Result<> HandleHello(const ipc::Frame& frame);
+  void HandleConnect(const LeadIdentity& identity);
+  void HandleReply(uint64_t wire_id, Reply reply);
   void VerifyReads();
   void DeliverReplies();
   void CloseOnLoop();
-
-  // These need the mutex.
-  Result<> WaitForCapacity(std::unique_lock<std::mutex>& lock, const Request& request);
-  void AttachSocket(std::shared_ptr<ipc::Descriptor> socket);
+  void Reconnect();
+  // Fails if another thread has the writer.
+  bool ResetWriter();
+  void AttachSocket();
   void DetachSocket();
-  void Flush();  // Releases the mutex during the write.
-  [[nodiscard]] uint64_t GetBufferedBytes() const {
-    return writer_.GetBufferedBytes() + outgoing_bytes_;
-  }
-  void ScheduleDelivery();
   void UpdateTimer();
 
   const std::filesystem::path socket_path_;
@@ -70,27 +85,38 @@ class DaemonConnection final : public EventHandler,
   const uint32_t max_request_count_;
   const uint64_t max_queued_bytes_;
 
+  // Shared by all threads.
+  Inbox<Submission> submissions_;
+  std::atomic<bool> is_connected_ = false;
+  std::atomic<BootId> boot_id_ = 0;
+  std::atomic<uint32_t> owner_uid_ = 0;
+  std::atomic<uint64_t> request_count_ = 0;
+  // The estimated size of the requests that the loop's thread must write. No later one may pass.
+  std::atomic<uint64_t> backlog_bytes_ = 0;
+  std::atomic<uint64_t> buffered_bytes_ = 0;
+  std::atomic<bool> is_writer_taken_ = false;
+  std::atomic<bool> is_write_needed_ = false;  // From the loop's thread.
+  std::atomic<bool> is_delivery_scheduled_ = false;
+
+  // Used only by the thread that has the writer.
+  ipc::FrameWriter writer_;
+  std::shared_ptr<ipc::Descriptor> writer_socket_;
+  uint64_t last_wire_id_ = 0;  // The daemon requires ids that increase in the order of writing.
+  bool is_write_blocked_ = false;
+
   // Used only by the loop's thread.
+  ClientSession session_;
+  std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
   ipc::FrameReader reader_;
-  bool has_hello_ = true;
-  absl::flat_hash_map<uint64_t, IncomingRead> reads_;
-  std::vector<ipc::ReplyMessage> replies_;
+  absl::flat_hash_map<uint64_t, uint64_t> request_ids_by_wire_id_;
+  absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By wire id.
+  uint64_t submitted_wire_id_ = 0;                     // Set during ClientSession::Submit.
+  std::vector<uint64_t> unwritten_request_ids_;
+  uint64_t unwritten_bytes_ = 0;
+  uint64_t accepted_count_ = 0;  // The part of request_count_ that has left submissions_.
   std::vector<Delivery> deliveries_;
   size_t next_delivery_index_ = 0;
-
-  std::mutex mutex_;
-  std::condition_variable queue_drained_;
-  ClientSession session_;
-  LeadIdentity identity_;
-  // Null while detached. Only the loop's thread changes it; a write in progress shares it.
-  std::shared_ptr<ipc::Descriptor> socket_;
-  ipc::FrameWriter writer_;
-  // The frames before those of writer_. While is_writing_, only the writing thread uses it.
-  ipc::FrameWriter outgoing_;
-  uint64_t outgoing_bytes_ = 0;
-  bool is_writing_ = false;
-  bool is_write_blocked_ = false;
-  bool is_delivery_scheduled_ = false;
+  bool has_write_interest_ = false;
   bool is_closed_ = false;
   Time timer_time_ = kNever;
   Time reconnect_time_ = kNever;

@@ -57,7 +57,11 @@ void EventDispatcher::Run() {
       handler->HandleSocketEvents(events[index].events);
     }
     RunTimers();
-    has_tasks = RunTasks();
+    tasks_.Drain([this](const std::function<void()>& task) {
+      task();
+      RunTimers();
+    });
+    has_tasks = !tasks_.IsEmpty();
   }
 }
 
@@ -65,57 +69,37 @@ void EventDispatcher::Stop() {
   Post([this] { is_stopping_ = true; });
 }
 
+// Every caller signals: an earlier one may have been descheduled before its own signal.
 void EventDispatcher::Post(std::function<void()> task) {
-  std::unique_lock lock(mutex_);
-  const bool needs_wake = tasks_.empty() && !IsCurrentThread();
-  tasks_.push_back(std::move(task));
-  lock.unlock();
-  if (needs_wake) ipc::SignalEvent(wake_event_.Get());
-}
-
-bool EventDispatcher::RunTasks() {
-  std::unique_lock lock(mutex_);
-  if (tasks_.empty()) return false;
-  running_tasks_.swap(tasks_);
-  lock.unlock();
-  for (const auto& task : running_tasks_) task();
-  running_tasks_.clear();
-  lock.lock();
-  return !tasks_.empty();
+  tasks_.Push(std::move(task));
+  if (!IsCurrentThread()) ipc::SignalEvent(wake_event_.Get());
 }
 
 void EventDispatcher::SetTimer(EventHandler* handler, Time old_time, Time time) {
-  const std::lock_guard lock(mutex_);
   timers_.erase({old_time, handler});
   if (time != kNever) timers_.emplace(time, handler);
-  if (time < armed_time_.load(std::memory_order_relaxed)) ArmTimer(time);
+  if (time < armed_time_) ArmTimer(time);
 }
 
 void EventDispatcher::ArmTimer(Time time) {
   // A time in the past would count as lateness of the loop.
-  time = std::max(time, Clock::now());
-  armed_time_.store(time);
+  armed_time_ = std::max(time, Clock::now());
   if (time == kNever) return;
-  const itimerspec value{.it_value = ipc::MakeTimespec(time.time_since_epoch())};
+  const itimerspec value{.it_value = ipc::MakeTimespec(armed_time_.time_since_epoch())};
   timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &value, nullptr);
 }
 
 void EventDispatcher::RunTimers() {
-  const Time armed_time = armed_time_.load();
-  if (armed_time == kNever) return;
+  if (armed_time_ == kNever) return;
   const Time now = Clock::now();
-  if (now < armed_time) return;
+  if (now < armed_time_) return;
   const double decay = std::exp2((std::exchange(lateness_time_, now) - now) / kLatenessHalfLife);
-  timer_lateness_.store(std::max(std::min(now - armed_time, kMaxLatenessSample),
-                                 std::chrono::duration_cast<Duration>(GetTimerLateness() * decay)),
-                        std::memory_order_relaxed);
-  std::unique_lock lock(mutex_);
+  timer_lateness_ = std::max(std::min(now - armed_time_, kMaxLatenessSample),
+                             std::chrono::duration_cast<Duration>(timer_lateness_ * decay));
   while (!timers_.empty() && timers_.begin()->first <= now) {
     EventHandler* handler = timers_.begin()->second;
     timers_.erase(timers_.begin());
-    lock.unlock();
     handler->HandleTimeout();
-    lock.lock();
   }
   ArmTimer(timers_.empty() ? kNever : timers_.begin()->first);
 }

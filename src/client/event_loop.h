@@ -4,13 +4,12 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <functional>
-#include <mutex>
 #include <thread>
 
 #include "base/payload.h"
 #include "base/units.h"
+#include "client/inbox.h"
 #include "ipc/descriptor.h"
 
 namespace coflow {
@@ -23,7 +22,7 @@ class EventHandler {
   virtual void HandleTimeout() = 0;
 };
 
-// Thread-safe, except where noted.
+// Only Stop, Post and IsCurrentThread may be called from other threads than the loop's.
 class EventDispatcher {
  public:
   static Result<std::shared_ptr<EventDispatcher>> Create();
@@ -37,7 +36,6 @@ class EventDispatcher {
   // Calls HandleTimeout at `time`. It replaces the timer of `handler` at `old_time`, if any.
   void SetTimer(EventHandler* handler, Time old_time, Time time);
 
-  // AddSocket and RemoveSocket must run on the loop's thread.
   Result<> AddSocket(int socket, std::shared_ptr<EventHandler> handler);
   void RemoveSocket(int socket);
   void SetWriteInterest(int socket, bool is_enabled);
@@ -45,16 +43,12 @@ class EventDispatcher {
   [[nodiscard]] bool IsCurrentThread() const;
   static bool IsInCallback();
   // A decaying maximum of how late timers have fired.
-  [[nodiscard]] Duration GetTimerLateness() const {
-    return timer_lateness_.load(std::memory_order_relaxed);
-  }
+  [[nodiscard]] Duration GetTimerLateness() const { return timer_lateness_; }
   // A receive buffer for the loop's thread.
   MutableBytes GetScratchBuffer() { return scratch_.GetMutableBytes(); }
 
  private:
   void RunTimers();
-  // Returns true if more tasks were posted meanwhile.
-  bool RunTasks();
   void ArmTimer(Time time);
 
   ipc::Descriptor epoll_;
@@ -62,14 +56,11 @@ class EventDispatcher {
   ipc::Descriptor timer_;
   MemoryPayload scratch_{256 << 10};
   absl::flat_hash_map<int, std::shared_ptr<EventHandler>> handlers_;
-  std::vector<std::function<void()>> running_tasks_;
+  Inbox<std::function<void()>> tasks_;
   bool is_stopping_ = false;
-  std::atomic<Duration> timer_lateness_{};
+  Duration timer_lateness_{};
   Time lateness_time_;
-  std::atomic<Time> armed_time_ = kNever;  // Written under mutex_.
-
-  std::mutex mutex_;
-  std::vector<std::function<void()>> tasks_;
+  Time armed_time_ = kNever;
   absl::btree_set<std::pair<Time, EventHandler*>> timers_;
 };
 

@@ -11,7 +11,6 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint8_t kDescriptorFlag = 0x80;
-constexpr size_t kMinReferencedBytes = 2048;
 constexpr size_t kMaxVectorCount = 256;
 constexpr size_t kRetainedCapacity = 64 << 10;
 // That of the partial frame, and that of the frame after it.

@@ -16,6 +16,8 @@ namespace coflow::ipc {
 inline constexpr size_t kFrameHeaderBytes = 5;
 // Holds an Open of kMaxFlowCount flows.
 inline constexpr size_t kMaxFrameBodyBytes = 32 << 20;
+// A FrameWriter copies a smaller part of a payload.
+inline constexpr size_t kMinReferencedBytes = 2048;
 
 enum class FrameType : uint8_t {
   kHello = 1,

@@ -3,6 +3,7 @@
 
 #include <sys/epoll.h>
 
+#include "client/connection.h"
 #include "daemon/client_server.h"
 #include "ipc/test_data.h"
 
@@ -10,6 +11,24 @@ namespace coflow {
 namespace {
 
 using namespace std::chrono_literals;
+
+// Holds the first thread that asks for its bytes, as if the scheduler had descheduled it.
+class BlockingPayload final : public Payload {
+ public:
+  [[nodiscard]] uint64_t GetSize() const override { return bytes_.size(); }
+  Result<> Read(uint64_t /*offset*/, MutableBytes /*destination*/) const override { return {}; }
+  [[nodiscard]] Bytes GetResidentBytes() const override {
+    is_entered = true;
+    is_released.wait(false);
+    return bytes_;
+  }
+
+  mutable std::atomic<bool> is_entered = false;
+  std::atomic<bool> is_released = false;
+
+ private:
+  std::array<std::byte, 8> bytes_{};
+};
 
 class ClientTest : public testing::Test, private RequestHandler {
  protected:
@@ -118,6 +137,78 @@ TEST_F(ClientTest, AStalledDaemonCausesAtRiskAndBackpressure) {
   client->Watch(spec,
                 [=](Result<StatusUpdate> update) { *is_at_risk = update && update->at_risk; });
   EXPECT_TRUE(WaitUntil([&] { return is_at_risk->load(); }));
+}
+
+TEST_F(ClientTest, AThreadThatStopsInSubmitDelaysNoNoticeAndReordersNothing) {
+  const auto event_loop = CreateEventLoop().value();
+  const auto connection =
+      ServeUntilReady(std::async(std::launch::async, [&] {
+        return DaemonConnection::Open(socket_path_, event_loop->GetDispatcher(), {});
+      })).value();
+  const CoflowOptions options{.id = 1, .timeout = 20ms, .flows = {{0}}};
+  const CoflowSpec spec = BuildSpec(options, *connection->GetIdentity(), Clock::now()).value();
+  const auto payload = std::make_shared<BlockingPayload>();
+  const auto ignore_reply = [](const Reply& /*reply*/) {};
+  std::jthread sender([&] {
+    connection->Submit(SendRequest{spec, 0, 0, 0, payload}, ignore_reply);
+  });
+  EXPECT_TRUE(WaitUntil([&] { return payload->is_entered.load(); }));
+
+  std::atomic<bool> is_at_risk = false;
+  std::jthread watcher([&] {
+    connection->Submit(WatchRequest{spec}, [&](const Reply& reply) {
+      const auto* update = std::get_if<StatusUpdate>(&reply);
+      if (update == nullptr || !update->at_risk) return;
+      connection->Submit(CancelRequest{spec}, ignore_reply);
+      is_at_risk = true;
+    });
+  });
+  EXPECT_TRUE(WaitUntil([&] { return is_at_risk.load(); }));
+  payload->is_released = true;
+  payload->is_released.notify_all();
+  sender.join();
+  connection->Submit(StatusRequest{spec}, ignore_reply);
+
+  EXPECT_TRUE(ServeUntil([&] { return requests_.size() == 4; }));
+  connection->Close();
+  ASSERT_EQ(requests_.size(), 4);
+  EXPECT_TRUE(std::holds_alternative<SendRequest>(requests_[0].second));
+  EXPECT_TRUE(std::holds_alternative<WatchRequest>(requests_[1].second));
+  EXPECT_TRUE(std::holds_alternative<CancelRequest>(requests_[2].second));
+  EXPECT_TRUE(std::holds_alternative<StatusRequest>(requests_[3].second));
+}
+
+TEST_F(ClientTest, EachThreadsRequestsStayInOrderAcrossRestarts) {
+  constexpr size_t kThreadCount = 4;
+  constexpr size_t kFlowCount = 3000;
+  const auto client = Connect().value();
+  const CoflowSpec spec = MakeSpec(*client);
+  const FlowSource source = FlowSource::Copy(MakeBytes(1000, 1));
+  std::atomic<size_t> success_count = 0;
+  std::vector<std::jthread> threads;
+  for (HostId thread = 0; thread < kThreadCount; ++thread) {
+    threads.emplace_back([&, thread] {
+      for (FlowId flow = 0; flow < kFlowCount; ++flow) {
+        client->SendAsync(spec, flow, source, thread,
+                          [&](const Result<>& result) { success_count += result.has_value(); });
+      }
+    });
+  }
+  for (int restart = 0; restart < 3; ++restart) {
+    EXPECT_TRUE(ServeUntil([&] { return !requests_.empty(); }));
+    server_.reset();
+    requests_.clear();
+    StartServer();
+  }
+  std::array<FlowId, kThreadCount> next_flows{};
+  EXPECT_TRUE(ServeUntil([&] {
+    for (const auto& [handle, request] : std::exchange(requests_, {})) {
+      const auto& send = std::get<SendRequest>(request);
+      EXPECT_EQ(send.flow_id, next_flows.at(send.receiver)++);
+      server_->SendReply(handle, Done{});
+    }
+    return success_count == kThreadCount * kFlowCount;
+  }));
 }
 
 TEST_F(ClientTest, CallbacksMayNotBlockAndMayDestroyTheClient) {
