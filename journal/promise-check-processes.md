@@ -54,9 +54,8 @@ It had been seen only beyond the fault model. Campaign seeds 101513 and 104405 s
 disk. Two attempts of a flow within one host were both copied, the backup host kept the first to
 arrive, and the origin accepted the other. Now the origin refuses the second attempt before copying it.
 
-One case remains: a rival from another host wins while the copy is in progress. Without a manifest,
-its backup looks exactly like that of an accepted attempt whose sender has not heard the outcome, and
-that one must be readable. `guarantees.md` states the limit.
+A rival from another host could still win while the copy was in progress; see
+[rival-attempts.md](rival-attempts.md).
 
 ## Released coflows that return
 

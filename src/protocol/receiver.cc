@@ -93,10 +93,24 @@ InboundFlow* Receiver::FindFlow(InboundCoflow* coflow, FlowId flow_id) {
   return found == coflow->flows.end() ? nullptr : found->second.get();
 }
 
+// A received flow needs no sender. That includes a restored blob, which may have been acknowledged
+// although it counts as stored only once it has been read back.
+bool Receiver::IsAbandoned(const InboundFlow& flow) const {
+  return !flow.IsReceived() && !flow.was_stored_before &&
+         (!flow.is_offered || peers_.IsUnreachable(flow.sender));
+}
+
 bool Receiver::HasOtherAttempt(const SendRequest& request) {
   const InboundFlow* flow = FindFlow(FindCoflow(ComputeKey(request.spec)), request.flow_id);
-  return flow != nullptr && flow->is_stored && flow->checksum != request.checksum &&
-         flow->coflow.has_list && !flow->coflow.IsRecovering();
+  return flow != nullptr && flow->checksum != request.checksum && !IsAbandoned(*flow) &&
+         !flow->coflow.IsRecovering();
+}
+
+void Receiver::RemoveOtherAttempt(const SendRequest& request) {
+  InboundFlow* flow = FindFlow(FindCoflow(ComputeKey(request.spec)), request.flow_id);
+  if (flow == nullptr || flow->checksum == request.checksum || flow->coflow.IsRecovering()) return;
+  PostReceipt(flow->coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kConflict);
+  RemoveFlow(*flow);
 }
 
 std::optional<Error> Receiver::GetRefusal() const {
@@ -235,16 +249,19 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
   if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) {
     return answer(FlowVerdict::kAccepted);
   }
-  if (InboundFlow* flow = FindFlow(&coflow, frame.flow_id)) {
-    if (flow->checksum == frame.checksum && flow->size == frame.size) return flow;
-    const bool is_abandoned = !flow->is_stored && !flow->was_stored_before &&
-                              (!flow->is_offered || peers_.IsUnreachable(flow->sender));
+  InboundFlow* flow = FindFlow(&coflow, frame.flow_id);
+  if (flow != nullptr && flow->checksum == frame.checksum && flow->size == frame.size) return flow;
+  if (!coflow.IsRecovering() && !frame.was_stored && has_local_rival_(frame)) {
+    // Without the list this host may yet learn that it is recovering, so the sender must ask again.
+    return coflow.has_list ? answer(FlowVerdict::kConflict) : nullptr;
+  }
+  if (flow != nullptr) {
     // Until the manifest is matched, either attempt may be the acknowledged one, so both senders
     // keep their copies.
     const bool is_undecided = coflow.IsRecovering() && !coflow.IsWhole();
     const bool is_superseded = is_undecided && (MatchRivalAttempt(coflow, frame) ||
                                                 (frame.was_stored && !flow->was_stored_before));
-    if (!is_abandoned && !is_superseded) {
+    if (!IsAbandoned(*flow) && !is_superseded) {
       return answer(is_undecided ? FlowVerdict::kAccepted : FlowVerdict::kConflict);
     }
     if (!is_undecided) {

@@ -42,8 +42,15 @@ class Receiver {
   }
   void FinishRestore();
 
-  // True if `request` will be refused, because another attempt of its flow is stored for good.
+  // The second copy of a refused attempt could be pulled back in place of the accepted one, so an
+  // attempt within this host is decided before it is copied. It is refused if HasOtherAttempt;
+  // otherwise RemoveOtherAttempt refuses an abandoned one, and `callback` returns true for the
+  // Offers of later ones.
   [[nodiscard]] bool HasOtherAttempt(const SendRequest& request);
+  void RemoveOtherAttempt(const SendRequest& request);
+  void SetLocalRivalCallback(std::function<bool(const OfferFrame&)> callback) {
+    has_local_rival_ = std::move(callback);
+  }
   // The cause, if this host cannot take another coflow.
   [[nodiscard]] std::optional<Error> GetRefusal() const;
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
@@ -72,6 +79,8 @@ class Receiver {
   void Refuse(InboundCoflow& coflow, const Error& cause);
   InboundFlow& CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size, uint64_t checksum);
   void RemoveFlow(InboundFlow& flow);
+  // True if another attempt may replace `flow`.
+  [[nodiscard]] bool IsAbandoned(const InboundFlow& flow) const;
   // Returns the flow if this attempt is the accepted one; otherwise answers the sender.
   InboundFlow* AcceptAttempt(InboundCoflow& coflow, HostId peer, const OfferFrame& frame);
   void SolicitOffers(InboundCoflow& coflow);
@@ -110,6 +119,7 @@ class Receiver {
   Peers& peers_;
   Follower& follower_;
   std::function<void(const CoflowSpec&)> on_coflow_;
+  std::function<bool(const OfferFrame&)> has_local_rival_ = [](const OfferFrame&) { return false; };
   Ingress ingress_;
   FlowWriter writer_;
   Tombstones tombstones_;

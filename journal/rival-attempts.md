@@ -1,0 +1,31 @@
+# Rival attempts of one flow
+
+All seeds are from the simulator's campaign at bbaf7fb. Seeds 113566 to 227131 gave violations in 17
+seeds; the list of only the last 6 was kept, and the ones about P1 are below.
+
+## The second copy of a refused attempt (seeds 113566 and 216980)
+
+A flow within one host is copied to a backup host before it is offered. A rival from another host
+could win during the copy. The backup then stayed until its first poll, 1 s later. If the receiver
+lost its disk and every sender that knew the manifest crashed, a read without a status returned it.
+
+| Option | Result |
+|---|---|
+| Withdraw the backup after the refusal | Not built: the backup still exists between the coflow's completion and the withdrawal |
+| Copy only after the acceptance | Not built: the coflow could complete with one copy |
+| **Decide before the copy** | Both seeds pass. An attempt that is arriving refuses the local one at once. A local one that is being copied refuses later Offers, or ignores them until the list is known, because a receiver without the list may yet learn that it is recovering |
+
+## An acknowledged blob was replaced (seed 187928)
+
+This lost data with intact disks, within the fault model. After a power loss, a blob whose outcome
+was not yet synced is read back before it counts as stored. Meanwhile it had no sender, so it looked
+abandoned, and a rival's Offer replaced it. Its own sender had crashed. Now a flow that has all of
+its bytes is never abandoned.
+
+## What remains (seed 218545)
+
+A rival's sender has had no answer, the coflow completes, the lead loses its disk, and the accepted
+sender crashes. The rival's Offer is then exactly what the sender of an accepted attempt would send
+had the lead lost its disk directly after completing, and that attempt must be readable. Telling them
+apart needs an acknowledged receipt from every sender before `complete`: one more round trip and two
+more datagrams for each flow. `guarantees.md` states the limit instead.
