@@ -48,6 +48,10 @@ class SimCommand final : public Command {
                  "Run the real store on in-memory disks, as --faults random always does");
     app.add_option("--set", settings_, "Set a transport, policy or model parameter")
         ->type_name("NAME=VALUE");
+    app.add_option(
+           "--shards", options_.shard_count,
+           "Groups of hosts that threads simulate concurrently; default: 16 or 1, by the workload")
+        ->check(CLI::Range(1, 256));
 
     CLI::Option* campaign =
         app.add_option("--campaign", campaign_seeds_,
@@ -57,9 +61,8 @@ class SimCommand final : public Command {
       const bool is_general = option->check_lname("json") || option->check_lname("help");
       if (option != campaign && !is_general) campaign->excludes(option);
     }
-    app.add_option("--threads", thread_count_, "Threads of a campaign; default: one for each core")
-        ->check(CLI::Range(1, 1024))
-        ->needs(campaign);
+    app.add_option("--threads", thread_count_, "Most threads to use; default: one for each core")
+        ->check(CLI::Range(1, 1024));
     app.add_flag("--verbose", is_verbose_,
                  "Print the first seed's faults, requests, replies and frames to stderr")
         ->needs(campaign);
@@ -72,6 +75,7 @@ class SimCommand final : public Command {
       if (!applied) return tl::unexpected(applied.error());
     }
     options_.has_random_faults = faults_ == "random";
+    options_.thread_count = thread_count_;
     RequestHugePages();
     const auto trace = LoadWorkload(options_.workload);
     if (!trace) return tl::unexpected(trace.error());

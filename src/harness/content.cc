@@ -1,13 +1,11 @@
 #include "harness/content.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
 #include <fstream>
 
 #include "base/error.h"
+#include "base/xxh3.h"
 #include "harness/random.h"
 
 namespace coflow {

@@ -70,15 +70,20 @@ Duration Replay::DrawDelay(const Task& task) const {
   return hash % 4 == 0 ? Duration((hash >> 2) % options_.max_delay.count()) : Duration{};
 }
 
+CoflowOptions Replay::MakeOptions(CoflowIndex coflow) const {
+  return {.id = coflow,
+          .timeout = trace_.coflows[coflow].timeout,
+          .weight = trace_.coflows[coflow].weight,
+          .flows = ListFlows(coflow),
+          .has_fixed_senders = options_.has_fixed_senders};
+}
+
 // A coflow that is never opened counts as offered and not on time.
 void Replay::OpenCoflow(CoflowIndex coflow) {
   const TraceCoflow& entry = trace_.coflows[coflow];
   if (has_spec_[coflow] || stopped_clients_.contains(entry.lead)) return;
   if (entry.start < options_.first_open_time) return;
-  CoflowOptions options{.id = coflow,
-                        .weight = entry.weight,
-                        .flows = ListFlows(coflow),
-                        .has_fixed_senders = options_.has_fixed_senders};
+  CoflowOptions options = MakeOptions(coflow);
   options.timeout = options_.origin + entry.GetDeadline() - client_.GetTime();
   if (options.timeout <= Duration::zero()) return;
   const auto spec = client_.CreateSpec(entry.lead, options);

@@ -70,8 +70,10 @@ class Replay {
   void HandleUpdate(Time time, uint64_t request_id, const Result<StatusUpdate>& update);
   void HandleResult(Time time, uint64_t request_id, const Result<>& result);
   void HandleRead(Time time, uint64_t request_id, const Result<ReadSummary>& summary);
-  // Starts the local part of a coflow whose lead is elsewhere. `start` is the coflow's start on the
-  // local clock. Repetitions are ignored.
+  // The options of a coflow that is opened at its start.
+  [[nodiscard]] CoflowOptions MakeOptions(CoflowIndex coflow) const;
+  // Starts the local part of a coflow whose spec was created elsewhere. `start` is the coflow's
+  // start on the local clock. Repetitions are ignored.
   void HandleSpec(CoflowIndex coflow, const CoflowSpec& spec, Time start);
 
   // The job on `host` dies. It opens no coflow until StartClient, which repeats its unfinished

@@ -9,14 +9,22 @@ SendRequest MakeSendRequest(const CoflowSpec& spec, FlowId flow_id, const FlowCo
           content.MakePayload(/*is_on_disk=*/IsBulk(spec))};
 }
 
-SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
+void AddMetrics(const NodeMetrics& metrics, NodeMetrics& sum) {
+#define COFLOW_ADD_METRIC(name, help) sum.name += metrics.name;
+  COFLOW_NODE_COUNTERS(COFLOW_ADD_METRIC)
+  COFLOW_NODE_GAUGES(COFLOW_ADD_METRIC)
+#undef COFLOW_ADD_METRIC
+}
+
+SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shard)
     : options_(std::move(options)),
-      fabric_(queue_, options_.host_count, options_.fabric, options_.seed) {
+      shard_count_(shard.count),
+      fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
   options_.node.membership = std::make_shared<Membership>(
       Membership{std::vector(options_.host_count, options_.fabric.link_mbps)});
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
-  for (size_t host = 0; host < options_.host_count; ++host) {
+  for (size_t host = shard.index; host < options_.host_count; host += shard.count) {
     hosts_.emplace_back(static_cast<HostId>(host), options_, queue_, fabric_);
   }
   policy_ = options_.create_policy ? options_.create_policy(*this) : CreateDeadlinePolicy();
@@ -28,13 +36,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
 
 NodeMetrics SimulatedCluster::SumMetrics() const {
   NodeMetrics sum;
-  for (const SimulatedHost& host : hosts_) {
-    const NodeMetrics metrics = host.GetMetrics();
-#define COFLOW_ADD_METRIC(name, help) sum.name += metrics.name;
-    COFLOW_NODE_COUNTERS(COFLOW_ADD_METRIC)
-    COFLOW_NODE_GAUGES(COFLOW_ADD_METRIC)
-#undef COFLOW_ADD_METRIC
-  }
+  for (const SimulatedHost& host : hosts_) AddMetrics(host.GetMetrics(), sum);
   return sum;
 }
 

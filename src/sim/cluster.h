@@ -15,13 +15,14 @@ namespace coflow {
 
 SendRequest MakeSendRequest(const CoflowSpec& spec, FlowId flow_id, const FlowContent& content,
                             HostId receiver = kUnknownHost);
+void AddMetrics(const NodeMetrics& metrics, NodeMetrics& sum);
 
 class SimulatedCluster {
  public:
   static constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
 
-  // Starts every host.
-  explicit SimulatedCluster(SimulatedClusterOptions options);
+  // Starts every host of `shard`.
+  explicit SimulatedCluster(SimulatedClusterOptions options, ShardId shard = {});
   SimulatedCluster(const SimulatedCluster&) = delete;
   SimulatedCluster& operator=(const SimulatedCluster&) = delete;
 
@@ -30,7 +31,8 @@ class SimulatedCluster {
   [[nodiscard]] Time GetTime() const { return queue_.GetTime(); }
   EventQueue& GetQueue() { return queue_; }
   Fabric& GetFabric() { return fabric_; }
-  SimulatedHost& GetHost(HostId host) { return hosts_.at(host); }
+  // `host` must be in this shard.
+  SimulatedHost& GetHost(HostId host) { return hosts_.at(host / shard_count_); }
   // The sum of each metric over all hosts.
   [[nodiscard]] NodeMetrics SumMetrics() const;
 
@@ -43,6 +45,7 @@ class SimulatedCluster {
 
  private:
   SimulatedClusterOptions options_;
+  size_t shard_count_;
   EventQueue queue_;
   Fabric fabric_;
   std::unique_ptr<Policy> policy_;

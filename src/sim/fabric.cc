@@ -17,8 +17,12 @@ bool Enqueue(Port<SimulatedDatagram*>& port, Time now, SimulatedDatagram* datagr
 
 }  // namespace
 
-Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed)
-    : queue_(queue), options_(options) {
+Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed,
+               ShardId shard)
+    : queue_(queue),
+      options_(options),
+      shard_(shard),
+      outboxes_{Outboxes(shard.count), Outboxes(shard.count)} {
   links_.reserve(host_count);
   for (size_t host = 0; host < host_count; ++host) {
     links_.push_back({Port<SimulatedDatagram*>({options.link_mbps, options.egress_buffer_bytes}),
@@ -66,7 +70,7 @@ void Fabric::Send(SimulatedDatagram* datagram) {
 }
 
 void Fabric::Inject(Time time, const SimulatedDatagram& datagram) {
-  ScheduleEvent(time, kSwitchArrival, Copy(datagram));
+  ScheduleArrival(time, Copy(datagram));
 }
 
 void Fabric::ChargeControlDatagram(HostId source, HostId destination, size_t plaintext_size) {
@@ -107,7 +111,30 @@ void Fabric::Propagate(Link& link) {
   }
   if (verdict.copy_count == 2) Inject(arrival + verdict.delays[1], *datagram);
   if (verdict.corrupted_bit) datagram->boot_id = 0;  // The envelope fails to authenticate.
-  ScheduleEvent(arrival + verdict.delays[0], kSwitchArrival, datagram);
+  ScheduleArrival(arrival + verdict.delays[0], datagram);
+}
+
+void Fabric::ScheduleArrival(Time time, SimulatedDatagram* datagram) {
+  const size_t shard_index = datagram->destination % shard_.count;
+  if (shard_index == shard_.index) {
+    ScheduleEvent(time, kSwitchArrival, datagram);
+  } else {
+    outboxes_[round_parity_][shard_index].push_back({time, datagram});
+  }
+}
+
+// Each datagram is exchanged for a free one, so that one-way traffic does not drain a pool.
+void Fabric::StartRound(std::span<Fabric* const> fabrics) {
+  for (Fabric* source : fabrics) {
+    for (Transfer& transfer : source->outboxes_[round_parity_][shard_.index]) {
+      ScheduleEvent(transfer.arrival, kSwitchArrival, std::exchange(transfer.datagram, Allocate()));
+    }
+  }
+  round_parity_ ^= 1;
+  for (std::vector<Transfer>& outbox : outboxes_[round_parity_]) {
+    for (const Transfer& transfer : outbox) Free(transfer.datagram);
+    outbox.clear();
+  }
 }
 
 void Fabric::EnqueueAtSwitch(SimulatedDatagram* datagram) {

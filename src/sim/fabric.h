@@ -19,6 +19,14 @@ struct FabricOptions {
   uint32_t mtu = 1500;
 };
 
+// The hosts that one event queue simulates: those whose id modulo `count` is `index`.
+struct ShardId {
+  size_t index = 0;
+  size_t count = 1;
+
+  [[nodiscard]] bool Contains(size_t host) const { return host % count == index; }
+};
+
 struct SimulatedDatagram {
   HostId source = 0;
   HostId destination = 0;
@@ -54,7 +62,8 @@ class Fabric final : private SimulatedEventHandler {
   // Sees each datagram as its host sends it; returns false to drop it.
   using Filter = std::function<bool(const SimulatedDatagram&)>;
 
-  Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed);
+  Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed,
+         ShardId shard = {});
 
   void Attach(HostId host, FabricEndpoint& receiver) { links_[host].receiver = &receiver; }
   // A pooled datagram whose buffer holds the largest plaintext.
@@ -82,6 +91,11 @@ class Fabric final : private SimulatedEventHandler {
                  std::vector<HostId> other_hosts = {});
   void HealPartitions();
 
+  // Starts a round of at most half the RTT, by taking the datagrams that the other shards sent to
+  // this one in the last round. `fabrics` is indexed by shard. The shards may run concurrently, but
+  // none may start a round before all have finished the last.
+  void StartRound(std::span<Fabric* const> fabrics);
+
   FabricCounters& GetCounters() { return counters_; }
 
  private:
@@ -94,8 +108,16 @@ class Fabric final : private SimulatedEventHandler {
     bool has_egress_event = false;
   };
 
+  struct Transfer {
+    Time arrival;
+    SimulatedDatagram* datagram;
+  };
+  // Indexed by the destination's shard.
+  using Outboxes = std::vector<std::vector<Transfer>>;
+
   void HandleEvent(uint64_t argument) override;
   void ScheduleEvent(Time time, EventType type, void* target);
+  void ScheduleArrival(Time time, SimulatedDatagram* datagram);
   SimulatedDatagram* Copy(const SimulatedDatagram& datagram);
   void AdvanceEgress(Link& link);
   void ScheduleEgress(Link& link);
@@ -105,11 +127,15 @@ class Fabric final : private SimulatedEventHandler {
 
   EventQueue& queue_;
   FabricOptions options_;
+  ShardId shard_;
   std::vector<Link> links_;
   std::deque<SimulatedDatagram> datagrams_;
   std::vector<SimulatedDatagram*> free_datagrams_;
   Filter filter_;
   FabricCounters counters_;
+  // In each round this shard fills one set, while the other shards read the other.
+  std::array<Outboxes, 2> outboxes_;
+  size_t round_parity_ = 0;
 };
 
 }  // namespace coflow

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "sim/policies.h"
-#include "sim/trace_job.h"
+#include "sim/sharded_replay.h"
 
 namespace coflow {
 namespace {
@@ -15,6 +15,10 @@ constexpr Duration kCompletionTimeout = 120s;
 // Lets the last releases reach their senders, so that their datagrams count.
 constexpr Duration kSettlingTime = 100ms;
 constexpr double kClockSkewWithFaults = 100e-6;
+constexpr size_t kShardCount = 16;
+// With less work, a round's synchronization costs more than threads gain.
+constexpr double kMinDatagramsPerRound = 25;
+constexpr double kMinDatagramsPerFlow = 2;
 
 Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& options,
                                                    const Trace& trace) {
@@ -45,14 +49,32 @@ Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& opti
   return cluster;
 }
 
-void AddSimulatorKeys(const SimulationOptions& options, SimulatedCluster& cluster,
+// See journal/simulator-speed.md.
+Result<size_t> SelectShardCount(const SimulationOptions& options, const Trace& trace) {
+  const Duration round_time = options.cluster.fabric.rtt / 2;
+  const bool is_divisible = !options.has_random_faults && options.policy_name == "coflow" &&
+                            round_time > Duration::zero();
+  if (options.shard_count > 1 && !is_divisible) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} shards need the coflow policy, no faults and a positive rtt",
+                     options.shard_count);
+  }
+  if (options.shard_count != 0) return options.shard_count;
+  double datagram_count = kMinDatagramsPerFlow * static_cast<double>(trace.CountFlows());
+  for (const TraceCoflow& coflow : trace.coflows) {
+    datagram_count += static_cast<double>(coflow.total_bytes) / options.cluster.fabric.mtu;
+  }
+  const double round_count = ToSeconds(trace.GetLastStart() + 1s) / ToSeconds(round_time);
+  return is_divisible && datagram_count >= kMinDatagramsPerRound * round_count ? kShardCount : 1;
+}
+
+void AddSimulatorKeys(const SimulationOptions& options, const ShardTotals& totals, Time end_time,
                       nlohmann::ordered_json& json) {
   json["mode"] = "sim";
   json["policy"] = options.policy_name;
-  json["simulated_s"] = std::chrono::duration<double>(cluster.GetTime().time_since_epoch()).count();
-  json["event_count"] = cluster.GetQueue().GetEventCount();
-  const NodeMetrics metrics = cluster.SumMetrics();
-#define COFLOW_ADD_COUNTER(name, help) json["counters"][#name] = metrics.name;
+  json["simulated_s"] = ToSeconds(end_time.time_since_epoch());
+  json["event_count"] = totals.event_count;
+#define COFLOW_ADD_COUNTER(name, help) json["counters"][#name] = totals.metrics.name;
   COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)
 #undef COFLOW_ADD_COUNTER
 }
@@ -60,58 +82,64 @@ void AddSimulatorKeys(const SimulationOptions& options, SimulatedCluster& cluste
 }  // namespace
 
 Result<SimulationResult> RunSimulation(const SimulationOptions& options, const Trace& trace) {
-  auto cluster_options = MakeClusterOptions(options, trace);
+  const auto cluster_options = MakeClusterOptions(options, trace);
   if (!cluster_options) return tl::unexpected(cluster_options.error());
-  Ledger ledger(trace);
+  const auto shard_count = SelectShardCount(options, trace);
+  if (!shard_count) return tl::unexpected(shard_count.error());
+
+  std::deque<Ledger> ledgers;
+  std::vector<EventSink*> sinks;
+  for (size_t index = 0; index < *shard_count; ++index)
+    sinks.push_back(&ledgers.emplace_back(trace));
   std::unique_ptr<HistoryWriter> history;
   if (!options.history_path.empty()) {
     auto opened = HistoryWriter::Open(options.history_path,
-                                      {options.workload, trace.ComputeFingerprint()}, ledger);
+                                      {options.workload, trace.ComputeFingerprint()}, ledgers[0]);
     if (!opened) return tl::unexpected(opened.error());
     history = std::move(*opened);
+    std::ranges::fill(sinks, history.get());
   }
-  EventSink& sink = history ? static_cast<EventSink&>(*history) : ledger;
-  cluster_options->on_stamp = [&sink](Time time, HostId host, const CoflowSpec& spec,
-                                      StampEvent stamp) {
-    sink.RecordStamp(time.time_since_epoch(), host, spec.id, stamp);
-  };
 
   const uint64_t seed = options.workload.seed;
-  SimulatedCluster cluster(std::move(*cluster_options));
-  TraceJob job(cluster, trace,
-               {.seed = seed,
-                .expect_faults = options.has_random_faults,
-                .has_fixed_senders = options.workload.has_fixed_senders},
-               sink);
+  ShardedReplay replay(*cluster_options, trace,
+                       {.seed = seed,
+                        .expect_faults = options.has_random_faults,
+                        .has_fixed_senders = options.workload.has_fixed_senders},
+                       sinks, history ? 1 : options.thread_count);
   const SimulatedFaultInjector injector(
-      cluster,
+      replay.GetShard(0).cluster,
       options.has_random_faults
           ? GenerateFaults(trace, {.seed = seed, .mean_interval = options.fault_interval})
           : std::vector<Fault>(),
-      sink, {&job});
+      *sinks[0], {&replay.GetShard(0).job});
   const Time limit(trace.GetLastDeadline() + kCompletionTimeout);
-  while ((!job.IsIdle() || cluster.GetTime() <= injector.GetLastHealTime()) &&
-         cluster.GetTime() < limit) {
-    cluster.RunFor(kProgressInterval);
+  while ((!replay.IsIdle() || replay.GetTime() <= injector.GetLastHealTime()) &&
+         replay.GetTime() < limit) {
+    replay.RunFor(kProgressInterval);
     if (!options.on_progress) continue;
-    const std::chrono::duration<double> elapsed = cluster.GetTime().time_since_epoch();
+    const std::chrono::duration<double> elapsed = replay.GetTime().time_since_epoch();
     options.on_progress(std::min(1.0, elapsed / (trace.GetLastStart() + 1s)));
   }
-  cluster.RunFor(kSettlingTime);
+  replay.RunFor(kSettlingTime);
   if (history) {
     if (auto flushed = history->Flush(); !flushed) return tl::unexpected(flushed.error());
   }
 
-  SimulationResult result{.summary = ledger.Finish(cluster.GetTime().time_since_epoch())};
+  SimulationResult result;
+  for (Ledger& ledger : ledgers) {
+    result.summary.Merge(ledger.Finish(replay.GetTime().time_since_epoch()));
+  }
   for (const std::string& error : injector.GetStartErrors()) {
     result.summary.violations.Add("progress", error);
   }
-  const FabricCounters& counters = cluster.GetFabric().GetCounters();
-  result.json = BuildResult(options.workload, trace, result.summary,
-                            {.data_datagrams = counters.data_datagrams,
-                             .control_datagrams = counters.control_datagrams,
-                             .dropped_datagrams = counters.port_drops + counters.socket_drops});
-  AddSimulatorKeys(options, cluster, result.json);
+  const ShardTotals totals = replay.SumCounters();
+  result.json =
+      BuildResult(options.workload, trace, result.summary,
+                  {.data_datagrams = totals.fabric.data_datagrams,
+                   .control_datagrams = totals.fabric.control_datagrams,
+                   .dropped_datagrams = totals.fabric.port_drops + totals.fabric.socket_drops});
+  AddSimulatorKeys(options, totals, replay.GetTime(), result.json);
+  result.json["shard_count"] = *shard_count;
   return result;
 }
 

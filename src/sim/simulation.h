@@ -16,6 +16,10 @@ struct SimulationOptions {
   bool has_random_faults = false;
   Duration fault_interval{};  // The mean; zero: see FaultScheduleOptions.
   std::string history_path;   // Empty: no history file.
+  // The hosts are divided among this many event queues, which reorders simultaneous events.
+  // 0: chosen from the workload.
+  size_t shard_count = 0;
+  size_t thread_count = 1;  // At most one for each shard is used.
   // Called now and then with the share of the run that is done.
   std::function<void(double)> on_progress;
 };
@@ -25,7 +29,7 @@ struct SimulationResult {
   RunSummary summary;
 };
 
-// The result depends only on `options` and `trace`.
+// The result depends only on `trace` and `options`, and not on `thread_count`.
 Result<SimulationResult> RunSimulation(const SimulationOptions& options, const Trace& trace);
 
 }  // namespace coflow

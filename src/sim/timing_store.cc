@@ -1,9 +1,7 @@
 #include "sim/timing_store.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "base/error.h"
+#include "base/xxh3.h"
 #include "store/disk_store.h"
 
 namespace coflow {

@@ -23,10 +23,26 @@ void TraceJob::HandleClientStart(HostId host) {
   SchedulePoll();
 }
 
-Result<CoflowSpec> TraceJob::CreateSpec(HostId host_id, const CoflowOptions& options) {
+Result<CoflowSpec> TraceJob::PrepareSpec(CoflowIndex coflow) {
+  const TraceCoflow& entry = trace_.coflows[coflow];
+  return CreateSpecAt(Time(entry.start), entry.lead, replay_.MakeOptions(coflow));
+}
+
+void TraceJob::HandleSpec(const CoflowSpec& spec) {
+  const Time start(trace_.coflows[spec.id].start);
+  replay_.HandleSpec(static_cast<CoflowIndex>(spec.id), spec, start);
+  poll_alarm_.SetIfEarlier(start);
+}
+
+Result<CoflowSpec> TraceJob::CreateSpec(HostId host, const CoflowOptions& options) {
+  return CreateSpecAt(GetTime(), host, options);
+}
+
+Result<CoflowSpec> TraceJob::CreateSpecAt(Time time, HostId host_id, const CoflowOptions& options) {
   const SimulatedHost& host = cluster_.GetHost(host_id);
-  deadlines_.at(options.id) = host.ConvertToSimulatedTime(host.GetLocalTime() + options.timeout);
-  return host.CreateSpec(options);
+  const Time local_time = host.ConvertToLocalTime(time);
+  deadlines_.at(options.id) = host.ConvertToSimulatedTime(local_time + options.timeout);
+  return BuildSpec(options, {host_id, host.GetBootId(), kSimulatedUid}, local_time);
 }
 
 // Replay assumes that all hosts share its clock; here each has its own.

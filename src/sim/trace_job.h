@@ -13,6 +13,10 @@ class TraceJob final : public SimulatedJob, private ReplayClient, private EventS
            EventSink& sink);
 
   [[nodiscard]] bool IsIdle() const { return replay_.IsIdle(); }
+  // For a run in shards, without faults: the lead's job creates a spec before the coflow's start,
+  // and every job then gets it, so that senders start at the same time as in one shard.
+  Result<CoflowSpec> PrepareSpec(CoflowIndex coflow);
+  void HandleSpec(const CoflowSpec& spec);
   void HandleClientStop(HostId host) override;
   void HandleClientStart(HostId host) override;
 
@@ -28,6 +32,7 @@ class TraceJob final : public SimulatedJob, private ReplayClient, private EventS
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override;
   void Record(const Event& event) override;
 
+  Result<CoflowSpec> CreateSpecAt(Time time, HostId host_id, const CoflowOptions& options);
   ReplyHandler MakeUpdateHandler(const ReplayRequest& request);
   ReplyHandler MakeResultHandler(const ReplayRequest& request);
   ReadSummary VerifyFlows(const ReplayRequest& request, FlowData data) const;

@@ -41,6 +41,33 @@ TEST(SimulationTest, OutputDependsOnlyOnTheSeed) {
   }
 }
 
+TEST(SimulationTest, OutputOfShardsDoesNotDependOnTheThreadCount) {
+  SimulationOptions options = MakeOptions(1, false);
+  options.cluster.fabric.rtt = std::chrono::milliseconds(1);
+  const auto unsharded = Simulate(options);
+  EXPECT_EQ(unsharded["shard_count"], 1);
+  options.shard_count = 5;
+  const auto sharded = Simulate(options);
+  EXPECT_EQ(sharded["violations"], 0) << sharded;
+  // Only the order of simultaneous events differs.
+  EXPECT_NEAR(sharded["on_time_share"], unsharded["on_time_share"], 0.02);
+  EXPECT_NEAR(sharded["datagrams_per_flow"], unsharded["datagrams_per_flow"],
+              0.02 * unsharded["datagrams_per_flow"].get<double>());
+  EXPECT_EQ(sharded["send_lag_ms"]["max"], 0);
+  for (const size_t thread_count : {2, 8}) {
+    options.thread_count = thread_count;
+    EXPECT_EQ(Simulate(options).dump(), sharded.dump());
+  }
+}
+
+TEST(SimulationTest, ShardsExcludeFaults) {
+  SimulationOptions options = MakeOptions(1, true);
+  options.shard_count = 2;
+  const auto result = RunSimulation(options, LoadWorkload(options.workload).value());
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("no faults"));
+}
+
 TEST(SimulationTest, UnknownPolicyIsAnErrorThatListsThePolicies) {
   SimulationOptions options;
   options.policy_name = "lottery";
