@@ -41,7 +41,11 @@ struct Node::Impl final : Environment {
                                      Request request) { Dispatch(handle, 0, std::move(request)); },
                     .send = std::bind_front(&Sender::HandleSend, &sender),
                     .backup = std::bind_front(&Sender::HandleBackup, &sender),
-                    .is_closed = std::bind_front(&Impl::IsClosed, this)}) {}
+                    .is_closed = std::bind_front(&Impl::IsClosed, this)}) {
+    receiver.SetLocalRivalCallback([this](const OfferFrame& offer) {
+      return HasOtherLocalAttempt(offer.key, offer.flow_id, offer.checksum);
+    });
+  }
 
   MutableBytes ReserveDatagram() override { return driver.ReserveDatagram(); }
   void CommitDatagram(const DatagramHeader& header, size_t size) override {
@@ -93,6 +97,11 @@ struct Node::Impl final : Environment {
     const CoflowKey key = ComputeKey(spec);
     const CoflowView* view = follower.Find(key);
     return lead.HasFailed(key) || (view != nullptr && view->GetOutcome().IsFailure(spec));
+  }
+
+  bool HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum) {
+    return replicator.HasOtherAttempt(key, flow_id, checksum) ||
+           sender.HasOtherLocalAttempt(key, flow_id, checksum);
   }
 
   void HandleIncarnation(HostId peer, bool has_restarted) {
@@ -179,12 +188,13 @@ struct Node::Impl final : Environment {
     }
     if (request.receiver == context.options.host) {
       // A second copy of a refused attempt could be pulled back in place of the accepted one.
-      if (receiver.HasOtherAttempt(request) || sender.HasOtherAttempt(request) ||
-          replicator.HasOtherAttempt(request)) {
+      if (receiver.HasOtherAttempt(request) ||
+          HasOtherLocalAttempt(ComputeKey(request.spec), request.flow_id, request.checksum)) {
         return MakeError(ErrorCode::kConflict,
                          "flow {} of coflow {}: an attempt with other bytes was accepted",
                          request.flow_id, request.spec.id);
       }
+      receiver.RemoveOtherAttempt(request);
       replicator.HandleSend(handle, std::move(request));
     } else {
       sender.HandleSend(handle, request);

@@ -33,11 +33,10 @@ void Replicator::HandleSend(RequestHandle handle, SendRequest request) {
   StartReplica(handle, std::move(request), 0);
 }
 
-bool Replicator::HasOtherAttempt(const SendRequest& request) const {
-  const CoflowKey key = ComputeKey(request.spec);
-  const auto first = attempts_.lower_bound({key, request.flow_id, 0});
-  return first != attempts_.end() && (*first)[0] == key && (*first)[1] == request.flow_id &&
-         (*first)[2] != request.checksum;
+bool Replicator::HasOtherAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum) const {
+  const auto first = attempts_.lower_bound({key, flow_id, 0});
+  return first != attempts_.end() && (*first)[0] == key && (*first)[1] == flow_id &&
+         (*first)[2] != checksum;
 }
 
 void Replicator::StartReplica(RequestHandle handle, SendRequest request, int attempt_count) {

@@ -32,7 +32,7 @@ class Replicator {
 
   void HandleSend(RequestHandle handle, SendRequest request);
   // True if another attempt of the flow is being copied.
-  [[nodiscard]] bool HasOtherAttempt(const SendRequest& request) const;
+  [[nodiscard]] bool HasOtherAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum) const;
   void HandleInboundCoflow(const CoflowSpec& spec);
   void HandleReply(uint64_t request_id, Reply reply);
   // Returns true if it did anything.

@@ -145,9 +145,9 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   }
 }
 
-bool Sender::HasOtherAttempt(const SendRequest& request) {
-  const OutboundFlow* flow = FindFlow(ComputeKey(request.spec), request.flow_id, request.receiver);
-  return flow != nullptr && flow->checksum != request.checksum;
+bool Sender::HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum) {
+  const OutboundFlow* flow = FindFlow(key, flow_id, context_.options.host);
+  return flow != nullptr && flow->checksum != checksum;
 }
 
 void Sender::HandleBackup(RequestHandle handle, const SendRequest& request) {

@@ -23,7 +23,7 @@ class Sender {
   // comes when the copy is no longer needed.
   void HandleBackup(RequestHandle handle, const SendRequest& request);
   // True if this host holds another attempt of the flow.
-  [[nodiscard]] bool HasOtherAttempt(const SendRequest& request);
+  [[nodiscard]] bool HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum);
   void HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
   void HandlePull(HostId peer, const PullFrame& frame);

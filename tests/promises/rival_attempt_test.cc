@@ -1,0 +1,51 @@
+// Different attempts of one flow: only the accepted one is ever read, and it is never replaced.
+#include "protocol/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+using RivalAttemptTest = ScenarioTest;
+
+constexpr uint64_t kLocalSize = 200'000;
+constexpr uint64_t kRemoteSize = 200'001;
+
+TEST_F(RivalAttemptTest, AttemptThatIsBeingCopiedIsNotRefusedForALaterOne) {
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 0, 1)});
+  Open(coflow);
+  const Log local = Send(coflow, {0, 0, 0}, kLocalSize);
+  cluster->RunFor(1ms);
+  EXPECT_EQ(GetError(Send(coflow, {0, 0, 1}, kRemoteSize)), ErrorCode::kConflict);
+  EXPECT_EQ(GetError(local), std::nullopt);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 0, kLocalSize), ElementsAre(0));
+}
+
+TEST_F(RivalAttemptTest, AttemptIsNotCopiedWhileAnEarlierOneArrives) {
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 1)});
+  Open(coflow);
+  const Log remote = Send(coflow, {0, 0, 1}, kRemoteSize);
+  cluster->RunFor(5ms);
+  EXPECT_EQ(GetError(Send(coflow, {0, 0, 0}, 1000)), ErrorCode::kConflict);
+  EXPECT_EQ(GetError(remote), std::nullopt);
+  GetHost(1).Kill();
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_THAT(ReadVerified(coflow, 0, kRemoteSize), ElementsAre());
+}
+
+TEST_F(RivalAttemptTest, AcknowledgedBlobIsNotReplacedWhileItIsReadBack) {
+  constexpr uint64_t kBlobSize = 8 << 20;
+  Coflow coflow = Launch(0, {.timeout = 5s, .flows = MakeFanIn(1, 2, 1)}, kBlobSize);
+  ExpectOnTime(coflow);
+  // The receiver has not synced the outcome, and the sender's copy is gone.
+  GetHost(1).LosePower();
+  GetHost(2).Kill();
+  const Log rival = Send(coflow, {0, 1, 3}, 1000);
+  cluster->RunFor(10ms);
+  ASSERT_TRUE(GetHost(1).Start());
+  EXPECT_THAT(ReadVerified(coflow, 1, kBlobSize), ElementsAre(0));
+  EXPECT_EQ(GetError(rival), ErrorCode::kConflict);
+}
+
+}  // namespace
+}  // namespace coflow
