@@ -12,7 +12,45 @@ constexpr std::align_val_t kPageAlignment{kDirectIoAlignment};
 
 bool IsPageAligned(size_t size) { return size >= (64 << 10) && size % kDirectIoAlignment == 0; }
 
+Result<> CheckPayloadRange(uint64_t offset, uint64_t count, uint64_t payload_size) {
+  if (offset <= payload_size && count <= payload_size - offset) return {};
+  return MakeError(ErrorCode::kDataLoss, "expected {} bytes, payload has {}", offset + count,
+                   payload_size);
+}
+
+class PayloadSlice final : public Payload {
+ public:
+  PayloadSlice(PayloadRef whole, uint64_t offset, uint64_t size)
+      : whole_(std::move(whole)), offset_(offset), size_(size) {}
+
+  [[nodiscard]] uint64_t GetSize() const override { return size_; }
+  Result<> Read(uint64_t offset, MutableBytes destination) const override {
+    return CheckPayloadRange(offset, destination.size(), size_).and_then([&] {
+      return whole_->Read(offset_ + offset, destination);
+    });
+  }
+  [[nodiscard]] Bytes GetResidentBytes() const override {
+    const Bytes bytes = whole_->GetResidentBytes();
+    const bool is_inside = offset_ <= bytes.size() && size_ <= bytes.size() - offset_;
+    return is_inside ? bytes.subspan(offset_, size_) : Bytes();
+  }
+  [[nodiscard]] PayloadRef FindCachedCopy() const override {
+    PayloadRef copy = whole_->FindCachedCopy();
+    return copy ? SlicePayload(std::move(copy), offset_, size_) : nullptr;
+  }
+  [[nodiscard]] bool IsOnDisk() const override { return whole_->IsOnDisk(); }
+
+ private:
+  PayloadRef whole_;
+  uint64_t offset_;
+  uint64_t size_;
+};
+
 }  // namespace
+
+PayloadRef SlicePayload(PayloadRef whole, uint64_t offset, uint64_t size) {
+  return std::make_shared<PayloadSlice>(std::move(whole), offset, size);
+}
 
 uint64_t ComputeChecksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -40,12 +78,9 @@ std::shared_ptr<MemoryPayload> MemoryPayload::Copy(Bytes bytes) {
 }
 
 Result<> MemoryPayload::Read(uint64_t offset, MutableBytes destination) const {
-  if (offset > size_ || destination.size() > size_ - offset) {
-    return MakeError(ErrorCode::kDataLoss, "expected {} bytes, payload has {}",
-                     offset + destination.size(), size_);
-  }
-  std::copy_n(bytes_ + offset, destination.size(), destination.data());
-  return {};
+  return CheckPayloadRange(offset, destination.size(), size_).map([&] {
+    std::copy_n(bytes_ + offset, destination.size(), destination.data());
+  });
 }
 
 }  // namespace coflow

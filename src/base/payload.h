@@ -49,6 +49,9 @@ class Payload {
 
 using PayloadRef = std::shared_ptr<const Payload>;
 
+// `size` bytes of `whole` from `offset`. Reads beyond the end of `whole` fail.
+PayloadRef SlicePayload(PayloadRef whole, uint64_t offset, uint64_t size);
+
 class MemoryPayload final : public Payload {
  public:
   // The bytes are uninitialized. From 64 KiB, a multiple of kDirectIoAlignment is also aligned to

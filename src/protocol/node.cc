@@ -72,6 +72,7 @@ struct Node::Impl final : Environment {
           decoder,
           Overloaded{[&](const InboundRecord& record) { receiver.Restore(key, record); },
                      [&](const FlowRecord& record) { receiver.Restore(key, record, payload); },
+                     [&](const FlowBatchRecord& batch) { receiver.Restore(key, batch, payload); },
                      [&](const ReleaseRecord& record) { receiver.Restore(key, record); },
                      [&](const RemovalRecord& record) { receiver.Restore(key, record); },
                      [&](const TombstoneRecord& record) { receiver.Restore(key, record, payload); },

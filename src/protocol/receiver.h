@@ -33,6 +33,7 @@ class Receiver {
 
   void Restore(CoflowKey key, const InboundRecord& record);
   void Restore(CoflowKey key, const FlowRecord& record, PayloadRef payload);
+  void Restore(CoflowKey key, const FlowBatchRecord& record, const PayloadRef& payload);
   void Restore(CoflowKey key, const ReleaseRecord& record);
   void Restore(CoflowKey key, const RemovalRecord& record) {
     restored_[key].flows.erase(record.flow_id);

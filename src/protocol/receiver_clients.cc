@@ -282,6 +282,15 @@ void Receiver::Restore(CoflowKey key, const FlowRecord& record, PayloadRef paylo
   restored_[key].flows[record.flow_id] = {record, std::move(payload)};
 }
 
+void Receiver::Restore(CoflowKey key, const FlowBatchRecord& record, const PayloadRef& payload) {
+  if (!payload) return;
+  uint64_t offset = 0;
+  for (const FlowRecord& flow : record.flows) {
+    Restore(key, flow, SlicePayload(payload, offset, flow.size));
+    offset += flow.size;
+  }
+}
+
 void Receiver::Restore(CoflowKey key, const ReleaseRecord& record) {
   std::vector<FlowId>& ids = restored_[key].released_ids;
   ids.insert(ids.end(), record.flow_ids.begin(), record.flow_ids.end());

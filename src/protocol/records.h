@@ -156,8 +156,19 @@ struct RemovalRecord {
   }
 };
 
+// kInbound: several small flows, as if each had a FlowRecord. The payload is their bytes, in order.
+struct FlowBatchRecord {
+  std::vector<FlowRecord> flows;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(flows);
+  }
+};
+
 // The order is the disk format: append only.
-using Record = std::variant<InboundRecord, FlowRecord, ReleaseRecord, TombstoneRecord, CopyRecord,
-                            LeadRecord, FlowListRecord, WitnessRecord, RemovalRecord>;
+using Record =
+    std::variant<InboundRecord, FlowRecord, ReleaseRecord, TombstoneRecord, CopyRecord, LeadRecord,
+                 FlowListRecord, WitnessRecord, RemovalRecord, FlowBatchRecord>;
 
 }  // namespace coflow
