@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kMaxSolicitations = 3;
 constexpr size_t kMinSolicitedFlows = 4;
+constexpr Duration kSuccessDelayPerFlow = 1ms;
 
 }  // namespace
 
@@ -113,7 +114,11 @@ void Receiver::QueueAllReceipts(InboundCoflow& coflow, Duration delay) {
 Duration Receiver::GetReceiptDelay(const InboundCoflow& coflow, bool is_acknowledgement) const {
   const CoflowSpec& spec = coflow.view->spec;
   const HostId host = context_.options.host;
-  const Duration delay = context_.GetSharingDelay(spec, host);
+  Duration delay = context_.GetSharingDelay(spec, host);
+  // Each Receipt wakes a daemon and its job, and those of a wide coflow compete with its Read.
+  if (coflow.outcome.IsSuccess()) {
+    delay = std::max(delay, std::min(kSuccessDelayPerFlow * (spec.flow_count - 1), kLazyDelay));
+  }
   return is_acknowledgement ? std::min(delay, context_.GetAcknowledgementDelay(spec, host) / 2)
                             : delay;
 }

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kFirstPollInterval = 1s;
 // Spreads the polls of all the senders of a coflow whose outcome is overdue.
 constexpr Duration kPollJitter = 40ms;
-// A timer costs a wake-up, which takes about this long.
+// A timer costs a wake-up, which takes about this long. A host whose timers are late spreads its
+// Offers by that much without one.
 constexpr Duration kMinSpreadingDelay = 30us;
 // Above the memory quota a copy is spilled at its first poll, which most never reach. Above these
 // multiples of the quota it is spilled at once, or refused.
@@ -138,7 +139,8 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
     flow.retry.AwaitAnswer(flow.receiver,
                            GetOverdueTime(flow) - context_.now + context_.AddJitter(kPollJitter),
                            Urgency::kBackground);
-  } else if (const Duration delay = egress_.GetSpreadingDelay(flow); delay > kMinSpreadingDelay) {
+  } else if (const Duration delay = egress_.GetSpreadingDelay(flow);
+             delay > kMinSpreadingDelay + 2 * context_.timer_lateness) {
     flow.retry.Start(flow.receiver, delay, Urgency::kUrgent);
   } else {
     egress_.Enqueue(flow);
