@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "client/inbox.h"
 
 namespace coflow {
 namespace {
@@ -59,16 +60,18 @@ class ReplayPool::Shard final : public ReplayClient {
     event_loop_.reset();
   }
 
+  // Callbacks post without a lock: a descheduled replay thread must not delay the next notice.
   void Post(std::function<void()> task, bool is_urgent = false) {
+    ++unfinished_task_count_;
+    inbox_.Push(std::move(task));
+    if (!is_urgent) return;
     std::unique_lock lock(mutex_);
-    inbox_.push_back(std::move(task));
-    is_idle_ = false;
-    is_urgent_ |= is_urgent;
+    is_urgent_ = true;
     lock.unlock();
-    if (is_urgent) wake_.notify_one();
+    wake_.notify_one();
   }
 
-  [[nodiscard]] bool IsIdle() const { return is_idle_; }
+  [[nodiscard]] bool IsIdle() const { return unfinished_task_count_ == 0 && is_replay_idle_; }
   Replay& GetReplay() { return *replay_; }
 
   Time GetTime() override { return Clock::now(); }
@@ -153,20 +156,23 @@ class ReplayPool::Shard final : public ReplayClient {
 
   void Run() {
     pthread_setname_np(pthread_self(), "coflow-replay");
-    std::vector<std::function<void()>> tasks;
     Time next_time = Clock::now();
     Time next_flush_time = next_time;
     while (!is_stopping_) {
       std::unique_lock lock(mutex_);
-      is_idle_ = inbox_.empty() && GetReplay().IsIdle();
+
       wake_.wait_until(lock, std::min(next_time, Clock::now() + kReplyPollInterval),
                        [this] { return is_urgent_; });
       is_urgent_ = false;
-      tasks.swap(inbox_);
       lock.unlock();
-      for (const auto& task : tasks) task();
-      tasks.clear();
+      size_t task_count = 0;
+      inbox_.Drain([&](const std::function<void()>& task) {
+        task();
+        ++task_count;
+      });
       next_time = GetReplay().Poll();
+      is_replay_idle_ = GetReplay().IsIdle();
+      unfinished_task_count_ -= task_count;
       if (const Time now = Clock::now(); now >= next_flush_time) {
         FlushEvents();
         next_flush_time = now + kReplyPollInterval;
@@ -181,11 +187,12 @@ class ReplayPool::Shard final : public ReplayClient {
   std::unique_ptr<Replay> replay_;
   RunQueueMonitor callback_monitor_;
   bool is_stopping_ = false;
-  std::atomic<bool> is_idle_ = false;
+  std::atomic<bool> is_replay_idle_ = false;
+  std::atomic<size_t> unfinished_task_count_ = 0;
+  Inbox<std::function<void()>> inbox_;
 
   std::mutex mutex_;
   std::condition_variable wake_;
-  std::vector<std::function<void()>> inbox_;
   bool is_urgent_ = false;
 
   std::shared_ptr<EventLoop> event_loop_;
