@@ -57,14 +57,24 @@ uint64_t ComputeChecksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.s
 MemoryPayload::MemoryPayload(size_t size)
     : bytes_(static_cast<std::byte*>(
           IsPageAligned(size) ? operator new(size, kPageAlignment) : operator new(size))),
-      size_(size) {}
+      size_(size),
+      capacity_(size) {}
 
 MemoryPayload::~MemoryPayload() {
-  if (IsPageAligned(size_)) {
+  if (IsPageAligned(capacity_)) {
     operator delete(bytes_, kPageAlignment);
   } else {
     operator delete(bytes_);
   }
+}
+
+void MemoryPayload::Truncate(size_t size) {
+  size_ = size;
+  if (2 * size >= capacity_) return;
+  MemoryPayload smaller(size);
+  CopyBytes(GetResidentBytes(), smaller.bytes_);
+  std::swap(bytes_, smaller.bytes_);
+  std::swap(capacity_, smaller.capacity_);
 }
 
 std::shared_ptr<MemoryPayload> MemoryPayload::Allocate(size_t size) {

@@ -64,6 +64,8 @@ class MemoryPayload final : public Payload {
   MemoryPayload& operator=(const MemoryPayload&) = delete;
   ~MemoryPayload() override;
 
+  // Keeps the first `size` bytes, in at most twice that much memory.
+  void Truncate(size_t size);
   MutableBytes GetMutableBytes() { return {bytes_, size_}; }
   [[nodiscard]] uint64_t GetSize() const override { return size_; }
   Result<> Read(uint64_t offset, MutableBytes destination) const override;
@@ -72,6 +74,7 @@ class MemoryPayload final : public Payload {
  private:
   std::byte* bytes_;
   size_t size_;
+  size_t capacity_;
 };
 
 }  // namespace coflow

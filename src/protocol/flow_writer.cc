@@ -9,6 +9,14 @@ namespace {
 constexpr uint64_t kProgressIntervalBytes = 16 << 20;
 constexpr uint64_t kEarlySyncBytes = 256 << 10;
 constexpr uint64_t kMaxBufferedBlobBytes = 32 << 20;
+// Above this size, a copy into a batch costs more than a record.
+constexpr uint64_t kMaxBatchedFlowBytes = 16 << 10;
+constexpr uint64_t kMaxBatchBytes = 128 << 10;
+constexpr size_t kMaxBatchFlowCount = 512;
+
+FlowRecord MakeFlowRecord(const InboundFlow& flow, uint64_t durable_size) {
+  return {flow.id, flow.sender, flow.size, flow.checksum, durable_size, flow.sender_boot_id};
+}
 
 }  // namespace
 
@@ -22,10 +30,8 @@ void FlowWriter::LogCoflow(InboundCoflow& coflow) {
 PayloadRef FlowWriter::LogFlow(InboundFlow& flow, uint64_t durable_size, PayloadRef payload) {
   if (!flow.coflow.is_logged) LogCoflow(flow.coflow);
   flow.logged_size = durable_size;
-  return context_.AppendRecord(
-      flow.coflow.GetGroup(),
-      FlowRecord{flow.id, flow.sender, flow.size, flow.checksum, durable_size, flow.sender_boot_id},
-      std::move(payload));
+  return context_.AppendRecord(flow.coflow.GetGroup(), MakeFlowRecord(flow, durable_size),
+                               std::move(payload));
 }
 
 void FlowWriter::OpenBlob(InboundFlow& flow, uint64_t resume_offset) {
@@ -50,15 +56,74 @@ void FlowWriter::Advance(InboundFlow& flow) {
   }
   if (!flow.IsReceived() || !is_accepting) return;
   PayloadRef payload = flow.size == 0 ? MemoryPayload::Allocate(0) : flow.reassembly.TakeChunk();
-  if (ComputeChecksum(payload->GetResidentBytes()) != flow.checksum) {
+  if (CanBatch(flow)) return StoreInBatch(flow, payload->GetResidentBytes());
+  if (!Verify(flow, payload->GetResidentBytes())) return;
+  flow.payload = LogFlow(flow, flow.size, std::move(payload));
+  SyncEarly();
+  MarkStored(flow);
+}
+
+bool FlowWriter::Verify(InboundFlow& flow, Bytes bytes) {
+  if (ComputeChecksum(bytes) != flow.checksum) {
     Reset(flow, /*is_checksum_failure=*/true);
-    return;
+    return false;
   }
   ++context_.metrics.flows_verified;
-  flow.payload = LogFlow(flow, flow.size, std::move(payload));
-  // Syncing as the flows arrive leaves little for the sync that the deadline waits for.
+  return true;
+}
+
+// Syncing as the flows arrive leaves little for the sync that the deadline waits for.
+void FlowWriter::SyncEarly() {
   if (context_.store.GetUnsyncedBytes() >= kEarlySyncBytes) context_.store.RequestSync();
+}
+
+// Only a short coflow before its outcome has batches, so none stays open for long.
+bool FlowWriter::CanBatch(const InboundFlow& flow) {
+  const InboundCoflow& coflow = flow.coflow;
+  return flow.size <= kMaxBatchedFlowBytes && coflow.IsAccepting() && coflow.IsRunning() &&
+         !IsBulk(coflow.view->spec);
+}
+
+void FlowWriter::StoreInBatch(InboundFlow& flow, Bytes bytes) {
+  if (!Verify(flow, bytes)) return;
+  InboundCoflow& coflow = flow.coflow;
+  std::vector<FlowRecord>& records = coflow.open_batch.flows;
+  if (coflow.open_buffer && (coflow.open_size + flow.size > coflow.open_buffer->GetSize() ||
+                             records.size() == kMaxBatchFlowCount)) {
+    FlushBatch(coflow);
+    SyncEarly();
+  }
+  if (!coflow.open_buffer) {
+    // The other flows are assumed to resemble the announced ones; wire bytes add a margin.
+    const size_t flow_count =
+        std::min(coflow.list.size() - coflow.stored.flow_count, kMaxBatchFlowCount);
+    const uint64_t expected_size = coflow.total_wire_bytes / coflow.flows.size() * flow_count;
+    coflow.open_buffer =
+        MemoryPayload::Allocate(std::clamp(expected_size, flow.size, kMaxBatchBytes));
+    allocated_bytes_ += coflow.open_buffer->GetSize();
+    records.reserve(flow_count);
+  }
+  CopyBytes(bytes, coflow.open_buffer->GetMutableBytes().data() + coflow.open_size);
+  flow.batch_index = coflow.batches.size();
+  flow.batch_offset = coflow.open_size;
+  coflow.open_size += flow.size;
+  records.push_back(MakeFlowRecord(flow, flow.size));
   MarkStored(flow);
+}
+
+void FlowWriter::FlushBatch(InboundCoflow& coflow) {
+  if (!coflow.open_buffer) return;
+  if (!coflow.is_logged) LogCoflow(coflow);
+  std::shared_ptr<MemoryPayload> buffer = coflow.open_buffer;
+  DiscardBatch(coflow);
+  buffer->Truncate(std::exchange(coflow.open_size, 0));
+  coflow.batches.push_back(
+      context_.AppendRecord(coflow.GetGroup(), coflow.open_batch, std::move(buffer)));
+  coflow.open_batch.flows.clear();
+}
+
+void FlowWriter::DiscardBatch(InboundCoflow& coflow) {
+  if (coflow.open_buffer) allocated_bytes_ -= std::exchange(coflow.open_buffer, nullptr)->GetSize();
 }
 
 void FlowWriter::Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef payload,
@@ -76,6 +141,9 @@ void FlowWriter::Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef pa
 }
 
 PayloadRef FlowWriter::GetPayload(const InboundFlow& flow) const {
+  if (flow.batch_index != InboundFlow::kNoBatch) {
+    return SlicePayload(flow.coflow.batches[flow.batch_index], flow.batch_offset, flow.size);
+  }
   if (flow.size <= kMaxLoggedFlowBytes) return flow.payload;
   return context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);
 }

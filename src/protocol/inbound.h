@@ -2,9 +2,9 @@
 // (verification and storage).
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "protocol/flow_table.h"
 #include "protocol/follower.h"
 #include "protocol/port_planner.h"
 #include "protocol/reassembly.h"
@@ -20,7 +20,10 @@ struct WindowCharge {
   bool is_background = false;
 };
 
-struct InboundFlow {
+// The first cache line has all that receipts and reads need.
+struct alignas(64) InboundFlow {
+  static constexpr uint32_t kNoBatch = ~uint32_t{0};
+
   InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow_size);
 
   [[nodiscard]] uint64_t GetOutstandingSize() const {
@@ -33,12 +36,27 @@ struct InboundFlow {
   FlowId id = 0;
   uint64_t checksum = 0;
   HostId sender = 0;
+  uint8_t checksum_failure_count = 0;
+  bool is_offered = false;  // `sender` holds the flow.
+  bool is_queued = false;
+  bool is_stalled = false;
+  bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
+  bool has_answered_probe = false;
+  bool needs_resend = false;
+  bool needs_receipt = false;
+  bool needs_acknowledgement = false;  // The sender repeats its Offer unless a frame comes soon.
+  bool is_stored = false;
+  bool was_stored_before = false;  // An earlier incarnation stored this attempt.
+  bool is_released = false;
+  // If the flow is verified and part of a batch: its index in `coflow.batches`, and the offset.
+  uint32_t batch_index = kNoBatch;
+  uint32_t batch_offset = 0;
   BootId sender_boot_id = 0;  // The incarnation of `sender` that offered the flow.
 
   Reassembly reassembly;
   std::unique_ptr<BlobWriter> blob;
   uint64_t logged_size = 0;  // The blob's prefix that the log records as durable.
-  PayloadRef payload;        // Set once verified, unless the flow is a blob.
+  PayloadRef payload;        // Set once verified, unless it is a blob or in a batch.
 
   uint64_t granted_size = 0;
   WindowCharge charge;
@@ -52,19 +70,6 @@ struct InboundFlow {
   };
   std::optional<RttSample> sample;  // A grant whose first byte is awaited.
   Retry retry;
-
-  uint8_t checksum_failure_count = 0;
-  bool is_offered = false;  // `sender` holds the flow.
-  bool is_queued = false;
-  bool is_stalled = false;
-  bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
-  bool has_answered_probe = false;
-  bool needs_resend = false;
-  bool needs_receipt = false;
-  bool needs_acknowledgement = false;  // The sender repeats its Offer unless a frame comes soon.
-  bool is_stored = false;
-  bool was_stored_before = false;  // An earlier incarnation stored this attempt.
-  bool is_released = false;
 };
 
 struct InboundCoflow : PlannedCoflow {
@@ -79,6 +84,9 @@ struct InboundCoflow : PlannedCoflow {
 
   // The lead no longer schedules the coflow, but its bytes may have been acknowledged.
   [[nodiscard]] bool IsRecovering() const { return outcome.IsSuccess() || outcome.is_orphaned; }
+  [[nodiscard]] bool IsRunning() const {
+    return !outcome.HasEnded() && !outcome.is_orphaned && !outcome.is_unknown;
+  }
   // Flows may be granted and stored.
   [[nodiscard]] bool IsAccepting() const {
     return view != nullptr && (has_list || IsRecovering()) && !outcome.IsFailure(view->spec);
@@ -102,7 +110,7 @@ struct InboundCoflow : PlannedCoflow {
   bool has_requested_list = false;
   bool is_sent_by_lead = false;
 
-  absl::btree_map<FlowId, std::unique_ptr<InboundFlow>> flows;
+  FlowTable<InboundFlow> flows;
   std::deque<InboundFlow*> grant_queue;
   uint32_t unreceived_count = 0;
   uint32_t released_count = 0;
@@ -120,6 +128,12 @@ struct InboundCoflow : PlannedCoflow {
   bool has_pull_answer = false;
   bool is_pull_paused = true;  // Until an Offer shows that the senders have their bytes.
   Timer pull_timer;
+
+  // Verified small flows share log records. The open batch is not yet appended.
+  std::vector<PayloadRef> batches;
+  FlowBatchRecord open_batch;
+  std::shared_ptr<MemoryPayload> open_buffer;
+  uint32_t open_size = 0;
 
   Manifest stored;
   std::optional<Manifest> manifest;

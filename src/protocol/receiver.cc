@@ -22,10 +22,10 @@ bool MatchRivalAttempt(InboundCoflow& coflow, const OfferFrame& offer) {
   }
   std::vector<uint64_t> digests{digest};
   for (const auto& [id, checksum] : coflow.rival_attempts) {
-    const auto flow = coflow.flows.find(id);
-    if (id == offer.flow_id || flow == coflow.flows.end()) continue;
+    const InboundFlow* flow = coflow.flows.Find(id);
+    if (id == offer.flow_id || flow == nullptr) continue;
     const uint64_t change =
-        ComputeFingerprint(id, checksum) - ComputeFingerprint(id, flow->second->checksum);
+        ComputeFingerprint(id, checksum) - ComputeFingerprint(id, flow->checksum);
     for (size_t index = digests.size(); index-- > 0;) digests.push_back(digests[index] + change);
   }
   if (coflow.rival_attempts.size() < kMaxRivalAttempts) {
@@ -35,7 +35,11 @@ bool MatchRivalAttempt(InboundCoflow& coflow, const OfferFrame& offer) {
 }
 
 bool IsListed(const InboundCoflow& coflow, FlowId flow_id) {
-  return std::ranges::binary_search(coflow.list, flow_id, {}, &ListedFlow::id);
+  const std::vector<ListedFlow>& list = coflow.list;
+  // Ids are usually consecutive.
+  const uint64_t index = list.empty() ? 0 : flow_id - list.front().id;
+  return (index < list.size() && list[index].id == flow_id) ||
+         std::ranges::binary_search(list, flow_id, {}, &ListedFlow::id);
 }
 
 }  // namespace
@@ -70,8 +74,9 @@ Receiver::Receiver(Context& context, Transmitter& transmitter, Peers& peers, Fol
       follower_(follower),
       on_coflow_(std::move(on_coflow)),
       ingress_(context, transmitter, follower),
-      writer_(context, {.on_stored = [this](InboundFlow& flow) { HandleStored(flow); },
-                        .on_reset = [this](InboundFlow& flow) { HandleReset(flow); }}),
+      writer_(context, buffered_bytes_,
+              {.on_stored = [this](InboundFlow& flow) { HandleStored(flow); },
+               .on_reset = [this](InboundFlow& flow) { HandleReset(flow); }}),
       tombstones_(context) {}
 
 InboundCoflow* Receiver::FindCoflow(CoflowKey key) {
@@ -88,9 +93,7 @@ InboundCoflow* Receiver::FindOrCreateCoflow(CoflowKey key) {
 }
 
 InboundFlow* Receiver::FindFlow(InboundCoflow* coflow, FlowId flow_id) {
-  if (coflow == nullptr) return nullptr;
-  const auto found = coflow->flows.find(flow_id);
-  return found == coflow->flows.end() ? nullptr : found->second.get();
+  return coflow == nullptr ? nullptr : coflow->flows.Find(flow_id);
 }
 
 // A received flow needs no sender. That includes a restored blob, which may have been acknowledged
@@ -192,17 +195,13 @@ void Receiver::AcceptList(InboundCoflow& coflow) {
   if (!coflow.is_logged && !coflow.list.empty() && !coflow.outcome.HasEnded()) {
     if (const auto refusal = GetRefusal()) Refuse(coflow, *refusal);
   }
-  for (auto entry = coflow.flows.begin(); entry != coflow.flows.end();) {
-    InboundFlow& flow = *entry->second;
-    const FlowId id = flow.id;
-    if (IsListed(coflow, id)) {
-      writer_.Advance(flow);
-    } else {
-      PostReceipt(coflow, flow.sender, id, flow.checksum, FlowVerdict::kUnexpected);
-      RemoveFlow(flow);
-    }
-    entry = coflow.flows.upper_bound(id);
+  coflow.flows.Reserve(coflow.list.size());
+  for (const auto& [id, flow] : std::vector(coflow.flows.begin(), coflow.flows.end())) {
+    if (IsListed(coflow, id)) continue;
+    PostReceipt(coflow, flow->sender, id, flow->checksum, FlowVerdict::kUnexpected);
+    RemoveFlow(*flow);
   }
+  for (const auto& [id, flow] : coflow.flows) writer_.Advance(*flow);
   if (coflow.flows.size() >= coflow.list.size()) coflow.solicitation_timer.Stop();
   ingress_.UpdateCoflow(coflow);
   CheckCompletion(coflow);
@@ -210,24 +209,24 @@ void Receiver::AcceptList(InboundCoflow& coflow) {
 
 InboundFlow& Receiver::CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size,
                                   uint64_t checksum) {
-  auto& flow = coflow.flows[flow_id];
-  flow = std::make_unique<InboundFlow>(*this, coflow, size);
-  flow->id = flow_id;
-  flow->checksum = checksum;
+  InboundFlow& flow = coflow.flows.Emplace(flow_id, *this, coflow, size);
+  flow.id = flow_id;
+  flow.checksum = checksum;
   ++flow_count_;
   context_.metrics.stored_bytes += size;
-  ingress_.AddFlow(*flow);
+  ingress_.AddFlow(flow);
   coflow.offer_time = context_.now;
   if (coflow.has_list && coflow.flows.size() >= coflow.list.size()) {
     coflow.solicitation_timer.Stop();
   } else if (!coflow.solicitation_timer.IsSet()) {
     coflow.solicitation_timer.Set(context_.now + context_.GetRetransmissionTimeout());
   }
-  return *flow;
+  return flow;
 }
 
 void Receiver::RemoveFlow(InboundFlow& flow) {
   InboundCoflow& coflow = flow.coflow;
+  writer_.FlushBatch(coflow);
   if (coflow.is_logged) context_.AppendRecord(coflow.GetGroup(), RemovalRecord{flow.id});
   writer_.Abandon(flow);
   ingress_.RemoveFlow(flow);
@@ -238,7 +237,7 @@ void Receiver::RemoveFlow(InboundFlow& flow) {
   coflow.released_count -= flow.is_released;
   --flow_count_;
   context_.metrics.stored_bytes -= flow.size;
-  coflow.flows.erase(FlowId{flow.id});
+  coflow.flows.Erase(flow.id);
 }
 
 InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const OfferFrame& frame) {
@@ -365,11 +364,16 @@ void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
     return;
   }
   const uint64_t prefix_size = flow.reassembly.GetRanges().GetPrefixLength();
-  const uint64_t new_size = flow.reassembly.Insert(offset, bytes);
+  // A flow that arrives in one piece needs no reassembly buffer.
+  const bool is_direct = bytes.size() == flow.size && flow.reassembly.GetReceivedSize() == 0 &&
+                         FlowWriter::CanBatch(flow);
+  if (is_direct) flow.reassembly.Reset(flow.size);
+  const uint64_t new_size = is_direct ? flow.size : flow.reassembly.Insert(offset, bytes);
   if (new_size == 0) return;
   context_.metrics.payload_bytes_received += new_size;
   flow.coflow.progress_time = context_.now;
   ingress_.NoteData(flow, new_size, offset <= prefix_size);
+  if (is_direct) return writer_.StoreInBatch(flow, bytes);
   writer_.Advance(flow);
 }
 
@@ -426,6 +430,7 @@ void Receiver::CheckCompletion(InboundCoflow& coflow) {
     return;
   }
   coflow.manifest = coflow.stored;
+  writer_.FlushBatch(coflow);
   if (coflow.list.empty()) return;
   const auto report = [this, key = coflow.key] {
     InboundCoflow* synced = FindCoflow(key);
@@ -453,6 +458,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   const bool has_new_manifest = view.manifest && coflow.manifest != view.manifest;
   if (has_new_manifest) coflow.manifest = view.manifest;
   if (coflow.outcome == previous && !has_new_manifest) return;
+  if (!coflow.IsRunning()) writer_.FlushBatch(coflow);
   answerable_keys_.push_back(coflow.key);
   UpdateExpiry(coflow);
   if (coflow.outcome.IsFinal(view.spec)) coflow.demotions.clear();

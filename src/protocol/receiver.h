@@ -3,6 +3,8 @@
 // demotions and solicitations; receiver_clients.cc has reads, releases and recovery from the log.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "protocol/flow_writer.h"
 #include "protocol/ingress.h"
 #include "protocol/tombstones.h"
@@ -121,10 +123,10 @@ class Receiver {
   Follower& follower_;
   std::function<void(const CoflowSpec&)> on_coflow_;
   std::function<bool(const OfferFrame&)> has_local_rival_ = [](const OfferFrame&) { return false; };
+  uint64_t buffered_bytes_ = 0;  // Reassembly buffers and open batches.
   Ingress ingress_;
   FlowWriter writer_;
   Tombstones tombstones_;
-  uint64_t buffered_bytes_ = 0;
   size_t flow_count_ = 0;
   std::unordered_map<CoflowKey, InboundCoflow> coflows_;
   std::vector<CoflowKey> answerable_keys_;

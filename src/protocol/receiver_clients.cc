@@ -88,7 +88,7 @@ void Receiver::RemoveUnlistedFlows(InboundCoflow& coflow) {
   for (const auto& [id, flow] : coflow.flows) {
     if (!flow->is_stored || id == single_id ||
         (excess == unconfirmed && !flow->was_stored_before)) {
-      unlisted.push_back(flow.get());
+      unlisted.push_back(flow);
     }
   }
   for (InboundFlow* flow : unlisted) {
@@ -135,13 +135,18 @@ Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow
         .value();
   }
   std::vector<FlowId> ids = flow_ids;
-  if (ids.empty() && coflow.has_list) {
+  if (!ids.empty()) {
+    std::ranges::sort(ids);
+    ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  } else if (coflow.has_list && !is_success) {
     for (const ListedFlow& listed : coflow.list) ids.push_back(listed.id);
-  } else if (ids.empty()) {
+  } else {
+    ids.reserve(coflow.flows.size());
     for (const auto& [id, flow] : coflow.flows) ids.push_back(id);
+    if (!is_success) std::ranges::sort(ids);
   }
-  std::ranges::sort(ids);
-  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  std::vector<const InboundFlow*> stored_flows;
+  stored_flows.reserve(ids.size());
   FlowData data;
   if (is_success || coflow.outcome.IsFailure(spec)) data.status = coflow.outcome.ending;
   for (const FlowId id : ids) {
@@ -154,10 +159,18 @@ Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow
           .value();
     }
     if (flow != nullptr && flow->is_stored) {
-      data.flows.push_back({id, flow->checksum, writer_.GetPayload(*flow)});
+      stored_flows.push_back(flow);
     } else {
       data.missing_flows.push_back(id);
     }
+  }
+  // In the order of the log, so that each block of an evicted batch is read from disk once.
+  std::ranges::sort(stored_flows, {}, [](const InboundFlow* flow) {
+    return std::tuple(flow->batch_index, flow->batch_offset, flow->id);
+  });
+  data.flows.reserve(stored_flows.size());
+  for (const InboundFlow* flow : stored_flows) {
+    data.flows.push_back({flow->id, flow->checksum, writer_.GetPayload(*flow)});
   }
   return data;
 }
@@ -187,7 +200,7 @@ void Receiver::SendReleaseChecks(InboundCoflow& coflow) {
   for (const auto& [id, flow] : coflow.flows) {
     if (!flow->is_offered && flow->sender != context_.options.host &&
         context_.options.membership->Contains(flow->sender)) {
-      silent_flows.push_back(flow.get());
+      silent_flows.push_back(flow);
     }
   }
   const size_t first_index = coflow.release_check_count * kSendersPerReleaseCheck;
@@ -244,10 +257,11 @@ void Receiver::FreeCoflow(InboundCoflow& coflow) {
   if (coflow.view != nullptr) {
     const bool is_failure = coflow.outcome.IsFailure(coflow.view->spec);
     Tombstones::Entry tombstone{coflow.outcome, coflow.IsWhole()};
+    if (!is_failure) tombstone.fingerprints.reserve(coflow.flows.size());
+    const std::array delays{GetReceiptDelay(coflow, false), GetReceiptDelay(coflow, true)};
     for (auto& [id, flow] : coflow.flows) {
       if (!is_failure || flow->needs_receipt) {
-        PostReceipt(*flow, /*is_released=*/true,
-                    GetReceiptDelay(coflow, flow->needs_acknowledgement));
+        PostReceipt(*flow, /*is_released=*/true, delays[flow->needs_acknowledgement]);
       }
       if (!is_failure) tombstone.fingerprints.push_back(ComputeFingerprint(id, flow->checksum));
     }
@@ -269,6 +283,7 @@ void Receiver::FreeCoflow(InboundCoflow& coflow) {
     context_.metrics.stored_bytes -= flow->size;
   }
   flow_count_ -= coflow.flows.size();
+  writer_.DiscardBatch(coflow);
   if (coflow.is_logged) context_.store.Drop(coflow.GetGroup());
   ingress_.RemoveCoflow(coflow);
   coflows_.erase(CoflowKey{coflow.key});

@@ -129,9 +129,10 @@ void Replicator::HandleBackupReply(uint64_t id, const Reply& reply) {
   }
   if (const auto* data = std::get_if<FlowData>(&reply);
       data != nullptr && data->flows.size() == 2) {
-    const Description description =
-        DecodePayload<Description>(data->flows[kDescriptionFlow].payload);
-    const StoredFlow& flow = data->flows[kPayloadFlow];
+    std::vector<StoredFlow> flows = data->flows;
+    std::ranges::sort(flows, {}, &StoredFlow::id);
+    const Description description = DecodePayload<Description>(flows[kDescriptionFlow].payload);
+    const StoredFlow& flow = flows[kPayloadFlow];
     if (ValidateSpec(description.spec)) {
       return callbacks_.backup({kClientId, id},
                                {description.spec, description.flow_id, transfer.replica_spec.lead,

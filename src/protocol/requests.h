@@ -79,7 +79,7 @@ struct StoredFlow {
 
 struct FlowData {
   std::optional<Status> status;
-  std::vector<StoredFlow> flows;
+  std::vector<StoredFlow> flows;  // In no particular order; the client library sorts them.
   std::vector<FlowId> missing_flows;
 };
 

@@ -79,7 +79,7 @@ class ScenarioTest : public testing::Test {
     }
     return statuses;
   }
-  // Reads on `host`, checks every byte, and returns the ids.
+  // Reads on `host`, checks every byte, and returns the sorted ids.
   std::vector<FlowId> ReadVerified(const Coflow& coflow, HostId host, uint64_t flow_size) {
     const Log log = GetHost(host).Submit(ReadRequest{coflow.spec});
     const auto* data = Finish(log).GetLast<FlowData>();
@@ -91,6 +91,7 @@ class ScenarioTest : public testing::Test {
       EXPECT_TRUE(MakeContent(flow.id, flow_size).MatchesBytes(0, bytes));
       ids.push_back(flow.id);
     }
+    std::ranges::sort(ids);
     return ids;
   }
   void ExpectOnTime(const Coflow& coflow) {
