@@ -22,6 +22,13 @@ was not yet synced is read back before it counts as stored. Meanwhile it had no 
 abandoned, and a rival's Offer replaced it. Its own sender had crashed. Now a flow that has all of
 its bytes is never abandoned.
 
+## Both attempts refused (seed 186433)
+
+Attempt B was refused. A's sender restarted, a stale Offer of B replaced A, A was refused, and B's
+sender withdrew. Refusing only once the winner is stored was rejected: a rival would more often be
+unanswered at the completion, which is the case below. Only a *replacement* now refuses no rival until
+it has all of its bytes, so A takes over again at its next poll.
+
 ## What remains (seed 218545)
 
 A rival's sender has had no answer, the coflow completes, the lead loses its disk, and the accepted

@@ -37,7 +37,8 @@ struct alignas(64) InboundFlow {
   uint64_t checksum = 0;
   HostId sender = 0;
   uint8_t checksum_failure_count = 0;
-  bool is_offered = false;  // `sender` holds the flow.
+  bool is_offered = false;      // `sender` holds the flow.
+  bool is_replacement = false;  // Of another attempt.
   bool is_queued = false;
   bool is_stalled = false;
   bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.

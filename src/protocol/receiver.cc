@@ -254,18 +254,21 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
     // Without the list this host may yet learn that it is recovering, so the sender must ask again.
     return coflow.has_list ? answer(FlowVerdict::kConflict) : nullptr;
   }
-  if (flow != nullptr) {
+  const bool is_replacement = flow != nullptr;
+  if (is_replacement) {
     // Until the manifest is matched, either attempt may be the acknowledged one, so both senders
     // keep their copies.
     const bool is_undecided = coflow.IsRecovering() && !coflow.IsWhole();
     const bool is_superseded = is_undecided && (MatchRivalAttempt(coflow, frame) ||
                                                 (frame.was_stored && !flow->was_stored_before));
     if (!IsAbandoned(*flow) && !is_superseded) {
-      return answer(is_undecided ? FlowVerdict::kAccepted : FlowVerdict::kConflict);
+      // A replacement may stem from the stale Offer of a refused attempt, and then be withdrawn.
+      const bool is_provisional = flow->is_replacement && !flow->IsReceived();
+      if (is_provisional) coflow.extra_senders.insert(peer);
+      return answer(is_undecided || is_provisional ? FlowVerdict::kAccepted
+                                                   : FlowVerdict::kConflict);
     }
-    if (!is_undecided) {
-      PostReceipt(coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kConflict);
-    }
+    coflow.extra_senders.insert(flow->sender);
     RemoveFlow(*flow);
   } else if (coflow.has_list ? !IsListed(coflow, frame.flow_id) : coflow.IsWhole()) {
     return answer(FlowVerdict::kUnexpected);
@@ -280,7 +283,9 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
                .value());
     return nullptr;
   }
-  return &CreateFlow(coflow, frame.flow_id, frame.size, frame.checksum);
+  InboundFlow& accepted = CreateFlow(coflow, frame.flow_id, frame.size, frame.checksum);
+  accepted.is_replacement = is_replacement;
+  return &accepted;
 }
 
 void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
@@ -361,6 +366,8 @@ void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
   // Unscheduled bytes are the only ones that Poll's memory check does not cover.
   if (buffered_bytes_ > 2 * context_.options.memory_quota_bytes && !flow.reassembly.HasBuffers() &&
       flow.charge.size == 0) {
+    // They are granted in their turn; a probe's answer would be dropped again.
+    if (!flow.needs_resend) ingress_.RestartFlow(flow, 0);
     return;
   }
   const uint64_t prefix_size = flow.reassembly.GetRanges().GetPrefixLength();

@@ -47,5 +47,33 @@ TEST_F(RivalAttemptTest, AcknowledgedBlobIsNotReplacedWhileItIsReadBack) {
   EXPECT_EQ(GetError(rival), ErrorCode::kConflict);
 }
 
+TEST_F(RivalAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne) {
+  constexpr uint64_t kAcceptedSize = 900'000;
+  Coflow coflow = Create(0, {.timeout = 10s, .flows = MakeFanIn(0, 1, 1)});
+  Open(coflow);
+  Send(coflow, {0, 0, 1}, kAcceptedSize);
+  cluster->RunFor(10ms);
+  std::vector<SimulatedDatagram> rival_datagrams;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.source == 2) rival_datagrams.push_back(datagram);
+    return true;
+  });
+  ASSERT_EQ(GetError(Send(coflow, {0, 0, 2}, kRemoteSize)), ErrorCode::kConflict);
+
+  cluster->GetFabric().SetFilter(
+      [](const SimulatedDatagram& datagram) { return datagram.destination != 2; });
+  Restart(1);
+  cluster->RunFor(20ms);
+  for (const SimulatedDatagram& datagram : rival_datagrams) {
+    cluster->GetFabric().Inject(cluster->GetTime(), datagram);
+  }
+  cluster->RunFor(1ms);
+  const Log repeated = Send(coflow, {0, 0, 1}, kAcceptedSize);
+  cluster->RunFor(5ms);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& /*datagram*/) { return true; });
+  EXPECT_EQ(GetError(repeated), std::nullopt);
+  EXPECT_THAT(ReadVerified(coflow, 0, kAcceptedSize), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace coflow
