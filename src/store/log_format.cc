@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'f', 'l', 'o', 'w', 'l', 'g'};
-constexpr uint64_t kFormatVersion = 1;
+// Version 2 only adds a record type, which a daemon of version 1 would skip.
+constexpr uint64_t kFormatVersion = 2;
 constexpr uint64_t kIoStepBytes = uint64_t{1} << 20;
 
 struct SegmentHeader {
@@ -172,10 +173,10 @@ Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, ui
       header.index != index) {
     return MakeCorruptionError(path, 0, "invalid segment header");
   }
-  if (header.version != kFormatVersion) {
+  if (header.version == 0 || header.version > kFormatVersion) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "{} has format version {}; this daemon supports version {}", path,
-                     header.version, kFormatVersion);
+                     "{} has format version {}; this daemon supports 1 to {}", path, header.version,
+                     kFormatVersion);
   }
   return header.salt;
 }

@@ -173,6 +173,8 @@ class Recovery {
       COFLOW_STORE_TRY(file.Read(offset, buffer));
       COFLOW_STORE_TRY(file.Write(offset, std::array{Bytes(buffer)}));
     }
+    // The segment gets the current format version before it gets records of that version.
+    COFLOW_STORE_TRY(WriteSegmentHeader(file, log_.active_segment.index, log_.active_segment.salt));
     COFLOW_STORE_TRY(file.Sync());
     // The marker is optional, and the disk may be full.
     if (scan.end > scan.synced_offset + kFrameHeaderBytes) {
