@@ -51,7 +51,10 @@ void Egress::FinishFlow(OutboundFlow& flow) {
   if (!flow.is_finished) {
     flow.is_finished = true;
     coflow.remaining_wire_bytes -= GetRemainingWireBytes(flow);
-    if (--coflow.unfinished_count == 0) planner_.Remove(coflow);
+    if (--coflow.unfinished_count == 0) {
+      planner_.Remove(coflow);
+      coflow.deadline_timer.Stop();
+    }
   }
   if (coflow.unfinished_count == 0 && coflow.last_stamp != StampEvent::kIdle) {
     coflow.last_stamp = StampEvent::kIdle;
@@ -174,6 +177,8 @@ void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {
     }
   }
   if (job.propose_demotion) {
+    // The lead decides before the notice is due, so a later proposal is only load.
+    if (coflow.deadline - context_.now < GetMinRiskGuard(coflow.spec.timeout)) return;
     if (coflow.view == nullptr) coflow.view = &follower_.Acquire(coflow.spec, coflow.key);
     if (!coflow.view->state.proposal) {
       follower_.ProposeDemotion(*coflow.view, planner_.ExplainDemotion(job));
