@@ -201,7 +201,8 @@ PortJob Ingress::DescribeJob(PlannedCoflow& planned) {
   job.has_silent_senders =
       announced_count + unpulled_count + coflow.pulled_count < coflow.list.size() ||
       announced_count == 0;
-  job.available_share = 1 - std::clamp(unscheduled_share_ - kIgnoredUnscheduledShare, 0.0, 0.9);
+  job.available_share = meter_.GetUsableShare() *
+                        (1 - std::clamp(unscheduled_share_ - kIgnoredUnscheduledShare, 0.0, 0.9));
   if (coflow.outcome.HasEnded() || coflow.outcome.is_orphaned) job.status = Status::kDemoted;
   return job;
 }

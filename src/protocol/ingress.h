@@ -10,6 +10,7 @@
 #pragma once
 
 #include "protocol/inbound.h"
+#include "protocol/port_meter.h"
 
 namespace coflow {
 
@@ -78,6 +79,7 @@ class Ingress final : private PortPlanner::Delegate {
   Transmitter& transmitter_;
   Follower& follower_;
   PortPlanner planner_;
+  PortMeter meter_;
   Timer pacer_timer_;
   Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
   // The recent share of the port that went to bytes without a grant.

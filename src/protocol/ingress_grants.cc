@@ -89,6 +89,7 @@ void Ingress::UpdateUnscheduledShare() {
 }
 
 void Ingress::Poll(double memory_use, bool can_write_blobs) {
+  meter_.Advance(context_.now, port_idle_time_);
   UpdateUnscheduledShare();
   // These bytes have already passed the port; they delayed the granted bytes queued there.
   if (unscheduled_wire_bytes_ != 0 && GetChargedSize() > 0) {
@@ -169,6 +170,7 @@ bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Li
       (is_background ? background_size_ : std::min(background_size_, limits.window_size / 3));
   if (used_size > 0 &&
       used_size + size > (is_background ? limits.background_window_size : limits.window_size)) {
+    if (!is_background) meter_.NoteBacklog();
     return false;
   }
   const Duration work = GetPortTime(GetWireBytes(context_.GetMaxPlaintextSize(), size));
@@ -176,6 +178,7 @@ bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Li
       port_idle_time_ + work -
       GetPortTime(is_background ? limits.queue_size * 3 / 4 : limits.queue_size);
   if (grant_time > context_.now && port_idle_time_ > context_.now) {
+    if (!is_background) meter_.NoteBacklog();
     // Waking for a quarter of the queue at a time lets grants share wake-ups.
     pacer_timer_.Set(std::max(std::min(grant_time, port_idle_time_),
                               port_idle_time_ - GetPortTime(limits.queue_size * 3 / 4)));
