@@ -45,8 +45,8 @@ each. The 8 KiB build split those flows into chunks and reassembled each in a ma
   `SIGBUS`. That is one system call for each datagram of a file; its cost was not measured.
 - **Reads are streamed** in frames of about 192 KiB, produced only while the socket has room. A large
   flow that has a file to itself is passed as a reopened, read-only descriptor. A log segment never is.
-- **Verification is sliced**, 1 MiB in each iteration of the client's loop, so that a 4 GiB flow does
-  not delay another coflow's `at_risk`.
+- **Large flows are verified on other threads**, so that a 4 GiB flow does not delay another coflow's
+  `at_risk`; see [large-flow-in-memory.md](large-flow-in-memory.md).
 - **The queue limit counts only buffered bytes.** At first it also counted referenced payloads. A
   callback that sent 65 flows of 1 MiB would then have failed, although they use no extra memory.
 

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(40);
-// Verifying this much takes a fraction of the smallest at_risk guard.
-constexpr uint64_t kVerificationSliceBytes = 1 << 20;
+// Each verifies the large flows of one Read.
+constexpr size_t kMaxVerifierCount = 8;
 // A thread polls for capacity, because a condition variable would need a mutex.
 constexpr Duration kCapacityPollInterval = std::chrono::microseconds(200);
 // Callbacks' requests are written together, up to this size.
@@ -81,6 +81,7 @@ void DaemonConnection::CloseOnLoop() {
   AcceptSubmissions();
   WriteBacklog();
   is_closed_ = true;
+  verifier_stop_.request_stop();
   session_.FailRequests(MakeClosedError());
   DetachSocket();
   DeliverReplies();
@@ -314,10 +315,7 @@ void DaemonConnection::HandleConnect(const LeadIdentity& identity) {
 Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
   if (!session_.IsConnected()) return HandleHello(frame);
   if (frame.type == ipc::FrameType::kFlowChunks || frame.type == ipc::FrameType::kFlowFile) {
-    ipc::FlowAssembler& assembler = reads_[ipc::FlowAssembler::PeekRequestId(frame)].assembler;
-    auto handled = assembler.HandleFrame(frame);
-    assembler.Verify(kVerificationSliceBytes);  // While the bytes are in the CPU cache.
-    return handled;
+    return reads_[ipc::FlowAssembler::PeekRequestId(frame)].assembler.HandleFrame(frame);
   }
   auto message = ipc::DecodeReply(frame);
   if (!message) return tl::unexpected(message.error());
@@ -338,27 +336,50 @@ void DaemonConnection::HandleReply(uint64_t wire_id, Reply reply) {
   if (session_.FindRequest(position->second) == nullptr) request_ids_by_wire_id_.erase(position);
 }
 
-void DaemonConnection::VerifyReads() {
-  for (auto next = reads_.begin(); next != reads_.end();) {
-    const auto position = next++;
-    auto& [wire_id, read] = *position;
-    if (!read.reply) continue;
-    if (!read.assembler.Verify(kVerificationSliceBytes)) {
-      ScheduleDelivery();
-      continue;
+Reply DaemonConnection::IncomingRead::TakeReply(const std::stop_token& stop) {
+  auto flows = assembler.TakeFlows(stop);
+  if (!flows) return std::move(flows.error());
+  FlowData data = std::move(reply).value_or(FlowData{});
+  data.flows = std::move(*flows);
+  return data;
+}
+
+void DaemonConnection::FinishReads() {
+  absl::erase_if(reads_, [this](auto& entry) {
+    auto& [wire_id, read] = entry;
+    if (!read.reply) return false;
+    if (!read.assembler.HasLargeFlows()) {
+      HandleReply(wire_id, read.TakeReply({}));
+      return true;
     }
-    if (auto flows = read.assembler.TakeFlows()) {
-      read.reply->flows = std::move(*flows);
-      HandleReply(wire_id, std::move(*read.reply));
-    } else {
-      HandleReply(wire_id, std::move(flows.error()));
-    }
-    reads_.erase(position);
-  }
+    if (verifier_count_ == kMaxVerifierCount) return false;
+    StartVerification(wire_id, std::move(read));
+    return true;
+  });
+}
+
+// The pages of a large flow come from the disk, for which this thread must not wait. The verifier
+// is detached for the same reason, so it refers to the connection only weakly.
+void DaemonConnection::StartVerification(uint64_t wire_id, IncomingRead read) try {
+  std::thread([wire_id, read = std::move(read), stop = verifier_stop_.get_token(),
+               dispatcher = dispatcher_, weak_self = weak_from_this()]() mutable {
+    dispatcher->Post([wire_id, weak_self, reply = read.TakeReply(stop)]() mutable {
+      const auto self = weak_self.lock();
+      if (!self) return;
+      --self->verifier_count_;
+      self->HandleReply(wire_id, std::move(reply));
+      self->DeliverReplies();
+    });
+  }).detach();
+  ++verifier_count_;
+} catch (const std::system_error& error) {
+  HandleReply(wire_id, MakeError(ErrorCode::kResourceExhausted,
+                                 "cannot start a thread to verify the flows: {}", error.what())
+                           .value());
 }
 
 void DaemonConnection::DeliverReplies() {
-  if (!reads_.empty()) VerifyReads();
+  if (!reads_.empty()) FinishReads();
   // A handler that destroys the client reenters this function, which then finishes the batch.
   for (bool is_last_batch = false;;) {
     while (next_delivery_index_ < deliveries_.size()) {

@@ -39,6 +39,8 @@ class DaemonConnection final : public EventHandler,
   struct IncomingRead {
     ipc::FlowAssembler assembler;
     std::optional<FlowData> reply;  // Waits for the verification.
+
+    Reply TakeReply(const std::stop_token& stop);
   };
 
   struct Submission {
@@ -68,7 +70,8 @@ class DaemonConnection final : public EventHandler,
   Result<> HandleHello(const ipc::Frame& frame);
   void HandleConnect(const LeadIdentity& identity);
   void HandleReply(uint64_t wire_id, Reply reply);
-  void VerifyReads();
+  void FinishReads();
+  void StartVerification(uint64_t wire_id, IncomingRead read);
   void DeliverReplies();
   void CloseOnLoop();
   void Reconnect();
@@ -110,7 +113,9 @@ class DaemonConnection final : public EventHandler,
   ipc::FrameReader reader_;
   absl::flat_hash_map<uint64_t, uint64_t> request_ids_by_wire_id_;
   absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By wire id.
-  uint64_t submitted_wire_id_ = 0;                     // Set during ClientSession::Submit.
+  size_t verifier_count_ = 0;
+  std::stop_source verifier_stop_;
+  uint64_t submitted_wire_id_ = 0;  // Set during ClientSession::Submit.
   std::vector<uint64_t> unwritten_request_ids_;
   uint64_t unwritten_bytes_ = 0;
   uint64_t accepted_count_ = 0;  // The part of request_count_ that has left submissions_.

@@ -4,10 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <atomic>
-#include <thread>
-
-#include "ipc/flow_stream.h"
+#include "ipc/messages.h"
+#include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 
 namespace coflow {
@@ -15,9 +13,6 @@ namespace {
 
 // A smaller file is copied, so that it occupies no descriptor.
 constexpr uint64_t kMaxCopiedFileBytes = 64 << 10;
-constexpr uint64_t kChecksumBlockBytes = 512 << 10;
-constexpr uint64_t kChecksumBytesPerThread = 32 << 20;
-constexpr uint64_t kMaxChecksumThreadCount = 4;
 
 using ImplRef = std::shared_ptr<FlowSource::Impl>;
 
@@ -42,45 +37,6 @@ ImplRef CopyToSharedMemory(Bytes bytes) {
       ComputeChecksum(bytes)});
 }
 
-// Nothing is sent before the checksum is known, and reading costs several times more than hashing.
-// So threads read blocks in parallel, and each hashes its block, in order, while it is in its
-// cache.
-Result<uint64_t> ComputeFileChecksum(const Payload& file) {
-  const uint64_t size = file.GetSize();
-  ipc::ChecksumState state;
-  Result<> result;  // Both belong to the thread whose block is next.
-  std::atomic<uint32_t> claimed_count = 0;
-  std::atomic<uint32_t> hashed_count = 0;
-  const auto hash_blocks = [&](const std::shared_ptr<MemoryPayload>& buffer) {
-    for (bool is_ok = true; is_ok;) {
-      const uint32_t index = claimed_count++;
-      const uint64_t offset = index * kChecksumBlockBytes;
-      if (offset >= size) return;
-      const auto block =
-          buffer->GetMutableBytes().first(std::min(size - offset, kChecksumBlockBytes));
-      const Result<> read = file.Read(offset, block);
-      for (uint32_t count = hashed_count; count != index; count = hashed_count)
-        hashed_count.wait(count);
-      if (result) result = read;
-      is_ok = result.has_value();
-      if (is_ok) state.Update(block);
-      ++hashed_count;
-      hashed_count.notify_all();
-    }
-  };
-  const auto buffer = MemoryPayload::Allocate(std::min(size, kChecksumBlockBytes));
-  std::vector<std::jthread> threads;
-  try {
-    while (threads.size() + 1 < std::min(size / kChecksumBytesPerThread, kMaxChecksumThreadCount)) {
-      threads.emplace_back(hash_blocks, MemoryPayload::Allocate(kChecksumBlockBytes));
-    }
-  } catch (const std::system_error&) {  // Fewer threads only take longer.
-  }
-  hash_blocks(buffer);
-  threads.clear();
-  return result.map([&] { return state.GetChecksum(); });
-}
-
 Result<ImplRef> ReadFile(const std::filesystem::path& path) {
   // O_NONBLOCK keeps a FIFO from blocking; it has no effect on a regular file.
   ipc::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
@@ -101,7 +57,10 @@ Result<ImplRef> ReadFile(const std::filesystem::path& path) {
     const auto copy = MemoryPayload::Allocate(*size);
     return payload->Read(0, copy->GetMutableBytes()).map([&] { return MakeResidentSource(copy); });
   }
-  return ComputeFileChecksum(*payload).map([&](uint64_t checksum) {
+  const auto read_block = [&](uint64_t offset, MutableBytes buffer) {
+    return payload->Read(offset, buffer).map([&] { return Bytes(buffer); });
+  };
+  return ipc::ComputeChecksumInParallel(*size, read_block).map([&](uint64_t checksum) {
     return std::make_shared<FlowSource::Impl>(FlowSource::Impl{payload, checksum});
   });
 }

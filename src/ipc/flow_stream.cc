@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/xxh3.h"
+#include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 
 namespace coflow::ipc {
@@ -88,20 +88,6 @@ Result<> FlowStreamWriter::WriteChunks(FrameWriter& writer) {
   return {};
 }
 
-struct ChecksumState::Impl {
-  XXH3_state_t state;
-};
-
-ChecksumState::ChecksumState() : impl_(std::make_shared<Impl>()) {
-  XXH3_64bits_reset(&impl_->state);
-}
-
-void ChecksumState::Update(Bytes bytes) {
-  XXH3_64bits_update(&impl_->state, bytes.data(), bytes.size());
-}
-
-uint64_t ChecksumState::GetChecksum() const { return XXH3_64bits_digest(&impl_->state); }
-
 uint64_t FlowAssembler::PeekRequestId(const Frame& frame) {
   uint64_t request_id = 0;
   Decoder{frame.body}(request_id);
@@ -130,7 +116,7 @@ Result<> FlowAssembler::HandleChunks(Frame& frame) {
     if (!decoder.IsValid() || error_) continue;
     if (unfilled_bytes_.empty() && chunk.size() == size) {
       flow.payload = BorrowBytes(chunk, frame.owner);
-      flows_.push_back(std::move(flow));
+      AddFlow(std::move(flow), ComputeChecksum(chunk));
       continue;
     }
     if (unfilled_bytes_.empty()) {
@@ -146,7 +132,7 @@ Result<> FlowAssembler::HandleChunks(Frame& frame) {
     if (!decoder.IsValid()) break;
     CopyBytes(chunk, unfilled_bytes_.data());
     unfilled_bytes_ = unfilled_bytes_.subspan(chunk.size());
-    if (unfilled_bytes_.empty()) flows_.push_back(std::exchange(partial_flow_, {}));
+    if (unfilled_bytes_.empty()) large_flows_.push_back(std::exchange(partial_flow_, {}));
   }
   return FinishDecoding(frame, FrameType::kFlowChunks, decoder);
 }
@@ -170,39 +156,28 @@ Result<> FlowAssembler::HandleFile(Frame& frame) {
   }();
   if (payload) {
     flow.payload = *payload;
-    flows_.push_back(std::move(flow));
+    large_flows_.push_back(std::move(flow));
   } else {
     RecordError(flow.id, payload.error());
   }
   return {};
 }
 
-bool FlowAssembler::Verify(uint64_t byte_budget) {
-  for (; verified_count_ < flows_.size() && !error_; ++verified_count_) {
-    const StoredFlow& flow = flows_[verified_count_];
-    const Bytes rest = flow.payload->GetResidentBytes().subspan(verified_offset_);
-    if (rest.size() > byte_budget) {
-      if (!checksum_state_) checksum_state_.emplace();
-      checksum_state_->Update(rest.first(byte_budget));
-      verified_offset_ += byte_budget;
-      return false;
-    }
-    byte_budget -= rest.size();
-    if (checksum_state_) checksum_state_->Update(rest);
-    const uint64_t checksum =
-        checksum_state_ ? checksum_state_->GetChecksum() : ComputeChecksum(rest);
-    checksum_state_.reset();
-    verified_offset_ = 0;
-    if (checksum != flow.checksum) {
-      RecordError(flow.id, MakeError(ErrorCode::kDataLoss, "expected checksum {:016x}, got {:016x}",
-                                     flow.checksum, checksum)
-                               .value());
-    }
+void FlowAssembler::AddFlow(StoredFlow flow, const Result<uint64_t>& actual_checksum) {
+  if (!actual_checksum) return RecordError(flow.id, actual_checksum.error());
+  if (*actual_checksum != flow.checksum) {
+    RecordError(flow.id, MakeError(ErrorCode::kDataLoss, "expected checksum {:016x}, got {:016x}",
+                                   flow.checksum, *actual_checksum)
+                             .value());
   }
-  return true;
+  flows_.push_back(std::move(flow));
 }
 
-Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows() {
+Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& stop) {
+  for (const StoredFlow& flow : large_flows_) {
+    if (!error_) AddFlow(flow, ComputeMappingChecksum(flow.payload->GetResidentBytes(), stop));
+  }
+  large_flows_.clear();
   if (!unfilled_bytes_.empty()) {
     RecordError(
         partial_flow_.id,

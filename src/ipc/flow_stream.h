@@ -4,6 +4,8 @@
 // kFlowFile: the request id, flow id, checksum and flow size, with a read-only descriptor.
 #pragma once
 
+#include <stop_token>
+
 #include "ipc/messages.h"
 
 namespace coflow::ipc {
@@ -30,18 +32,6 @@ class FlowStreamWriter {
   uint64_t flow_offset_ = 0;
 };
 
-// ComputeChecksum, in parts.
-class ChecksumState {
- public:
-  ChecksumState();
-  void Update(Bytes bytes);
-  [[nodiscard]] uint64_t GetChecksum() const;
-
- private:
-  struct Impl;
-  std::shared_ptr<Impl> impl_;
-};
-
 // Collects and verifies the flows of one Read.
 class FlowAssembler {
  public:
@@ -50,25 +40,24 @@ class FlowAssembler {
 
   // Fails only if the frame is malformed; TakeFlows reports an unusable flow.
   Result<> HandleFrame(Frame& frame);
-  // Verifies about `byte_budget` bytes, so that a large flow does not stall the caller's thread.
-  // Returns true if no flow that has arrived is unverified.
-  bool Verify(uint64_t byte_budget);
-  // Call it after the last frame, once Verify has returned true. Sorted by id.
-  Result<std::vector<StoredFlow>> TakeFlows();
+  // A flow of one frame is verified on arrival, while its bytes are in the CPU cache. TakeFlows
+  // verifies the others, which can take seconds.
+  [[nodiscard]] bool HasLargeFlows() const { return !large_flows_.empty(); }
+  // Call it after the last frame. Sorted by id.
+  Result<std::vector<StoredFlow>> TakeFlows(const std::stop_token& stop = {});
 
  private:
   Result<> HandleChunks(Frame& frame);
   Result<> HandleFile(Frame& frame);
+  void AddFlow(StoredFlow flow, const Result<uint64_t>& actual_checksum);
   void RecordError(FlowId flow_id, const Error& error);
 
   std::vector<StoredFlow> flows_;
+  std::vector<StoredFlow> large_flows_;  // Not yet verified.
   std::optional<Error> error_;
   // The flow whose chunks are arriving.
   MutableBytes unfilled_bytes_;
   StoredFlow partial_flow_;
-  size_t verified_count_ = 0;
-  uint64_t verified_offset_ = 0;
-  std::optional<ChecksumState> checksum_state_;
 };
 
 }  // namespace coflow::ipc

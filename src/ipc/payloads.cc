@@ -9,6 +9,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <system_error>
+#include <thread>
 
 namespace coflow::ipc {
 namespace {
@@ -17,6 +19,8 @@ constexpr int kRequiredSeals = F_SEAL_SHRINK | F_SEAL_WRITE;
 constexpr uint64_t kReadAheadBytes = 2 << 20;
 // Bounds the address space that one flow can take in the daemon.
 constexpr uint64_t kMaxMappedBytes = uint64_t{1} << 30;
+// Freeing this many bytes of pages takes milliseconds, which an event loop does not have.
+constexpr uint64_t kMinBackgroundReleaseBytes = 16 << 20;
 
 tl::unexpected<Error> MakeTruncationError(uint64_t expected_size, uint64_t actual_size) {
   return MakeError(ErrorCode::kDataLoss, "the source is truncated: expected {} bytes, found {}",
@@ -93,6 +97,17 @@ class FilePayload final : public Payload {
   mutable std::atomic<uint64_t> requested_window_ = 0;
 };
 
+PayloadRef ReleaseInBackgroundIfLarge(PayloadRef payload) {
+  if (payload->GetSize() < kMinBackgroundReleaseBytes) return payload;
+  const Payload* pointer = payload.get();
+  return {pointer, [owner = std::move(payload)](const Payload* /*pointer*/) mutable {
+            try {
+              std::thread([owner = std::move(owner)] {}).detach();
+            } catch (const std::system_error&) {  // This thread has released it.
+            }
+          }};
+}
+
 }  // namespace
 
 PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner) {
@@ -101,7 +116,8 @@ PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner) {
 
 PayloadRef WrapFile(Descriptor file, uint64_t size, bool is_on_disk,
                     std::shared_ptr<const void> owner) {
-  return std::make_shared<FilePayload>(std::move(file), size, is_on_disk, std::move(owner));
+  return ReleaseInBackgroundIfLarge(
+      std::make_shared<FilePayload>(std::move(file), size, is_on_disk, std::move(owner)));
 }
 
 Result<PayloadRef> MapFile(int file, uint64_t size, std::shared_ptr<const void> owner) {
@@ -110,7 +126,8 @@ Result<PayloadRef> MapFile(int file, uint64_t size, std::shared_ptr<const void> 
   if (address == MAP_FAILED) return MakeSystemError(errno, "cannot map a flow");
   std::shared_ptr<void> mapping(
       address, [size, owner = std::move(owner)](void* start) { munmap(start, size); });
-  return BorrowBytes({static_cast<const std::byte*>(address), size}, std::move(mapping));
+  return ReleaseInBackgroundIfLarge(
+      BorrowBytes({static_cast<const std::byte*>(address), size}, std::move(mapping)));
 }
 
 Result<PayloadRef> CreateSharedMemory(uint64_t size, absl::FunctionRef<Result<>(int)> fill) {

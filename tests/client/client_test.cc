@@ -211,6 +211,39 @@ TEST_F(ClientTest, EachThreadsRequestsStayInOrderAcrossRestarts) {
   }));
 }
 
+TEST_F(ClientTest, VerifiesEveryLargeReadAndMayCloseMeanwhile) {
+  constexpr size_t kReadCount = 20;  // More than there are verifier threads.
+  auto client = Connect().value();
+  const PayloadRef payload = MemoryPayload::Copy(MakeBytes(3 << 20, 1));
+  const uint64_t checksum = ComputeChecksum(payload->GetResidentBytes());
+  std::atomic<size_t> verified_count = 0;
+  std::atomic<size_t> corrupt_count = 0;
+  std::atomic<size_t> result_count = 0;
+  const auto start_reads = [&] {
+    for (size_t index = 0; index < kReadCount; ++index) {
+      client->ReadAsync(MakeSpec(*client), {}, [&](const Result<ReadResult>& read) {
+        verified_count += read && ComputeChecksum(read->flows.at(0).bytes) == checksum;
+        corrupt_count += !read && read.error().code == ErrorCode::kDataLoss;
+        ++result_count;
+      });
+    }
+    EXPECT_TRUE(ServeUntil([&] { return requests_.size() == kReadCount; }));
+    for (const auto& [handle, request] : std::exchange(requests_, {})) {
+      server_->SendReply(
+          handle, FlowData{Status::kComplete, {{0, checksum + handle.request_id % 2, payload}}});
+    }
+  };
+  start_reads();
+  EXPECT_TRUE(ServeUntil([&] { return result_count == kReadCount; }));
+  EXPECT_EQ(verified_count, kReadCount / 2);
+  EXPECT_EQ(corrupt_count, kReadCount / 2);
+
+  start_reads();
+  EXPECT_TRUE(ServeUntil([&] { return result_count > kReadCount; }));
+  client.reset();
+  EXPECT_EQ(result_count, 2 * kReadCount);
+}
+
 TEST_F(ClientTest, CallbacksMayNotBlockAndMayDestroyTheClient) {
   auto client = Connect().value();
   const CoflowSpec spec = MakeSpec(*client);

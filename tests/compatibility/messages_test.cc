@@ -351,7 +351,6 @@ TEST(ReleasedMessagesTest, FlowsOfARead) {
                "1000000006c8010350392f89945faf7803036162630500000003c801030000",
                [&](ipc::Frame& frame, ipc::FrameWriter& writer) {
                  if (frame.type != ipc::FrameType::kReply) return assembler.HandleFrame(frame);
-                 while (!assembler.Verify(kPayload.size())) continue;
                  return assembler.TakeFlows().map(std::bind_front(write_flows, std::ref(writer)));
                });
 }

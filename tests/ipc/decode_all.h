@@ -23,7 +23,6 @@ inline size_t DecodeAll(Bytes stream, size_t read_size) {
     if (!reader.Parse(stream.first(size), handler)) break;
     stream = stream.subspan(size);
   }
-  while (!assembler.Verify(100)) continue;
   assembler.TakeFlows();
   return decoded_count;
 }

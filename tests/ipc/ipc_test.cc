@@ -3,7 +3,10 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "ipc/decode_all.h"
+#include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 #include "ipc/test_data.h"
 
@@ -95,7 +98,6 @@ class IpcTest : public testing::Test {
       });
     }
     if (error) return tl::unexpected(*error);
-    while (!assembler.Verify(100'000)) continue;
     return assembler.TakeFlows();
   }
 
@@ -108,6 +110,29 @@ class IpcTest : public testing::Test {
   int file_count_ = 0;
   int descriptor_count_ = 0;
 };
+
+TEST(ParallelChecksumTest, EqualsTheSerialChecksumAndStops) {
+  const auto bytes = MakeBytes((70 << 20) + 123, 1);  // Enough for two threads.
+  for (const size_t size : {size_t{0}, size_t{1}, size_t{512} << 10, bytes.size()}) {
+    const Bytes prefix = Bytes(bytes).first(size);
+    EXPECT_EQ(ComputeMappingChecksum(prefix, {}), ComputeChecksum(prefix)) << size;
+  }
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_TRUE(HasError(ComputeMappingChecksum(bytes, stop.get_token()), ErrorCode::kUnavailable));
+}
+
+TEST(PayloadTest, AnotherThreadReleasesALargeFile) {
+  for (const uint64_t size : {uint64_t{1} << 20, uint64_t{1} << 30}) {
+    const auto releaser = std::make_shared<std::promise<std::thread::id>>();
+    auto releaser_id = releaser->get_future();
+    std::shared_ptr<void> owner(nullptr, [releaser](void* /*pointer*/) {
+      releaser->set_value(std::this_thread::get_id());
+    });
+    WrapFile(Descriptor(), size, false, std::move(owner)).reset();
+    EXPECT_EQ(releaser_id.get() == std::this_thread::get_id(), size == 1 << 20);
+  }
+}
 
 TEST_F(IpcTest, EveryMessageEncodesToTheSameBytesAfterDecoding) {
   WriteEveryMessage();

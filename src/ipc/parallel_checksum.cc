@@ -1,0 +1,71 @@
+#include "ipc/parallel_checksum.h"
+
+#include <atomic>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+#include "base/error.h"
+#include "base/xxh3.h"
+
+namespace coflow::ipc {
+namespace {
+
+constexpr uint64_t kChecksumBlockBytes = 512 << 10;
+constexpr uint64_t kChecksumBytesPerThread = 32 << 20;
+constexpr uint64_t kMaxChecksumThreadCount = 4;
+constexpr size_t kMinPageBytes = 4096;
+
+}  // namespace
+
+Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block) {
+  XXH3_state_t state;
+  XXH3_64bits_reset(&state);
+  Result<> result;  // Both belong to the thread whose block is next.
+  std::atomic<uint32_t> claimed_count = 0;
+  std::atomic<uint32_t> hashed_count = 0;
+  const auto hash_blocks = [&](const std::shared_ptr<MemoryPayload>& buffer) {
+    for (bool is_ok = true; is_ok;) {
+      const uint32_t index = claimed_count++;
+      const uint64_t offset = index * kChecksumBlockBytes;
+      if (offset >= size) return;
+      const Result<Bytes> block = load_block(
+          offset, buffer->GetMutableBytes().first(std::min(size - offset, kChecksumBlockBytes)));
+      for (uint32_t count = hashed_count; count != index; count = hashed_count) {
+        hashed_count.wait(count);
+      }
+      if (result && !block) result = tl::unexpected(block.error());
+      is_ok = result.has_value();
+      if (is_ok) XXH3_64bits_update(&state, block->data(), block->size());
+      ++hashed_count;
+      hashed_count.notify_all();
+    }
+  };
+  const auto buffer = MemoryPayload::Allocate(std::min(size, kChecksumBlockBytes));
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < std::min(size / kChecksumBytesPerThread, kMaxChecksumThreadCount)) {
+      threads.emplace_back(hash_blocks, MemoryPayload::Allocate(kChecksumBlockBytes));
+    }
+  } catch (const std::system_error&) {  // Fewer threads only take longer.
+  }
+  hash_blocks(buffer);
+  threads.clear();
+  return result.map([&] { return uint64_t{XXH3_64bits_digest(&state)}; });
+}
+
+Result<uint64_t> ComputeMappingChecksum(Bytes bytes, const std::stop_token& stop) {
+  return ComputeChecksumInParallel(
+      bytes.size(), [&](uint64_t offset, MutableBytes buffer) -> Result<Bytes> {
+        if (stop.stop_requested()) {
+          return MakeError(ErrorCode::kUnavailable, "the verification was stopped");
+        }
+        const Bytes block = bytes.subspan(offset, buffer.size());
+        for (size_t index = 0; index < block.size(); index += kMinPageBytes) {
+          buffer.front() = *static_cast<const volatile std::byte*>(&block[index]);
+        }
+        return block;
+      });
+}
+
+}  // namespace coflow::ipc

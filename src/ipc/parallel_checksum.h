@@ -1,0 +1,23 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <stop_token>
+
+#include "base/payload.h"
+
+namespace coflow::ipc {
+
+// Returns the `buffer.size()` bytes at `offset`, in `buffer` or where they are. Several threads
+// call it at once.
+using BlockLoader = absl::FunctionRef<Result<Bytes>(uint64_t offset, MutableBytes buffer)>;
+
+// ComputeChecksum of `size` bytes. Reading them, or touching their pages, costs several times more
+// than hashing. So threads load blocks in parallel, and each hashes its block, in order, while it
+// is in its cache.
+Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block);
+
+// The same for a mapping whose pages may be absent. Fails with kUnavailable after a stop request.
+Result<uint64_t> ComputeMappingChecksum(Bytes bytes, const std::stop_token& stop);
+
+}  // namespace coflow::ipc
