@@ -112,8 +112,8 @@ void Transmitter::SendControl(const DatagramHeader& header, Bytes frames) {
 }
 
 void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload) {
-  // Posted frames ride only on datagrams in the two highest queues, which nothing starves.
-  const auto found = queue >= kUnscheduledQueue ? outboxes_.find(peer) : outboxes_.end();
+  // Posted frames do not ride in the background queues, which can starve.
+  const auto found = queue >= kDeadlineQueue ? outboxes_.find(peer) : outboxes_.end();
   Bytes posted;
   if (found != outboxes_.end()) {
     const Outbox& outbox = *found->second;

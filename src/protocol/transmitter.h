@@ -11,6 +11,7 @@ namespace coflow {
 
 inline constexpr uint8_t kControlQueue = 7;
 inline constexpr uint8_t kUnscheduledQueue = 6;
+inline constexpr uint8_t kDeadlineQueue = 4;
 
 class Transmitter {
  public:
