@@ -1,12 +1,11 @@
 #include "bench/replay_pool.h"
 
-#include <sched.h>
-
 #include <asio/post.hpp>
 #include <condition_variable>
 
 #include "base/error.h"
 #include "base/units.h"
+#include "bench/cpu_placement.h"
 #include "client/inbox.h"
 
 namespace coflow {
@@ -16,11 +15,6 @@ namespace {
 constexpr Duration kReplyPollInterval = std::chrono::milliseconds(5);
 // The checksum of a larger flow would delay the flows behind it.
 constexpr uint64_t kMaxInlineSendBytes = 256 << 10;
-
-uint32_t CountCpus() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
 
 }  // namespace
 
@@ -206,8 +200,8 @@ ReplayPool::ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::pat
       socket_paths_(std::move(socket_paths)),
       recorder_(recorder),
       host_shards_(trace.host_count),
-      workers_(std::max(2U, CountCpus() / 4)) {
-  if (thread_count == 0) thread_count = std::max(1U, CountCpus() / 2);
+      workers_(std::max<size_t>(2, ListAllowedCpus().size() / 4)) {
+  if (thread_count == 0) thread_count = std::max<size_t>(1, ListAllowedCpus().size() / 2);
   size_t index = 0;
   for (const auto& [host, path] : socket_paths_) {
     if (index < thread_count) shards_.push_back(std::make_unique<Shard>(*this));

@@ -169,7 +169,10 @@ struct LocalCluster::Impl {
       }
       arguments.insert(arguments.end(), {"--stamp-log", stamps});
     }
-    auto process = spawner.Spawn(arguments, directory / "log", options.detach);
+    const auto cpu = options.host_cpus.find(host);
+    auto process =
+        spawner.Spawn(arguments, directory / "log", options.detach,
+                      cpu == options.host_cpus.end() ? std::nullopt : std::optional(cpu->second));
     if (!process) return tl::unexpected(process.error());
     process->SaveIdFile(directory / "pid");
     const std::lock_guard lock(mutex);

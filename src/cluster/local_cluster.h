@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -25,6 +26,7 @@ struct LocalClusterOptions {
   std::filesystem::path data_root;    // Holds the data directories. Empty: `directory`.
   std::filesystem::path daemon_path;  // Empty: coflowd beside this program, or in ../../bin.
   bool log_stamps = false;
+  std::map<HostId, int> host_cpus;  // See Spawner::Spawn.
   // The daemons outlive this object and this process. Otherwise the kernel kills them when this
   // process dies.
   bool detach = false;

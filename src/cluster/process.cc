@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -42,7 +43,11 @@ std::string ReadIdentity(pid_t id) {
 }
 
 // vfork does not copy page tables, which would stall a benchmark that restarts a daemon.
-pid_t ForkAndExecute(char* const* arguments, int input, int log, bool detach) {
+pid_t ForkAndExecute(char* const* arguments, int input, int log, bool detach,
+                     std::optional<int> cpu) {
+  cpu_set_t cpus{};
+  if (cpu) CPU_SET(*cpu, &cpus);
+  const sched_param no_priority{};
   const pid_t parent = getpid();
   sigset_t no_signals;
   sigemptyset(&no_signals);
@@ -51,6 +56,10 @@ pid_t ForkAndExecute(char* const* arguments, int input, int log, bool detach) {
   if (!detach && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) _exit(1);
   // A new session would get a scheduler autogroup with the weight of all the threads of the parent.
   detach ? setsid() : setpgid(0, 0);
+  if (cpu) {
+    sched_setaffinity(0, sizeof cpus, &cpus);
+    sched_setscheduler(0, SCHED_BATCH, &no_priority);
+  }
   dup2(input, STDIN_FILENO);
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
@@ -111,7 +120,8 @@ bool Process::WaitForExit(Duration timeout) const {
 }
 
 Result<Process> Spawner::Spawn(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log_path, bool detach) {
+                               const std::filesystem::path& log_path, bool detach,
+                               std::optional<int> cpu) {
   if (access(arguments.front().c_str(), X_OK) != 0) {
     return ipc::MakeSystemError(errno, "cannot execute " + arguments.front());
   }
@@ -124,7 +134,7 @@ Result<Process> Spawner::Spawn(const std::vector<std::string>& arguments,
     pointers[index] = const_cast<char*>(arguments[index].c_str());
   }
   std::packaged_task<Result<Process>()> task([&]() -> Result<Process> {
-    const pid_t child = ForkAndExecute(pointers.data(), input.Get(), log.Get(), detach);
+    const pid_t child = ForkAndExecute(pointers.data(), input.Get(), log.Get(), detach, cpu);
     if (child < 0) return ipc::MakeSystemError(errno, "cannot start " + arguments.front());
     return Process(child);
   });

@@ -5,6 +5,7 @@
 
 #include <asio/thread_pool.hpp>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "ipc/descriptor.h"
@@ -36,9 +37,11 @@ class Process {
 class Spawner {
  public:
   // Appends stdout and stderr to `log_path`. Unless `detach`, the kernel kills the child when the
-  // Spawner is destroyed or this process dies. Thread-safe.
+  // Spawner is destroyed or this process dies. With `cpu`, the child runs only there, and its
+  // wake-ups preempt no other process (SCHED_BATCH). Thread-safe.
   Result<Process> Spawn(const std::vector<std::string>& arguments,
-                        const std::filesystem::path& log_path, bool detach);
+                        const std::filesystem::path& log_path, bool detach,
+                        std::optional<int> cpu = std::nullopt);
 
  private:
   // The parent-death signal follows the thread that forked, not its process.
