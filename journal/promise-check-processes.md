@@ -95,14 +95,14 @@ run had one notice 7 µs late. The second, after the two `at_risk` fixes, had no
 largest daemon had 17.2 MiB resident in the first tenth and 18.2 MiB in the last, at most 15
 descriptors, and at most 8.2 MiB on disk. Daemons older than 10 minutes had at most 16.7 MiB.
 
-## Collapse of 512 daemons (open)
+## Collapse of 512 daemons
 
 Fan-in trace. The daemons need about 10 cores, and the busiest 0.55 of one. In three runs with
 faults and one without, completions stopped, and did not resume while arrivals lasted: 51% to 80% of
 the datagrams were dropped, and one run had 10 control datagrams for each flow. These runs had up to
 447 breaches of P3 and 17 late notices, and no lost or wrong byte. One of the seeds did not collapse on
 a quieter machine, and the simulator had 82% on time with another's faults. So a shortage of CPU
-starts it. What sustains it is not established.
+starts it. [overload.md](overload.md) has what sustained it, and the fix.
 
 ## The repeated check
 

@@ -39,8 +39,4 @@ over 20 or 400 ms. The collapse was seen before pulls and the longer acknowledge
 ([control-traffic.md](control-traffic.md)), so the gain of these changes by themselves is not known. At 93% CPU use the
 version just before them already held 86.8% on time with no drops.
 
-These changes did not remove the collapse. At c035969, on an idle 32-core machine, the crossed trace
-still fell to 5.7% on time, with 52% of datagrams dropped and the CPUs 82% busy. An untested guess: a
-receiver that falls behind answers from a socket queue of 100 ms or more, while the retransmission
-timeout is capped near 20 ms and backoff at 40 ms, so every request is repeated before its answer. The
-simulator charges no CPU time and cannot show this; giving it a cost for each datagram comes first.
+These changes did not remove the collapse; [overload.md](overload.md) has its cause and the fix.

@@ -24,7 +24,8 @@ Context::Context(NodeOptions node_options, Environment& node_environment, Store&
       policy(node_policy),
       now(start_time),
       rtt(options.initial_rtt),
-      random(options.boot_id) {}
+      random(options.boot_id),
+      sync_timer_(timers, [this] { WaitUntilDurable(/*force_sync=*/true, [] {}); }) {}
 
 double Context::GetLinkMbps(HostId host) const {
   constexpr double kRemovedHostMbps = 1000;
@@ -74,9 +75,36 @@ Duration Context::AddJitter(Duration duration) {
 }
 
 void Context::WaitUntilDurable(bool force_sync, std::function<void()> callback) {
-  if (force_sync) store.RequestSync();
+  if (force_sync) {
+    sync_timer_.Stop();
+    store.RequestSync();
+  }
   durable_waiters_.push_back({store.GetAppendedSequence(),
                               force_sync ? std::optional(now) : std::nullopt, std::move(callback)});
+}
+
+// A coflow with many receivers needs a sync from each, which saturates storage that they share. So
+// while syncs queue at the device, those with time to spare wait for one another. See
+// journal/shared-disks.md.
+void Context::SyncReceivedFlows(const CoflowSpec& spec, Time deadline,
+                                std::function<void()> callback) {
+  constexpr uint32_t kMinReceiverCount = 16;
+  constexpr Duration kMinQueueingTime = 300us;
+  constexpr int kDelayPerQueueingTime = 64;
+  constexpr Duration kMaxDelay = 120ms;
+  const Duration queueing_time = sync_latency - 2 * min_sync_latency_ - kMinQueueingTime;
+  const Duration delay = std::min(
+      {kDelayPerQueueingTime * queueing_time, (deadline - now) / 2 - 2 * sync_latency, kMaxDelay});
+  const bool is_delayed =
+      delay > sync_latency && spec.flow_count >= uint64_t{kMinReceiverCount} * spec.max_fan_in;
+  if (is_delayed) sync_timer_.SetIfEarlier(now + AddJitter(delay));
+  WaitUntilDurable(/*force_sync=*/!is_delayed, std::move(callback));
+}
+
+void Context::AddSyncSample(Duration latency) {
+  sync_latency += (std::min<Duration>(latency, 4 * sync_latency + 100us) - sync_latency) / 8;
+  // The minimum rises slowly, to follow a device that has become slower.
+  min_sync_latency_ = std::min(latency, min_sync_latency_ + min_sync_latency_ / 1024);
 }
 
 bool Context::RunDurableCallbacks() {
@@ -85,11 +113,7 @@ bool Context::RunDurableCallbacks() {
          durable_waiters_.front().sequence <= store.GetDurableSequence()) {
     const DurableWaiter waiter = std::move(durable_waiters_.front());
     durable_waiters_.pop_front();
-    if (waiter.sync_time) {
-      sync_latency +=
-          (std::min<Duration>(now - *waiter.sync_time, 4 * sync_latency + 100us) - sync_latency) /
-          8;
-    }
+    if (waiter.sync_time) AddSyncSample(now - *waiter.sync_time);
     waiter.callback();
     has_run = true;
   }

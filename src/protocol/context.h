@@ -100,6 +100,8 @@ class Context {
   }
   // Calls `callback` from a later Poll, once everything appended so far is durable.
   void WaitUntilDurable(bool force_sync, std::function<void()> callback);
+  // The same, for this host's part of a coflow that must complete by `deadline`.
+  void SyncReceivedFlows(const CoflowSpec& spec, Time deadline, std::function<void()> callback);
   // Returns true if a callback ran.
   bool RunDurableCallbacks();
   // `time` if it is on this host's current clock, otherwise `fallback` from now.
@@ -127,7 +129,11 @@ class Context {
     std::function<void()> callback;
   };
 
+  void AddSyncSample(Duration latency);
+
   std::deque<DurableWaiter> durable_waiters_;
+  Duration min_sync_latency_ = 1s;
+  Timer sync_timer_;
   std::vector<std::byte> record_buffer_;
 };
 
