@@ -59,5 +59,5 @@ what limited it next.
 ## What remains
 
 Telling a sender that its coflow missed costs a datagram, a third of what serving it does. At 100 µs
-a datagram the busiest receiver cannot even do that for every flow: 0.2% of crossed is on time, and 1
-or 2 coflows of 881 exceed P3's 200 ms. Only the job can shed such a load, by not opening the coflows.
+a datagram the busiest receiver cannot even do that for every flow: 0.2% of crossed is on time, and
+priorities stay split for up to 190 ms. Only the job can shed such a load, by not opening the coflows.
