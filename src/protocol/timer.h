@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -9,11 +10,18 @@ namespace coflow {
 
 class Timer;
 
-// An indexed heap: a stopped timer leaves at once, so it never causes a wake-up. Timers with equal
-// times fire in the order in which they were set.
+// A lazy timer fires at the first wake-up after its time, and causes one only this much later.
+inline constexpr Duration kLazyTimerSlack = std::chrono::milliseconds(20);
+
+// Indexed heaps: a stopped timer leaves at once, so it never causes a wake-up. Timers of one kind
+// with equal times fire in the order in which they were set.
 class TimerQueue {
  public:
-  [[nodiscard]] Time GetNextTime() const { return heap_.empty() ? kNever : heap_.front().time; }
+  // When to call FireNext at the latest.
+  [[nodiscard]] Time GetNextTime() const {
+    const Time time = GetFirstTime(exact_heap_);
+    return lazy_heap_.empty() ? time : std::min(time, lazy_heap_.front().time + kLazyTimerSlack);
+  }
   // Fires the earliest timer if it is due. The callback may destroy its own timer.
   bool FireNext(Time now);
 
@@ -28,12 +36,15 @@ class TimerQueue {
       return time != other.time ? time < other.time : sequence < other.sequence;
     }
   };
+  using Heap = std::vector<Entry>;
 
-  void Set(Timer& timer, Time time);
-  void Remove(Timer& timer);
-  void Sift(size_t index, Entry entry);
+  static Time GetFirstTime(const Heap& heap) { return heap.empty() ? kNever : heap.front().time; }
+  void Set(Timer& timer, Heap& heap, Time time);
+  static void Remove(Timer& timer);
+  static void Sift(Heap& heap, size_t index, Entry entry);
 
-  std::vector<Entry> heap_;
+  Heap exact_heap_;
+  Heap lazy_heap_;
   uint64_t next_sequence_ = 0;
 };
 
@@ -45,23 +56,26 @@ class Timer {
   Timer& operator=(const Timer&) = delete;
   ~Timer() { Stop(); }
 
-  void Set(Time time) { queue_.Set(*this, time); }
+  void Set(Time time) { queue_.Set(*this, queue_.exact_heap_, time); }
+  // `time` must not be kNever.
+  void SetLazily(Time time) { queue_.Set(*this, queue_.lazy_heap_, time); }
   void SetIfEarlier(Time time) {
-    if (time < GetTime()) Set(time);
+    const bool is_lazy = heap_ == &queue_.lazy_heap_;
+    if (time < GetTime() + (is_lazy ? kLazyTimerSlack : Duration{})) Set(std::min(time, GetTime()));
   }
   void Stop() {
-    if (IsSet()) queue_.Remove(*this);
+    if (IsSet()) TimerQueue::Remove(*this);
   }
-  [[nodiscard]] bool IsSet() const { return index_ != kUnset; }
-  [[nodiscard]] Time GetTime() const { return IsSet() ? queue_.heap_[index_].time : kNever; }
+  [[nodiscard]] bool IsSet() const { return heap_ != nullptr; }
+  [[nodiscard]] Time GetTime() const { return IsSet() ? (*heap_)[index_].time : kNever; }
 
  private:
   friend class TimerQueue;
-  static constexpr size_t kUnset = ~size_t{0};
 
   TimerQueue& queue_;
   std::function<void()> callback_;
-  size_t index_ = kUnset;
+  TimerQueue::Heap* heap_ = nullptr;
+  size_t index_ = 0;
 };
 
 }  // namespace coflow
