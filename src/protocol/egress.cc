@@ -218,6 +218,11 @@ void Egress::Poll() {
       const bool is_overtaking = unscheduled_size < flow->size && !queue_.empty() &&
                                  transmitter_.GetLinkBacklog() > context_.GetWireTime(4096);
       if (is_overtaking || flow->coflow.lane == Lane::kBlocked) unscheduled_size = 0;
+      // The link always has a backlog while flows wait, so a stream of whole flows in a higher
+      // queue would starve the granted bytes of a more urgent coflow in this host's own egress
+      // queue.
+      flow->uses_lane_queue =
+          flow->is_pulled || (unscheduled_size == flow->size && GetLane(*flow) == Lane::kDeadline);
       flow->is_offered = true;
       flow->is_deferred = false;
       on_first_offer_(*flow);
@@ -263,8 +268,9 @@ bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_re
   const std::optional<Bytes> bytes = ReadRange(flow, range);
   if (!bytes) return false;
   RecordStamp(coflow);
-  transmitter_.SendWithPayload(
-      flow.receiver, frame.is_pulled ? GetQueue(GetLane(flow)) : kUnscheduledQueue, frame, *bytes);
+  const uint8_t queue =
+      flow.uses_lane_queue && !is_repeated ? GetQueue(GetLane(flow)) : kUnscheduledQueue;
+  transmitter_.SendWithPayload(flow.receiver, queue, frame, *bytes);
   NoteSent(flow, range);
   flow.pending.Add({range.end, frame.unscheduled_size});
   return true;
@@ -275,7 +281,8 @@ bool Egress::SendData(OutboundFlow& flow, Lane lane) {
   const size_t capacity =
       GetDataCapacity(transmitter_.GetMaxPlaintextSize(flow.receiver), flow.id, flow.size);
   // Unscheduled bytes stay in their Offer's queue, so that they cannot overtake it.
-  const uint8_t queue = flow.is_acknowledged || flow.is_pulled ? GetQueue(lane) : kUnscheduledQueue;
+  const uint8_t queue =
+      flow.is_acknowledged || flow.uses_lane_queue ? GetQueue(lane) : kUnscheduledQueue;
   if (flow.pending.IsEmpty()) return true;
   const uint64_t datagram_count =
       context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin

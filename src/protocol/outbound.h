@@ -48,7 +48,8 @@ struct OutboundFlow {
   bool was_solicited = false;
   bool is_deferred = false;  // Waits for the receiver to pull it.
   bool is_pulled = false;
-  bool is_finished = false;  // Counts for no more work at the port.
+  bool uses_lane_queue = false;  // Otherwise its Offer and unscheduled bytes use kUnscheduledQueue.
+  bool is_finished = false;      // Counts for no more work at the port.
   bool was_stored = false;
   bool is_confirmed = false;
   bool is_logged = false;

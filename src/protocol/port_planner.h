@@ -1,7 +1,7 @@
 // Runs the policy over the coflows that have work at one port: on change, at a bounded rate.
 #pragma once
 
-#include "protocol/context.h"
+#include "protocol/transmitter.h"
 
 namespace coflow {
 
@@ -16,7 +16,7 @@ constexpr bool IsBackground(Lane lane) { return lane > Lane::kDeadline; }
 
 // The switch queue for granted data in `lane`.
 constexpr uint8_t GetQueue(Lane lane) {
-  constexpr std::array<uint8_t, 6> kQueues{5, 4, 2, 1, 0, 0};
+  constexpr std::array<uint8_t, 6> kQueues{5, kDeadlineQueue, 2, 1, 0, 0};
   return kQueues[static_cast<size_t>(lane)];
 }
 
