@@ -18,6 +18,8 @@ constexpr uint64_t kMaxExtensionBytes = uint64_t{64} << 10;
 // Relocation per sync, when changes wait for that sync and when none do.
 constexpr uint64_t kForegroundRelocationBytes = uint64_t{128} << 10;
 constexpr uint64_t kBackgroundRelocationBytes = uint64_t{1} << 20;
+// A backlog makes syncs large and few. Compaction keeps its share, or the log would need new files.
+constexpr uint64_t kWritesPerRelocation = 8;
 
 }  // namespace
 
@@ -141,7 +143,9 @@ void Log::StartOrdinaryWrite(bool should_sync) {
   OutputFrame& frame = task->frame;
   // Only directly after a sync, so that a record's copy never follows the record's drop entry.
   if (frame.offset == frame.header.synced_offset) {
-    AddCompaction(frame, queue_.empty() ? kBackgroundRelocationBytes : kForegroundRelocationBytes,
+    const uint64_t foreground_bytes = std::max(
+        kForegroundRelocationBytes, std::min(queued_bytes_ / kWritesPerRelocation, kBackgroundRelocationBytes));
+    AddCompaction(frame, queue_.empty() ? kBackgroundRelocationBytes : foreground_bytes,
                   !write_error_);
   }
   for (; !queue_.empty() && frame.header.GetFrameSize() < kMaxFrameBytes; queue_.pop_front()) {

@@ -62,7 +62,8 @@ TEST_F(RivalAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne)
 
   cluster->GetFabric().SetFilter(
       [](const SimulatedDatagram& datagram) { return datagram.destination != 2; });
-  Restart(1);
+  GetHost(1).LosePower();
+  ASSERT_TRUE(GetHost(1).Start());
   cluster->RunFor(20ms);
   for (const SimulatedDatagram& datagram : rival_datagrams) {
     cluster->GetFabric().Inject(cluster->GetTime(), datagram);
