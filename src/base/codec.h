@@ -6,6 +6,7 @@
 // Foreign types define `Serialize(Codec&, T&)` in their namespace instead.
 #pragma once
 
+#include <array>
 #include <cstring>
 #include <limits>
 #include <optional>
@@ -44,18 +45,38 @@ class Encoder {
 
   template <typename... Fields>
   void operator()(const Fields&... fields) {
+    ++depth_;
     (Put(fields), ...);
+    if (--depth_ == 0) FlushPending();
   }
-  void PutRaw(Bytes bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
+  void PutRaw(Bytes bytes) {
+    FlushPending();
+    output_.insert(output_.end(), bytes.begin(), bytes.end());
+  }
   // A constraint that only the decoder checks.
   void Require(bool /*condition*/) {}
 
  private:
-  void PutVarint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<std::byte>(value | 0x80));
-    output_.push_back(static_cast<std::byte>(value));
+  static constexpr size_t kMaxVarintBytes = 10;
+
+  void FlushPending() {
+    output_.insert(output_.end(), pending_.begin(), pending_.begin() + pending_size_);
+    pending_size_ = 0;
   }
-  void Put(const Fixed64& field) { PutRaw(std::as_bytes(std::span(&field.value, 1))); }
+  std::byte* ReserveNumber() {
+    if (pending_size_ + kMaxVarintBytes > pending_.size()) FlushPending();
+    return &pending_[pending_size_];
+  }
+  void PutVarint(uint64_t value) {
+    std::byte* end = ReserveNumber();
+    for (; value >= 0x80; value >>= 7) *end++ = static_cast<std::byte>(value | 0x80);
+    *end++ = static_cast<std::byte>(value);
+    pending_size_ = end - pending_.data();
+  }
+  void Put(const Fixed64& field) {
+    std::memcpy(ReserveNumber(), &field.value, sizeof field.value);
+    pending_size_ += sizeof field.value;
+  }
   void Put(const Duration& field) { Put(field.count()); }
   void Put(const Time& field) { Put(field.time_since_epoch()); }
   void Put(const std::string& field) { Put(std::as_bytes(std::span(field))); }
@@ -88,6 +109,10 @@ class Encoder {
   }
 
   std::vector<std::byte>& output_;
+  // Numbers collect here until the outermost call returns; the vector costs more for each byte.
+  std::array<std::byte, 128> pending_{};
+  size_t pending_size_ = 0;
+  int depth_ = 0;
 };
 
 // Reads untrusted bytes. After a failure every field reads as zero and IsValid is false. Decoded

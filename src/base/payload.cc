@@ -18,6 +18,8 @@ Result<> CheckPayloadRange(uint64_t offset, uint64_t count, uint64_t payload_siz
                    payload_size);
 }
 
+}  // namespace
+
 class PayloadSlice final : public Payload {
  public:
   PayloadSlice(PayloadRef whole, uint64_t offset, uint64_t size)
@@ -36,7 +38,7 @@ class PayloadSlice final : public Payload {
   }
   [[nodiscard]] PayloadRef FindCachedCopy() const override {
     PayloadRef copy = whole_->FindCachedCopy();
-    return copy ? SlicePayload(std::move(copy), offset_, size_) : nullptr;
+    return copy ? std::make_shared<PayloadSlice>(std::move(copy), offset_, size_) : nullptr;
   }
   [[nodiscard]] bool IsOnDisk() const override { return whole_->IsOnDisk(); }
 
@@ -46,10 +48,12 @@ class PayloadSlice final : public Payload {
   uint64_t size_;
 };
 
-}  // namespace
-
-PayloadRef SlicePayload(PayloadRef whole, uint64_t offset, uint64_t size) {
-  return std::make_shared<PayloadSlice>(std::move(whole), offset, size);
+PayloadRef PayloadSlicer::Slice(PayloadRef whole, uint64_t offset, uint64_t size) {
+  if (!slices_ || slices_->size() == slices_->capacity()) {
+    slices_ = std::make_shared<std::vector<PayloadSlice>>();
+    slices_->reserve(std::max<size_t>(expected_count_, 1));
+  }
+  return {slices_, &slices_->emplace_back(std::move(whole), offset, size)};
 }
 
 uint64_t ComputeChecksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "coflow/types.h"
 
@@ -49,8 +50,21 @@ class Payload {
 
 using PayloadRef = std::shared_ptr<const Payload>;
 
-// `size` bytes of `whole` from `offset`. Reads beyond the end of `whole` fail.
-PayloadRef SlicePayload(PayloadRef whole, uint64_t offset, uint64_t size);
+class PayloadSlice;
+
+// Makes slices that share one allocation, which lives as long as any of them.
+class PayloadSlicer {
+ public:
+  // `expected_count` slices fit in one allocation.
+  explicit PayloadSlicer(size_t expected_count) : expected_count_(expected_count) {}
+
+  // `size` bytes of `whole` from `offset`. Reads beyond the end of `whole` fail.
+  PayloadRef Slice(PayloadRef whole, uint64_t offset, uint64_t size);
+
+ private:
+  size_t expected_count_;
+  std::shared_ptr<std::vector<PayloadSlice>> slices_;
+};
 
 class MemoryPayload final : public Payload {
  public:

@@ -140,9 +140,9 @@ void FlowWriter::Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef pa
   }
 }
 
-PayloadRef FlowWriter::GetPayload(const InboundFlow& flow) const {
+PayloadRef FlowWriter::GetPayload(const InboundFlow& flow, PayloadSlicer& slicer) const {
   if (flow.batch_index != InboundFlow::kNoBatch) {
-    return SlicePayload(flow.coflow.batches[flow.batch_index], flow.batch_offset, flow.size);
+    return slicer.Slice(flow.coflow.batches[flow.batch_index], flow.batch_offset, flow.size);
   }
   if (flow.size <= kMaxLoggedFlowBytes) return flow.payload;
   return context_.store.GetBlob(flow.coflow.GetGroup(), flow.id, flow.size);

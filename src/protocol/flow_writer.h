@@ -34,7 +34,7 @@ class FlowWriter {
   void Abandon(InboundFlow& flow);
   void LogCoflow(InboundCoflow& coflow);
   // The bytes of a stored flow. A blob's payload can hold a descriptor, so it is not kept.
-  [[nodiscard]] PayloadRef GetPayload(const InboundFlow& flow) const;
+  [[nodiscard]] PayloadRef GetPayload(const InboundFlow& flow, PayloadSlicer& slicer) const;
 
   void Poll();
   [[nodiscard]] bool CanWriteBlobs() const;

@@ -169,8 +169,9 @@ Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow
     return std::tuple(flow->batch_index, flow->batch_offset, flow->id);
   });
   data.flows.reserve(stored_flows.size());
+  PayloadSlicer slicer(stored_flows.size());
   for (const InboundFlow* flow : stored_flows) {
-    data.flows.push_back({flow->id, flow->checksum, writer_.GetPayload(*flow)});
+    data.flows.push_back({flow->id, flow->checksum, writer_.GetPayload(*flow, slicer)});
   }
   return data;
 }
@@ -299,9 +300,10 @@ void Receiver::Restore(CoflowKey key, const FlowRecord& record, PayloadRef paylo
 
 void Receiver::Restore(CoflowKey key, const FlowBatchRecord& record, const PayloadRef& payload) {
   if (!payload) return;
+  PayloadSlicer slicer(record.flows.size());
   uint64_t offset = 0;
   for (const FlowRecord& flow : record.flows) {
-    Restore(key, flow, SlicePayload(payload, offset, flow.size));
+    Restore(key, flow, slicer.Slice(payload, offset, flow.size));
     offset += flow.size;
   }
 }

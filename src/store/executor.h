@@ -7,9 +7,10 @@
 
 namespace coflow {
 
-// Jobs of one lane run one at a time, in submission order. The lanes are independent.
-enum class IoLane : uint8_t { kLog, kBlob };
-inline constexpr int kIoLaneCount = 2;
+// Jobs of one lane run one at a time, in submission order. The lanes are independent. kRead is for
+// the readers of the store's payloads.
+enum class IoLane : uint8_t { kLog, kBlob, kRead };
+inline constexpr int kIoLaneCount = 3;
 
 struct Job {
   std::function<void()> work;        // Blocking I/O; may run on any thread.

@@ -12,6 +12,7 @@ ThreadedExecutor::ThreadedExecutor(std::function<void()> wake) : wake_(std::move
   };
   start_thread("store-log", [this] { RunLane(lanes_[static_cast<int>(IoLane::kLog)]); });
   start_thread("store-blob", [this] { RunLane(lanes_[static_cast<int>(IoLane::kBlob)]); });
+  start_thread("store-read", [this] { RunLane(lanes_[static_cast<int>(IoLane::kRead)]); });
   start_thread("store-timer", [this] { RunTimers(); });
 }
 
