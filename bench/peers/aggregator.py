@@ -51,12 +51,11 @@ def replay_workload(
         f"--seed={seed}",
         "--json",
     )
+    cpu_seconds = {key: read_cpu_seconds(stat_paths[key]) - start_seconds[key] for key in stat_paths}
     return {
         **{key: result[key] for key in REPORTED_KEYS},
-        **{
-            key: (read_cpu_seconds(path) - start_seconds[key]) / duration_s
-            for key, path in stat_paths.items()
-        },
+        **{key: seconds / duration_s for key, seconds in cpu_seconds.items()},
+        "event_loop_us_per_flow": cpu_seconds["event_loop_cores"] * 1e6 / result["flows"],
     }
 
 
@@ -66,6 +65,8 @@ def run_once(args: argparse.Namespace, receiver_cpus: list[int]) -> Result:
     with run_daemons(args.bin, args.directory, addresses, settings) as daemons:
         for thread in list_threads(daemons.process_ids[0]):
             os.sched_setaffinity(int(thread.name), receiver_cpus)
+            if args.realtime:
+                os.sched_setscheduler(int(thread.name), os.SCHED_FIFO, os.sched_param(1))
         warm_up = replay_workload(args, daemons, WARM_UP_S, args.seed + 1)
         return {
             **replay_workload(args, daemons, args.duration_s, args.seed),
@@ -80,6 +81,9 @@ def main() -> None:
     parser.add_argument("--port-buffer-bytes", type=int, default=128 << 10, help="as configured")
     parser.add_argument("--senders", type=int, default=48, help="sender daemons")
     parser.add_argument("--cores", type=int, default=4, help="of the receiver")
+    # It keeps other processes off the receiver's cores and spreads its threads over them, which
+    # a shared machine needs (journal/busiest-receiver.md). It is off because it needs root.
+    parser.add_argument("--realtime", action="store_true", help="run the receiver as SCHED_FIFO")
     parser.add_argument("--load", type=float, default=1, help="multiplies the arrival rate")
     parser.add_argument("--duration-s", type=float, default=10, help="of each run")
     parser.add_argument("--seed", type=int, default=1, help="of the workload")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "coflow/types.h"
@@ -24,27 +25,31 @@ class FlowTable {
     for (const auto& [id, flow] : entries_) std::destroy_at(flow);
   }
 
-  // Sizes the next allocations for `flow_count` flows in all.
+  // Sizes the next allocations for `flow_count` flows in all. Ids below that count need no hashing.
   void Reserve(size_t flow_count) {
     expected_count_ = std::min(flow_count, kMaxSlabFlowCount);
     entries_.reserve(expected_count_);
-    positions_.reserve(expected_count_);
+    low_positions_.assign(expected_count_, {});
+    positions_.clear();
+    for (size_t index = 0; index < size(); ++index) {
+      GetPosition(entries_[index].first) = {entries_[index].second, index};
+    }
   }
 
   // `id` must be new.
   template <typename... Arguments>
   Flow& Emplace(FlowId id, Arguments&&... arguments) {
     Flow* flow = std::construct_at(TakeSlot(), std::forward<Arguments>(arguments)...);
-    positions_.emplace(id, Position{flow, entries_.size()});
+    GetPosition(id) = {flow, size()};
     entries_.emplace_back(id, flow);
     return *flow;
   }
 
   // `id` must be present.
   void Erase(FlowId id) {
-    const Position position = positions_.at(id);
+    const Position position = std::exchange(GetPosition(id), {});
     entries_[position.index] = entries_.back();
-    positions_.at(entries_.back().first).index = position.index;
+    GetPosition(entries_.back().first).index = position.index;
     entries_.pop_back();
     positions_.erase(id);
     std::destroy_at(position.flow);
@@ -53,12 +58,13 @@ class FlowTable {
 
   // Null if `id` is absent.
   [[nodiscard]] Flow* Find(FlowId id) const {
+    if (id < low_positions_.size()) return low_positions_[id].flow;
     const auto found = positions_.find(id);
     return found == positions_.end() ? nullptr : found->second.flow;
   }
 
   // NOLINTBEGIN(readability-identifier-naming): the standard containers' names.
-  [[nodiscard]] bool contains(FlowId id) const { return positions_.contains(id); }
+  [[nodiscard]] bool contains(FlowId id) const { return Find(id) != nullptr; }
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] auto begin() const { return entries_.begin(); }
@@ -69,14 +75,18 @@ class FlowTable {
   static constexpr size_t kMaxSlabFlowCount = 512;
 
   struct Position {
-    Flow* flow;
-    size_t index;  // In `entries_`.
+    Flow* flow = nullptr;
+    size_t index = 0;  // In `entries_`.
   };
   struct SlabDeleter {
     size_t capacity;
 
     void operator()(Flow* slab) const { std::allocator<Flow>().deallocate(slab, capacity); }
   };
+
+  Position& GetPosition(FlowId id) {
+    return id < low_positions_.size() ? low_positions_[id] : positions_[id];
+  }
 
   Flow* TakeSlot() {
     if (!free_slots_.empty()) {
@@ -96,7 +106,8 @@ class FlowTable {
   }
 
   std::vector<Entry> entries_;
-  absl::flat_hash_map<FlowId, Position> positions_;
+  std::vector<Position> low_positions_;              // By id.
+  absl::flat_hash_map<FlowId, Position> positions_;  // Of the other ids.
   std::vector<std::unique_ptr<Flow, SlabDeleter>> slabs_;
   std::vector<Flow*> free_slots_;
   Flow* next_slot_ = nullptr;

@@ -19,11 +19,26 @@ void Reassembly::Reset(uint64_t prefix_size) {
   taken_size_ = received_size_ = ranges_.Add({0, prefix_size});
 }
 
-uint64_t Reassembly::Insert(uint64_t offset, Bytes bytes) {
+// A waiting flow holds only its first bytes. Its full buffer is then one that another flow has just
+// freed, which is still in the CPU's cache.
+void Reassembly::GrowOnlyChunk(uint64_t size) {
+  if (chunks_.empty()) {
+    chunks_.push_back(MemoryPayload::Allocate(size <= size_ / 2 ? size : size_));
+    allocated_bytes_ += chunks_.front()->GetSize();
+  } else if (chunks_.front()->GetSize() < size) {
+    const auto prefix = std::exchange(chunks_.front(), MemoryPayload::Allocate(size_));
+    CopyBytes(prefix->GetResidentBytes(), chunks_.front()->GetMutableBytes().data());
+    allocated_bytes_ += size_ - prefix->GetSize();
+  }
+}
+
+uint64_t Reassembly::Insert(uint64_t offset, Bytes bytes, uint64_t expected_size) {
   const uint64_t end = offset + bytes.size();
   const uint64_t new_size = ranges_.Add({offset, end});
   if (new_size == 0) return 0;
   received_size_ += new_size;
+  if (chunk_size_ == size_ && taken_size_ == 0)
+    GrowOnlyChunk(std::clamp(expected_size, end, size_));
   for (uint64_t position = std::max(offset, taken_size_); position < end;) {
     const size_t index = (position - taken_size_) / chunk_size_;
     while (chunks_.size() <= index) {
@@ -41,7 +56,7 @@ uint64_t Reassembly::Insert(uint64_t offset, Bytes bytes) {
 }
 
 PayloadRef Reassembly::TakeChunk() {
-  if (chunks_.empty() || ranges_.GetPrefixLength() < taken_size_ + chunks_.front()->GetSize()) {
+  if (chunks_.empty() || ranges_.GetPrefixLength() < std::min(taken_size_ + chunk_size_, size_)) {
     return nullptr;
   }
   PayloadRef chunk = std::move(chunks_.front());

@@ -19,8 +19,9 @@ class Reassembly {
 
   // Forgets everything, and treats the first `prefix_size` bytes as received and taken.
   void Reset(uint64_t prefix_size);
-  // Returns how many bytes were new. The bytes must end within the flow.
-  uint64_t Insert(uint64_t offset, Bytes bytes);
+  // Returns how many bytes were new. The bytes must end within the flow. `expected_size` is the
+  // prefix that is on its way; a short one gets a buffer of only that size until more arrives.
+  uint64_t Insert(uint64_t offset, Bytes bytes, uint64_t expected_size = ~uint64_t{0});
   // The next chunk if it is full, otherwise null. A logged flow is one chunk.
   PayloadRef TakeChunk();
 
@@ -29,6 +30,9 @@ class Reassembly {
   [[nodiscard]] bool HasBuffers() const { return !chunks_.empty(); }
 
  private:
+  // Makes the one chunk of a logged flow hold at least `size` bytes.
+  void GrowOnlyChunk(uint64_t size);
+
   uint64_t size_;
   uint64_t chunk_size_;
   uint64_t& allocated_bytes_;

@@ -375,7 +375,8 @@ void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
   const bool is_direct = bytes.size() == flow.size && flow.reassembly.GetReceivedSize() == 0 &&
                          FlowWriter::CanBatch(flow);
   if (is_direct) flow.reassembly.Reset(flow.size);
-  const uint64_t new_size = is_direct ? flow.size : flow.reassembly.Insert(offset, bytes);
+  const uint64_t new_size =
+      is_direct ? flow.size : flow.reassembly.Insert(offset, bytes, flow.granted_size);
   if (new_size == 0) return;
   context_.metrics.payload_bytes_received += new_size;
   flow.coflow.progress_time = context_.now;

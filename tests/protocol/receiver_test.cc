@@ -3,6 +3,7 @@
 #include <random>
 
 #include "protocol/flow_table.h"
+#include "protocol/reassembly.h"
 #include "protocol/scenario.h"
 
 namespace coflow {
@@ -60,6 +61,21 @@ TEST_F(ReceiverTest, SmallFlowIsGrantedWhileStalledFlowsFillTheMemoryQuota) {
   cluster->RunFor(20ms);
   GetHost(1).Kill();
   ExpectOnTime(Launch(0, {.timeout = 200ms, .flows = MakeFanIn(0, 2, 1)}, 2000));
+}
+
+TEST(ReassemblyGrowthTest, WaitingFlowHoldsOnlyItsFirstBytes) {
+  const FlowContent content{.size = 10'000};
+  std::vector<std::byte> bytes(content.size);
+  ASSERT_TRUE(content.MakePayload()->Read(0, bytes));
+  uint64_t allocated_bytes = 0;
+  Reassembly reassembly(content.size, allocated_bytes);
+  reassembly.Insert(0, Bytes(bytes).first(500), /*expected_size=*/500);
+  EXPECT_EQ(allocated_bytes, 500);
+  EXPECT_EQ(reassembly.TakeChunk(), nullptr);
+  reassembly.Insert(500, Bytes(bytes).subspan(500), content.size);
+  EXPECT_EQ(allocated_bytes, content.size);
+  EXPECT_THAT(reassembly.TakeChunk()->GetResidentBytes(), testing::ElementsAreArray(bytes));
+  EXPECT_EQ(allocated_bytes, 0);
 }
 
 TEST(FlowTableTest, MatchesAnOrderedMap) {
