@@ -450,7 +450,7 @@ void Receiver::CheckCompletion(InboundCoflow& coflow) {
   if (view.spec.lead == context_.options.host) return report();
   coflow.was_reported = true;
   writer_.LogCoflow(coflow);
-  context_.WaitUntilDurable(/*force_sync=*/true, report);
+  context_.SyncReceivedFlows(view.spec, view.deadline, report);
 }
 
 void Receiver::ApplyView(CoflowKey key) {

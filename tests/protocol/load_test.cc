@@ -1,0 +1,52 @@
+// What a node does about a peer or a disk that cannot keep up.
+#include "scenario.h"
+
+namespace coflow {
+namespace {
+
+using LoadTest = ScenarioTest;
+
+TEST_F(LoadTest, DatagramsToAPausedPeerDoNotGrowWithTheOverdueFlows) {
+  GetHost(0).Pause();
+  std::vector<Coflow> coflows;
+  coflows.reserve(200);
+  for (int index = 0; index < 200; ++index) {
+    coflows.push_back(Launch(1, {.timeout = 900ms, .flows = MakeFanIn(0, 1, 1)}, 100));
+  }
+  cluster->RunFor(20ms);
+  const auto count_datagrams = [&] {
+    const NodeMetrics metrics = GetHost(1).GetMetrics();
+    return metrics.control_datagrams_sent + metrics.data_datagrams_sent;
+  };
+  const uint64_t first_count = count_datagrams();
+  cluster->RunFor(400ms);
+  EXPECT_LT(count_datagrams() - first_count, 40);
+  EXPECT_EQ(GetHost(1).GetMetrics().unreachable_peers, 1);
+  GetHost(0).Resume();
+  for (const Coflow& coflow : coflows) ExpectOnTime(coflow);
+}
+
+TEST_F(LoadTest, FanOutsShareSyncsOnlyWhileTheDiskIsSlow) {
+  constexpr HostId kReceiverCount = 16;
+  constexpr int kCoflowCount = 40;
+  Start({.host_count = kReceiverCount + 1});
+  std::vector<ExpectedFlow> flows;
+  for (HostId host = 1; host <= kReceiverCount; ++host) flows.push_back({host, host, 0});
+  const auto count_syncs = [&] {
+    const uint64_t first_count = GetHost(1).GetDiskStore()->GetMetrics().log_sync_count;
+    std::vector<Coflow> coflows;
+    coflows.reserve(kCoflowCount);
+    for (int index = 0; index < kCoflowCount; ++index) {
+      coflows.push_back(Launch(0, {.timeout = 200ms, .flows = flows}, 100));
+      cluster->RunFor(10ms);
+    }
+    for (const Coflow& coflow : coflows) ExpectOnTime(coflow);
+    return GetHost(1).GetDiskStore()->GetMetrics().log_sync_count - first_count;
+  };
+  EXPECT_GE(count_syncs(), kCoflowCount);
+  GetHost(1).GetDisk().SetOptions({.sync_latency = 3ms});
+  EXPECT_LT(count_syncs(), kCoflowCount / 2);
+}
+
+}  // namespace
+}  // namespace coflow
