@@ -117,6 +117,8 @@ Duration Receiver::GetReceiptDelay(const InboundCoflow& coflow, bool is_acknowle
   Duration delay = context_.GetSharingDelay(spec, host);
   // Each Receipt wakes a daemon and its job, and those of a wide coflow compete with its Read.
   if (coflow.outcome.IsSuccess()) {
+    // Senders count their wait from the deadline, so the time left until then is free.
+    delay += std::clamp(coflow.view->deadline - context_.now, Duration::zero(), 2 * delay);
     delay = std::max(delay, std::min(kSuccessDelayPerFlow * (spec.flow_count - 1), kLazyDelay));
   }
   return is_acknowledgement ? std::min(delay, context_.GetAcknowledgementDelay(spec, host) / 2)

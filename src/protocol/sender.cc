@@ -131,7 +131,7 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   }
   CheckLeadRestart(coflow);
   egress_.AddFlow(flow);
-  if (!coflow.spec.finish_late) coflow.deadline_timer.Set(coflow.deadline);
+  if (!coflow.spec.finish_late) coflow.deadline_timer.SetLazily(coflow.deadline);
   const uint64_t fingerprint = ComputeFingerprint(flow.id, key);
   flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
                      !early_pulls_[1].contains(fingerprint);
@@ -226,7 +226,7 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
   outcome.is_unknown = false;
   if (coflow.outcome.Merge(outcome) || deadline + 100us < coflow.deadline) {
     coflow.deadline = std::min(coflow.deadline, deadline);
-    if (coflow.deadline_timer.IsSet()) coflow.deadline_timer.Set(coflow.deadline);
+    if (coflow.deadline_timer.IsSet()) coflow.deadline_timer.SetLazily(coflow.deadline);
     egress_.NoteChange();
     if (coflow.last_stamp == StampEvent::kNormal) egress_.RecordStamp(coflow);
     if (CoflowView* view = follower_.Find(coflow.key)) {
