@@ -3,6 +3,7 @@
 #ifdef COFLOW_USES_TCMALLOC
 
 #include <gperftools/malloc_extension.h>
+#include <gperftools/tcmalloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -11,7 +12,9 @@ namespace coflow {
 namespace {
 
 constexpr size_t kHugePageBytes = 2 << 20;
-// A quiet daemon stays below this, so that it pays only for the pages that it touches.
+// A quiet daemon stays below this, so that it pays only for the pages that it touches. Its first
+// block is still a huge page: a wake-up touches objects of dozens of size classes, each of which
+// would cost a TLB miss. See journal/wake-up-cost.md.
 constexpr size_t kSmallPageHeapBytes = 16 << 20;
 
 // tcmalloc calls it with its page heap locked.
@@ -20,9 +23,10 @@ class HugePageAllocator final : public SysAllocator {
   explicit HugePageAllocator(SysAllocator& base) : base_(base) {}
 
   void* Alloc(size_t size, size_t* actual_size, size_t alignment) override {
+    const bool is_first = heap_bytes_ == 0;
     heap_bytes_ += size;
     // Without `actual_size`, the caller cannot use a larger block.
-    if (heap_bytes_ <= kSmallPageHeapBytes || actual_size == nullptr) {
+    if ((!is_first && heap_bytes_ <= kSmallPageHeapBytes) || actual_size == nullptr) {
       return base_.Alloc(size, actual_size, alignment);
     }
     void* address = base_.Alloc(std::max(size, kHugePageBytes), actual_size,
@@ -40,6 +44,10 @@ class HugePageAllocator final : public SysAllocator {
 
 void ConfigureHeap() {
   MallocExtension& heap = *MallocExtension::instance();
+  // The free pages from before main are small ones. They are never touched, so they take no memory.
+  size_t free_bytes = 0;
+  heap.GetNumericProperty("tcmalloc.pageheap_free_bytes", &free_bytes);
+  tc_malloc(free_bytes);
   // Never destroyed: the heap can grow until the process exits.
   static auto* const allocator = new HugePageAllocator(*heap.GetSystemAllocator());
   heap.SetSystemAllocator(allocator);

@@ -1,4 +1,4 @@
-// The allocator of coflowd: tcmalloc, whose heap uses huge pages once it is large.
+// The allocator of coflowd: tcmalloc, with huge pages for the first block and for a large heap.
 // See journal/cpu-per-flow.md.
 #pragma once
 

@@ -40,7 +40,6 @@ int RunDaemon(int argc, char** argv) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   }
 
-  coflow::ConfigureHeap();
   umask(022);  // Other users must reach the socket; private files have explicit modes.
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
   // The daemon unlocks its data directory and closes its sockets before the last line is logged.
@@ -59,6 +58,7 @@ int RunDaemon(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  coflow::ConfigureHeap();
   try {
     return RunDaemon(argc, argv);
   } catch (const std::exception& error) {  // No memory, or no thread.
