@@ -1,5 +1,7 @@
 #include "protocol/reassembly.h"
 
+#include "base/prefetch.h"
+
 namespace coflow {
 namespace {
 
@@ -50,6 +52,7 @@ uint64_t Reassembly::Insert(uint64_t offset, Bytes bytes, uint64_t expected_size
         chunks_[index]->GetMutableBytes().subspan(position - taken_size_ - index * chunk_size_);
     const size_t count = std::min<uint64_t>(target.size(), end - position);
     CopyBytes(bytes.subspan(position - offset, count), target.data());
+    PrefetchForWriting(target.subspan(count, std::min(count, target.size() - count)));
     position += count;
   }
   return new_size;
