@@ -10,9 +10,8 @@ namespace {
 
 constexpr int kAcceptBatchSize = 16;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
-// A connection's Reads add this much output in one iteration.
-constexpr uint64_t kStreamBatchBytes = 256 << 10;
-constexpr int kStreamBatchFrameCount = 16;
+// Later replies wait for a job, so it is short. The event loop writes one batch in an iteration.
+constexpr int kJobBatchCount = 4;
 constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
 
 // The spec of a request that is answered with a series of updates.
@@ -36,12 +35,12 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
   Connection* connection = FindConnection(token);
   if (connection == nullptr) return;
   if ((epoll_events & EPOLLOUT) != 0) {
-    connection->is_write_blocked = false;
+    connection->output.is_blocked = false;
     MarkDirty(*connection);
   }
   if (epoll_events == EPOLLOUT) return;
   const auto received = connection->reader.Receive(
-      connection->socket.Get(), scratch_.GetMutableBytes(),
+      connection->socket->Get(), scratch_.GetMutableBytes(),
       [&](ipc::Frame& frame) { return HandleFrame(*connection, frame); });
   if (received) return;
   if (received.error().code == ErrorCode::kInvalidArgument) {
@@ -96,10 +95,11 @@ void ClientServer::AddConnection(ipc::Descriptor socket) {
   connection.id = id;
   connection.uid = credentials.uid;
   connection.usage = &usage_by_uid_[credentials.uid];
-  connection.socket = std::move(socket);
+  connection.socket = std::make_shared<ipc::Descriptor>(std::move(socket));
   connection.epoll_events = EPOLLIN;
   ++connection.usage->connection_count;
-  ipc::WriteDaemonHello(connection.writer, {options_.host, options_.boot_id, credentials.uid});
+  ipc::WriteDaemonHello(connection.output.writer,
+                        {options_.host, options_.boot_id, credentials.uid});
   MarkDirty(connection);
 }
 
@@ -159,10 +159,10 @@ void ClientServer::SendReply(RequestHandle handle, Reply reply) {
   if (auto* data = std::get_if<FlowData>(&reply)) {
     return StartStream(*connection, handle.request_id, std::move(*data));
   }
-  ipc::WriteReply(connection->writer, handle.request_id, reply);
-  if (connection->writer.GetQueuedBytes() > options_.disconnect_bytes) {
+  ipc::WriteReply(connection->output.writer, handle.request_id, reply);
+  if (connection->output.writer.GetQueuedBytes() > options_.disconnect_bytes) {
     LogLimited(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
-                           connection->uid, connection->writer.GetQueuedBytes()));
+                           connection->uid, connection->output.writer.GetQueuedBytes()));
     connection->has_failed = true;
   }
 
@@ -175,8 +175,9 @@ void ClientServer::SendReply(RequestHandle handle, Reply reply) {
   }
   // A notice that is due before the deadline does not wait for the rest of the iteration, in which
   // a lead sends the outcome to hundreds of peers.
-  if (update != nullptr && update->status >= Status::kDemoted && !connection->is_write_blocked) {
-    FlushWriter(*connection);
+  if (update != nullptr && update->status >= Status::kDemoted && !connection->job &&
+      !connection->output.is_blocked) {
+    connection->output.Flush(connection->socket->Get());
   }
 }
 
@@ -184,7 +185,7 @@ void ClientServer::SendAdminReply(RequestHandle handle, Result<std::string> resu
   if (!result_json) return SendReply(handle, std::move(result_json.error()));
   Connection* connection = FindConnection(handle.client);
   if (connection == nullptr) return;
-  ipc::WriteAdminMessage(connection->writer, ipc::FrameType::kAdminReply,
+  ipc::WriteAdminMessage(connection->output.writer, ipc::FrameType::kAdminReply,
                          {handle.request_id, {}, std::move(*result_json)});
   FinishRequest(*connection);
   MarkDirty(*connection);
@@ -200,45 +201,56 @@ void ClientServer::StartStream(Connection& connection, uint64_t request_id, Flow
             .value());
   }
   connection.stream_flow_count += stream.GetFlowCount();
-  connection.streams.push_back(std::move(stream));
+  connection.output.streams.push_back(std::move(stream));
+}
+
+void ClientServer::RecordProgress(Connection& connection, const ClientOutput::Progress& progress) {
+  if (progress.streamed_bytes > 0) read_load_.Record(Clock::now(), 0, progress.streamed_bytes);
+  for (const ipc::FlowStreamWriter& stream : progress.ended_streams) {
+    connection.stream_flow_count -= stream.GetFlowCount();
+    FinishRequest(connection);
+  }
+}
+
+void ClientServer::StartOutputJob(Connection& connection) {
+  const auto job = std::make_shared<OutputJob>(
+      OutputJob{connection.socket, std::exchange(connection.output, {})});
+  connection.job = job;
+  const auto write = [job] {
+    job->progress = job->output.Write(job->socket->Get(), kJobBatchCount);
+  };
+  const auto finish = [this, is_open = std::weak_ptr(connection.lifetime), id = connection.id] {
+    if (is_open.expired()) return;
+    Connection& owner = *FindConnection(id);
+    const std::shared_ptr<OutputJob> finished = std::exchange(owner.job, nullptr);
+    finished->output.Append(std::move(owner.output));
+    owner.output = std::move(finished->output);
+    RecordProgress(owner, finished->progress);
+    MarkDirty(owner);
+  };
+  options_.executor->Submit(IoLane::kRead, {.work = write, .completion = finish});
 }
 
 void ClientServer::WriteOutput(Connection& connection) {
-  auto& streams = connection.streams;
-  if (!connection.is_write_blocked) {
-    for (int frame_count = 0; frame_count < kStreamBatchFrameCount && !streams.empty() &&
-                              connection.writer.GetQueuedBytes() < kStreamBatchBytes;
-         ++frame_count) {
-      if (streams.front().WriteNext(connection.writer)) {
-        connection.stream_flow_count -= streams.front().GetFlowCount();
-        streams.pop_front();
-        FinishRequest(connection);
-      } else {
-        streams.splice(streams.end(), streams, streams.begin());
-      }
+  ClientOutput& output = connection.output;
+  if (!connection.job && !output.is_blocked) {
+    if (!output.streams.empty() && options_.executor != nullptr &&
+        (options_.always_use_executor || read_load_.IsBusy(Clock::now()))) {
+      StartOutputJob(connection);
+    } else {
+      RecordProgress(connection, output.Write(connection.socket->Get(), 1));
     }
-    FlushWriter(connection);
   }
 
-  const uint64_t queued_bytes = connection.writer.GetQueuedBytes();
+  const uint64_t queued_bytes = output.writer.GetQueuedBytes();
   uint32_t events = 0;
   if (queued_bytes <= options_.pause_bytes && connection.stream_flow_count <= kMaxFlowCount) {
     events |= EPOLLIN;
   }
-  if (queued_bytes > 0 || !streams.empty()) events |= EPOLLOUT;
+  if (!connection.job && (queued_bytes > 0 || !output.streams.empty())) events |= EPOLLOUT;
   if (std::exchange(connection.epoll_events, events) != events) {
-    ControlEpoll(EPOLL_CTL_MOD, connection.socket.Get(), connection.id, events);
+    ControlEpoll(EPOLL_CTL_MOD, connection.socket->Get(), connection.id, events);
   }
-}
-
-void ClientServer::FlushWriter(Connection& connection) {
-  if (!connection.writer.Flush(connection.socket.Get())) {
-    // The requests that the client wrote before it left are still read, up to the end of the
-    // stream.
-    shutdown(connection.socket.Get(), SHUT_RDWR);
-    connection.writer = {};
-  }
-  connection.is_write_blocked = connection.writer.GetQueuedBytes() > 0;
 }
 
 Time ClientServer::Flush() {

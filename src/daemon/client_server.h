@@ -3,11 +3,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
-
 #include "base/units.h"
+#include "daemon/client_output.h"
 #include "daemon/listener.h"
-#include "ipc/flow_stream.h"
+#include "net/load_meter.h"
+#include "store/executor.h"
 
 namespace coflow {
 
@@ -32,6 +32,9 @@ struct ClientServerOptions {
   uint64_t pause_bytes = 4 << 20;
   // Replies to earlier requests can still add to them; past this many, it closes the connection.
   uint64_t disconnect_bytes = 256 << 20;
+  // If set, it writes the flows of Reads while there are many. Call Flush after its completions.
+  Executor* executor = nullptr;
+  bool always_use_executor = false;  // For tests, which cannot count on the machine's speed.
 };
 
 class ClientServer {
@@ -57,14 +60,23 @@ class ClientServer {
     size_t connection_count = 0;
     size_t request_count = 0;
   };
+  // A connection's output while the executor writes it.
+  struct OutputJob {
+    std::shared_ptr<ipc::Descriptor> socket;
+    ClientOutput output;
+    ClientOutput::Progress progress;
+  };
   struct Connection {
     ClientId id = 0;
     uint32_t uid = 0;
     UserUsage* usage = nullptr;
-    ipc::Descriptor socket;
+    std::shared_ptr<ipc::Descriptor> socket;
     ipc::FrameReader reader;
-    ipc::FrameWriter writer;
-    std::list<ipc::FlowStreamWriter> streams;  // Served round-robin.
+    ClientOutput output;
+    // While there is a job, `output` only collects what follows the job's.
+    std::shared_ptr<OutputJob> job;
+    // A job's completion can outlive the connection and the server.
+    std::shared_ptr<const void> lifetime = std::make_shared<char>();
     size_t stream_flow_count = 0;
     absl::flat_hash_map<uint64_t, bool> finish_late_by_watch;
     size_t request_count = 0;
@@ -72,7 +84,6 @@ class ClientServer {
     uint32_t epoll_events = 0;
     bool has_hello = false;
     bool is_dirty = false;
-    bool is_write_blocked = false;
     bool has_failed = false;
   };
 
@@ -81,10 +92,11 @@ class ClientServer {
   Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
   // Returns false, after replying, if the user has too many requests.
   Result<bool> StartRequest(Connection& connection, uint64_t request_id);
-  void FinishRequest(Connection& connection);
+  static void FinishRequest(Connection& connection);
   void StartStream(Connection& connection, uint64_t request_id, FlowData data);
   void WriteOutput(Connection& connection);
-  static void FlushWriter(Connection& connection);
+  void StartOutputJob(Connection& connection);
+  void RecordProgress(Connection& connection, const ClientOutput::Progress& progress);
   void MarkDirty(Connection& connection);
   void CloseConnection(ClientId client);
   void LogLimited(std::string_view message);
@@ -103,6 +115,7 @@ class ClientServer {
   std::shared_ptr<const void> descriptor_token_ = std::make_shared<char>();
   // Bounds what one client adds to an iteration.
   MemoryPayload scratch_{64 << 10};
+  LoadMeter read_load_{Duration::zero()};
   Time accept_resume_time_;  // kNever while the listener is watched.
   Time next_log_time_;
 };

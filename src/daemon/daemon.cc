@@ -120,7 +120,7 @@ Result<> Daemon::OpenClientSocket() {
   auto listener = Listener::Open(options_.socket_path);
   if (!listener) return tl::unexpected(listener.error());
   // A connection can hold several descriptors, and the store needs its share.
-  ClientServerOptions options{.host = host_.id, .boot_id = boot_id_};
+  ClientServerOptions options{.host = host_.id, .boot_id = boot_id_, .executor = &*executor_};
   options.max_connection_count = std::min(options.max_connection_count, descriptor_limit_ / 4);
   options.max_payload_descriptor_count =
       std::min(options.max_payload_descriptor_count, descriptor_limit_ / 4);

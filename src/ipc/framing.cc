@@ -96,6 +96,15 @@ void FrameWriter::AbortFrame() {
   referenced_bytes_ = frame_referenced_bytes_;
 }
 
+void FrameWriter::Append(FrameWriter later) {
+  for (Reference& reference : later.references_) {
+    reference.position += buffer_.size();
+    references_.push_back(std::move(reference));
+  }
+  buffer_.insert(buffer_.end(), later.buffer_.begin(), later.buffer_.end());
+  referenced_bytes_ += later.referenced_bytes_;
+}
+
 Result<> FrameWriter::Flush(int socket) {
   while (GetQueuedBytes() > 0) {
     std::array<iovec, kMaxVectorCount> vectors;

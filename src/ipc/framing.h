@@ -49,6 +49,8 @@ class FrameWriter {
   [[nodiscard]] size_t GetBodySize() const;
   void EndFrame();
   void AbortFrame();
+  // Queues the frames of `later`, which must not have been flushed.
+  void Append(FrameWriter later);
 
   // Writes until the queue is empty or the socket is full.
   Result<> Flush(int socket);

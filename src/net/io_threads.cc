@@ -111,28 +111,33 @@ void ReceiveThread::Publish(bool is_last) {
   eventfd_write(event_descriptor_, 1);
 }
 
-bool ReceiveThread::Deliver(Link::Handler handler) {
+void ReceiveThread::TakeBacklog() {
   // The event is consumed first, so that a signal sent after the swap is not lost.
   eventfd_t event_count = 0;
-  if (!is_signalled_ || eventfd_read(event_descriptor_, &event_count) != 0) return true;
-  bool is_finished = false;
+  if (!is_signalled_ || eventfd_read(event_descriptor_, &event_count) != 0) return;
+  delivering_.datagrams.clear();
+  delivering_.plaintexts.clear();
   {
     const std::lock_guard lock(mutex_);
     std::swap(filling_, delivering_);
     is_signalled_ = false;
-    is_finished = is_finished_;
+    is_last_backlog_ = is_finished_;
   }
   has_space_.notify_one();
+  undelivered_datagrams_ = delivering_.datagrams;
+  undelivered_plaintexts_ = delivering_.plaintexts;
+}
 
-  Bytes plaintexts = delivering_.plaintexts;
-  for (ReceivedDatagram& datagram : delivering_.datagrams) {
-    datagram.plaintext = plaintexts.first(datagram.plaintext.size());
-    plaintexts = plaintexts.subspan(datagram.plaintext.size());
+bool ReceiveThread::Deliver(Link::Handler handler) {
+  if (!HasUndelivered()) TakeBacklog();
+  const size_t count = std::min(undelivered_datagrams_.size(), kMaxReceiveDatagramCount);
+  for (ReceivedDatagram& datagram : undelivered_datagrams_.first(count)) {
+    datagram.plaintext = undelivered_plaintexts_.first(datagram.plaintext.size());
+    undelivered_plaintexts_ = undelivered_plaintexts_.subspan(datagram.plaintext.size());
     handler(datagram);
   }
-  delivering_.datagrams.clear();
-  delivering_.plaintexts.clear();
-  return !is_finished;
+  undelivered_datagrams_ = undelivered_datagrams_.subspan(count);
+  return HasUndelivered() || !is_last_backlog_;
 }
 
 }  // namespace coflow

@@ -10,6 +10,10 @@
 
 namespace coflow {
 
+// In one iteration of the event loop. Timers, the log and the clients advance once in each, so
+// under overload they must get their turn before more is accepted.
+inline constexpr size_t kMaxReceiveDatagramCount = 512;
+
 class SendThread {
  public:
   // Throws std::system_error if the thread cannot start.
@@ -42,14 +46,16 @@ class SendThread {
 // Owns the receiver from its construction until Deliver returns false.
 class ReceiveThread {
  public:
-  // Makes `event_descriptor`, an eventfd, readable whenever Deliver has work. Throws
+  // Makes `event_descriptor`, an eventfd, readable whenever Deliver has new work. Throws
   // std::system_error if the thread cannot start.
   ReceiveThread(const UdpSocket& socket, DatagramReceiver& receiver, int event_descriptor);
   ~ReceiveThread();
 
-  // Passes on what the thread has opened. Returns false once the link is no longer busy and the
-  // last datagram has been delivered.
+  // Passes on a bounded part of what the thread has opened. Returns false once the link is no
+  // longer busy and the last datagram has been delivered.
   bool Deliver(Link::Handler handler);
+  // True if the next Deliver is due without an event.
+  [[nodiscard]] bool HasUndelivered() const { return !undelivered_datagrams_.empty(); }
 
  private:
   struct Backlog {
@@ -59,11 +65,15 @@ class ReceiveThread {
 
   void Run();
   void Publish(bool is_last);
+  void TakeBacklog();
 
   const UdpSocket& socket_;
   DatagramReceiver& receiver_;
   int event_descriptor_;
   Backlog delivering_;
+  std::span<ReceivedDatagram> undelivered_datagrams_;
+  Bytes undelivered_plaintexts_;
+  bool is_last_backlog_ = false;
 
   std::mutex mutex_;
   std::condition_variable has_space_;

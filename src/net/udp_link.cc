@@ -14,7 +14,6 @@ namespace {
 
 // Bounds the time between two runs of the protocol's timers.
 constexpr int kMaxReceiveCallCount = 16;
-constexpr size_t kMaxReceiveDatagramCount = 512;
 
 }  // namespace
 
@@ -84,7 +83,7 @@ bool UdpLink::ReceiveInline(Handler handler) {
 }
 
 void UdpLink::Receive(Time now, bool is_readable, Handler handler) {
-  if (!is_readable) return;
+  if (!is_readable && !HasUndelivered()) return;
   const auto dispatch = [&](const ReceivedDatagram& datagram) { Dispatch(datagram, handler); };
   if (receive_thread_) {
     ++offloaded_batch_count_;
@@ -128,7 +127,7 @@ void UdpLink::AdoptSourceAddress(HostId peer) {
 
 Time UdpLink::Flush(Time now) {
   if (!batch_.IsEmpty()) SubmitBatch(now);
-  return kNever;
+  return HasUndelivered() ? now : kNever;
 }
 
 void UdpLink::SubmitBatch(Time now) {

@@ -40,6 +40,9 @@ class UdpLink final : public Link {
     SocketAddress current;
   };
 
+  [[nodiscard]] bool HasUndelivered() const {
+    return receive_thread_ && receive_thread_->HasUndelivered();
+  }
   void SubmitBatch(Time now);
   template <typename Thread, typename... Args>
   void StartThread(std::optional<Thread>& thread, Args&&... args);

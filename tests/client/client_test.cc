@@ -6,6 +6,7 @@
 #include "client/connection.h"
 #include "daemon/client_server.h"
 #include "ipc/test_data.h"
+#include "store/threaded_executor.h"
 
 namespace coflow {
 namespace {
@@ -242,6 +243,51 @@ TEST_F(ClientTest, VerifiesEveryLargeReadAndMayCloseMeanwhile) {
   EXPECT_TRUE(ServeUntil([&] { return result_count > kReadCount; }));
   client.reset();
   EXPECT_EQ(result_count, 2 * kReadCount);
+}
+
+TEST_F(ClientTest, RepliesStayIntactWhileTheExecutorWritesReads) {
+  constexpr size_t kReadCount = 20;
+  constexpr FlowId kFlowCount = 200;
+  ThreadedExecutor executor([] {});
+  server_.reset();
+  server_options_.executor = &executor;
+  server_options_.always_use_executor = true;
+  StartServer();
+  auto client = Connect().value();
+  FlowData data{Status::kComplete};
+  for (FlowId id = 0; id < kFlowCount; ++id) {
+    const PayloadRef payload = MemoryPayload::Copy(MakeBytes(id * 100, id));
+    data.flows.push_back({id, ComputeChecksum(payload->GetResidentBytes()), payload});
+  }
+  std::atomic<size_t> verified_count = 0;
+  const auto start_reads = [&] {
+    for (size_t index = 0; index < kReadCount; ++index) {
+      client->ReadAsync(MakeSpec(*client), {}, [&](const Result<ReadResult>& read) {
+        verified_count += read && read->flows.size() == kFlowCount;
+      });
+    }
+    EXPECT_TRUE(ServeUntil([&] { return requests_.size() == kReadCount; }));
+  };
+  // Replies keep coming while jobs run.
+  size_t job_count = 0;
+  start_reads();
+  ASSERT_TRUE(ServeUntil([&] {
+    job_count += executor.RunCompletions();
+    if (!requests_.empty()) {
+      server_->SendReply(requests_.back().first, data);
+      requests_.pop_back();
+    }
+    return verified_count == kReadCount;
+  }));
+  EXPECT_GT(job_count, 0);
+
+  // A job can outlive the server.
+  start_reads();
+  for (const auto& [handle, request] : requests_) server_->SendReply(handle, data);
+  server_->Flush();
+  server_.reset();
+  executor.RunCompletions();
+  client.reset();
 }
 
 TEST_F(ClientTest, CallbacksMayNotBlockAndMayDestroyTheClient) {

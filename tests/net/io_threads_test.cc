@@ -63,7 +63,7 @@ TEST_F(IoThreadTest, ReceiveThreadHandsBackTheSocketWithoutLossOrReordering) {
     socket->Wait(POLLIN, 1000ms);
     ReceiveThread thread(*socket, receiver, event.fd);
     do {
-      ASSERT_EQ(poll(&event, 1, 30'000), 1);
+      ASSERT_TRUE(thread.HasUndelivered() || poll(&event, 1, 30'000) == 1);
     } while (thread.Deliver(record));
   }
   EXPECT_EQ(sequences, MakeSequence(50));
