@@ -40,10 +40,10 @@ Duration Context::GetRetransmissionTimeout() const {
          kSchedulingAllowance;
 }
 
-// Away from the lead it takes two syncs in a row, and the slowest receiver decides.
+// Away from the lead it takes two syncs in a row.
 Duration Context::GetCompletionDelay(const CoflowSpec& spec) const {
   const Duration delay =
-      spec.lead == options.host ? sync_latency : 3 * sync_latency + rtt.GetBase() / 2;
+      spec.lead == options.host ? sync_latency : 2 * sync_latency + rtt.GetBase() / 2;
   return std::min(delay, spec.timeout / 8);
 }
 
