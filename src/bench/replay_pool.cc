@@ -6,13 +6,13 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "bench/cpu_placement.h"
-#include "client/inbox.h"
 
 namespace coflow {
 namespace {
 
 // Replies carry their own timestamps and nothing urgent follows them, so they wake no thread.
 constexpr Duration kReplyPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kForwardingInterval = std::chrono::milliseconds(1);
 // The checksum of a larger flow would delay the flows behind it.
 constexpr uint64_t kMaxInlineSendBytes = 256 << 10;
 
@@ -110,7 +110,7 @@ class ReplayPool::Shard final : public ReplayClient {
     clients_.at(request.host)->ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
       const Time time = Clock::now();
       callback_monitor_.Sample(time);
-      asio::post(pool_.workers_, [this, request, time, result = std::move(result)] {
+      pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
         const auto summary = result.map([&](const ReadResult& read) {
           return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
         });
@@ -200,7 +200,14 @@ ReplayPool::ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::pat
       socket_paths_(std::move(socket_paths)),
       recorder_(recorder),
       host_shards_(trace.host_count),
-      workers_(std::max<size_t>(2, ListAllowedCpus().size() / 4)) {
+      workers_(std::max<size_t>(2, ListAllowedCpus().size() / 4)),
+      forwarder_([this](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          worker_tasks_.Drain(
+              [this](std::function<void()>& task) { asio::post(workers_, std::move(task)); });
+          std::this_thread::sleep_for(kForwardingInterval);
+        }
+      }) {
   if (thread_count == 0) thread_count = std::max<size_t>(1, ListAllowedCpus().size() / 2);
   size_t index = 0;
   for (const auto& [host, path] : socket_paths_) {
@@ -211,6 +218,7 @@ ReplayPool::ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::pat
 
 ReplayPool::~ReplayPool() {
   for (const auto& shard : shards_) shard->Stop();
+  forwarder_ = {};
   workers_.join();
   for (const auto& shard : shards_) shard->Disconnect();
 }

@@ -4,8 +4,10 @@
 
 #include <asio/thread_pool.hpp>
 #include <map>
+#include <thread>
 
 #include "bench/recorder.h"
+#include "client/inbox.h"
 #include "harness/replay.h"
 
 namespace coflow {
@@ -48,6 +50,10 @@ class ReplayPool {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<Shard*> host_shards_;  // Indexed by HostId; null for a host elsewhere.
   asio::thread_pool workers_;
+  // Posting to `workers_` can block until a descheduled worker has run, which would delay a
+  // client's notices. So callbacks leave their tasks here, and `forwarder_` posts them.
+  Inbox<std::function<void()>> worker_tasks_;
+  std::jthread forwarder_;
 };
 
 }  // namespace coflow
