@@ -1,6 +1,7 @@
-// The default policy. Bulk coflows are planned first, against a share of the port; the other
-// coflows are planned against what the protected bulk slice leaves.
+// The default policy. Bulk coflows are planned first, and can reserve a share of the port; the
+// other coflows are planned against what the protected bulk slice leaves.
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "sched/moore_hodgson.h"
@@ -15,12 +16,11 @@ using std::chrono::duration_cast;
 // of its timeout to all at kScheduleEnd.
 constexpr double kScheduleStart = 0.2;
 constexpr double kScheduleEnd = 0.9;
-// A coflow is admitted only if it would still fit with this multiple of the work ahead of it.
-constexpr double kAdmissionSlack = 1.25;
-constexpr Duration kNoticeAllowance = std::chrono::milliseconds(1);
-constexpr int kShortJobsPerTimeout = 50;
-constexpr Duration kShortJobWork = std::chrono::microseconds(4500);
-constexpr Duration kSmallJobWork = std::chrono::milliseconds(1);
+// A coflow is admitted early only if it would still fit with this multiple of the work ahead of it.
+constexpr int kAdmissionSlack = 3;
+// A job is planned to end by its decision deadline if its work is below both of these limits.
+constexpr Duration kMaxEarlyJobWork = std::chrono::microseconds(4500);
+constexpr double kMaxEarlyJobTimeoutShare = 0.02;
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
 constexpr int kBulkPlansPerTimeout = 100;
@@ -29,9 +29,19 @@ double Divide(Duration numerator, Duration denominator) {
   return static_cast<double>(numerator.count()) / static_cast<double>(denominator.count());
 }
 
-// The lead demotes a coflow that is still pending about this long before its deadline.
-Duration GetNoticeTime(const PortJob& job) {
-  return GetMinRiskGuard(job.spec->timeout) + kNoticeAllowance;
+// Evicting a coflow frees all of its ports, so one that uses many is worth less at each. The flows
+// of the coflow for each flow here estimate the number of ports. See journal/victim-selection.md.
+double GetPortWeight(const PortJob& job) {
+  const double port_count =
+      static_cast<double>(job.spec->flow_count) / std::max(job.flow_count, 1U);
+  return job.spec->weight / std::sqrt(std::max(port_count, 1.0));
+}
+
+DeadlineJob MakeDeadlineJob(const PortJob& job, Duration time_left, double share) {
+  return {.work = duration_cast<Duration>(job.remaining_work / share),
+          .time_left = time_left,
+          .weight = GetPortWeight(job),
+          .is_evictable = job.status == Status::kPending};
 }
 
 class DeadlinePolicy final : public Policy {
@@ -40,18 +50,18 @@ class DeadlinePolicy final : public Policy {
 
   PortPlan PlanPort(HostId /*host*/, PortSide side, Time now, std::span<PortJob> jobs) override {
     PortPlan plan;
-    SelectJobs(jobs, side, now, /*is_bulk=*/true, options_.bulk_share, plan);
-    ProtectBulk(jobs, now, plan);
-    SelectJobs(jobs, side, now, /*is_bulk=*/false, 1 - plan.protected_share, plan);
-    if (side == PortSide::kEgress) AdvanceSmallJobs(jobs);
+    SelectJobs(jobs, side, now, Lane::kBulk, plan);
+    ReserveBulk(now, plan);
+    SelectJobs(jobs, side, now, Lane::kDeadline, plan);
     return plan;
   }
 
  private:
-  // Runs Moore-Hodgson over the bulk jobs or the others, on `share` of the port.
-  void SelectJobs(std::span<PortJob> jobs, PortSide side, Time now, bool is_bulk, double share,
-                  PortPlan& plan) {
-    contenders_.clear();
+  // Runs Moore-Hodgson over the jobs that belong in `lane`, which is kBulk or kDeadline. The jobs
+  // that it keeps are left in selected_jobs_.
+  void SelectJobs(std::span<PortJob> jobs, PortSide side, Time now, Lane lane, PortPlan& plan) {
+    const bool is_bulk = lane == Lane::kBulk;
+    selected_jobs_.clear();
     deadline_jobs_.clear();
     for (PortJob& job : jobs) {
       if (IsBulk(*job.spec) != is_bulk) continue;
@@ -61,54 +71,65 @@ class DeadlinePolicy final : public Policy {
       }
       // On a full port every coflow ends just in time. Ending a short one before the notice is due
       // costs little, and spares its job a false alarm.
-      const bool ends_early =
-          !is_bulk && side == PortSide::kIngress &&
-          job.total_work < std::min(kShortJobWork, job.spec->timeout / kShortJobsPerTimeout);
-      contenders_.push_back(&job);
-      deadline_jobs_.push_back(
-          {.work = duration_cast<Duration>(job.remaining_work /
-                                           (is_bulk ? share : share * job.available_share)),
-           .time_left = job.deadline - now - (ends_early ? GetNoticeTime(job) : Duration::zero()),
-           .weight = job.spec->weight,
-           .is_evictable = job.status == Status::kPending});
+      const bool ends_early = !is_bulk && side == PortSide::kIngress &&
+                              job.total_work < kMaxEarlyJobWork &&
+                              job.total_work < job.spec->timeout * kMaxEarlyJobTimeoutShare;
+      const Time end = ends_early ? std::min(job.deadline, job.decision_deadline) : job.deadline;
+      selected_jobs_.push_back(&job);
+      deadline_jobs_.push_back(MakeDeadlineJob(
+          job, end - now, is_bulk ? 1 : (1 - plan.protected_share) * job.available_share));
     }
     RunMooreHodgson(deadline_jobs_);
     Duration finish{};
-    for (size_t index = 0; index < contenders_.size(); ++index) {
-      PortJob& job = *contenders_[index];
+    for (size_t index = 0; index < selected_jobs_.size(); ++index) {
+      PortJob& job = *selected_jobs_[index];
       if (deadline_jobs_[index].is_rejected) {
         RejectJob(job, now);
         continue;
       }
       finish += deadline_jobs_[index].work;
-      job.lane = is_bulk ? Lane::kBulk : Lane::kDeadline;
+      job.lane = lane;
       job.order = job.deadline.time_since_epoch().count();
-      job.propose_admission = IsAdmissible(job, now, finish);
+      // Admission is final, so it waits until eviction would no longer pay. But a coflow that still
+      // fits is better admitted than demoted for being undecided.
+      const bool is_due = now >= job.decision_deadline;
+      job.propose_admission =
+          (is_due && !job.has_silent_senders) ||
+          (!is_bulk && IsAdvanced(job) && now + finish * kAdmissionSlack <= job.deadline);
+      if (!is_due && !job.propose_admission && job.status == Status::kPending) {
+        plan.expiry = std::min(plan.expiry, job.decision_deadline);
+      }
       // If the port makes no progress, this job stops fitting at that time.
       plan.expiry = std::min(plan.expiry, job.deadline - finish);
     }
+    std::erase_if(selected_jobs_, [&](const PortJob* job) { return job->lane != lane; });
   }
 
-  // Admission is final, so it waits until eviction would no longer pay, and for some slack.
-  // `finish` is the time until the port has served the job.
-  [[nodiscard]] bool IsAdmissible(const PortJob& job, Time now, Duration finish) const {
-    const Duration time_left = job.deadline - now;
-    // A coflow that still fits is better admitted than demoted for being undecided.
-    if (time_left <= GetNoticeTime(job) + kNoticeAllowance && !job.has_silent_senders) return true;
-    if (job.announced_work != job.remaining_work) return false;
-    const bool is_advanced =
-        job.remaining_work <= job.total_work * options_.admission_remaining_share;
-    if (IsBulk(*job.spec))
-      return is_advanced || time_left < job.spec->timeout * (1 - kBulkDecisionShare);
-    return is_advanced && finish * kAdmissionSlack <= time_left;
+  [[nodiscard]] bool IsAdvanced(const PortJob& job) const {
+    return job.announced_work == job.remaining_work &&
+           job.remaining_work <= job.total_work * options_.admission_remaining_share;
   }
 
-  // One small flow that waits behind a long job holds up its whole coflow at the receiver, and
-  // sending it first costs that job little.
-  static void AdvanceSmallJobs(std::span<PortJob> jobs) {
-    for (PortJob& job : jobs) {
-      if (job.lane == Lane::kDeadline && job.total_work <= kSmallJobWork)
-        job.order = job.total_work.count();
+  // Admits and protects the selected bulk jobs that fit in bulk_share of the port. The others stay
+  // pending on leftover bandwidth, until the rest of their work fits in that share or cannot
+  // finish.
+  void ReserveBulk(Time now, PortPlan& plan) {
+    deadline_jobs_.clear();
+    for (const PortJob* job : selected_jobs_) {
+      deadline_jobs_.push_back(MakeDeadlineJob(*job, job->deadline - now, options_.bulk_share));
+    }
+    RunMooreHodgson(deadline_jobs_);
+    Duration reserved_work{};
+    for (size_t index = 0; index < selected_jobs_.size(); ++index) {
+      PortJob& job = *selected_jobs_[index];
+      const Duration timeout = job.spec->timeout;
+      plan.expiry = std::min(plan.expiry, now + timeout / kBulkPlansPerTimeout);
+      if (deadline_jobs_[index].is_rejected) continue;
+      const bool is_settled = job.announced_work == job.remaining_work &&
+                              job.deadline - now < timeout * (1 - kBulkDecisionShare);
+      job.propose_admission |= is_settled || IsAdvanced(job);
+      reserved_work += job.remaining_work;
+      ProtectBulk(job, now, reserved_work, plan);
     }
   }
 
@@ -118,29 +139,24 @@ class DeadlinePolicy final : public Policy {
     job.order = job.remaining_work.count() / job.spec->weight;
   }
 
-  void ProtectBulk(std::span<PortJob> jobs, Time now, PortPlan& plan) const {
-    Duration preceding_work{};
-    for (PortJob& job : jobs) {
-      if (job.lane != Lane::kBulk) continue;
-      const Duration timeout = job.spec->timeout;
-      const Duration schedule_left =
-          job.deadline - now - duration_cast<Duration>(timeout * (1 - kScheduleEnd));
-      const double allowed_share = Divide(schedule_left, timeout) / (kScheduleEnd - kScheduleStart);
-      preceding_work += job.remaining_work;
-      const double required_share =
-          schedule_left > Duration::zero() ? Divide(preceding_work, schedule_left) : 1;
-      if (job.remaining_work > job.total_work * allowed_share ||
-          required_share > options_.bulk_share * kScheduleEnd) {
-        job.lane = Lane::kProtected;
-        plan.protected_share = std::max(
-            plan.protected_share, std::min(required_share / kScheduleEnd, options_.bulk_share));
-      }
-      plan.expiry = std::min(plan.expiry, now + timeout / kBulkPlansPerTimeout);
+  // `reserved_work` includes that of the reserved jobs with earlier deadlines.
+  void ProtectBulk(PortJob& job, Time now, Duration reserved_work, PortPlan& plan) const {
+    const Duration timeout = job.spec->timeout;
+    const Duration schedule_left =
+        job.deadline - now - duration_cast<Duration>(timeout * (1 - kScheduleEnd));
+    const double allowed_share = Divide(schedule_left, timeout) / (kScheduleEnd - kScheduleStart);
+    const double required_share =
+        schedule_left > Duration::zero() ? Divide(reserved_work, schedule_left) : 1;
+    if (job.remaining_work > job.total_work * allowed_share ||
+        required_share > options_.bulk_share * kScheduleEnd) {
+      job.lane = Lane::kProtected;
+      plan.protected_share = std::max(plan.protected_share,
+                                      std::min(required_share / kScheduleEnd, options_.bulk_share));
     }
   }
 
   PolicyOptions options_;
-  std::vector<PortJob*> contenders_;
+  std::vector<PortJob*> selected_jobs_;
   std::vector<DeadlineJob> deadline_jobs_;
 };
 

@@ -9,7 +9,7 @@ namespace coflow {
 struct DeadlineJob {
   Duration work{};
   Duration time_left{};
-  uint32_t weight = 1;
+  double weight = 1;
   bool is_evictable = true;
   bool is_rejected = false;  // Output.
 };

@@ -23,13 +23,17 @@ struct PortJob {
   CoflowKey key = 0;
   const CoflowSpec* spec = nullptr;
   Time deadline;  // On this host's clock, less the time that confirmation and sync need.
+  // The lead demotes a pending job unless this port proposes its admission by this time.
+  Time decision_deadline = Time::max();
+  uint32_t flow_count = 1;  // At this port.
   Duration total_work{};
   Duration remaining_work{};         // Includes the estimate for flows that are not yet announced.
   Duration announced_work{};         // The part of remaining_work whose size is known.
   Status status = Status::kPending;  // Pending, admitted or demoted.
 
   bool has_silent_senders = false;  // A flow should have announced itself, and has not.
-  // The share of the port that first datagrams of later coflows are expected to leave.
+  // The share of the port that control traffic and first datagrams of later coflows are expected to
+  // leave.
   double available_share = 1;
 
   // Outputs. Jobs are served by (lane, order); a kProtected job is served ahead of kDeadline at

@@ -56,10 +56,48 @@ TEST(DeadlinePolicyTest, BulkBehindScheduleIsProtectedWithinItsShare) {
   EXPECT_LE(plan.protected_share, PolicyOptions().bulk_share);
 }
 
-TEST(DeadlinePolicyTest, BulkBeyondItsShareIsDemotedAtOnce) {
-  std::array jobs{MakeJob(kShuffle, 100s, 70s, 70s)};
+TEST(DeadlinePolicyTest, BulkBeyondItsShareStaysPendingOnLeftoverBandwidth) {
+  std::array jobs{MakeJob(kShuffle, 80s, 70s, 70s)};
+  EXPECT_EQ(Plan(jobs).protected_share, 0);
+  EXPECT_EQ(jobs[0].lane, Lane::kBulk);
+  EXPECT_FALSE(jobs[0].propose_demotion);
+  EXPECT_FALSE(jobs[0].propose_admission);
+}
+
+TEST(DeadlinePolicyTest, BulkIsAdmittedOnceItsRemainingWorkFitsInItsShare) {
+  std::array jobs{MakeJob(kShuffle, 50s, 70s, 20s)};
+  Plan(jobs);
+  EXPECT_TRUE(jobs[0].propose_admission);
+}
+
+TEST(DeadlinePolicyTest, BulkBeyondTheWholePortIsDemoted) {
+  std::array jobs{MakeJob(kShuffle, 99s, 40s, 40s), MakeJob(kShuffle, 100s, 70s, 70s)};
+  Plan(jobs);
+  EXPECT_FALSE(jobs[0].propose_demotion);
+  EXPECT_TRUE(jobs[1].propose_demotion);
+}
+
+TEST(DeadlinePolicyTest, PrefersTheVictimThatUsesMorePorts) {
+  constexpr CoflowSpec kWideQuery{.timeout = 100ms, .flow_count = 90};
+  std::array jobs{MakeJob(kWideQuery, 50ms, 20ms, 20ms), MakeJob(kWideQuery, 55ms, 40ms, 40ms)};
+  jobs[0].flow_count = 10;
+  jobs[1].flow_count = 90;
   Plan(jobs);
   EXPECT_TRUE(jobs[0].propose_demotion);
+  EXPECT_FALSE(jobs[1].propose_demotion);
+}
+
+TEST(DeadlinePolicyTest, AdmitsAJobWithoutSlackOnlyAtItsDecisionDeadline) {
+  std::array jobs{MakeJob(kQuery, 10ms, 40ms, 5ms)};
+  jobs[0].decision_deadline = Time(2ms);
+  EXPECT_EQ(Plan(jobs).expiry, Time(2ms));
+  EXPECT_FALSE(jobs[0].propose_admission);
+  jobs[0].decision_deadline = Time();
+  Plan(jobs);
+  EXPECT_TRUE(jobs[0].propose_admission);
+  jobs[0].has_silent_senders = true;
+  Plan(jobs);
+  EXPECT_FALSE(jobs[0].propose_admission);
 }
 
 }  // namespace
