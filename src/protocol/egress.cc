@@ -1,5 +1,7 @@
 #include "protocol/egress.h"
 
+#include "protocol/notice_time.h"
+
 namespace coflow {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr uint64_t kBurstBytes = 64 << 10;
 constexpr uint64_t kMaxUnscheduledFlowBytes = 64 << 10;
 // Any coflow may use this much port time without grants: a round trip would cost it as much.
 constexpr Duration kMinUnscheduledTime = 700us;
+// A shuffle takes this time from more urgent coflows at each of its receivers.
+constexpr Duration kMinShuffleUnscheduledTime = 300us;
+constexpr size_t kTypicalControlFrameBytes = 30;
 constexpr double kMaxSpreadPortShare = 0.9;
 
 // The flow's position among those of its coflow, from 0 to 1. Multiples of the golden ratio spread
@@ -18,6 +23,11 @@ constexpr double kMaxSpreadPortShare = 0.9;
 double GetPosition(const OutboundFlow& flow) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   return static_cast<double>(flow.coflow.key + flow.id * kGoldenRatio) * 0x1p-64;
+}
+
+// Only then does the lead's decision depend on the egress port's agreement.
+bool IsSoleSender(const OutboundCoflow& coflow) {
+  return coflow.view != nullptr && coflow.flows.size() == coflow.spec.flow_count;
 }
 
 }  // namespace
@@ -78,7 +88,7 @@ uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
   const auto buffer_bytes = static_cast<double>(context_.options.port_buffer_bytes);
   const Duration budget_time = std::max<Duration>(
       Scale(std::min(spec.timeout, kBulkTimeout), transport.unscheduled_timeout_share),
-      kMinUnscheduledTime);
+      HasSeveralReceivers(spec) ? kMinShuffleUnscheduledTime : kMinUnscheduledTime);
   const double budget = std::min(
       static_cast<double>(budget_time.count()) * context_.GetLinkMbps(flow.receiver) / 8000,
       buffer_bytes * transport.unscheduled_buffer_count);
@@ -157,10 +167,14 @@ PortJob Egress::DescribeJob(PlannedCoflow& planned) {
   const auto& coflow = static_cast<OutboundCoflow&>(planned);
   const Duration remaining_work = context_.GetWireTime(coflow.remaining_wire_bytes);
   const bool is_decided = coflow.outcome.HasEnded() || coflow.outcome.is_orphaned;
+  const bool is_sole_sender = IsSoleSender(coflow);
   return {.key = coflow.key,
           .spec = &coflow.spec,
           .deadline = coflow.deadline - context_.GetCompletionDelay(coflow.spec) -
                       context_.rtt.GetBase() / 2,
+          .decision_deadline =
+              is_sole_sender ? GetLastProposalTime(context_, coflow.spec, coflow.deadline) : kNever,
+          .flow_count = static_cast<uint32_t>(coflow.flows.size()),
           .total_work = context_.GetWireTime(coflow.total_wire_bytes),
           .remaining_work = remaining_work,
           .announced_work = remaining_work,
@@ -177,14 +191,13 @@ void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {
     }
   }
   if (job.propose_demotion) {
-    // The lead decides before the notice is due, so a later proposal is only load.
-    if (coflow.deadline - context_.now < GetMinRiskGuard(coflow.spec.timeout)) return;
+    // The lead has decided by the notice, so a later proposal is only load.
+    if (context_.now >= GetNoticeTime(context_, coflow.spec, coflow.deadline)) return;
     if (coflow.view == nullptr) coflow.view = &follower_.Acquire(coflow.spec, coflow.key);
     if (!coflow.view->state.proposal) {
       follower_.ProposeDemotion(*coflow.view, planner_.ExplainDemotion(job));
     }
-  } else if (job.propose_admission && coflow.view != nullptr &&
-             coflow.flows.size() == coflow.spec.flow_count && !coflow.view->state.is_egress_ready) {
+  } else if (job.propose_admission && IsSoleSender(coflow) && !coflow.view->state.is_egress_ready) {
     coflow.view->state.is_egress_ready = true;
     follower_.Publish(*coflow.view, Follower::Delivery::kLazy);
   }
@@ -206,6 +219,10 @@ OutboundFlow* Egress::SelectFlow(Lane& lane) {
 }
 
 void Egress::Poll() {
+  const uint64_t control_count = context_.metrics.control_datagrams_sent;
+  planner_.NoteOverhead(
+      context_.GetWireTime((control_count - std::exchange(control_datagram_count_, control_count)) *
+                           (kDatagramOverheadBytes + kTypicalControlFrameBytes)));
   planner_.PlanIfDue();
   while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
     Lane lane{};
@@ -218,11 +235,11 @@ void Egress::Poll() {
       const bool is_overtaking = unscheduled_size < flow->size && !queue_.empty() &&
                                  transmitter_.GetLinkBacklog() > context_.GetWireTime(4096);
       if (is_overtaking || flow->coflow.lane == Lane::kBlocked) unscheduled_size = 0;
-      // The link always has a backlog while flows wait, so a stream of whole flows in a higher
-      // queue would starve the granted bytes of a more urgent coflow in this host's own egress
-      // queue.
+      // A fan-out keeps the link backlogged, so in a higher queue its flows would starve the
+      // granted bytes of a more urgent coflow in this host's own egress queue.
       flow->uses_lane_queue =
-          flow->is_pulled || (unscheduled_size == flow->size && GetLane(*flow) == Lane::kDeadline);
+          flow->is_pulled || (unscheduled_size == flow->size && flow->coflow.spec.max_fan_in <= 1 &&
+                              GetLane(*flow) == Lane::kDeadline);
       flow->is_offered = true;
       flow->is_deferred = false;
       on_first_offer_(*flow);

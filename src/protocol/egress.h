@@ -58,6 +58,7 @@ class Egress final : private PortPlanner::Delegate {
   PortPlanner planner_;
   absl::btree_map<OutboundFlow::QueueKey, OutboundFlow*> queue_;
   uint64_t next_sequence_ = 0;
+  uint64_t control_datagram_count_ = 0;  // Sent as of the last Poll.
   std::vector<std::byte> read_buffer_;
 };
 

@@ -41,6 +41,7 @@ struct alignas(64) InboundFlow {
   bool is_replacement = false;  // Of another attempt.
   bool is_queued = false;
   bool is_stalled = false;
+  bool was_granted = false;
   bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
   bool has_answered_probe = false;
   bool needs_resend = false;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/notice_time.h"
+
 namespace coflow {
 namespace {
 
@@ -9,10 +11,9 @@ namespace {
 constexpr uint64_t kMaxSpanBytes = 8 << 20;
 constexpr size_t kBulkWorkingSetSize = 16;
 // Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
-constexpr double kEstimateMargin = 1;
-// This much of the unscheduled traffic is already counted: estimated flows, and late granted bytes.
-constexpr double kIgnoredUnscheduledShare = 0.1;
-constexpr size_t kMinEstimateSamples = 4;
+constexpr double kEstimateMargin = 0.5;
+constexpr size_t kMinEstimateSamples = 10;
+constexpr size_t kMinSmallFlowSamples = 4;
 
 }  // namespace
 
@@ -27,6 +28,10 @@ Duration Ingress::GetPortTime(uint64_t wire_bytes) const {
   const Duration link_time = context_.GetWireTime(wire_bytes);
   const double limit_mbps = context_.options.ingress_limit_mbps;
   return limit_mbps > 0 ? std::max(link_time, ComputeWireTime(wire_bytes, limit_mbps)) : link_time;
+}
+
+Duration Ingress::GetPayloadTime(uint64_t size) const {
+  return GetPortTime(GetWireBytes(context_.GetMaxPlaintextSize(), size));
 }
 
 void Ingress::UpdateRemainingBytes(InboundFlow& flow) {
@@ -119,24 +124,33 @@ void Ingress::Enqueue(InboundFlow& flow) {
   InboundCoflow& coflow = flow.coflow;
   auto& queue = coflow.grant_queue;
   size_t index = queue.size();
-  if (flow.size > kMaxLoggedFlowBytes && coflow.view != nullptr && IsBulk(coflow.view->spec) &&
-      context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
+  if (context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
+    const CoflowSpec* spec = coflow.view == nullptr ? nullptr : &coflow.view->spec;
+    const bool is_bulk = flow.size > kMaxLoggedFlowBytes && spec != nullptr && IsBulk(*spec);
     // A random first position keeps the receivers of a shuffle from choosing the same senders.
-    index = flow.granted_size == 0 ? context_.random() % (index + 1)
-                                   : std::min(index, kBulkWorkingSetSize);
+    if (!flow.was_granted && (is_bulk || spec == nullptr || HasSeveralReceivers(*spec))) {
+      index = context_.random() % (index + 1);
+    } else if (is_bulk) {
+      index = std::min(index, kBulkWorkingSetSize);
+    }
   }
   queue.insert(queue.begin() + index, &flow);
 }
 
 void Ingress::NoteDatagram(size_t plaintext_size) {
-  unscheduled_wire_bytes_ += plaintext_size + kDatagramOverheadBytes;
+  const Duration work = GetPortTime(plaintext_size + kDatagramOverheadBytes);
+  unscheduled_work_ += work;
+  arrival_clock_ += work;
 }
 
 void Ingress::NoteData(InboundFlow& flow, uint64_t new_size, bool has_advanced) {
   const uint64_t charged_size = std::min(new_size, flow.charge.size);
   Uncharge(flow.charge, charged_size);
   if (flow.sender != context_.options.host) {
-    unscheduled_wire_bytes_ -= GetWireBytes(context_.GetMaxPlaintextSize(), charged_size);
+    unscheduled_work_ -= GetPayloadTime(charged_size);
+    // Granted bytes that come late delay the pacer, but they are part of the plan.
+    if (flow.was_granted && new_size > charged_size)
+      planner_.NoteOverhead(-GetPayloadTime(new_size - charged_size));
   }
   if (flow.sample && flow.reassembly.GetReceivedSize() > flow.sample->offset) {
     context_.rtt.AddSample(context_.now - flow.sample->time);
@@ -173,9 +187,12 @@ uint64_t Ingress::EstimateFlowWireBytes(const InboundCoflow& coflow, double marg
       std::sqrt(variance / (sample_count - 1) + variance / (coflow.list.size() - sample_count)) /
       std::max(mean, 1.0);
   // Where flows are pulled, the large ones all announce themselves, and so are over-represented.
-  if (coflow.small_count >= kMinEstimateSamples &&
-      context_.UsesPulls(coflow.view->spec, context_.options.host)) {
-    mean = static_cast<double>(coflow.small_wire_bytes) / coflow.small_count;
+  if (context_.UsesPulls(coflow.view->spec, context_.options.host)) {
+    if (coflow.small_count >= kMinSmallFlowSamples) {
+      mean = static_cast<double>(coflow.small_wire_bytes) / coflow.small_count;
+    } else if (sample_count < 2 * context_.options.transport.sampled_flow_count) {
+      return kDatagramOverheadBytes;
+    }
   }
   return std::max<double>(kDatagramOverheadBytes, mean * (1 - margin * relative_error));
 }
@@ -191,6 +208,8 @@ PortJob Ingress::DescribeJob(PlannedCoflow& planned) {
   PortJob job{.key = coflow.key,
               .spec = &view.spec,
               .deadline = view.deadline - context_.GetCompletionDelay(view.spec),
+              .decision_deadline = GetLastProposalTime(context_, view.spec, view.deadline),
+              .flow_count = static_cast<uint32_t>(coflow.list.size()),
               .total_work = GetPortTime(coflow.total_wire_bytes + estimated_bytes),
               .remaining_work = GetPortTime(coflow.remaining_wire_bytes + estimated_bytes),
               .announced_work = GetPortTime(coflow.remaining_wire_bytes),
@@ -201,8 +220,7 @@ PortJob Ingress::DescribeJob(PlannedCoflow& planned) {
   job.has_silent_senders =
       announced_count + unpulled_count + coflow.pulled_count < coflow.list.size() ||
       announced_count == 0;
-  job.available_share = meter_.GetUsableShare() *
-                        (1 - std::clamp(unscheduled_share_ - kIgnoredUnscheduledShare, 0.0, 0.9));
+  job.available_share = meter_.GetUsableShare();
   if (coflow.outcome.HasEnded() || coflow.outcome.is_orphaned) job.status = Status::kDemoted;
   return job;
 }

@@ -55,9 +55,10 @@ class Ingress final : private PortPlanner::Delegate {
   void ApplyJob(PlannedCoflow& planned, const PortJob& job) override;
 
   [[nodiscard]] Duration GetPortTime(uint64_t wire_bytes) const;
+  [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
   [[nodiscard]] Limits ComputeLimits() const;
   [[nodiscard]] Duration GetStallTimeout(const WindowCharge& charge) const;
-  void UpdateUnscheduledShare();
+  void UpdatePacer();
   void UpdateRemainingBytes(InboundFlow& flow);
   void Enqueue(InboundFlow& flow);
   [[nodiscard]] uint64_t EstimateFlowWireBytes(const InboundCoflow& coflow, double margin) const;
@@ -65,9 +66,9 @@ class Ingress final : private PortPlanner::Delegate {
   // Charges `size` bytes to the pacer and the window; returns false if either has no room.
   bool TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Limits& limits);
   InboundFlow* GetNextFlow(InboundCoflow& coflow, const Limits& limits);
+  void ServeByCoflow(const Limits& limits);
+  void ServeByFlow(const Limits& limits);
   // These return false once the pacer or the window has no room.
-  bool ServeByCoflow(const Limits& limits);
-  bool ServeByFlow(const Limits& limits);
   bool ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits);
   bool Grant(InboundFlow& flow, Lane lane, const Limits& limits);
   bool PullFlows(InboundCoflow& coflow, Lane lane, const Limits& limits);
@@ -82,13 +83,13 @@ class Ingress final : private PortPlanner::Delegate {
   PortMeter meter_;
   Timer pacer_timer_;
   Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
-  // The recent share of the port that went to bytes without a grant.
-  double unscheduled_share_ = 0;
-  Time unscheduled_share_time_;
+  // Advances by the port time of each arrival, and so falls behind the clock while the port is
+  // idle.
+  Time arrival_clock_;
   Time foreground_time_ = Time::min();
   uint64_t foreground_size_ = 0;
   uint64_t background_size_ = 0;
-  int64_t unscheduled_wire_bytes_ = 0;  // Arrived since the last Poll, beyond the charged grants.
+  Duration unscheduled_work_{};  // Arrived since the last Poll, beyond the charged grants.
 };
 
 }  // namespace coflow

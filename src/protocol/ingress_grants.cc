@@ -8,7 +8,6 @@ namespace {
 constexpr uint64_t kMinQueueDatagrams = 12;
 constexpr Duration kMaxQueueTime = 4ms;
 constexpr double kMaxMemoryUse = 3;
-constexpr Duration kUnscheduledShareWindow = 100ms;
 constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
@@ -78,27 +77,24 @@ InboundFlow* Ingress::GetNextFlow(InboundCoflow& coflow, const Limits& limits) {
   return nullptr;
 }
 
-void Ingress::UpdateUnscheduledShare() {
-  const auto get_fraction = [](Duration duration) {
-    return std::chrono::duration<double>(duration) / kUnscheduledShareWindow;
-  };
-  const double decay = 1 / (1 + get_fraction(context_.now - unscheduled_share_time_));
-  const double added = get_fraction(GetPortTime(std::abs(unscheduled_wire_bytes_)));
-  unscheduled_share_ = unscheduled_share_ * decay + (unscheduled_wire_bytes_ > 0 ? added : -added);
-  unscheduled_share_time_ = context_.now;
+void Ingress::UpdatePacer() {
+  meter_.Advance(context_.now, port_idle_time_);
+  const Duration unscheduled_work = std::exchange(unscheduled_work_, {});
+  planner_.NoteOverhead(unscheduled_work);
+  const Time latest_time = context_.now + GetPortTime(context_.options.port_buffer_bytes);
+  // One datagram may be in transmission, so only a longer gap shows that the port was idle.
+  const Duration idle_time = std::max(
+      context_.now - GetPortTime(context_.options.mtu + kFramingBytes) - arrival_clock_, {});
+  arrival_clock_ = std::min(arrival_clock_ + idle_time, latest_time);
+  if (GetChargedSize() == 0) return;
+  // Unscheduled bytes delayed the granted bytes queued at the port. An idle port means that granted
+  // bytes wait at busy senders; they count as unscheduled when they arrive.
+  port_idle_time_ =
+      std::clamp(port_idle_time_ + unscheduled_work - idle_time, context_.now, latest_time);
 }
 
 void Ingress::Poll(double memory_use, bool can_write_blobs) {
-  meter_.Advance(context_.now, port_idle_time_);
-  UpdateUnscheduledShare();
-  // These bytes have already passed the port; they delayed the granted bytes queued there.
-  if (unscheduled_wire_bytes_ != 0 && GetChargedSize() > 0) {
-    const Duration delay = GetPortTime(std::abs(unscheduled_wire_bytes_));
-    port_idle_time_ =
-        std::clamp(port_idle_time_ + (unscheduled_wire_bytes_ > 0 ? delay : -delay), context_.now,
-                   context_.now + GetPortTime(context_.options.port_buffer_bytes));
-  }
-  unscheduled_wire_bytes_ = 0;
+  UpdatePacer();
   planner_.PlanIfDue();
   pacer_timer_.Stop();
   if (planner_.GetCoflows().empty()) return;
@@ -112,18 +108,16 @@ void Ingress::Poll(double memory_use, bool can_write_blobs) {
   }
 }
 
-bool Ingress::ServeByCoflow(const Limits& limits) {
+void Ingress::ServeByCoflow(const Limits& limits) {
   for (const Lane lane :
        {Lane::kProtected, Lane::kDeadline, Lane::kDemoted, Lane::kBulk, Lane::kScavenger}) {
     for (PlannedCoflow* coflow : planner_.GetCoflows()) {
       // Beyond its share, protected bulk is ordinary bulk.
       const bool is_in_lane =
           coflow->lane == lane || (coflow->lane == Lane::kProtected && lane == Lane::kBulk);
-      if (is_in_lane && !ServeCoflow(static_cast<InboundCoflow&>(*coflow), lane, limits))
-        return false;
+      if (is_in_lane && !ServeCoflow(static_cast<InboundCoflow&>(*coflow), lane, limits)) return;
     }
   }
-  return true;
 }
 
 bool Ingress::ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits) {
@@ -134,7 +128,7 @@ bool Ingress::ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits
   return PullFlows(coflow, lane, limits);
 }
 
-bool Ingress::ServeByFlow(const Limits& limits) {
+void Ingress::ServeByFlow(const Limits& limits) {
   const bool is_shortest_first = context_.policy.GetFlowOrder() == FlowOrder::kShortestFirst;
   const auto get_key = [&](const InboundFlow* flow) {
     return std::pair(flow->coflow.lane, is_shortest_first
@@ -153,8 +147,7 @@ bool Ingress::ServeByFlow(const Limits& limits) {
       InboundFlow* flow = GetNextFlow(coflow, limits);
       if (flow != nullptr && (best == nullptr || get_key(flow) < get_key(best))) best = flow;
     }
-    if (best == nullptr) return true;
-    if (!Grant(*best, best->coflow.lane, limits)) return false;
+    if (best == nullptr || !Grant(*best, best->coflow.lane, limits)) return;
   }
 }
 
@@ -173,7 +166,7 @@ bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Li
     if (!is_background) meter_.NoteBacklog();
     return false;
   }
-  const Duration work = GetPortTime(GetWireBytes(context_.GetMaxPlaintextSize(), size));
+  const Duration work = GetPayloadTime(size);
   const Time grant_time =
       port_idle_time_ + work -
       GetPortTime(is_background ? limits.queue_size * 3 / 4 : limits.queue_size);
@@ -222,12 +215,13 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
 
   coflow.grant_queue.pop_front();
   flow.is_queued = false;
+  flow.was_granted = true;
   if (outstanding_size == 0 || flow.needs_resend) {
     flow.data_time = flow.advance_time = context_.now;
   }
-  // Only a grant that meets an empty pacer measures the path.
-  if (is_pacer_empty && !flow.sample && !flow.needs_resend &&
-      flow.sender != context_.options.host) {
+  // Only a grant that nothing queues ahead of measures the path.
+  if (is_pacer_empty && !is_background && outstanding_size == 0 && !flow.sample &&
+      !flow.needs_resend && flow.sender != context_.options.host) {
     flow.sample = {flow.granted_size, context_.now};
   }
   if (std::exchange(flow.needs_resend, false)) {

@@ -54,7 +54,7 @@ void Ingress::NotePullAnswer(InboundFlow& flow) {
   if (!was_pulled || coflow.pulled_count == 0) return;
   const uint64_t size = coflow.pull_charge.size / coflow.pulled_count--;
   Uncharge(coflow.pull_charge, size);
-  unscheduled_wire_bytes_ -= GetWireBytes(context_.GetMaxPlaintextSize(), size);
+  unscheduled_work_ -= GetPayloadTime(size);
   coflow.pull_time = context_.now;
   coflow.has_pull_answer = true;
 }

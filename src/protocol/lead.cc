@@ -1,17 +1,9 @@
 #include "protocol/lead.h"
 
 #include "base/error.h"
+#include "protocol/notice_time.h"
 
 namespace coflow {
-namespace {
-
-// Covers the timer and the client's wake-up, so that a demotion is seen before the deadline.
-constexpr Duration kMinNoticeGuard = 1500us;
-// A demotion reaches the client this long before the client would raise at_risk.
-constexpr Duration kDeliveryAllowance = 500us;
-constexpr Duration kBulkNoticeGuard = 100ms;
-
-}  // namespace
 
 Lead::Coflow::Coflow(Lead& lead, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
     : spec(coflow_spec),
@@ -269,14 +261,7 @@ void Lead::DecideStatus(Coflow& coflow) {
   }
   if (decided.HasEnded()) return coflow.timer.Set(abandon_time);
 
-  const Duration guard =
-      IsBulk(coflow.spec) ? kBulkNoticeGuard
-                          : kMinNoticeGuard + 2 * context_.timer_lateness + context_.rtt.GetBase();
-  const Duration client_guard =
-      GetMinRiskGuard(coflow.spec.timeout) + kDeliveryAllowance + 2 * context_.timer_lateness;
-  const Time notice_time =
-      std::min(cutoff - std::min(guard, coflow.spec.timeout / 4),
-               *coflow.deadline - std::min(client_guard, coflow.spec.timeout / 4));
+  const Time notice_time = GetNoticeTime(context_, coflow.spec, *coflow.deadline);
   if (decided.decision == Status::kPending) {
     const bool is_ready = coflow.is_sole_sender && !IsBulk(coflow.spec) ? coflow.is_egress_ready
                                                                         : coflow.unready_count == 0;

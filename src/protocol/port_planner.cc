@@ -8,7 +8,8 @@ constexpr size_t kCheapPlanSize = 8;
 // With these intervals, planning takes at most a few percent of a core.
 constexpr Duration kMinPlanInterval = 100us;
 constexpr Duration kPlanIntervalPerCoflow = 4us;
-constexpr Duration kMinExpiry = 500us;
+constexpr std::chrono::duration<double> kOverheadWindow = 100ms;
+constexpr double kMaxOverheadShare = 0.9;
 constexpr Duration kProtectedBurst = 1ms;
 
 }  // namespace
@@ -35,6 +36,11 @@ void PortPlanner::Remove(PlannedCoflow& coflow) {
   if (coflows_.empty()) timer_.Stop();
 }
 
+void PortPlanner::NoteOverhead(Duration work) {
+  const Duration elapsed = context_.now - std::exchange(overhead_time_, context_.now);
+  overhead_share_ = overhead_share_ / (1 + elapsed / kOverheadWindow) + work / kOverheadWindow;
+}
+
 void PortPlanner::PlanIfDue() {
   if (coflows_.empty() || !(has_change_ || has_progress_)) return;
   if (context_.now < next_plan_time_ && !(has_change_ && coflows_.size() <= kCheapPlanSize)) {
@@ -51,7 +57,10 @@ void PortPlanner::PlanIfDue() {
     return std::pair(entry.first.deadline, entry.first.key);
   });
   jobs_.clear();
-  for (const auto& entry : entries_) jobs_.push_back(entry.first);
+  const double overhead_share = std::clamp(overhead_share_, 0.0, kMaxOverheadShare);
+  for (const auto& entry : entries_) {
+    jobs_.emplace_back(entry.first).available_share *= 1 - overhead_share;
+  }
   const PortPlan plan = context_.policy.PlanPort(context_.options.host, side_, context_.now, jobs_);
   protected_share_ = plan.protected_share;
   for (size_t index = 0; index < jobs_.size(); ++index) {
@@ -65,7 +74,7 @@ void PortPlanner::PlanIfDue() {
   if (plan.expiry == kNever) {
     timer_.Stop();
   } else {
-    timer_.Set(std::max(plan.expiry, context_.now + kMinExpiry));
+    timer_.Set(std::max(plan.expiry, context_.now + kMinPlanExpiry));
   }
 }
 

@@ -5,12 +5,19 @@
 
 namespace coflow {
 
+// A plan that expires sooner than this is repeated only after this time.
+inline constexpr Duration kMinPlanExpiry = 500us;
+
 // The part of a coflow that the planner keeps.
 struct PlannedCoflow {
   Lane lane = Lane::kDeadline;
   int64_t order = 0;
   bool is_planned = false;
 };
+
+constexpr bool HasSeveralReceivers(const CoflowSpec& spec) {
+  return spec.flow_count > spec.max_fan_in;
+}
 
 constexpr bool IsBackground(Lane lane) { return lane > Lane::kDeadline; }
 
@@ -38,6 +45,8 @@ class PortPlanner {
   void NoteChange() { has_change_ = true; }
   // Bytes moved: plans at a later Poll, without waking up for it.
   void NoteProgress() { has_progress_ = true; }
+  // Port time went to bytes outside the plan; a negative `work` corrects an earlier call.
+  void NoteOverhead(Duration work);
   void PlanIfDue();
 
   // Sorted by (lane, order) as of the last plan.
@@ -61,6 +70,8 @@ class PortPlanner {
   Time next_plan_time_;
   Time protected_time_;
   double protected_share_ = 0;
+  double overhead_share_ = 0;  // A moving average, as of overhead_time_.
+  Time overhead_time_;
   bool has_change_ = false;
   bool has_progress_ = false;
 };

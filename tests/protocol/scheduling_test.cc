@@ -21,5 +21,11 @@ TEST_F(SchedulingTest, FanOutDoesNotStarveAnUrgentFlowOfItsSender) {
   ExpectOnTime(long_coflow);
 }
 
+TEST_F(SchedulingTest, BulkThatNeedsMostOfAnIdlePortIsAdmitted) {
+  const Coflow coflow = Launch(0, {.timeout = 2s, .flows = MakeFanIn(0, 1, 4)}, 4'500'000);
+  ExpectOnTime(coflow);
+  EXPECT_EQ(GetStatuses(coflow.watch).front(), Status::kAdmitted);
+}
+
 }  // namespace
 }  // namespace coflow
