@@ -9,6 +9,7 @@
 // ingress_pulls.cc the pulls of small flows, and ingress_timeouts.cc the overdue bytes.
 #pragma once
 
+#include "protocol/burst_limit.h"
 #include "protocol/inbound.h"
 #include "protocol/port_meter.h"
 
@@ -47,6 +48,7 @@ class Ingress final : private PortPlanner::Delegate {
     uint64_t flow_size;   // The most that one flow may have outstanding.
     uint64_t window_size;
     uint64_t background_window_size;
+    bool is_burst_limited;  // `queue_size` does not cover the time until the next Poll.
     double memory_use;
     bool can_write_blobs;
   };
@@ -81,6 +83,7 @@ class Ingress final : private PortPlanner::Delegate {
   Follower& follower_;
   PortPlanner planner_;
   PortMeter meter_;
+  BurstLimit burst_limit_;
   Timer pacer_timer_;
   Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
   // Advances by the port time of each arrival, and so falls behind the clock while the port is

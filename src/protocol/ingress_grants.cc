@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kMinQueueDatagrams = 12;
 constexpr Duration kMaxQueueTime = 4ms;
 constexpr double kMaxMemoryUse = 3;
+// Below this share of the port, bursts beyond the configured port buffer are tried.
+constexpr double kMinUsableShare = 0.85;
 constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
@@ -43,14 +45,17 @@ Ingress::Limits Ingress::ComputeLimits() const {
     }
   }
   const uint64_t path_size = get_bytes(context_.rtt.GetBase());
-  const uint64_t window_size = std::min(path_size + excess_size, socket_size);
+  const auto max_burst_size = static_cast<uint64_t>(excess_size * burst_limit_.GetFactor());
+  const uint64_t burst_size = std::clamp(wake_up_size, excess_size, max_burst_size);
+  const uint64_t window_size = std::min(path_size + burst_size, socket_size);
   const uint64_t queue_size =
-      std::min(std::max<uint64_t>(wake_up_size, kMinQueueDatagrams * options.mtu), excess_size);
+      std::min(std::max<uint64_t>(wake_up_size, kMinQueueDatagrams * options.mtu), burst_size);
   return {.queue_size = queue_size,
           .flow_size = std::min(path_size + queue_size, window_size),
           .window_size = window_size,
           .background_window_size =
-              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size};
+              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size,
+          .is_burst_limited = wake_up_size > max_burst_size};
 }
 
 InboundFlow* Ingress::GetNextFlow(InboundCoflow& coflow, const Limits& limits) {
@@ -99,6 +104,8 @@ void Ingress::Poll(double memory_use, bool can_write_blobs) {
   pacer_timer_.Stop();
   if (planner_.GetCoflows().empty()) return;
   Limits limits = ComputeLimits();
+  burst_limit_.Advance(context_.now,
+                       limits.is_burst_limited && meter_.GetUsableShare() < kMinUsableShare);
   limits.memory_use = memory_use;
   limits.can_write_blobs = can_write_blobs;
   if (context_.policy.GetFlowOrder() == FlowOrder::kByCoflow) {
@@ -212,6 +219,7 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
 
   const bool is_pacer_empty = port_idle_time_ <= context_.now + context_.rtt.GetBase() / 4;
   if (!TryCharge(flow.charge, size, lane, limits)) return false;
+  burst_limit_.NoteGrant(size, flow.needs_resend);
 
   coflow.grant_queue.pop_front();
   flow.is_queued = false;
