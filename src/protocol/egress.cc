@@ -167,18 +167,21 @@ PortJob Egress::DescribeJob(PlannedCoflow& planned) {
   const auto& coflow = static_cast<OutboundCoflow&>(planned);
   const Duration remaining_work = context_.GetWireTime(coflow.remaining_wire_bytes);
   const bool is_decided = coflow.outcome.HasEnded() || coflow.outcome.is_orphaned;
-  const bool is_sole_sender = IsSoleSender(coflow);
+  const Time decision_deadline =
+      IsSoleSender(coflow) ? GetLastProposalTime(context_, coflow.spec, coflow.deadline) : kNever;
+  const auto is_queued = [](const auto& entry) { return entry.second->queue_key.has_value(); };
   return {.key = coflow.key,
           .spec = &coflow.spec,
           .deadline = coflow.deadline - context_.GetCompletionDelay(coflow.spec) -
                       context_.rtt.GetBase() / 2,
-          .decision_deadline =
-              is_sole_sender ? GetLastProposalTime(context_, coflow.spec, coflow.deadline) : kNever,
+          .decision_deadline = decision_deadline,
           .flow_count = static_cast<uint32_t>(coflow.flows.size()),
           .total_work = context_.GetWireTime(coflow.total_wire_bytes),
           .remaining_work = remaining_work,
           .announced_work = remaining_work,
-          .status = is_decided ? Status::kDemoted : coflow.outcome.decision};
+          .status = is_decided ? Status::kDemoted : coflow.outcome.decision,
+          .has_silent_peers =
+              context_.now >= decision_deadline && std::ranges::none_of(coflow.flows, is_queued)};
 }
 
 void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {

@@ -217,9 +217,13 @@ PortJob Ingress::DescribeJob(PlannedCoflow& planned) {
   // Flows before pull_index that are neither announced nor awaited have missed their pull.
   const size_t unpulled_count =
       HasUnpulledFlows(coflow) ? coflow.list.size() - coflow.pull_index : 0;
-  job.has_silent_senders =
+  job.has_silent_peers =
       announced_count + unpulled_count + coflow.pulled_count < coflow.list.size() ||
       announced_count == 0;
+  if (context_.now >= job.decision_deadline && job.status == Status::kPending) {
+    job.has_silent_peers |= std::ranges::any_of(
+        coflow.flows, [](const auto& entry) { return entry.second->is_probed; });
+  }
   job.available_share = meter_.GetUsableShare();
   if (coflow.outcome.HasEnded() || coflow.outcome.is_orphaned) job.status = Status::kDemoted;
   return job;

@@ -94,7 +94,7 @@ class DeadlinePolicy final : public Policy {
       // fits is better admitted than demoted for being undecided.
       const bool is_due = now >= job.decision_deadline;
       job.propose_admission =
-          (is_due && !job.has_silent_senders) ||
+          (is_due && !job.has_silent_peers) ||
           (!is_bulk && IsAdvanced(job) && now + finish * kAdmissionSlack <= job.deadline);
       if (!is_due && !job.propose_admission && job.status == Status::kPending) {
         plan.expiry = std::min(plan.expiry, job.decision_deadline);

@@ -31,7 +31,7 @@ struct PortJob {
   Duration announced_work{};         // The part of remaining_work whose size is known.
   Status status = Status::kPending;  // Pending, admitted or demoted.
 
-  bool has_silent_senders = false;  // A flow should have announced itself, and has not.
+  bool has_silent_peers = false;  // Progress depends on an overdue Offer, payload or Grant.
   // The share of the port that control traffic and first datagrams of later coflows are expected to
   // leave.
   double available_share = 1;

@@ -27,5 +27,11 @@ TEST_F(SchedulingTest, BulkThatNeedsMostOfAnIdlePortIsAdmitted) {
   EXPECT_EQ(GetStatuses(coflow.watch).front(), Status::kAdmitted);
 }
 
+TEST_F(SchedulingTest, FanOutToADeadReceiverIsDemoted) {
+  GetHost(1).Kill();
+  const Coflow coflow = Launch(0, {.timeout = 200ms, .flows = MakeFanIn(1, 0, 1)}, 70'000);
+  EXPECT_THAT(GetStatuses(coflow.watch), testing::ElementsAre(Status::kDemoted, Status::kMissed));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -95,7 +95,7 @@ TEST(DeadlinePolicyTest, AdmitsAJobWithoutSlackOnlyAtItsDecisionDeadline) {
   jobs[0].decision_deadline = Time();
   Plan(jobs);
   EXPECT_TRUE(jobs[0].propose_admission);
-  jobs[0].has_silent_senders = true;
+  jobs[0].has_silent_peers = true;
   Plan(jobs);
   EXPECT_FALSE(jobs[0].propose_admission);
 }
