@@ -23,45 +23,53 @@ void EventQueue::HandleEvent(uint64_t callback_index) {
 }
 
 void EventQueue::Insert(const Event& event) {
-  const auto time = static_cast<uint64_t>(event.time.time_since_epoch().count());
-  const auto level_index = (std::bit_width((time ^ origin_) | 1) - 1) / kDigitBits;
-  const uint64_t slot_index = (time >> (level_index * kDigitBits)) % kSlotCount;
+  const uint64_t tick = ConvertToTick(event.time);
+  if (tick == tick_) {
+    due_events_.push_back(event);
+    size_t index = due_events_.size() - 1;
+    for (; index > due_index_ && due_events_[index - 1].time > event.time; --index) {
+      due_events_[index] = due_events_[index - 1];
+    }
+    due_events_[index] = event;
+    return;
+  }
+  const auto level_index = (std::bit_width(tick ^ tick_) - 1) / kDigitBits;
+  const uint64_t slot_index = (tick >> (level_index * kDigitBits)) % kSlotCount;
   Level& level = levels_[level_index];
   level.occupied_mask |= uint64_t{1} << slot_index;
   level.slots[slot_index].push_back(event);
 }
 
+// Returns false if no slot starts by `limit`.
 bool EventQueue::FillDueEvents(Time limit) {
   due_events_.clear();
   due_index_ = 0;
-  for (int level_index = 0; level_index < kLevelCount;) {
+  for (int level_index = 0; due_events_.empty(); ++level_index) {
+    if (level_index == kLevelCount) return false;
     Level& level = levels_[level_index];
-    if (level.occupied_mask == 0) {
-      ++level_index;
-      continue;
-    }
-    std::vector<Event>& slot = level.slots[std::countr_zero(level.occupied_mask)];
-    // A slot with one event needs no cascade.
-    const bool is_due = level_index == 0 || slot.size() == 1;
-    const int shift = is_due ? 0 : level_index * kDigitBits;
-    const int64_t slot_start = slot.front().time.time_since_epoch().count() >> shift << shift;
-    if (Time(Duration(slot_start)) > limit) return false;
-    origin_ = slot_start;
+    if (level.occupied_mask == 0) continue;
+    const uint64_t slot_index = std::countr_zero(level.occupied_mask);
+    const int shift = level_index * kDigitBits;
+    const uint64_t slot_start = (tick_ >> shift >> kDigitBits << kDigitBits | slot_index) << shift;
+    if (slot_start > ConvertToTick(limit)) return false;
+    tick_ = slot_start;
     level.occupied_mask &= level.occupied_mask - 1;
-    if (is_due) {
-      due_events_.swap(slot);
-      return true;
-    }
-    for (const Event& event : slot) Insert(event);
-    slot.clear();
-    level_index = 0;
+    for (const Event& event : level.slots[slot_index]) Insert(event);
+    level.slots[slot_index].clear();
+    level_index = -1;
   }
-  return false;
+  // Most handlers and arguments are pointers to memory that is not in the cache.
+  for (const Event& event : due_events_) {
+    __builtin_prefetch(event.handler);
+    __builtin_prefetch(reinterpret_cast<const void*>(event.argument));
+  }
+  return true;
 }
 
 bool EventQueue::RunNext(Time limit) {
   if (limit < now_) return false;
-  if (due_index_ == due_events_.size() && !FillDueEvents(limit)) {
+  if ((due_index_ == due_events_.size() && !FillDueEvents(limit)) ||
+      due_events_[due_index_].time > limit) {
     now_ = limit;
     return false;
   }

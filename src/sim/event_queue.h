@@ -17,8 +17,9 @@ class SimulatedEventHandler {
   ~SimulatedEventHandler() = default;
 };
 
-// A hierarchical timing wheel with nanosecond resolution. Time starts at zero. Events with equal
-// times run in the order in which they were scheduled; a time in the past means now.
+// A hierarchical timing wheel of ticks, and a sorted list of the current tick's events. Time starts
+// at zero. Events with equal times run in the order in which they were scheduled; a time in the
+// past means now.
 class EventQueue final : private SimulatedEventHandler {
  public:
   [[nodiscard]] Time GetTime() const { return now_; }
@@ -34,27 +35,29 @@ class EventQueue final : private SimulatedEventHandler {
   bool RunNext(Time limit);
 
  private:
+  static constexpr int kTickBits = 12;  // A tick is 4,096 ns.
   static constexpr int kDigitBits = 6;
   static constexpr int kSlotCount = 1 << kDigitBits;
-  static constexpr int kLevelCount = (64 + kDigitBits - 1) / kDigitBits;
+  static constexpr int kLevelCount = (64 - kTickBits + kDigitBits - 1) / kDigitBits;
 
   struct Event {
     Time time;
     SimulatedEventHandler* handler;
     uint64_t argument;
   };
-  // An event is in the level of the highest digit in which its time differs from `origin_`.
+  // An event is in the level of the highest digit in which its tick differs from `tick_`.
   struct Level {
     uint64_t occupied_mask = 0;
     std::array<std::vector<Event>, kSlotCount> slots;
   };
 
+  static uint64_t ConvertToTick(Time time) { return time.time_since_epoch().count() >> kTickBits; }
   void Insert(const Event& event);
   bool FillDueEvents(Time limit);
   void HandleEvent(uint64_t callback_index) override;
 
   Time now_;
-  uint64_t origin_ = 0;
+  uint64_t tick_ = 0;
   uint64_t event_count_ = 0;
   std::array<Level, kLevelCount> levels_;
   std::vector<Event> due_events_;
