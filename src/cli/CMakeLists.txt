@@ -4,7 +4,7 @@ find_package(nlohmann_json REQUIRED)
 # Commands register themselves from static initializers, which a static library would drop.
 file(GLOB command_sources CONFIGURE_DEPENDS *_command.cc)
 file(GLOB support_sources CONFIGURE_DEPENDS *.cc)
-list(FILTER support_sources EXCLUDE REGEX "(_command|/main)\\.cc$")
+list(FILTER support_sources EXCLUDE REGEX "(_command|/main|/embedded_libraries)\\.cc$")
 
 add_library(coflow_cli STATIC ${support_sources})
 target_link_libraries(coflow_cli PUBLIC coflow_base absl::time CLI11::CLI11
@@ -16,3 +16,17 @@ endforeach()
 add_executable(coflow main.cc ${command_sources})
 target_link_libraries(coflow PRIVATE coflow_cli)
 target_compile_definitions(coflow PRIVATE COFLOW_VERSION="${PROJECT_VERSION}")
+
+# Loading the C++ libraries dynamically was most of a command's time; see journal/cli-start.md.
+if(NOT COFLOW_SANITIZER AND NOT COFLOW_BUILD_FUZZERS)
+  find_package(PkgConfig REQUIRED)
+  find_package(tomlplusplus REQUIRED)
+  pkg_check_modules(ABSL REQUIRED absl_flat_hash_map absl_strings absl_time)
+  list(FILTER ABSL_LDFLAGS INCLUDE REGEX "^-(L|labsl_)")
+  list(JOIN ABSL_LDFLAGS "," absl_flags)
+  target_sources(coflow PRIVATE embedded_libraries.cc)
+  set_source_files_properties(embedded_libraries.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  target_link_libraries(coflow PRIVATE tomlplusplus::tomlplusplus)
+  target_link_options(coflow PRIVATE -static-libstdc++ -static-libgcc
+    LINKER:--as-needed,--push-state,-Bstatic,--whole-archive,${absl_flags},--pop-state)
+endif()

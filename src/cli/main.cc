@@ -22,8 +22,14 @@ struct BoundCommand {
   std::unique_ptr<Command> command;
 };
 
-std::vector<BoundCommand> AddCommands(CLI::App& root, bool& is_json) {
+// Adds only the command that `first_argument` names, which starts faster, or else all commands.
+std::vector<BoundCommand> AddCommands(CLI::App& root, std::string_view first_argument,
+                                      bool& is_json) {
   std::vector<CommandEntry>& entries = GetCommandRegistry();
+  const auto is_other = [&](const CommandEntry& entry) {
+    return entry.name.substr(0, entry.name.find(' ')) != first_argument;
+  };
+  if (!std::ranges::all_of(entries, is_other)) std::erase_if(entries, is_other);
   std::ranges::sort(entries, {},
                     [](const CommandEntry& entry) { return std::tie(entry.group, entry.name); });
   std::map<std::string, CLI::App*> apps;
@@ -48,7 +54,8 @@ ExitCode RunCommandLine(int argument_count, char** arguments) {
   root.set_version_flag("--version", "coflow " COFLOW_VERSION);
   root.require_subcommand(0, 1);
   bool is_json = false;
-  const std::vector<BoundCommand> commands = AddCommands(root, is_json);
+  const std::vector<BoundCommand> commands =
+      AddCommands(root, argument_count > 1 ? arguments[1] : "", is_json);
   root.footer(kFooter);  // Set last, since subcommands inherit it.
 
   try {
