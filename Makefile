@@ -8,9 +8,9 @@ PYTHON ?= /usr/bin/python3
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 FUZZ_SECONDS ?= 20
-# ON compiles and lints several sources as one unit, which shortens a clean run and lengthens an
-# incremental one. .ci/run turns it on. See journal/sanitizers.md.
-UNITY ?= OFF
+# ON compiles and lints several sources as one unit, which nearly halves a clean run and lengthens
+# an incremental one. Set OFF when you edit sources. See journal/first-build.md.
+UNITY ?= ON
 # Each host is a daemon process: 8 for each core, up to 64.
 DEMO_HOSTS ?= $(shell cores=$$(nproc); echo $$((cores > 8 ? 64 : cores * 8)))
 

@@ -18,6 +18,10 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 set(CMAKE_CXX_FLAGS_SANITIZE "-O1 -g1 -fno-omit-frame-pointer")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+if(CMAKE_UNITY_BUILD)
+  # GCC takes a source that the generated file includes for a header.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+endif()
 if(COFLOW_SANITIZER)
   add_compile_options(-fsanitize=${COFLOW_SANITIZER} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${COFLOW_SANITIZER})
