@@ -17,8 +17,14 @@ add_executable(coflow main.cc ${command_sources})
 target_link_libraries(coflow PRIVATE coflow_cli)
 target_compile_definitions(coflow PRIVATE COFLOW_VERSION="${PROJECT_VERSION}")
 
-# Loading the C++ libraries dynamically was most of a command's time; see journal/cli-start.md.
+# Sanitizers bring their own allocator and runtime.
 if(NOT COFLOW_SANITIZER AND NOT COFLOW_BUILD_FUZZERS)
+  # For `coflow sim`. Unlike tcmalloc it starts quickly; see journal/simulator-speed.md.
+  find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
+  target_link_libraries(coflow PRIVATE ${MIMALLOC_LIBRARY})
+  target_compile_definitions(coflow PRIVATE COFLOW_USES_MIMALLOC)
+
+  # Loading shared C++ libraries would be most of a command's time; see journal/cli-start.md.
   find_package(PkgConfig REQUIRED)
   find_package(tomlplusplus REQUIRED)
   pkg_check_modules(ABSL REQUIRED absl_flat_hash_map absl_strings absl_time)

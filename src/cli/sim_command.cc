@@ -1,6 +1,5 @@
 #include <absl/strings/numbers.h>
-#include <malloc.h>
-#include <sys/mman.h>
+#include <mimalloc.h>
 
 #include <iostream>
 #include <thread>
@@ -17,15 +16,14 @@
 namespace coflow {
 namespace {
 
-// The hosts' state is far larger than the TLB covers with 4 KiB pages, so the heap reserves its
-// address space at once and asks for transparent huge pages (journal/fault-simulation.md).
+// Each round waits for the busiest shard, so further threads mostly spin.
+constexpr unsigned kMaxDefaultThreadCount = 8;
+
+// The hosts' state is far larger than the TLB covers with 4 KiB pages.
 void RequestHugePages() {
-  constexpr size_t kHeapBytes = size_t{8} << 30;
-  mallopt(M_MMAP_MAX, 0);
-  mallopt(M_TRIM_THRESHOLD, -1);
-  void* heap = valloc(kHeapBytes);
-  if (heap != nullptr) madvise(heap, kHeapBytes, MADV_HUGEPAGE);
-  std::free(heap);
+#ifdef COFLOW_USES_MIMALLOC
+  mi_option_enable(mi_option_large_os_pages);
+#endif
 }
 
 class SimCommand final : public Command {
@@ -61,7 +59,8 @@ class SimCommand final : public Command {
       const bool is_general = option->check_lname("json") || option->check_lname("help");
       if (option != campaign && !is_general) campaign->excludes(option);
     }
-    app.add_option("--threads", thread_count_, "Most threads to use; default: one for each core")
+    app.add_option("--threads", thread_count_,
+                   "Default: one for each core, and at most 8 without --campaign")
         ->check(CLI::Range(1, 1024));
     app.add_flag("--verbose", is_verbose_,
                  "Print the first seed's faults, requests, replies and frames to stderr")
@@ -75,7 +74,7 @@ class SimCommand final : public Command {
       if (!applied) return tl::unexpected(applied.error());
     }
     options_.has_random_faults = faults_ == "random";
-    options_.thread_count = thread_count_;
+    options_.thread_count = thread_count_.value_or(std::min(core_count_, kMaxDefaultThreadCount));
     RequestHugePages();
     const auto trace = LoadWorkload(options_.workload);
     if (!trace) return tl::unexpected(trace.error());
@@ -109,16 +108,17 @@ class SimCommand final : public Command {
     SeedReport total;
     std::vector<uint64_t> failed_seeds;
     ProgressDisplay progress(output);
-    RunCampaign(first_seed, seed_count, thread_count_, [&](const SeedReport& report) {
-      total.Merge(report);
-      progress.Update(static_cast<double>(report.seed - first_seed) / seed_count, "seeds");
-      if (report.violations.CountAll() == 0) return;
-      failed_seeds.push_back(report.seed);
-      progress.Clear();
-      output.PrintNotice(
-          fmt::format("seed {0}: {1}\n  replay: coflow sim --campaign {0}:1 --verbose", report.seed,
-                      fmt::join(report.violations.examples, "\n  ")));
-    });
+    RunCampaign(
+        first_seed, seed_count, thread_count_.value_or(core_count_), [&](const SeedReport& report) {
+          total.Merge(report);
+          progress.Update(static_cast<double>(report.seed - first_seed) / seed_count, "seeds");
+          if (report.violations.CountAll() == 0) return;
+          failed_seeds.push_back(report.seed);
+          progress.Clear();
+          output.PrintNotice(
+              fmt::format("seed {0}: {1}\n  replay: coflow sim --campaign {0}:1 --verbose",
+                          report.seed, fmt::join(report.violations.examples, "\n  ")));
+        });
     progress.Clear();
     const double convergence_ms = total.convergence_max / std::chrono::microseconds(1) / 1e3;
     output.PrintResult(
@@ -143,7 +143,8 @@ class SimCommand final : public Command {
   std::string faults_ = "none";
   std::vector<std::string> settings_;
   std::string campaign_seeds_;
-  unsigned thread_count_ = std::max(1U, std::thread::hardware_concurrency());
+  std::optional<unsigned> thread_count_;
+  unsigned core_count_ = std::max(1U, std::thread::hardware_concurrency());
   bool is_verbose_ = false;
 };
 
