@@ -140,7 +140,7 @@ class SeedRun final : private EventSink {
     if (datagram.queue != GetQueue(Lane::kDeadline) && datagram.queue != GetQueue(Lane::kProtected))
       return;
     Decoder decoder(datagram.GetPlaintext());
-    DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
+    const auto check_frame = [&]<typename Message>(const Message& frame) {
       if constexpr (std::is_same_v<Message, DataFrame> || std::is_same_v<Message, OfferFrame>) {
         const auto demotion = demotion_times_.find({datagram.source, frame.key});
         if (demotion == demotion_times_.end() ||
@@ -150,7 +150,8 @@ class SeedRun final : private EventSink {
             "P3", fmt::format("host {} sent key {:x} in queue {} after its demoted stamp",
                               datagram.source, frame.key, datagram.queue));
       }
-    });
+    };
+    while (decoder.GetRemainingSize() > 0) DecodeTagged<Frame>(decoder, check_frame);
   }
 
   void InspectDatagram(const SimulatedDatagram& datagram) {
