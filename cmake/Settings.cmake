@@ -30,6 +30,12 @@ if(COFLOW_BUILD_FUZZERS)
   add_compile_options(-fsanitize=fuzzer-no-link)
   add_link_options(-fsanitize=fuzzer-no-link)
 endif()
+# coflowd is linked with LTO, which makes a wake-up a tenth cheaper (journal/wake-up-cost.md). The
+# objects also hold ordinary code, so that every other target links as fast as without it.
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_BUILD_TYPE STREQUAL "Release")
+  add_compile_options(-flto -ffat-lto-objects)
+  add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:COFLOW_USES_LTO>>,-flto=auto,-fno-lto>)
+endif()
 
 include(GNUInstallDirs)
 find_package(absl REQUIRED)
