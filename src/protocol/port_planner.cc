@@ -8,7 +8,7 @@ constexpr size_t kCheapPlanSize = 8;
 // With these intervals, planning takes at most a few percent of a core.
 constexpr Duration kMinPlanInterval = 100us;
 constexpr Duration kPlanIntervalPerCoflow = 4us;
-constexpr std::chrono::duration<double> kOverheadWindow = 100ms;
+constexpr std::chrono::duration<double> kOverheadWindow = 200ms;
 constexpr double kMaxOverheadShare = 0.9;
 // With so little work, a job stops fitting an egress port only when it is too late to propose its
 // demotion, so the plan is not worth a wake-up.

@@ -21,6 +21,8 @@ constexpr int kAdmissionSlack = 3;
 // A job is planned to end by its decision deadline if its work is below both of these limits.
 constexpr Duration kMaxEarlyJobWork = std::chrono::microseconds(4500);
 constexpr double kMaxEarlyJobTimeoutShare = 0.02;
+// A coflow's flows are often uneven, so larger estimates of its port count are not trusted.
+constexpr double kMaxPortCount = 32;
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
 constexpr int kBulkPlansPerTimeout = 100;
@@ -34,7 +36,7 @@ double Divide(Duration numerator, Duration denominator) {
 double GetPortWeight(const PortJob& job) {
   const double port_count =
       static_cast<double>(job.spec->flow_count) / std::max(job.flow_count, 1U);
-  return job.spec->weight / std::sqrt(std::max(port_count, 1.0));
+  return job.spec->weight / std::sqrt(std::clamp(port_count, 1.0, kMaxPortCount));
 }
 
 DeadlineJob MakeDeadlineJob(const PortJob& job, Duration time_left, double share) {
