@@ -32,6 +32,8 @@ if(COFLOW_BUILD_FUZZERS)
 endif()
 # coflowd is linked with LTO, which makes a wake-up a tenth cheaper (journal/wake-up-cost.md). The
 # objects also hold ordinary code, so that every other target links as fast as without it.
+# GNU ld reports multiple definitions if such a library is twice on a link line, so list a target's
+# libraries before their dependencies.
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_BUILD_TYPE STREQUAL "Release")
   add_compile_options(-flto -ffat-lto-objects)
   add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:COFLOW_USES_LTO>>,-flto=auto,-fno-lto>)
