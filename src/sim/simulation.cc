@@ -125,7 +125,7 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
     if (auto flushed = history->Flush(); !flushed) return tl::unexpected(flushed.error());
   }
 
-  SimulationResult result;
+  SimulationResult result{};
   for (Ledger& ledger : ledgers) {
     result.summary.Merge(ledger.Finish(replay.GetTime().time_since_epoch()));
   }
