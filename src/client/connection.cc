@@ -13,6 +13,8 @@ constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(40);
 constexpr size_t kMaxVerifierCount = 8;
 // A thread polls for capacity, because a condition variable would need a mutex.
 constexpr Duration kCapacityPollInterval = std::chrono::microseconds(200);
+// The loop's thread must seldom free a buffer that another thread allocated; see disposer.h.
+constexpr size_t kRetainedWriterBytes = 4 << 20;
 // Callbacks' requests are written together, up to this size.
 constexpr uint64_t kBatchBytes = 128 << 10;
 
@@ -116,6 +118,7 @@ void DaemonConnection::Submit(Request request, ReplyHandler handler) {
     if (writer_.GetQueuedBytes() > 0) is_write_needed_ = true;
   }
   if (has_writer) ReleaseWriter();
+  if (!EventDispatcher::IsInCallback()) disposer_.FreeRequests();
 }
 
 void DaemonConnection::Reject(ReplyHandler handler, Error error) {
@@ -231,6 +234,7 @@ bool DaemonConnection::ResetWriter() {
   if (!TryAcquireWriter()) return false;
   AcceptSubmissions();  // While disconnected, so that their wire ids are forgotten.
   writer_ = {};
+  writer_.SetRetainedCapacity(kRetainedWriterBytes);
   writer_socket_ = socket_;
   is_write_blocked_ = is_write_needed_ = false;
   ReleaseWriter();
@@ -385,6 +389,7 @@ void DaemonConnection::DeliverReplies() {
     while (next_delivery_index_ < deliveries_.size()) {
       Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
       delivery.handler(std::move(delivery.reply));
+      if (delivery.finished_request) disposer_.Add(std::move(*delivery.finished_request));
     }
     if (is_last_batch) return;
     if (is_closed_) AcceptSubmissions();

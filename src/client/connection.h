@@ -7,6 +7,7 @@
 #pragma once
 
 #include "client/blocking_channel.h"
+#include "client/disposer.h"
 #include "client/event_loop.h"
 #include "client/session.h"
 #include "ipc/flow_stream.h"
@@ -90,6 +91,7 @@ class DaemonConnection final : public EventHandler,
 
   // Shared by all threads.
   Inbox<Submission> submissions_;
+  RequestDisposer disposer_;
   std::atomic<bool> is_connected_ = false;
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;

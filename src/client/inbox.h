@@ -1,13 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
 #include <utility>
 
 namespace coflow {
 
 // A queue from any threads to one consumer. It is lock-free, so a thread that is descheduled in
-// Push delays nobody else.
+// Push delays nobody else. For the same reason nodes are reused: in glibc, freeing one would take
+// the lock of its producer's arena.
 template <typename T>
 class Inbox {
  public:
@@ -15,13 +15,14 @@ class Inbox {
   Inbox(const Inbox&) = delete;
   Inbox& operator=(const Inbox&) = delete;
   ~Inbox() {
-    Drain([](T& /*value*/) {});
+    DeleteNodes(newest_);
+    DeleteNodes(spare_);
   }
 
   void Push(T value) {
-    auto* node = new Node{std::move(value), newest_.load()};
-    while (!newest_.compare_exchange_weak(node->next, node)) {
-    }
+    Node* node = TakeSpareNode();
+    node->value = std::move(value);
+    PushNode(newest_, node);
   }
 
   [[nodiscard]] bool IsEmpty() const { return newest_.load() == nullptr; }
@@ -35,18 +36,51 @@ class Inbox {
       oldest = std::exchange(node, older);
     }
     while (oldest != nullptr) {
-      const std::unique_ptr<Node> node(std::exchange(oldest, oldest->next));
-      consume(node->value);
+      T value = std::move(oldest->value);
+      RecycleNode(std::exchange(oldest, oldest->next));
+      consume(value);
     }
   }
 
  private:
+  static constexpr size_t kMaxSpareNodeCount = 4096;
+
   struct Node {
     T value;
-    Node* next;
+    Node* next = nullptr;
   };
 
+  static void PushNode(std::atomic<Node*>& stack, Node* node) {
+    node->next = stack.load();
+    while (!stack.compare_exchange_weak(node->next, node)) continue;
+  }
+
+  static void DeleteNodes(std::atomic<Node*>& stack) {
+    for (Node* node = stack.exchange(nullptr); node != nullptr;) {
+      delete std::exchange(node, node->next);
+    }
+  }
+
+  // Taking the whole stack and returning the rest avoids the ABA problem of a pop.
+  Node* TakeSpareNode() {
+    Node* node = spare_.exchange(nullptr);
+    if (node == nullptr) return new Node{};
+    --spare_count_;
+    for (Node* displaced = spare_.exchange(node->next); displaced != nullptr;) {
+      PushNode(spare_, std::exchange(displaced, displaced->next));
+    }
+    return node;
+  }
+
+  void RecycleNode(Node* node) {
+    if (spare_count_ >= kMaxSpareNodeCount) return delete node;
+    ++spare_count_;
+    PushNode(spare_, node);
+  }
+
   std::atomic<Node*> newest_ = nullptr;
+  std::atomic<Node*> spare_ = nullptr;
+  std::atomic<size_t> spare_count_ = 0;
 };
 
 }  // namespace coflow

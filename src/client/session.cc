@@ -215,9 +215,7 @@ void ClientSession::RaiseAtRisk(Entry& entry) {
 void ClientSession::Finish(RequestMap::iterator position, Reply reply) {
   auto& [request_id, entry] = *position;
   SetTimer(request_id, entry, kNever);
-  auto* send = std::get_if<SendRequest>(&entry.request);
-  deliveries_.push_back({std::move(entry.handler), std::move(reply),
-                         send != nullptr ? std::move(send->payload) : nullptr});
+  deliveries_.push_back({std::move(entry.handler), std::move(reply), std::move(entry.request)});
   requests_.erase(position);
 }
 

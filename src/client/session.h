@@ -35,7 +35,7 @@ using ReplyHandler = std::function<void(Reply)>;
 struct Delivery {
   ReplyHandler handler;
   Reply reply;
-  PayloadRef finished_payload;  // Lets a driver free a Send's payload outside its lock.
+  std::optional<Request> finished_request;  // Lets a driver choose the thread that frees it.
 };
 
 // Null for a request that names no coflow.

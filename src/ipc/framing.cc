@@ -12,7 +12,6 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr uint8_t kDescriptorFlag = 0x80;
 constexpr size_t kMaxVectorCount = 256;
-constexpr size_t kRetainedCapacity = 64 << 10;
 // That of the partial frame, and that of the frame after it.
 constexpr size_t kMaxPendingDescriptorCount = 2;
 
@@ -166,7 +165,7 @@ void FrameWriter::Compact() {
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(sent_size_));
   for (Reference& reference : references_) reference.position -= sent_size_;
   sent_size_ = 0;
-  if (buffer_.empty() && buffer_.capacity() > kRetainedCapacity) buffer_.shrink_to_fit();
+  if (buffer_.empty() && buffer_.capacity() > retained_capacity_) buffer_.shrink_to_fit();
 }
 
 Result<> FrameReader::Receive(int socket, MutableBytes scratch, Handler handler) {

@@ -41,6 +41,9 @@ struct Frame {
 // The output queue of one socket.
 class FrameWriter {
  public:
+  // An empty queue frees a buffer that is larger than this.
+  void SetRetainedCapacity(size_t capacity) { retained_capacity_ = capacity; }
+
   // Returns the encoder of the frame's body. `descriptor_owner` keeps `descriptor` open.
   Encoder BeginFrame(FrameType type, int descriptor = -1, PayloadRef descriptor_owner = nullptr);
   // Appends raw bytes of `payload` to the frame, by reference if that is cheaper than a copy.
@@ -75,6 +78,7 @@ class FrameWriter {
   void Compact();
 
   std::vector<std::byte> buffer_;
+  size_t retained_capacity_ = 64 << 10;
   size_t sent_size_ = 0;
   std::deque<Reference> references_;
   uint64_t referenced_bytes_ = 0;
