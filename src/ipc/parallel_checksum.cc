@@ -1,5 +1,6 @@
 #include "ipc/parallel_checksum.h"
 
+#include <array>
 #include <atomic>
 #include <system_error>
 #include <thread>
@@ -23,7 +24,8 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
   XXH3_64bits_reset(&state);
   Result<> result;  // Both belong to the thread whose block is next.
   std::atomic<uint32_t> claimed_count = 0;
-  std::atomic<uint32_t> hashed_count = 0;
+  // Block `index` may be hashed once its slot holds `index`. A slot has at most one waiter.
+  std::array<std::atomic<uint32_t>, kMaxChecksumThreadCount> turns{};
   const auto hash_blocks = [&](const std::shared_ptr<MemoryPayload>& buffer) {
     for (bool is_ok = true; is_ok;) {
       const uint32_t index = claimed_count++;
@@ -31,14 +33,14 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
       if (offset >= size) return;
       const Result<Bytes> block = load_block(
           offset, buffer->GetMutableBytes().first(std::min(size - offset, kChecksumBlockBytes)));
-      for (uint32_t count = hashed_count; count != index; count = hashed_count) {
-        hashed_count.wait(count);
-      }
+      std::atomic<uint32_t>& turn = turns[index % turns.size()];
+      for (uint32_t value = turn; value != index; value = turn) turn.wait(value);
       if (result && !block) result = tl::unexpected(block.error());
       is_ok = result.has_value();
       if (is_ok) XXH3_64bits_update(&state, block->data(), block->size());
-      ++hashed_count;
-      hashed_count.notify_all();
+      std::atomic<uint32_t>& next_turn = turns[(index + 1) % turns.size()];
+      next_turn = index + 1;
+      next_turn.notify_one();
     }
   };
   const auto buffer = MemoryPayload::Allocate(std::min(size, kChecksumBlockBytes));

@@ -6,6 +6,8 @@
 
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace coflow {
 namespace {
 
@@ -48,6 +50,12 @@ bool SendBatch::IsFull() const {
 }
 
 MutableBytes SendBatch::ReservePlaintext() {
+  // Full datagrams come in runs, and the send thread may have had this buffer last.
+  const size_t next_offset = used_bytes_ + max_datagram_bytes_;
+  if (!runs_.empty() && runs_.back().total_bytes >= max_datagram_bytes_ &&
+      next_offset + max_datagram_bytes_ <= capacity_bytes_) {
+    PrefetchForWriting({bytes_.get() + next_offset, max_datagram_bytes_});
+  }
   return {bytes_.get() + used_bytes_ + kEnvelopeHeaderBytes, max_datagram_bytes_ - kEnvelopeBytes};
 }
 

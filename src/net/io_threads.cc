@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
+#include "base/prefetch.h"
+
 namespace coflow {
 namespace {
 
@@ -11,6 +13,7 @@ namespace {
 constexpr size_t kMaxBacklogBytes = 8 << 20;
 constexpr size_t kMaxBacklogDatagramCount = 8192;
 constexpr std::chrono::milliseconds kIdleCheckInterval{10};
+constexpr size_t kPrefetchDistance = 1408;  // About one datagram.
 
 }  // namespace
 
@@ -93,8 +96,10 @@ void ReceiveThread::Run() {
     const bool is_drained = receiver_.ReceiveBatch([&](const ReceivedDatagram& datagram) {
       const std::lock_guard lock(mutex_);
       filling_.datagrams.push_back(datagram);
-      filling_.plaintexts.insert(filling_.plaintexts.end(), datagram.plaintext.begin(),
-                                 datagram.plaintext.end());
+      std::vector<std::byte>& bytes = filling_.plaintexts;
+      bytes.insert(bytes.end(), datagram.plaintext.begin(), datagram.plaintext.end());
+      PrefetchForWriting({bytes.data() + bytes.size(),
+                          std::min(datagram.plaintext.size(), bytes.capacity() - bytes.size())});
     });
     Publish(/*is_last=*/false);
     if (is_drained) socket_.Wait(POLLIN, kIdleCheckInterval);
@@ -134,6 +139,9 @@ bool ReceiveThread::Deliver(Link::Handler handler) {
   for (ReceivedDatagram& datagram : undelivered_datagrams_.first(count)) {
     datagram.plaintext = undelivered_plaintexts_.first(datagram.plaintext.size());
     undelivered_plaintexts_ = undelivered_plaintexts_.subspan(datagram.plaintext.size());
+    const Bytes ahead = undelivered_plaintexts_.subspan(
+        std::min(kPrefetchDistance, undelivered_plaintexts_.size()));
+    PrefetchForReading(ahead.first(std::min(datagram.plaintext.size(), ahead.size())));
     handler(datagram);
   }
   undelivered_datagrams_ = undelivered_datagrams_.subspan(count);
