@@ -149,7 +149,7 @@ struct InboundCoflow : PlannedCoflow {
   // restarted in the middle of it, or another host took it over.
   absl::btree_set<HostId> extra_senders;
   std::vector<FlowId> unsent_receipts;
-  std::unordered_map<HostId, Retry> demotions;  // Stopped once acknowledged.
+
   std::vector<Waiter> waiters;
   Time offer_time;  // Of the last new flow.
   int solicitation_count = 0;

@@ -7,8 +7,6 @@ namespace {
 
 constexpr int kMaxChecksumFailures = 3;
 constexpr uint64_t kMaxUnsyncedLogBytes = 64 << 20;
-// Most senders have offered by this time after a demotion, and have learned of it in the answer.
-constexpr Duration kSilentSenderDelay = 50ms;
 constexpr size_t kMaxRivalAttempts = 10;
 
 // While a receiver pulls flows back, two senders may offer different attempts and neither may know
@@ -77,7 +75,8 @@ Receiver::Receiver(Context& context, Transmitter& transmitter, Peers& peers, Fol
       writer_(context, buffered_bytes_,
               {.on_stored = [this](InboundFlow& flow) { HandleStored(flow); },
                .on_reset = [this](InboundFlow& flow) { HandleReset(flow); }}),
-      tombstones_(context) {}
+      tombstones_(context),
+      demotions_(context, transmitter, peers) {}
 
 InboundCoflow* Receiver::FindCoflow(CoflowKey key) {
   const auto found = coflows_.find(key);
@@ -325,7 +324,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   if (flow->size == 0) writer_.Advance(*flow);
   if (coflow->view == nullptr) return;
   if (coflow->outcome.HasLowPriority() && !frame.is_demoted && !flow->IsReceived()) {
-    coflow->demotions.erase(peer);
+    demotions_.Acknowledge(frame.key, peer);
     SendDemotion(*coflow, peer);
   }
   if (flow->sender != peer || frame.detail ||
@@ -348,11 +347,13 @@ void Receiver::HandleData(HostId peer, const DataFrame& frame) {
     // This sender has missed the end of the coflow, and would learn of it only at its next poll.
     const Tombstones::Entry* tombstone = tombstones_.Find(frame.key);
     if (tombstone != nullptr && tombstone->outcome.HasLowPriority() && !frame.is_demoted) {
-      PostDemotion(peer, frame.key, tombstone->outcome);
+      demotions_.SendOnce(frame.key, peer, tombstone->outcome);
     }
     return;
   }
-  if (flow->sender != peer || !flow->is_offered) return;
+  if (flow->sender != peer) return;
+  // A delayed Grant has made a restarted sender believe that its Offer arrived.
+  if (!flow->is_offered) return PostReceipt(*flow);
   InboundCoflow& coflow = flow->coflow;
   if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) return;
   if (frame.is_demoted && coflow.view != nullptr && !coflow.outcome.IsDemoted()) {
@@ -469,18 +470,12 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   if (!coflow.IsRunning()) writer_.FlushBatch(coflow);
   answerable_keys_.push_back(coflow.key);
   UpdateExpiry(coflow);
-  if (coflow.outcome.IsFinal(view.spec)) coflow.demotions.clear();
+  if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority()) RelayDemotion(coflow);
+  if (coflow.outcome.IsFinal(view.spec))
+    demotions_.StopAt(coflow.key, coflow.outcome.IsSuccess() ? context_.now : view.deadline);
   if (coflow.outcome.IsFailure(view.spec)) {
     if (!previous.IsFailure(view.spec)) ApplyFailure(coflow);
     return;
-  }
-  if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority() &&
-      !coflow.outcome.IsSuccess()) {
-    for (auto& [id, flow] : coflow.flows) {
-      if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
-    }
-    for (const HostId sender : coflow.extra_senders) SendDemotion(coflow, sender);
-    coflow.demotion_timer.Set(context_.now + (IsBulk(view.spec) ? 0ms : kSilentSenderDelay));
   }
   if (coflow.outcome.is_unknown && !previous.is_unknown) QueueAllReceipts(coflow, kPacedDelay);
   if (!coflow.IsRecovering()) return;

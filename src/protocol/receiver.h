@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "protocol/demotion_relay.h"
 #include "protocol/flow_writer.h"
 #include "protocol/ingress.h"
 #include "protocol/tombstones.h"
@@ -21,7 +22,9 @@ class Receiver {
   void HandleOffer(HostId peer, const OfferFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
-  void HandleDemoteAcknowledgement(HostId peer, CoflowKey key);
+  void HandleDemoteAcknowledgement(HostId peer, CoflowKey key) {
+    demotions_.Acknowledge(key, peer);
+  }
   void HandleExpect(HostId peer, const ExpectFrame& frame);
   void HandleReleaseProof(HostId peer, const ReleaseCheckFrame& frame);
   void HandleRestart(HostId peer);
@@ -94,7 +97,7 @@ class Receiver {
   void ApplyOutcome(InboundCoflow& coflow);
   void ApplyFailure(InboundCoflow& coflow);
   void DemoteSilentSenders(InboundCoflow& coflow);
-  void PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome);
+  void RelayDemotion(InboundCoflow& coflow);
   // Repeats the demotion until `sender` acknowledges it.
   void SendDemotion(InboundCoflow& coflow, HostId sender);
 
@@ -127,6 +130,7 @@ class Receiver {
   Ingress ingress_;
   FlowWriter writer_;
   Tombstones tombstones_;
+  DemotionRelay demotions_;
   size_t flow_count_ = 0;
   std::unordered_map<CoflowKey, InboundCoflow> coflows_;
   std::vector<CoflowKey> answerable_keys_;

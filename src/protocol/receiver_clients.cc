@@ -245,6 +245,7 @@ void Receiver::UpdateExpiry(InboundCoflow& coflow) {
 }
 
 void Receiver::FreeCoflow(InboundCoflow& coflow) {
+  if (coflow.view != nullptr) demotions_.StopAt(coflow.key, coflow.view->deadline);
   for (const InboundCoflow::Waiter& waiter : coflow.waiters) {
     if (waiter.is_release) {
       ConfirmRelease(waiter);

@@ -5,6 +5,11 @@
 namespace coflow {
 namespace {
 
+// Most senders have offered by this time after a demotion, and have learned of it in the answer.
+constexpr Duration kSilentSenderDelay = 50ms;
+constexpr Duration kMinRelayTime = 100ms;
+// The answer can bring a demotion, so the backoff stays well within P3.
+constexpr Duration kMaxSolicitationDelay = 100ms;
 constexpr int kMaxSolicitations = 3;
 constexpr size_t kMinSolicitedFlows = 4;
 constexpr Duration kSuccessDelayPerFlow = 1ms;
@@ -14,8 +19,9 @@ constexpr Duration kSuccessDelayPerFlow = 1ms;
 // Acknowledgements are held for long, so a sender notices a lost Offer late. The receiver notices
 // it when the other Offers of the coflow have stopped coming.
 void Receiver::SolicitOffers(InboundCoflow& coflow) {
-  const Time time = coflow.offer_time +
-                    context_.GetRetransmissionTimeout() * ((2 << coflow.solicitation_count) - 1);
+  const Time time = coflow.offer_time + std::min(context_.GetRetransmissionTimeout() *
+                                                     ((2 << coflow.solicitation_count) - 1),
+                                                 kMaxSolicitationDelay);
   if (context_.now < time) return coflow.solicitation_timer.Set(time);
   const size_t missing_count =
       coflow.list.size() - std::min(coflow.list.size(), coflow.flows.size());
@@ -43,6 +49,7 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
 
 // Their offers may be lost at a congested port, or with this host's disk.
 void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
+  if (coflow.outcome.IsFinal(coflow.view->spec)) return;
   // A sender that only waits for a pull has stamped nothing, and the pull carries the priority.
   const bool is_sole_puller =
       ingress_.HasUnpulledFlows(coflow) && coflow.list.size() == coflow.view->spec.flow_count;
@@ -58,24 +65,24 @@ void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
   }
 }
 
-void Receiver::PostDemotion(HostId sender, CoflowKey key, const Outcome& outcome) {
-  transmitter_.Post(sender, DemoteFrame{.key = key, .is_orphaned = !outcome.IsDemoted()},
-                    kPacedDelay);
-}
-
 void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
   // The lead knows already. Even then, the holder of a backup can be a sender too.
   if (coflow.is_sent_by_lead && sender == coflow.view->spec.lead) return;
-  const auto post = [this, &coflow, sender] { PostDemotion(sender, coflow.key, coflow.outcome); };
-  const auto [entry, is_new] =
-      coflow.demotions.try_emplace(sender, peers_, std::function<void()>(post));
-  if (!is_new) return;
-  entry->second.AwaitAnswer(sender, 2 * context_.GetRetransmissionTimeout(), Urgency::kUrgent);
-  post();
+  demotions_.Send(coflow.key, sender, coflow.outcome);
 }
 
-void Receiver::HandleDemoteAcknowledgement(HostId peer, CoflowKey key) {
-  if (InboundCoflow* coflow = FindCoflow(key)) coflow->demotions.erase(peer);
+void Receiver::RelayDemotion(InboundCoflow& coflow) {
+  const CoflowView& view = *coflow.view;
+  // Senders stop at the deadline by themselves, so only an early failure must reach them for sure.
+  const bool is_final = coflow.outcome.IsFinal(view.spec);
+  if (coflow.outcome.IsSuccess() || (is_final && view.deadline < context_.now + kMinRelayTime))
+    return;
+  for (auto& [id, flow] : coflow.flows) {
+    if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
+  }
+  for (const HostId sender : coflow.extra_senders) SendDemotion(coflow, sender);
+  if (!is_final)
+    coflow.demotion_timer.Set(context_.now + (IsBulk(view.spec) ? 0ms : kSilentSenderDelay));
 }
 
 void Receiver::PostReceipt(InboundCoflow& coflow, HostId sender, FlowId flow_id, uint64_t checksum,
