@@ -40,6 +40,11 @@ void Serialize(Codec& codec, FaultRecord& fault) {
   codec(fault.kind, fault.host, fault.interval);
 }
 
+template <typename Codec>
+void Serialize(Codec& codec, BackupInterval& backup) {
+  codec(backup.coflow, backup.host, backup.interval);
+}
+
 namespace {
 
 constexpr std::string_view kMagic = "coflow-record 1\n";
@@ -95,6 +100,10 @@ void SerializeBody(Codec& codec, Record& record, std::string& metadata, PackedCo
         record.totals.data_datagrams, record.totals.control_datagrams,
         record.totals.dropped_datagrams, record.totals.daemon_cpu, record.duration,
         record.replay_cpu, record.stamp_count, record.clock_error, record.unsynchronized_count);
+  if constexpr (Codec::kIsDecoder) {
+    if (codec.GetRemainingSize() == 0) return;  // A record of version 0.1.0.
+  }
+  codec(summary.backup_intervals);
 }
 
 bool DecodeRecord(Bytes bytes, MachineRecord& record) {
@@ -120,6 +129,7 @@ bool DecodeRecord(Bytes bytes, MachineRecord& record) {
   const auto is_host = [&](HostId host) { return host < record.header.workload.host_count; };
   return std::ranges::all_of(record.hosts, is_host) &&
          std::ranges::all_of(summary.faults, is_host, &FaultRecord::host) &&
+         std::ranges::all_of(summary.backup_intervals, is_host, &BackupInterval::host) &&
          std::ranges::all_of(summary.failed_reads, [&](const FailedRead& read) {
            return is_host(read.host) && read.coflow < summary.coflows.size();
          });

@@ -19,6 +19,9 @@ class Checker {
       : trace_(trace), summary_(summary), host_faults_(trace.host_count) {
     for (const FaultRecord& fault : summary.faults) host_faults_[fault.host].push_back(fault);
     for (const FailedRead& read : summary.failed_reads) ++failed_read_counts_[read.coflow];
+    for (const BackupInterval& backup : summary.backup_intervals) {
+      backup_intervals_[backup.coflow].push_back(backup);
+    }
     verdict_.violations = summary.violations;
     if (!summary.faults.empty()) verdict_.convergence_max = Duration{};
   }
@@ -57,17 +60,22 @@ class Checker {
     return (summary_.coflows[coflow].observations & observations) == observations;
   }
 
-  // The faults of the coflow's hosts that overlap `window`, by start; with repetitions.
-  [[nodiscard]] std::vector<FaultRecord> FindFaults(CoflowIndex coflow, Interval window) const {
+  // The faults of the coflow's hosts and of `other_host` that overlap `window`, by start; with
+  // repetitions.
+  [[nodiscard]] std::vector<FaultRecord> FindFaults(CoflowIndex coflow, Interval window,
+                                                    std::optional<HostId> other_host = {}) const {
     std::vector<FaultRecord> faults;
     if (summary_.faults.empty()) return faults;
-    for (const TraceFlow& flow : trace_.GetFlows(coflow)) {
-      for (const HostId host : {flow.sender, flow.receiver}) {
-        for (const FaultRecord& fault : host_faults_[host]) {
-          if (Overlaps(fault.interval, window)) faults.push_back(fault);
-        }
+    const auto add_faults = [&](HostId host) {
+      for (const FaultRecord& fault : host_faults_[host]) {
+        if (Overlaps(fault.interval, window)) faults.push_back(fault);
       }
+    };
+    for (const TraceFlow& flow : trace_.GetFlows(coflow)) {
+      add_faults(flow.sender);
+      add_faults(flow.receiver);
     }
+    if (other_host) add_faults(*other_host);
     std::ranges::sort(faults, {}, [](const FaultRecord& fault) { return fault.interval.start; });
     return faults;
   }
@@ -150,13 +158,14 @@ class Checker {
   }
 
   // Measures the times without a fault in which one sender stamped normal after another's demoted.
+  // The fault of a backup's host excuses only that host's own stamps.
   void CheckPriorities(CoflowIndex coflow) {
     const CoflowRecord& record = summary_.coflows[coflow];
     if (!record.first_demoted_stamp) return;
     Interval longest;
-    for (const Interval normal : record.normal_intervals) {
+    const auto measure_split = [&](Interval normal, std::optional<HostId> backup_host) {
       const Interval split{std::max(normal.start, *record.first_demoted_stamp), normal.end};
-      if (split.end <= split.start) continue;
+      if (split.end <= split.start) return;
       Duration start = split.start;
       const auto measure_until = [&](Duration end) {
         if (end - start > longest.end - longest.start) longest = {start, end};
@@ -164,12 +173,16 @@ class Checker {
           verdict_.convergence_max = std::max(verdict_.convergence_max, std::optional(end - start));
         }
       };
-      for (const FaultRecord& fault : FindFaults(coflow, split)) {
+      for (const FaultRecord& fault : FindFaults(coflow, split, backup_host)) {
         if (fault.kind == FaultKind::kClientRestart) continue;  // The daemon does the stamping.
         measure_until(fault.interval.start);
         start = std::max(start, fault.interval.end);
       }
       measure_until(split.end);
+    };
+    for (const Interval normal : record.normal_intervals) measure_split(normal, std::nullopt);
+    for (const BackupInterval& backup : backup_intervals_[coflow]) {
+      measure_split(backup.interval, backup.host);
     }
     const Duration duration = longest.end - longest.start;
     verdict_.split_priority_max = std::max(verdict_.split_priority_max, duration);
@@ -201,6 +214,7 @@ class Checker {
   const RunSummary& summary_;
   std::vector<std::vector<FaultRecord>> host_faults_;
   absl::flat_hash_map<CoflowIndex, uint32_t> failed_read_counts_;
+  absl::flat_hash_map<CoflowIndex, std::vector<BackupInterval>> backup_intervals_;
   Verdict verdict_;
 };
 

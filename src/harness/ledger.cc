@@ -76,7 +76,7 @@ void Ledger::Record(const Event& event) {
     case EventKind::kStamp:
       return RecordStampEvent(event);
     case EventKind::kDaemonStop:
-      return CloseStamps(hosts_[event.host], event.time);
+      return CloseStamps(event.host, event.time);
     case EventKind::kStall:
       (event.host == kUnknownHost ? process_stalls_ : hosts_[event.host].stalls)
           .push_back({event.time - Duration(event.value), event.time});
@@ -204,9 +204,16 @@ void Ledger::RecordReadResult(const Event& event) {
   }
 }
 
-void Ledger::CloseNormalInterval(CoflowIndex coflow, Interval interval) {
+void Ledger::CloseNormalInterval(CoflowIndex coflow, HostId host, Interval interval) {
   if (interval.end - interval.start < kMinNormalInterval) return;
-  summary_.coflows[coflow].AddNormalInterval(interval);
+  const auto has_host = [host](const TraceFlow& flow) {
+    return flow.sender == host || flow.receiver == host;
+  };
+  if (std::ranges::any_of(trace_.GetFlows(coflow), has_host)) {
+    summary_.coflows[coflow].AddNormalInterval(interval);
+  } else {
+    summary_.backup_intervals.push_back({coflow, host, interval});
+  }
 }
 
 void Ledger::RecordStampEvent(const Event& event) {
@@ -219,7 +226,7 @@ void Ledger::RecordStampEvent(const Event& event) {
     return;
   }
   if (const auto since = host.normal_since.extract(event.coflow)) {
-    CloseNormalInterval(event.coflow, {since.mapped(), event.time});
+    CloseNormalInterval(event.coflow, event.host, {since.mapped(), event.time});
   }
   if (stamp == StampEvent::kDemoted) {
     host.stamped_demoted.insert(event.coflow);
@@ -227,8 +234,11 @@ void Ledger::RecordStampEvent(const Event& event) {
   }
 }
 
-void Ledger::CloseStamps(HostState& host, Duration time) {
-  for (const auto& [coflow, since] : host.normal_since) CloseNormalInterval(coflow, {since, time});
+void Ledger::CloseStamps(HostId host_id, Duration time) {
+  HostState& host = hosts_[host_id];
+  for (const auto& [coflow, since] : host.normal_since) {
+    CloseNormalInterval(coflow, host_id, {since, time});
+  }
   host.normal_since.clear();
   host.stamped_demoted.clear();
 }
@@ -257,7 +267,7 @@ Duration Ledger::MeasureStall(const LateNotice& notice) const {
 RunSummary Ledger::Finish(Duration end_time) {
   for (size_t index = 0; index < hosts_.size(); ++index) {
     HostState& host = hosts_[index];
-    CloseStamps(host, end_time);
+    CloseStamps(static_cast<HostId>(index), end_time);
     for (const size_t fault : host.open_faults) summary_.faults[fault].interval.end = end_time;
     for (const auto& [coflow, count] : SortByKey(host.request_counts)) {
       const Event event{.time = end_time, .host = static_cast<HostId>(index), .coflow = coflow};

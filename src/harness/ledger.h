@@ -51,6 +51,14 @@ struct CoflowRecord {
   void AddDemotedStamp(Duration time);
 };
 
+// When a host that is not in the coflow's trace stamped normal: it sent back its backup of a flow
+// within one host.
+struct BackupInterval {
+  CoflowIndex coflow = 0;
+  HostId host = 0;
+  Interval interval;
+};
+
 // A last read that lacked flows and did not say missed.
 struct FailedRead {
   CoflowIndex coflow = 0;
@@ -106,6 +114,7 @@ struct RunSummary {
   std::vector<FailedRead> failed_reads;
   std::vector<LateNotice> late_notices;
   std::vector<FaultRecord> faults;
+  std::vector<BackupInterval> backup_intervals;
   Violations violations;  // Those that one host's events prove.
   DurationHistogram open_lag;
   DurationHistogram send_lag;
@@ -148,8 +157,8 @@ class Ledger final : public EventSink {
   void RecordStampEvent(const Event& event);
   void RecordFaultEvent(const Event& event);
   void ObserveReply(const Event& event);
-  void CloseNormalInterval(CoflowIndex coflow, Interval interval);
-  void CloseStamps(HostState& host, Duration time);
+  void CloseNormalInterval(CoflowIndex coflow, HostId host, Interval interval);
+  void CloseStamps(HostId host_id, Duration time);
   [[nodiscard]] Duration MeasureStall(const LateNotice& notice) const;
 
   const Trace& trace_;

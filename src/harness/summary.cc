@@ -92,6 +92,7 @@ void RunSummary::Merge(const RunSummary& other) {
   Append(failed_reads, other.failed_reads);
   Append(late_notices, other.late_notices);
   Append(faults, other.faults);
+  Append(backup_intervals, other.backup_intervals);
   violations.Merge(other.violations);
   open_lag.Merge(other.open_lag);
   send_lag.Merge(other.send_lag);

@@ -189,6 +189,26 @@ TEST_F(CheckerTest, FindsASplitPriorityUnlessAnInvolvedHostFailed) {
   EXPECT_DOUBLE_EQ(CheckHistory()["convergence_ms_max"], 50);
 }
 
+TEST_F(CheckerTest, FindsTheSplitPriorityOfABackupUnlessItsHostFailed) {
+  history_.RecordStamp(milliseconds(0), 3, 0, StampEvent::kNormal);
+  history_.RecordStamp(milliseconds(500), 3, 0, StampEvent::kDemoted);
+  AddSplitPriority(0, 110);
+  EXPECT_EQ(FindViolations(), "P3");
+  AddFault(FaultKind::kPause, 3, 50, 290);
+  EXPECT_EQ(FindViolations(), "P3");
+  AddFault(FaultKind::kPartition, 3, 280, 450);
+  EXPECT_EQ(FindViolations(), "");
+  EXPECT_DOUBLE_EQ(CheckHistory()["convergence_ms_max"], 50);
+}
+
+TEST_F(CheckerTest, FindsASplitPriorityOfSendersDuringTheFaultOfABackup) {
+  history_.RecordStamp(milliseconds(0), 3, 0, StampEvent::kNormal);
+  history_.RecordStamp(milliseconds(500), 3, 0, StampEvent::kDemoted);
+  AddFault(FaultKind::kPause, 3, 50, 490);
+  AddSplitPriority(10, 400);
+  EXPECT_EQ(FindViolations(), "P3");
+}
+
 TEST_F(CheckerTest, AllowsALateSenderOneRoundTrip) {
   AddSplitPriority(600, 610);
   EXPECT_EQ(FindViolations(), "");
