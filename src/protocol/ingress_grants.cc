@@ -10,6 +10,9 @@ constexpr Duration kMaxQueueTime = 4ms;
 constexpr double kMaxMemoryUse = 3;
 // Below this share of the port, bursts beyond the configured port buffer are tried.
 constexpr double kMinUsableShare = 0.85;
+constexpr uint32_t kShuffleFlowCount = 64;
+// Smaller grants would cost more CPU time than they gain.
+constexpr uint64_t kMinShuffleDatagrams = 8;
 constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
@@ -194,16 +197,28 @@ bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Li
   return true;
 }
 
+uint64_t Ingress::ComputeFlowLimit(const InboundCoflow& coflow, uint64_t window_size,
+                                   const Limits& limits) const {
+  const CoflowSpec& spec = coflow.view->spec;
+  const auto divide = [&](uint64_t size, uint32_t max_flow_count) {
+    return std::min(limits.flow_size,
+                    size / std::clamp(coflow.unreceived_count, 1U, max_flow_count));
+  };
+  if (!IsBulk(spec)) return divide(window_size, context_.options.transport.overcommit_flow_count);
+  const uint64_t bulk_limit = divide(window_size, 2);
+  if (spec.flow_count <= coflow.list.size()) return bulk_limit;
+  // The senders also serve other receivers. With little more than its share of the path, a flow
+  // whose sender is busy leaves the next grants to other flows. See journal/shuffle-grants.md.
+  const uint64_t share = divide(std::min(window_size, limits.flow_size * 3 / 2), kShuffleFlowCount);
+  return std::min(bulk_limit, std::max(share, kMinShuffleDatagrams * context_.options.mtu));
+}
+
 bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
   InboundCoflow& coflow = flow.coflow;
   const bool is_background = IsBackground(lane);
   const uint64_t capacity = GetDataCapacity(context_.GetMaxPlaintextSize(), flow.id, flow.size);
   const uint64_t window_size = is_background ? limits.background_window_size : limits.window_size;
-  const uint32_t sharing_count =
-      std::clamp(coflow.unreceived_count, 1U,
-                 IsBulk(coflow.view->spec) ? 2U : context_.options.transport.overcommit_flow_count);
-  const uint64_t flow_limit =
-      std::max(2 * capacity, std::min(window_size / sharing_count, limits.flow_size));
+  const uint64_t flow_limit = std::max(2 * capacity, ComputeFlowLimit(coflow, window_size, limits));
   const uint64_t quantum =
       context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin
           ? capacity
@@ -227,9 +242,14 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
   if (outstanding_size == 0 || flow.needs_resend) {
     flow.data_time = flow.advance_time = context_.now;
   }
-  // Only a grant that nothing queues ahead of measures the path.
-  if (is_pacer_empty && !is_background && outstanding_size == 0 && !flow.sample &&
-      !flow.needs_resend && flow.sender != context_.options.host) {
+  // Only a grant that nothing queues ahead of measures the path. A bulk flow always has bytes
+  // outstanding, so a port with nothing else would keep the initial estimate and a small window.
+  const bool is_representative =
+      is_background
+          ? IsBulk(coflow.view->spec) && context_.now >= foreground_time_ + kForegroundMemory
+          : outstanding_size == 0;
+  if (is_pacer_empty && is_representative && !flow.sample && !flow.needs_resend &&
+      flow.sender != context_.options.host) {
     flow.sample = {flow.granted_size, context_.now};
   }
   if (std::exchange(flow.needs_resend, false)) {
