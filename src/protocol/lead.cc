@@ -168,6 +168,10 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
       SendList(*coflow, peer, coflow->participants[peer]);
     }
   }
+  // An earlier incarnation gave the coflow up, and its senders stay on the low priority.
+  if (frame.outcome.is_orphaned && coflow->phase == Phase::kRecovering &&
+      !coflow->decided.HasEnded())
+    Orphan(*coflow);
   // Only a restarted lead can learn a status from others.
   if (!coflow->announced.Covers(frame.outcome.ToEvidence()) && coflow->phase != Phase::kUnopened &&
       !(context_.IsCurrentLead(coflow->spec) && coflow->phase == Phase::kOpen)) {
