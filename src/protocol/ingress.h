@@ -1,9 +1,10 @@
 // Schedules the receiver's port: plans it, and grants bytes in priority order.
 //
-// Two limits apply. A pacer releases grants at line rate, less what arrives without a grant, which
-// keeps the switch queue short. A window bounds granted bytes by the bandwidth-delay product plus
-// part of the port buffer, in case delayed senders answer together. A sender that does not answer
-// in time gives its share of the window to the next one.
+// Two limits apply. A pacer releases grants at line rate, less what arrives without a grant and
+// plus the time for which busy senders leave the port idle, which keeps the switch queue short. A
+// window bounds granted bytes by the bandwidth-delay product plus part of the port buffer, in case
+// delayed senders answer together. A sender that does not answer in time gives its share of the
+// window to the next one.
 //
 // ingress.cc has the state of flows and the plan, ingress_grants.cc the limits and the grants,
 // ingress_pulls.cc the pulls of small flows, and ingress_timeouts.cc the overdue bytes.

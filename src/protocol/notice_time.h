@@ -21,8 +21,8 @@ inline Time GetNoticeTime(const Context& context, const CoflowSpec& spec, Time d
 
 // The last time at which a port's proposal to admit a coflow reaches the lead before the notice.
 inline Time GetLastProposalTime(const Context& context, const CoflowSpec& spec, Time deadline) {
-  return GetNoticeTime(context, spec, deadline) - kMinPlanExpiry - context.GetWakeUpAllowance() -
-         context.rtt.GetBase();
+  const Duration delay = kMinPlanExpiry + context.GetWakeUpAllowance() + context.rtt.GetBase();
+  return GetNoticeTime(context, spec, deadline) - std::min(delay, spec.timeout / 4);
 }
 
 }  // namespace coflow

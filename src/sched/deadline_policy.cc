@@ -39,6 +39,15 @@ double GetPortWeight(const PortJob& job) {
   return job.spec->weight / std::sqrt(std::clamp(port_count, 1.0, kMaxPortCount));
 }
 
+// On a full port every coflow ends just in time. Ending a short one before the notice is due costs
+// little, and spares its job a false alarm.
+Time GetPlannedEnd(const PortJob& job, Time now) {
+  const bool ends_early = !IsBulk(*job.spec) && job.total_work < kMaxEarlyJobWork &&
+                          job.total_work < job.spec->timeout * kMaxEarlyJobTimeoutShare &&
+                          now + job.remaining_work <= job.decision_deadline;
+  return ends_early ? std::min(job.deadline, job.decision_deadline) : job.deadline;
+}
+
 DeadlineJob MakeDeadlineJob(const PortJob& job, Duration time_left, double share) {
   return {.work = duration_cast<Duration>(job.remaining_work / share),
           .time_left = time_left,
@@ -71,12 +80,7 @@ class DeadlinePolicy final : public Policy {
         RejectJob(job, now);
         continue;
       }
-      // On a full port every coflow ends just in time. Ending a short one before the notice is due
-      // costs little, and spares its job a false alarm.
-      const bool ends_early = !is_bulk && side == PortSide::kIngress &&
-                              job.total_work < kMaxEarlyJobWork &&
-                              job.total_work < job.spec->timeout * kMaxEarlyJobTimeoutShare;
-      const Time end = ends_early ? std::min(job.deadline, job.decision_deadline) : job.deadline;
+      const Time end = side == PortSide::kIngress ? GetPlannedEnd(job, now) : job.deadline;
       selected_jobs_.push_back(&job);
       deadline_jobs_.push_back(MakeDeadlineJob(
           job, end - now, is_bulk ? 1 : (1 - plan.protected_share) * job.available_share));

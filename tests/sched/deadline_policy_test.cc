@@ -100,5 +100,13 @@ TEST(DeadlinePolicyTest, AdmitsAJobWithoutSlackOnlyAtItsDecisionDeadline) {
   EXPECT_FALSE(jobs[0].propose_admission);
 }
 
+TEST(DeadlinePolicyTest, ShortJobPastItsDecisionDeadlineIsStillAdmitted) {
+  std::array jobs{MakeJob(kQuery, 10ms, 1ms, 1ms)};
+  jobs[0].decision_deadline = Time();
+  Plan(jobs);
+  EXPECT_TRUE(jobs[0].propose_admission);
+  EXPECT_FALSE(jobs[0].propose_demotion);
+}
+
 }  // namespace
 }  // namespace coflow
