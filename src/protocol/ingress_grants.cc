@@ -206,7 +206,7 @@ uint64_t Ingress::ComputeFlowLimit(const InboundCoflow& coflow, uint64_t window_
   };
   if (!IsBulk(spec)) return divide(window_size, context_.options.transport.overcommit_flow_count);
   const uint64_t bulk_limit = divide(window_size, 2);
-  if (spec.flow_count <= coflow.list.size()) return bulk_limit;
+  if (!HasSeveralReceivers(spec)) return bulk_limit;
   // The senders also serve other receivers. With little more than its share of the path, a flow
   // whose sender is busy leaves the next grants to other flows. See journal/shuffle-grants.md.
   const uint64_t share = divide(std::min(window_size, limits.flow_size * 3 / 2), kShuffleFlowCount);
@@ -242,12 +242,12 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
   if (outstanding_size == 0 || flow.needs_resend) {
     flow.data_time = flow.advance_time = context_.now;
   }
-  // Only a grant that nothing queues ahead of measures the path. A bulk flow always has bytes
-  // outstanding, so a port with nothing else would keep the initial estimate and a small window.
+  // A grant measures the path only if it meets an empty pacer, and no queue at a shuffle's sender.
+  // A bulk flow always has bytes outstanding, so a port with nothing else samples it all the same.
   const bool is_representative =
       is_background
           ? IsBulk(coflow.view->spec) && context_.now >= foreground_time_ + kForegroundMemory
-          : outstanding_size == 0;
+          : outstanding_size == 0 || !HasSeveralReceivers(coflow.view->spec);
   if (is_pacer_empty && is_representative && !flow.sample && !flow.needs_resend &&
       flow.sender != context_.options.host) {
     flow.sample = {flow.granted_size, context_.now};
