@@ -39,6 +39,7 @@ struct alignas(64) InboundFlow {
   uint8_t checksum_failure_count = 0;
   bool is_offered = false;      // `sender` holds the flow.
   bool is_replacement = false;  // Of another attempt.
+  bool is_new_attempt = false;  // Its first Offer to this incarnation was not a poll.
   bool is_queued = false;
   bool is_stalled = false;
   bool was_granted = false;

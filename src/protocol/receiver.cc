@@ -32,6 +32,19 @@ bool MatchRivalAttempt(InboundCoflow& coflow, const OfferFrame& offer) {
   return std::ranges::find(digests, coflow.manifest->digest) != digests.end();
 }
 
+// True if, in a recovering coflow, `offer` is more likely the acknowledged attempt than `flow`.
+bool IsBetterAttempt(InboundFlow& flow, const OfferFrame& offer) {
+  InboundCoflow& coflow = flow.coflow;
+  if (MatchRivalAttempt(coflow, offer)) return true;
+  if (flow.was_stored_before) return false;
+  // A sender polls once a receiver has accepted its attempt. If this incarnation has not answered
+  // it before, that was an earlier one.
+  const bool is_first_offer = !coflow.manifest &&
+                              coflow.rival_attempts.size() < kMaxRivalAttempts &&
+                              coflow.rival_attempts.emplace(offer.flow_id, offer.checksum).second;
+  return offer.was_stored || (is_first_offer && offer.is_poll && flow.is_new_attempt);
+}
+
 bool IsListed(const InboundCoflow& coflow, FlowId flow_id) {
   const std::vector<ListedFlow>& list = coflow.list;
   // Ids are usually consecutive.
@@ -111,7 +124,7 @@ bool Receiver::HasOtherAttempt(const SendRequest& request) {
 void Receiver::RemoveOtherAttempt(const SendRequest& request) {
   InboundFlow* flow = FindFlow(FindCoflow(ComputeKey(request.spec)), request.flow_id);
   if (flow == nullptr || flow->checksum == request.checksum || flow->coflow.IsRecovering()) return;
-  PostReceipt(flow->coflow, flow->sender, flow->id, flow->checksum, FlowVerdict::kConflict);
+  flow->coflow.extra_senders.insert(flow->sender);
   RemoveFlow(*flow);
 }
 
@@ -244,28 +257,33 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
     PostReceipt(coflow, peer, frame.flow_id, frame.checksum, verdict);
     return nullptr;
   };
+  // After a provisional refusal the sender keeps its copy, and polls.
+  const auto refuse = [&](bool is_provisional) -> InboundFlow* {
+    if (!is_provisional && (coflow.has_list || coflow.IsWhole()))
+      return answer(FlowVerdict::kConflict);
+    // Without the list, this host may yet learn that an earlier incarnation stored this attempt.
+    // With no answer the sender asks again soon, but it must learn of a low priority.
+    coflow.extra_senders.insert(peer);
+    return is_provisional || coflow.outcome.HasLowPriority() ? answer(FlowVerdict::kAccepted)
+                                                             : nullptr;
+  };
   if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) {
     return answer(FlowVerdict::kAccepted);
   }
   InboundFlow* flow = FindFlow(&coflow, frame.flow_id);
   if (flow != nullptr && flow->checksum == frame.checksum && flow->size == frame.size) return flow;
   if (!coflow.IsRecovering() && !frame.was_stored && has_local_rival_(frame)) {
-    // Without the list this host may yet learn that it is recovering, so the sender must ask again.
-    return coflow.has_list ? answer(FlowVerdict::kConflict) : nullptr;
+    return refuse(/*is_provisional=*/false);
   }
   const bool is_replacement = flow != nullptr;
   if (is_replacement) {
     // Until the manifest is matched, either attempt may be the acknowledged one, so both senders
     // keep their copies.
     const bool is_undecided = coflow.IsRecovering() && !coflow.IsWhole();
-    const bool is_superseded = is_undecided && (MatchRivalAttempt(coflow, frame) ||
-                                                (frame.was_stored && !flow->was_stored_before));
+    const bool is_superseded = is_undecided && IsBetterAttempt(*flow, frame);
     if (!IsAbandoned(*flow) && !is_superseded) {
       // A replacement may stem from the stale Offer of a refused attempt, and then be withdrawn.
-      const bool is_provisional = flow->is_replacement && !flow->IsReceived();
-      if (is_provisional) coflow.extra_senders.insert(peer);
-      return answer(is_undecided || is_provisional ? FlowVerdict::kAccepted
-                                                   : FlowVerdict::kConflict);
+      return refuse(is_undecided || (flow->is_replacement && !flow->IsReceived()));
     }
     coflow.extra_senders.insert(flow->sender);
     RemoveFlow(*flow);
@@ -284,6 +302,7 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
   }
   InboundFlow& accepted = CreateFlow(coflow, frame.flow_id, frame.size, frame.checksum);
   accepted.is_replacement = is_replacement;
+  accepted.is_new_attempt = !frame.is_poll;
   return &accepted;
 }
 

@@ -50,7 +50,7 @@ class Receiver {
 
   // The second copy of a refused attempt could be pulled back in place of the accepted one, so an
   // attempt within this host is decided before it is copied. It is refused if HasOtherAttempt;
-  // otherwise RemoveOtherAttempt refuses an abandoned one, and `callback` returns true for the
+  // otherwise RemoveOtherAttempt removes an abandoned one, and `callback` returns true for the
   // Offers of later ones.
   [[nodiscard]] bool HasOtherAttempt(const SendRequest& request);
   void RemoveOtherAttempt(const SendRequest& request);

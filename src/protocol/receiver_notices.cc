@@ -102,6 +102,8 @@ void Receiver::PostReceipt(InboundFlow& flow, bool is_released, Duration delay) 
     verdict = coflow.outcome.IsSuccess() ? FlowVerdict::kConfirmed : FlowVerdict::kStored;
   } else if (flow.IsReceived() || is_released) {
     verdict = FlowVerdict::kAccepted;
+    // A restarted sender takes this for the answer to its Offer, which may be lost.
+    if (!flow.is_offered && !is_released) coflow.extra_senders.insert(flow.sender);
   }
   flow.needs_receipt = flow.needs_acknowledgement = false;
   PostReceipt(coflow, flow.sender, flow.id, flow.checksum, verdict, is_released, delay);

@@ -44,7 +44,11 @@ void Replicator::StartReplica(RequestHandle handle, SendRequest request, int att
   const CoflowSpec& spec = request.spec;
   const std::vector<HostId> hosts =
       peers_.ChooseHosts(ComputeFingerprint(request.flow_id, ComputeKey(spec)) + attempt_count, 1);
-  if (hosts.empty() || callbacks_.is_closed(spec))
+  // A short coflow of an earlier incarnation accepts no new attempt, and the copy of one could be
+  // pulled back in place of the accepted one.
+  const bool is_orphaned =
+      spec.lead == options.host && !context_.IsCurrentLead(spec) && !IsBulk(spec);
+  if (hosts.empty() || is_orphaned || callbacks_.is_closed(spec))
     return callbacks_.send(handle, std::move(request));
   // The coflow depends on its lead anyway, so that choice adds no host that could slow it.
   const HostId host = spec.lead != options.host && attempt_count == 0 ? spec.lead : hosts.front();

@@ -76,5 +76,57 @@ TEST_F(RivalAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne)
   EXPECT_THAT(ReadVerified(coflow, 0, kAcceptedSize), ElementsAre(0));
 }
 
+TEST_F(RivalAttemptTest, ReceiverWithoutTheListRefusesNoAttempt) {
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(1, 2, 1)});
+  Open(coflow);
+  // The sender hears nothing, and the receiver loses its disk once the coflow is complete.
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source != 1 || datagram.destination != 2;
+  });
+  const Log accepted = Send(coflow, {0, 1, 2}, 100);
+  ASSERT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
+  GetHost(0).Pause();
+  GetHost(2).Pause();
+  Restart(1, /*wipe_disk=*/true);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& /*datagram*/) { return true; });
+  const Log rival = Send(coflow, {0, 1, 3}, 101);
+  cluster->RunFor(10ms);
+  GetHost(2).Resume();
+  cluster->RunFor(200ms);
+  GetHost(0).Resume();
+  EXPECT_THAT(ReadVerified(coflow, 1, 100), ElementsAre(0));
+  EXPECT_EQ(GetError(accepted), std::nullopt);
+  EXPECT_EQ(GetError(rival), ErrorCode::kConflict);
+}
+
+TEST_F(RivalAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWasLost) {
+  Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 0, 1)});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 100);
+  ASSERT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
+  cluster->RunFor(10ms);
+  cluster->GetFabric().Partition({0});
+  GetHost(0).LosePower();
+  GetHost(0).GetFileSystem().Wipe();
+  ASSERT_TRUE(GetHost(0).Start());
+  cluster->RunFor(600ms);
+  // Only the attempt that this host has just sent is heard of at first.
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    bool is_poll = false;
+    Decoder decoder(datagram.GetPlaintext());
+    while (decoder.GetRemainingSize() > 0) {
+      DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
+        if constexpr (std::is_same_v<Message, OfferFrame>) is_poll |= frame.is_poll;
+      });
+    }
+    return !is_poll;
+  });
+  cluster->GetFabric().HealPartitions();
+  Send(coflow, coflow.flows[0], 101);
+  cluster->RunFor(200ms);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& /*datagram*/) { return true; });
+  EXPECT_THAT(ReadVerified(coflow, 0, 100), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace coflow
