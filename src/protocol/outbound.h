@@ -45,7 +45,7 @@ struct OutboundFlow {
   std::optional<Manifest> manifest;
   bool is_offered = false;
   bool is_acknowledged = false;
-  bool was_solicited = false;
+  uint8_t offer_loss_count = 0;
   bool is_deferred = false;  // Waits for the receiver to pull it.
   bool is_pulled = false;
   bool uses_lane_queue = false;  // Otherwise its Offer and unscheduled bytes use kUnscheduledQueue.

@@ -313,6 +313,17 @@ void Sender::Reoffer(OutboundFlow& flow) {
   }
 }
 
+// Only a large Offer can exceed the path's MTU. A full port drops Offers too, and the probes of all
+// their senders would keep it full, so they wait for more losses than a burst causes.
+void Sender::NoteLostOffer(OutboundFlow& flow) {
+  constexpr uint64_t kMaxSmallOfferBytes = 350;
+  constexpr uint8_t kLossesBeforeProbing = 3;
+  flow.offer_loss_count += flow.offer_loss_count < kLossesBeforeProbing;
+  if (flow.offer_loss_count == kLossesBeforeProbing && flow.sent_size > kMaxSmallOfferBytes) {
+    peers_.CheckPathMtu(flow.receiver);
+  }
+}
+
 void Sender::HandleFlowTimeout(OutboundFlow& flow) {
   if (!flow.is_offered && context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late) {
     flow.is_offered = true;
@@ -335,9 +346,7 @@ void Sender::HandleFlowTimeout(OutboundFlow& flow) {
   const bool is_late = context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late;
   if (is_late && !flow.coflow.outcome.is_orphaned) egress_.FinishFlow(flow);
   if (is_late && flow.is_finished) flow.retry.SetUrgency(Urgency::kBackground);
-  if (!flow.is_acknowledged && !is_late && flow.retry.GetAttemptCount() >= 2) {
-    peers_.CheckPathMtu(flow.receiver);
-  }
+  if (!flow.is_acknowledged && !is_late) NoteLostOffer(flow);
   egress_.RepeatOffer(flow, /*with_payload=*/!is_late);
 }
 
@@ -466,7 +475,7 @@ void Sender::HandleSolicit(HostId peer, const SolicitFrame& frame) {
   OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
   if (flow != nullptr && flow->is_deferred) Reoffer(*flow);
   if (flow == nullptr || !flow->is_offered || flow->is_acknowledged) return;
-  if (std::exchange(flow->was_solicited, true)) peers_.CheckPathMtu(peer);
+  NoteLostOffer(*flow);
   egress_.RepeatOffer(*flow, /*with_payload=*/true);
 }
 

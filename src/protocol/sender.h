@@ -59,6 +59,7 @@ class Sender {
   [[nodiscard]] Time GetOverdueTime(const OutboundFlow& flow) const;
   void SchedulePoll(OutboundFlow& flow);
   void Reoffer(OutboundFlow& flow);
+  void NoteLostOffer(OutboundFlow& flow);
   void HandleFlowTimeout(OutboundFlow& flow);
   void HandleDeadline(OutboundCoflow& coflow);
   void HandleExpiry(OutboundCoflow& coflow);
