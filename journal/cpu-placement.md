@@ -23,3 +23,8 @@ Before the syncs were shared, lowering the priority of all daemons gave 39%, of 
 28%, and `SCHED_IDLE` for those 1%, against 19% and 21% without a change. Four replay threads instead
 of 16 gave 13%. Binding the replay threads looked best on paper, since a Send then wakes a daemon on
 its own CPU, but the slowest 1% of Sends were then 23 ms late instead of 3.
+
+**Only on a full machine.** At first every large run was bound. Beside other work that cost the fan-in
+trace, which needs a fifth of the CPUs, 5 to 10 points (the baseline's daemons: 86.5% to 87.3% unbound,
+77% to 82% bound; three runs each), because a bound daemon cannot leave a CPU that is taken. So daemons
+are now bound only from an estimated 40% of the CPUs, which of the standard traces on 32 is crossed alone.

@@ -13,13 +13,17 @@ constexpr double kReceivedFlowCost = 50;
 constexpr double kByteCost = 0.006;
 constexpr size_t kMinPlacedCpuCount = 8;
 constexpr size_t kMinHostsPerCpu = 4;
+// A bound daemon cannot leave a CPU that other work takes, so binding pays only on a full machine.
+constexpr double kMinCpuShare = 0.4;
 
 std::vector<double> EstimateCosts(const Trace& trace) {
   std::vector<double> costs(trace.host_count, kSentFlowCost);
-  for (const TraceFlow& flow : trace.flows) {
-    const double byte_cost = kByteCost * static_cast<double>(flow.bytes);
-    costs[flow.sender] += kSentFlowCost + byte_cost;
-    costs[flow.receiver] += kReceivedFlowCost + byte_cost;
+  for (CoflowIndex coflow = 0; coflow < trace.coflows.size(); ++coflow) {
+    for (const TraceFlow& flow : trace.GetFlows(coflow)) {
+      const double byte_cost = kByteCost * static_cast<double>(flow.bytes);
+      costs[flow.sender] += kSentFlowCost + byte_cost;
+      costs[flow.receiver] += kReceivedFlowCost + byte_cost;
+    }
   }
   return costs;
 }
@@ -38,10 +42,13 @@ std::vector<int> ListAllowedCpus() {
 
 std::map<HostId, int> PlaceHosts(const Trace& trace, std::vector<HostId> hosts,
                                  std::span<const int> cpus) {
-  if (cpus.size() < kMinPlacedCpuCount || hosts.size() < kMinHostsPerCpu * cpus.size()) return {};
   const std::vector<double> costs = EstimateCosts(trace);
   double total_cost = 0;
   for (const HostId host : hosts) total_cost += costs[host];
+  const double capacity = 1e3 * ToMilliseconds(trace.GetLastStart()) * cpus.size();
+  if (cpus.size() < kMinPlacedCpuCount || hosts.size() < kMinHostsPerCpu * cpus.size() ||
+      total_cost < kMinCpuShare * capacity)
+    return {};
   std::ranges::stable_sort(hosts, std::greater(), [&](HostId host) { return costs[host]; });
   std::map<HostId, int> placement;
   std::vector<double> loads(cpus.size());

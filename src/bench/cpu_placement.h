@@ -13,7 +13,7 @@ namespace coflow {
 std::vector<int> ListAllowedCpus();
 
 // Gives each of `hosts` one of `cpus`, so that the estimated loads are even. Omits a host that
-// needs more than one CPU's share, and all of them if there are few hosts for each CPU or few CPUs.
+// needs more than one CPU's share, and all of them unless many hosts nearly fill many CPUs.
 std::map<HostId, int> PlaceHosts(const Trace& trace, std::vector<HostId> hosts,
                                  std::span<const int> cpus);
 

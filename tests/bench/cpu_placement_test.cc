@@ -11,7 +11,7 @@ namespace {
 constexpr std::array kCpus{2, 3, 4, 5, 6, 7, 8, 9};
 
 // Every host sends a flow of `flow_size` to host 0.
-std::map<HostId, int> PlaceFanIn(uint32_t host_count, uint64_t flow_size) {
+std::map<HostId, int> PlaceFanIn(uint32_t host_count, uint64_t flow_size, Duration start = {}) {
   std::vector<HostId> hosts(host_count);
   std::iota(hosts.begin(), hosts.end(), 0);
   std::vector<TraceFlow> flows;
@@ -19,7 +19,7 @@ std::map<HostId, int> PlaceFanIn(uint32_t host_count, uint64_t flow_size) {
     flows.push_back({.bytes = flow_size, .sender = host});
   }
   Trace trace{.host_count = host_count};
-  trace.AddCoflow({}, std::chrono::seconds(1), 1, flows);
+  trace.AddCoflow(start, std::chrono::seconds(1), 1, flows);
   return PlaceHosts(trace, hosts, kCpus);
 }
 
@@ -31,7 +31,10 @@ TEST(CpuPlacementTest, SendersAreSpreadEvenlyAndTheBusiestHostIsUnrestricted) {
   }
 }
 
-TEST(CpuPlacementTest, FewHostsAreUnrestricted) { EXPECT_TRUE(PlaceFanIn(16, 1000).empty()); }
+TEST(CpuPlacementTest, FewHostsOrALightLoadAreUnrestricted) {
+  EXPECT_TRUE(PlaceFanIn(16, 1000).empty());
+  EXPECT_TRUE(PlaceFanIn(65, 1000, std::chrono::seconds(1)).empty());
+}
 
 }  // namespace
 }  // namespace coflow
