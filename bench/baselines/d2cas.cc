@@ -55,7 +55,7 @@ class D2casPolicy final : public Policy {
     for (const auto& [coflow, work] : works) {
       uplink.push_back({.work = work,
                         .time_left = coflow->deadline - view_.GetTime(),
-                        .weight = coflow->weight});
+                        .weight = static_cast<double>(coflow->weight)});
     }
     RunMooreHodgson(uplink);
     for (size_t index = 0; index < uplink.size(); ++index) {

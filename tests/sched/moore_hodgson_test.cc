@@ -14,7 +14,7 @@ std::vector<DeadlineJob> DrawJobs(std::mt19937& random, uint32_t max_weight) {
   for (DeadlineJob& job : jobs) {
     job = {.work = Duration(random() % 40),
            .time_left = Duration(random() % 120),
-           .weight = static_cast<uint32_t>(1 + random() % max_weight)};
+           .weight = static_cast<double>(1 + random() % max_weight)};
   }
   std::ranges::sort(jobs, {}, &DeadlineJob::time_left);
   return jobs;
