@@ -96,9 +96,12 @@ void Ingress::UpdatePacer() {
   arrival_clock_ = std::min(arrival_clock_ + idle_time, latest_time);
   if (GetChargedSize() == 0) return;
   // Unscheduled bytes delayed the granted bytes queued at the port. An idle port means that granted
-  // bytes wait at busy senders; they count as unscheduled when they arrive.
+  // bytes wait at busy senders; they count as unscheduled when they arrive. On a path that
+  // holds about as much as the port buffer, grants in their place could overflow it.
+  const bool is_short_path = context_.now + 2 * context_.rtt.GetBase() < latest_time;
+  const Duration refund = is_short_path ? idle_time : Duration::zero();
   port_idle_time_ =
-      std::clamp(port_idle_time_ + unscheduled_work - idle_time, context_.now, latest_time);
+      std::clamp(port_idle_time_ + unscheduled_work - refund, context_.now, latest_time);
 }
 
 void Ingress::Poll(double memory_use, bool can_write_blobs) {
