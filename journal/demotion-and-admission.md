@@ -13,8 +13,8 @@ ports that do not see each other. All figures are from the simulator, on tuning 
 | 20% / 10% | 90.9 (9) | 85.9 (15) | |
 
 Each column is from one version of the core, but the columns are from different ones. The share hardly
-changes the result. A port also requires every size to be known, and room for 1.25 times the work
-ahead. With 1.5 times plus 2 ms, admitted misses on crossed fell from 34 to 18, but on dense 55 more
+changes the result. A port also requires every size to be known, and room for a multiple of the work
+ahead: 1.25 in these runs, and now 3 ([victim-selection.md](victim-selection.md)). With 1.5 times plus 2 ms, admitted misses on crossed fell from 34 to 18, but on dense 55 more
 coflows were demoted, and on-time fell by 1.3.
 
 Bulk was first admitted as soon as it fitted. A heavier one that arrived just after then lost to it.
@@ -38,7 +38,8 @@ Pressure summed over ports is the `dcoflow` baseline, which is central and free,
 
 ## The victim
 
-The most remaining work for each unit of weight. Against `edf-drop`, which rejects only a coflow that
+The most remaining work for each unit of weight, scaled by the coflow's width
+([victim-selection.md](victim-selection.md)). Against `edf-drop`, which rejects only a coflow that
 cannot finish alone, see docs/performance.md. Two additions matter only with weights: a job that cannot
 fit even alone never evicts others, and small victims are restored if a later, larger one frees enough.
 The pass is checked against brute force for equal weights.
@@ -53,22 +54,16 @@ The pass is checked against brute force for equal weights.
 | Plan unstarted coflows with 2 ms less time | 88.2 | 88.7 | 60.2 |
 | Keep a nearly finished coflow in its lane after a last-moment demotion | 87.7 | 88.9 | 68.0 |
 
-No margin was kept.
+No margin was kept. The estimate is now half a standard error below the mean, from more samples
+([port-time.md](port-time.md)).
 
 ## Coupled ports
 
 Admitted misses on crossed ignored every margin. Printing each one showed the same picture: one flow
-short, by a few hundred bytes, from a host that was sending a long one-to-many coflow with an earlier
-deadline. A sender now sends first any coflow with at most 1 ms of work at its port. With 0.5 and
-1.5 ms, crossed gained 0.5 and 1.0 points on seed 11, and 0.2 and 0.4 on seed 12. Advancing larger
-jobs within the slack of earlier ones added nothing.
-
-## What remains
-
-crossed, dense and facebook stay 4 to 7 points below the fluid model. About 1.5 of crossed's are
-control bytes (fluid model with that overhead). The rest is not isolated; the likely cause is that the
-fluid model rematches senders and receivers instantly, while a receiver learns that a sender is busy
-only by waiting for it. Feedback from senders, as in SIRD, is the next thing to try.
+short, by a few hundred bytes, from a host that was sending a long one-to-many coflow. I blamed that
+coflow's earlier deadline, and let a sender send first any coflow with at most 1 ms of work at its
+port, which gained 0.2 to 1.0 points. The real cause was a priority inversion below the scheduler, and
+the rule is gone; see [port-time.md](port-time.md).
 
 ## Bulk under overload
 
@@ -76,9 +71,28 @@ fanin at load 3 (seed 14) with one weight-1 shuffle into the busiest receiver: n
 the port, it finished at 5.4 s of 6 s, and queries fell from 74.9% to 73.0% and 69.3%. A shuffle with
 slack (30 MB in 60 s) left fanin at 94.5% against 94.4%.
 
-## A trade-off left on the side of the main metric
+## Bulk that needs more than its share
 
-Requiring 8% of the timeout as further slack before admission cut crossed's admitted misses from 15 to
-4 and from 14 to 6 (seeds 11 and 12), at no cost there. But dense fell from 71.7% to 68.6%: more
-coflows are still pending at the last notice, and a demotion then costs them their lane. It was not
-kept, so crossed stays above the 0.5% limit for admitted misses.
+Bulk was planned against half of each port, so a shuffle that needed 60% was demoted on an idle
+cluster. Reserving more would let it take most of a port from queries. It is now demoted only if it
+does not fit on the whole port. Until its remaining work fits in half of the port it stays pending and
+unprotected, so it costs queries nothing; after that it is admitted and protected like any other.
+
+## The last notice
+
+The lead demotes what is still pending at its notice, and ports approximated that time without timer
+lateness and had no timer for it. `GetNoticeTime` now serves both, and a port plans again just before
+it. That exposed coflows that fitted only on paper: one whose path dropped every payload was admitted.
+A port no longer admits at the notice while a peer is silent.
+
+Both special cases around the notice stay. A demoted coflow must use a low switch queue, so "demote
+and keep serving" starves its last datagrams behind the next coflow's; that design was not built.
+
+| Simulator | On time | `at_risk` |
+|---|---|---|
+| Full 10 Gbps port (2,154 coflows), short coflows end before the notice | 89.7 | 4 |
+| The same without that rule | 88.3 | 114 |
+| fanin at load 1.5 (seeds 211 and 212, 5,062 coflows) | 89.0 | 30 |
+| The same, all coflows end before the notice | 88.4 | 0 |
+
+The last row would meet the 0.5% limit for `at_risk`, but turns about one false alarm into one miss. The on-time share is the main metric, so it was not kept.

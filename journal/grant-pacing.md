@@ -41,7 +41,8 @@ dense (seed 12, fluid 75.9%):
 | Round trip of 2 µs instead of 50 | 66.8 | 25 |
 | Free syncs | 71.9 | 8 |
 
-The second charge is what drains the queue; every form of more overcommitment lost. Pacing at 98% of
+The second charge is what drains the queue; every form of more overcommitment lost while the RTT
+estimate was inflated ([port-time.md](port-time.md) has the refund that now works). Pacing at 98% of
 line rate also lost (68.7 against 71.7).
 
 ## The sync was the largest cost

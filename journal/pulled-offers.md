@@ -49,5 +49,16 @@ bytes, and an earlier fallback gives the gain back on exactly the overloaded por
 promise it, with `has_fixed_senders`. `bench` and `sim` do, because a trace fixes each flow's host;
 `--movable-senders` measures the other case, and docs/performance.md gives both.
 
+The fallback was measured: a waiting flow announces itself after a share of the timeout, which also
+bounds the delay of a moved flow. Simulator, fanin at load 1.5, seeds 211 and 212:
+
+| No pulls | After 10% | After 25% | After 50% | Never |
+|---|---|---|---|---|
+| 86.2 | 86.5 | 87.1 | 87.5 | 89.0 |
+
+On a full port most coflows wait for most of their timeout, so any prompt fallback loses the gain. The
+receiver could tell each listed sender to keep waiting, but that costs a datagram and a wake-up for
+each waiting flow, and still delays a moved flow on an idle cluster; it was not built.
+
 A pull that arrives before the Send is remembered, and that flow then announces itself with the usual
 spreading. Honouring it would release a whole coflow at once after the senders' compute time.
