@@ -89,5 +89,4 @@ about 4%. On 0.3 s of rialto's queries (266,000 flows, 4.9 million events), tran
 cut the CPU time from 9.5 to 7.1 s (one pair of concurrent runs on a busy machine, switched with
 glibc's `hugetlb` tunable), so `coflow sim` asks for them. That is not enough for rialto. With 1 s of arrivals and both shuffles it took 313 s of CPU and
 2.8 GB, before huge pages. With 10 s of arrivals it was stopped unfinished after 8 minutes of CPU
-and 3 GB, on a machine with three runnable threads for each core. Not tried: running hosts on several
-threads, with the 25 µs one-way delay as the lookahead.
+and 3 GB, on a machine with three runnable threads for each core. `simulator-speed.md` continues this.

@@ -1,0 +1,34 @@
+# A new user's first build
+
+## Method
+
+A minimal Debian 12 root from `debootstrap`, with only `git`, `make`, `sudo` and CA certificates; an
+ordinary user; a fresh clone; `taskset` to two CPUs of a machine that was busy with other work. Each
+figure is from one run.
+
+| Step | File by file | Unity builds (chosen) |
+|---|---|---|
+| Install the packages | 51 s | 19 s |
+| Build for `make demo` | 453 s (895 s of CPU) | 224 s (372 s of CPU) |
+| Run the demo | 7 s | 7 s |
+| `make test` afterwards | 335 s | Not yet measured |
+
+The packages' time depends on the mirror. Another unity build took 278 s.
+
+## Findings
+
+- The 30 sources of `src/cli` took 341 s, about 11 s each, since each compiles CLI11 and nlohmann-json.
+- A lower optimization level was the first guess, and gains little. A unit of 12 commands took 33 s at
+  `-O2`, 33 s at `-Os`, 30 s at `-O1` and 26 s at `-O0`. Parsing and instantiation dominate, and unity
+  builds share those.
+- With fat LTO objects, `make test` failed to link `daemon_test`. GNU ld reported multiple definitions
+  from a library that CMake had listed twice. Builds with mold had passed.
+
+## The unit under systemd
+
+The package was installed in such a root and booted with `systemd-nspawn`. With the system call filter
+active, these worked: the steps of "The first cluster" except `sysctl`, `doctor`, 50 MB each way as an
+ordinary user, `reload`, `restart` and SIGKILL with an unreleased flow, and the metrics endpoint.
+
+A first attempt had no `/etc/hosts`, so the daemon could not resolve its own address and exited. By
+default systemd gives up after five such starts, so the unit now sets `StartLimitIntervalSec=0`.
