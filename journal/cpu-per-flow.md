@@ -52,6 +52,7 @@ That is 0.67 of the baseline, not half, and it includes the protocol's changes b
 estimate, three wake-ups of 30 to 65 µs and 3.3 datagrams of 5.3 µs give a roofline of 110 to 210 µs. In a
 profile, 44% of the event loops' time was user code with no hot function, 21% `sendmmsg` and 19%
 `epoll_pwait2`. A count of wake-ups by cause was spoiled by other processes, and none was removed.
+[wake-up-cost.md](wake-up-cost.md) continues from here.
 
 ## An idle daemon
 

@@ -47,6 +47,7 @@ That run still had two late notices, in which the replay thread and the callback
 together. `Submit` wrote to the socket under the client's mutex, and the write wakes the daemon, which
 can preempt the writer. The write is now outside the mutex. Late notices remain on a saturated
 machine (below). The guess, not verified, is a descheduled holder of that mutex or of the allocator's.
+[client-without-locks.md](client-without-locks.md) later confirmed and removed both.
 
 ## A refused attempt in place of the accepted one (P1)
 

@@ -41,7 +41,8 @@ The calling thread writes its request itself, which saves a wake-up of the I/O t
 in callbacks are written together; that alone cuts the CPU for each flow about fivefold. The I/O
 thread reads, runs callbacks and keeps one `timerfd` for all its clients. A timer that is no longer
 needed stays armed: cancelling costs a system call for each coflow, and each expiry measures the
-lateness that widens the `at_risk` guard.
+lateness that widens the `at_risk` guard. The thread takes no lock; see
+[client-without-locks.md](client-without-locks.md).
 
 At first the loop read a socket before it ran due timers, so that a waiting `complete` would make
 `at_risk` unnecessary. In the run above, the thread was descheduled for 66 ms and then delivered its
