@@ -37,7 +37,8 @@ Percent on time at load 0.5, one 3-second run each without warm-up, at a load av
 
 The target of 99.9% at load 1 is missed. The first limit appears to be one port buffer of grants for each
 iteration, the second is the event loop. Its profile is flat, over the many passes through a coflow's
-flows, so the next step is several loops, with coflows divided by key.
+flows, so the next step is several loops, with coflows divided by key. One loop turned out to be
+enough; see [busiest-receiver.md](busiest-receiver.md).
 
 ## The fan-in of 512 daemons
 

@@ -1,6 +1,6 @@
 # Rival attempts of one flow
 
-All seeds are from the simulator's campaign at bbaf7fb. Seeds 113566 to 227131 gave violations in 17
+All seeds are from the simulator's campaign, at bbaf7fb unless stated. Seeds 113566 to 227131 gave violations in 17
 seeds; the list of only the last 6 was kept, and the ones about P1 are below.
 
 ## The second copy of a refused attempt (seeds 113566 and 216980)
@@ -28,6 +28,23 @@ Attempt B was refused. A's sender restarted, a stale Offer of B replaced A, A wa
 sender withdrew. Refusing only once the winner is stored was rejected: a rival would more often be
 unanswered at the completion, which is the case below. Only a *replacement* now refuses no rival until
 it has all of its bytes, so A takes over again at its next poll.
+
+## Refused before the receiver knew that it was recovering (seed 318193, at b394f43)
+
+This also lost data within the fault model. The receiver reported attempt A as synced and lost its
+disk. Rival B reached the new incarnation first, and A got `conflict` just before the lead's
+`complete` arrived. A receiver without the list now refuses nothing: it gives no answer, so the sender
+asks again, unless the answer must carry a low priority.
+
+## An attempt sent after the disk was lost (seed 394216, at b394f43)
+
+The job sent other bytes to the restarted lead, which copied them, and lost its disk again. Both
+copies then looked alike. A short coflow of an earlier incarnation can accept nothing new, so such an
+attempt is no longer copied. Without a manifest, an attempt whose first Offer is a poll, and so was
+accepted by an earlier incarnation, also replaces one that is new.
+
+The seeds of this file replay only at their commits. Each case has a test in `RivalAttemptTest`, and
+all six fail at bbaf7fb.
 
 ## What remains (seed 218545)
 

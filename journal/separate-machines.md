@@ -147,5 +147,5 @@ One daemon per machine at 2,000 Mbit/s.
 
 Just before the second run, the same shuffle over bare TCP without a disk gave the receivers 111 to 177
 MB/s, and their disks wrote 158 to 286 MB/s. In both runs admission took about 4.4 s per GB of a
-sender's files, which suggests that checksumming the sources delays the flows. It was not profiled, and
-the runs predate c2c6806. A run of 8 x 8 flows of 100 MB was void: half of its replays never started.
+sender's files, which suggests that checksumming the sources delays the flows. That guess was wrong; see
+[shuffle-grants.md](shuffle-grants.md). The runs predate c2c6806. A run of 8 x 8 flows of 100 MB was void: half of its replays never started.
