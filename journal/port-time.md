@@ -35,7 +35,7 @@ bytes come. Overall, ports idled while the pacer held grants back for 14% of the
 | Skip the pacer ahead when a later grant is answered | 71.3 | 37.8 if the RTT is subtracted too |
 | A separate pacer for background lanes / no background service | 71.1 / 71.3 | |
 | Half-size grants | 69.9 | 17 control datagrams a flow instead of 11 |
-| **Refund the time for which the port was really idle** | 71.9 | Idle time halves; drops triple |
+| **Refund the time for which the port was really idle** | 71.9 | Idle time halves; drops more than double |
 
 The refund alone was unreliable: on a later core it lost 1.2 points (72.6 to 71.4), because every drop
 costs a timeout of 3 ms. The cause was the base RTT, estimated at 190 µs instead of 75 from grants that
@@ -48,9 +48,9 @@ round trip, it doubled the grants of the first round trip, and 0.8% of the datag
 
 | Further change | dense | facebook |
 |---|---|---|
-| **Receivers of a shuffle start with random senders** | +0.6 | 0 |
+| **Receivers of a shuffle start with random senders** | +0.6 | -0.2 |
 | **Two syncs allowed for completion, not three** | 0 to +1.0 | |
-| **Unscheduled allowance of 0.3 ms for shuffles, not 0.7** | -0.2 | +0.6 to +1.3 |
+| **Unscheduled allowance of 0.3 ms for shuffles, not 0.7** | -0.2 | +0.2 to +1.3 |
 | Half-size grants to late senders; resend a hole at once | 0; 0 | |
 | A queue of 18 datagrams instead of 12 | -0.4 | |
 | Senders rotate after 32 KB of a flow | -0.1 | -0.3 |
@@ -64,7 +64,7 @@ On crossed, control takes 6% of the busiest ingress and 16% of that host's egres
 the first 10% of such overhead and senders all of it, so they found overloads late. Both now plan with
 a moving average of it. That changes the on-time share little (crossed 88.0 to 88.4, fanin 0), but
 `at_risk` on crossed falls from 80 to 54 of 5,221 and admitted misses from 16 to 5. Granted bytes that
-come late are not overhead: counting them cost dense a point. A window of 100 ms took the Offers of one
+come late are left out, because they are part of the plan. A window of 100 ms took the Offers of one
 burst for a lasting loss (bursts 89.5, against 89.8 with 400 ms), and 400 ms was slow at a full 10 Gbps
 port (89.4 against 89.7), so it is 200 ms.
 

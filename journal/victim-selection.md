@@ -39,11 +39,11 @@ by 0.2. The gain is smaller than in the fluid model, and near the noise.
 |---|---|---|
 | Width, dense | 71.0 | 71.0 |
 | Width, crossed | 88.1 | 88.4 |
-| Admission slack of 3, dense | 71.4 | 71.8 |
+| Admission slack of 3, dense, on two versions of the core | 71.4, 71.4 | 71.8, 71.0 |
 | A small job overtakes if it takes at most 10% / 30% of the others' slack, crossed (seed 12) | 88.7 | 88.6 / 88.0 |
 | A second pass with mean sizes serves its victims last, fanin at load 1.5 | 88.5 | 88.6 |
 
-The width stays, on the evidence of the long fluid runs. I expected overtaking to protect small coflows
+The width and the slack stay, on the evidence of the long fluid runs. I expected overtaking to protect small coflows
 from ending just in time; it raised `at_risk` instead (18 to 28).
 
 A sender that has most of a fan-in's bytes sees a width of 100 to 400, which is only noise: hot-senders
