@@ -76,8 +76,13 @@ class FluidModel {
       for (const auto& [port, works] : coflow.port_works) {
         const auto [total, remaining] = works;
         if (remaining == 0ns) continue;
-        port_jobs_[port].push_back({by_key.size(), &coflow.spec, coflow.deadline, total, remaining,
-                                    remaining, coflow.status});
+        port_jobs_[port].push_back({.key = by_key.size(),
+                                    .spec = &coflow.spec,
+                                    .deadline = coflow.deadline,
+                                    .total_work = total,
+                                    .remaining_work = remaining,
+                                    .announced_work = remaining,
+                                    .status = coflow.status});
       }
       by_key.push_back(&coflow);
     }

@@ -44,7 +44,12 @@ class BaselinesTest : public testing::Test {
         if ((side == kEgress ? flow.sender : flow.receiver) == host) work += GetWork(flow.bytes);
       }
       if (work == Duration::zero()) continue;
-      jobs_.push_back({spec.id, &spec, kStart + spec.timeout, work, work, work});
+      jobs_.push_back({.key = spec.id,
+                       .spec = &spec,
+                       .deadline = kStart + spec.timeout,
+                       .total_work = work,
+                       .remaining_work = work,
+                       .announced_work = work});
     }
     policy.PlanPort(host, side, kStart + elapsed, jobs_);
     std::vector<Lane> lanes;
