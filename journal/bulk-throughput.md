@@ -46,3 +46,28 @@ One run each at a load average of 10 to 20, so small differences mean nothing.
 
 The rate is met; the CPU per byte is 4% to 22% above TLS's. The second read of the source is the next
 cost to remove: a checksum that follows the bytes would do it, but an attempt is identified by its checksum.
+
+## Prefetching
+
+A profile put a quarter of the CPU time in stalls after copies: the destination's cache lines were in
+memory, or in the core of the thread that had read them last. Each copy now prefetches the next
+datagram's destination: in the send batch, in the receive thread's backlog and in reassembly. The event
+loop also prefetches its source. Alternating runs at a load average of 17 to 44, in ns per byte:
+
+| Version | Runs |
+|---|---|
+| No prefetch | 2.35, 2.37, 2.08 |
+| The three destinations | 1.82, 1.99, 1.93 |
+| Also the source | 1.85, 1.88, 1.95 |
+| Later: bbaf7fb | 2.10, 2.07, 1.93 |
+| Beside it: all changes | 1.90, 1.75, 1.69 |
+| Beside it: TLS | 4.90, 3.56, 3.29 |
+
+TLS suffered far more from the machine's load than coflow did; on the idle machine it needed 1.85 to
+2.11. The rate was 7.3 to 8.6 Gbit/s for both versions under that load.
+
+With link-time optimization the gain vanished (2.04 to 2.21, against 1.91 to 2.19 for bbaf7fb): GCC had
+removed the calls, because a function of only prefetches has no effect. A compiler fence keeps them.
+
+The threads that checksum a source spent half of their samples waking one another, so each block now
+wakes only its successor's thread. That change was not timed apart.

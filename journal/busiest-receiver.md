@@ -64,7 +64,22 @@ guide. With a Poll every 10 µs the simulator's output is unchanged, and at 100 
 
 ## Result
 
-RESULT_TABLE
+Percent on time at load 1 with default settings, alternating. No run had an idle machine.
+
+| Seed | Load average | bbaf7fb | Now | Event loop, µs a flow | Receiver's cores | Now, without `--realtime` |
+|---|---|---|---|---|---|---|
+| 1 | 27 | 34.0 | 100 | 4.4 | 2.8 | 47.3 |
+| 2 | 38-53 | 11.6 | 74.9 | 6.0 | 3.4 | 30.6 |
+| 3 | 53 | 44.1 | 99.1 | 4.3 | 2.9 | 7.5 |
+| 1 | 52 | 37.0 | 92.6 | 7.2 | 3.5 | 3.2 |
+| 2 | 57-68 | 24.5 | 57.5 | 5.8 | 3.3 | |
+| 3 | 48-52 | 9.7 | 92.2 | 4.9 | 3.2 | |
+
+Two more runs of seed 1, at load averages of 27 and 28, had 99.9%. So the target is met in the
+quietest runs only, and needs confirming on an idle machine. Without `--realtime` the receiver's threads
+waited for a CPU for up to 80% of the time; in one profile compilers held two of its four cores. Whether
+this kernel also packs the threads onto fewer cores was not established. Runs without `--realtime` had up
+to 18 late notices (P2), and `--realtime` runs of intermediate versions up to 5.
 
 The event loop needs 4.2 to 4.4 µs a flow in good runs, not the 3 µs that I aimed for; that includes
 about 6,000 iterations a second, which become fewer as the load rises. The send thread is the next

@@ -53,3 +53,6 @@ sender crashes. The rival's Offer is then exactly what the sender of an accepted
 had the lead lost its disk directly after completing, and that attempt must be readable. Telling them
 apart needs an acknowledged receipt from every sender before `complete`: one more round trip and two
 more datagrams for each flow. `guarantees.md` states the limit instead.
+
+After the fixes, 30,000 fresh seeds gave one violation, 611439, of the same kind: both copies were
+lost, the job then sent other bytes, and a read without a status returned those.
