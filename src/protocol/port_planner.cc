@@ -10,9 +10,6 @@ constexpr Duration kMinPlanInterval = 100us;
 constexpr Duration kPlanIntervalPerCoflow = 4us;
 constexpr std::chrono::duration<double> kOverheadWindow = 200ms;
 constexpr double kMaxOverheadShare = 0.9;
-// With so little work, a job stops fitting an egress port only when it is too late to propose its
-// demotion, so the plan is not worth a wake-up.
-constexpr Duration kMaxLazyPlanWork = 2ms;
 constexpr Duration kProtectedBurst = 1ms;
 
 }  // namespace
@@ -66,11 +63,7 @@ void PortPlanner::PlanIfDue() {
   }
   const PortPlan plan = context_.policy.PlanPort(context_.options.host, side_, context_.now, jobs_);
   protected_share_ = plan.protected_share;
-  Duration total_work{};
-  bool has_decision_deadline = false;
   for (size_t index = 0; index < jobs_.size(); ++index) {
-    total_work += jobs_[index].remaining_work;
-    has_decision_deadline |= jobs_[index].decision_deadline != kNever;
     PlannedCoflow& coflow = *entries_[index].second;
     delegate_.ApplyJob(coflow, jobs_[index]);
     coflows_[index] = &coflow;
@@ -80,7 +73,7 @@ void PortPlanner::PlanIfDue() {
   });
   if (plan.expiry == kNever) {
     timer_.Stop();
-  } else if (!has_decision_deadline && total_work < kMaxLazyPlanWork) {
+  } else if (plan.is_expiry_lazy) {
     timer_.SetLazily(std::max(plan.expiry, context_.now + kMinPlanExpiry));
   } else {
     timer_.Set(std::max(plan.expiry, context_.now + kMinPlanExpiry));

@@ -26,6 +26,18 @@ constexpr double kMaxPortCount = 32;
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
 constexpr int kBulkPlansPerTimeout = 100;
+// With so little work, a job stops fitting an egress port only when it is too late to propose its
+// demotion.
+constexpr Duration kMaxLazyPlanWork = std::chrono::milliseconds(2);
+
+bool CanExpireLazily(std::span<const PortJob> jobs) {
+  Duration total_work{};
+  for (const PortJob& job : jobs) {
+    if (job.decision_deadline != Time::max()) return false;
+    total_work += job.remaining_work;
+  }
+  return total_work < kMaxLazyPlanWork;
+}
 
 double Divide(Duration numerator, Duration denominator) {
   return static_cast<double>(numerator.count()) / static_cast<double>(denominator.count());
@@ -64,6 +76,7 @@ class DeadlinePolicy final : public Policy {
     SelectJobs(jobs, side, now, Lane::kBulk, plan);
     ReserveBulk(now, plan);
     SelectJobs(jobs, side, now, Lane::kDeadline, plan);
+    plan.is_expiry_lazy = CanExpireLazily(jobs);
     return plan;
   }
 

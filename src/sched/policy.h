@@ -48,6 +48,7 @@ struct PortPlan {
   double protected_share = 0;
   // Plan again by this time even if nothing arrives.
   Time expiry = Time::max();
+  bool is_expiry_lazy = false;  // The expiry is not worth a wake-up of its own.
 };
 
 enum class FlowOrder : uint8_t {
