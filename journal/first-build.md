@@ -11,9 +11,12 @@ figure is from one run.
 | Install the packages | 51 s | 19 s |
 | Build for `make demo` | 453 s (895 s of CPU) | 224 s (372 s of CPU) |
 | Run the demo | 7 s | 7 s |
-| `make test` afterwards | 335 s | Not yet measured |
+| `make test` afterwards | 335 s | 315 s, with one failed test of 520 |
 
-The packages' time depends on the mirror. Another unity build took 278 s.
+The packages' time depends on the mirror. Two other unity builds took 239 and 278 s.
+
+The failed test was `OverloadTest`, a simulation with 120 µs of CPU time for each datagram, in which
+priorities were split for 205 ms. It passed at bb5918b, a few commits later; the cause was not found.
 
 ## Findings
 
