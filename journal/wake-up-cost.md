@@ -104,7 +104,18 @@ figure divided by the peer's:
 
 In the last 20 KB run only 114 of 300 coflows were on time. The machine's I/O pressure was raised at
 about that time, and seven further runs had no miss; the cause is not established. The latencies are
-too noisy to settle their targets.
+noisy.
+
+A second series, at a load average of 11 to 22 and with 10 s for UDP, had no miss:
+
+| Run | Flows per CPU-second | p99 |
+|---|---|---|
+| gRPC, 32 x 1 KB | 1.10, 0.96, 0.88 | 1.70, 1.56, 1.66 |
+| gRPC, 32 x 20 KB | 0.92, 0.79, 1.13 | 1.56, 3.11, 3.80 |
+| UDP and one sync, 300 x 1 KB | 0.25, 0.22, 0.20 | 1.00, 1.08, 1.94 |
+
+coflow's p99 includes a sync of a disk that other work shared; gRPC's does not. The earlier ratios were
+measured on another VM, and the released commit was not run in these series.
 
 Twice gRPC's efficiency is out of reach on this VM while a flow passes through a local daemon. Bare UDP
 costs 76 to 90 µs a flow, with one wake-up of the sender. Half of gRPC's cost is 110 to 175 µs, and a
