@@ -70,10 +70,15 @@ check on fanin alone (86.2 against a fluid 86.4) would have missed it.
 ## After the transport changes
 
 The table above is from an early transport; docs/performance.md has the current comparison on whole
-traces. There, d2cas and dcoflow are within 1.1 points of their fluid figures on the fanin traces and
-within 1.6 on mixed. On crossed they are 8.9 and 5.7 below, and the product 4.7.
+traces. There, d2cas and dcoflow are within 1.1 points of their fluid figures on fanin, at load 1.5 and
+on mixed. On crossed they are 3.9 and 3.1 below, and the product 2.6, mostly from control traffic
+([port-time.md](port-time.md)).
 
 One change weakened a baseline by accident. The lead's last notice moved to 4% of the timeout, and it
 demotes whatever is still pending. `edf-drop` never admitted anything, so it lost those coflows: 86.9%
 fell to 85.6% on fanin at load 1.5, and 61.4% to 57.5% on dense. It now admits what it keeps before
 the notice, which gives 87.0% and 65.2%.
+
+A second change altered one in the other direction. Nearly empty ports stopped waking for their plan's
+expiry, under every policy, so `d2cas-periodic` skipped most renegotiations: 78.8% on fanin with 4.0
+control datagrams a flow. The policy now decides that, and it has 46.4% with 12.8.
