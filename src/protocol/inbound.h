@@ -45,7 +45,7 @@ struct alignas(64) InboundFlow {
   bool was_granted = false;
   bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
   bool has_answered_probe = false;
-  bool needs_resend = false;
+  bool needs_resend = false;  // The gaps in resend_range are granted again.
   bool needs_receipt = false;
   bool needs_acknowledgement = false;  // The sender repeats its Offer unless a frame comes soon.
   bool is_stored = false;
@@ -62,6 +62,7 @@ struct alignas(64) InboundFlow {
   PayloadRef payload;        // Set once verified, unless it is a blob or in a batch.
 
   uint64_t granted_size = 0;
+  Range resend_range;
   WindowCharge charge;
   uint64_t refill_size = 0;  // The flow gets more grants at this many outstanding bytes.
   uint64_t remaining_wire_bytes = 0;

@@ -80,6 +80,7 @@ void Ingress::RestartFlow(InboundFlow& flow, uint64_t unscheduled_size) {
   UpdateRemainingBytes(flow);
   flow.granted_size = std::max(flow.granted_size, flow.reassembly.GetReceivedSize());
   flow.needs_resend = flow.GetOutstandingSize() > 0;
+  flow.resend_range = {0, flow.granted_size};
   flow.granted_size = std::max(flow.granted_size, unscheduled_size);
   flow.is_stalled = flow.is_probed = flow.has_answered_probe = false;
   flow.data_time = flow.advance_time = context_.now;

@@ -17,6 +17,22 @@ constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
 
+using LostRanges = absl::InlinedVector<Range, 4>;
+
+// The next `size` bytes, at most, that are missing in the flow's resend_range.
+LostRanges FindLostRanges(const InboundFlow& flow, uint64_t size) {
+  LostRanges ranges;
+  const uint64_t end = std::min(flow.resend_range.end, flow.granted_size);
+  for (uint64_t offset = flow.resend_range.begin; size > 0 && ranges.size() < kMaxResendRanges;) {
+    const Range gap = flow.reassembly.GetRanges().FindGap(offset, end);
+    if (gap.begin == gap.end) break;
+    offset = std::min(gap.end, gap.begin + size);
+    size -= offset - gap.begin;
+    ranges.push_back({gap.begin, offset});
+  }
+  return ranges;
+}
+
 }  // namespace
 
 Ingress::Limits Ingress::ComputeLimits() const {
@@ -228,21 +244,26 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
           : std::max(capacity, std::min({flow_limit, limits.queue_size / 2, window_size / 2}) /
                                    capacity * capacity);
   const uint64_t outstanding_size = flow.GetOutstandingSize();
-  uint64_t size =
-      std::min(flow.needs_resend ? outstanding_size : flow.size - flow.granted_size, quantum);
-  if (!flow.needs_resend && size + outstanding_size > flow_limit) {
+  const bool is_resend = flow.needs_resend;
+  uint64_t size = std::min(flow.size - flow.granted_size, quantum);
+  LostRanges lost_ranges;
+  if (is_resend) {
+    lost_ranges = FindLostRanges(flow, quantum);
+    size = 0;
+    for (const Range range : lost_ranges) size += range.end - range.begin;
+  } else if (size + outstanding_size > flow_limit) {
     size = std::min(size, std::max(capacity, (flow_limit - std::min(flow_limit, outstanding_size)) /
                                                  capacity * capacity));
   }
 
   const bool is_pacer_empty = port_idle_time_ <= context_.now + context_.rtt.GetBase() / 4;
   if (!TryCharge(flow.charge, size, lane, limits)) return false;
-  burst_limit_.NoteGrant(size, flow.needs_resend);
+  burst_limit_.NoteGrant(size, is_resend);
 
   coflow.grant_queue.pop_front();
   flow.is_queued = false;
   flow.was_granted = true;
-  if (outstanding_size == 0 || flow.needs_resend) {
+  if (outstanding_size == 0 || is_resend) {
     flow.data_time = flow.advance_time = context_.now;
   }
   // A grant measures the path only if it meets an empty pacer, and no queue at a shuffle's sender.
@@ -251,18 +272,16 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
       is_background
           ? IsBulk(coflow.view->spec) && context_.now >= foreground_time_ + kForegroundMemory
           : outstanding_size == 0 || !HasSeveralReceivers(coflow.view->spec);
-  if (is_pacer_empty && is_representative && !flow.sample && !flow.needs_resend &&
+  if (is_pacer_empty && is_representative && !flow.sample && !is_resend &&
       flow.sender != context_.options.host) {
     flow.sample = {flow.granted_size, context_.now};
   }
-  if (std::exchange(flow.needs_resend, false)) {
-    Range gap;
-    for (size_t count = 0; count < kMaxResendRanges && size > 0; ++count) {
-      gap = flow.reassembly.GetRanges().FindGap(gap.end, flow.granted_size);
-      gap.end = std::min(gap.end, gap.begin + size);
-      size -= gap.end - gap.begin;
-      PostGrant(flow, gap, lane);
+  if (is_resend) {
+    for (const Range range : lost_ranges) {
+      PostGrant(flow, range, lane);
+      flow.resend_range.begin = range.end;
     }
+    flow.needs_resend = !FindLostRanges(flow, 1).empty();
     flow.is_probed = true;
   } else {
     PostGrant(flow, {flow.granted_size, flow.granted_size + size}, lane);

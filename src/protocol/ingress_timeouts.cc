@@ -39,6 +39,9 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
     // Later bytes arrived, so the missing ones are lost: they are granted again in their turn.
     // No timer runs until then, so a charge that stayed could block the window forever.
     Uncharge(flow.charge, flow.charge.size);
+    // While data still arrives, the bytes after the last one are in flight.
+    flow.resend_range = {
+        0, flow.is_stalled ? flow.granted_size : flow.reassembly.GetRanges().GetEnd()};
     flow.is_stalled = flow.has_answered_probe = false;
     flow.needs_resend = true;
     flow.sample.reset();

@@ -55,6 +55,7 @@ class RangeSet {
   [[nodiscard]] uint64_t GetPrefixLength() const {
     return IsEmpty() || ranges_.front().begin > 0 ? 0 : ranges_.front().end;
   }
+  [[nodiscard]] uint64_t GetEnd() const { return IsEmpty() ? 0 : ranges_.back().end; }
   [[nodiscard]] bool IsEmpty() const { return ranges_.empty(); }
   [[nodiscard]] size_t GetRangeCount() const { return ranges_.size(); }
   void Clear() { ranges_.clear(); }

@@ -143,8 +143,9 @@ void Log::StartOrdinaryWrite(bool should_sync) {
   OutputFrame& frame = task->frame;
   // Only directly after a sync, so that a record's copy never follows the record's drop entry.
   if (frame.offset == frame.header.synced_offset) {
-    const uint64_t foreground_bytes = std::max(
-        kForegroundRelocationBytes, std::min(queued_bytes_ / kWritesPerRelocation, kBackgroundRelocationBytes));
+    const uint64_t foreground_bytes =
+        std::max(kForegroundRelocationBytes,
+                 std::min(queued_bytes_ / kWritesPerRelocation, kBackgroundRelocationBytes));
     AddCompaction(frame, queue_.empty() ? kBackgroundRelocationBytes : foreground_bytes,
                   !write_error_);
   }

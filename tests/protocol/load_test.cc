@@ -26,6 +26,21 @@ TEST_F(LoadTest, DatagramsToAPausedPeerDoNotGrowWithTheOverdueFlows) {
   for (const Coflow& coflow : coflows) ExpectOnTime(coflow);
 }
 
+TEST_F(LoadTest, OneTimeoutRecoversALostWindow) {
+  Start({.host_count = 4,
+         .fabric = {.link_mbps = 2000, .rtt = 10ms, .port_buffer_bytes = 256 << 10},
+         .node = {.initial_rtt = 10ms}});
+  const Coflow coflow = Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 2)}, 40 << 20);
+  cluster->RunFor(100ms);
+  DropFrames<DataFrame>(1500);
+  ExpectOnTime(coflow);
+  EXPECT_EQ(dropped_count, 1500);
+  EXPECT_LT(GetHost(0).GetMetrics().resend_requests_sent, 10);
+  EXPECT_LT(GetHost(1).GetMetrics().payload_bytes_retransmitted +
+                GetHost(2).GetMetrics().payload_bytes_retransmitted,
+            2 * 1500 * 1500);
+}
+
 TEST_F(LoadTest, FanOutsShareSyncsOnlyWhileTheDiskIsSlow) {
   constexpr HostId kReceiverCount = 16;
   constexpr int kCoflowCount = 40;
