@@ -8,7 +8,7 @@ namespace {
 constexpr int kMaxRoundSize = 256;
 constexpr int kPingsBeforeSilence = 2;
 // The limit of an urgent backoff is the first for a healthy peer, and at most the second for one
-// that lags. P3 allows 200 ms for one backoff and the exchanges after it.
+// that lags or is far. P3 allows 200 ms for one backoff and the exchanges after it.
 constexpr Duration kUrgentBackoff = 40ms;
 constexpr Duration kMaxUrgentBackoff = 100ms;
 constexpr Duration kMinBackgroundBackoff = 40ms;
@@ -59,7 +59,8 @@ Duration RetryLimiter::DrawBackoff(HostId peer, Urgency urgency, int attempt_cou
   const Duration timeout =
       std::max(context_.GetRetransmissionTimeout(), is_urgent ? 0ms : kMinBackgroundBackoff);
   const Duration limit =
-      std::max(is_urgent ? kUrgentBackoff : kMaxBackgroundBackoff, 4 * context_.rtt.GetBase());
+      is_urgent ? std::clamp(4 * context_.rtt.GetBase(), kUrgentBackoff, kMaxUrgentBackoff)
+                : kMaxBackgroundBackoff;
   return context_.AddJitter(std::max(std::min(timeout * (1 << std::min(attempt_count, 10)), limit),
                                      GetLagAllowance(peer, urgency)));
 }
