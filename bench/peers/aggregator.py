@@ -51,7 +51,9 @@ def replay_workload(
         f"--seed={seed}",
         "--json",
     )
-    cpu_seconds = {key: read_cpu_seconds(stat_paths[key]) - start_seconds[key] for key in stat_paths}
+    cpu_seconds = {
+        key: read_cpu_seconds(stat_paths[key]) - start_seconds[key] for key in stat_paths
+    }
     return {
         **{key: result[key] for key in REPORTED_KEYS},
         **{key: seconds / duration_s for key, seconds in cpu_seconds.items()},
