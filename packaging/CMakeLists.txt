@@ -7,7 +7,7 @@ install(TARGETS coflow_shared EXPORT coflow-targets)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/coflow TYPE INCLUDE)
 install(EXPORT coflow-targets NAMESPACE coflow:: FILE coflow-config.cmake
   DESTINATION ${config_directory})
-write_basic_package_version_file(coflow-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(coflow-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/coflow-config-version.cmake
   DESTINATION ${config_directory})
 
