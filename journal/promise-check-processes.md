@@ -123,3 +123,47 @@ six violations described above, so only the second range is fresh.
 No run on real processes violated P1 or P4. On 64 daemons, 1,848 of 1,946 uninvolved coflows were on
 time with faults, and 1,731 without. That says little: other work disturbed the second run, and faults
 relieve an overloaded port. An earlier pair, before the MTU fix, had 616 and 640 of 696.
+
+## The check of 0.2.0
+
+At aeb799f, on an otherwise idle machine: 512 daemons, `--fault-interval 250ms`. Every run is listed.
+The runs without faults use `--faults external`. The second checker
+([promise-check.md](promise-check.md#the-check-of-020)) agreed on each.
+
+| Trace, seed | Faults | On time | Longest split | Violations | Peak CPU use | Uninvolved: on time with faults, without, of |
+|---|---|---|---|---|---|---|
+| Fan-in, 821 | 0 | 92.4% | 7 ms | 0 | 42% | |
+| Fan-in, 821 | 69 | 74.9% | 120 ms | 0 | 53% | 817, 818, 881 |
+| Fan-in, 823 | 65 | 82.0% | 41 ms | 0 | 45% | 1,061, 1,062, 1,141 |
+| Mixed, 822 | 0 | 91.8% | 68 ms | 0 | 73% | |
+| Mixed, 822 | 67 | 73.6% | 116 ms | 0 | 75% | 1,000, 1,021, 1,116 |
+| Mixed, 824 | 63 | 77.5% | 129 ms | 0 | 77% | 986, 991, 1,081 |
+
+Uninvolved coflows lost 0.1, 0.1, 1.9 and 0.5 points. In the third case 13 of those lost started in
+the second in which a partition of the two busiest hosts healed.
+
+The soak ran on a VM of its own with 4 vCPUs: 16 daemons, `light`, seed 801, 20 minutes, 89,289
+coflows, 987 faults and no violation. The largest daemon had 23.7 MiB resident in the first tenth and
+23.8 MiB in the last, at most 15 descriptors, and at most 7.0 MiB on disk.
+
+Earlier runs, while other work shared the machine:
+
+| Commit | Run | Faults | On time | Violations | Peak CPU use |
+|---|---|---|---|---|---|
+| 03ae171 | `mixed`, 64 daemons, seed 741 | 159 | 73.5% | 0 | 97% |
+| 03ae171 | `mixed`, 32 daemons, some of 0.1.0, seed 742 | 168 | 75.0% | 2 of P2: 15 and 43 ms late | 100% |
+| 03ae171 | `aggregator` at load 0.3, 32 daemons, seed 743 | 44 | 74.7% | 0 | 91% |
+| 03ae171 | Soak of 10 minutes at idle priority, seed 701 | 513 | 86.5% | 3 of P3, up to 539 ms | |
+| fcdcaa1 | `mixed`, 32 daemons, 17 of 0.1.0 at first, seed 744 | 161 | 73.0% | 1 of P2: 26 ms late | 73% |
+| fcdcaa1 | `mixed`, 32 daemons, seeds 745 and 746 | 165, 170 | 78.4%, 79.3% | 0 | 72%, 56% |
+| bc9cdc1 | Fan-in trace, 512 daemons, seed 771 | 59 | 66.2% | 0 | 96% |
+| bc9cdc1 | Mixed trace, 512 daemons, seed 772 | 63 | 21.1% | 3 of P3, up to 246 ms | 97% |
+| bc9cdc1 | The same without faults, with less other work | 0 | 89.4% | 0 | 75% |
+
+### Late notices without a wait for the CPU (open)
+
+In seed 744, one I/O thread of the client library delivered a bulk Read and was then silent for 65 ms,
+with 4 ms of run-queue wait, while the other threads ran. That thread was not being traced. `perf` on
+seeds 744 to 746 showed others sleeping for up to 8 ms on the process's `mmap_lock`: in `MapFile`, in
+`malloc`'s `mprotect`, and in page faults of `recvmsg`. The 65 ms may be the same, or steal time.
+Mapping large flows on the verifier's thread would remove only the first of the three.

@@ -95,3 +95,76 @@ in a release build, each of up to 48 steps, found nothing. That is a shallow sea
 | Processes on one machine, `bench --workload mixed --hosts 12 --load 0.5 --seed 77 --faults random`, at 206c273 | 23 | 0 |
 | Simulator, campaign seeds 1 to 1500 and 300 power-loss scenarios, at c4816e8 (with pulled flows) | not counted | 0 |
 | Simulator, seeds 1 to 2000 with `sampled_flow_count` 1, so that narrow coflows are pulled | not counted | 0 |
+
+## The check of 0.2.0
+
+At aeb799f unless stated, by a reader who wrote none of the code. Every run is listed, and none was
+repeated. [promise-check-processes.md](promise-check-processes.md#the-check-of-020) has the runs on one
+machine.
+
+### Changes to tests and to the checker since bbaf7fb
+
+| Change | Finding |
+|---|---|
+| P3: a fault of a backup's host excuses that host's stamps | An honest correction: that host is not a live sender. Its fault excuses no other host, and both sides have a test |
+| The campaign checks the queue of every frame of a datagram | Stricter |
+| `BulkBeyondItsShareIsDemotedAtOnce` was replaced | The policy changed on purpose. Three tests cover pending, admitted, and demoted beyond the whole port |
+| `ReadVerified` sorts the ids | The core no longer sorts them. The client library does, as it did in 0.1.0. Duplicates still fail |
+| `io_threads_test` also accepts undelivered datagrams; `ipc_test` no longer calls `Verify` | They follow the interfaces, with the same assertions |
+| `bench` posts replies without a lock, and binds daemons to CPUs | Times are still taken in the callback, and the excuses are unchanged. Binding changes the on-time share, so compare commits under one harness |
+
+The checker excuses a failed read if a sender died at any time before the read ended, which with
+frequent faults is nearly always. A second checker, a script that shares no code with it, required
+the death to come within 0.5 s of the disk's return. All 84 excused reads in the histories that it read
+met that. It now also checks the timing of notices and P3, and it agreed with the harness on the
+violations in each of those histories.
+
+Reading the batches, the delayed syncs, the lazy timers, the rival attempts, the resend cursor, the
+client and the Read thread found no fault. The sharded simulator refuses faults, and was not read.
+
+### Simulator
+
+| Run | Faults | Violations |
+|---|---|---|
+| Campaign 700,001 to 740,000 | 701,654 | 1 of P3 (seed 709867) |
+| `ConvergenceTest`: 400 senders, outages of 10 ms to 60 s | 10 | 0; one priority after 22 to 43 ms |
+| Planted bugs, in the order of the table above | | Caught in 4, 360, 12, 48, 11 and 349 scenarios; none without a bug |
+| Fan-in and mixed traces, 512 hosts, seed 811 | 69 and 70 | 0; splits up to 58 and 130 ms |
+| At 03ae171: planted bugs | | All caught; without one, 1 of P3 (power-loss scenario 19, fixed since) |
+| At 03ae171: fan-in, mixed and crossed traces, seeds 715, 716 and 721 to 732 | about 100 each | 0 in 14 runs; splits up to 178 ms |
+| At 03ae171: fan-in and mixed with 40 µs of CPU for each datagram, seeds 755 and 756 | 109 and 99 | 1 of P3 each: 232 and 255 ms |
+| At bc9cdc1: campaign seeds 611439 and 611440, to confirm a [known limit](rival-attempts.md) | 76 | 1 of P1, after both copies were lost |
+| At bc9cdc1, seeds 761 to 768: round trips of 3 and 10 ms, movable senders, a 32 KB buffer, 10 µs of CPU | about 100 each | 0; splits up to 188 ms |
+
+With seed 811, coflows that touched no failed host were on time as without faults on the fan-in trace
+(1,168 of 1,258), and 1.5 points less often on the mixed one (1,189 against 1,208 of 1,278).
+
+**Seed 709867 (open).** A receiver pulls a complete coflow back after the loss of its disk, and the
+lead restarts. One sender then stamps the low priority. Another stamps the normal one for 1,005 ms,
+while its flow waits in a background lane. No deadline depends on it.
+
+### Separate machines
+
+16 VMs with 4 vCPUs, and the configuration and schedules of
+[separate-machines.md](separate-machines.md#promise-runs). Single VMs had up to 31% steal time.
+
+| Run | On time | Bulk on time | Longest split | Excused late notices | Violations |
+|---|---|---|---|---|---|
+| Schedule A, seed 31, 110 s: power losses, empty disks, partitions, pauses, clock steps, loss | 6,986 of 11,604 | 13 of 13 | 105 ms; 35 ms after a heal | 4 | 0 |
+| The same without faults | 10,556 of 11,604 | 13 of 13 | 62 ms | 3 | 0 |
+| Schedule B, seed 32, 80 s: a machine is destroyed at 8 s and replaced at 54 s | 4,303 of 8,745 | 7 of 9 | 204 ms | 7 | 1 of P3 |
+| Seed 33, 60 s: all start with the daemon of 0.1.0; 10 power losses, each followed by the new one | 5,017 of 6,453 | 7 of 7 | 50 ms | 1 | 0 |
+
+No read failed. In schedule B, 202 complete coflows count as unread, because the destroyed machine's
+history was lost. Outside schedule A's period of loss, which affects every host, 6,189 of 6,630
+uninvolved coflows were on time, and 6,038 without faults. That run had more steal time.
+
+**The split of 204 ms.** The replacement's job sent a flow 1 s after its coflow had missed, and the
+answer to its Offer took that long. A first Offer is repeated only after the acknowledgement delay (up
+to 100 ms), two timeouts, and the allowance for a peer's lag (up to 100 ms), which is new. In the
+simulator, 200 senders, a receiver that had been paused for 100 ms and one lost Offer give 217 ms, and
+117 ms without the pause. That the real Offer was lost is a guess. Limiting the allowance so that an
+urgent wait ends by 150 ms makes that scenario pass.
+
+On one VM each, `bench/resume/resume.py` resent 0% after a crash of the sender and 0.60% after one of the
+receiver, and both files compared equal.
