@@ -25,5 +25,29 @@ TEST_F(PriorityTest, SenderHearsOfACancellationThatItsReceiverHasReleased) {
   EXPECT_LT(*change_time - heal_time, 200ms);
 }
 
+TEST_F(PriorityTest, LateSenderThatLosesItsOfferHearsOfTheMissAlthoughItsReceiverHasLagged) {
+  std::vector<Time> stamp_times;
+  Start({.host_count = 201,
+         .fabric = {.link_mbps = 100, .rtt = 1ms},
+         .node = {.initial_rtt = 1ms},
+         .on_stamp = [&](Time time, HostId host, const CoflowSpec& spec, StampEvent /*event*/) {
+           if (host == 1 && spec.id == 1) stamp_times.push_back(time);
+         }});
+  Coflow coflow = Create(0, {.timeout = 400ms, .flows = MakeFanIn(0, 1, 200)});
+  Open(coflow);
+  cluster->RunFor(500ms);
+  GetHost(0).Pause();
+  Launch(1, {.timeout = 20ms, .flows = MakeFanIn(0, 1, 1)}, 100);
+  cluster->RunFor(100ms);
+  GetHost(0).Resume();
+  cluster->RunFor(300ms);
+  DropFrames<OfferFrame>(1);
+  Send(coflow, coflow.flows[0], 500'000);
+  cluster->RunFor(2s);
+  ASSERT_EQ(dropped_count, 1);
+  ASSERT_GE(stamp_times.size(), 2);
+  EXPECT_LT(stamp_times[1] - stamp_times[0], 200ms);
+}
+
 }  // namespace
 }  // namespace coflow
