@@ -149,3 +149,51 @@ Just before the second run, the same shuffle over bare TCP without a disk gave t
 MB/s, and their disks wrote 158 to 286 MB/s. In both runs admission took about 4.4 s per GB of a
 sender's files, which suggests that checksumming the sources delays the flows. That guess was wrong; see
 [shuffle-grants.md](shuffle-grants.md). The runs predate c2c6806. A run of 8 x 8 flows of 100 MB was void: half of its replays never started.
+
+## With the retransmission limiter
+
+[overload.md](overload.md) has the fix of the collapse. rialto-flat, seed 41, 2,000 daemons, one run each.
+
+| Machines | Commit | `link_mbps` | Coflows/s | On time | Control datagrams per flow | Violations |
+|---|---|---|---|---|---|---|
+| 60, 8 vCPUs | 6747f47, with shared syncs and frame counters | 1,000 | 300 | 90.4% | 2.2 | 0 |
+| | | 1,000 | 1,000 | 7.0% | 3.0 | 88 of P3, 1 of P2 |
+| | | 10,000 | 300 | 94.9% | 2.2 | 0 |
+| | | 10,000 | 1,000 | 1.2% | 4.0 | 60 of P3, 2 of `progress` |
+| 250, 4 vCPUs | 8956fdc | 10,000 | 300 | 84.3% (3.7% before) | 2.3 (23.1 before) | 1 of P2 |
+| | | 10,000 | 1,000 | 59.7% | 2.3 | 0 |
+| | | 10,000 | 3,000 | 0 | 5.3 | 3,605 of P3, 10 of P2, 2 of `progress` |
+
+The earlier 3.7% was with the built-in `search` workload at 1,000 Mbit/s. On 60 machines at 1,000/s the
+tunnel's process used 55% to 84% of a core, and steal reached 40% on one VM. A coflow has senders on
+nearly every machine, so the slowest decides: most misses lacked fewer than 64 flows. More machines
+carry more, and fewer machines give lower latency.
+
+In the saturated runs, Sends were submitted seconds after their coflow had missed. Each then stamps the
+normal priority until an answer comes, for up to its own timeout, which probably explains most of the
+P3 violations. A sender could bound the lead's clock from Pings and `time_left`, and send no bytes for a
+coflow that has certainly expired. That was not built.
+
+Holding a fast link's acknowledgements twice as long, to share the outcome's datagram, saved only 0.08
+datagrams a flow (simulator, 3 and 8 ms round trips), and was dropped.
+
+### The tail of a shuffle
+
+| Shape | Commit | Half received | Complete |
+|---|---|---|---|
+| 100 x 100 x 8 MB | 8956fdc | 4.4 s | 14.7 s |
+| 8 x 8 x 100 MB, two runs | bc9cdc1 | 3.0, 2.8 s | 16.2, 27.5 s |
+| The same | 6abf5bc | 2.5 s | 7.8 s |
+| 16 x 16 x 312 MB | bc9cdc1 | 13.1 s | 59.2 s |
+| The same | aeb799f | 14.0 s | 33.4 s |
+
+I had blamed checksums for the late admission. But admission comes when half has arrived, so the time
+went into the *second* half. The next guess was the disk; its counters showed nearly all bytes written
+by 6 s, and then silence. Metrics taken during the silence showed every receiver short of one flow, all
+from one sender, which had lost megabytes. Each loss timeout, about 400 ms there, requested one grant's
+worth again. Now one timeout requests every gap. Neither the simulator nor one machine had shown it,
+because neither loses a window.
+
+The loss itself remains. The smoothed RTT rose from 3 ms to between 30 and 90 ms during these runs, because a bulk
+flow's samples include its own queue, and the window grows with the estimate. The likely cure is a
+windowed minimum for the base RTT, or a delay-based window for bulk.
