@@ -167,3 +167,20 @@ with 4 ms of run-queue wait, while the other threads ran. That thread was not be
 seeds 744 to 746 showed others sleeping for up to 8 ms on the process's `mmap_lock`: in `MapFile`, in
 `malloc`'s `mprotect`, and in page faults of `recvmsg`. The 65 ms may be the same, or steal time.
 Mapping large flows on the verifier's thread would remove only the first of the three.
+
+### Repeated at eba7fea
+
+The same commands with fresh seeds, after the last fix: 512 daemons and 273 faults. Every run is listed,
+and none was repeated. The preparation and checking of the runs on separate machines shared this one.
+
+| Trace, seed | Faults | On time | Longest split | Excused late notices | Violations | Peak CPU use |
+|---|---|---|---|---|---|---|
+| Fan-in, 831 | 65 | 80.7% | 59 ms | 0 | 0 | 57% |
+| Fan-in, 833 | 66 | 82.0% | 61 ms | 0 | 0 | 75% |
+| Mixed, 832 | 71 | 67.7% | 127 ms | 0 | 0 | 79% |
+| Mixed, 834 | 71 | 66.5% | 125 ms | 3 | 0 | 79% |
+
+The second checker agreed on each, and confirmed that both copies were lost in the 6 reads that failed
+with `data_loss`. The one bulk coflow of the mixed trace was on time with seed 832, but not with 834.
+The mixed runs had fewer coflows on time than those at aeb799f. The seeds hit other hosts, and there was
+no run without faults, so the two commits cannot be compared from these figures.

@@ -168,3 +168,31 @@ urgent wait ends by 150 ms makes that scenario pass.
 
 On one VM each, `bench/resume/resume.py` resent 0% after a crash of the sender and 0.60% after one of the
 receiver, and both files compared equal.
+
+### Repeated at eba7fea
+
+eba7fea limits that allowance. A second reader who wrote none of the code then repeated the check. Every
+run is listed, and none was repeated. The schedules ran on 16 new VMs with the same traces and
+configuration; their faults came within 2 s of the earlier times. Single VMs had up to 38% steal time.
+
+| Run | On time | Bulk on time | Longest split | Excused late notices | Violations |
+|---|---|---|---|---|---|
+| Schedule B, seed 32: a machine is destroyed at 8 s and replaced at 52 s | 4,362 of 8,745 | 7 of 9 | 76 ms | 6 | 1 of P2: `at_risk` 0.86 ms late |
+| Schedule A, seed 31 | 6,242 of 11,604 | 13 of 13 | 126 ms, after a heal | 10 | 0 |
+| Simulator, campaign 740,001 to 750,000: 174,210 faults | | | 115 ms after a heal | | 0 |
+
+No read failed on the VMs. In schedule B, 167 complete coflows count as unread, all on the destroyed
+machine before its loss. One run without the long split does not show that the fix removed its cause;
+only the simulator's test does that for a lost Offer. Schedule A had 6.4 points fewer coflows on time
+than at aeb799f. The VMs differed and there was no run without faults, so the cause is unknown. Seed
+709867, the soak and the run with 0.1.0 were not repeated.
+
+**The late `at_risk` (open).** Host 4 led a coflow with a timeout of 83 ms. The kernel counted only
+0.12 ms of run-queue wait for its notice. The job recorded no request or reply in the 20 ms before the
+notice, whereas the watcher on host 14 was told 4 ms before the deadline. Host 4 had 7% steal
+time over the run. A descheduled vCPU fits, as in the
+[earlier cases](separate-machines.md#late-at_risk-open), but is not shown, so this stays a violation.
+
+**A bug in the second checker.** It excused that notice, because it applied one machine's stalls to
+all machines. With stalls kept per machine, it agrees with the harness on both runs, and its verdicts on
+the four runs at aeb799f are unchanged.
