@@ -35,3 +35,8 @@ ordinary user, `reload`, `restart` and SIGKILL with an unreleased flow, and the 
 
 A first attempt had no `/etc/hosts`, so the daemon could not resolve its own address and exited. By
 default systemd gives up after five such starts, so the unit now sets `StartLimitIntervalSec=0`.
+
+## Repeated for 0.2.0
+
+At 3e83ec9, in a new root on two CPUs: 29 s for the packages, 248 s for the build, 7 s for the demo
+(92.3% on time), and 336 s for `make test`, in which none of 522 tests failed and one that needs root was skipped.

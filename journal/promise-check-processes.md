@@ -184,3 +184,8 @@ The second checker agreed on each, and confirmed that both copies were lost in t
 with `data_loss`. The one bulk coflow of the mixed trace was on time with seed 832, but not with 834.
 The mixed runs had fewer coflows on time than those at aeb799f. The seeds hit other hosts, and there was
 no run without faults, so the two commits cannot be compared from these figures.
+
+The lower on-time share of `mixed` at eba7fea is not a regression. With one fault seed (832, a fault every
+300 ms), alternating on 30 vCPUs while a build used the other two, aeb799f had 61.9%, 71.7% and 69.9%, and
+eba7fea 66.0%, 69.8% and 69.6%. Two of aeb799f's runs had one late notice each (P2, 41 and 5 ms); the client
+library is the same in both commits.
