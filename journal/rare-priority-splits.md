@@ -1,0 +1,33 @@
+# Rare splits of priority
+
+**Problem.** 10,000 campaign seeds were clean, but seeds 300,001 to 450,000 (simulator, b394f43) had 11
+with a violation: two of P1 ([rival-attempts.md](rival-attempts.md)) and nine of P3.
+
+| Seeds | Split | Cause | Change |
+|---|---|---|---|
+| 373801 | 824 ms | The one Receipt that reported a refusal was lost, and a bulk sender polls after 1 s | `DemotionRelay` repeats an early failure until it is acknowledged |
+| 356306 | 1,206 ms | A restarted sender took a replayed Grant for the answer to its lost Offer | Data for a flow that is not offered gets a Receipt |
+| 428562 | 372 ms | The request for a list backed off for 15 timeouts | The backoff is capped at 100 ms |
+| 362420 | 332 ms | A lead with an old disk resumed a coflow that an earlier incarnation had orphaned | A recovering lead adopts the orphaned flag from a Report |
+| 344955, 350755, 426944, 448823 | 289 to 821 ms | The checker: the stamping host held a backup and was itself cut off or paused | Its faults excuse its own stamps |
+| 349282 | 214 ms | A restarted lead waited for a witness that was down | None |
+
+Other commits changed these seeds' schedules meanwhile, so a passing seed proves little. Only the first
+change has a directed test (`PriorityTest`).
+
+## Why the relay outlives the coflow
+
+| Option | Verdict |
+|---|---|
+| Keep the retries in the receiver's coflow | Not built: a job releases a refused coflow at once, which frees them |
+| Waiting senders poll every 150 ms | Not built: control traffic would grow with the deadline |
+| **A table of its own, until the deadline** | Chosen. A miss at the deadline is not relayed, since senders stop then by themselves |
+
+## Two related causes on real daemons
+
+- **Late notices came mostly from the harness.** Its callbacks posted to a thread pool, and signalling
+  that condition variable blocks until descheduled waiters have run. I had suspected page faults and the
+  memory-map lock; a profile of context switches showed the futex. Crossed on a saturated machine had 112
+  late notices before and 1 after (processes on one machine, one run each).
+- **Path MTU probes kept a full port full.** They now wait for three losses of a large Offer: 0.014% drops
+  on mixed before and 0.003% after, with the same on-time share (simulator, seed 211).
