@@ -1,7 +1,6 @@
 #include "bench/bench.h"
 
 #include <ctime>
-#include <numeric>
 
 #include "base/descriptor_limit.h"
 #include "bench/cpu_placement.h"
@@ -160,16 +159,14 @@ class BenchRun {
     cluster_options.host_count = trace_.host_count;
     cluster_options.link_mbps = options_.workload.link_mbps;
     cluster_options.hosts = record_.hosts;
-    if (record_.hosts.empty()) {
-      record_.hosts.resize(trace_.host_count);
-      std::iota(record_.hosts.begin(), record_.hosts.end(), 0);
-    }
-    cluster_options.host_cpus = PlaceHosts(trace_, record_.hosts, ListAllowedCpus());
+    cluster_options.place_hosts = [&trace = trace_](const std::vector<HostId>& hosts) {
+      return PlaceHosts(trace, hosts, ListAllowedCpus());
+    };
     cluster_options.log_stamps = true;
     auto cluster = LocalCluster::Start(cluster_options);
     if (!cluster) return tl::unexpected(cluster.error());
     cluster_ = std::move(*cluster);
-
+    record_.hosts = cluster_->GetHosts();
     for (const HostId host : record_.hosts) socket_paths_[host] = cluster_->GetSocketPath(host);
     return {};
   }

@@ -1,5 +1,8 @@
 #include "bench/replay_pool.h"
 
+#include <absl/algorithm/container.h>
+#include <sys/eventfd.h>
+
 #include <asio/post.hpp>
 #include <condition_variable>
 
@@ -12,7 +15,6 @@ namespace {
 
 // Replies carry their own timestamps and nothing urgent follows them, so they wake no thread.
 constexpr Duration kReplyPollInterval = std::chrono::milliseconds(5);
-constexpr Duration kForwardingInterval = std::chrono::milliseconds(1);
 // The checksum of a larger flow would delay the flows behind it.
 constexpr uint64_t kMaxInlineSendBytes = 256 << 10;
 
@@ -58,11 +60,14 @@ class ReplayPool::Shard final : public ReplayClient {
   void Post(std::function<void()> task, bool is_urgent = false) {
     ++unfinished_task_count_;
     inbox_.Push(std::move(task));
-    if (!is_urgent) return;
-    std::unique_lock lock(mutex_);
-    is_urgent_ = true;
-    lock.unlock();
-    wake_.notify_one();
+    if (is_urgent) Wake();
+  }
+
+  // Saves a wake-up by running the replay on the calling thread, unless another is running it.
+  void Dispatch(std::function<void()> task) {
+    const std::unique_lock lock(replay_mutex_, std::try_to_lock);
+    Post(std::move(task), !lock);
+    if (lock && RunTasks() < wake_time_) Wake();
   }
 
   [[nodiscard]] bool IsIdle() const { return unfinished_task_count_ == 0 && is_replay_idle_; }
@@ -76,7 +81,7 @@ class ReplayPool::Shard final : public ReplayClient {
 
   void PublishSpec(CoflowIndex coflow, const CoflowSpec& spec) override {
     if (pool_.publish_spec_) pool_.publish_spec_(spec);
-    pool_.DeliverSpec(spec, options_.origin + pool_.trace_.coflows[coflow].start);
+    pool_.PostSpec(spec, options_.origin + pool_.trace_.coflows[coflow].start);
   }
 
   void Open(const ReplayRequest& request, const CoflowSpec& spec,
@@ -116,6 +121,7 @@ class ReplayPool::Shard final : public ReplayClient {
         });
         Post([=, this] { GetReplay().HandleRead(time, request.id, summary); });
       });
+      ipc::SignalEvent(pool_.worker_event_.Get());
     });
   }
 
@@ -148,39 +154,55 @@ class ReplayPool::Shard final : public ReplayClient {
     events_.events.clear();
   }
 
+  void Wake() {
+    std::unique_lock lock(mutex_);
+    is_urgent_ = true;
+    lock.unlock();
+    wake_.notify_one();
+  }
+
+  // Returns the time of the replay's next request.
+  Time RunTasks() {
+    size_t task_count = 0;
+    inbox_.Drain([&](const std::function<void()>& task) {
+      task();
+      ++task_count;
+    });
+    const Time next_time = GetReplay().Poll();
+    is_replay_idle_ = GetReplay().IsIdle();
+    unfinished_task_count_ -= task_count;
+    return next_time;
+  }
+
   void Run() {
     pthread_setname_np(pthread_self(), "coflow-replay");
-    Time next_time = Clock::now();
-    Time next_flush_time = next_time;
-    while (!is_stopping_) {
-      std::unique_lock lock(mutex_);
-
-      wake_.wait_until(lock, std::min(next_time, Clock::now() + kReplyPollInterval),
-                       [this] { return is_urgent_; });
-      is_urgent_ = false;
-      lock.unlock();
-      size_t task_count = 0;
-      inbox_.Drain([&](const std::function<void()>& task) {
-        task();
-        ++task_count;
-      });
-      next_time = GetReplay().Poll();
-      is_replay_idle_ = GetReplay().IsIdle();
-      unfinished_task_count_ -= task_count;
-      if (const Time now = Clock::now(); now >= next_flush_time) {
+    for (Time next_flush_time = Clock::now();;) {
+      std::unique_lock replay_lock(replay_mutex_);
+      const Time next_time = RunTasks();
+      const Time now = Clock::now();
+      if (is_stopping_) return FlushEvents();
+      if (now >= next_flush_time) {
         FlushEvents();
         next_flush_time = now + kReplyPollInterval;
       }
+      const Time wake_time = wake_time_ = std::min(next_time, now + kReplyPollInterval);
+      replay_lock.unlock();
+      std::unique_lock lock(mutex_);
+      wake_.wait_until(lock, wake_time, [this] { return is_urgent_; });
+      is_urgent_ = false;
     }
-    FlushEvents();
   }
 
   ReplayPool& pool_;
   ReplayOptions options_;
+
+  std::mutex replay_mutex_;  // Held while the replay runs. Callbacks never take it.
   EventBuffer events_;
   std::unique_ptr<Replay> replay_;
-  RunQueueMonitor callback_monitor_;
+  Time wake_time_;
   bool is_stopping_ = false;
+
+  RunQueueMonitor callback_monitor_;
   std::atomic<bool> is_replay_idle_ = false;
   std::atomic<size_t> unfinished_task_count_ = 0;
   Inbox<std::function<void()>> inbox_;
@@ -201,11 +223,13 @@ ReplayPool::ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::pat
       recorder_(recorder),
       host_shards_(trace.host_count),
       workers_(std::max<size_t>(2, ListAllowedCpus().size() / 4)),
+      worker_event_(eventfd(0, EFD_CLOEXEC)),
       forwarder_([this](const std::stop_token& stop) {
+        const std::stop_callback wake(stop, [this] { ipc::SignalEvent(worker_event_.Get()); });
         while (!stop.stop_requested()) {
+          ipc::ClearEvent(worker_event_.Get());  // Blocks.
           worker_tasks_.Drain(
               [this](std::function<void()>& task) { asio::post(workers_, std::move(task)); });
-          std::this_thread::sleep_for(kForwardingInterval);
         }
       }) {
   if (thread_count == 0) thread_count = std::max<size_t>(1, ListAllowedCpus().size() / 2);
@@ -236,6 +260,8 @@ Result<std::shared_ptr<Client>> ReplayPool::ConnectClient(HostId host) {
 }
 
 Result<> ReplayPool::Prepare(uint64_t seed, const std::filesystem::path& directory) {
+  if (!worker_event_.IsOpen())
+    return MakeError(ErrorCode::kResourceExhausted, "cannot create an eventfd");
   for (const auto& [host, path] : socket_paths_) {
     auto client = ConnectClient(host);
     if (!client) return tl::unexpected(client.error());
@@ -265,20 +291,32 @@ void ReplayPool::Start(const ReplayOptions& options, std::span<const Event> earl
                        std::span<const CoflowSpec> earlier_specs, SpecHandler publish_spec) {
   publish_spec_ = std::move(publish_spec);
   for (const CoflowSpec& spec : earlier_specs) {
-    DeliverSpec(spec, options.origin + trace_.coflows[spec.id].start);
+    PostSpec(spec, options.origin + trace_.coflows[spec.id].start);
   }
   for (const auto& shard : shards_) shard->Start(options, earlier_events);
 }
 
-void ReplayPool::DeliverSpec(const CoflowSpec& spec, Time start) {
-  absl::flat_hash_set<Shard*> shards;
-  for (const TraceFlow& flow : trace_.GetFlows(spec.id)) {
+std::vector<ReplayPool::Shard*> ReplayPool::ListShards(CoflowIndex coflow) const {
+  std::vector<Shard*> shards;
+  for (const TraceFlow& flow : trace_.GetFlows(coflow)) {
     for (const HostId host : {flow.sender, flow.receiver}) {
       Shard* shard = host_shards_[host];
-      if (shard == nullptr || !shards.insert(shard).second) continue;
-      shard->Post([=] { shard->GetReplay().HandleSpec(spec.id, spec, start); }, true);
+      if (shard != nullptr && !absl::c_linear_search(shards, shard)) shards.push_back(shard);
     }
     if (shards.size() == shards_.size()) break;
+  }
+  return shards;
+}
+
+void ReplayPool::PostSpec(const CoflowSpec& spec, Time start) {
+  for (Shard* shard : ListShards(spec.id)) {
+    shard->Post([=] { shard->GetReplay().HandleSpec(spec.id, spec, start); }, true);
+  }
+}
+
+void ReplayPool::DeliverSpec(const CoflowSpec& spec, Time start) {
+  for (Shard* shard : ListShards(spec.id)) {
+    shard->Dispatch([=] { shard->GetReplay().HandleSpec(spec.id, spec, start); });
   }
 }
 

@@ -32,6 +32,7 @@ class ReplayPool {
              std::span<const CoflowSpec> earlier_specs, SpecHandler publish_spec);
 
   // These are thread-safe after Start.
+  // DeliverSpec may run the replay, and so call `publish_spec`, on the calling thread.
   void DeliverSpec(const CoflowSpec& spec, Time start);
   void StopClient(HostId host);
   Result<> StartClient(HostId host);
@@ -41,6 +42,9 @@ class ReplayPool {
   class Shard;
 
   Result<std::shared_ptr<Client>> ConnectClient(HostId host);
+  // The shards of the coflow's local senders and receivers.
+  [[nodiscard]] std::vector<Shard*> ListShards(CoflowIndex coflow) const;
+  void PostSpec(const CoflowSpec& spec, Time start);
 
   const Trace& trace_;
   const std::map<HostId, std::filesystem::path> socket_paths_;
@@ -53,6 +57,7 @@ class ReplayPool {
   // Posting to `workers_` can block until a descheduled worker has run, which would delay a
   // client's notices. So callbacks leave their tasks here, and `forwarder_` posts them.
   Inbox<std::function<void()>> worker_tasks_;
+  ipc::Descriptor worker_event_;
   std::jthread forwarder_;
 };
 

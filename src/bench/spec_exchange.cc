@@ -1,7 +1,9 @@
 #include "bench/spec_exchange.h"
 
-#include <poll.h>
+#include <absl/algorithm/container.h>
 #include <sys/socket.h>
+
+#include <asio/post.hpp>
 
 #include "base/spec.h"
 
@@ -10,14 +12,17 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr uint8_t kVersion = 1;
-constexpr Duration kTickInterval = milliseconds(5);  // Acknowledgements wait for a tick.
-constexpr Duration kRetransmitInterval = milliseconds(20);
+constexpr uint8_t kVersion = 2;
+constexpr Duration kTickInterval = milliseconds(5);
+constexpr Duration kRequestInterval = milliseconds(20);
+// For a coflow that its lead has not opened. The lead still sends the spec when it does.
+constexpr Duration kUnavailableRequestInterval = milliseconds(250);
 constexpr Duration kStatusInterval = milliseconds(250);
 constexpr Duration kSpecLifetime = milliseconds(1000);  // After the deadline.
 // These keep a datagram below 1,200 bytes.
-constexpr size_t kMaxSpecCount = 12;
+constexpr size_t kMaxSpecCount = 8;
 constexpr size_t kMaxAcknowledgementCount = 64;
+constexpr size_t kMaxRequestCount = 64;
 constexpr int kClockSampleCount = 16;
 
 }  // namespace
@@ -32,18 +37,20 @@ struct SpecExchange::Message {
   std::optional<Time> echoed_time;
   std::vector<CoflowSpec> specs;
   std::vector<CoflowIndex> acknowledgements;
+  std::vector<CoflowIndex> requests;
+  std::vector<CoflowIndex> unavailable_specs;  // Requested, but not held for the requester.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(version, Fixed64{run_id}, machine, run_time, is_idle, probe_time, echoed_time, specs,
-          acknowledgements);
+          acknowledgements, requests, unavailable_specs);
     codec.Require(version == kVersion);
   }
 };
 
 Result<std::unique_ptr<SpecExchange>> SpecExchange::Open(const Trace& trace,
                                                          ExchangeOptions options) {
-  ipc::Descriptor udp(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  ipc::Descriptor udp(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const SocketAddress address = options.machines[options.machine];
   const sockaddr_in bound = ConvertToSockaddr(address);
   if (bind(udp.Get(), reinterpret_cast<const sockaddr*>(&bound), sizeof bound) != 0) {
@@ -51,6 +58,9 @@ Result<std::unique_ptr<SpecExchange>> SpecExchange::Open(const Trace& trace,
   }
   const int buffer_bytes = 4 << 20;
   setsockopt(udp.Get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
+  // A blocking receive is one system call for each datagram.
+  const timeval timeout{.tv_usec = kTickInterval / std::chrono::microseconds(1)};
+  setsockopt(udp.Get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   return std::make_unique<SpecExchange>(trace, std::move(options), std::move(udp));
 }
 
@@ -107,25 +117,43 @@ SpecExchange::Synchronization SpecExchange::SynchronizeClock(Time estimated_orig
 }
 
 void SpecExchange::SetSpecHandler(SpecHandler handler) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(handler_mutex_);
   handler_ = std::move(handler);
 }
 
-void SpecExchange::Publish(const CoflowSpec& spec) {
-  const std::lock_guard lock(mutex_);
-  AppendToJournal(spec);
-  const Time next_send_time = Clock::now() + kRetransmitInterval;
-  for (const TraceFlow& flow : trace_.GetFlows(spec.id)) {
+bool SpecExchange::IsExpired(CoflowIndex coflow, Time now) const {
+  return origin_ && now > *origin_ + trace_.coflows[coflow].GetDeadline() + kSpecLifetime;
+}
+
+std::vector<uint32_t> SpecExchange::ListMachines(CoflowIndex coflow) const {
+  std::vector<uint32_t> machines;
+  std::vector<bool> is_listed(options_.machines.size());
+  for (const TraceFlow& flow : trace_.GetFlows(coflow)) {
     for (const HostId host : {flow.sender, flow.receiver}) {
       const uint32_t machine = options_.host_machines[host];
-      if (machine != options_.machine &&
-          peers_[machine]
-              .pending_specs.try_emplace(spec.id, PendingSpec{spec, next_send_time})
-              .second) {
-        SendMessage(machine, {.specs = {spec}});
-      }
+      if (!is_listed[machine]) machines.push_back(machine);
+      is_listed[machine] = true;
     }
   }
+  return machines;
+}
+
+// Hundreds of sends take milliseconds, which must not delay the lead's Open or other flows.
+void SpecExchange::Publish(const CoflowSpec& spec) {
+  {
+    const std::lock_guard lock(mutex_);
+    AppendToJournal(spec);
+  }
+  asio::post(publisher_, [this, spec] {
+    for (const uint32_t machine : ListMachines(spec.id)) {
+      if (machine == options_.machine) continue;
+      std::unique_lock lock(mutex_);
+      peers_[machine].unacknowledged_specs.emplace(spec.id, spec);
+      const auto bytes = EncodeMessage(machine, {.specs = {spec}});
+      lock.unlock();
+      SendDatagram(machine, bytes);
+    }
+  });
 }
 
 bool SpecExchange::ArePeersIdle(Duration silence_timeout) const {
@@ -141,8 +169,7 @@ bool SpecExchange::ArePeersIdle(Duration silence_timeout) const {
   return true;
 }
 
-// A failed send is a loss.
-void SpecExchange::SendMessage(uint32_t machine, Message message) {
+std::vector<std::byte> SpecExchange::EncodeMessage(uint32_t machine, Message message) {
   std::vector<CoflowIndex>& unsent = peers_[machine].unsent_acknowledgements;
   const size_t kept_count = unsent.size() - std::min(unsent.size(), kMaxAcknowledgementCount);
   message.acknowledgements.assign(unsent.begin() + kept_count, unsent.end());
@@ -151,10 +178,18 @@ void SpecExchange::SendMessage(uint32_t machine, Message message) {
   message.machine = options_.machine;
   message.is_idle = is_idle_;
   if (origin_) message.run_time = Clock::now() - *origin_;
-  const auto bytes = Encode(message);
+  return Encode(message);
+}
+
+// A failed send is a loss.
+void SpecExchange::SendDatagram(uint32_t machine, Bytes bytes) const {
   const sockaddr_in address = ConvertToSockaddr(options_.machines[machine]);
-  sendto(socket_.Get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-         sizeof address);
+  sendto(socket_.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT,
+         reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+void SpecExchange::SendMessage(uint32_t machine, Message message) {
+  SendDatagram(machine, EncodeMessage(machine, std::move(message)));
 }
 
 void SpecExchange::HandleMessage(const Message& message) {
@@ -163,7 +198,12 @@ void SpecExchange::HandleMessage(const Message& message) {
   Peer& peer = peers_[message.machine];
   peer.last_heard_time = now;
   peer.is_idle = message.is_idle;
-  for (const CoflowIndex coflow : message.acknowledgements) peer.pending_specs.erase(coflow);
+  for (const CoflowIndex coflow : message.acknowledgements) peer.unacknowledged_specs.erase(coflow);
+  for (const CoflowIndex coflow : message.unavailable_specs) {
+    const auto request = request_times_.find(coflow);
+    if (request != request_times_.end()) request->second = now + kUnavailableRequestInterval;
+  }
+  AnswerRequests(message);
   if (!message.run_time) {
     if (message.probe_time && origin_)
       SendMessage(message.machine, {.echoed_time = message.probe_time});
@@ -176,39 +216,81 @@ void SpecExchange::HandleMessage(const Message& message) {
       best_sample_ = {now - half_rtt - *message.run_time, half_rtt};
     }
   }
-  if (!handler_ || !origin_) return;
-  for (const CoflowSpec& spec : message.specs) {
-    if (!MatchesTrace(spec)) continue;
-    peer.unsent_acknowledgements.push_back(spec.id);
-    if (has_spec_[spec.id]) continue;
-    AppendToJournal(spec);
-    // The message cannot arrive before it was sent, whatever the error of the local origin.
-    handler_(spec, std::min(*origin_, now - *message.run_time) + trace_.coflows[spec.id].start);
+}
+
+void SpecExchange::AnswerRequests(const Message& message) {
+  const auto& specs = peers_[message.machine].unacknowledged_specs;
+  Message answer;
+  for (size_t index = 0; index < message.requests.size(); ++index) {
+    if (const auto spec = specs.find(message.requests[index]); spec != specs.end()) {
+      answer.specs.push_back(spec->second);
+    } else {
+      answer.unavailable_specs.push_back(message.requests[index]);
+    }
+    if (answer.specs.size() == kMaxSpecCount || index + 1 == message.requests.size()) {
+      SendMessage(message.machine, std::exchange(answer, {}));
+    }
   }
 }
 
-void SpecExchange::SendDueMessages(bool includes_status) {
+void SpecExchange::AcceptSpecs(const Message& message) {
+  const Time now = Clock::now();
+  const std::lock_guard handler_lock(handler_mutex_);
+  for (const CoflowSpec& spec : message.specs) {
+    std::unique_lock lock(mutex_);
+    if (!handler_ || !origin_ || !message.run_time || !MatchesTrace(spec)) continue;
+    const bool is_new = !has_spec_[spec.id];
+    AppendToJournal(spec);
+    // An acknowledgement waits for another message, unless its spec outlives a lost machine.
+    std::vector<CoflowIndex>& unsent = peers_[message.machine].unsent_acknowledgements;
+    unsent.push_back(spec.id);
+    const TraceCoflow& coflow = trace_.coflows[spec.id];
+    if (coflow.IsBulk() || unsent.size() >= kMaxAcknowledgementCount)
+      SendMessage(message.machine, {});
+    // The message cannot arrive before it was sent, whatever the error of the local origin.
+    const Time start = std::min(*origin_, now - *message.run_time) + coflow.start;
+    lock.unlock();
+    if (is_new) handler_(spec, start);
+  }
+}
+
+void SpecExchange::RequestOverdueSpecs() {
+  const std::scoped_lock lock(handler_mutex_, mutex_);
+  if (!handler_ || !origin_) return;
+  const Time now = Clock::now();
+  for (; next_due_coflow_ < trace_.coflows.size(); ++next_due_coflow_) {
+    const TraceCoflow& coflow = trace_.coflows[next_due_coflow_];
+    if (*origin_ + coflow.start + kRequestInterval > now) break;
+    if (!has_spec_[next_due_coflow_] && !IsExpired(next_due_coflow_, now) &&
+        options_.host_machines[coflow.lead] != options_.machine &&
+        absl::c_linear_search(ListMachines(next_due_coflow_), options_.machine)) {
+      request_times_[next_due_coflow_] = now;
+    }
+  }
+  absl::erase_if(request_times_, [&](const auto& entry) {
+    return has_spec_[entry.first] || IsExpired(entry.first, now);
+  });
+  absl::flat_hash_map<uint32_t, Message> messages;
+  for (auto& [coflow, request_time] : request_times_) {
+    if (request_time > now) continue;
+    std::vector<CoflowIndex>& requests =
+        messages[options_.host_machines[trace_.coflows[coflow].lead]].requests;
+    if (requests.size() == kMaxRequestCount) continue;  // Until the next tick.
+    requests.push_back(coflow);
+    request_time = now + kRequestInterval;
+  }
+  for (auto& [machine, message] : messages) SendMessage(machine, std::move(message));
+}
+
+void SpecExchange::SendStatus() {
   const std::lock_guard lock(mutex_);
   if (!origin_) return;
   const Time now = Clock::now();
-  const Duration run_time = now - *origin_;
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
-    if (machine == options_.machine) continue;
-    Peer& peer = peers_[machine];
-    std::vector<CoflowSpec> specs;
-    absl::erase_if(peer.pending_specs, [&](const auto& entry) {
-      return run_time > trace_.coflows[entry.first].GetDeadline() + kSpecLifetime;
-    });
-    for (auto& [coflow, pending] : peer.pending_specs) {
-      if (pending.next_send_time > now) continue;
-      pending.next_send_time = now + kRetransmitInterval;
-      specs.push_back(pending.spec);
-      if (specs.size() == kMaxSpecCount) SendMessage(machine, {.specs = std::exchange(specs, {})});
-    }
-    if (!specs.empty() || !peer.unsent_acknowledgements.empty() ||
-        (includes_status && run_time > trace_.GetLastStart())) {
-      SendMessage(machine, {.specs = std::move(specs)});
-    }
+    absl::erase_if(peers_[machine].unacknowledged_specs,
+                   [&](const auto& entry) { return IsExpired(entry.first, now); });
+    if (machine != options_.machine && now > *origin_ + trace_.GetLastStart())
+      SendMessage(machine, {});
   }
 }
 
@@ -218,25 +300,28 @@ void SpecExchange::Run(const std::stop_token& stop) {
   Time next_status_time = next_tick_time;
   std::array<std::byte, 2048> buffer;
   while (!stop.stop_requested()) {
-    if (const Time now = Clock::now(); now >= next_tick_time) {
-      SendDueMessages(now >= next_status_time);
-      if (now >= next_status_time) next_status_time = now + kStatusInterval;
+    const Time now = Clock::now();
+    if (now >= next_status_time) {
+      SendStatus();
+      next_status_time = now + kStatusInterval;
+    }
+    // After a stall of this thread, the overdue specs may be in the socket's buffer.
+    if (now >= next_tick_time && recv(socket_.Get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0) {
+      RequestOverdueSpecs();
       next_tick_time = now + kTickInterval;
     }
     sockaddr_in source{};
     socklen_t source_size = sizeof source;
     const ssize_t size = recvfrom(socket_.Get(), buffer.data(), buffer.size(), 0,
                                   reinterpret_cast<sockaddr*>(&source), &source_size);
-    if (size < 0) {
-      std::ignore = ipc::WaitForSocket(socket_.Get(), POLLIN, next_tick_time);
-      continue;
-    }
+    if (size < 0) continue;
     Message message;
     Decoder decoder{Bytes(buffer).first(size)};
     decoder(message);
     if (decoder.IsValid() && message.run_id == options_.run_id && message.machine < peers_.size() &&
         ConvertFromSockaddr(source) == options_.machines[message.machine]) {
       HandleMessage(message);
+      AcceptSpecs(message);
     }
   }
 }

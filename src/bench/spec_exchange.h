@@ -1,16 +1,19 @@
 // Carries specs between the replay processes of different machines, as a job's RPC would, and gives
-// them one run time. It uses UDP with acknowledgements, so a dead or unreachable machine delays no
-// other, and delivery resumes within one retransmission interval of a heal.
+// them one run time. It uses UDP, so a dead or unreachable machine delays no other. Every machine
+// has the trace, so it requests the specs that are overdue, and a spec normally costs one datagram.
+// Delivery resumes within one request interval of a heal. See journal/replay-overhead.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <fstream>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "base/codec.h"
 #include "harness/trace.h"
 #include "ipc/descriptor.h"
 #include "net/address.h"
@@ -43,8 +46,10 @@ class SpecExchange {
   // Before the start, machine 0 takes `estimated_origin`. Otherwise the origin comes from a machine
   // that has one; the estimate is used only if none answers by then, or within 2 s.
   Synchronization SynchronizeClock(Time estimated_origin, bool is_rejoining);
-  // Until this is called, specs are not acknowledged. Null stops the deliveries.
+  // Until this is called, specs are neither requested nor accepted. Null stops the deliveries. The
+  // handler may call Publish.
   void SetSpecHandler(SpecHandler handler);
+  // Returns once `spec` is in the journal; another thread sends it.
   void Publish(const CoflowSpec& spec);
 
   void SetIdle(bool is_idle) { is_idle_ = is_idle; }
@@ -53,12 +58,10 @@ class SpecExchange {
 
  private:
   struct Message;
-  struct PendingSpec {
-    CoflowSpec spec;
-    Time next_send_time;
-  };
   struct Peer {
-    absl::flat_hash_map<CoflowIndex, PendingSpec> pending_specs;
+    // An acknowledged spec is not sent again: a process that lost its journal would repeat its
+    // predecessor's requests.
+    absl::flat_hash_map<CoflowIndex, CoflowSpec> unacknowledged_specs;
     std::vector<CoflowIndex> unsent_acknowledgements;
     Time last_heard_time;
     bool is_idle = false;
@@ -67,9 +70,17 @@ class SpecExchange {
   void Run(const std::stop_token& stop);
   [[nodiscard]] bool MatchesTrace(const CoflowSpec& spec) const;
   void AppendToJournal(const CoflowSpec& spec);
+  [[nodiscard]] bool IsExpired(CoflowIndex coflow, Time now) const;
+  // The machines of the coflow's senders and receivers, each once, in the order of its flows.
+  [[nodiscard]] std::vector<uint32_t> ListMachines(CoflowIndex coflow) const;
+  std::vector<std::byte> EncodeMessage(uint32_t machine, Message message);
+  void SendDatagram(uint32_t machine, Bytes bytes) const;
   void SendMessage(uint32_t machine, Message message);
   void HandleMessage(const Message& message);
-  void SendDueMessages(bool includes_status);
+  void AnswerRequests(const Message& message);
+  void AcceptSpecs(const Message& message);
+  void RequestOverdueSpecs();
+  void SendStatus();
 
   const Trace& trace_;
   const ExchangeOptions options_;
@@ -77,14 +88,19 @@ class SpecExchange {
   std::vector<CoflowSpec> earlier_specs_;
   std::atomic<bool> is_idle_ = false;
 
+  std::mutex handler_mutex_;  // Taken before `mutex_`.
+  SpecHandler handler_;
+
   mutable std::mutex mutex_;
   std::ofstream journal_;
   std::vector<bool> has_spec_;
   std::vector<Peer> peers_;
-  SpecHandler handler_;
+  CoflowIndex next_due_coflow_ = 0;
+  absl::flat_hash_map<CoflowIndex, Time> request_times_;  // Of the overdue specs.
   std::optional<Time> origin_;
   Synchronization best_sample_;
   int sample_count_ = 0;
+  asio::thread_pool publisher_{1};
   std::jthread thread_;
 };
 

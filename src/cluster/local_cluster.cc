@@ -169,10 +169,10 @@ struct LocalCluster::Impl {
       }
       arguments.insert(arguments.end(), {"--stamp-log", stamps});
     }
-    const auto cpu = options.host_cpus.find(host);
+    const auto cpu = host_cpus.find(host);
     auto process =
         spawner.Spawn(arguments, directory / "log", options.detach,
-                      cpu == options.host_cpus.end() ? std::nullopt : std::optional(cpu->second));
+                      cpu == host_cpus.end() ? std::nullopt : std::optional(cpu->second));
     if (!process) return tl::unexpected(process.error());
     process->SaveIdFile(directory / "pid");
     const std::lock_guard lock(mutex);
@@ -294,6 +294,7 @@ struct LocalCluster::Impl {
     if (result && options.cluster_file.empty()) result = GenerateClusterFile();
     if (result) result = LoadHosts();
     if (result) result = SaveState();
+    if (result && options.place_hosts) host_cpus = options.place_hosts(options.hosts);
     for (const HostId host : options.hosts) {
       if (result) result = SpawnDaemon(host);
     }
@@ -307,6 +308,7 @@ struct LocalCluster::Impl {
   fs::path socket_directory;
   bool owns_directory = false;
   std::vector<HostId> all_hosts;
+  std::map<HostId, int> host_cpus;
   Spawner spawner;
   mutable std::mutex mutex;  // Guards Host::process.
   std::map<HostId, Host> hosts;

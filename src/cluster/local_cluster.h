@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -26,7 +27,8 @@ struct LocalClusterOptions {
   std::filesystem::path data_root;    // Holds the data directories. Empty: `directory`.
   std::filesystem::path daemon_path;  // Empty: coflowd beside this program, or in ../../bin.
   bool log_stamps = false;
-  std::map<HostId, int> host_cpus;  // See Spawner::Spawn.
+  // If set, returns the CPUs of those local hosts that are to be bound; see Spawner::Spawn.
+  std::function<std::map<HostId, int>(const std::vector<HostId>& hosts)> place_hosts;
   // The daemons outlive this object and this process. Otherwise the kernel kills them when this
   // process dies.
   bool detach = false;
