@@ -73,8 +73,9 @@ void Egress::FinishFlow(OutboundFlow& flow) {
 }
 
 void Egress::RecordStamp(OutboundCoflow& coflow) {
-  const StampEvent stamp =
-      coflow.outcome.HasLowPriority() ? StampEvent::kDemoted : StampEvent::kNormal;
+  // The bytes that a receiver pulls back after a success have no deadline.
+  const bool is_low = coflow.outcome.HasLowPriority() || coflow.outcome.IsSuccess();
+  const StampEvent stamp = is_low ? StampEvent::kDemoted : StampEvent::kNormal;
   if (stamp == coflow.last_stamp || coflow.unfinished_count == 0) return;
   coflow.last_stamp = stamp;
   context_.environment.RecordStamp(coflow.spec, stamp);

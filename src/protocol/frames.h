@@ -160,8 +160,8 @@ struct WithdrawFrame {
 struct DemoteFrame {
   CoflowKey key = 0;
   bool is_acknowledgement = false;
-  bool is_orphaned =
-      false;  // The priority is low because the lead is gone; the status is not known.
+  // The priority is low without a demotion: the lead is gone, or the coflow has completed.
+  bool is_orphaned = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {

@@ -189,13 +189,12 @@ struct Node::Impl final : Environment {
     }
     if (request.receiver == context.options.host) {
       // A second copy of a refused attempt could be pulled back in place of the accepted one.
-      if (receiver.HasOtherAttempt(request) ||
-          HasOtherLocalAttempt(ComputeKey(request.spec), request.flow_id, request.checksum)) {
-        return MakeError(ErrorCode::kConflict,
-                         "flow {} of coflow {}: an attempt with other bytes was accepted",
-                         request.flow_id, request.spec.id);
+      const CoflowKey key = ComputeKey(request.spec);
+      if (receiver.HasOtherAttempt(key, request) ||
+          HasOtherLocalAttempt(key, request.flow_id, request.checksum)) {
+        return tl::unexpected(MakeConflictError(request.spec, request.flow_id, request.receiver));
       }
-      receiver.RemoveOtherAttempt(request);
+      receiver.RemoveOtherAttempt(key, request);
       replicator.HandleSend(handle, std::move(request));
     } else {
       sender.HandleSend(handle, request);

@@ -60,7 +60,8 @@ void Peers::Challenge(HostId peer) {
 
 void Peers::HandlePing(HostId peer, BootId boot_id, const PingFrame& frame) {
   // A greeting is answered only once it has had its effect, so that it is repeated until then.
-  const Peer state = peers_[peer];
+  Peer& state = peers_[peer];
+  if (state.boot_id == boot_id) state.clock.AddSample(context_.now, frame.sent_time);
   if (!state.is_verified) Challenge(peer);
   if (state.boot_id != boot_id && state.is_verified) return;
   const PongFrame pong{frame.nonce, frame.sent_time, !frame.padding.empty()};
@@ -77,6 +78,7 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
     state = {.boot_id = boot_id,
              .previous_boot_id = has_restarted ? state.boot_id : 0,
              .last_heard_time = context_.now,
+             .clock = has_restarted ? PeerClock() : state.clock,
              .is_verified = true};
     context_.environment.AdoptSourceAddress(peer);
     const Duration rtt = context_.now - frame.ping_time;
@@ -101,6 +103,22 @@ void Peers::HandlePong(HostId peer, BootId boot_id, const PongFrame& frame) {
     SetPathMtu(peer, found->second.mtu);
   }
   retry_limiter_.HandlePong(peer, frame.ping_time);
+}
+
+// Only the lead's own time_left is exact: another host's depends on the rank, which a job can
+// forge.
+void Peers::NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left) {
+  if (peer != spec.lead || time_left > spec.timeout || IsBulk(spec)) return;
+  Peer& state = peers_[peer];
+  if (state.boot_id != spec.lead_boot_id) return;
+  state.clock.AddSample(context_.now, Time(Duration(spec.rank)) - time_left);
+}
+
+Time Peers::BoundDeadline(const CoflowSpec& spec) const {
+  const Time deadline = context_.now + spec.timeout;
+  const auto found = peers_.find(spec.lead);
+  if (found == peers_.end() || found->second.boot_id != spec.lead_boot_id) return deadline;
+  return std::min(deadline, found->second.clock.ConvertToLocalTime(Time(Duration(spec.rank))));
 }
 
 void Peers::StartGreeting() {

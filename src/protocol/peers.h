@@ -6,6 +6,7 @@
 
 #include <unordered_map>
 
+#include "protocol/peer_clock.h"
 #include "protocol/retry_limiter.h"
 
 namespace coflow {
@@ -38,6 +39,10 @@ class Peers {
     const auto found = peers_.find(peer);
     return found != peers_.end() && found->second.previous_boot_id == boot_id;
   }
+  // `peer` sent a frame of this coflow with `time_left`. If it is the lead, that shows its clock.
+  void NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left);
+  // The coflow's deadline on this host's clock. It is never early; see journal/late-sends.md.
+  [[nodiscard]] Time BoundDeadline(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return retry_limiter_.IsUnreachable(peer); }
   [[nodiscard]] Time GetLastHeardTime(HostId peer) { return peers_[peer].last_heard_time; }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
@@ -52,6 +57,7 @@ class Peers {
     uint64_t nonce = 0;
     Time last_heard_time;
     Time last_challenge_time = Time::min();
+    PeerClock clock;
     bool is_verified = false;
   };
   struct MtuProbe {

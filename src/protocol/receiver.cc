@@ -115,14 +115,14 @@ bool Receiver::IsAbandoned(const InboundFlow& flow) const {
          (!flow.is_offered || peers_.IsUnreachable(flow.sender));
 }
 
-bool Receiver::HasOtherAttempt(const SendRequest& request) {
-  const InboundFlow* flow = FindFlow(FindCoflow(ComputeKey(request.spec)), request.flow_id);
+bool Receiver::HasOtherAttempt(CoflowKey key, const SendRequest& request) {
+  const InboundFlow* flow = FindFlow(FindCoflow(key), request.flow_id);
   return flow != nullptr && flow->checksum != request.checksum && !IsAbandoned(*flow) &&
          !flow->coflow.IsRecovering();
 }
 
-void Receiver::RemoveOtherAttempt(const SendRequest& request) {
-  InboundFlow* flow = FindFlow(FindCoflow(ComputeKey(request.spec)), request.flow_id);
+void Receiver::RemoveOtherAttempt(CoflowKey key, const SendRequest& request) {
+  InboundFlow* flow = FindFlow(FindCoflow(key), request.flow_id);
   if (flow == nullptr || flow->checksum == request.checksum || flow->coflow.IsRecovering()) return;
   flow->coflow.extra_senders.insert(flow->sender);
   RemoveFlow(*flow);
@@ -489,9 +489,11 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   if (!coflow.IsRunning()) writer_.FlushBatch(coflow);
   answerable_keys_.push_back(coflow.key);
   UpdateExpiry(coflow);
-  if (coflow.outcome.HasLowPriority() && !previous.HasLowPriority()) RelayDemotion(coflow);
-  if (coflow.outcome.IsFinal(view.spec))
-    demotions_.StopAt(coflow.key, coflow.outcome.IsSuccess() ? context_.now : view.deadline);
+  if (coflow.outcome.IsSuccess() ? !previous.IsSuccess()
+                                 : coflow.outcome.HasLowPriority() && !previous.HasLowPriority()) {
+    RelayDemotion(coflow);
+  }
+  if (coflow.outcome.IsFinal(view.spec)) demotions_.StopAt(coflow.key, view.deadline);
   if (coflow.outcome.IsFailure(view.spec)) {
     if (!previous.IsFailure(view.spec)) ApplyFailure(coflow);
     return;

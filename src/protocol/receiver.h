@@ -52,8 +52,8 @@ class Receiver {
   // attempt within this host is decided before it is copied. It is refused if HasOtherAttempt;
   // otherwise RemoveOtherAttempt removes an abandoned one, and `callback` returns true for the
   // Offers of later ones.
-  [[nodiscard]] bool HasOtherAttempt(const SendRequest& request);
-  void RemoveOtherAttempt(const SendRequest& request);
+  [[nodiscard]] bool HasOtherAttempt(CoflowKey key, const SendRequest& request);
+  void RemoveOtherAttempt(CoflowKey key, const SendRequest& request);
   void SetLocalRivalCallback(std::function<bool(const OfferFrame&)> callback) {
     has_local_rival_ = std::move(callback);
   }

@@ -8,8 +8,6 @@ namespace {
 // Most senders have offered by this time after a demotion, and have learned of it in the answer.
 constexpr Duration kSilentSenderDelay = 50ms;
 constexpr Duration kMinRelayTime = 100ms;
-// The answer can bring a demotion, so the backoff stays well within P3.
-constexpr Duration kMaxSolicitationDelay = 100ms;
 constexpr int kMaxSolicitations = 3;
 constexpr size_t kMinSolicitedFlows = 4;
 constexpr Duration kSuccessDelayPerFlow = 1ms;
@@ -21,7 +19,7 @@ constexpr Duration kSuccessDelayPerFlow = 1ms;
 void Receiver::SolicitOffers(InboundCoflow& coflow) {
   const Time time = coflow.offer_time + std::min(context_.GetRetransmissionTimeout() *
                                                      ((2 << coflow.solicitation_count) - 1),
-                                                 kMaxSolicitationDelay);
+                                                 kMaxUrgentBackoff);
   if (context_.now < time) return coflow.solicitation_timer.Set(time);
   const size_t missing_count =
       coflow.list.size() - std::min(coflow.list.size(), coflow.flows.size());
@@ -54,7 +52,9 @@ void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
   const bool is_sole_puller =
       ingress_.HasUnpulledFlows(coflow) && coflow.list.size() == coflow.view->spec.flow_count;
   absl::flat_hash_set<HostId> started_senders;
-  for (const auto& [id, flow] : coflow.flows) started_senders.insert(flow->sender);
+  if (is_sole_puller) {
+    for (const auto& [id, flow] : coflow.flows) started_senders.insert(flow->sender);
+  }
   for (size_t index = 0; index < coflow.list.size(); ++index) {
     const auto [id, sender] = coflow.list[index];
     const bool is_waiting =
@@ -71,12 +71,13 @@ void Receiver::SendDemotion(InboundCoflow& coflow, HostId sender) {
   demotions_.Send(coflow.key, sender, coflow.outcome);
 }
 
+// A success ends the normal priority too, for a sender that does not know its bytes to be needless.
 void Receiver::RelayDemotion(InboundCoflow& coflow) {
   const CoflowView& view = *coflow.view;
   // Senders stop at the deadline by themselves, so only an early failure must reach them for sure.
   const bool is_final = coflow.outcome.IsFinal(view.spec);
-  if (coflow.outcome.IsSuccess() || (is_final && view.deadline < context_.now + kMinRelayTime))
-    return;
+  if (coflow.outcome.IsSuccess()) demotions_.StopAt(coflow.key, context_.now);
+  if (is_final && view.deadline < context_.now + kMinRelayTime && !view.spec.finish_late) return;
   for (auto& [id, flow] : coflow.flows) {
     if (!flow->IsReceived()) SendDemotion(coflow, flow->sender);
   }

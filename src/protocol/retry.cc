@@ -19,9 +19,6 @@ void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
 }
 
 void Retry::AwaitAnswer(HostId peer, Duration timeout, Urgency urgency) {
-  // The answer can bring a demotion, so a peer's lag must not extend the wait beyond what P3
-  // allows.
-  constexpr Duration kMaxUrgentTimeout = 150ms;
   Duration delay = timeout + limiter_.GetLagAllowance(peer, urgency);
   if (limiter_.context_.now < urgency.end) {
     delay = std::max(timeout, std::min(delay, kMaxUrgentTimeout));

@@ -8,6 +8,12 @@ namespace coflow {
 class Peers;
 class RetryLimiter;
 
+// P3 allows 200 ms from a heal to one priority. So nothing that can bring a demotion waits longer
+// than this for a retransmission, which leaves time for the exchanges after it...
+inline constexpr Duration kMaxUrgentBackoff = 100ms;
+// ...and an answer that is held for kMaxSharingDelay is awaited for at most this long.
+inline constexpr Duration kMaxUrgentTimeout = kMaxUrgentBackoff * 3 / 2;
+
 // Until `end`, a retransmission precedes others and backs off only as far as P3 allows.
 struct Urgency {
   Time end;

@@ -7,10 +7,8 @@ namespace {
 
 constexpr int kMaxRoundSize = 256;
 constexpr int kPingsBeforeSilence = 2;
-// The limit of an urgent backoff is the first for a healthy peer, and at most the second for one
-// that lags or is far. P3 allows 200 ms for one backoff and the exchanges after it.
+// The limit of an urgent backoff, unless the peer lags or is far.
 constexpr Duration kUrgentBackoff = 40ms;
-constexpr Duration kMaxUrgentBackoff = 100ms;
 constexpr Duration kMinBackgroundBackoff = 40ms;
 constexpr Duration kMaxBackgroundBackoff = 1s;
 // All senders have a backlog after an outage, so each sends only a part of it in an interval.

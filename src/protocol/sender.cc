@@ -29,15 +29,22 @@ Error MakeMissedError(const OutboundCoflow& coflow) {
       .value();
 }
 
-Error MakeFlowError(const OutboundFlow& flow, ErrorCode code, std::string_view cause) {
-  return MakeError(code, "flow {} of coflow {} to host {}: {}", flow.id, flow.coflow.spec.id,
-                   flow.receiver, cause)
+Error MakeFlowError(const CoflowSpec& spec, FlowId flow_id, HostId receiver, ErrorCode code,
+                    std::string_view cause) {
+  return MakeError(code, "flow {} of coflow {} to host {}: {}", flow_id, spec.id, receiver, cause)
       .value();
 }
 
-constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
+Error MakeFlowError(const OutboundFlow& flow, ErrorCode code, std::string_view cause) {
+  return MakeFlowError(flow.coflow.spec, flow.id, flow.receiver, code, cause);
+}
 
 }  // namespace
+
+Error MakeConflictError(const CoflowSpec& spec, FlowId flow_id, HostId receiver) {
+  return MakeFlowError(spec, flow_id, receiver, ErrorCode::kConflict,
+                       "an attempt with other bytes was accepted");
+}
 
 OutboundFlow::OutboundFlow(Sender& sender, OutboundCoflow& owner)
     : coflow(owner), retry(sender.peers_, [this, &sender] { sender.HandleFlowTimeout(*this); }) {}
@@ -45,8 +52,8 @@ OutboundFlow::OutboundFlow(Sender& sender, OutboundCoflow& owner)
 OutboundCoflow::OutboundCoflow(Sender& sender, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
     : spec(coflow_spec),
       key(coflow_key),
-      deadline(sender.context_.now + coflow_spec.timeout),
-      retention_end(deadline + sender.context_.options.copy_retention),
+      deadline(sender.peers_.BoundDeadline(coflow_spec)),
+      retention_end(sender.context_.now + spec.timeout + sender.context_.options.copy_retention),
       deadline_timer(sender.context_.timers, [this, &sender] { sender.HandleDeadline(*this); }),
       expiry_timer(sender.context_.timers, [this, &sender] { sender.HandleExpiry(*this); }) {
   lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
@@ -94,8 +101,8 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   const uint64_t size = request.payload->GetSize();
   if (OutboundFlow* flow = FindFlow(key, request.flow_id, request.receiver)) {
     if (flow->checksum != request.checksum || flow->size != size) {
-      context_.environment.SendReply(handle,
-                                     MakeFlowError(*flow, ErrorCode::kConflict, kConflictCause));
+      context_.environment.SendReply(
+          handle, MakeConflictError(flow->coflow.spec, flow->id, flow->receiver));
     } else if (flow->is_confirmed) {
       context_.environment.SendReply(handle, Done{});
     } else {
@@ -130,8 +137,7 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
     Spill(flow);
   }
   CheckLeadRestart(coflow);
-  egress_.AddFlow(flow);
-  if (!coflow.spec.finish_late) coflow.deadline_timer.SetLazily(coflow.deadline);
+  StartFlow(flow);
   const uint64_t fingerprint = ComputeFingerprint(flow.id, key);
   flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
                      !early_pulls_[1].contains(fingerprint);
@@ -145,6 +151,19 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   } else {
     egress_.Enqueue(flow);
   }
+}
+
+void Sender::StartFlow(OutboundFlow& flow) {
+  egress_.AddFlow(flow);
+  OutboundCoflow& coflow = flow.coflow;
+  if (!coflow.spec.finish_late) coflow.deadline_timer.SetLazily(coflow.deadline);
+}
+
+// Later bytes are useless, and would compete with those of live coflows. But a receiver may need
+// those of a coflow that has completed, or may have.
+bool Sender::IsExpired(const OutboundCoflow& coflow) const {
+  return context_.now >= coflow.deadline && !coflow.spec.finish_late &&
+         !coflow.outcome.IsSuccess() && !coflow.outcome.is_orphaned;
 }
 
 bool Sender::HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum) {
@@ -224,7 +243,9 @@ void Sender::RemoveFlow(OutboundFlow& flow, const Reply& reply, bool is_obsolete
 
 bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline) {
   outcome.is_unknown = false;
+  const bool was_success = coflow.outcome.IsSuccess();
   if (coflow.outcome.Merge(outcome) || deadline + 100us < coflow.deadline) {
+    if (coflow.outcome.IsSuccess() && !was_success) StopFlows(coflow);
     coflow.deadline = std::min(coflow.deadline, deadline);
     if (coflow.deadline_timer.IsSet()) coflow.deadline_timer.SetLazily(coflow.deadline);
     egress_.NoteChange();
@@ -239,6 +260,11 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
     RemoveFlow(*coflow.flows.begin()->second, error, /*is_obsolete=*/true);
   }
   return false;
+}
+
+bool Sender::MergeAnswer(HostId peer, OutboundCoflow& coflow, Outcome outcome, Duration time_left) {
+  peers_.NoteTimeLeft(peer, coflow.spec, time_left);
+  return MergeOutcome(coflow, outcome, context_.now + time_left);
 }
 
 // A restarted lead orphans its short coflows. It has lost their lists, so a sender whose Offers are
@@ -285,14 +311,9 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
   Duration delay = std::clamp(flow.poll_interval, kFirstPollInterval,
                               std::max(kFirstPollInterval, context_.options.retry_period / 4));
   const Time overdue_time = GetOverdueTime(flow);
-  if (!flow.is_confirmed && overdue_time > context_.now) {
-    delay = std::min(delay, overdue_time - context_.now + context_.AddJitter(kPollJitter));
-  }
-  // A Grant that arrives after the deadline can predate the demotion.
-  const Outcome& outcome = flow.coflow.outcome;
-  if (!flow.is_finished && overdue_time <= context_.now && !flow.coflow.spec.finish_late &&
-      !outcome.HasEnded() && !outcome.HasLowPriority()) {
-    delay = context_.AddJitter(kPollJitter);
+  if (!flow.is_confirmed && (overdue_time > context_.now || !flow.is_acknowledged)) {
+    delay = std::min(delay, std::max(overdue_time - context_.now, Duration::zero()) +
+                                context_.AddJitter(kPollJitter));
   }
   // A flow that waits for grants must find a restarted receiver soon after a partition heals.
   flow.retry.AwaitAnswer(flow.receiver, delay,
@@ -325,9 +346,7 @@ void Sender::NoteLostOffer(OutboundFlow& flow) {
 }
 
 void Sender::HandleFlowTimeout(OutboundFlow& flow) {
-  if (!flow.is_offered && context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late) {
-    flow.is_offered = true;
-  } else if (!flow.is_offered) {
+  if (!flow.is_offered) {
     flow.retry.Stop();
     egress_.Enqueue(flow);
     return;
@@ -344,21 +363,26 @@ void Sender::HandleFlowTimeout(OutboundFlow& flow) {
   // Past the deadline an Offer only asks for the outcome. Repeated urgently and with its payload,
   // it would keep an overloaded receiver overloaded.
   const bool is_late = context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late;
-  if (is_late && !flow.coflow.outcome.is_orphaned) egress_.FinishFlow(flow);
   if (is_late && flow.is_finished) flow.retry.SetUrgency(Urgency::kBackground);
   if (!flow.is_acknowledged && !is_late) NoteLostOffer(flow);
   egress_.RepeatOffer(flow, /*with_payload=*/!is_late);
 }
 
-// Later bytes are useless, and would compete with those of live coflows. A receiver that recovers
-// acknowledged bytes grants them again.
 void Sender::HandleDeadline(OutboundCoflow& coflow) {
-  if (coflow.outcome.IsSuccess() || coflow.outcome.is_orphaned) return;
+  if (IsExpired(coflow)) StopFlows(coflow);
+}
+
+void Sender::StopFlows(OutboundCoflow& coflow) {
+  if (coflow.unfinished_count == 0) return;
   for (auto& [key, flow] : coflow.flows) {
     if (flow->is_finished) continue;
     egress_.FinishFlow(*flow);
     flow->is_offered = true;
-    SchedulePoll(*flow);
+    if (coflow.outcome.IsSuccess()) {
+      Reoffer(*flow);
+    } else {
+      SchedulePoll(*flow);
+    }
   }
 }
 
@@ -395,15 +419,20 @@ void Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
     return;
   }
   if (!flow->is_offered || frame.range.end > flow->size ||
-      !MergeOutcome(flow->coflow, frame.outcome, context_.now + frame.time_left)) {
+      !MergeAnswer(peer, flow->coflow, frame.outcome, frame.time_left)) {
     return;
   }
+  // The Grant was delayed, so it can predate a demotion.
+  if (IsExpired(flow->coflow)) return;
   if (frame.range.begin < flow->sent_size && flow->last_resend_offset == frame.range.begin) {
     peers_.CheckPathMtu(peer);
   }
   if (frame.range.begin < flow->sent_size) flow->last_resend_offset = frame.range.begin;
-  if (flow->is_finished && flow->sent_size < flow->size) egress_.AddFlow(*flow);
+  const bool is_revived = flow->is_finished && flow->sent_size < flow->size;
+  if (is_revived) StartFlow(*flow);
   Acknowledge(*flow);
+  // If the Grant is a stale one, the receiver would not tell this host of a change of priority.
+  if (is_revived && !flow->coflow.outcome.IsSuccess()) Reoffer(*flow);
   flow->granted_lane = frame.lane;
   flow->pending.Add(frame.range);
   egress_.Enqueue(*flow);
@@ -412,12 +441,12 @@ void Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
 void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
   OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
   if (flow == nullptr || flow->checksum != frame.checksum ||
-      !MergeOutcome(flow->coflow, frame.outcome, context_.now + frame.time_left)) {
+      !MergeAnswer(peer, flow->coflow, frame.outcome, frame.time_left)) {
     return;
   }
   switch (frame.verdict) {
     case FlowVerdict::kConflict:
-      return RemoveFlow(*flow, MakeFlowError(*flow, ErrorCode::kConflict, kConflictCause));
+      return RemoveFlow(*flow, MakeConflictError(flow->coflow.spec, flow->id, flow->receiver));
     case FlowVerdict::kUnexpected:
       return RemoveFlow(*flow, MakeFlowError(*flow, ErrorCode::kInvalidArgument,
                                              "Open did not list this flow for this receiver"));
@@ -462,9 +491,7 @@ void Sender::HandlePull(HostId peer, const PullFrame& frame) {
     early_pulls_[0].insert(ComputeFingerprint(frame.flow_id, frame.key));
     return;
   }
-  if (!MergeOutcome(flow->coflow, frame.outcome, context_.now + frame.time_left) ||
-      flow->is_offered)
-    return;
+  if (!MergeAnswer(peer, flow->coflow, frame.outcome, frame.time_left) || flow->is_offered) return;
   flow->is_pulled = flow->size <= kMaxPulledFlowBytes;
   flow->granted_lane = frame.lane;
   flow->retry.Stop();

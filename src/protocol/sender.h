@@ -10,6 +10,8 @@
 
 namespace coflow {
 
+Error MakeConflictError(const CoflowSpec& spec, FlowId flow_id, HostId receiver);
+
 class Sender {
  public:
   using LeadOfferCallback = std::function<void(CoflowKey, HostId receiver)>;
@@ -46,12 +48,19 @@ class Sender {
 
   OutboundFlow* FindFlow(CoflowKey key, FlowId flow_id, HostId receiver);
   OutboundFlow& CreateFlow(const SendRequest& request, CoflowKey key);
+  // Schedules the flow's unsent bytes, until the deadline.
+  void StartFlow(OutboundFlow& flow);
+  // The unfinished flows only ask for their results, until a receiver grants their bytes again.
+  void StopFlows(OutboundCoflow& coflow);
+  [[nodiscard]] bool IsExpired(const OutboundCoflow& coflow) const;
   // Ends the flow's requests with `reply`, and frees it; its coflow too if it was the last.
   // `is_obsolete`: no receiver needs the flow, because the job released it or its coflow failed.
   void RemoveFlow(OutboundFlow& flow, const Reply& reply, bool is_obsolete = false);
   void AnswerRequests(OutboundFlow& flow, const Reply& reply);
   // Returns false if the coflow has failed and is freed.
   bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
+  // The same, for the fields of a frame from receiver `peer`.
+  bool MergeAnswer(HostId peer, OutboundCoflow& coflow, Outcome outcome, Duration time_left);
   void CheckLeadRestart(OutboundCoflow& coflow);
   void HandleFirstOffer(OutboundFlow& flow);
   void Acknowledge(OutboundFlow& flow);
