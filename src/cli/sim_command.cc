@@ -73,6 +73,9 @@ class SimCommand final : public Command {
       const auto applied = ApplySetting(setting, options_.cluster, options_.policy);
       if (!applied) return tl::unexpected(applied.error());
     }
+    // Simulated daemons skip the greetings from which real ones learn the round-trip time.
+    Duration& initial_rtt = options_.cluster.node.initial_rtt;
+    initial_rtt = std::max(initial_rtt, options_.cluster.fabric.rtt);
     options_.has_random_faults = faults_ == "random";
     options_.thread_count = thread_count_.value_or(std::min(core_count_, kMaxDefaultThreadCount));
     RequestHugePages();

@@ -57,7 +57,11 @@ Duration Context::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
 
 Duration Context::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {
   const Duration timeout = std::min<Duration>(spec.timeout, 400ms);
-  return std::clamp(GetSharingDelay(spec, receiver), timeout / 8, timeout * 2 / 5);
+  // The receiver of a wide coflow notices a lost Offer among the others, and solicits it.
+  constexpr uint32_t kMinWideFanIn = 32;
+  const Duration delay =
+      spec.max_fan_in >= kMinWideFanIn ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
+  return std::clamp(delay, timeout / 8, timeout * 2 / 5);
 }
 
 bool Context::UsesPulls(const CoflowSpec& spec, HostId receiver) const {

@@ -89,7 +89,8 @@ uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
   const auto buffer_bytes = static_cast<double>(context_.options.port_buffer_bytes);
   const Duration budget_time = std::max<Duration>(
       Scale(std::min(spec.timeout, kBulkTimeout), transport.unscheduled_timeout_share),
-      HasSeveralReceivers(spec) ? kMinShuffleUnscheduledTime : kMinUnscheduledTime);
+      HasSeveralReceivers(spec) ? kMinShuffleUnscheduledTime
+                                : std::max(kMinUnscheduledTime, context_.rtt.GetBase()));
   const double budget = std::min(
       static_cast<double>(budget_time.count()) * context_.GetLinkMbps(flow.receiver) / 8000,
       buffer_bytes * transport.unscheduled_buffer_count);

@@ -355,8 +355,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     if (sender != peer) flow->needs_receipt = needs_receipt;
   } else if (!frame.is_pulled) {
     flow->needs_acknowledgement = true;
-    QueueReceipt(*flow,
-                 context_.GetAcknowledgementDelay(coflow->view->spec, context_.options.host) / 2);
+    QueueReceipt(*flow, GetAcknowledgementHold(*coflow));
   }
 }
 

@@ -81,6 +81,8 @@ class Receiver {
   // How long a Receipt may wait for a datagram to share.
   [[nodiscard]] Duration GetReceiptDelay(const InboundCoflow& coflow,
                                          bool is_acknowledgement) const;
+  // How long an acknowledgement waits in its coflow, where a Grant or the outcome can replace it.
+  [[nodiscard]] Duration GetAcknowledgementHold(const InboundCoflow& coflow) const;
   void AcceptList(InboundCoflow& coflow);
   void Refuse(InboundCoflow& coflow, const Error& cause);
   InboundFlow& CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size, uint64_t checksum);

@@ -119,8 +119,14 @@ void Receiver::QueueAllReceipts(InboundCoflow& coflow, Duration delay) {
   for (auto& [id, flow] : coflow.flows) QueueReceipt(*flow, delay);
 }
 
-// An acknowledgement spends half of its delay in the coflow, where a Grant can replace it, and half
-// waiting for a datagram to share.
+// The acknowledgement then waits up to half of its delay for a datagram to share. A fast link needs
+// little of that, and the last quarter is a margin for a busy receiver.
+Duration Receiver::GetAcknowledgementHold(const InboundCoflow& coflow) const {
+  const CoflowSpec& spec = coflow.view->spec;
+  const Duration delay = context_.GetAcknowledgementDelay(spec, context_.options.host);
+  return std::max(delay / 2, delay * 3 / 4 - context_.GetSharingDelay(spec, context_.options.host));
+}
+
 Duration Receiver::GetReceiptDelay(const InboundCoflow& coflow, bool is_acknowledgement) const {
   const CoflowSpec& spec = coflow.view->spec;
   const HostId host = context_.options.host;
