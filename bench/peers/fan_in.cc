@@ -79,9 +79,16 @@ nlohmann::json RunRounds(const FanIn& fan_in, FanInTransport& transport,
     latencies.push_back(is_on_time ? finish - get_start(round) : timeout);
   }
   std::ranges::sort(latencies);
+  nlohmann::json finished_by_ms;  // The rounds that a deadline of so many milliseconds allows.
+  for (const int limit_ms : {20, 25, 30, 40, 50, 75, 100, 150, 200}) {
+    const Duration limit = std::min<Duration>(std::chrono::milliseconds(limit_ms), timeout);
+    finished_by_ms[std::to_string(limit_ms)] =
+        std::ranges::lower_bound(latencies, limit) - latencies.begin();
+  }
   const auto flow_count = static_cast<double>(on_time * options.sender_count);
   return {{"offered", latencies.size()},
           {"on_time", on_time},
+          {"finished_by_ms", finished_by_ms},
           {"p50_ms", GetQuantileMs(latencies, 0.5)},
           {"p99_ms", GetQuantileMs(latencies, 0.99)},
           {"flows_per_second", flow_count / options.duration_seconds},
