@@ -10,10 +10,10 @@ namespace {
 // An event's argument is an aligned pointer, with the event type in its low bits.
 constexpr uint64_t kEventTypeMask = 3;
 
-bool Enqueue(Port<SimulatedDatagram*>& port, Time now, SimulatedDatagram* datagram) {
-  return port.Enqueue(now, ConvertQueueToDscp(datagram->queue), datagram->size + kEnvelopeBytes,
-                      &*datagram);
-}
+constexpr Duration kJitterPeriod = std::chrono::milliseconds(2);
+
+// In [0, 1).
+double ConvertHashToShare(uint64_t hash) { return static_cast<double>(hash >> 11) * 0x1p-53; }
 
 }  // namespace
 
@@ -21,14 +21,36 @@ Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& option
                ShardId shard)
     : queue_(queue),
       options_(options),
+      seed_(seed),
       shard_(shard),
       outboxes_{Outboxes(shard.count), Outboxes(shard.count)} {
   links_.reserve(host_count);
+  const uint64_t ingress_buffer_bytes =
+      options.ingress_buffer_bytes > 0 ? options.ingress_buffer_bytes : options.port_buffer_bytes;
   for (size_t host = 0; host < host_count; ++host) {
-    links_.push_back({Port<SimulatedDatagram*>({options.link_mbps, options.egress_buffer_bytes}),
-                      Port<SimulatedDatagram*>({options.link_mbps, options.port_buffer_bytes}),
+    const auto make_port = [&](double mbps, uint64_t buffer_bytes, uint64_t salt) {
+      const double share =
+          1 - options.rate_spread * ConvertHashToShare(HashValues(seed, host, salt));
+      return Port<SimulatedDatagram*>({(mbps > 0 ? mbps : options.link_mbps) * share, buffer_bytes});
+    };
+    links_.push_back({make_port(options.egress_mbps, options.egress_buffer_bytes, 1),
+                      make_port(options.ingress_mbps, ingress_buffer_bytes, 2),
                       ImpairmentModel(HashValues(seed, host))});
   }
+}
+
+bool Fabric::Enqueue(Port<SimulatedDatagram*>& port, SimulatedDatagram* datagram) {
+  return port.Enqueue(queue_.GetTime(),
+                      options_.ignores_dscp ? 0 : ConvertQueueToDscp(datagram->queue),
+                      datagram->size + kEnvelopeBytes, &*datagram);
+}
+
+// It is constant for a period: with a draw for each datagram, a busy host would always wait for the
+// largest of many.
+Duration Fabric::DrawJitter(HostId host, Time time) const {
+  const double share =
+      ConvertHashToShare(HashValues(~seed_, host, time.time_since_epoch() / kJitterPeriod));
+  return std::chrono::duration_cast<Duration>(options_.jitter * -std::log1p(-share));
 }
 
 SimulatedDatagram* Fabric::Allocate() {
@@ -59,7 +81,7 @@ void Fabric::Send(SimulatedDatagram* datagram) {
   Link& link = links_[datagram->source];
   AdvanceEgress(link);
   const bool was_idle = link.egress.IsIdle();
-  if (!Enqueue(link.egress, queue_.GetTime(), datagram)) {
+  if (!Enqueue(link.egress, datagram)) {
     ++counters_.socket_drops;
     Free(datagram);
   } else if (was_idle) {
@@ -102,7 +124,11 @@ void Fabric::ScheduleEgress(Link& link) {
 // then needs an event only while datagrams wait.
 void Fabric::Propagate(Link& link) {
   SimulatedDatagram* datagram = link.egress.GetCurrent();
-  const Time arrival = link.egress.GetNextDeparture() + options_.rtt / 2;
+  Time arrival = link.egress.GetNextDeparture() + options_.rtt / 2;
+  if (options_.jitter > Duration::zero()) {
+    arrival = std::max(link.last_arrival, arrival + DrawJitter(datagram->source, arrival));
+    link.last_arrival = arrival;
+  }
   const ImpairmentVerdict verdict =
       link.impairments.JudgeOutgoing(datagram->destination, datagram->size + kEnvelopeBytes);
   if (verdict.copy_count == 0) {
@@ -142,7 +168,7 @@ void Fabric::EnqueueAtSwitch(SimulatedDatagram* datagram) {
   const bool was_idle = link.ingress.IsIdle();
   if (link.impairments.IsSourceBlocked(datagram->source)) {
     Free(datagram);
-  } else if (!Enqueue(link.ingress, queue_.GetTime(), datagram)) {
+  } else if (!Enqueue(link.ingress, datagram)) {
     ++counters_.port_drops;
     Free(datagram);
   } else if (was_idle) {

@@ -17,6 +17,15 @@ struct FabricOptions {
   uint64_t port_buffer_bytes = kDefaultPortBufferBytes;
   uint64_t egress_buffer_bytes = 4 << 20;
   uint32_t mtu = 1500;
+
+  // The rest describes a network that is worse than the daemons' configuration says.
+  double egress_mbps = 0;  // The real rates; 0 for link_mbps.
+  double ingress_mbps = 0;
+  double rate_spread = 0;             // Each port is slower by a random share of up to this much.
+  uint64_t ingress_buffer_bytes = 0;  // The real buffer; 0 for port_buffer_bytes.
+  bool ignores_dscp = false;
+  // The mean of an exponential extra delay in each direction, which does not reorder datagrams.
+  Duration jitter{};
 };
 
 // The hosts that one event queue simulates: those whose id modulo `count` is `index`.
@@ -106,6 +115,7 @@ class Fabric final : private SimulatedEventHandler {
     ImpairmentModel impairments;
     FabricEndpoint* receiver = nullptr;
     bool has_egress_event = false;
+    Time last_arrival;  // Of the datagrams that this host has sent.
   };
 
   struct Transfer {
@@ -119,6 +129,8 @@ class Fabric final : private SimulatedEventHandler {
   void ScheduleEvent(Time time, EventType type, void* target);
   void ScheduleArrival(Time time, SimulatedDatagram* datagram);
   SimulatedDatagram* Copy(const SimulatedDatagram& datagram);
+  bool Enqueue(Port<SimulatedDatagram*>& port, SimulatedDatagram* datagram);
+  [[nodiscard]] Duration DrawJitter(HostId host, Time time) const;
   void AdvanceEgress(Link& link);
   void ScheduleEgress(Link& link);
   void Propagate(Link& link);
@@ -127,6 +139,7 @@ class Fabric final : private SimulatedEventHandler {
 
   EventQueue& queue_;
   FabricOptions options_;
+  uint64_t seed_;
   ShardId shard_;
   std::vector<Link> links_;
   std::deque<SimulatedDatagram> datagrams_;
