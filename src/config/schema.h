@@ -86,6 +86,9 @@ void VisitTransportFields(auto& transport, auto& visit) {
   visit("window_buffer_share", transport.window_buffer_share, kPositiveShare);
   visit("sampled_flow_count", transport.sampled_flow_count, Range<uint32_t>{1, 1024});
   visit("overcommit_flow_count", transport.overcommit_flow_count, Range<uint32_t>{1, 1024});
+  constexpr Range<Duration> kQueueDelay{microseconds(10), seconds(1)};
+  visit("bulk_queue_delay", transport.bulk_queue_delay, kQueueDelay);
+  visit("shared_queue_delay", transport.shared_queue_delay, kQueueDelay);
 }
 
 void VisitShapingFields(auto& shaping, auto& visit) {

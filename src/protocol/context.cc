@@ -24,6 +24,8 @@ Context::Context(NodeOptions node_options, Environment& node_environment, Store&
       policy(node_policy),
       now(start_time),
       rtt(options.initial_rtt),
+      ingress_congestion(options, PortSide::kIngress, now, timers),
+      egress_congestion(options, PortSide::kEgress, now, timers),
       random(options.boot_id),
       sync_timer_(timers, [this] { WaitUntilDurable(/*force_sync=*/true, [] {}); }) {}
 
@@ -71,6 +73,13 @@ bool Context::UsesPulls(const CoflowSpec& spec, HostId receiver) const {
          spec.max_fan_in > 2 * options.transport.sampled_flow_count &&
          ComputeWireTime(spec.max_fan_in * kControlDatagramBytes, GetLinkMbps(receiver)) >
              std::max<Duration>(Scale(spec.timeout, kMinOfferShare), 200us);
+}
+
+CongestionControl::Mode Context::GetCongestionMode(Lane lane) const {
+  constexpr Duration kDeadlineFlowMemory = 1s;
+  return lane != Lane::kProtected && now < deadline_flow_time_ + kDeadlineFlowMemory
+             ? CongestionControl::Mode::kYielding
+             : CongestionControl::Mode::kThroughput;
 }
 
 Duration Context::AddJitter(Duration duration) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <random>
 
+#include "protocol/congestion_control.h"
 #include "protocol/counters.h"
 #include "protocol/environment.h"
 #include "protocol/options.h"
@@ -89,6 +90,16 @@ class Context {
   [[nodiscard]] bool IsCurrentLead(const CoflowSpec& spec) const {
     return spec.lead == options.host && spec.lead_boot_id == options.boot_id;
   }
+  // Call for each flow that this host sends or receives.
+  void NoteFlow(const CoflowSpec& spec) {
+    if (!IsBulk(spec)) deadline_flow_time_ = now;
+  }
+  // For the bytes of a bulk coflow in `lane`.
+  [[nodiscard]] CongestionControl::Mode GetCongestionMode(Lane lane) const;
+  void HandlePong(const PongFrame& frame) {
+    ingress_congestion.HandlePong(frame);
+    egress_congestion.HandlePong(frame);
+  }
   // A uniformly random duration from half of `duration` to all of it.
   Duration AddJitter(Duration duration);
 
@@ -117,6 +128,8 @@ class Context {
   TimerQueue timers;
   NodeMetrics metrics;
   RttEstimator rtt;
+  CongestionControl ingress_congestion;
+  CongestionControl egress_congestion;
   Duration sync_latency = 300us;
   Duration timer_lateness{};
   bool is_draining = false;
@@ -133,6 +146,7 @@ class Context {
 
   std::deque<DurableWaiter> durable_waiters_;
   Duration min_sync_latency_ = 1s;
+  Time deadline_flow_time_ = Time::min();
   Timer sync_timer_;
   std::vector<std::byte> record_buffer_;
 };

@@ -47,6 +47,7 @@ uint64_t Egress::GetRemainingWireBytes(const OutboundFlow& flow) const {
 
 void Egress::AddFlow(OutboundFlow& flow) {
   OutboundCoflow& coflow = flow.coflow;
+  context_.NoteFlow(coflow.spec);
   flow.is_finished = false;
   ++coflow.unfinished_count;
   coflow.total_wire_bytes += GetRemainingWireBytes(flow);
@@ -208,19 +209,35 @@ void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {
   }
 }
 
+bool Egress::IsCongestionControlled(const OutboundFlow& flow) const {
+  return IsBulk(flow.coflow.spec) && flow.is_offered && flow.receiver != context_.options.host;
+}
+
+bool Egress::CheckWindowRoom(const OutboundFlow& flow, Lane lane) {
+  return !IsCongestionControlled(flow) ||
+         context_.egress_congestion.CheckRoom(context_.GetCongestionMode(lane));
+}
+
 OutboundFlow* Egress::SelectFlow(Lane& lane) {
-  const auto first = queue_.begin();
-  lane = first->first.lane;
-  if (lane == Lane::kProtected && first->second->is_offered && !planner_.CheckProtectedShare()) {
+  const auto find_lane = [&](Lane first_lane) {
+    return queue_.lower_bound({first_lane, std::numeric_limits<int64_t>::min(), 0});
+  };
+  auto entry = queue_.begin();
+  lane = entry->first.lane;
+  if (lane == Lane::kProtected && entry->second->is_offered &&
+      !(planner_.CheckProtectedShare() && CheckWindowRoom(*entry->second, lane))) {
     // Beyond its share, protected bulk is ordinary bulk.
-    const auto next = queue_.lower_bound({Lane::kDeadline, std::numeric_limits<int64_t>::min(), 0});
-    if (next != queue_.end() && next->first.lane < Lane::kBulk) {
-      lane = next->first.lane;
-      return next->second;
-    }
-    lane = Lane::kBulk;
+    const auto next = find_lane(Lane::kDeadline);
+    if (next != queue_.end() && next->first.lane < Lane::kBulk) entry = next;
+    lane = entry == next ? next->first.lane : Lane::kBulk;
   }
-  return lane == Lane::kBlocked ? nullptr : first->second;
+  if (!CheckWindowRoom(*entry->second, lane)) {
+    // Late queries do not wait for the window of bulk coflows.
+    entry = find_lane(Lane::kScavenger);
+    if (entry == queue_.end() || IsCongestionControlled(*entry->second)) return nullptr;
+    lane = entry->first.lane;
+  }
+  return lane == Lane::kBlocked ? nullptr : entry->second;
 }
 
 void Egress::Poll() {
@@ -322,6 +339,13 @@ bool Egress::SendData(OutboundFlow& flow, Lane lane) {
         flow.receiver, queue,
         DataFrame{coflow.key, flow.id, range.begin + offset, coflow.outcome.IsDemoted()},
         bytes->subspan(offset, std::min<uint64_t>(capacity, sent_bytes - offset)));
+  }
+  if (IsCongestionControlled(flow)) {
+    CongestionControl& congestion = context_.egress_congestion;
+    if (range.end <= flow.sent_size) congestion.NoteLoss(sent_bytes);
+    if (const auto ping = congestion.AddBytes(context_.GetCongestionMode(lane), sent_bytes)) {
+      transmitter_.Post(flow.receiver, *ping);
+    }
   }
   NoteSent(flow, range);
   if (lane == Lane::kProtected) planner_.ChargeProtectedShare(context_.GetWireTime(sent_bytes));

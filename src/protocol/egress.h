@@ -45,6 +45,8 @@ class Egress final : private PortPlanner::Delegate {
   void Dequeue(OutboundFlow& flow);
   // Valid until the next call. Fails the flow, and returns nothing, if its source cannot be read.
   std::optional<Bytes> ReadRange(OutboundFlow& flow, Range range);
+  [[nodiscard]] bool IsCongestionControlled(const OutboundFlow& flow) const;
+  bool CheckWindowRoom(const OutboundFlow& flow, Lane lane);
   OutboundFlow* SelectFlow(Lane& lane);
   bool SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_repeated);
   bool SendData(OutboundFlow& flow, Lane lane);

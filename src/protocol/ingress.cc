@@ -154,7 +154,12 @@ void Ingress::NoteData(InboundFlow& flow, uint64_t new_size, bool has_advanced) 
       planner_.NoteOverhead(-GetPayloadTime(new_size - charged_size));
   }
   if (flow.sample && flow.reassembly.GetReceivedSize() > flow.sample->offset) {
-    context_.rtt.AddSample(context_.now - flow.sample->time);
+    const Duration rtt = context_.now - flow.sample->time;
+    if (!IsCongestionControlled(flow)) {
+      context_.rtt.AddSample(rtt);
+    } else if (bulk_rtt_) {
+      bulk_rtt_->AddSample(rtt);
+    }
     flow.sample.reset();
   }
   flow.data_time = context_.now;
@@ -206,6 +211,7 @@ PortJob Ingress::DescribeJob(PlannedCoflow& planned) {
           ? EstimateFlowWireBytes(coflow, kEstimateMargin) * (coflow.list.size() - announced_count)
           : 0;
   const CoflowView& view = *coflow.view;
+  context_.NoteFlow(view.spec);
   PortJob job{.key = coflow.key,
               .spec = &view.spec,
               .deadline = view.deadline - context_.GetCompletionDelay(view.spec),

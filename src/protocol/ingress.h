@@ -59,6 +59,8 @@ class Ingress final : private PortPlanner::Delegate {
 
   [[nodiscard]] Duration GetPortTime(uint64_t wire_bytes) const;
   [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
+  [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : context_.rtt; }
+  [[nodiscard]] bool IsCongestionControlled(const InboundFlow& flow) const;
   [[nodiscard]] Limits ComputeLimits() const;
   [[nodiscard]] Duration GetStallTimeout(const WindowCharge& charge) const;
   void UpdatePacer();
@@ -88,6 +90,9 @@ class Ingress final : private PortPlanner::Delegate {
   PortPlanner planner_;
   PortMeter meter_;
   BurstLimit burst_limit_;
+  // While the port has only bulk coflows. Their samples include their own queues, so they must not
+  // reach the estimate by which deadlines are planned.
+  std::optional<RttEstimator> bulk_rtt_;
   Timer pacer_timer_;
   Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
   // Advances by the port time of each arrival, and so falls behind the clock while the port is

@@ -59,11 +59,11 @@ Ingress::Limits Ingress::ComputeLimits() const {
             context_.GetLinkMbps(options.host)) {
       const uint64_t size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
       const uint64_t window_size =
-          std::min(socket_size, size + get_bytes(context_.rtt.GetUpperBound()));
+          std::min(socket_size, size + get_bytes(GetRtt().GetUpperBound()));
       return {size, window_size, window_size, window_size};
     }
   }
-  const uint64_t path_size = get_bytes(context_.rtt.GetBase());
+  const uint64_t path_size = get_bytes(GetRtt().GetBase());
   const auto max_burst_size = static_cast<uint64_t>(excess_size * burst_limit_.GetFactor());
   const uint64_t burst_size = std::clamp(wake_up_size, excess_size, max_burst_size);
   const uint64_t window_size = std::min(path_size + burst_size, socket_size);
@@ -114,7 +114,7 @@ void Ingress::UpdatePacer() {
   // Unscheduled bytes delayed the granted bytes queued at the port. An idle port means that granted
   // bytes wait at busy senders; they count as unscheduled when they arrive. On a path that
   // holds about as much as the port buffer, grants in their place could overflow it.
-  const bool is_short_path = context_.now + 2 * context_.rtt.GetBase() < latest_time;
+  const bool is_short_path = context_.now + 2 * GetRtt().GetBase() < latest_time;
   const Duration refund = is_short_path ? idle_time : Duration::zero();
   port_idle_time_ =
       std::clamp(port_idle_time_ + unscheduled_work - refund, context_.now, latest_time);
@@ -124,7 +124,7 @@ void Ingress::Poll(double memory_use, bool can_write_blobs) {
   UpdatePacer();
   planner_.PlanIfDue();
   pacer_timer_.Stop();
-  if (planner_.GetCoflows().empty()) return;
+  if (planner_.GetCoflows().empty()) return bulk_rtt_.reset();
   Limits limits = ComputeLimits();
   burst_limit_.Advance(context_.now,
                        limits.is_burst_limited && meter_.GetUsableShare() < kMinUsableShare);
@@ -149,9 +149,19 @@ void Ingress::ServeByCoflow(const Limits& limits) {
   }
 }
 
+bool Ingress::IsCongestionControlled(const InboundFlow& flow) const {
+  return flow.coflow.view != nullptr && IsBulk(flow.coflow.view->spec) &&
+         flow.sender != context_.options.host &&
+         context_.policy.GetFlowOrder() == FlowOrder::kByCoflow;
+}
+
 bool Ingress::ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits) {
   while (InboundFlow* flow = GetNextFlow(coflow, limits)) {
     if (lane == Lane::kProtected && !planner_.CheckProtectedShare()) return true;
+    if (IsCongestionControlled(*flow) &&
+        !context_.ingress_congestion.CheckRoom(context_.GetCongestionMode(lane))) {
+      return true;
+    }
     if (!Grant(*flow, lane, limits)) return false;
   }
   return PullFlows(coflow, lane, limits);
@@ -208,7 +218,10 @@ bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Li
   }
   port_idle_time_ = std::max(port_idle_time_, context_.now) + work;
   if (lane == Lane::kProtected) planner_.ChargeProtectedShare(work);
-  if (!is_background) foreground_time_ = context_.now;
+  if (!is_background) {
+    foreground_time_ = context_.now;
+    bulk_rtt_.reset();
+  }
   const uint64_t charged_size = charge.size + size;
   Uncharge(charge, charge.size);
   charge = {charged_size, is_background};
@@ -256,7 +269,7 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
                                                  capacity * capacity));
   }
 
-  const bool is_pacer_empty = port_idle_time_ <= context_.now + context_.rtt.GetBase() / 4;
+  const bool is_pacer_empty = port_idle_time_ <= context_.now + GetRtt().GetBase() / 4;
   if (!TryCharge(flow.charge, size, lane, limits)) return false;
   burst_limit_.NoteGrant(size, is_resend);
 
@@ -275,6 +288,17 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
   if (is_pacer_empty && is_representative && !flow.sample && !is_resend &&
       flow.sender != context_.options.host) {
     flow.sample = {flow.granted_size, context_.now};
+    if (is_background && !bulk_rtt_) bulk_rtt_ = context_.rtt;
+  }
+  if (IsCongestionControlled(flow)) {
+    CongestionControl& congestion = context_.ingress_congestion;
+    // Bytes after the last one that arrived may only be waiting at their sender.
+    if (!lost_ranges.empty() && lost_ranges.back().end < flow.reassembly.GetRanges().GetEnd()) {
+      congestion.NoteLoss(size);
+    }
+    if (const auto ping = congestion.AddBytes(context_.GetCongestionMode(lane), size)) {
+      transmitter_.Post(flow.sender, *ping);
+    }
   }
   if (is_resend) {
     for (const Range range : lost_ranges) {

@@ -4,7 +4,7 @@
 namespace coflow {
 
 Duration Ingress::GetStallTimeout(const WindowCharge& charge) const {
-  const Duration timeout = std::max(2 * context_.rtt.GetBase(), context_.rtt.GetSmoothed()) +
+  const Duration timeout = std::max(2 * GetRtt().GetBase(), GetRtt().GetSmoothed()) +
                            GetPortTime(ComputeLimits().queue_size * 3 / 2);
   return charge.is_background ? 2 * timeout : timeout;
 }
@@ -16,8 +16,12 @@ void Ingress::HandleFlowTimeout(InboundFlow& flow) {
   // A low queue can hold bytes for long without losing them, and so can a sender that has many
   // receivers and decides their order itself.
   const bool may_be_queued = IsBackground(coflow.lane) || coflow.is_sent_by_lead;
+  // But bytes that later ones have overtaken are in no queue.
+  const bool is_overtaken =
+      IsCongestionControlled(flow) && flow.data_time > flow.advance_time && !flow.is_probed;
   const Duration loss_timeout =
-      stall_timeout + context_.GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
+      is_overtaken ? stall_timeout / 2
+                   : stall_timeout + context_.GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
   const Time stall_time = flow.data_time + stall_timeout;
   const Time loss_time = flow.advance_time + loss_timeout;
   if (context_.now >= stall_time) {

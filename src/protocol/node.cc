@@ -117,7 +117,10 @@ struct Node::Impl final : Environment {
   void HandleFrames(HostId peer, BootId boot_id, bool is_current, Bytes plaintext) {
     const Overloaded handle_frame{
         [&](const PingFrame& frame) { peers.HandlePing(peer, boot_id, frame); },
-        [&](const PongFrame& frame) { peers.HandlePong(peer, boot_id, frame); },
+        [&](const PongFrame& frame) {
+          peers.HandlePong(peer, boot_id, frame);
+          context.HandlePong(frame);
+        },
         [&](const OfferFrame& frame) { receiver.HandleOffer(peer, frame); },
         [&](const DataFrame& frame) { receiver.HandleData(peer, frame); },
         [&](const GrantFrame& frame) { sender.HandleGrant(peer, frame); },

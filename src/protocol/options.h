@@ -34,6 +34,10 @@ struct TransportOptions {
   uint32_t overcommit_flow_count = 8;
   // Where flows are pulled, this many of a receiver's announce themselves, for its estimate.
   uint32_t sampled_flow_count = 16;
+  // The queueing delay that bulk coflows may cause for other traffic...
+  Duration bulk_queue_delay = std::chrono::milliseconds(15);
+  // ...and, unless they are behind schedule, on a host that has deadline traffic too.
+  Duration shared_queue_delay = std::chrono::milliseconds(1);
 };
 
 struct NodeOptions {

@@ -31,7 +31,8 @@ Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& option
     const auto make_port = [&](double mbps, uint64_t buffer_bytes, uint64_t salt) {
       const double share =
           1 - options.rate_spread * ConvertHashToShare(HashValues(seed, host, salt));
-      return Port<SimulatedDatagram*>({(mbps > 0 ? mbps : options.link_mbps) * share, buffer_bytes});
+      return Port<SimulatedDatagram*>(
+          {(mbps > 0 ? mbps : options.link_mbps) * share, buffer_bytes});
     };
     links_.push_back({make_port(options.egress_mbps, options.egress_buffer_bytes, 1),
                       make_port(options.ingress_mbps, ingress_buffer_bytes, 2),
