@@ -16,6 +16,9 @@ constexpr uint64_t kMaxIncreaseDivisor = 4;
 constexpr Duration kMinPongTimeout = std::chrono::milliseconds(2);
 constexpr Duration kMaxPongTimeout = std::chrono::milliseconds(500);
 constexpr int kMaxTimeoutCount = 4;
+constexpr Duration kCongestionMemory = std::chrono::milliseconds(500);
+// A window that the link cannot fill still grows to this much link time, which saves Pings.
+constexpr Duration kMaxUnusedWindowTime = std::chrono::milliseconds(2);
 // A delay that outlasts the minimum window by this time is not this port's queue.
 constexpr Duration kBaseRttLifetime = std::chrono::seconds(2);
 
@@ -58,12 +61,14 @@ void CongestionControl::HandleTimeout() {
 std::optional<PingFrame> CongestionControl::AddBytes(Mode mode, uint64_t size) {
   mode_ = mode;
   issued_size_ += size;
-  // The smaller window applies, so that no window fills without a Ping.
-  const uint64_t window_size = std::min(windows_[0].size, GetWindowSize(mode));
-  if (issued_size_ - pinged_size_ < window_size / kPingsPerWindow) return std::nullopt;
+  if (issued_size_ - pinged_size_ < GetWindowSize(mode) / kPingsPerWindow) return std::nullopt;
   pinged_size_ = issued_size_;
   // The peer echoes the nonce, so a Ping needs no state here.
   return PingFrame{.nonce = issued_size_ * 2 + static_cast<uint64_t>(side_), .sent_time = now_};
+}
+
+bool CongestionControl::IsCongested() const {
+  return now_ < windows_[static_cast<size_t>(mode_)].decrease_time + kCongestionMemory;
 }
 
 void CongestionControl::NoteLoss(uint64_t size) {
@@ -111,13 +116,17 @@ void CongestionControl::UpdateBaseRtt(Duration rtt) {
 
 void CongestionControl::EndRound(Window& window, Duration rtt) {
   const Duration target = std::max(base_rtt_, options_.initial_rtt) + window.target_delay;
+  const Duration window_time =
+      ComputeWireTime(window.size, options_.membership->link_mbps[options_.host]);
+  const bool can_grow =
+      window.was_full || (rtt < window_time && window_time < kMaxUnusedWindowTime);
   if (rtt > target) {
     const double decrease =
         std::min(kMaxDecrease, kDecreaseGain * (1 - std::chrono::duration<double>(target) / rtt));
     Shrink(window, static_cast<uint64_t>(window.size * (1 - decrease)));
-  } else if (window.was_full && window.increase_size == 0) {
+  } else if (can_grow && window.increase_size == 0) {
     window.size *= 2;
-  } else if (window.was_full) {
+  } else if (can_grow) {
     // Equal steps share a bottleneck fairly, and growing ones find free capacity soon.
     window.size += std::min(window.increase_size, window.size / kMaxIncreaseDivisor);
     window.increase_size += min_window_size_ / kMinWindowDatagrams;
@@ -128,6 +137,7 @@ void CongestionControl::EndRound(Window& window, Duration rtt) {
 
 void CongestionControl::Shrink(Window& window, uint64_t size) const {
   window.size = std::max(size, min_window_size_);
+  window.decrease_time = now_;
   window.increase_size = min_window_size_ / kMinWindowDatagrams;
 }
 

@@ -35,6 +35,8 @@ class CongestionControl {
   // Ignores the answers to other Pings.
   void HandlePong(const PongFrame& frame);
 
+  // The window in use has shrunk recently.
+  [[nodiscard]] bool IsCongested() const;
   [[nodiscard]] uint64_t GetWindowSize(Mode mode) const {
     return windows_[static_cast<size_t>(mode)].size;
   }
@@ -47,7 +49,8 @@ class CongestionControl {
     uint64_t size;
     uint64_t increase_size;  // Of the next round; 0 during slow start.
     Time round_time;         // A round ends with the answer to a Ping that was sent after this.
-    bool was_full = false;   // In this round.
+    Time decrease_time = Time::min();
+    bool was_full = false;  // In this round.
   };
 
   void HandleTimeout();

@@ -270,8 +270,11 @@ void Egress::Poll() {
     }
     if (!SendData(*flow, lane)) continue;
     if (!flow->pending.IsEmpty()) {
-      // The flow keeps its position: its receiver is waiting for the rest of the grant.
-      const bool is_round_robin = context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin;
+      // The flow keeps its position: its receiver is waiting for the rest of the grant. But bulk
+      // flows share one window, which a single congested receiver must not fill.
+      const bool is_round_robin =
+          context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin ||
+          (IsCongestionControlled(*flow) && context_.egress_congestion.IsCongested());
       Enqueue(*flow, is_round_robin ? next_sequence_++ : sequence);
     } else if (flow->sent_size == flow->size) {
       FinishFlow(*flow);
