@@ -8,30 +8,50 @@
 namespace coflow {
 namespace {
 
-std::string_view DescribeWarning(const CoflowSpec& spec, const StatusUpdate& update) {
-  if (IsFinalUpdate(spec, update)) return {};
-  if (update.status == Status::kMissed) return "missed its deadline and is finishing late";
-  if (update.at_risk) return "is at risk: its status may not be known before the deadline";
-  if (update.status == Status::kDemoted)
-    return "was demoted: it runs on leftover bandwidth and may miss its deadline";
-  return {};
-}
+constexpr Duration kAtRiskHoldTime = std::chrono::seconds(1);
 
 }  // namespace
+
+WarningPrinter::WarningPrinter(const CoflowSpec& spec, const Output& output,
+                               std::shared_ptr<ProgressDisplay> progress)
+    : spec_(spec),
+      output_(output),
+      progress_(std::move(progress)),
+      release_time_(Clock::now() + kAtRiskHoldTime) {}
+
+void WarningPrinter::HandleUpdate(const StatusUpdate& update) {
+  is_at_risk_held_ = update.at_risk && !IsTerminal(update.status);
+  if (IsFinalUpdate(spec_, update)) return;
+  if (update.status == Status::kMissed) {
+    PrintWarning("missed its deadline and is finishing late");
+  } else if (update.at_risk) {
+    ReleaseHeldWarning();
+  } else if (update.status == Status::kDemoted) {
+    PrintWarning("was demoted: it runs on leftover bandwidth and may miss its deadline");
+  }
+}
+
+void WarningPrinter::ReleaseHeldWarning() {
+  if (Clock::now() < release_time_ || !is_at_risk_held_.exchange(false)) return;
+  PrintWarning("is at risk: its status may not be known before the deadline");
+}
+
+void WarningPrinter::PrintWarning(std::string_view warning) const {
+  progress_->Clear();
+  output_.PrintNotice(fmt::format("coflow {} {}", spec_.id, warning));
+}
 
 TransferMonitor::TransferMonitor(const Connection& connection, const CoflowSpec& spec,
                                  PortSide side, const Output& output)
     : connection_(connection),
       spec_(spec),
       side_(side),
-      progress_(std::make_shared<ProgressDisplay>(output)) {
+      progress_(std::make_shared<ProgressDisplay>(output)),
+      warnings_(std::make_shared<WarningPrinter>(spec, output, progress_)) {
   if (output.IsJson()) return;
   // A failed watch is not reported here: the transfer's own request fails for the same reason.
-  connection.client->Watch(spec, [spec, output, progress = progress_](Result<StatusUpdate> update) {
-    const std::string_view warning = update ? DescribeWarning(spec, *update) : "";
-    if (warning.empty()) return;
-    progress->Clear();
-    output.PrintNotice(fmt::format("coflow {} {}", spec.id, warning));
+  connection.client->Watch(spec, [warnings = warnings_](Result<StatusUpdate> update) {
+    if (update) warnings->HandleUpdate(*update);
   });
 }
 

@@ -47,6 +47,7 @@ class CliProcess {
   ~CliProcess();
 
   std::string WaitForFirstLine();
+  [[nodiscard]] std::string ReadErrors() const { return ReadText(errors_path_); }
   ProcessResult Wait();
 
  private:

@@ -98,8 +98,18 @@ TEST_F(CliTransferTest, ResumesAfterTheReceiverAndItsDaemonAreKilled) {
   EXPECT_THAT(StartSend(1, spec, 0, "survives").Wait(), Succeeds());
   cluster_->KillHost(0);
   ASSERT_TRUE(cluster_->StartHost(0));
-  EXPECT_THAT(RunOn(0, {"recv", spec, "-o", "out"}), Succeeds());
+  const ProcessResult result = RunOn(0, {"recv", spec, "-o", "out"});
+  EXPECT_THAT(result, Succeeds());
+  EXPECT_THAT(result.errors, Not(HasSubstr("at risk")));
   EXPECT_EQ(ReadText(directory_ / "out/flow-0"), "survives");
+}
+
+TEST_F(CliTransferTest, WarnsOfAnUnreachableLeadWhileItWaits) {
+  const std::string spec = OpenOn(0, {"--flow", "0:host1"});
+  cluster_->KillHost(0);
+  CliProcess receiver = StartOn(1, {"recv", spec, "-o", "out"});
+  EXPECT_TRUE(
+      WaitUntil([&] { return receiver.ReadErrors().find("at risk") != std::string::npos; }));
 }
 
 TEST_F(CliTransferTest, WritesPartialResultsOnlyOnRequest) {
