@@ -1,6 +1,7 @@
 // The client API. A Client talks to the daemon on its own host.
 //
-// Every method is thread-safe. Callbacks run on the client's I/O thread: they may call the
+// Every method is thread-safe. Callbacks never overlap. They run on the client's I/O thread, except
+// that a standby thread delivers an at_risk with which that thread is late. They may call the
 // asynchronous methods but must not block. After a daemon restart the client reconnects and repeats
 // every unfinished request.
 #pragma once
@@ -75,13 +76,13 @@ struct HostInfo {
 template <typename T = void>
 using Callback = std::function<void(Result<T>)>;
 
-// An I/O thread. Clients that share one share its wake-ups, and their callbacks never overlap. The
-// thread stops when the last reference is gone; each of its clients holds one.
+// An I/O thread and its standbys. Clients that share one share its wake-ups, and their callbacks
+// never overlap. The threads stop when the last reference is gone; each of its clients holds one.
 class EventLoop;
 Result<std::shared_ptr<EventLoop>> CreateEventLoop();
 
 struct ClientOptions {
-  // Null: the client starts a thread of its own.
+  // Null: the client starts an event loop of its own.
   std::shared_ptr<EventLoop> event_loop;
   // While the daemon is unreachable, Send, Watch and Read fail this long after the later of their
   // deadline and the disconnection; any other request, this long after the latter.

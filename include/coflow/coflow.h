@@ -95,8 +95,8 @@ typedef struct coflow_read_result {
   size_t missing_flow_count;
 } coflow_read_result;
 
-/* Runs on the client's I/O thread and must not block. `update` is NULL unless `error` is
- * COFLOW_OK. The last call has an error or `is_final`. */
+/* Runs on a thread of the client, never during another callback, and must not block. `update` is
+ * NULL unless `error` is COFLOW_OK. The last call has an error or `is_final`. */
 typedef void (*coflow_update_callback)(void* context, coflow_error error,
                                        const coflow_update* update);
 

@@ -101,29 +101,15 @@ Duration RunQueueMonitor::ReadTotalWait() const {
   return Duration(wait_ns);
 }
 
-CpuMonitor::CpuMonitor() : first_(ReadTicks()), last_(first_) {}
+CpuMonitor::CpuMonitor() : first_(ReadCpuTicks()), last_(first_) {}
 
 void CpuMonitor::Sample() {
-  const Ticks ticks = ReadTicks();
+  const CpuTicks ticks = ReadCpuTicks();
   peak_busy_share_ = std::max(peak_busy_share_, ComputeBusyShare(last_, ticks));
   last_ = ticks;
 }
 
-// The first line is: cpu user nice system idle iowait irq softirq steal.
-CpuMonitor::Ticks CpuMonitor::ReadTicks() {
-  std::ifstream file("/proc/stat");
-  std::string label;
-  file >> label;
-  Ticks ticks;
-  uint64_t value = 0;
-  for (int index = 0; index < 8 && file >> value; ++index) {
-    ticks.total += value;
-    if (index == 3 || index == 4) ticks.idle += value;
-  }
-  return ticks;
-}
-
-double CpuMonitor::ComputeBusyShare(Ticks from, Ticks to) {
+double CpuMonitor::ComputeBusyShare(CpuTicks from, CpuTicks to) {
   if (to.total <= from.total || to.idle < from.idle) return 0;
   return 1 - static_cast<double>(to.idle - from.idle) / static_cast<double>(to.total - from.total);
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/cpu_ticks.h"
 #include "cluster/local_cluster.h"
 #include "harness/ledger.h"
 #include "ipc/descriptor.h"
@@ -70,15 +71,10 @@ class CpuMonitor {
   [[nodiscard]] double GetPeakBusyShare() const { return peak_busy_share_; }
 
  private:
-  struct Ticks {
-    uint64_t total = 0;
-    uint64_t idle = 0;
-  };
-  static Ticks ReadTicks();
-  static double ComputeBusyShare(Ticks from, Ticks to);
+  static double ComputeBusyShare(CpuTicks from, CpuTicks to);
 
-  Ticks first_;
-  Ticks last_;
+  CpuTicks first_;
+  CpuTicks last_;
   double peak_busy_share_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "bench/cpu_placement.h"
+#include "client/event_loop.h"
 
 namespace coflow {
 namespace {
@@ -114,7 +115,7 @@ class ReplayPool::Shard final : public ReplayClient {
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override {
     clients_.at(request.host)->ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
       const Time time = Clock::now();
-      callback_monitor_.Sample(time);
+      SampleWait(time);
       pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
         const auto summary = result.map([&](const ReadResult& read) {
           return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
@@ -126,15 +127,31 @@ class ReplayPool::Shard final : public ReplayClient {
   }
 
  private:
+  void SampleWait(Time now) {
+    if (event_loop_->GetDispatcher()->IsCurrentThread()) io_thread_monitor_.Sample(now);
+  }
+
+  // Only the I/O thread's wait for a CPU excuses a late notice, also one from a standby thread. The
+  // kernel counts a wait when it ends, so that thread measures it.
+  void RecordWait(HostId host) {
+    EventDispatcher& dispatcher = *event_loop_->GetDispatcher();
+    const auto record = [this, host] {
+      const Time time = Clock::now();
+      io_thread_monitor_.Sample(time);
+      const Duration wait = io_thread_monitor_.MeasureWait();
+      if (wait <= Duration::zero()) return;
+      Post([=, this] { events_.RecordStall(time - options_.origin, host, wait); });
+    };
+    dispatcher.IsCurrentThread() ? record() : dispatcher.Post(record);
+  }
+
   Callback<StatusUpdate> MakeUpdateCallback(const ReplayRequest& request) {
     const Time deadline = options_.origin + pool_.trace_.coflows[request.coflow].GetDeadline();
     return [this, request, deadline](Result<StatusUpdate> update) {
       const Time time = Clock::now();
-      callback_monitor_.Sample(time);
-      const Duration wait = time > deadline ? callback_monitor_.MeasureWait() : Duration{};
+      SampleWait(time);
+      if (time > deadline) RecordWait(request.host);
       Post([=, this, update = std::move(update)] {
-        if (wait > Duration::zero())
-          events_.RecordStall(time - options_.origin, request.host, wait);
         GetReplay().HandleUpdate(time, request.id, update);
       });
     };
@@ -143,7 +160,7 @@ class ReplayPool::Shard final : public ReplayClient {
   Callback<> MakeResultCallback(const ReplayRequest& request) {
     return [this, id = request.id](Result<> result) {
       const Time time = Clock::now();
-      callback_monitor_.Sample(time);
+      SampleWait(time);
       Post([=, this, result = std::move(result)] { GetReplay().HandleResult(time, id, result); });
     };
   }
@@ -202,7 +219,7 @@ class ReplayPool::Shard final : public ReplayClient {
   Time wake_time_;
   bool is_stopping_ = false;
 
-  RunQueueMonitor callback_monitor_;
+  RunQueueMonitor io_thread_monitor_;
   std::atomic<bool> is_replay_idle_ = false;
   std::atomic<size_t> unfinished_task_count_ = 0;
   Inbox<std::function<void()>> inbox_;

@@ -76,6 +76,8 @@ void DaemonConnection::Close() {
     self->CloseOnLoop();
     closed->set_value();
   });
+  StandbyNotifier& notifier = dispatcher_->GetNotifier();
+  if (notifier.IsCurrentThread()) return notifier.SuspendCallback([&] { future.wait(); });
   future.wait();
 }
 
@@ -98,6 +100,15 @@ void DaemonConnection::Submit(Request request, ReplyHandler handler) {
   auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
   if (!accepted) return Reject(std::move(handler), std::move(accepted.error()));
   const bool is_watch = IsWatch(request);
+  const Time now = Clock::now();
+  StandbyNotifier::Timer standby_timer;
+  if (is_watch) {
+    const CoflowSpec& spec = *FindSpec(request);
+    const bool is_lead = spec.lead == host_ && spec.lead_boot_id == boot_id_;
+    const auto deadline =
+        is_lead ? std::optional(ComputeLatestDeadline(now, spec, true)) : std::nullopt;
+    standby_timer = dispatcher_->GetNotifier().WrapHandler(now, spec.timeout, deadline, handler);
+  }
   const bool has_writer = TryAcquireWriter();
   const bool is_direct = has_writer && is_connected_ && backlog_bytes_ == 0;
   const uint64_t wire_id = is_direct ? ++last_wire_id_ : 0;
@@ -106,9 +117,10 @@ void DaemonConnection::Submit(Request request, ReplyHandler handler) {
   } else {
     backlog_bytes_ += EstimateBufferedBytes(request);
   }
-  submissions_.Push({Clock::now(), std::move(request), std::move(handler), wire_id});
-  // The at_risk timer starts before the write, which wakes the daemon and can preempt this thread.
+  submissions_.Push({now, std::move(request), std::move(handler), wire_id});
+  // The at_risk timers start before the write, which wakes the daemon and can preempt this thread.
   if (is_watch) {
+    dispatcher_->GetNotifier().StartTimer(standby_timer);
     PostDelivery();
   } else if (!is_direct) {
     ScheduleDelivery();
@@ -170,7 +182,7 @@ void DaemonConnection::PostDelivery() {
 }
 
 void DaemonConnection::AcceptSubmissions() {
-  session_.SetTimerLateness(dispatcher_->GetTimerLateness());
+  session_.SetTimerLateness(dispatcher_->GetNotifier().GetTimerLateness());
   submissions_.Drain([this](Submission& submission) {
     auto& [time, request, handler, wire_id] = submission;
     if (!request || is_closed_) {
@@ -382,14 +394,25 @@ void DaemonConnection::StartVerification(uint64_t wire_id, IncomingRead read) tr
                            .value());
 }
 
+bool DaemonConnection::RunNextHandler() {
+  std::optional<Request> finished_request;
+  {
+    const StandbyNotifier::CallbackLock lock(dispatcher_->GetNotifier());
+    if (dispatcher_->GetNotifier().IsCallbackSuspended() && !is_closed_) return false;
+    Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
+    finished_request = std::move(delivery.finished_request);
+    delivery.handler(std::move(delivery.reply));
+  }
+  if (finished_request) disposer_.Add(std::move(*finished_request));
+  return true;
+}
+
 void DaemonConnection::DeliverReplies() {
   if (!reads_.empty()) FinishReads();
   // A handler that destroys the client reenters this function, which then finishes the batch.
   for (bool is_last_batch = false;;) {
     while (next_delivery_index_ < deliveries_.size()) {
-      Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
-      delivery.handler(std::move(delivery.reply));
-      if (delivery.finished_request) disposer_.Add(std::move(*delivery.finished_request));
+      if (!RunNextHandler()) return PostDelivery();
     }
     if (is_last_batch) return;
     if (is_closed_) AcceptSubmissions();

@@ -1,9 +1,10 @@
 // Drives a ClientSession over the daemon's socket, and reconnects.
 //
-// The loop's thread raises at_risk, so it never waits for another thread, which may be descheduled:
-// there is no mutex. It alone owns the session, reads, connects and runs handlers. A submitting
-// thread leaves its request in an inbox. If it can take the writer, it also writes the request, and
-// the loop's thread sleeps until the reply. See journal/client-without-locks.md.
+// The loop's thread raises at_risk, so it never waits for a submitting thread, which may be
+// descheduled. It alone owns the session, reads, connects and runs handlers, except for an at_risk
+// that a standby raises first. A submitting thread leaves its request in an inbox. If it can take
+// the writer, it also writes the request, and the loop's thread sleeps until the reply. See
+// journal/client-without-locks.md.
 #pragma once
 
 #include "client/blocking_channel.h"
@@ -74,6 +75,8 @@ class DaemonConnection final : public EventHandler,
   void FinishReads();
   void StartVerification(uint64_t wire_id, IncomingRead read);
   void DeliverReplies();
+  // Fails if the handler must wait for a suspended callback.
+  bool RunNextHandler();
   void CloseOnLoop();
   void Reconnect();
   // Fails if another thread has the writer.

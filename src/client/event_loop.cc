@@ -5,18 +5,12 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
-#include <cmath>
 #include <csignal>
 
 #include "coflow/client.h"
 
 namespace coflow {
 namespace {
-
-// Stalls are rare, so the maximum decays with time and not with the count of punctual timers.
-constexpr std::chrono::duration<double> kLatenessHalfLife(5);
-// A pause of the process says nothing about later timers.
-constexpr Duration kMaxLatenessSample = std::chrono::milliseconds(50);
 
 thread_local const EventDispatcher* current_dispatcher = nullptr;
 
@@ -93,9 +87,7 @@ void EventDispatcher::RunTimers() {
   if (armed_time_ == kNever) return;
   const Time now = Clock::now();
   if (now < armed_time_) return;
-  const double decay = std::exp2((std::exchange(lateness_time_, now) - now) / kLatenessHalfLife);
-  timer_lateness_ = std::max(std::min(now - armed_time_, kMaxLatenessSample),
-                             std::chrono::duration_cast<Duration>(timer_lateness_ * decay));
+  notifier_.AddLoopSample(now, now - armed_time_);
   while (!timers_.empty() && timers_.begin()->first <= now) {
     EventHandler* handler = timers_.begin()->second;
     timers_.erase(timers_.begin());
@@ -123,27 +115,38 @@ void EventDispatcher::SetWriteInterest(int socket, bool is_enabled) {
 
 bool EventDispatcher::IsCurrentThread() const { return current_dispatcher == this; }
 
-bool EventDispatcher::IsInCallback() { return current_dispatcher != nullptr; }
+bool EventDispatcher::IsInCallback() {
+  return current_dispatcher != nullptr || StandbyNotifier::IsInCallback();
+}
 
 EventLoop::EventLoop(std::shared_ptr<EventDispatcher> dispatcher)
-    : dispatcher_(std::move(dispatcher)), thread_([dispatcher = dispatcher_] {
-        pthread_setname_np(pthread_self(), "coflow-client");
-        dispatcher->Run();
-      }) {}
+    : dispatcher_(std::move(dispatcher)) {}
+
+void EventLoop::StartThreads() {
+  threads_.emplace_back([dispatcher = dispatcher_] {
+    pthread_setname_np(pthread_self(), "coflow-client");
+    dispatcher->Run();
+  });
+  for (size_t index = 0; index < dispatcher_->GetNotifier().GetStandbyCount(); ++index) {
+    threads_.emplace_back([dispatcher = dispatcher_, index] {
+      pthread_setname_np(pthread_self(), "coflow-standby");
+      dispatcher->GetNotifier().RunStandby(index);
+    });
+  }
+}
 
 EventLoop::~EventLoop() {
   dispatcher_->Stop();
-  if (dispatcher_->IsCurrentThread()) {
-    thread_.detach();
-  } else {
-    thread_.join();
-  }
+  dispatcher_->GetNotifier().Stop();
+  const bool is_own_thread =
+      dispatcher_->IsCurrentThread() || dispatcher_->GetNotifier().IsCurrentThread();
+  for (std::thread& thread : threads_) is_own_thread ? thread.detach() : thread.join();
 }
 
 Result<std::shared_ptr<EventLoop>> CreateEventLoop() {
   auto dispatcher = EventDispatcher::Create();
   if (!dispatcher) return tl::unexpected(dispatcher.error());
-  // The thread inherits the mask, and so never takes the application's asynchronous signals.
+  // The threads inherit the mask, and so never take the application's asynchronous signals.
   sigset_t blocked_signals;
   sigset_t previous_signals;
   sigfillset(&blocked_signals);
@@ -152,6 +155,7 @@ Result<std::shared_ptr<EventLoop>> CreateEventLoop() {
   Result<std::shared_ptr<EventLoop>> loop;
   try {
     loop = std::make_shared<EventLoop>(std::move(*dispatcher));
+    (*loop)->StartThreads();
   } catch (const std::system_error& error) {
     loop = MakeError(ErrorCode::kResourceExhausted, "cannot start a thread: {}", error.what());
   }

@@ -1,4 +1,4 @@
-// The I/O thread of one or more clients.
+// The I/O thread of one or more clients, and its standby threads.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -10,6 +10,7 @@
 #include "base/payload.h"
 #include "base/units.h"
 #include "client/inbox.h"
+#include "client/standby_notifier.h"
 #include "ipc/descriptor.h"
 
 namespace coflow {
@@ -22,7 +23,8 @@ class EventHandler {
   virtual void HandleTimeout() = 0;
 };
 
-// Only Stop, Post and IsCurrentThread may be called from other threads than the loop's.
+// Only Stop, Post, IsCurrentThread and GetNotifier may be called from other threads than the
+// loop's.
 class EventDispatcher {
  public:
   static Result<std::shared_ptr<EventDispatcher>> Create();
@@ -42,8 +44,7 @@ class EventDispatcher {
 
   [[nodiscard]] bool IsCurrentThread() const;
   static bool IsInCallback();
-  // A decaying maximum of how late timers have fired.
-  [[nodiscard]] Duration GetTimerLateness() const { return timer_lateness_; }
+  StandbyNotifier& GetNotifier() { return notifier_; }
   // A receive buffer for the loop's thread.
   MutableBytes GetScratchBuffer() { return scratch_.GetMutableBytes(); }
 
@@ -58,8 +59,7 @@ class EventDispatcher {
   absl::flat_hash_map<int, std::shared_ptr<EventHandler>> handlers_;
   Inbox<std::function<void()>> tasks_;
   bool is_stopping_ = false;
-  Duration timer_lateness_{};
-  Time lateness_time_;
+  StandbyNotifier notifier_;
   Time armed_time_ = kNever;
   absl::btree_set<std::pair<Time, EventHandler*>> timers_;
 };
@@ -71,14 +71,16 @@ class EventLoop {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
+  // Throws std::system_error.
+  void StartThreads();
   [[nodiscard]] const std::shared_ptr<EventDispatcher>& GetDispatcher() const {
     return dispatcher_;
   }
 
  private:
-  // The thread shares it, so that a callback may destroy the EventLoop.
+  // The threads share it, so that a callback may destroy the EventLoop.
   std::shared_ptr<EventDispatcher> dispatcher_;
-  std::thread thread_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace coflow

@@ -10,15 +10,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// How long before the deadline a watcher without a notice gets at_risk.
-Duration ComputeGuard(Duration timeout, Duration timer_lateness) {
-  return std::max(GetMinRiskGuard(timeout), std::min(2 * timer_lateness, timeout / 4));
-}
-
-// How long a watcher on another host than the lead waits for the update that carries the deadline.
-Duration ComputeFirstUpdateTimeout(Duration timeout) {
-  return std::min<Duration>(timeout / 4, milliseconds(250));
-}
+// A timeout that is short compared with the stalls of every CPU gets at_risk almost at once.
+constexpr Duration kMinStallGuardLimit = milliseconds(10);
 
 // Admitted and demoted are alternatives, as are complete and missed.
 int GetStage(Status status) {
@@ -57,6 +50,21 @@ bool IsWatch(const Request& request) {
   return open != nullptr ? open->watch : std::holds_alternative<WatchRequest>(request);
 }
 
+Time ComputeNoticeTime(Time now, Duration timeout, std::optional<Time> deadline,
+                       TimerLateness lateness) {
+  if (!deadline) return now + std::min<Duration>(timeout / 4, milliseconds(250));
+  return *deadline -
+         std::max({GetMinRiskGuard(timeout), std::min(2 * lateness.loop, timeout / 4),
+                   std::min(2 * lateness.standby, std::max(timeout / 2, kMinStallGuardLimit))});
+}
+
+Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead) {
+  const Time limit = now + std::clamp(spec.timeout, Duration{}, kMaxTimeout);
+  const bool is_rank_earlier =
+      spec.rank < static_cast<uint64_t>(limit.time_since_epoch() / Duration(1));
+  return is_lead && is_rank_earlier ? Time(Duration(spec.rank)) : limit;
+}
+
 ClientSession::ClientSession(SessionOptions options, SessionTransport& transport)
     : options_(options), transport_(transport) {}
 
@@ -71,11 +79,7 @@ uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) 
   const bool is_lead_host = spec != nullptr && spec->lead == options_.host;
   const bool is_lead =
       is_lead_host && (daemon_boot_id_ == 0 || spec->lead_boot_id == daemon_boot_id_);
-  if (spec != nullptr) entry.latest_deadline += std::clamp(spec->timeout, Duration{}, kMaxTimeout);
-  if (is_lead &&
-      spec->rank < static_cast<uint64_t>(entry.latest_deadline.time_since_epoch() / Duration(1))) {
-    entry.latest_deadline = Time(Duration(spec->rank));
-  }
+  if (spec != nullptr) entry.latest_deadline = ComputeLatestDeadline(now, *spec, is_lead);
   if (IsWatch(entry.request)) {
     // Each delivery copies the handler, and the copies must share its state.
     entry.handler = [shared = std::make_shared<ReplyHandler>(std::move(entry.handler))](
@@ -93,7 +97,7 @@ uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) 
   } else if (is_lead_host) {
     RaiseAtRisk(entry);
   } else if (entry.watch) {
-    SetTimer(request_id, entry, now + ComputeFirstUpdateTimeout(entry.latest_deadline - now));
+    SetTimer(request_id, entry, ComputeNoticeTime(now, entry.latest_deadline - now, {}, {}));
   }
   entry.was_sent = true;
   transport_.SendRequest(request_id, entry.request);
@@ -233,7 +237,7 @@ void ClientSession::StartGuardTimer(uint64_t request_id, Entry& entry) {
     SetTimer(request_id, entry, kNever);
   } else if (watch.deadline) {
     const Duration timeout = FindSpec(entry.request)->timeout;
-    SetTimer(request_id, entry, *watch.deadline - ComputeGuard(timeout, timer_lateness_));
+    SetTimer(request_id, entry, ComputeNoticeTime({}, timeout, watch.deadline, timer_lateness_));
   }
 }
 

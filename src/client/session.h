@@ -42,6 +42,19 @@ struct Delivery {
 const CoflowSpec* FindSpec(const Request& request);
 bool IsWatch(const Request& request);
 
+// How late a driver's timers have recently fired.
+struct TimerLateness {
+  Duration loop{};
+  Duration standby{};  // While no standby thread ran either; see standby_notifier.h.
+};
+
+// When a watcher without a notice gets at_risk. Without `deadline`, it is the end of the wait for
+// the first update, which starts at `now`.
+Time ComputeNoticeTime(Time now, Duration timeout, std::optional<Time> deadline,
+                       TimerLateness lateness);
+// An upper bound on the deadline of `spec`. The rank is on the local clock only if `is_lead`.
+Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead);
+
 class ClientSession {
  public:
   // Starts disconnected. `transport` must outlive the session.
@@ -70,8 +83,8 @@ class ClientSession {
   // Runs the timers and returns GetNextTimeout.
   Time Poll(Time now);
   [[nodiscard]] Time GetNextTimeout() const;
-  // How late the driver's timers have recently fired. It widens the guard of later watchers.
-  void SetTimerLateness(Duration lateness) { timer_lateness_ = lateness; }
+  // Widens the guard of later watchers.
+  void SetTimerLateness(TimerLateness lateness) { timer_lateness_ = lateness; }
 
   // Runs the handlers that are due. They may call Submit.
   void RunHandlers();
@@ -114,7 +127,7 @@ class ClientSession {
   bool is_connected_ = false;
   BootId daemon_boot_id_ = 0;
   uint64_t next_request_id_ = 1;
-  Duration timer_lateness_{};
+  TimerLateness timer_lateness_;
   RequestMap requests_;
   // While connected, the at_risk timers; otherwise the reconnect timers.
   absl::btree_set<std::pair<Time, uint64_t>> timers_;

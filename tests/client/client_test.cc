@@ -307,6 +307,34 @@ TEST_F(ClientTest, CallbacksMayNotBlockAndMayDestroyTheClient) {
   EXPECT_TRUE(HasError(unfinished.get(), ErrorCode::kUnavailable));
 }
 
+TEST_F(ClientTest, AStandbysCallbackMayDestroyTheClientAndOverlapsNoOther) {
+  auto event_loop = CreateEventLoop().value();
+  auto client = Connect({event_loop}).value();
+  const auto other_client = Connect({event_loop}).value();
+  std::promise<void> release;
+  event_loop->GetDispatcher()->Post([released = release.get_future().share()] { released.wait(); });
+  event_loop.reset();
+  std::vector<std::string> calls;  // Callbacks share it without a lock.
+  std::atomic<bool> is_finished = false;
+  const CoflowSpec spec = MakeSpec(*client, 20ms);
+  std::atomic<bool> is_submitted = false;
+  client->Watch(spec, [&](const Result<StatusUpdate>& update) {
+    if (!update) return calls.push_back(update.error().message);
+    EXPECT_TRUE(WaitUntil([&] { return is_submitted.load(); }));
+    EXPECT_TRUE(HasError(client->Wait(spec), ErrorCode::kInvalidArgument, "blocking"));
+    other_client->SendAsync(spec, 0, FlowSource(), 0, [&](const Result<>&) {
+      calls.emplace_back("other");
+      is_finished = true;
+    });
+    release.set_value();
+    client.reset();
+    calls.emplace_back("returned");
+  });
+  is_submitted = true;
+  ASSERT_TRUE(WaitUntil([&] { return is_finished.load(); }));
+  EXPECT_EQ(calls, (std::vector<std::string>{"the client was destroyed", "returned", "other"}));
+}
+
 TEST_F(ClientTest, RequestsOfADepartedClientStillArrive) {
   auto client = Connect().value();
   const FlowSource source = FlowSource::Copy(MakeBytes(10'000, 1));

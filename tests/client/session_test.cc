@@ -107,9 +107,18 @@ TEST_F(SessionTest, DemotionReplacesAtRisk) {
 }
 
 TEST_F(SessionTest, TimerLatenessWidensTheGuard) {
-  session_.SetTimerLateness(3ms);
+  session_.SetTimerLateness({.loop = 3ms});
   Submit(WatchRequest{MakeSpec(kLocalHost)});
   EXPECT_LE(session_.GetNextTimeout(), kStart + 94ms);
+}
+
+TEST_F(SessionTest, OnlyAStallOfEveryThreadTakesHalfOfTheTimeout) {
+  session_.SetTimerLateness({.loop = 50ms});
+  Submit(WatchRequest{MakeSpec(kLocalHost)});
+  EXPECT_EQ(session_.GetNextTimeout(), kStart + 75ms);
+  session_.SetTimerLateness({.standby = 50ms});
+  Submit(WatchRequest{MakeSpec(kLocalHost)});
+  EXPECT_EQ(session_.GetNextTimeout(), kStart + 50ms);
 }
 
 TEST_F(SessionTest, RaisesAtRiskAtOnceWhileDisconnected) {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <istream>
+
+namespace coflow {
+
+// The time of all CPUs since the boot, in the ticks of /proc/stat.
+struct CpuTicks {
+  uint64_t total = 0;
+  uint64_t idle = 0;
+  uint64_t steal = 0;  // A vCPU was runnable, and the hypervisor ran something else.
+};
+
+CpuTicks ParseCpuTicks(std::istream& stat);
+// Zero if /proc/stat is unreadable.
+CpuTicks ReadCpuTicks();
+
+}  // namespace coflow

@@ -1,0 +1,107 @@
+// The test's thread acts as the I/O thread.
+#include "client/standby_notifier.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "client/event_loop.h"
+#include "coflow/client.h"
+#include "ipc/test_data.h"
+
+namespace coflow {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class StandbyNotifierTest : public testing::Test {
+ protected:
+  ReplyHandler StartWatch(Duration timeout, std::optional<Time> deadline) {
+    ReplyHandler handler = [this](const Reply& reply) {
+      const auto& update = std::get<StatusUpdate>(reply);
+      updates_.push_back(std::string(GetName(update.status)) + (update.at_risk ? "!" : ""));
+      ++update_count_;
+    };
+    notifier_.StartTimer(notifier_.WrapHandler(Clock::now(), timeout, deadline, handler));
+    return handler;
+  }
+  void Deliver(const ReplyHandler& handler, const StatusUpdate& update) {
+    const StandbyNotifier::CallbackLock lock(notifier_);
+    handler(update);
+  }
+  bool WaitForUpdates(size_t count) {
+    return WaitUntil([&] { return update_count_ >= count; });
+  }
+
+  std::vector<std::string> updates_;
+  std::atomic<size_t> update_count_ = 0;
+  const std::shared_ptr<EventLoop> event_loop_ = CreateEventLoop().value();
+  StandbyNotifier& notifier_ = event_loop_->GetDispatcher()->GetNotifier();
+};
+
+TEST_F(StandbyNotifierTest, RaisesAtRiskOnceWithoutTheIoThread) {
+  const ReplyHandler handler = StartWatch(20ms, Clock::now() + 20ms);
+  ASSERT_TRUE(WaitForUpdates(1));
+  Deliver(handler, {.at_risk = true});
+  Deliver(handler, {.status = Status::kAdmitted, .at_risk = true});
+  Deliver(handler, {.status = Status::kComplete});
+  EXPECT_THAT(updates_, ElementsAre("pending!", "admitted!", "complete"));
+}
+
+TEST_F(StandbyNotifierTest, WaitsForARunningCallbackAndRepeatsTheLastStatus) {
+  ReplyHandler handler;
+  {
+    const StandbyNotifier::CallbackLock lock(notifier_);
+    handler = StartWatch(1ms, Clock::now() + 1ms);
+    std::this_thread::sleep_for(20ms);
+    Deliver(handler, {.status = Status::kAdmitted});
+    EXPECT_THAT(updates_, ElementsAre("admitted"));
+  }
+  ASSERT_TRUE(WaitForUpdates(2));
+  EXPECT_THAT(updates_, ElementsAre("admitted", "admitted!"));
+}
+
+TEST_F(StandbyNotifierTest, ADemotionOrALaterDeadlineCancelsTheTimer) {
+  std::vector<ReplyHandler> handlers;
+  {
+    const StandbyNotifier::CallbackLock lock(notifier_);
+    Deliver(handlers.emplace_back(StartWatch(1ms, Clock::now() + 1ms)),
+            {.status = Status::kDemoted});
+    Deliver(handlers.emplace_back(StartWatch(1ms, std::nullopt)),
+            {.status = Status::kAdmitted, .deadline = Clock::now() + 1h});
+    handlers.push_back(StartWatch(100ms, std::nullopt));
+  }
+  ASSERT_TRUE(WaitForUpdates(3));
+  const StandbyNotifier::CallbackLock lock(notifier_);
+  EXPECT_THAT(updates_, ElementsAre("demoted", "admitted", "pending!"));
+}
+
+TEST_F(StandbyNotifierTest, KeepsALiveTimerAmongManyFinishedOnes) {
+  const ReplyHandler handler = StartWatch(300ms, Clock::now() + 300ms);
+  for (int index = 0; index < 10'000; ++index) StartWatch(1h, Clock::now() + 1h);
+  ASSERT_TRUE(WaitForUpdates(1));
+  EXPECT_THAT(updates_, ElementsAre("pending!"));
+}
+
+TEST(LatenessEstimatorTest, DecaysWithTimeAndLimitsAPause) {
+  LatenessEstimator estimator(5s);
+  estimator.AddSample(Time(100s), 1h);
+  EXPECT_EQ(estimator.GetLateness(), 50ms);
+  estimator.AddSample(Time(105s), 1ms);
+  EXPECT_EQ(estimator.GetLateness(), 25ms);
+}
+
+TEST(LatenessEstimatorTest, StealTimeImpliesALimitedLateness) {
+  std::istringstream stat("cpu  40 0 20 700 30 1 1 8 5 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n");
+  const CpuTicks ticks = ParseCpuTicks(stat);
+  EXPECT_EQ(ticks.idle, 730);
+  EXPECT_EQ(std::chrono::round<std::chrono::microseconds>(EstimateStealLateness({}, ticks)),
+            2500us);
+  EXPECT_EQ(EstimateStealLateness(ticks, {.total = 900, .steal = 50}), 6ms);
+  EXPECT_EQ(EstimateStealLateness(ticks, {.total = 900, .steal = 8}), 0ms);
+  EXPECT_EQ(EstimateStealLateness(ticks, {}), 0ms);
+}
+
+}  // namespace
+}  // namespace coflow
