@@ -45,6 +45,7 @@ struct OutboundFlow {
   std::optional<Manifest> manifest;
   bool is_offered = false;
   bool is_acknowledged = false;
+  bool awaits_receipt = false;  // Further Grants, which may be stale too, do not end its Offers.
   uint8_t offer_loss_count = 0;
   bool is_deferred = false;  // Waits for the receiver to pull it.
   bool is_pulled = false;

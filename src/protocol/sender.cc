@@ -430,9 +430,12 @@ void Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
   if (frame.range.begin < flow->sent_size) flow->last_resend_offset = frame.range.begin;
   const bool is_revived = flow->is_finished && flow->sent_size < flow->size;
   if (is_revived) StartFlow(*flow);
-  Acknowledge(*flow);
+  if (!flow->awaits_receipt) Acknowledge(*flow);
   // If the Grant is a stale one, the receiver would not tell this host of a change of priority.
-  if (is_revived && !flow->coflow.outcome.IsSuccess()) Reoffer(*flow);
+  if (is_revived && !flow->coflow.outcome.IsSuccess()) {
+    flow->awaits_receipt = true;
+    Reoffer(*flow);
+  }
   flow->granted_lane = frame.lane;
   flow->pending.Add(frame.range);
   egress_.Enqueue(*flow);
@@ -444,6 +447,7 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
       !MergeAnswer(peer, flow->coflow, frame.outcome, frame.time_left)) {
     return;
   }
+  flow->awaits_receipt = false;
   switch (frame.verdict) {
     case FlowVerdict::kConflict:
       return RemoveFlow(*flow, MakeConflictError(flow->coflow.spec, flow->id, flow->receiver));
