@@ -82,6 +82,14 @@ CongestionControl::Mode Context::GetCongestionMode(Lane lane) const {
              : CongestionControl::Mode::kThroughput;
 }
 
+void Context::HandlePong(const PongFrame& frame) {
+  ingress_congestion.HandlePong(frame);
+  egress_congestion.HandlePong(frame);
+  const CongestionControl::Mode mode = GetCongestionMode(Lane::kBulk);
+  metrics.ingress_window_bytes = ingress_congestion.GetWindowSize(mode);
+  metrics.egress_window_bytes = egress_congestion.GetWindowSize(mode);
+}
+
 Duration Context::AddJitter(Duration duration) {
   const auto half = static_cast<uint64_t>(duration.count() / 2);
   return duration - Duration(random() % (half + 1));

@@ -96,10 +96,7 @@ class Context {
   }
   // For the bytes of a bulk coflow in `lane`.
   [[nodiscard]] CongestionControl::Mode GetCongestionMode(Lane lane) const;
-  void HandlePong(const PongFrame& frame) {
-    ingress_congestion.HandlePong(frame);
-    egress_congestion.HandlePong(frame);
-  }
+  void HandlePong(const PongFrame& frame);
   // A uniformly random duration from half of `duration` to all of it.
   Duration AddJitter(Duration duration);
 

@@ -41,6 +41,8 @@ namespace coflow {
   X(granted_bytes, "Bytes granted and expected to arrive")                  \
   X(unreachable_peers, "Peers that are being probed")                       \
   X(rtt_ns, "Smoothed round-trip time")                                     \
+  X(ingress_window_bytes, "Congestion window for the bulk bytes granted")   \
+  X(egress_window_bytes, "Congestion window for the bulk bytes sent")       \
   X(sync_latency_ns, "Smoothed latency of a log sync")
 
 struct NodeMetrics {
