@@ -157,7 +157,7 @@ void MeasureNotices(const Options& options) {
 }  // namespace
 }  // namespace coflow
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   coflow::Options options;
   CLI::App app("Counts late at_risk notices, for timeouts of 20 to 100 ms");
   app.option_defaults()->always_capture_default();
@@ -176,4 +176,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, argc, argv);
   coflow::MeasureNotices(options);
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
 }

@@ -11,8 +11,8 @@ namespace {
 
 // The I/O thread has this long to raise at_risk itself, or a 32nd of a shorter timeout.
 constexpr Duration kStandbyDelay = std::chrono::microseconds(500);
-constexpr Duration kLoopLatenessHalfLife = std::chrono::seconds(5);
-// Stalls of every CPU are rarer, and no thread covers them.
+constexpr Duration kLatenessHalfLife = std::chrono::seconds(5);
+// Timers seldom expire in a stall of every CPU, and no thread covers one.
 constexpr Duration kStandbyLatenessHalfLife = std::chrono::seconds(30);
 // A standby drops the timers of finished watches at least once for this many new ones.
 constexpr size_t kTimerBatchSize = 1024;
@@ -62,7 +62,9 @@ StandbyNotifier::CallbackLock::~CallbackLock() {
 }
 
 StandbyNotifier::StandbyNotifier()
-    : loop_lateness_(kLoopLatenessHalfLife), standby_lateness_(kStandbyLatenessHalfLife) {
+    : loop_lateness_(kLatenessHalfLife),
+      standby_lateness_(kStandbyLatenessHalfLife),
+      steal_lateness_(kLatenessHalfLife) {
   cpu_set_t allowed_cpus{};
   sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus);
   const size_t standby_count = std::clamp<size_t>(CPU_COUNT(&allowed_cpus), 1, kStandbyCount);
@@ -104,7 +106,7 @@ void StandbyNotifier::RunStandby(size_t index) {
 
 void StandbyNotifier::SampleStealTime(Time now) {
   const CpuTicks previous_ticks = std::exchange(cpu_ticks_, ReadCpuTicks());
-  standby_lateness_.AddSample(now, EstimateStealLateness(previous_ticks, cpu_ticks_));
+  steal_lateness_.AddSample(now, EstimateStealLateness(previous_ticks, cpu_ticks_));
   next_steal_time_ = now + kStealInterval;
 }
 

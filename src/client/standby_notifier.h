@@ -65,7 +65,8 @@ class StandbyNotifier {
   // The I/O thread calls it for each of its timers.
   void AddLoopSample(Time now, Duration lateness) { loop_lateness_.AddSample(now, lateness); }
   [[nodiscard]] TimerLateness GetTimerLateness() const {
-    return {loop_lateness_.GetLateness(), standby_lateness_.GetLateness()};
+    return {loop_lateness_.GetLateness(),
+            std::max(standby_lateness_.GetLateness(), steal_lateness_.GetLateness())};
   }
 
  private:
@@ -99,6 +100,7 @@ class StandbyNotifier {
 
   LatenessEstimator loop_lateness_;
   LatenessEstimator standby_lateness_;
+  LatenessEstimator steal_lateness_;
   // Used only by the first standby.
   CpuTicks cpu_ticks_;
   Time next_steal_time_;
