@@ -9,7 +9,6 @@ namespace {
 
 // Bounds the reassembly buffers behind a hole.
 constexpr uint64_t kMaxSpanBytes = 8 << 20;
-constexpr size_t kBulkWorkingSetSize = 16;
 // Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
 constexpr double kEstimateMargin = 0.5;
 constexpr size_t kMinEstimateSamples = 10;
@@ -111,6 +110,15 @@ void Ingress::UpdateCoflow(InboundCoflow& coflow) {
   coflow.grant_queue.clear();
 }
 
+// Enough flows to cover the path and a busy sender. A restart loses the unsynced bytes of all of
+// them, which a slow port takes long to receive again. See journal/shuffle-grants.md.
+size_t Ingress::GetBulkWorkingSetSize() const {
+  constexpr Duration kSenderDelay = 400us;
+  constexpr uint64_t kBytesPerFlow = 6000;
+  return std::clamp<size_t>((GetRtt().GetBase() + kSenderDelay) / GetPortTime(kBytesPerFlow), 3,
+                            16);
+}
+
 void Ingress::Enqueue(InboundFlow& flow) {
   const bool can_take_more =
       flow.granted_size < flow.size && flow.GetOutstandingSize() <= flow.refill_size &&
@@ -132,7 +140,7 @@ void Ingress::Enqueue(InboundFlow& flow) {
     if (!flow.was_granted && (is_bulk || spec == nullptr || HasSeveralReceivers(*spec))) {
       index = context_.random() % (index + 1);
     } else if (is_bulk) {
-      index = std::min(index, kBulkWorkingSetSize);
+      index = std::min(index, GetBulkWorkingSetSize());
     }
   }
   queue.insert(queue.begin() + index, &flow);

@@ -58,6 +58,7 @@ class Ingress final : private PortPlanner::Delegate {
   void ApplyJob(PlannedCoflow& planned, const PortJob& job) override;
 
   [[nodiscard]] Duration GetPortTime(uint64_t wire_bytes) const;
+  [[nodiscard]] size_t GetBulkWorkingSetSize() const;
   [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
   [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : context_.rtt; }
   [[nodiscard]] bool IsCongestionControlled(const InboundFlow& flow) const;

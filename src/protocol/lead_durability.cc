@@ -109,6 +109,7 @@ void Lead::HandleWitnessReply(HostId peer, const WitnessReplyFrame& frame) {
   if (!has_anchor) {
     anchor = {frame.clock_id, frame.witness_time + (*coflow->deadline - context_.now)};
     Log(*coflow);
+    context_.store.RequestSync();  // Without an anchor, a reboot would orphan the coflow.
   }
   if (!coflow->durable.Covers(frame.outcome) || coflow->announced.Covers(frame.outcome)) return;
   Announce(*coflow, frame.outcome);

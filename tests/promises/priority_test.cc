@@ -135,5 +135,31 @@ TEST_F(LateSendTest, BytesThatArePulledBackHaveTheLowPriority) {
   EXPECT_EQ(events[events.size() - 2].second, StampEvent::kDemoted);
 }
 
+TEST_F(LateSendTest, SenderThatReplayedGrantsReviveHearsOfACancellation) {
+  std::vector<SimulatedDatagram> grants;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (HasFrame<GrantFrame>(datagram) && grants.size() < 2) grants.push_back(datagram);
+    return true;
+  });
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 2)});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], 300'000);
+  cluster->RunFor(100ms);
+  ASSERT_EQ(grants.size(), 2);
+  Restart(1);
+  cluster->RunFor(100ms);
+  // The receiver has every byte, so it reports the cancellation only once.
+  DropFrames<ReceiptFrame>(1, [](const ReceiptFrame& frame) { return frame.outcome.HasEnded(); });
+  for (const SimulatedDatagram& grant : grants) {
+    cluster->GetFabric().Inject(cluster->GetTime(), grant);
+  }
+  cluster->RunFor(1ms);
+  ASSERT_EQ(stamps[coflow.spec.id].back().second, StampEvent::kNormal);
+  Finish(GetHost(2).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(150ms);
+  EXPECT_EQ(dropped_count, 1);
+  EXPECT_NE(stamps[coflow.spec.id].back().second, StampEvent::kNormal);
+}
+
 }  // namespace
 }  // namespace coflow

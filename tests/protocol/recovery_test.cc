@@ -129,6 +129,15 @@ TEST_F(RecoveryTest, BulkCoflowKeepsItsDeadlineAcrossARebootOfItsLead) {
   EXPECT_GT(watch->times.back(), coflow.deadline - 100ms);
 }
 
+TEST_F(RecoveryTest, BulkCoflowResumesIfItsLeadRebootsSoonAfterTheOpen) {
+  Coflow coflow = Create(0, {.timeout = 10s, .flows = MakeFanIn(1, 2, 1)});
+  Open(coflow);
+  cluster->RunFor(10ms);
+  GetHost(0).LosePower();
+  ASSERT_TRUE(GetHost(0).Start());
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], 3000)), std::nullopt);
+}
+
 TEST_F(RecoveryTest, ReceiverWithAnEmptyDiskPullsAcknowledgedFlowsBack) {
   // Flow 0 is sent by the receiver itself.
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(0, 0, 4)}, 30'000);

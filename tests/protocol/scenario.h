@@ -100,18 +100,24 @@ class ScenarioTest : public testing::Test {
     for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), std::nullopt);
   }
 
-  // Drops the first `count` datagrams that contain a frame of this type.
+  // True if `datagram` has a frame of this type that satisfies `predicate`, if there is one.
   template <typename Message>
-  void DropFrames(int count) {
-    cluster->GetFabric().SetFilter([this, count](const SimulatedDatagram& datagram) {
-      bool has_frame = false;
-      Decoder decoder(datagram.GetPlaintext());
-      while (decoder.GetRemainingSize() > 0) {
-        DecodeTagged<Frame>(decoder, [&]<typename Actual>(const Actual& /*frame*/) {
-          has_frame |= std::is_same_v<Actual, Message>;
-        });
-      }
-      if (!has_frame || dropped_count == count) return true;
+  static bool HasFrame(const SimulatedDatagram& datagram,
+                       const std::function<bool(const Message&)>& predicate = nullptr) {
+    bool has_frame = false;
+    Decoder decoder(datagram.GetPlaintext());
+    while (decoder.GetRemainingSize() > 0) {
+      DecodeTagged<Frame>(decoder, [&]<typename Actual>(const Actual& frame) {
+        if constexpr (std::is_same_v<Actual, Message>) has_frame |= !predicate || predicate(frame);
+      });
+    }
+    return has_frame;
+  }
+  // Drops the first `count` datagrams that have such a frame.
+  template <typename Message>
+  void DropFrames(int count, std::function<bool(const Message&)> predicate = nullptr) {
+    cluster->GetFabric().SetFilter([this, count, predicate](const SimulatedDatagram& datagram) {
+      if (!HasFrame<Message>(datagram, predicate) || dropped_count == count) return true;
       ++dropped_count;
       return false;
     });
