@@ -28,3 +28,36 @@ has the flow list, solicits missing flows once the other Offers have stopped.
 
 **Wrong guess.** I blamed several receivers sacrificing different coflows at once. The fluid model
 with and without that effect gives 93.5% both times; see [demotion-and-admission.md](demotion-and-admission.md).
+
+## Fast links
+
+On VMs every datagram costs CPU time in the tunnel at each end, and a wake-up. The round trip is 3 ms, and
+a fan-in takes 30 ms, so most acknowledgements left on their own after a sixteenth of the timeout.
+Simulator, rialto-flat for 0.5 s, MTU 9000, 1 MiB port buffer, 3 ms round trip:
+
+| Change, on top of the one before | Control datagrams a flow | Grants a flow | p50 (ms) |
+|---|---|---|---|
+| 0.2.0 | 1.60 | 0.26 | 9.2 |
+| A coflow with 32 or more senders holds acknowledgements for 30% of the timeout | 1.47 | 0.26 | 9.2 |
+| A fan-in may send one round trip of port time without grants | 1.47 | 0.26 | 9.2 |
+| The simulator's daemons start with the true round trip, as real ones do after their greetings | 1.16 | 0.07 | 8.4 |
+
+The third row showed nothing because senders issue no grants, and so never sample the round trip. The
+first change makes a lost Offer cost up to 40% of the timeout instead of 12%, if the receiver does not
+know its sender and so cannot solicit it. The 100 Mbps traces held acknowledgements that long already.
+Over eight pairs of runs, crossed and dense moved by -0.7 to +0.9 points, with no trend.
+
+Separate machines: 56 VMs with 8 vCPUs and 8 daemons each, rialto-flat scaled to 448 hosts and 672
+coflows/s, 8 s, alternately. Steal time was 0.4 to 0.6 cores on the median VM and about 3 on the worst.
+
+| Version | On time (%) | p50 (ms) | Datagrams a flow | Violations |
+|---|---|---|---|---|
+| 0.2.0 | 59.5, 87.1, 91.5 | 59, 43, 38 | 3.56, 3.39, 3.36 | 5 of P3; 0; 1 of P2 |
+| 0.2.0 with a replay that does not acknowledge specs | 82.4 | 46 | 3.41 | 0 |
+| That replay, these changes and [late-sends.md](late-sends.md) | 93.5, 93.1, 94.1 | 33, 34, 32 | 2.83, 2.85, 2.82 | 0; 1 of P2; 0 |
+| Bare UDP fan-in, 250 x 4 KB at the same rate | | 26 | 2 | |
+
+**Wrong guess.** I blamed the remaining 0.6 control datagrams on Solicits to senders that were merely
+late, and made their delay adapt. With senders ready after a log-normal 4 ms, that changed nothing (1.62
+both ways), so it was dropped. They are the acknowledgements and demotions of coflows whose timeout is
+under three times their latency.

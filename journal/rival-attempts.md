@@ -56,3 +56,9 @@ more datagrams for each flow. `guarantees.md` states the limit instead.
 
 After the fixes, 30,000 fresh seeds gave one violation, 611439, of the same kind: both copies were
 lost, the job then sent other bytes, and a read without a status returned those.
+
+Seed 832114 is a third of that kind. Leaving out attempts that were sent after the loss was considered
+again, and not built. A receiver cannot recognise them by itself: a replay of the accepted attempt's first
+Offer looks the same, and leaving that one out would lose data within the fault model. A flag from the
+sender would work, but it would also leave out the *same* bytes sent again, which is how a job gets its
+data back after both copies are lost. The read has no status in either case.
