@@ -30,6 +30,26 @@ The bulk coflow has all of the 16 busiest hosts as receivers, so their faults de
 undoes its progress there. It then runs for 6 to 8 s longer than without faults. Being behind schedule,
 it may take up to half of those ports ahead of the queries; that share was not measured by itself.
 
-This is the design's choice that bulk must not starve, and nothing was changed. A lower `bulk_share`
+That bulk must not starve is the design's choice. A lower `bulk_share`
 would move the loss from the queries to the shuffle. Seed 812 shows the worst case, a shuffle that takes
 its share and still misses; dropping the protection once the rest no longer fits it was not tried.
+
+## Losing less at a restart
+
+A blob is synced every 28 MiB, so 16 flows of 1.6 MB that advance together lose everything at a restart,
+and the shuffle then catches up in its protected slice, at the expense of queries. Simulator, change in
+points for fault seeds 811 to 815:
+
+| Version | 811 | 812 | 813 | 814 | 815 |
+|---|---|---|---|---|---|
+| Working set of 16 | -1.6 | -2.6 | -0.6 | -1.0 | -0.3 |
+| The same, without the shuffle | -0.3 | -0.5 | -0.2 | -0.4 | 0 |
+| Working set of 3 | -0.3 | -1.7 | -0.8 | -0.7 | -0.3 |
+| **3 to 16, by the port time of a round trip** | -0.2 | -2.0 | -0.6 | -0.8 | -0.5 |
+
+In seed 812 the busiest receiver returns with an empty disk 3 s before the shuffle's deadline. An admitted
+coflow is never a victim, so it takes half of that port until then. Syncing blobs by time was not built:
+it would not help there either.
+
+A shuffle alone, in MB/s of one receiver before and after: 11.5 and 10.8 (16 x 16 at 100 Mbps), 10.9 and
+11.0 (32 x 32), 114.9 both times (16 x 16 at 1 Gbps), 107.8 and 113.0 (64 x 64).

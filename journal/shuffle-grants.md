@@ -44,25 +44,3 @@ has nothing else.
 
 "After" includes the pacer's refund of idle time. At 100 x 100, the limit shared by 32 flows gave 191
 without that refund; the refund alone was not run at that size. It was not repeated on separate machines.
-
-## The working set on slow ports
-
-On the mixed trace with a fault every 250 ms, coflows that touch no failed host were on time up to 2.6
-points less often than without faults. The losses came seconds after any fault, and on the busiest
-receiver. Without the trace's one shuffle they nearly vanished. A blob is synced every 28 MiB, so 16 flows
-of 1.6 MB that advance together lose everything at a restart, and the shuffle then catches up in its
-protected slice, at the expense of queries. Simulator, change in points for fault seeds 811 to 815:
-
-| Version | 811 | 812 | 813 | 814 | 815 |
-|---|---|---|---|---|---|
-| Working set of 16 | -1.6 | -2.6 | -0.6 | -1.0 | -0.3 |
-| The same, without the shuffle | -0.3 | -0.5 | -0.2 | -0.4 | 0 |
-| Working set of 3 | -0.3 | -1.7 | -0.8 | -0.7 | -0.3 |
-| **3 to 16, by the port time of a round trip** | -0.2 | -2.0 | -0.6 | -0.8 | -0.5 |
-
-In seed 812 the busiest receiver returns with an empty disk 3 s before the shuffle's deadline. An admitted
-coflow is never a victim, so it takes half of that port until then. Syncing blobs by time was not built:
-it would not help there either.
-
-A shuffle alone, in MB/s of one receiver before and after: 11.5 and 10.8 (16 x 16 at 100 Mbps), 10.9 and
-11.0 (32 x 32), 114.9 both times (16 x 16 at 1 Gbps), 107.8 and 113.0 (64 x 64).

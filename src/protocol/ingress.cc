@@ -111,7 +111,7 @@ void Ingress::UpdateCoflow(InboundCoflow& coflow) {
 }
 
 // Enough flows to cover the path and a busy sender. A restart loses the unsynced bytes of all of
-// them, which a slow port takes long to receive again. See journal/shuffle-grants.md.
+// them, which a slow port takes long to receive again. See journal/bulk-after-faults.md.
 size_t Ingress::GetBulkWorkingSetSize() const {
   constexpr Duration kSenderDelay = 400us;
   constexpr uint64_t kBytesPerFlow = 6000;
