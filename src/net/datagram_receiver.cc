@@ -9,7 +9,8 @@ namespace {
 
 // Holds any UDP payload, coalesced or not. Pages are touched only as far as messages reach. The odd
 // cache line keeps the buffers' first lines in different cache sets.
-constexpr size_t kBufferBytes = 65536 + 64;
+constexpr size_t kBufferBytes = DatagramReceiver::kMaxMessageBytes + 64;
+constexpr size_t kLargeMessageCount = 3;
 
 template <typename T>
 T ReadControl(const cmsghdr* control) {
@@ -29,7 +30,7 @@ DatagramReceiver::DatagramReceiver(const UdpSocket& socket, HostId host)
 
 void DatagramReceiver::ResetMessage(size_t index) {
   MessageStorage& storage = storage_[index];
-  storage.vector = {buffers_.get() + index * kBufferBytes, kBufferBytes};
+  storage.vector = {buffers_.get() + index * kBufferBytes, kMaxMessageBytes};
   headers_[index].msg_hdr = {.msg_name = &storage.address,
                              .msg_namelen = sizeof storage.address,
                              .msg_iov = &storage.vector,
@@ -52,10 +53,12 @@ void DatagramReceiver::ApplyPendingPeers() {
   pending_peers_.reset();
 }
 
-bool DatagramReceiver::ReceiveBatch(Link::Handler handler) {
+bool DatagramReceiver::ReceiveBatch(Link::Handler handler, OutputGetter get_output) {
   call_count_.Add(1);
+  // Large messages are decrypted before the next ones push them out of the CPU's cache.
+  const size_t max_count = load_.HasLargeMessages() ? kLargeMessageCount : kMessageCount;
   const int count =
-      socket_.GetCalls().ReceiveMessages(socket_.GetDescriptor(), headers_.data(), kMessageCount);
+      socket_.GetCalls().ReceiveMessages(socket_.GetDescriptor(), headers_.data(), max_count);
   if (count <= 0) return true;
 
   ApplyPendingPeers();
@@ -64,15 +67,16 @@ bool DatagramReceiver::ReceiveBatch(Link::Handler handler) {
   size_t byte_count = 0;
   for (int index = 0; index < count; ++index) {
     byte_count += headers_[index].msg_len;
-    OpenMessage(index, now, handler);
+    OpenMessage(index, now, handler, get_output);
     ResetMessage(index);
   }
   byte_count_.Add(byte_count);
   load_.Record(now, count, byte_count);
-  return static_cast<size_t>(count) < kMessageCount;
+  return static_cast<size_t>(count) < max_count;
 }
 
-void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler) {
+void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler,
+                                   OutputGetter get_output) {
   msghdr& header = headers_[index].msg_hdr;
   MutableBytes bytes(buffers_.get() + index * kBufferBytes, headers_[index].msg_len);
   ReceivedDatagram datagram{.source = ConvertFromSockaddr(storage_[index].address), .arrival = now};
@@ -99,7 +103,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     const MutableBytes segment = bytes.first(std::min(segment_bytes, bytes.size()));
     bytes = bytes.subspan(segment.size());
     datagram_count_.Add(1);
-    const std::optional<OpenedEnvelope> envelope = opener_.Open(segment);
+    const std::optional<OpenedEnvelope> envelope = opener_.Open(segment, get_output());
     if (!envelope) {
       unauthenticated_count_.Add(1);
       continue;

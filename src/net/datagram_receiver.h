@@ -9,20 +9,25 @@
 
 namespace coflow {
 
-// One thread at a time may call ReceiveBatch and IsBusy; any thread may call the rest.
+// One thread at a time may call ReceiveBatch and GetLoad; any thread may call the rest.
 class DatagramReceiver {
  public:
+  // Returns where the next plaintext goes, or null to decrypt it in place.
+  using OutputGetter = absl::FunctionRef<std::byte*()>;
+
+  // A batch has up to this many messages, each of one datagram or of several that were coalesced.
+  static constexpr size_t kMessageCount = 16;
+  static constexpr size_t kMaxMessageBytes = 65536;
+
   DatagramReceiver(const UdpSocket& socket, HostId host);
 
   void SetPeers(const LinkPeers& peers);
   // Makes one system call. Returns true if it emptied the socket.
-  bool ReceiveBatch(Link::Handler handler);
-  [[nodiscard]] bool IsBusy(Time now) const { return load_.IsBusy(now); }
+  bool ReceiveBatch(Link::Handler handler, OutputGetter get_output);
+  [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
   void AddCounters(LinkCounters& counters) const;
 
  private:
-  static constexpr size_t kMessageCount = 16;
-
   struct MessageStorage {
     sockaddr_in address;
     iovec vector;
@@ -31,7 +36,7 @@ class DatagramReceiver {
 
   void ResetMessage(size_t index);
   void ApplyPendingPeers();
-  void OpenMessage(size_t index, Time now, Link::Handler handler);
+  void OpenMessage(size_t index, Time now, Link::Handler handler, OutputGetter get_output);
 
   const UdpSocket& socket_;
   EnvelopeOpener opener_;

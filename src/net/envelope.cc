@@ -78,7 +78,7 @@ void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_memb
   for (size_t host = 0; host < peers_.size(); ++host) peers_[host].is_member = is_member[host];
 }
 
-std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
+std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::byte* output) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
   Origin origin{};
   std::memcpy(&origin, datagram.data(), sizeof origin);
@@ -98,7 +98,9 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
     ++derivation_count_;
   }
   GcmKey& key = is_cached ? *peer.key : *candidate_key_;
-  if (!key.Decrypt(MakeNonce(datagram, host_), GetBody(datagram), datagram.last<kGcmTagBytes>())) {
+  const MutableBytes body = GetBody(datagram);
+  if (output == nullptr) output = body.data();
+  if (!key.Decrypt(MakeNonce(datagram, host_), body, output, datagram.last<kGcmTagBytes>())) {
     return std::nullopt;
   }
   if (!is_cached) {
@@ -106,7 +108,7 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram) {
     peer.boot_id = origin.boot_id;
     peer.key_id = key_id;
   }
-  return OpenedEnvelope{origin.host, origin.boot_id, GetBody(datagram)};
+  return OpenedEnvelope{origin.host, origin.boot_id, {output, body.size()}};
 }
 
 }  // namespace coflow

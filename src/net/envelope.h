@@ -44,8 +44,8 @@ class EnvelopeOpener {
 
   // `is_member` is indexed by HostId.
   void Configure(Keyring keyring, const std::vector<bool>& is_member);
-  // Decrypts in place.
-  std::optional<OpenedEnvelope> Open(MutableBytes datagram);
+  // Decrypts to `output`, which may be overwritten even on failure, or in place if that is null.
+  std::optional<OpenedEnvelope> Open(MutableBytes datagram, std::byte* output = nullptr);
 
   [[nodiscard]] uint64_t GetDerivationCount() const { return derivation_count_; }
 

@@ -26,9 +26,10 @@ class GcmKey {
   ~GcmKey();
 
   void SetSecret(const GcmSecret& secret);
-  // Both work in place. After a failed Decrypt, `data` is unspecified.
+  // Works in place.
   void Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag);
-  [[nodiscard]] bool Decrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag);
+  // `output` is the start of `data`, or does not overlap it. After a failure it is unspecified.
+  [[nodiscard]] bool Decrypt(const GcmNonce& nonce, Bytes data, std::byte* output, GcmTag tag);
 
  private:
   struct State;

@@ -32,10 +32,10 @@ const Routines& GetRoutines() {
 }
 
 void Transform(aes_gcm_enc_dec_t routine, const gcm_key_data& key, const GcmNonce& nonce,
-               MutableBytes data, GcmTag tag) {
+               Bytes data, std::byte* output, GcmTag tag) {
   gcm_context_data context;
-  auto* bytes = reinterpret_cast<uint8_t*>(data.data());
-  routine(&key, &context, bytes, bytes, data.size(), nonce.data(), nullptr, 0,
+  routine(&key, &context, reinterpret_cast<uint8_t*>(output),
+          reinterpret_cast<const uint8_t*>(data.data()), data.size(), nonce.data(), nullptr, 0,
           reinterpret_cast<uint8_t*>(tag.data()), tag.size());
 }
 
@@ -58,13 +58,13 @@ void GcmKey::SetSecret(const GcmSecret& secret) {
 }
 
 void GcmKey::Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
-  Transform(GetRoutines().encrypt, state_->key, nonce, data, tag);
+  Transform(GetRoutines().encrypt, state_->key, nonce, data, data.data(), tag);
 }
 
-bool GcmKey::Decrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
+bool GcmKey::Decrypt(const GcmNonce& nonce, Bytes data, std::byte* output, GcmTag tag) {
   // The routine writes no tag if it refuses its arguments; the initial value then cannot match.
   std::array<std::byte, kGcmTagBytes> expected{~tag[0]};
-  Transform(GetRoutines().decrypt, state_->key, nonce, data, expected);
+  Transform(GetRoutines().decrypt, state_->key, nonce, data, output, expected);
   return crypto_verify_16(reinterpret_cast<const uint8_t*>(expected.data()),
                           reinterpret_cast<const uint8_t*>(tag.data())) == 0;
 }

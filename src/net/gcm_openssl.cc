@@ -15,12 +15,13 @@ const EVP_CIPHER* GetCipher() {
   return cipher;
 }
 
-bool Transform(EVP_CIPHER_CTX* context, bool is_encrypting, const GcmNonce& nonce,
-               MutableBytes data, GcmTag tag) {
-  auto* bytes = reinterpret_cast<uint8_t*>(data.data());
+bool Transform(EVP_CIPHER_CTX* context, bool is_encrypting, const GcmNonce& nonce, Bytes data,
+               std::byte* output, GcmTag tag) {
+  auto* bytes = reinterpret_cast<uint8_t*>(output);
   int size = static_cast<int>(data.size());
   return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), is_encrypting) == 1 &&
-         EVP_CipherUpdate(context, bytes, &size, bytes, size) == 1 &&
+         EVP_CipherUpdate(context, bytes, &size, reinterpret_cast<const uint8_t*>(data.data()),
+                          size) == 1 &&
          (is_encrypting ||
           EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_SET_TAG, kGcmTagBytes, tag.data()) == 1) &&
          EVP_CipherFinal_ex(context, bytes, &size) == 1 &&
@@ -50,11 +51,12 @@ void GcmKey::SetSecret(const GcmSecret& secret) {
 }
 
 void GcmKey::Encrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
-  if (!Transform(state_->context, /*is_encrypting=*/true, nonce, data, tag)) std::abort();
+  if (!Transform(state_->context, /*is_encrypting=*/true, nonce, data, data.data(), tag))
+    std::abort();
 }
 
-bool GcmKey::Decrypt(const GcmNonce& nonce, MutableBytes data, GcmTag tag) {
-  return Transform(state_->context, /*is_encrypting=*/false, nonce, data, tag);
+bool GcmKey::Decrypt(const GcmNonce& nonce, Bytes data, std::byte* output, GcmTag tag) {
+  return Transform(state_->context, /*is_encrypting=*/false, nonce, data, output, tag);
 }
 
 }  // namespace coflow

@@ -4,16 +4,30 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
+#include <cstring>
+
 #include "base/prefetch.h"
 
 namespace coflow {
 namespace {
 
-// Beyond either, datagrams stay in the socket until the event loop catches up.
-constexpr size_t kMaxBacklogBytes = 8 << 20;
-constexpr size_t kMaxBacklogDatagramCount = 8192;
+// When it is full, datagrams stay in the socket until the event loop catches up.
+constexpr uint64_t kRingBytes = 8 << 20;
+constexpr uint64_t kRecordAlignment = 64;
+// The last record of a lap extends beyond kRingBytes.
+constexpr uint64_t kMaxRecordBytes = sizeof(ReceivedDatagram) + DatagramReceiver::kMaxMessageBytes;
+// A record is at most four times as large as its datagram.
+static_assert(sizeof(ReceivedDatagram) + kRecordAlignment <= 4 * kEnvelopeBytes);
+constexpr uint64_t kMaxBatchRecordBytes =
+    4 * DatagramReceiver::kMessageCount * DatagramReceiver::kMaxMessageBytes;
 constexpr std::chrono::milliseconds kIdleCheckInterval{10};
-constexpr size_t kPrefetchDistance = 1408;  // About one datagram.
+constexpr uint64_t kPrefetchDistance = 3072;  // About two datagrams.
+
+uint64_t GetNextPosition(uint64_t position, size_t plaintext_size) {
+  const uint64_t size = sizeof(ReceivedDatagram) + plaintext_size;
+  return std::min(position + (size + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment,
+                  (position / kRingBytes + 1) * kRingBytes);
+}
 
 }  // namespace
 
@@ -71,6 +85,8 @@ ReceiveThread::ReceiveThread(const UdpSocket& socket, DatagramReceiver& receiver
     : socket_(socket),
       receiver_(receiver),
       event_descriptor_(event_descriptor),
+      ring_(std::make_unique_for_overwrite<std::byte[]>(kRingBytes + kMaxRecordBytes +
+                                                        kPrefetchDistance)),
       thread_(&ReceiveThread::Run, this) {}
 
 ReceiveThread::~ReceiveThread() {
@@ -79,73 +95,70 @@ ReceiveThread::~ReceiveThread() {
     is_stopping_ = true;
   }
   has_space_.notify_one();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
+}
+
+std::byte* ReceiveThread::GetRecord(uint64_t position) const {
+  return ring_.get() + position % kRingBytes;
 }
 
 void ReceiveThread::Run() {
   pthread_setname_np(pthread_self(), "coflow-receive");
+  uint64_t position = 0;
+  const auto get_output = [&] { return GetRecord(position) + sizeof(ReceivedDatagram); };
+  const auto append_record = [&](const ReceivedDatagram& datagram) {
+    std::memcpy(GetRecord(position), &datagram, sizeof datagram);
+    PrefetchForWriting(
+        {GetRecord(position) + kPrefetchDistance, sizeof datagram + datagram.plaintext.size()});
+    position = GetNextPosition(position, datagram.plaintext.size());
+  };
   do {
     {
       std::unique_lock lock(mutex_);
       has_space_.wait(lock, [&] {
-        return is_stopping_ || (filling_.plaintexts.size() < kMaxBacklogBytes &&
-                                filling_.datagrams.size() < kMaxBacklogDatagramCount);
+        return is_stopping_ || position + kMaxBatchRecordBytes <= read_position_ + kRingBytes;
       });
       if (is_stopping_) return;
     }
-    const bool is_drained = receiver_.ReceiveBatch([&](const ReceivedDatagram& datagram) {
-      const std::lock_guard lock(mutex_);
-      filling_.datagrams.push_back(datagram);
-      std::vector<std::byte>& bytes = filling_.plaintexts;
-      bytes.insert(bytes.end(), datagram.plaintext.begin(), datagram.plaintext.end());
-      PrefetchForWriting({bytes.data() + bytes.size(),
-                          std::min(datagram.plaintext.size(), bytes.capacity() - bytes.size())});
-    });
-    Publish(/*is_last=*/false);
+    const bool is_drained = receiver_.ReceiveBatch(append_record, get_output);
+    if (published_position_.exchange(position) != position) Signal();
     if (is_drained) socket_.Wait(POLLIN, kIdleCheckInterval);
-  } while (receiver_.IsBusy(Clock::now()));
-  Publish(/*is_last=*/true);
+  } while (receiver_.GetLoad().IsBusy(Clock::now()));
+  is_finished_ = true;
+  Signal();
 }
 
-void ReceiveThread::Publish(bool is_last) {
-  {
-    const std::lock_guard lock(mutex_);
-    is_finished_ = is_last;
-    if ((filling_.datagrams.empty() && !is_last) || is_signalled_.exchange(true)) return;
-  }
-  eventfd_write(event_descriptor_, 1);
-}
-
-void ReceiveThread::TakeBacklog() {
-  // The event is consumed first, so that a signal sent after the swap is not lost.
-  eventfd_t event_count = 0;
-  if (!is_signalled_ || eventfd_read(event_descriptor_, &event_count) != 0) return;
-  delivering_.datagrams.clear();
-  delivering_.plaintexts.clear();
-  {
-    const std::lock_guard lock(mutex_);
-    std::swap(filling_, delivering_);
-    is_signalled_ = false;
-    is_last_backlog_ = is_finished_;
-  }
-  has_space_.notify_one();
-  undelivered_datagrams_ = delivering_.datagrams;
-  undelivered_plaintexts_ = delivering_.plaintexts;
+void ReceiveThread::Signal() {
+  if (!is_signalled_.exchange(true)) eventfd_write(event_descriptor_, 1);
 }
 
 bool ReceiveThread::Deliver(Link::Handler handler) {
-  if (!HasUndelivered()) TakeBacklog();
-  const size_t count = std::min(undelivered_datagrams_.size(), kMaxReceiveDatagramCount);
-  for (ReceivedDatagram& datagram : undelivered_datagrams_.first(count)) {
-    datagram.plaintext = undelivered_plaintexts_.first(datagram.plaintext.size());
-    undelivered_plaintexts_ = undelivered_plaintexts_.subspan(datagram.plaintext.size());
-    const Bytes ahead = undelivered_plaintexts_.subspan(
-        std::min(kPrefetchDistance, undelivered_plaintexts_.size()));
-    PrefetchForReading(ahead.first(std::min(datagram.plaintext.size(), ahead.size())));
+  const uint64_t end = published_position_;
+  uint64_t position = read_position_;
+  for (size_t count = 0; count < kMaxReceiveDatagramCount && position != end; ++count) {
+    ReceivedDatagram datagram;
+    std::memcpy(&datagram, GetRecord(position), sizeof datagram);
+    const uint64_t next_position = GetNextPosition(position, datagram.plaintext.size());
+    if (next_position + kPrefetchDistance <= end) {
+      PrefetchForReading({GetRecord(position) + kPrefetchDistance, next_position - position});
+    }
     handler(datagram);
+    position = next_position;
   }
-  undelivered_datagrams_ = undelivered_datagrams_.subspan(count);
-  return HasUndelivered() || !is_last_backlog_;
+  {
+    const std::lock_guard lock(mutex_);
+    read_position_ = position;
+  }
+  has_space_.notify_one();
+  // The event stays set while the loop is behind, so that neither thread makes a system call for
+  // it.
+  if (HasUndelivered()) return true;
+  eventfd_t event_count = 0;
+  if (eventfd_read(event_descriptor_, &event_count) == 0) is_signalled_ = false;
+  if (!is_finished_ || HasUndelivered()) return true;
+  thread_.join();
+  eventfd_read(event_descriptor_, &event_count);
+  return false;
 }
 
 }  // namespace coflow

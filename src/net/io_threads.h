@@ -55,31 +55,26 @@ class ReceiveThread {
   // longer busy and the last datagram has been delivered.
   bool Deliver(Link::Handler handler);
   // True if the next Deliver is due without an event.
-  [[nodiscard]] bool HasUndelivered() const { return !undelivered_datagrams_.empty(); }
+  [[nodiscard]] bool HasUndelivered() const { return read_position_ != published_position_; }
 
  private:
-  struct Backlog {
-    std::vector<ReceivedDatagram> datagrams;  // Only the sizes of their plaintexts are valid.
-    std::vector<std::byte> plaintexts;
-  };
-
   void Run();
-  void Publish(bool is_last);
-  void TakeBacklog();
+  void Signal();
+  [[nodiscard]] std::byte* GetRecord(uint64_t position) const;
 
   const UdpSocket& socket_;
   DatagramReceiver& receiver_;
   int event_descriptor_;
-  Backlog delivering_;
-  std::span<ReceivedDatagram> undelivered_datagrams_;
-  Bytes undelivered_plaintexts_;
-  bool is_last_backlog_ = false;
+  // A ring of records, each a ReceivedDatagram and the plaintext that was decrypted to behind it.
+  // Positions only grow.
+  std::unique_ptr<std::byte[]> ring_;
+  std::atomic<uint64_t> published_position_ = 0;
+  std::atomic<bool> is_signalled_ = false;
+  std::atomic<bool> is_finished_ = false;
 
   std::mutex mutex_;
   std::condition_variable has_space_;
-  Backlog filling_;
-  std::atomic<bool> is_signalled_ = false;
-  bool is_finished_ = false;
+  uint64_t read_position_ = 0;  // Only the event loop changes it, under the mutex.
   bool is_stopping_ = false;
   std::thread thread_;
 };

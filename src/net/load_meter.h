@@ -17,22 +17,31 @@ class LoadMeter {
   void Record(Time now, size_t message_count, size_t byte_count) {
     if (now >= window_end_) {
       window_end_ = now + kWindow;
-      cost_ = {};
+      message_count_ = byte_count_ = 0;
     }
-    cost_ += message_cost_ * message_count + Duration(byte_count / kBytesPerNanosecond);
-    if (cost_ >= kBusyCost) busy_until_ = now + kHoldTime;
+    message_count_ += message_count;
+    byte_count_ += byte_count;
+    if (message_cost_ * message_count_ + Duration(byte_count_ / kBytesPerNanosecond) < kBusyCost)
+      return;
+    busy_until_ = now + kHoldTime;
+    has_large_messages_ = byte_count_ >= kLargeMessageBytes * message_count_;
   }
 
   [[nodiscard]] bool IsBusy(Time now) const { return now < busy_until_; }
+  // On average, when it was last found busy.
+  [[nodiscard]] bool HasLargeMessages() const { return has_large_messages_; }
 
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds(10);
   static constexpr Duration kBusyCost = kWindow / 10;
   static constexpr Duration kHoldTime = std::chrono::milliseconds(50);
-  static constexpr size_t kBytesPerNanosecond = 3;
+  static constexpr int64_t kBytesPerNanosecond = 3;
+  static constexpr int64_t kLargeMessageBytes = 16 << 10;
 
   Duration message_cost_;
-  Duration cost_{};
+  int64_t message_count_ = 0;
+  int64_t byte_count_ = 0;
+  bool has_large_messages_ = false;
   Time window_end_;
   Time busy_until_;
 };
@@ -41,21 +50,23 @@ class LoadMeter {
 // cost, so it starts only then.
 class SaturationMeter {
  public:
+  // Saturated means at least `min_share` of a core between two samples, `window` or more apart.
+  SaturationMeter(Duration window, double min_share) : window_(window), min_share_(min_share) {}
+
   bool IsSaturated(Time now) {
-    if (now - sample_time_ < kWindow) return is_saturated_;
+    if (now - sample_time_ < window_) return is_saturated_;
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     const Duration cpu_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    is_saturated_ = cpu_time - sample_cpu_time_ >= (now - sample_time_) * kSaturatedShare;
+    is_saturated_ = cpu_time - sample_cpu_time_ >= (now - sample_time_) * min_share_;
     sample_time_ = now;
     sample_cpu_time_ = cpu_time;
     return is_saturated_;
   }
 
  private:
-  static constexpr Duration kWindow = std::chrono::milliseconds(10);
-  static constexpr double kSaturatedShare = 0.8;
-
+  Duration window_;
+  double min_share_;
   Time sample_time_;
   Duration sample_cpu_time_{};
   bool is_saturated_ = false;

@@ -64,6 +64,15 @@ void UdpLink::StartThread(std::optional<Thread>& thread, Args&&... args) {
   }
 }
 
+// A thread takes less from the event loop, and adds more to the total, when the load is bytes
+// rather than system calls. Such a flow also comes in bursts, while the receiver's disk sets its
+// rate.
+bool UdpLink::NeedsThread(const LoadMeter& load, Time now) {
+  if (!load.IsBusy(now)) return false;
+  if (load.HasLargeMessages()) return sustained_saturation_.IsSaturated(now);
+  return receive_thread_ || saturation_.IsSaturated(now);
+}
+
 void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
   source_address_ = datagram.source;
   handler(datagram);
@@ -77,7 +86,8 @@ bool UdpLink::ReceiveInline(Handler handler) {
   };
   for (int call = 0; call < kMaxReceiveCallCount && datagram_count < kMaxReceiveDatagramCount;
        ++call) {
-    if (receiver_.ReceiveBatch(count_and_handle)) return true;
+    if (receiver_.ReceiveBatch(count_and_handle, []() -> std::byte* { return nullptr; }))
+      return true;
   }
   return false;
 }
@@ -89,8 +99,10 @@ void UdpLink::Receive(Time now, bool is_readable, Handler handler) {
     ++offloaded_batch_count_;
     if (!receive_thread_->Deliver(dispatch)) receive_thread_.reset();
   } else {
-    ReceiveInline(dispatch);
-    if (io_thread_count_ >= 1 && receiver_.IsBusy(now) && saturation_.IsSaturated(now)) {
+    const LoadMeter& load = receiver_.GetLoad();
+    // A loop that is being preempted falls behind without using a whole core.
+    const bool is_behind = !ReceiveInline(dispatch) && load.IsBusy(now) && !load.HasLargeMessages();
+    if (io_thread_count_ >= 1 && (is_behind || NeedsThread(load, now))) {
       StartThread(receive_thread_, *socket_, receiver_, event_descriptor_);
     }
   }
@@ -132,8 +144,8 @@ Time UdpLink::Flush(Time now) {
 
 void UdpLink::SubmitBatch(Time now) {
   send_load_.Record(now, sender_.CountMessages(batch_), batch_.GetByteCount());
-  is_send_offloaded_ = io_thread_count_ >= 2 && send_load_.IsBusy(now) &&
-                       (is_send_offloaded_ || saturation_.IsSaturated(now));
+  is_send_offloaded_ = io_thread_count_ >= 2 &&
+                       (is_send_offloaded_ ? send_load_.IsBusy(now) : NeedsThread(send_load_, now));
   if (is_send_offloaded_ && !send_thread_) StartThread(send_thread_, sender_, max_datagram_bytes_);
   if (send_thread_ && (is_send_offloaded_ || !send_thread_->IsIdle())) {
     ++offloaded_batch_count_;

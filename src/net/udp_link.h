@@ -43,6 +43,7 @@ class UdpLink final : public Link {
   [[nodiscard]] bool HasUndelivered() const {
     return receive_thread_ && receive_thread_->HasUndelivered();
   }
+  bool NeedsThread(const LoadMeter& load, Time now);
   void SubmitBatch(Time now);
   template <typename Thread, typename... Args>
   void StartThread(std::optional<Thread>& thread, Args&&... args);
@@ -60,7 +61,8 @@ class UdpLink final : public Link {
 
   SendBatch batch_;
   LoadMeter send_load_{std::chrono::microseconds(10)};
-  SaturationMeter saturation_;
+  SaturationMeter saturation_{std::chrono::milliseconds(10), 0.8};
+  SaturationMeter sustained_saturation_{std::chrono::milliseconds(500), 0.97};
   bool is_send_offloaded_ = false;
   uint64_t offloaded_batch_count_ = 0;
   DatagramSender sender_;
