@@ -11,9 +11,6 @@
 namespace coflow {
 namespace {
 
-// How much of a blob stays in the page cache for its reader.
-constexpr uint64_t kCachedPrefixBytes = uint64_t{64} << 20;
-
 Error ConvertToDataLoss(const Error& error) { return {ErrorCode::kDataLoss, error.message}; }
 
 Error ConvertMissingFile(const Error& error) {
@@ -108,7 +105,9 @@ Result<> BlobFile::ReadPrefix(uint64_t size) {
   return {};
 }
 
-Result<> BlobFile::AppendChunks(const std::vector<PayloadRef>& chunks) {
+void BlobFile::HashAhead(Bytes bytes) { hasher_->AddBytes(bytes); }
+
+Result<> BlobFile::AppendChunks(const std::vector<PayloadRef>& chunks, uint64_t hashed_size) {
   COFLOW_STORE_TRY(OpenForWriting());
   std::vector<std::vector<std::byte>> copies;
   std::vector<Bytes> parts;
@@ -121,9 +120,11 @@ Result<> BlobFile::AppendChunks(const std::vector<PayloadRef>& chunks) {
   COFLOW_STORE_TRY(offset_ < kCachedPrefixBytes ? file_->Write(offset_, parts)
                                                 : file_->WriteUncached(offset_, parts));
   const uint64_t begin = offset_;
-  for (const Bytes part : parts) offset_ += part.size();
+  for (const Bytes part : parts) {
+    offset_ += part.size();
+    if (offset_ > hashed_size) hasher_->AddBytes(part);
+  }
   file_->StartWriteBack(begin, offset_ - begin);
-  for (const Bytes part : parts) hasher_->AddBytes(part);
   return {};
 }
 

@@ -6,6 +6,9 @@
 
 namespace coflow {
 
+// How much of a blob stays in the page cache for its reader.
+inline constexpr uint64_t kCachedPrefixBytes = uint64_t{64} << 20;
+
 struct BlobId {
   Group group;
   uint64_t name = 0;
@@ -25,7 +28,11 @@ class BlobFile {
 
   // Reads the next `size` bytes of the resumed prefix into the checksum.
   Result<> ReadPrefix(uint64_t size);
-  Result<> AppendChunks(const std::vector<PayloadRef>& chunks);
+  // Adds the next bytes to the checksum before they are appended. It may run beside a job, provided
+  // that all earlier bytes went through it too.
+  void HashAhead(Bytes bytes);
+  // `hashed_size` is the prefix of the blob that went through HashAhead.
+  Result<> AppendChunks(const std::vector<PayloadRef>& chunks, uint64_t hashed_size);
   // Also closes the file. It is open only while it has unsynced bytes, whose write-back errors a
   // later descriptor could miss.
   Result<> Sync();

@@ -11,8 +11,14 @@ namespace coflow {
 namespace {
 
 // Per job, so that blobs and segment preparation share the lane.
-constexpr uint64_t kMaxJobBytes = uint64_t{2} << 20;
+constexpr uint64_t kMaxJobBytes = uint64_t{8} << 20;
 constexpr uint64_t kSyncIntervalBytes = uint64_t{28} << 20;
+// A chunk of up to this size was just assembled, so it is hashed at once, from the CPU's cache.
+constexpr uint64_t kMaxHashAheadBytes = uint64_t{256} << 10;
+// While few files are open, a large blob's chunks wait for one another up to this size: each job
+// costs a request to the device and two wake-ups.
+constexpr uint64_t kMinJobBytes = uint64_t{2} << 20;
+constexpr uint64_t kMaxGatheringFileCount = 4;
 // Beyond this many files with unsynced bytes, each write syncs and closes its file.
 constexpr uint64_t kMaxOpenFileCount = 256;
 
@@ -25,6 +31,7 @@ struct BlobStore::Stream {
   std::shared_ptr<BlobFile> file;  // Used only by jobs. Null once the stream is stopped.
   BlobState state;
   uint64_t offset = 0;            // Read back or written.
+  uint64_t hashed_size = 0;       // By BlobFile::HashAhead.
   std::deque<PayloadRef> chunks;  // Not yet written.
   std::optional<Error> error;
   bool is_busy = false;  // A job is in flight or awaits a retry.
@@ -36,13 +43,14 @@ struct BlobStore::WriteTask {
   std::shared_ptr<BlobFile> file;
   std::vector<PayloadRef> chunks;
   uint64_t byte_count = 0;
+  uint64_t hashed_size = 0;
   bool is_prefix = false;
   bool should_sync = false;
   Result<> result;
 
   [[nodiscard]] Result<> Run() const {
     if (is_prefix) return file->ReadPrefix(byte_count);
-    COFLOW_STORE_TRY(file->AppendChunks(chunks));
+    COFLOW_STORE_TRY(file->AppendChunks(chunks, hashed_size));
     return should_sync ? file->Sync() : Result<>();
   }
 };
@@ -56,6 +64,12 @@ class BlobStore::Writer final : public BlobWriter {
 
   void Append(PayloadRef chunk) override {
     if (!stream_->file) return;
+    const Bytes bytes = chunk->GetResidentBytes();
+    if (stream_->resume_offset == 0 && bytes.size() <= kMaxHashAheadBytes &&
+        stream_->hashed_size == stream_->offset + stream_->state.buffered_bytes) {
+      stream_->file->HashAhead(bytes);
+      stream_->hashed_size += bytes.size();
+    }
     stream_->state.buffered_bytes += chunk->GetSize();
     stream_->chunks.push_back(std::move(chunk));
     ++store_.version_;
@@ -166,18 +180,26 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
   const bool is_prefix = stream->offset < stream->resume_offset;
   if (!is_prefix && stream->chunks.empty() && stream->offset < stream->size) return;
 
+  if (!is_prefix && !std::exchange(stream->is_file_open, true)) ++open_file_count_;
+  const uint64_t buffered_bytes = stream->state.buffered_bytes;
+  if (!is_prefix && stream->offset >= kCachedPrefixBytes && !stream->error &&
+      buffered_bytes < kMinJobBytes && stream->offset + buffered_bytes < stream->size &&
+      open_file_count_ <= kMaxGatheringFileCount) {
+    return;
+  }
+
   auto task = std::make_shared<WriteTask>();
   task->file = stream->file;
+  task->hashed_size = stream->hashed_size;
   task->is_prefix = is_prefix;
   if (is_prefix) {
-    task->byte_count = std::min(4 * kMaxJobBytes, stream->resume_offset - stream->offset);
+    task->byte_count = std::min(kMaxJobBytes, stream->resume_offset - stream->offset);
   } else {
     for (const PayloadRef& chunk : stream->chunks) {
       if (task->byte_count >= kMaxJobBytes) break;
       task->byte_count += chunk->GetSize();
       task->chunks.push_back(chunk);
     }
-    if (!std::exchange(stream->is_file_open, true)) ++open_file_count_;
     const uint64_t end = stream->offset + task->byte_count;
     task->should_sync = end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
                         end - stream->state.durable_bytes >= kSyncIntervalBytes;
