@@ -16,10 +16,10 @@ class FaultyFile final : public File {
     return file_->Read(offset, destination);
   }
   Result<> Write(uint64_t offset, std::span<const Bytes> parts) override {
-    if (faults_->is_full) {
-      return MakeError(ErrorCode::kResourceExhausted, "No space left on device (injected)");
-    }
-    return file_->Write(offset, parts);
+    return CheckSpace().and_then([&] { return file_->Write(offset, parts); });
+  }
+  Result<> WriteUncached(uint64_t offset, std::span<const Bytes> parts) override {
+    return CheckSpace().and_then([&] { return file_->WriteUncached(offset, parts); });
   }
   Result<> Sync() override {
     std::this_thread::sleep_for(faults_->sync_delay.load());
@@ -33,6 +33,11 @@ class FaultyFile final : public File {
   [[nodiscard]] int GetDescriptor() const override { return file_->GetDescriptor(); }
 
  private:
+  [[nodiscard]] Result<> CheckSpace() const {
+    if (!faults_->is_full) return {};
+    return MakeError(ErrorCode::kResourceExhausted, "No space left on device (injected)");
+  }
+
   FileRef file_;
   std::shared_ptr<const DiskFaults> faults_;
 };

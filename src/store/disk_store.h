@@ -13,6 +13,8 @@ struct StoreOptions {
   // Log segments are sized between these bounds, by the write rate.
   uint64_t min_segment_bytes = uint64_t{64} << 10;
   uint64_t max_segment_bytes = uint64_t{32} << 20;
+  // Segments of this size, which take 64 MiB/s to reach, are written past the page cache.
+  uint64_t min_direct_segment_bytes = uint64_t{16} << 20;
   // Writes start without a RequestSync after this delay.
   Duration flush_delay = std::chrono::milliseconds(500);
   // Random at each start (the boot id will do). It seeds the checksums of new segments, so that

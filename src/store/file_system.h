@@ -18,7 +18,13 @@ class File {
   virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
   // Writes the concatenation of `parts`. A failure may have written any prefix.
   virtual Result<> Write(uint64_t offset, std::span<const Bytes> parts) = 0;
-  // The same, but may bypass the page cache. Sync is still needed. No other thread may use the
+  // The same, for all but the last piece of a long write. The next call must write the next piece.
+  virtual Result<> WritePiece(uint64_t offset, std::span<const Bytes> parts) {
+    uint64_t size = 0;
+    for (const Bytes part : parts) size += part.size();
+    return Write(offset, parts).map([&] { StartWriteBack(offset, size); });
+  }
+  // Like Write, but may bypass the page cache. Sync is still needed. No other thread may use the
   // file.
   virtual Result<> WriteUncached(uint64_t offset, std::span<const Bytes> parts) {
     return Write(offset, parts);

@@ -11,7 +11,7 @@ namespace {
 
 // Writing starts at this backlog without a sync request, which shortens the next sync.
 constexpr uint64_t kEarlyWriteBytes = uint64_t{256} << 10;
-constexpr uint64_t kMaxFrameBytes = uint64_t{4} << 20;
+constexpr uint64_t kMaxFrameBytes = uint64_t{8} << 20;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{16} << 20;
 // Limits the zeros that follow each frame in a segment that is not prewritten.
 constexpr uint64_t kMaxExtensionBytes = uint64_t{64} << 10;

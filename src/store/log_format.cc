@@ -75,16 +75,16 @@ class GatherWriter {
       const uint64_t checksum = ComputeHash(block, seed + end_);
       Add(block);
       Add(GetBytes(checksums_.emplace_back(is_lost ? ~checksum : checksum)));
-      if (end_ - begin_ < kIoStepBytes) continue;
-      const uint64_t begin = begin_;
-      COFLOW_STORE_TRY(Flush());
-      file_.StartWriteBack(begin, end_ - begin);
+      if (end_ - begin_ >= kIoStepBytes) COFLOW_STORE_TRY(WritePiece());
     }
     return {};
   }
 
-  Result<> Flush() {
-    COFLOW_STORE_TRY(file_.Write(begin_, parts_));
+  Result<> Finish() { return file_.Write(begin_, parts_); }
+
+ private:
+  Result<> WritePiece() {
+    COFLOW_STORE_TRY(file_.WritePiece(begin_, parts_));
     begin_ = end_;
     parts_.clear();
     buffers_.clear();
@@ -92,7 +92,6 @@ class GatherWriter {
     return {};
   }
 
- private:
   File& file_;
   uint64_t begin_;
   uint64_t end_;
@@ -201,7 +200,7 @@ Result<> WriteFrame(File& file, const OutputFrame& frame) {
     COFLOW_STORE_TRY(writer.AddPayload(*frame.payloads[index], header.GetBlockSeed(),
                                        index >= frame.relocated_payload_count));
   }
-  return writer.Flush();
+  return writer.Finish();
 }
 
 Result<> WriteSyncMarker(File& file, uint64_t offset, uint64_t salt, uint64_t number) {

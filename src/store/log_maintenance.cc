@@ -67,7 +67,8 @@ void Log::PrepareNextSegment() {
   if (write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
   pool_.PrepareSegment(
       {active_.index + 1, GetTargetCapacity(),
-       !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes});
+       !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes,
+       !write_error_ && GetTargetCapacity() >= options_.min_direct_segment_bytes});
 }
 
 void Log::RotateSegment() {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "store/direct_file.h"
 #include "store/log_format.h"
 #include "store/try.h"
 
@@ -38,9 +39,12 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
   if (*old_size > capacity) COFLOW_STORE_TRY(file.Truncate(capacity));
   uint64_t size = std::clamp(*old_size, ComputeReserveBytes(0), capacity);
   COFLOW_STORE_TRY(WriteZeros(file, *old_size, size));
+  const auto wrap = [&](const FileRef& plain) {
+    return request.is_direct ? WrapForDirectAppends(plain) : plain;
+  };
   if (request.should_prewrite) {
     // On a nearly full disk, the log extends the file as far as it can instead.
-    if (PrewriteRange(file, size, capacity)) {
+    if (PrewriteRange(*wrap(*opened), size, capacity)) {
       size = capacity;
     } else {
       COFLOW_STORE_TRY(file.Truncate(size));
@@ -52,8 +56,8 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
   COFLOW_STORE_TRY(file.Sync());
   COFLOW_STORE_TRY(file_system.Rename(source, name));
   COFLOW_STORE_TRY(file_system.SyncDirectory());
-  return file_system.Open(name, OpenMode::kReadWrite).map([&](FileRef renamed) {
-    return WritableSegment{request.index, salt, capacity, size, std::move(renamed)};
+  return file_system.Open(name, OpenMode::kReadWrite).map([&](const FileRef& renamed) {
+    return WritableSegment{request.index, salt, capacity, size, wrap(renamed)};
   });
 }
 

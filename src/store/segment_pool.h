@@ -23,6 +23,7 @@ struct SegmentRequest {
   uint64_t index = 0;
   uint64_t capacity = 0;
   bool should_prewrite = true;
+  bool is_direct = false;  // Its writes bypass the page cache.
 };
 
 // Turns file `source`, which is created if missing, into an empty segment. Blocking.

@@ -143,6 +143,18 @@ TEST_P(CrashTest, RecoversAPrefixWithEveryDurableOperation) { RunCrashCycles(fal
 
 TEST_P(CrashTest, SurvivesFailedSyncsAndAFullDisk) { RunCrashCycles(true); }
 
+TEST_P(CrashTest, RecoversAPrefixOfDirectWrites) {
+  options.min_direct_segment_bytes = 0;
+  ASSERT_EQ(Restart(), "");
+  RunCrashCycles(false);
+}
+
+TEST_P(CrashTest, DirectWritesSurviveFailedSyncsAndAFullDisk) {
+  options.min_direct_segment_bytes = 0;
+  ASSERT_EQ(Restart(), "");
+  RunCrashCycles(true);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Range(0, 40));
 
 }  // namespace
