@@ -200,6 +200,10 @@ void ClientServer::StartStream(Connection& connection, uint64_t request_id, Flow
                   kMaxStreamFlowCount)
             .value());
   }
+  if (connection.stream_flow_count == 0) connection.needs_executor = false;
+  // A read from the device would stall the event loop.
+  connection.needs_executor =
+      connection.needs_executor || read_load_.IsBusy(Clock::now()) || stream.NeedsDisk();
   connection.stream_flow_count += stream.GetFlowCount();
   connection.output.streams.push_back(std::move(stream));
 }
@@ -235,7 +239,8 @@ void ClientServer::WriteOutput(Connection& connection) {
   ClientOutput& output = connection.output;
   if (!connection.job && !output.is_blocked) {
     if (!output.streams.empty() && options_.executor != nullptr &&
-        (options_.always_use_executor || read_load_.IsBusy(Clock::now()))) {
+        (options_.always_use_executor || connection.needs_executor ||
+         read_load_.IsBusy(Clock::now()))) {
       StartOutputJob(connection);
     } else {
       RecordProgress(connection, output.Write(connection.socket->Get(), 1));

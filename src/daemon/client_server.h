@@ -32,7 +32,8 @@ struct ClientServerOptions {
   uint64_t pause_bytes = 4 << 20;
   // Replies to earlier requests can still add to them; past this many, it closes the connection.
   uint64_t disconnect_bytes = 256 << 20;
-  // If set, it writes the flows of Reads while there are many. Call Flush after its completions.
+  // If set, it writes the flows of Reads while there are many, and those that must be read from
+  // disk. Call Flush after its completions.
   Executor* executor = nullptr;
   bool always_use_executor = false;  // For tests, which cannot count on the machine's speed.
 };
@@ -82,6 +83,7 @@ class ClientServer {
     size_t request_count = 0;
     uint64_t last_request_id = 0;
     uint32_t epoll_events = 0;
+    bool needs_executor = false;  // Until its streams have ended.
     bool has_hello = false;
     bool is_dirty = false;
     bool has_failed = false;

@@ -49,6 +49,14 @@ bool FlowStreamWriter::WriteNext(FrameWriter& writer) {
   return true;
 }
 
+bool FlowStreamWriter::NeedsDisk() const {
+  return std::ranges::any_of(data_.flows, [](const StoredFlow& flow) {
+    const Payload* payload = flow.payload.get();
+    return payload != nullptr && payload->GetSize() > 0 && payload->GetResidentBytes().empty() &&
+           !payload->FindCachedCopy();
+  });
+}
+
 bool FlowStreamWriter::TryWriteFile(FrameWriter& writer) {
   StoredFlow& flow = data_.flows[flow_index_];
   if (flow_offset_ != 0 || !flow.payload || flow.payload->GetSize() <= kMaxInlineBytes)

@@ -18,6 +18,8 @@ class FlowStreamWriter {
   // Writes one frame of flows, and after the last of them the reply. Returns true once it has
   // written the reply, which is an error if a payload is unreadable.
   bool WriteNext(FrameWriter& writer);
+  // True if a flow is not in memory now.
+  [[nodiscard]] bool NeedsDisk() const;
   [[nodiscard]] size_t GetFlowCount() const {
     return data_.flows.size() + data_.missing_flows.size();
   }

@@ -65,10 +65,14 @@ bool Log::NeedsRotation() const {
 
 void Log::PrepareNextSegment() {
   if (write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
+  // Readers of evicted payloads need the page cache.
+  const bool is_direct = !write_error_ &&
+                         GetTargetCapacity() >= options_.min_direct_segment_bytes &&
+                         index_.GetCachedBytes() <= options_.cache_bytes / 8 * 7;
   pool_.PrepareSegment(
       {active_.index + 1, GetTargetCapacity(),
        !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes,
-       !write_error_ && GetTargetCapacity() >= options_.min_direct_segment_bytes});
+       is_direct});
 }
 
 void Log::RotateSegment() {
