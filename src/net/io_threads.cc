@@ -12,7 +12,7 @@ namespace coflow {
 namespace {
 
 // When it is full, datagrams stay in the socket until the event loop catches up.
-constexpr uint64_t kRingBytes = 8 << 20;
+constexpr uint64_t kRingBytes = 16 << 20;
 constexpr uint64_t kRecordAlignment = 64;
 // The last record of a lap extends beyond kRingBytes.
 constexpr uint64_t kMaxRecordBytes = sizeof(ReceivedDatagram) + DatagramReceiver::kMaxMessageBytes;
