@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kOversizeFactor = 4;
 // A segment's records get this many ticks or rotations to be dropped before they are relocated.
 constexpr uint64_t kMinVictimAge = 3;
+constexpr uint64_t kMaxAgeFactor = 3;
 // The CPU cost of relocating an entry, in bytes. It keeps a busy log from copying a large number of
 // small records at each rotation.
 constexpr uint64_t kRecordCostBytes = 1024;
@@ -89,9 +90,13 @@ void Log::RotateSegment() {
 // A victim costs less than half its size to relocate, so compaction always frees space.
 void Log::SelectVictims() {
   victims_.clear();
+  // Segments that are limited by max_segment_bytes fill faster than their flows are read.
+  const uint64_t min_rotation_count =
+      kMinVictimAge *
+      std::clamp<uint64_t>(peak_tick_bytes_ / 2 / options_.max_segment_bytes, 1, kMaxAgeFactor);
   for (auto& [segment_index, segment] : index_.GetSegments()) {
     if (segment_index == active_.index) continue;
-    const bool is_old = write_error_ || active_.index > segment_index + kMinVictimAge ||
+    const bool is_old = write_error_ || active_.index > segment_index + min_rotation_count ||
                         tick_ >= segment.sealed_tick + kMinVictimAge;
     if (!segment.records.empty() && (!is_old || tick_ < segment.relocation_retry_tick)) continue;
     const uint64_t cost = ComputeRelocationCost(segment);

@@ -12,6 +12,9 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxSpareCount = 3;
+// A busy log retires its segments in bursts, and a new one costs a write of its whole size.
+constexpr uint64_t kLargeSegmentBytes = uint64_t{16} << 20;
+constexpr size_t kMaxLargeSpareCount = 16;
 
 // Extends the file in steps, each written back at once so that no burst delays a commit.
 Result<> PrewriteRange(File& file, uint64_t begin, uint64_t end) {
@@ -104,7 +107,7 @@ WritableSegment SegmentPool::TakeSegment() {
 }
 
 void SegmentPool::RecycleFile(FileInfo file) {
-  if (spares_.size() < kMaxSpareCount) {
+  if (spares_.size() < (file.size >= kLargeSegmentBytes ? kMaxLargeSpareCount : kMaxSpareCount)) {
     spares_.push_back(std::move(file));
   } else {
     RemoveFile(file);
