@@ -23,6 +23,14 @@ TEST(LoadMeterTest, IsBusyFromATenthOfACoreUntilTheHoldTimeEnds) {
   EXPECT_FALSE(meter.IsBusy(now + 60ms));
 }
 
+TEST(LoadMeterTest, TellsBulkFromSmallMessages) {
+  LoadMeter meter(1us);
+  meter.Record(Time(1s), 100, 6'400'000);
+  EXPECT_TRUE(meter.HasLargeMessages());
+  meter.Record(Time(2s), 2000, 3'000'000);
+  EXPECT_FALSE(meter.HasLargeMessages());
+}
+
 class IoThreadTest : public ::testing::Test {
  protected:
   TestHost peer{1};
@@ -68,6 +76,40 @@ TEST_F(IoThreadTest, ReceiveThreadHandsBackTheSocketWithoutLossOrReordering) {
   }
   EXPECT_EQ(sequences, MakeSequence(50));
   EXPECT_EQ(poll(&event, 1, 0), 0);
+  close(event.fd);
+}
+
+// The ring wraps twice, unless the machine is so slow that the thread ends and is started again.
+TEST_F(IoThreadTest, ReceiveThreadKeepsPlaintextsIntactAroundItsRing) {
+  constexpr uint32_t kRoundSize = 40;  // Fits in the default socket buffer.
+  constexpr uint32_t kDatagramCount = 600 * kRoundSize;
+  const auto get_size = [](uint32_t sequence) { return kFullPlaintextBytes - sequence / 20 % 99; };
+  peer.peers.addresses[0] = socket->GetBoundAddress();
+  peer.link->SetPeers(peer.peers);
+  DatagramReceiver receiver(*socket, 0);
+  receiver.SetPeers(peer.peers);
+  uint32_t received_count = 0;
+  const auto verify = [&](const ReceivedDatagram& datagram) {
+    std::vector<std::byte> expected(get_size(received_count),
+                                    static_cast<std::byte>(received_count));
+    std::memcpy(expected.data(), &received_count, sizeof received_count);
+    EXPECT_TRUE(std::ranges::equal(datagram.plaintext, expected)) << received_count;
+    ++received_count;
+  };
+  pollfd event{.fd = eventfd(0, EFD_NONBLOCK), .events = POLLIN};
+  std::optional<ReceiveThread> thread;
+  const Time deadline = Clock::now() + 120s;
+  for (uint32_t sent_count = 0; received_count < kDatagramCount && Clock::now() < deadline;) {
+    for (; sent_count < std::min(received_count + kRoundSize, kDatagramCount); ++sent_count) {
+      peer.Commit({0}, sent_count, get_size(sent_count));
+    }
+    peer.link->Flush(Clock::now());
+    if (!thread) thread.emplace(*socket, receiver, event.fd);
+    ASSERT_TRUE(thread->HasUndelivered() || poll(&event, 1, 30'000) == 1);
+    if (!thread->Deliver(verify)) thread.reset();
+  }
+  EXPECT_EQ(received_count, kDatagramCount);
+  thread.reset();
   close(event.fd);
 }
 

@@ -36,6 +36,31 @@ TEST_F(BlobTest, ResumesFromTheDurablePrefixAfterPowerLoss) {
   EXPECT_TRUE(ReadText(*store->GetBlob(kGroup, 7, text.size())) == text);
 }
 
+TEST_F(BlobTest, ChecksumCoversChunksOfAnySizeOnce) {
+  const std::string text = MakeText(1'000'000, 1);
+  const auto writer = store->OpenBlob(kGroup, 7, text.size(), 0);
+  size_t offset = 0;
+  for (const size_t size : {1000, 200'000, 500'000, 99'000, 200'000}) {
+    writer->Append(MakePayload(text.substr(offset, size)));
+    offset += size;
+  }
+  executor.RunJobs();
+  EXPECT_EQ(writer->GetState().checksum, ComputeChecksum(AsBytes(text)));
+}
+
+TEST_F(BlobTest, GathersTheChunksOfALargeBlobUntilItsEnd) {
+  const std::string prefix(kCachedPrefixBytes, '\0');
+  const auto writer = store->OpenBlob(kGroup, 7, prefix.size() + 6, 0);
+  writer->Append(MakePayload(prefix));
+  writer->Append(MakePayload("abc"));
+  executor.RunJobs();
+  EXPECT_EQ(writer->GetState().buffered_bytes, 3);
+  writer->Append(MakePayload("def"));
+  executor.RunJobs();
+  EXPECT_EQ(writer->GetState().durable_bytes, prefix.size() + 6);
+  EXPECT_EQ(writer->GetState().checksum, ComputeChecksum(AsBytes(prefix + "abcdef")));
+}
+
 TEST_F(BlobTest, ReportsAMissingPrefixOrAFailedSyncAsLost) {
   auto writer = store->OpenBlob(kGroup, 7, 8, 4);
   executor.RunJobs();

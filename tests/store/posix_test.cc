@@ -1,8 +1,10 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <random>
 #include <semaphore>
 
+#include "store/direct_file.h"
 #include "store/store_fixture.h"
 #include "store/threaded_executor.h"
 
@@ -27,6 +29,29 @@ TEST_F(PosixTest, LocksTheDirectory) {
   EXPECT_THAT(second.error().message, testing::HasSubstr("locked by another process"));
   *first = nullptr;
   EXPECT_TRUE(OpenPosixFileSystem(root));
+}
+
+// The log's pattern: a write starts at the end, or overwrites the marker or unsynced frames.
+TEST_F(PosixTest, DirectAppendsKeepEveryEarlierByte) {
+  const std::shared_ptr<FileSystem> disk = OpenPosixFileSystem(root).value();
+  const FileRef file = WrapForDirectAppends(disk->Open("log", OpenMode::kCreate).value());
+  const FileRef reader = disk->Open("log", OpenMode::kRead).value();
+  std::mt19937_64 random(1);
+  std::string expected;
+  for (int step = 0; step < 60; ++step) {
+    const std::array<size_t, 4> rewound_sizes{0, 56, 5000, 5'000'000};
+    expected.resize(expected.size() - std::min(expected.size(), rewound_sizes[random() % 4]));
+    for (uint64_t piece_count = 1 + random() % 3; piece_count-- > 0;) {
+      const std::string piece = MakeText(random() % (step % 12 == 0 ? 6'000'000 : 9000), random());
+      const std::array parts{AsBytes(piece)};
+      ASSERT_TRUE(piece_count > 0 ? file->WritePiece(expected.size(), parts)
+                                  : file->Write(expected.size(), parts));
+      expected += piece;
+    }
+    std::string actual(expected.size(), '\0');
+    ASSERT_TRUE(reader->Read(0, std::as_writable_bytes(std::span(actual))));
+    ASSERT_TRUE(actual == expected) << "step " << step;
+  }
 }
 
 TEST_F(PosixTest, StoresPrivateFilesOnThreads) {
