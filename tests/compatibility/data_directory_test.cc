@@ -1,4 +1,4 @@
-// Opens a data directory that coflowd 0.1.0 wrote; see write_data_directory.sh.
+// Opens the data directory that each release wrote; see write_data_directory.sh.
 #include <fmt/format.h>
 
 #include <set>
@@ -14,16 +14,20 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
-const std::filesystem::path kReleaseDirectory = RELEASE_DIRECTORY;
-constexpr size_t kReleasedRecordTypeCount = 9;
+struct Release {
+  const char* version;
+  size_t record_type_count;
 
-CoflowSpec LoadSpec(const std::string& name) {
-  const std::string text = ReadText(kReleaseDirectory / "specs" / name);
-  return DecodeSpec(text.substr(0, text.find('\n'))).value();
-}
+  [[nodiscard]] std::filesystem::path GetDirectory() const {
+    return std::filesystem::path(RELEASES_DIRECTORY) / version;
+  }
+};
+constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}};
 
-void CopyDataDirectory(FileSystem& destination) {
-  for (const auto& entry : std::filesystem::directory_iterator(kReleaseDirectory / "data")) {
+void PrintTo(const Release& release, std::ostream* stream) { *stream << release.version; }
+
+void CopyDataDirectory(const Release& release, FileSystem& destination) {
+  for (const auto& entry : std::filesystem::directory_iterator(release.GetDirectory() / "data")) {
     const std::string contents = ReadText(entry.path());
     const FileRef file = destination.Open(entry.path().filename(), OpenMode::kCreate).value();
     ASSERT_TRUE(IsOk(file->Write(0, std::array{std::as_bytes(std::span(contents))})));
@@ -39,9 +43,12 @@ std::string MakeFlowText(FlowId flow_id, size_t size) {
   return text.substr(0, size);
 }
 
-TEST(ReleasedLogTest, HasRecordsOfEveryTypeAndAllDecode) {
+using ReleasedLogTest = testing::TestWithParam<Release>;
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedLogTest, testing::ValuesIn(kReleases));
+
+TEST_P(ReleasedLogTest, HasRecordsOfEveryTypeAndAllDecode) {
   const auto disk = std::make_shared<MemoryFileSystem>();
-  CopyDataDirectory(*disk);
+  CopyDataDirectory(GetParam(), *disk);
   ManualExecutor executor;
   const auto store = OpenStore(disk, executor, {});
   ASSERT_TRUE(IsOk(store));
@@ -53,11 +60,11 @@ TEST(ReleasedLogTest, HasRecordsOfEveryTypeAndAllDecode) {
     EXPECT_TRUE(decoder.IsValid());
     EXPECT_EQ(decoder.GetRemainingSize(), 0);
   });
-  EXPECT_EQ(types.size(), kReleasedRecordTypeCount) << testing::PrintToString(types);
+  EXPECT_EQ(types.size(), GetParam().record_type_count) << testing::PrintToString(types);
 }
 
 // Host 0 starts on the directory. The other hosts have empty disks, so they cannot supply its data.
-class ReleasedDataDirectoryTest : public ScenarioTest {
+class ReleasedDataDirectoryTest : public ScenarioTest, public testing::WithParamInterface<Release> {
  protected:
   void SetUp() override {
     Start({.host_count = 3,
@@ -67,10 +74,14 @@ class ReleasedDataDirectoryTest : public ScenarioTest {
     for (HostId host = 0; host < 3; ++host) GetHost(host).SetUid(LoadSpec("complete").owner_uid);
     GetHost(0).Kill();
     GetHost(0).GetFileSystem().Wipe();
-    CopyDataDirectory(GetHost(0).GetFileSystem());
+    CopyDataDirectory(GetParam(), GetHost(0).GetFileSystem());
     ASSERT_TRUE(IsOk(GetHost(0).Start()));
   }
 
+  static CoflowSpec LoadSpec(const std::string& name) {
+    const std::string text = ReadText(GetParam().GetDirectory() / "specs" / name);
+    return DecodeSpec(text.substr(0, text.find('\n'))).value();
+  }
   // Verifies every byte, and returns each flow's size.
   std::map<FlowId, uint64_t> ReadFlows(HostId host, const std::string& name) {
     const Log log = GetHost(host).Submit(ReadRequest{LoadSpec(name)});
@@ -97,29 +108,48 @@ class ReleasedDataDirectoryTest : public ScenarioTest {
     return GetStatuses(GetHost(0).Submit(StatusRequest{LoadSpec(name)}));
   }
 };
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedDataDirectoryTest, testing::ValuesIn(kReleases));
 
-TEST_F(ReleasedDataDirectoryTest, ReturnsUnreleasedFlows) { ExpectUnreleasedFlows(); }
+TEST_P(ReleasedDataDirectoryTest, ReturnsUnreleasedFlows) { ExpectUnreleasedFlows(); }
 
-TEST_F(ReleasedDataDirectoryTest, RepeatsStatuses) {
+TEST_P(ReleasedDataDirectoryTest, RepeatsStatuses) {
   EXPECT_THAT(QueryStatus("complete"), ElementsAre(Status::kComplete));
   EXPECT_THAT(QueryStatus("cancelled"), ElementsAre(Status::kMissed));
 }
 
-TEST_F(ReleasedDataDirectoryTest, KeepsReleasedFlowsReleased) {
+TEST_P(ReleasedDataDirectoryTest, KeepsReleasedFlowsReleased) {
   EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{LoadSpec("released")})), ErrorCode::kNotFound);
 }
 
-TEST_F(ReleasedDataDirectoryTest, OffersItsCopyToAReceiverWithAnEmptyDisk) {
+TEST_P(ReleasedDataDirectoryTest, OffersItsCopyToAReceiverWithAnEmptyDisk) {
   EXPECT_THAT(ReadFlows(1, "sent"), ElementsAre(Pair(0, 5000)));
 }
 
-TEST_F(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {
+TEST_P(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {
   const Coflow coflow = Launch(0, {.timeout = 1s, .flows = MakeFanIn(0, 1, 2)}, 100'000);
   ExpectOnTime(coflow);
   GetHost(0).LosePower();
   ASSERT_TRUE(IsOk(GetHost(0).Start()));
   ExpectUnreleasedFlows();
   EXPECT_THAT(ReadVerified(coflow, 0, 100'000), ElementsAre(0, 1));
+}
+
+// The archive of 0.1.0 lacks these coflows.
+using BatchedDataDirectoryTest = ReleasedDataDirectoryTest;
+INSTANTIATE_TEST_SUITE_P(Releases, BatchedDataDirectoryTest,
+                         testing::ValuesIn(kReleases.begin() + 1, kReleases.end()));
+
+TEST_P(BatchedDataDirectoryTest, ReturnsBatchedFlows) {
+  EXPECT_THAT(ReadFlows(0, "short"), ElementsAre(Pair(0, 300), Pair(1, 301), Pair(2, 302)));
+}
+
+TEST_P(BatchedDataDirectoryTest, KeepsTheStoredFlowOfARunningShuffle) {
+  const Log log = GetHost(0).Submit(ListRequest{.id = LoadSpec("running").id});
+  const auto* list = Finish(log).GetLast<ReportList>();
+  ASSERT_NE(list, nullptr);
+  EXPECT_THAT(list->reports,
+              ElementsAre(testing::AllOf(testing::Field(&CoflowReport::verified_flow_count, 1),
+                                         testing::Field(&CoflowReport::received_bytes, 90'000))));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// The bytes that version 0.1.0 wrote for each wire frame, log record and client message. Each must
-// decode and be encoded as before, so never edit a hexadecimal string.
+// The bytes that versions 0.1.0 and 0.2.0 wrote for each wire frame, log record and client message.
+// Each must decode and be encoded as before, so never edit a hexadecimal string.
 #include <absl/strings/escaping.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -209,6 +209,12 @@ TEST(ReleasedMessagesTest, LogRecords) {
   expect(WitnessRecord{.epoch = 2, .outcome = kOutcome, .retention = 1h, .expiry = kClockTime},
          "07029a058080c58bc6d1012827262524232221e2a2f3ad07");
   expect(RemovalRecord{.flow_id = 3}, "0803");
+  // Since 0.2.0.
+  const FlowRecord first_flow{3, 6, 2000, kChecksum, 1000, kNonce};
+  const FlowRecord second_flow{4, 7, 100, kNonce, 50, kChecksum};
+  expect(
+      FlowBatchRecord{{first_flow, second_flow}},
+      "09020306d00f1817161514131211e80728272625242322210407642827262524232221321817161514131211");
 }
 
 constexpr uint64_t kRequestId = 200;

@@ -15,7 +15,10 @@ mkdir specs
 # Usage: run_on_host HOST ARGUMENT...
 run_on_host() { COFLOW_SOCKET=cluster/host$1.sock coflow "${@:2}"; }
 # Usage: open_coflow NAME LEAD ARGUMENT...
-open_coflow() { run_on_host "$2" open --timeout 24h "${@:3}" | tee "specs/$1"; }
+open_coflow() {
+  local timeout=${TIMEOUT:-24h}
+  run_on_host "$2" open --timeout "$timeout" "${@:3}" | tee "specs/$1"
+}
 # Usage: send_flow SENDER SPEC FLOW_ID SIZE RECEIVER
 send_flow() { head -c "$4" <(yes "flow $3") | run_on_host "$1" send "$2" "$3" --to "$5"; }
 
@@ -35,7 +38,10 @@ run_on_host 0 release "$spec"
 spec=$(open_coflow cancelled 0 --flows 1)
 run_on_host 0 cancel "$spec"
 
-open_coflow running 0 --flows 2
+# The small flows of a short coflow share a batch record.
+spec=$(TIMEOUT=1s open_coflow short 0 --flows 3)
+for flow_id in 0 1 2; do send_flow $((flow_id % 2 + 1)) "$spec" $flow_id $((300 + flow_id)) 0 & done
+wait
 
 # Host 0 is the sender and a witness.
 spec=$(open_coflow sent 1 --flows 1)
@@ -49,7 +55,10 @@ coflow cluster fault kill 2 --duration 100ms
 send_flow 2 "$spec" 1 200 0
 wait
 
-sleep 2
+# A shuffle in progress: host 0 has stored one of its two flows.
+spec=$(open_coflow running 0 --flow 0-1:0 --flow 2:1)
+head -c 90000 <(yes "flow 0") | timeout 2 coflow send --socket cluster/host1.sock "$spec" 0 --to 0 || true
+
 coflow cluster down
 mv cluster/host0/data data
 tar --create --xz --owner 0 --group 0 --file "$archive" data specs
