@@ -163,6 +163,9 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   now_ = Clock::now();
   link_->Receive(now_, HasToken(events, kLinkToken), [this](const ReceivedDatagram& datagram) {
     if (Prober::IsProbe(datagram.plaintext)) return prober_.HandleDatagram(*link_, datagram);
+    // The time must not precede the datagram's departure, or the time_left in a lead's answer would
+    // put a watcher's deadline too late. This thread can be descheduled within a batch.
+    now_ = Clock::now();
     node_->HandleDatagram(now_, datagram.peer, datagram.boot_id, datagram.plaintext);
   });
   ServeClients(events);
