@@ -338,10 +338,12 @@ void ReplayPool::DeliverSpec(const CoflowSpec& spec, Time start) {
 }
 
 void ReplayPool::StopClient(HostId host) {
+  // Replies that are posted after the task are ignored, however late the shard runs it.
+  const Time time = Clock::now();
   Shard* shard = host_shards_[host];
   shard->Post(
       [=] {
-        shard->GetReplay().StopClient(host);
+        shard->GetReplay().StopClient(host, time);
         shard->SetClient(host, nullptr);
       },
       true);

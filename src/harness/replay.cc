@@ -278,7 +278,7 @@ void Replay::HandleRead(Time time, uint64_t request_id, const Result<ReadSummary
   sink_.Record(event);
 }
 
-void Replay::StopClient(HostId host) {
+void Replay::StopClient(HostId host, std::optional<Time> time) {
   std::vector<uint64_t> request_ids;
   for (const auto& [id, task] : requests_) {
     if (task.host == host) request_ids.push_back(id);
@@ -286,7 +286,7 @@ void Replay::StopClient(HostId host) {
   std::ranges::sort(request_ids);
   std::vector<Task>& tasks = stopped_clients_[host];
   for (const uint64_t id : request_ids) tasks.push_back(requests_.extract(id).mapped());
-  sink_.Record(MakeEvent(client_.GetTime(), EventKind::kClientStop, {.host = host}));
+  sink_.Record(MakeEvent(time.value_or(client_.GetTime()), EventKind::kClientStop, {.host = host}));
 }
 
 void Replay::StartClient(HostId host) {

@@ -77,8 +77,9 @@ class Replay {
   void HandleSpec(CoflowIndex coflow, const CoflowSpec& spec, Time start);
 
   // The job on `host` dies. It opens no coflow until StartClient, which repeats its unfinished
-  // requests and issues those that became due.
-  void StopClient(HostId host);
+  // requests and issues those that became due. Its later replies are ignored, so a driver that
+  // queues replies passes the `time` up to which it has handled them.
+  void StopClient(HostId host, std::optional<Time> time = std::nullopt);
   void StartClient(HostId host);
 
   // To continue the run of an earlier process: pass each event of its history to RestoreEvent, then

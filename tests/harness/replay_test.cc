@@ -84,6 +84,16 @@ TEST_F(ReplayTest, RestartedClientRepeatsItsRequests) {
   EXPECT_THAT(PollAt(replay, 41), ElementsAre("send 1", "send 2"));
 }
 
+TEST_F(ReplayTest, AQueuedStopIsRecordedAtTheTimeFromWhichRepliesAreIgnored) {
+  Replay replay(trace_, {}, *this, history_);
+  PollAt(replay, 10);
+  const Time stop_time = now_;
+  PollAt(replay, 500);
+  replay.StopClient(0, stop_time);
+  EXPECT_EQ(history_.events.back().kind, EventKind::kClientStop);
+  EXPECT_EQ(history_.events.back().time, milliseconds(10));
+}
+
 TEST_F(ReplayTest, OpensNoCoflowThatStartsBeforeTheFirstOpenTime) {
   Replay replacement(trace_, {.first_open_time = milliseconds(11)}, *this, history_);
   EXPECT_THAT(PollAt(replacement, 15), ElementsAre());
