@@ -54,11 +54,20 @@ had the lead lost its disk directly after completing, and that attempt must be r
 apart needs an acknowledged receipt from every sender before `complete`: one more round trip and two
 more datagrams for each flow. `guarantees.md` states the limit instead.
 
-After the fixes, 30,000 fresh seeds gave one violation, 611439, of the same kind: both copies were
-lost, the job then sent other bytes, and a read without a status returned those.
+## Attempts sent after both copies were lost (seeds 611439, 832114 and 940202)
 
-Seed 832114 is a third of that kind. Leaving out attempts that were sent after the loss was considered
-again, and not built. A receiver cannot recognise them by itself: a replay of the accepted attempt's first
-Offer looks the same, and leaving that one out would lose data within the fault model. A flag from the
-sender would work, but it would also leave out the *same* bytes sent again, which is how a job gets its
-data back after both copies are lost. The read has no status in either case.
+About one seed in 50,000 lost both copies of a flow, and its job then sent other bytes, which a read without a
+status returned. That is beyond the fault model, but there the design asks for an error, not other bytes.
+
+| Option | Verdict |
+|---|---|
+| The receiver leaves out flows whose first Offer reached this incarnation | Not built: a replay of the accepted attempt's first Offer looks the same, so it would lose data within the fault model |
+| Refuse only Sends on the lead's own host | Not built: the rival of seed 940202 is on another host |
+| **The Offer says that its sender has known only one incarnation of the receiver since the Send** | Chosen. No earlier incarnation can have accepted such an attempt. A receiver with neither the list nor a manifest does not take it |
+
+The flag is wrong only while the sender has not yet noticed the restart, and the refusal is provisional, so
+the Offer that follows the greeting is taken. 0.2.0 ignores the bit. The cost is that the *same* bytes, sent
+again after both copies were lost, are left out too unless some host has the manifest. I first rejected the
+flag for that, and changed my mind when it was the only kind of violation left in 60,000 seeds.
+
+A rival still passes for an old attempt if the receiver restarts once more after it was sent.

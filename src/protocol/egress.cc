@@ -299,7 +299,8 @@ bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_re
                    .is_demoted = coflow.outcome.IsDemoted(),
                    .is_poll = flow.is_acknowledged,
                    .was_stored = flow.was_stored,
-                   .is_pulled = flow.is_pulled && !is_repeated};
+                   .is_pulled = flow.is_pulled && !is_repeated,
+                   .is_fresh = flow.is_fresh};
   if (is_repeated) frame.detail = {coflow.spec, coflow.outcome.ToEvidence(), flow.manifest};
   const size_t room =
       transmitter_.GetMaxPlaintextSize(flow.receiver) - transmitter_.EncodeFrame(frame).size();

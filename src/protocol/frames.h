@@ -69,13 +69,16 @@ struct OfferFrame {
   bool is_poll = false;     // The offer was acknowledged before.
   bool was_stored = false;  // A receiver has confirmed that it stored this attempt.
   bool is_pulled = false;   // The receiver tracks the flow, so the offer needs no acknowledgement.
+  // The sender has known only one incarnation of the receiver since it got the flow, so no earlier
+  // one can have accepted it from this sender.
+  bool is_fresh = false;
   std::optional<OfferDetail> detail;
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     bool has_detail = detail.has_value();
-    SerializeFlags(codec, is_demoted, is_poll, was_stored, has_detail, is_pulled);
+    SerializeFlags(codec, is_demoted, is_poll, was_stored, has_detail, is_pulled, is_fresh);
     codec(Fixed64{key}, flow_id, size, Fixed64{checksum}, unscheduled_size);
     if (has_detail) codec(detail ? *detail : detail.emplace());
     SerializeTail(codec, payload);

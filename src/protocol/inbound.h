@@ -40,6 +40,7 @@ struct alignas(64) InboundFlow {
   bool is_offered = false;      // `sender` holds the flow.
   bool is_replacement = false;  // Of another attempt.
   bool is_new_attempt = false;  // Its first Offer to this incarnation was not a poll.
+  bool is_fresh = false;        // Every Offer of the attempt had is_fresh.
   bool is_queued = false;
   bool is_stalled = false;
   bool was_granted = false;
@@ -88,6 +89,8 @@ struct InboundCoflow : PlannedCoflow {
 
   // The lead no longer schedules the coflow, but its bytes may have been acknowledged.
   [[nodiscard]] bool IsRecovering() const { return outcome.IsSuccess() || outcome.is_orphaned; }
+  // An earlier incarnation may have accepted any attempt, and nothing says which.
+  [[nodiscard]] bool IsUnverifiable() const { return IsRecovering() && !manifest && !has_list; }
   [[nodiscard]] bool IsRunning() const {
     return !outcome.HasEnded() && !outcome.is_orphaned && !outcome.is_unknown;
   }

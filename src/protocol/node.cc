@@ -110,7 +110,7 @@ struct Node::Impl final : Environment {
       receiver.HandleRestart(peer);
       lead.HandleRestart(peer);
     }
-    sender.HandleIncarnation(peer);
+    sender.HandleIncarnation(peer, has_restarted);
     follower.HandleIncarnation(peer);
   }
 

@@ -43,6 +43,7 @@ struct OutboundFlow {
   Retry retry;  // The spreading delay, then retransmissions of the Offer, then polls.
   Duration poll_interval{};
   std::optional<Manifest> manifest;
+  bool is_fresh = false;  // See OfferFrame.
   bool is_offered = false;
   bool is_acknowledged = false;
   bool awaits_receipt = false;  // Further Grants, which may be stale too, do not end its Offers.

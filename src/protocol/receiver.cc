@@ -272,6 +272,7 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
   }
   InboundFlow* flow = FindFlow(&coflow, frame.flow_id);
   if (flow != nullptr && flow->checksum == frame.checksum && flow->size == frame.size) return flow;
+  if (frame.is_fresh && coflow.IsUnverifiable()) return refuse(/*is_provisional=*/true);
   if (!coflow.IsRecovering() && !frame.was_stored && has_local_rival_(frame)) {
     return refuse(/*is_provisional=*/false);
   }
@@ -303,6 +304,7 @@ InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const O
   InboundFlow& accepted = CreateFlow(coflow, frame.flow_id, frame.size, frame.checksum);
   accepted.is_replacement = is_replacement;
   accepted.is_new_attempt = !frame.is_poll;
+  accepted.is_fresh = true;
   return &accepted;
 }
 
@@ -325,6 +327,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   InboundFlow* flow = AcceptAttempt(*coflow, peer, frame);
   if (flow == nullptr) return;
   flow->was_stored_before |= frame.was_stored;
+  flow->is_fresh &= frame.is_fresh;
   if (flow->is_offered && flow->sender != peer) coflow->extra_senders.insert({flow->sender, peer});
   if (!frame.was_stored && flow->reassembly.GetReceivedSize() > 0)
     coflow->extra_senders.insert(peer);
@@ -486,6 +489,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   if (has_new_manifest) coflow.manifest = view.manifest;
   if (coflow.outcome == previous && !has_new_manifest) return;
   if (!coflow.IsRunning()) writer_.FlushBatch(coflow);
+  if (coflow.IsUnverifiable()) RemoveFreshFlows(coflow);
   answerable_keys_.push_back(coflow.key);
   UpdateExpiry(coflow);
   if (coflow.outcome.IsSuccess() ? !previous.IsSuccess()
@@ -505,6 +509,16 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
     ingress_.UpdateCoflow(coflow);
   }
   CheckCompletion(coflow);
+}
+
+// They were sent after this host's restart, so they may be rivals of attempts that were lost with
+// its disk. Their senders keep them, in case a manifest turns up.
+void Receiver::RemoveFreshFlows(InboundCoflow& coflow) {
+  for (const auto& [id, flow] : std::vector(coflow.flows.begin(), coflow.flows.end())) {
+    if (!flow->is_fresh) continue;
+    coflow.extra_senders.insert(flow->sender);
+    RemoveFlow(*flow);
+  }
 }
 
 void Receiver::ApplyFailure(InboundCoflow& coflow) {

@@ -97,6 +97,7 @@ class Receiver {
   void HandleReset(InboundFlow& flow);
   void CheckCompletion(InboundCoflow& coflow);
   void ApplyOutcome(InboundCoflow& coflow);
+  void RemoveFreshFlows(InboundCoflow& coflow);
   void ApplyFailure(InboundCoflow& coflow);
   void DemoteSilentSenders(InboundCoflow& coflow);
   void RelayDemotion(InboundCoflow& coflow);

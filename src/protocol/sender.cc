@@ -87,6 +87,8 @@ OutboundFlow& Sender::CreateFlow(const SendRequest& request, CoflowKey key) {
   flow->checksum = request.checksum;
   flow->payload = request.payload;
   flow->is_finished = true;
+  flow->is_fresh =
+      request.receiver == context_.options.host || peers_.GetBootId(request.receiver) != 0;
   flow->is_in_memory = !request.payload->IsOnDisk();
   if (flow->is_in_memory) context_.metrics.copy_memory_bytes += flow->size;
   ++flow_count_;
@@ -192,6 +194,7 @@ void Sender::Restore(const CopyRecord& record, PayloadRef payload) {
       {record.spec, record.flow_id, record.receiver, record.checksum, std::move(payload)}, key);
   if (std::exchange(flow.is_in_memory, false)) context_.metrics.copy_memory_bytes -= flow.size;
   flow.is_logged = flow.is_offered = flow.is_acknowledged = true;
+  flow.is_fresh = false;
   flow.was_stored = record.was_stored;
   flow.manifest = record.manifest;
   flow.coflow.outcome.Merge(record.outcome);
@@ -538,11 +541,13 @@ void Sender::HandleDisconnect(ClientId client) {
   }
 }
 
-void Sender::HandleIncarnation(HostId peer) {
+void Sender::HandleIncarnation(HostId peer, bool has_restarted) {
   for (auto& [key, coflow] : coflows_) {
     if (coflow.spec.lead == peer) CheckLeadRestart(coflow);
     for (auto& [flow_key, flow] : coflow.flows) {
-      if (flow->receiver == peer) Reoffer(*flow);
+      if (flow->receiver != peer) continue;
+      flow->is_fresh &= !has_restarted;
+      Reoffer(*flow);
     }
   }
 }

@@ -33,7 +33,7 @@ class Sender {
   void HandleDemote(HostId peer, const DemoteFrame& frame);
   void HandleReleaseCheck(HostId peer, ReleaseCheckFrame frame);
   void HandleDisconnect(ClientId client);
-  void HandleIncarnation(HostId peer);
+  void HandleIncarnation(HostId peer, bool has_restarted);
   void ApplyView(CoflowKey key);
   void Restore(const CopyRecord& record, PayloadRef payload);
   void SpillAll();

@@ -128,5 +128,21 @@ TEST_F(RivalAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWasLost)
   EXPECT_THAT(ReadVerified(coflow, 0, 100), ElementsAre(0));
 }
 
+TEST_F(RivalAttemptTest, AttemptSentAfterBothCopiesWereLostIsNotRead) {
+  for (const Duration timeout : {Duration(500ms), Duration(5s)}) {
+    for (const HostId rival_host : {0, 2}) {
+      Coflow coflow = Launch(0, {.timeout = timeout, .flows = MakeFanIn(0, 1, 1)}, 100);
+      ExpectOnTime(coflow);
+      Restart(1);
+      Restart(0, /*wipe_disk=*/true);
+      cluster->RunFor(100ms);
+      const Log rival = Send(coflow, {0, 0, rival_host}, 101);
+      cluster->RunFor(50ms);
+      EXPECT_THAT(ReadVerified(coflow, 0, 100), testing::IsEmpty());
+      EXPECT_EQ(GetError(rival), ErrorCode::kOutcomeUnknown);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace coflow
