@@ -46,4 +46,4 @@ began in `epoll_wait`, where the trace does not separate sleeping from waiting f
 |---|---|
 | The I/O thread writes every request | One more wake-up for each `Send`; see [wake-up-cost.md](wake-up-cost.md). |
 | A timed lock on the I/O thread | Callbacks submit requests, and would still wait. |
-| A second thread for `at_risk` | Callbacks must not overlap, so it would wait for the first. |
+| A second thread for `at_risk` | Callbacks must not overlap, so it would wait for the first. That was wrong; see [late-notices.md](late-notices.md). |

@@ -1,0 +1,110 @@
+# Late `at_risk` notices
+
+## Problem
+
+P2 was still violated a few times in each check: by 0.86 to 5 ms on VMs with steal time, and by 5 to
+65 ms on a saturated machine ([promise-check.md](promise-check.md#the-check-of-020)). One thread with
+one timer raised every notice. [client-without-locks.md](client-without-locks.md) had rejected a second
+thread because "callbacks must not overlap, so it would wait for the first". That was wrong: it must
+wait only for a callback, and the I/O thread spends little of its time in one.
+
+All figures are from processes on one VM with 32 vCPUs, at a load average of 10 to 90 from other work.
+**Nothing here was measured on a descheduled vCPU.**
+
+## Reproduction
+
+`late_notices_bench` gives 20 event loops two CPUs, and pauses their daemon, so that every watch needs
+`at_risk`. Timeouts are 20 to 100 ms. A `SCHED_FIFO` thread takes a CPU about every 200 ms, and each I/O
+thread is bound to one CPU. Unlike a hypervisor, the spinner does not block interrupts.
+
+| Scenario | Options |
+|---|---|
+| One CPU stalls for 5 to 30 ms | `--stall one` |
+| Both do, independently | `--stall each` |
+| Both stall together for 2 to 10 ms | `--stall together --stall-ms 2 10` |
+| Saturation, 64 MiB Reads and a thread that maps memory | `--clients 1 --rate 100 --large-reads --busy-threads 6` |
+
+Late notices with seeds 1, 2 and 3, of 1,600 watches each (800 in the last column). The variants ran at
+the same time, on different CPUs, with the same stalls. The steal time came from a mock `/proc/stat`.
+
+| Variant | One | Each | Together | Large Reads |
+|---|---|---|---|---|
+| The I/O thread alone | 44, 32, 29 | 69, 60, 55 | 22, 15, 16 | 37, 49, 24 |
+| 1. Two standby threads | 2, 0, 0 | 0, 2, 8 | 21, 8, 15 | 1, 0, 3 |
+| 1 and 2. A short time slice | 0, 0, 1 | 0, 1, 8 | 20, 10, 12 | 1, 1, 0 |
+| 1, 2 and 3. A guard from stalls of both | 0, 0, 0 | 0, 1, 8 | 18, 8, 13 | 0, 2, 1 |
+| 1 to 4. A guard from steal time | 0, 0, 0 | 0, 1, 4 | 0, 0, 0 | 1, 0, 1 |
+
+In the last column, 8 of the 11 late notices with standbys belong to a call of `OpenAsync` that itself
+returned after the deadline. `perf` showed the submitting thread waiting for `mmap_lock` in `brk`.
+Those left under "each" fit overlapping stalls longer than the guard.
+
+## The changes
+
+**1. Standbys.** A timer fires on the CPU that set it, so each standby has its own timer and half of
+the CPUs. One standby is not enough, because it can share the stalled CPU: with the guard fixed at its
+minimum and 8 spinning threads, none, one and two standbys left 245, 45 and 4 of 6,000 notices late. The
+submitter starts their timers itself. They share only a mutex around callbacks with the I/O thread, and
+never wait for it; its holder delivers what became due. So they also cover an I/O thread that is blocked
+in `mmap`, `munmap`, `mprotect` or a page fault, all of which `perf` showed. The standbys never blocked
+in those.
+
+The cost is a change of the threading contract: a late `at_risk` can arrive on another thread. A
+callback there that destroys its client needs the I/O thread, so it releases the mutex meanwhile, and
+the callbacks of other clients are deferred.
+
+**2. Time slice.** `sched_setattr` with 100 µs lets a standby preempt at its wake-up. With 24 spinning
+threads and the minimum guard, 78 of 36,000 notices were late without it and 9 with it.
+
+**3. Stalls of both standbys** widen the guard up to half of the timeout, with a half-life of 30 s. It
+does nearly nothing in 8 s, because an estimator learns of a stall only when a timer expires in it, and
+that timer is often the notice. In one run of 30 s it cut 48 late notices to 17. The first version took
+any late standby for a joint stall, although the other might have had no timer; now both must be overdue.
+
+**4. Steal time** is known before the first timer: `/proc/stat` is read when the loop starts, and at
+most once a second while a standby wakes anyway. A share of 2.4% gives the full 12 ms, chosen to exceed
+the stalls of 3 to 10 ms that the checker cannot see; the scale is a guess, not a fit. It first decayed
+in 30 s, as in 3. One run then had 5.8% `at_risk`, where the minimum guard would have given 2.3%. It now
+decays in 5 s.
+
+## Costs
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| Replay and client CPU per coflow of one flow, 200 a second (µs) | 854, 751, 903 | 804, 745, 988 |
+| The same per flow, fan-in trace, 512 daemons (µs) | 68, 69, 66 | 69, 64, 72 |
+| `at_risk` there, of 2,372, and the machine's CPU use | 74 (64%), 32 (57%), 22 (43%) | 208 (69%), 24 (36%), 137 (62%) |
+
+Those runs had the steal term with its first half-life. The on-time share followed the other work, from
+80% to 93%. No run met the target of 0.5% for `at_risk`, before or after, and a quiet machine was not
+available. From the history of the best run before the change, a fixed guard of 5, 10 or 20 ms (at most
+half of the timeout) would turn its 0.9% into 1.1%, 2.5% or 6.2%.
+
+## Two more causes
+
+The mixed trace on 512 daemons with a fault every 250 ms collapsed beside the other work (0.3% to 32% on
+time, with either client), which made it a hard test. Before the change, 3 of 3 runs had P2 violations.
+With standbys, 3 of 9 still had. One history was overwritten; the others showed:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A watcher on another host was told 8 ms late, although its I/O thread ran | The daemon read the clock once for a batch of datagrams. A lead that was descheduled meanwhile answered a later Report with too much `time_left`, so the watcher's deadline was late. | The clock is read for each datagram. `PausedLeadTest` failed 8 of 8 times before, by 5 to 13 ms, and passed 8 of 8 after. |
+| Two watchers heard nothing until `client_stop` | A bug in the harness. An overloaded shard ran the stop 780 ms after it was queued, and discarded every reply behind it. | The stop is recorded at the time at which it was queued. |
+| **Open:** a coflow was opened with 3.9 ms left, and told 11.8 ms late | The replay thread issued nothing for 15 ms after the `open` event, while the I/O thread ran. So it was probably descheduled before the library had the request. | None. The history takes the time before the call, and an overloaded replay opens coflows with almost no time left. |
+
+Of the two runs after both fixes, one had that last case, and the other no P2 violation.
+
+The checker is unchanged. Its excuse is still the I/O thread's run-queue wait alone. When a standby
+delivers late, the replay asks the I/O thread to read that counter, because the kernel adds a wait only
+when it ends.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A standby takes over the whole loop | Possible only while the I/O thread sleeps, not while it is blocked in a system call. |
+| A standby moves the I/O thread to its own CPU, which keeps one callback thread | The kernel cannot move a thread that is running on, or being woken by, the stalled CPU. Not tried. |
+| `mmap` and large allocations on another thread | Standbys cover every such wait, also those not yet found. |
+| A conservative first guard | It raises `at_risk` on quiet machines too; see the costs. |
+| Standbys that sample every 10 ms | 200 wake-ups a second for each loop. |
+| Record stalls of every CPU as an excuse | It needs a polling thread on each CPU. |
