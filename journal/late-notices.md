@@ -9,7 +9,7 @@ thread because "callbacks must not overlap, so it would wait for the first". Tha
 wait only for a callback, and the I/O thread spends little of its time in one.
 
 All figures are from processes on one VM with 32 vCPUs, at a load average of 10 to 90 from other work.
-**Nothing here was measured on a descheduled vCPU.**
+**Nothing here was measured on separate machines, and the stalls of the reproduction are emulated.**
 
 ## Reproduction
 
@@ -78,7 +78,8 @@ decays in 5 s.
 Those runs had the steal term with its first half-life. The on-time share followed the other work, from
 80% to 93%. No run met the target of 0.5% for `at_risk`, before or after, and a quiet machine was not
 available. From the history of the best run before the change, a fixed guard of 5, 10 or 20 ms (at most
-half of the timeout) would turn its 0.9% into 1.1%, 2.5% or 6.2%.
+half of the timeout) would turn its 0.9% into 1.1%, 2.5% or 6.2%. A client that waits for a distant
+deadline had no wake-up in 4 s.
 
 ## Two more causes
 
@@ -92,7 +93,10 @@ With standbys, 3 of 9 still had. One history was overwritten; the others showed:
 | Two watchers heard nothing until `client_stop` | A bug in the harness. An overloaded shard ran the stop 780 ms after it was queued, and discarded every reply behind it. | The stop is recorded at the time at which it was queued. |
 | **Open:** a coflow was opened with 3.9 ms left, and told 11.8 ms late | The replay thread issued nothing for 15 ms after the `open` event, while the I/O thread ran. So it was probably descheduled before the library had the request. | None. The history takes the time before the call, and an overloaded replay opens coflows with almost no time left. |
 
-Of the two runs after both fixes, one had that last case, and the other no P2 violation.
+Of the two runs after both fixes, one had that last case, and the other no P2 violation. Two runs of the
+fan-in trace followed, when the machine itself had steal time. With faults (25 s of steal) there was no
+violation. Without faults (77 s) there was none either, one excused late notice, and 12.9% `at_risk`,
+where the minimum guard would have given 6.9%.
 
 The checker is unchanged. Its excuse is still the I/O thread's run-queue wait alone. When a standby
 delivers late, the replay asks the I/O thread to read that counter, because the kernel adds a wait only
