@@ -21,8 +21,9 @@ coflow leaves a seed's uninvolved coflows the same.
 At the default interval of about 0.8 s, seeds 811 to 813 lose 0.5 to 0.8 points with the bulk coflow. Two
 runs without faults differ in 15 of 2,355 coflows each way, so 0.3 points is noise.
 
-The guess was wrong. Between 3% and 5% of the coflows that start within 25 ms of a heal are lost, and about 3%
-to 4% of those that start 400 to 800 ms after one. But 51 of the 60 lost start after 10.5 s of the 20.
+The guess explains little. About 5% of the coflows that start within 25 ms of a heal are lost, but so are
+3% to 4% of those that start 400 to 800 ms after one, and 1% of the later ones. And 52 of the 60 lost start
+after 10.5 s of the 20.
 
 ## Cause
 
