@@ -31,7 +31,7 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
       now_(now),
       start_time_(now),
       min_window_size_(std::max(kMinWindowBytes, kMinWindowDatagrams * options.mtu)),
-      windows_{Window{.target_delay = options.transport.bulk_queue_delay},
+      windows_{Window{.target_delay = options.transport.bulk_queue_delay, .ignores_stalls = true},
                Window{.target_delay = options.transport.shared_queue_delay}},
       timer_(timers, [this] { HandleTimeout(); }),
       floor_time_(now) {
@@ -87,11 +87,12 @@ void CongestionControl::HandlePong(const PongFrame& frame) {
     timer_.Stop();
     timeout_count_ = 0;
   }
-  const Duration rtt = AddSample(now_ - frame.ping_time);
+  const Duration sample = now_ - frame.ping_time;
+  const Duration rtt = AddSample(sample);
   if (sample_count_ < kSampleCount) return;
   UpdateBaseRtt(rtt);
   for (Window& window : windows_) {
-    if (frame.ping_time > window.round_time) EndRound(window, rtt);
+    if (frame.ping_time > window.round_time) EndRound(window, rtt, sample);
   }
 }
 
@@ -114,7 +115,8 @@ void CongestionControl::UpdateBaseRtt(Duration rtt) {
   floor_rtt_ = Duration::max();
 }
 
-void CongestionControl::EndRound(Window& window, Duration rtt) {
+void CongestionControl::EndRound(Window& window, Duration rtt, Duration last_sample) {
+  if (window.ignores_stalls) rtt = std::min(rtt, last_sample);
   const Duration target = std::max(base_rtt_, options_.initial_rtt) + window.target_delay;
   const Duration window_time =
       ComputeWireTime(window.size, options_.membership->link_mbps[options_.host]);
@@ -123,7 +125,8 @@ void CongestionControl::EndRound(Window& window, Duration rtt) {
   if (rtt > target) {
     const double decrease =
         std::min(kMaxDecrease, kDecreaseGain * (1 - std::chrono::duration<double>(target) / rtt));
-    Shrink(window, static_cast<uint64_t>(window.size * (1 - decrease)));
+    if (window.was_late || !window.ignores_stalls)
+      Shrink(window, static_cast<uint64_t>(window.size * (1 - decrease)));
   } else if (can_grow && window.increase_size == 0) {
     window.size *= 2;
   } else if (can_grow) {
@@ -132,6 +135,7 @@ void CongestionControl::EndRound(Window& window, Duration rtt) {
     window.increase_size += min_window_size_ / kMinWindowDatagrams;
   }
   window.round_time = now_;
+  window.was_late = rtt > target;
   window.was_full = false;
 }
 

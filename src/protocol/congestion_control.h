@@ -46,10 +46,13 @@ class CongestionControl {
 
   struct Window {
     Duration target_delay;
+    // A stall of either host delays all Pings in flight, but only a queue outlasts their round.
+    bool ignores_stalls = false;
     uint64_t size;
     uint64_t increase_size;  // Of the next round; 0 during slow start.
     Time round_time;         // A round ends with the answer to a Ping that was sent after this.
     Time decrease_time = Time::min();
+    bool was_late = false;  // The last round exceeded the target.
     bool was_full = false;  // In this round.
   };
 
@@ -57,7 +60,7 @@ class CongestionControl {
   // Returns the median of the last samples.
   Duration AddSample(Duration sample);
   void UpdateBaseRtt(Duration rtt);
-  void EndRound(Window& window, Duration rtt);
+  void EndRound(Window& window, Duration rtt, Duration last_sample);
   void Shrink(Window& window, uint64_t size) const;
 
   const NodeOptions& options_;

@@ -76,8 +76,8 @@ class Ingress final : private PortPlanner::Delegate {
   void ServeByFlow(const Limits& limits);
   // These return false once the pacer or the window has no room.
   bool ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits);
-  // The most that one flow of `coflow` may have outstanding.
-  [[nodiscard]] uint64_t ComputeFlowLimit(const InboundCoflow& coflow, uint64_t window_size,
+  // The most that `flow` may have outstanding.
+  [[nodiscard]] uint64_t ComputeFlowLimit(const InboundFlow& flow, uint64_t window_size,
                                           const Limits& limits) const;
   bool Grant(InboundFlow& flow, Lane lane, const Limits& limits);
   bool PullFlows(InboundCoflow& coflow, Lane lane, const Limits& limits);

@@ -13,6 +13,9 @@ constexpr double kMinUsableShare = 0.85;
 constexpr uint32_t kShuffleFlowCount = 64;
 // Smaller grants would cost more CPU time than they gain.
 constexpr uint64_t kMinShuffleDatagrams = 8;
+// A flow with 6% more bytes left than the mean may have twice its share outstanding.
+constexpr double kLagGain = 16;
+constexpr double kMaxLagFactor = 3;
 constexpr size_t kMaxResendRanges = 32;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
@@ -229,8 +232,9 @@ bool Ingress::TryCharge(WindowCharge& charge, uint64_t size, Lane lane, const Li
   return true;
 }
 
-uint64_t Ingress::ComputeFlowLimit(const InboundCoflow& coflow, uint64_t window_size,
+uint64_t Ingress::ComputeFlowLimit(const InboundFlow& flow, uint64_t window_size,
                                    const Limits& limits) const {
+  const InboundCoflow& coflow = flow.coflow;
   const CoflowSpec& spec = coflow.view->spec;
   const auto divide = [&](uint64_t size, uint32_t max_flow_count) {
     return std::min(limits.flow_size,
@@ -242,7 +246,13 @@ uint64_t Ingress::ComputeFlowLimit(const InboundCoflow& coflow, uint64_t window_
   // The senders also serve other receivers. With little more than its share of the path, a flow
   // whose sender is busy leaves the next grants to other flows. See journal/shuffle-grants.md.
   const uint64_t share = divide(std::min(window_size, limits.flow_size * 3 / 2), kShuffleFlowCount);
-  return std::min(bulk_limit, std::max(share, kMinShuffleDatagrams * context_.options.mtu));
+  // But the shuffle ends with its last flow, so one that lags gets enough for a slow sender.
+  const double lag = static_cast<double>(flow.remaining_wire_bytes) * coflow.unreceived_count /
+                         std::max<uint64_t>(coflow.remaining_wire_bytes, 1) -
+                     1;
+  return std::min<uint64_t>(bulk_limit,
+                            std::max(share, kMinShuffleDatagrams * context_.options.mtu) *
+                                std::clamp(1 + kLagGain * lag, 1.0, kMaxLagFactor));
 }
 
 bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
@@ -250,7 +260,7 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
   const bool is_background = IsBackground(lane);
   const uint64_t capacity = GetDataCapacity(context_.GetMaxPlaintextSize(), flow.id, flow.size);
   const uint64_t window_size = is_background ? limits.background_window_size : limits.window_size;
-  const uint64_t flow_limit = std::max(2 * capacity, ComputeFlowLimit(coflow, window_size, limits));
+  const uint64_t flow_limit = std::max(2 * capacity, ComputeFlowLimit(flow, window_size, limits));
   const uint64_t quantum =
       context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin
           ? capacity

@@ -29,6 +29,10 @@ struct SimulatedClusterOptions {
   Duration poll_interval = std::chrono::microseconds(10);
   // The CPU time of a daemon for each datagram that it receives or sends. Input waits meanwhile.
   Duration datagram_cpu_time{};
+  // A daemon does not run in a random share of these periods, as on a VM that loses CPU time. That
+  // share rises with the cube of a random number for each host, up to max_steal_share.
+  double max_steal_share = 0;
+  Duration steal_period = std::chrono::milliseconds(4);
   // Each clock starts at a random time, and its rate is off by up to this share.
   double max_clock_skew = 0;
 

@@ -12,9 +12,6 @@ constexpr uint64_t kEventTypeMask = 3;
 
 constexpr Duration kJitterPeriod = std::chrono::milliseconds(2);
 
-// In [0, 1).
-double ConvertHashToShare(uint64_t hash) { return static_cast<double>(hash >> 11) * 0x1p-53; }
-
 }  // namespace
 
 Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& options, uint64_t seed,

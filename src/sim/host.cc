@@ -183,8 +183,17 @@ const DiskStore* SimulatedHost::GetDiskStore() const {
   return dynamic_cast<const DiskStore*>(store_.get());
 }
 
+void SimulatedHost::SkipStolenPeriod() {
+  const int64_t period = queue_.GetTime().time_since_epoch() / options_.steal_period;
+  const double share = options_.max_steal_share *
+                       std::pow(ConvertHashToShare(HashValues(id_, options_.seed, ~0)), 3);
+  if (ConvertHashToShare(HashValues(id_, options_.seed, period)) >= share) return;
+  next_poll_time_ = std::max(next_poll_time_, Time((period + 1) * options_.steal_period));
+}
+
 void SimulatedHost::RunDaemon() {
   if (!node_ || is_paused_) return;
+  if (options_.max_steal_share > 0) SkipStolenPeriod();
   if (queue_.GetTime() < next_poll_time_) {
     Wake();
     return;

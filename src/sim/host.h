@@ -90,6 +90,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   uint64_t DrawRandom();
   void ResetClock();
   void ConnectClient();
+  void SkipStolenPeriod();
   void RunDaemon();
   void RunClient();
 

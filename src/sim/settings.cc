@@ -44,6 +44,8 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       {"jitter_us", &cluster.fabric.jitter},
       {"initial_rtt_us", &cluster.node.initial_rtt, 1, 1e6},
       {"max_clock_skew", &cluster.max_clock_skew, 0, 0.1},
+      {"max_steal_share", &cluster.max_steal_share, 0, 0.9},
+      {"steal_period_us", &cluster.steal_period, 1},
       {"poll_interval_us", &cluster.poll_interval},
       {"datagram_cpu_us", &cluster.datagram_cpu_time},
       {"sync_latency_us", &cluster.disk.sync_latency},

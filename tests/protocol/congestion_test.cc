@@ -46,6 +46,17 @@ TEST_F(CongestionControlTest, EachWindowFollowsItsOwnTarget) {
   EXPECT_LT(control.GetWindowSize(Mode::kThroughput), initial_size);
 }
 
+TEST_F(CongestionControlTest, StallsShrinkOnlyTheYieldingWindow) {
+  RunRounds(Mode::kThroughput, 3, 1ms);
+  const uint64_t grown_size = control.GetWindowSize(Mode::kThroughput);
+  for (int index = 0; index < 3; ++index) {
+    RunRounds(Mode::kThroughput, 1, 100ms);
+    EXPECT_GE(control.GetWindowSize(Mode::kThroughput), grown_size);
+    RunRounds(Mode::kThroughput, 1, 1ms);
+  }
+  EXPECT_LT(control.GetWindowSize(Mode::kYielding), initial_size);
+}
+
 TEST_F(CongestionControlTest, LearnsThatThePathHasBecomeLonger) {
   RunRounds(Mode::kThroughput, 3, 1ms);
   RunRounds(Mode::kThroughput, 15, 100ms);
