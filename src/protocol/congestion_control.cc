@@ -3,6 +3,10 @@
 namespace coflow {
 namespace {
 
+// A nonce is the id of a control, then the low bits of its count of bytes.
+constexpr int kOffsetBits = 40;
+constexpr uint64_t kOffsetMask = (uint64_t{1} << kOffsetBits) - 1;
+constexpr uint64_t kIdCount = uint64_t{1} << (64 - kOffsetBits);
 constexpr uint64_t kMinWindowBytes = 64 << 10;
 constexpr uint64_t kMinWindowDatagrams = 8;
 constexpr uint64_t kInitialWindowsPerMinimum = 4;
@@ -24,19 +28,33 @@ constexpr Duration kBaseRttLifetime = std::chrono::seconds(2);
 
 }  // namespace
 
+CongestionControl* CongestionTable::Find(const PongFrame& frame) const {
+  const auto found = controls.find(frame.nonce >> kOffsetBits);
+  return found == controls.end() ? nullptr : found->second;
+}
+
 CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, const Time& now,
-                                     TimerQueue& timers)
+                                     TimerQueue& timers, CongestionTable& table)
     : options_(options),
       side_(side),
       now_(now),
       start_time_(now),
+      table_(table),
+      id_(table.next_id),
       min_window_size_(std::max(kMinWindowBytes, kMinWindowDatagrams * options.mtu)),
       windows_{Window{.target_delay = options.transport.bulk_queue_delay, .ignores_stalls = true},
                Window{.target_delay = options.transport.shared_queue_delay}},
       timer_(timers, [this] { HandleTimeout(); }),
+      base_rtt_(table.base_rtt),
       floor_time_(now) {
+  table.controls.emplace(id_, this);
+  while (table.controls.contains(table.next_id) && table.controls.size() < kIdCount) {
+    table.next_id = (table.next_id + 1) % kIdCount;
+  }
   for (Window& window : windows_) window.size = kInitialWindowsPerMinimum * min_window_size_;
 }
+
+CongestionControl::~CongestionControl() { table_.controls.erase(id_); }
 
 bool CongestionControl::CheckRoom(Mode mode) {
   Window& window = windows_[static_cast<size_t>(mode)];
@@ -64,7 +82,7 @@ std::optional<PingFrame> CongestionControl::AddBytes(Mode mode, uint64_t size) {
   if (issued_size_ - pinged_size_ < GetWindowSize(mode) / kPingsPerWindow) return std::nullopt;
   pinged_size_ = issued_size_;
   // The peer echoes the nonce, so a Ping needs no state here.
-  return PingFrame{.nonce = issued_size_ * 2 + static_cast<uint64_t>(side_), .sent_time = now_};
+  return PingFrame{.nonce = (id_ << kOffsetBits) | (issued_size_ & kOffsetMask), .sent_time = now_};
 }
 
 bool CongestionControl::IsCongested() const {
@@ -77,11 +95,9 @@ void CongestionControl::NoteLoss(uint64_t size) {
 }
 
 void CongestionControl::HandlePong(const PongFrame& frame) {
-  const uint64_t offset = frame.nonce / 2;
-  if (frame.nonce % 2 != static_cast<uint64_t>(side_) || offset == 0 || offset > issued_size_ ||
-      frame.ping_time < start_time_ || frame.ping_time > now_) {
-    return;
-  }
+  const uint64_t later_size = (issued_size_ - frame.nonce) & kOffsetMask;
+  if (later_size >= issued_size_ || frame.ping_time < start_time_ || frame.ping_time > now_) return;
+  const uint64_t offset = issued_size_ - later_size;
   if (offset > acknowledged_size_) {
     acknowledged_size_ = offset;
     timer_.Stop();
@@ -91,6 +107,7 @@ void CongestionControl::HandlePong(const PongFrame& frame) {
   const Duration rtt = AddSample(sample);
   if (sample_count_ < kSampleCount) return;
   UpdateBaseRtt(rtt);
+  table_.base_rtt = base_rtt_;
   for (Window& window : windows_) {
     if (frame.ping_time > window.round_time) EndRound(window, rtt, sample);
   }

@@ -1,5 +1,6 @@
-// Bounds the bulk bytes that one port of this host has in the network, for a path that is slower
-// than link_mbps. See journal/congestion-control.md.
+// Bounds the bytes that a bulk coflow has in the network at one port of this host, for a path that
+// is slower than link_mbps. Each coflow has its own windows, so that a slow peer does not slow the
+// coflows that do not involve it. See journal/congestion-control.md.
 //
 // A Ping follows every quarter of a window. It travels in the control queue, so it measures the
 // delay that bulk causes for deadline traffic: none where the network honours DSCP, and the whole
@@ -8,6 +9,8 @@
 // path; each peer controls those itself.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 
 #include "protocol/frames.h"
@@ -15,6 +18,19 @@
 #include "protocol/timer.h"
 
 namespace coflow {
+
+class CongestionControl;
+
+// What the controls of one node share.
+struct CongestionTable {
+  // The control whose Ping `frame` may answer, or null.
+  [[nodiscard]] CongestionControl* Find(const PongFrame& frame) const;
+
+  absl::flat_hash_map<uint64_t, CongestionControl*> controls;  // By the high bits of their nonces.
+  uint64_t next_id = 0;
+  // The latest of any control. A new one would mistake the queue of earlier coflows for the path.
+  Duration base_rtt = Duration::max();
+};
 
 class CongestionControl {
  public:
@@ -25,16 +41,21 @@ class CongestionControl {
   };
 
   // `now` is the node's clock.
-  CongestionControl(const NodeOptions& options, PortSide side, const Time& now, TimerQueue& timers);
+  CongestionControl(const NodeOptions& options, PortSide side, const Time& now, TimerQueue& timers,
+                    CongestionTable& table);
+  CongestionControl(const CongestionControl&) = delete;
+  CongestionControl& operator=(const CongestionControl&) = delete;
+  ~CongestionControl();
 
   // Returns false if the window is full. A Pong or a timer then causes a Poll.
   bool CheckRoom(Mode mode);
   // Counts bytes that were sent or granted. The caller posts the Ping, if any, to their peer.
   std::optional<PingFrame> AddBytes(Mode mode, uint64_t size);
   void NoteLoss(uint64_t size);
-  // Ignores the answers to other Pings.
+  // Requires that the table found this control for `frame`.
   void HandlePong(const PongFrame& frame);
 
+  [[nodiscard]] PortSide GetSide() const { return side_; }
   // The window in use has shrunk recently.
   [[nodiscard]] bool IsCongested() const;
   [[nodiscard]] uint64_t GetWindowSize(Mode mode) const {
@@ -67,6 +88,8 @@ class CongestionControl {
   const PortSide side_;
   const Time& now_;
   const Time start_time_;
+  CongestionTable& table_;
+  const uint64_t id_;
   const uint64_t min_window_size_;
   std::array<Window, 2> windows_;
   Mode mode_ = Mode::kThroughput;  // Of the last bytes.
@@ -80,7 +103,7 @@ class CongestionControl {
 
   std::array<Duration, kSampleCount> samples_{};
   uint64_t sample_count_ = 0;
-  Duration base_rtt_ = Duration::max();
+  Duration base_rtt_;
   // Since the window in use was last above its minimum.
   Time floor_time_;
   Duration floor_rtt_ = Duration::max();

@@ -24,8 +24,6 @@ Context::Context(NodeOptions node_options, Environment& node_environment, Store&
       policy(node_policy),
       now(start_time),
       rtt(options.initial_rtt),
-      ingress_congestion(options, PortSide::kIngress, now, timers),
-      egress_congestion(options, PortSide::kEgress, now, timers),
       random(options.boot_id),
       sync_timer_(timers, [this] { WaitUntilDurable(/*force_sync=*/true, [] {}); }) {}
 
@@ -83,11 +81,12 @@ CongestionControl::Mode Context::GetCongestionMode(Lane lane) const {
 }
 
 void Context::HandlePong(const PongFrame& frame) {
-  ingress_congestion.HandlePong(frame);
-  egress_congestion.HandlePong(frame);
-  const CongestionControl::Mode mode = GetCongestionMode(Lane::kBulk);
-  metrics.ingress_window_bytes = ingress_congestion.GetWindowSize(mode);
-  metrics.egress_window_bytes = egress_congestion.GetWindowSize(mode);
+  CongestionControl* control = congestion_table.Find(frame);
+  if (control == nullptr) return;
+  control->HandlePong(frame);
+  (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
+                                            : metrics.egress_window_bytes) =
+      control->GetWindowSize(GetCongestionMode(Lane::kBulk));
 }
 
 Duration Context::AddJitter(Duration duration) {

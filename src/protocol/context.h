@@ -125,8 +125,7 @@ class Context {
   TimerQueue timers;
   NodeMetrics metrics;
   RttEstimator rtt;
-  CongestionControl ingress_congestion;
-  CongestionControl egress_congestion;
+  CongestionTable congestion_table;
   Duration sync_latency = 300us;
   Duration timer_lateness{};
   bool is_draining = false;

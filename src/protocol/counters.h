@@ -31,18 +31,18 @@ namespace coflow {
   X(copies_spilled, "Copies of sent flows written to disk")
 
 // X(name, help) for each current value of a node.
-#define COFLOW_NODE_GAUGES(X)                                               \
-  X(lead_coflows, "Coflows that this host leads, tombstones included")      \
-  X(running_lead_coflows, "Coflows that this host leads and has not ended") \
-  X(inbound_coflows, "Coflows that this host receives")                     \
-  X(outbound_coflows, "Coflows that this host sends")                       \
-  X(stored_bytes, "Bytes announced or received, and not released")          \
-  X(copy_memory_bytes, "Memory held by copies of sent flows")               \
-  X(granted_bytes, "Bytes granted and expected to arrive")                  \
-  X(unreachable_peers, "Peers that are being probed")                       \
-  X(rtt_ns, "Smoothed round-trip time")                                     \
-  X(ingress_window_bytes, "Congestion window for the bulk bytes granted")   \
-  X(egress_window_bytes, "Congestion window for the bulk bytes sent")       \
+#define COFLOW_NODE_GAUGES(X)                                                   \
+  X(lead_coflows, "Coflows that this host leads, tombstones included")          \
+  X(running_lead_coflows, "Coflows that this host leads and has not ended")     \
+  X(inbound_coflows, "Coflows that this host receives")                         \
+  X(outbound_coflows, "Coflows that this host sends")                           \
+  X(stored_bytes, "Bytes announced or received, and not released")              \
+  X(copy_memory_bytes, "Memory held by copies of sent flows")                   \
+  X(granted_bytes, "Bytes granted and expected to arrive")                      \
+  X(unreachable_peers, "Peers that are being probed")                           \
+  X(rtt_ns, "Smoothed round-trip time")                                         \
+  X(ingress_window_bytes, "Congestion window of the last bulk coflow received") \
+  X(egress_window_bytes, "Congestion window of the last bulk coflow sent")      \
   X(sync_latency_ns, "Smoothed latency of a log sync")
 
 struct NodeMetrics {

@@ -210,34 +210,34 @@ void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {
 }
 
 bool Egress::IsCongestionControlled(const OutboundFlow& flow) const {
-  return IsBulk(flow.coflow.spec) && flow.is_offered && flow.receiver != context_.options.host;
+  return IsBulk(flow.coflow.spec) && flow.is_offered && flow.receiver != context_.options.host &&
+         context_.policy.GetFlowOrder() == FlowOrder::kByCoflow;
 }
 
 bool Egress::CheckWindowRoom(const OutboundFlow& flow, Lane lane) {
   return !IsCongestionControlled(flow) ||
-         context_.egress_congestion.CheckRoom(context_.GetCongestionMode(lane));
+         planner_.GetCongestionControl(flow.coflow).CheckRoom(context_.GetCongestionMode(lane));
 }
 
 OutboundFlow* Egress::SelectFlow(Lane& lane) {
-  const auto find_lane = [&](Lane first_lane) {
-    return queue_.lower_bound({first_lane, std::numeric_limits<int64_t>::min(), 0});
-  };
-  auto entry = queue_.begin();
-  lane = entry->first.lane;
-  if (lane == Lane::kProtected && entry->second->is_offered &&
-      !(planner_.CheckProtectedShare() && CheckWindowRoom(*entry->second, lane))) {
-    // Beyond its share, protected bulk is ordinary bulk.
-    const auto next = find_lane(Lane::kDeadline);
-    if (next != queue_.end() && next->first.lane < Lane::kBulk) entry = next;
-    lane = entry == next ? next->first.lane : Lane::kBulk;
+  OutboundFlow* unprotected_flow = nullptr;
+  for (auto entry = queue_.begin(); entry != queue_.end() && entry->first.lane != Lane::kBlocked;) {
+    const OutboundFlow::QueueKey key = entry->first;
+    OutboundFlow* flow = entry->second;
+    if (unprotected_flow != nullptr && key.lane >= Lane::kBulk) break;
+    lane = key.lane;
+    if (lane == Lane::kProtected && flow->is_offered && !planner_.CheckProtectedShare()) {
+      // Beyond its share, protected bulk is ordinary bulk.
+      if (unprotected_flow == nullptr && CheckWindowRoom(*flow, Lane::kBulk))
+        unprotected_flow = flow;
+    } else if (CheckWindowRoom(*flow, lane)) {
+      return flow;
+    }
+    // The flows of a coflow have the same order, so this skips them all.
+    entry = queue_.upper_bound({key.lane, key.order, std::numeric_limits<uint64_t>::max()});
   }
-  if (!CheckWindowRoom(*entry->second, lane)) {
-    // Late queries do not wait for the window of bulk coflows.
-    entry = find_lane(Lane::kScavenger);
-    if (entry == queue_.end() || IsCongestionControlled(*entry->second)) return nullptr;
-    lane = entry->first.lane;
-  }
-  return lane == Lane::kBlocked ? nullptr : entry->second;
+  lane = Lane::kBulk;
+  return unprotected_flow;
 }
 
 void Egress::Poll() {
@@ -270,11 +270,11 @@ void Egress::Poll() {
     }
     if (!SendData(*flow, lane)) continue;
     if (!flow->pending.IsEmpty()) {
-      // The flow keeps its position: its receiver is waiting for the rest of the grant. But bulk
-      // flows share one window, which a single congested receiver must not fill.
-      const bool is_round_robin =
-          context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin ||
-          (IsCongestionControlled(*flow) && context_.egress_congestion.IsCongested());
+      // The flow keeps its position: its receiver is waiting for the rest of the grant. But a bulk
+      // coflow has one window, which a single congested receiver must not fill.
+      const bool is_round_robin = context_.policy.GetFlowOrder() == FlowOrder::kRoundRobin ||
+                                  (IsCongestionControlled(*flow) &&
+                                   planner_.GetCongestionControl(flow->coflow).IsCongested());
       Enqueue(*flow, is_round_robin ? next_sequence_++ : sequence);
     } else if (flow->sent_size == flow->size) {
       FinishFlow(*flow);
@@ -345,7 +345,7 @@ bool Egress::SendData(OutboundFlow& flow, Lane lane) {
         bytes->subspan(offset, std::min<uint64_t>(capacity, sent_bytes - offset)));
   }
   if (IsCongestionControlled(flow)) {
-    CongestionControl& congestion = context_.egress_congestion;
+    CongestionControl& congestion = planner_.GetCongestionControl(coflow);
     if (range.end <= flow.sent_size) congestion.NoteLoss(sent_bytes);
     if (const auto ping = congestion.AddBytes(context_.GetCongestionMode(lane), sent_bytes)) {
       transmitter_.Post(flow.receiver, *ping);

@@ -162,7 +162,7 @@ bool Ingress::ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits
   while (InboundFlow* flow = GetNextFlow(coflow, limits)) {
     if (lane == Lane::kProtected && !planner_.CheckProtectedShare()) return true;
     if (IsCongestionControlled(*flow) &&
-        !context_.ingress_congestion.CheckRoom(context_.GetCongestionMode(lane))) {
+        !planner_.GetCongestionControl(coflow).CheckRoom(context_.GetCongestionMode(lane))) {
       return true;
     }
     if (!Grant(*flow, lane, limits)) return false;
@@ -301,7 +301,7 @@ bool Ingress::Grant(InboundFlow& flow, Lane lane, const Limits& limits) {
     if (is_background && !bulk_rtt_) bulk_rtt_ = context_.rtt;
   }
   if (IsCongestionControlled(flow)) {
-    CongestionControl& congestion = context_.ingress_congestion;
+    CongestionControl& congestion = planner_.GetCongestionControl(coflow);
     // Bytes after the last one that arrived may only be waiting at their sender.
     if (!lost_ranges.empty() && lost_ranges.back().end < flow.reassembly.GetRanges().GetEnd()) {
       congestion.NoteLoss(size);

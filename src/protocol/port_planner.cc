@@ -36,6 +36,14 @@ void PortPlanner::Remove(PlannedCoflow& coflow) {
   if (coflows_.empty()) timer_.Stop();
 }
 
+CongestionControl& PortPlanner::GetCongestionControl(PlannedCoflow& coflow) {
+  if (!coflow.congestion) {
+    coflow.congestion = std::make_unique<CongestionControl>(
+        context_.options, side_, context_.now, context_.timers, context_.congestion_table);
+  }
+  return *coflow.congestion;
+}
+
 void PortPlanner::NoteOverhead(Duration work) {
   const Duration elapsed = context_.now - std::exchange(overhead_time_, context_.now);
   overhead_share_ = overhead_share_ / (1 + elapsed / kOverheadWindow) + work / kOverheadWindow;

@@ -13,6 +13,7 @@ struct PlannedCoflow {
   Lane lane = Lane::kDeadline;
   int64_t order = 0;
   bool is_planned = false;
+  std::unique_ptr<CongestionControl> congestion;  // See PortPlanner::GetCongestionControl.
 };
 
 constexpr bool HasSeveralReceivers(const CoflowSpec& spec) {
@@ -41,6 +42,8 @@ class PortPlanner {
 
   void Add(PlannedCoflow& coflow);
   void Remove(PlannedCoflow& coflow);
+  // Creates it at the first use, since only bulk coflows need one.
+  CongestionControl& GetCongestionControl(PlannedCoflow& coflow);
   // The work or the status of a coflow changed: plans soon.
   void NoteChange() { has_change_ = true; }
   // Bytes moved: plans at a later Poll, without waking up for it.

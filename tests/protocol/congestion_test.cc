@@ -30,7 +30,8 @@ class CongestionControlTest : public testing::Test {
   NodeOptions options{.membership = std::make_shared<Membership>(Membership{{1000}})};
   Time now{1s};
   TimerQueue timers;
-  CongestionControl control{options, PortSide::kEgress, now, timers};
+  CongestionTable table;
+  CongestionControl control{options, PortSide::kEgress, now, timers, table};
   const uint64_t initial_size = control.GetWindowSize(Mode::kThroughput);
 };
 
@@ -83,8 +84,11 @@ TEST_F(CongestionControlTest, TimeoutAllowsAnotherPing) {
 
 TEST_F(CongestionControlTest, IgnoresAnswersToOtherPings) {
   const PingFrame ping = FillWindow(Mode::kThroughput).back();
-  control.HandlePong({ping.nonce ^ 1, ping.sent_time});
-  control.HandlePong({ping.nonce + (uint64_t{1} << 40), ping.sent_time});
+  CongestionControl other{options, PortSide::kIngress, now, timers, table};
+  EXPECT_EQ(table.Find({ping.nonce}), &control);
+  EXPECT_EQ(table.Find({other.AddBytes(Mode::kThroughput, initial_size)->nonce}), &other);
+  EXPECT_EQ(table.Find({~ping.nonce}), nullptr);
+  control.HandlePong({ping.nonce + (uint64_t{1} << 30), ping.sent_time});
   control.HandlePong({ping.nonce, ping.sent_time - 1s});
   control.HandlePong({ping.nonce, ping.sent_time + 1s});
   EXPECT_FALSE(control.CheckRoom(Mode::kThroughput));
