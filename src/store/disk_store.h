@@ -8,13 +8,12 @@
 namespace coflow {
 
 struct StoreOptions {
-  // Durable payloads stay in memory up to this total; the oldest are evicted first.
+  // Durable payloads stay in memory up to this total; the oldest large ones are evicted first.
   uint64_t cache_bytes = uint64_t{192} << 20;
   // Log segments are sized between these bounds, by the write rate.
   uint64_t min_segment_bytes = uint64_t{64} << 10;
   uint64_t max_segment_bytes = uint64_t{32} << 20;
-  // Segments of this size, which take 64 MiB/s to reach, are written past the page cache
-  // while `cache_bytes` has room.
+  // Segments of this size, which take 64 MiB/s to reach, are written past the page cache.
   uint64_t min_direct_segment_bytes = uint64_t{16} << 20;
   // Writes start without a RequestSync after this delay.
   Duration flush_delay = std::chrono::milliseconds(500);

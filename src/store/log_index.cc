@@ -70,6 +70,13 @@ void LogIndex::RemoveFromSegment(LogRecord& record) {
   segment.records.erase(record.segment_position_);
 }
 
+// Small payloads keep half of the cache. They include the tombstones', which compaction copies many
+// times, and each one would cost it a read from the device.
+LogIndex::Cache& LogIndex::SelectCache(const LogRecord& record) {
+  constexpr uint64_t kMaxSmallBytes = 8 << 10;
+  return record.GetSize() <= kMaxSmallBytes ? small_cache_ : large_cache_;
+}
+
 void LogIndex::CacheSource(LogRecord& record) {
   // Other sources pin memory of a client, which is why they were appended.
   if (dynamic_cast<const MemoryPayload*>(record.GetSource().get()) == nullptr ||
@@ -77,16 +84,21 @@ void LogIndex::CacheSource(LogRecord& record) {
     record.ReleaseSource();
     return;
   }
-  record.cache_position_ = cache_.insert(cache_.end(), &record);
-  cached_bytes_ += record.GetSize();
-  while (cached_bytes_ > cache_limit_) EvictSource(*cache_.front());
+  Cache& cache = SelectCache(record);
+  record.cache_position_ = cache.records.insert(cache.records.end(), &record);
+  cache.bytes += record.GetSize();
+  while (GetCachedBytes() > cache_limit_) {
+    const Cache& victim = small_cache_.bytes > cache_limit_ / 2 ? small_cache_ : large_cache_;
+    EvictSource(*victim.records.front());
+  }
 }
 
 void LogIndex::EvictSource(LogRecord& record) {
   if (!record.cache_position_) return;
-  cache_.erase(*record.cache_position_);
+  Cache& cache = SelectCache(record);
+  cache.records.erase(*record.cache_position_);
   record.cache_position_.reset();
-  cached_bytes_ -= record.GetSize();
+  cache.bytes -= record.GetSize();
   record.ReleaseSource();
 }
 

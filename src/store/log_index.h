@@ -49,9 +49,14 @@ class LogIndex {
   [[nodiscard]] bool HasGroup(Group group) const { return groups_.contains(group); }
   // In the order of their sequences.
   [[nodiscard]] std::vector<RecordRef> ListRecords() const;
-  [[nodiscard]] uint64_t GetCachedBytes() const { return cached_bytes_; }
+  [[nodiscard]] uint64_t GetCachedBytes() const { return small_cache_.bytes + large_cache_.bytes; }
 
  private:
+  struct Cache {
+    std::list<LogRecord*> records;  // Oldest first.
+    uint64_t bytes = 0;
+  };
+
   struct GroupState {
     std::vector<RecordRef> records;  // By sequence.
     uint64_t first_segment = 0;
@@ -59,13 +64,14 @@ class LogIndex {
   };
 
   void RemoveFromSegment(LogRecord& record);
+  Cache& SelectCache(const LogRecord& record);
   void CacheSource(LogRecord& record);
   void EvictSource(LogRecord& record);
 
   std::map<uint64_t, Segment> segments_;
   absl::btree_map<Group, GroupState> groups_;
-  std::list<LogRecord*> cache_;  // Oldest first.
-  uint64_t cached_bytes_ = 0;
+  Cache small_cache_;
+  Cache large_cache_;
   uint64_t cache_limit_;
 };
 

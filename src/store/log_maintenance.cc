@@ -13,6 +13,9 @@ constexpr uint64_t kOversizeFactor = 4;
 // A segment's records get this many ticks or rotations to be dropped before they are relocated.
 constexpr uint64_t kMinVictimAge = 3;
 constexpr uint64_t kMaxAgeFactor = 3;
+// A log that fills such segments would copy its long-lived records every second, so it waits for
+// victims that are this many times their cost. See journal/direct-log-writes.md.
+constexpr uint64_t kBusySizePerCost = 16;
 // The CPU cost of relocating an entry, in bytes. It keeps a busy log from copying a large number of
 // small records at each rotation.
 constexpr uint64_t kRecordCostBytes = 1024;
@@ -66,10 +69,7 @@ bool Log::NeedsRotation() const {
 
 void Log::PrepareNextSegment() {
   if (write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
-  // Readers of evicted payloads need the page cache.
-  const bool is_direct = !write_error_ &&
-                         GetTargetCapacity() >= options_.min_direct_segment_bytes &&
-                         index_.GetCachedBytes() <= options_.cache_bytes / 8 * 7;
+  const bool is_direct = !write_error_ && GetTargetCapacity() >= options_.min_direct_segment_bytes;
   pool_.PrepareSegment(
       {active_.index + 1, GetTargetCapacity(),
        !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes,
@@ -91,16 +91,17 @@ void Log::RotateSegment() {
 void Log::SelectVictims() {
   victims_.clear();
   // Segments that are limited by max_segment_bytes fill faster than their flows are read.
-  const uint64_t min_rotation_count =
-      kMinVictimAge *
+  const uint64_t age_factor =
       std::clamp<uint64_t>(peak_tick_bytes_ / 2 / options_.max_segment_bytes, 1, kMaxAgeFactor);
+  const uint64_t min_rotation_count = kMinVictimAge * age_factor;
+  const uint64_t size_per_cost = age_factor > 1 && !write_error_ ? kBusySizePerCost : 2;
   for (auto& [segment_index, segment] : index_.GetSegments()) {
     if (segment_index == active_.index) continue;
     const bool is_old = write_error_ || active_.index > segment_index + min_rotation_count ||
                         tick_ >= segment.sealed_tick + kMinVictimAge;
     if (!segment.records.empty() && (!is_old || tick_ < segment.relocation_retry_tick)) continue;
     const uint64_t cost = ComputeRelocationCost(segment);
-    if (2 * cost >= segment.file_size) continue;
+    if (size_per_cost * cost >= segment.file_size) continue;
     index_.PruneDrops(segment_index);
     if (2 * (cost + segment.drops.size() * kDropCostBytes) >= segment.file_size) continue;
     victims_.insert(segment.records.empty() ? victims_.begin() : victims_.end(), segment_index);
