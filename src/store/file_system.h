@@ -35,6 +35,8 @@ class File {
   [[nodiscard]] virtual Result<uint64_t> GetSize() const = 0;
   // Hint: starts writing a range to the device, without waiting.
   virtual void StartWriteBack(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // Hint: starts reading a range into the page cache, without waiting.
+  virtual void StartReadAhead(uint64_t /*offset*/, uint64_t /*size*/) {}
   // Hint: frees the cached pages that are already on the device.
   virtual void EvictCache(uint64_t /*offset*/, uint64_t /*size*/) {}
   // -1 if the file is not an operating system file.

@@ -108,6 +108,7 @@ class Log {
   bool is_tick_scheduled_ = false;
   uint64_t tick_ = 0;
   uint64_t last_commit_tick_ = 0;
+  uint64_t direct_resume_tick_ = 0;
   uint64_t tick_bytes_ = 0;       // Appended since the last tick.
   uint64_t peak_tick_bytes_ = 0;  // A decaying maximum of `tick_bytes_`.
 };

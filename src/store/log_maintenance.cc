@@ -22,6 +22,9 @@ constexpr uint64_t kRecordCostBytes = 1024;
 constexpr uint64_t kDropCostBytes = 64;
 // With syncs this large, prewriting costs more bandwidth than it saves in metadata writes.
 constexpr uint64_t kMaxPrewrittenSyncBytes = uint64_t{4} << 20;
+// With more reads of evicted payloads in a tick, a reader is behind. It catches up only if new
+// segments are in the page cache.
+constexpr uint64_t kMaxDirectReadCount = 400;
 
 uint64_t ComputeRelocationCost(const Segment& segment) {
   return segment.live_bytes + segment.records.size() * kRecordCostBytes;
@@ -40,6 +43,10 @@ void Log::HandleTick() {
   is_tick_scheduled_ = false;
   ++tick_;
   peak_tick_bytes_ = std::max(std::exchange(tick_bytes_, 0), peak_tick_bytes_ * 3 / 4);
+  uint64_t read_count = 0;
+  for (auto& [segment_index, segment] : index_.GetSegments())
+    read_count += segment.file->TakeOpenCount();
+  if (read_count > kMaxDirectReadCount) direct_resume_tick_ = tick_ + 2;
   pool_.AllowRetry();
   pool_.RemoveSparesAbove(kOversizeFactor * GetTargetCapacity());
   PrepareNextSegment();
@@ -69,7 +76,9 @@ bool Log::NeedsRotation() const {
 
 void Log::PrepareNextSegment() {
   if (write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
-  const bool is_direct = !write_error_ && GetTargetCapacity() >= options_.min_direct_segment_bytes;
+  const bool is_direct = !write_error_ &&
+                         GetTargetCapacity() >= options_.min_direct_segment_bytes &&
+                         tick_ >= direct_resume_tick_;
   pool_.PrepareSegment(
       {active_.index + 1, GetTargetCapacity(),
        !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes,

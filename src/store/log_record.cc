@@ -7,6 +7,8 @@
 namespace coflow {
 namespace {
 
+constexpr uint64_t kReadAheadBytes = 1 << 20;
+
 // The thread's last verified block. A sender reads a spilled flow one datagram at a time.
 struct BlockCache {
   std::weak_ptr<SharedFile> file;
@@ -24,6 +26,8 @@ Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64
     COFLOW_STORE_TRY(opened);
     file = *opened;
   }
+  // Each read has a new descriptor, for which the kernel has no history to read ahead from.
+  if (size == kBlockBytes) file->StartReadAhead(offset, kReadAheadBytes);
   const auto status = ReadBlock(*file, location.block_seed, offset, size, cache.bytes);
   COFLOW_STORE_TRY(status);
   if (*status == BlockStatus::kCorrupt) {

@@ -103,6 +103,10 @@ class PosixFile final : public File {
     if (size > 0) sync_file_range(descriptor_, offset, size, SYNC_FILE_RANGE_WRITE);
   }
 
+  void StartReadAhead(uint64_t offset, uint64_t size) override {
+    if (size > 0) posix_fadvise(descriptor_, offset, size, POSIX_FADV_WILLNEED);
+  }
+
   void EvictCache(uint64_t offset, uint64_t size) override {
     if (size > 0) posix_fadvise(descriptor_, offset, size, POSIX_FADV_DONTNEED);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "store/file_system.h"
@@ -14,6 +15,7 @@ class SharedFile {
 
   Result<FileRef> Open() {
     const std::lock_guard lock(mutex_);
+    ++open_count_;
     return pinned_file_ ? *pinned_file_ : file_system_->Open(name_, OpenMode::kRead);
   }
 
@@ -32,11 +34,15 @@ class SharedFile {
     if (!pinned_file_) pinned_file_ = std::move(file);
   }
 
+  // The calls of Open since the last call of this: about one for each read.
+  uint64_t TakeOpenCount() { return open_count_.exchange(0); }
+
   [[nodiscard]] std::string GetPath() const { return file_system_->GetPath(name_); }
 
  private:
   std::shared_ptr<FileSystem> file_system_;
   std::string name_;
+  std::atomic<uint64_t> open_count_ = 0;
   std::mutex mutex_;
   std::optional<Result<FileRef>> pinned_file_;
 };
