@@ -13,9 +13,6 @@ constexpr uint64_t kOversizeFactor = 4;
 // A segment's records get this many ticks or rotations to be dropped before they are relocated.
 constexpr uint64_t kMinVictimAge = 3;
 constexpr uint64_t kMaxAgeFactor = 3;
-// A log that fills such segments would copy its long-lived records every second, so it waits for
-// victims that are this many times their cost. See journal/direct-log-writes.md.
-constexpr uint64_t kBusySizePerCost = 16;
 // The CPU cost of relocating an entry, in bytes. It keeps a busy log from copying a large number of
 // small records at each rotation.
 constexpr uint64_t kRecordCostBytes = 1024;
@@ -103,14 +100,13 @@ void Log::SelectVictims() {
   const uint64_t age_factor =
       std::clamp<uint64_t>(peak_tick_bytes_ / 2 / options_.max_segment_bytes, 1, kMaxAgeFactor);
   const uint64_t min_rotation_count = kMinVictimAge * age_factor;
-  const uint64_t size_per_cost = age_factor > 1 && !write_error_ ? kBusySizePerCost : 2;
   for (auto& [segment_index, segment] : index_.GetSegments()) {
     if (segment_index == active_.index) continue;
     const bool is_old = write_error_ || active_.index > segment_index + min_rotation_count ||
                         tick_ >= segment.sealed_tick + kMinVictimAge;
     if (!segment.records.empty() && (!is_old || tick_ < segment.relocation_retry_tick)) continue;
     const uint64_t cost = ComputeRelocationCost(segment);
-    if (size_per_cost * cost >= segment.file_size) continue;
+    if (2 * cost >= segment.file_size) continue;
     index_.PruneDrops(segment_index);
     if (2 * (cost + segment.drops.size() * kDropCostBytes) >= segment.file_size) continue;
     victims_.insert(segment.records.empty() ? victims_.begin() : victims_.end(), segment_index);
