@@ -71,3 +71,24 @@ removed the calls, because a function of only prefetches has no effect. A compil
 
 The threads that checksum a source spent half of their samples waking one another, so each block now
 wakes only its successor's thread. That change was not timed apart.
+
+## Threads that a disk-bound flow does not need
+
+On a busy VM, d8289ca needed 2.11 ns a byte, and 1.50 with `io_threads = 0` at the same rate. The flow
+bursts until the receiver's 32 MiB are full. One saturated 10 ms started both threads, and they stayed.
+
+Each byte is read twice from the source, copied into the send batch, encrypted, copied into and out of the
+kernel, decrypted, copied into its chunk, and hashed once on each side. Blobs were already written directly.
+
+| Change, each on top of the last | Measured |
+|---|---|
+| A load of large messages starts a thread only after 500 ms at 97% of a core; the receive thread decrypts into a ring, without a copy or a lock for each datagram | Idle VM, alternating: 1.92, 1.85, 1.80 ns, against 2.61, 2.51, 2.48 for d8289ca and 1.63, 1.82, 1.79 for TLS |
+| The event loop hashes each chunk while it is in its cache; jobs of up to 8 MiB | The blob thread fell from 0.21 to 0.15 ns, on another VM. Part of that moved to the loop |
+| Chunks gather to 2 MiB; three large messages in a `recvmmsg` instead of 16 | The blob thread fell to 0.07-0.12 ns. Idle VM: 2.27 (the first run), 1.55, 1.62 ns at 7.5, 9.9, 9.9 Gbit/s, against 4.82, 1.71, 1.78 for TLS |
+
+On a slower host, alternating: 1.96, 2.09, 1.81 ns at 8.7, 7.3, 8.3 Gbit/s; d8289ca 2.78, 2.51, 2.21 ns at
+8.1, 8.7, 10.2 Gbit/s; TLS 2.04 to 2.40 ns. So where one core cannot carry the flow, the later threads can
+cost throughput.
+
+Not built: sealing from a mapped source, because a truncated file would raise `SIGBUS`; and decrypting
+into the chunk, because the offset is inside the ciphertext. Each copy is about a twentieth of the samples.

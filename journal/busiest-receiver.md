@@ -86,3 +86,5 @@ about 6,000 iterations a second, which become fewer as the load rises. The send 
 limit, at 0.7 of a core.
 
 A downgrade cannot read flow batches, so the disk format's version is now 2.
+
+The next limit was the log, not the event loop; see [direct-log-writes.md](direct-log-writes.md).

@@ -68,3 +68,6 @@ This misses 9.5 Gbit/s, and the link is not the limit. With the defaults the gra
 41 datagrams per wake-up; the link alone also stops at 6 Gbit/s with a window of 88. With the larger
 window, one `pread` per datagram was over a third of the sender's samples, and the copy into reassembly
 chunks a fifth of the receiver's.
+
+The rule for starting a thread has since changed for [bulk flows](bulk-throughput.md) and for a
+[preempted loop](direct-log-writes.md).

@@ -4,8 +4,8 @@
 
 namespace coflow {
 
-// Turns writes of any alignment into File::WriteUncached of whole blocks, which costs a busy log a
-// third of the CPU time of the page cache. See journal/direct-log-writes.md.
+// Turns writes of any alignment into File::WriteUncached of whole blocks, which costs a busy log
+// about half the CPU time of the page cache. See journal/direct-log-writes.md.
 //
 // It suits appending only: a write also zeroes the rest of its last block, and may extend the file
 // that far. While the result lives, nothing else may write to the file.

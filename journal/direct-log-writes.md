@@ -1,0 +1,60 @@
+# Direct writes for a busy log
+
+## Problem
+
+[The busiest receiver](busiest-receiver.md) was not 99.9% on time, and I took the event loop for the
+limit. It was the log. With the data directory in tmpfs the same daemon had 99.35% to 99.95%. On ext4 a
+sync took 50 to 77 ms, and the event loop waited for a CPU 14% of the time instead of 2%. The log thread
+spent half a core in the page cache. Overwriting 1 MiB with `O_DIRECT` and syncing it took 0.4 ms, and 0.05 ms
+of CPU.
+
+All figures are from processes on one machine: `bench/peers/aggregator.py` at load 1, on 32-vCPU AMD EPYC
+VMs that ran nothing else, with a wrapper that also reads `schedstat` and the daemon's metrics. Each row ran
+on another VM, and only the first two alternated. *Steal* is in seconds, summed over the vCPUs.
+
+## Steps
+
+3 s of seed 11; each row is on top of the last.
+
+| Change | On time, % | Steal | Sync, ms | Log thread, cores |
+|---|---|---|---|---|
+| d8289ca | 82.1, 95.9, 89.8 | 0.2-1.1 | 49-77 | 0.42-0.48 |
+| 1. The receive thread decrypts into a ring | 92.9, 88.3, 93.3 | 0.2-1.0 | 61-68 | 0.46-0.54 |
+| 2. Direct writes, in pieces of 4 MiB | 67.8, 84.3, 64.5 | 0.2-1.0 | 5-14 | 0.25-0.28 |
+| 3. A cache of 192 MiB, and no device reads on the event loop | 88.9, 98.9, 99.7, 94.8, 98.7, 99.1 | 0.3-1.5 | 1-24 | 0.29-0.43 |
+| 4. 16 spares, victims 9 rotations old, a ring of 16 MiB | 99.8, 99.9, 100 | 0.3-0.7 | 1 | 0.27-0.29 |
+| The same | 93.4, 92.8, 81.4 | 11 | 8-41 | 0.38-0.41 |
+
+- Step 2 made it worse. The page cache had been a second level behind the 64 MiB payload cache. Now an
+  evicted flow came from the device, and below 300 MB/s of reads the event loop fetched it itself.
+- The parts of steps 3 and 4 were not timed apart. Step 4 cut relocation from 105 to 35 MB.
+- The event loop still needs 4.2 to 4.3 µs a flow, and its profile is flat.
+- A preempted loop used under 80% of a core, so it never counted as saturated and got no I/O thread (4% on
+  time, one run). A socket that a whole iteration cannot empty now starts one too. Not timed apart.
+- `SCHED_BATCH` for the store's threads (100, 100, and 97.9 with a steal of 6) and
+  `TCMALLOC_RELEASE_RATE=0` (100, 99.9, and 87.1 with 19) were within the noise. Not kept.
+
+The format is unchanged. `DirectFile` copies a frame into an aligned buffer behind the earlier bytes of its
+first block, and pads the last block with zeros. A quiet log stays in the page cache, where the sync marker
+costs no request to the device.
+
+## Longer runs collapse
+
+Four runs of 56 or 70 s had 27% to 45% on time.
+
+| Version | On time, % | Steal | What happened |
+|---|---|---|---|
+| Step 4, with the page cache used while the payload cache is full | 39; 45 | 242; 6 | In the second, 99.7% for 14 s. Then the reader fell behind and the log grew to 7 GB. It recovered to 90%: the tombstones had been evicted, and compaction read each from the device |
+| Small payloads keep half of the cache; always direct; victims under a sixteenth live | 27 | 729 | 99.9% for 13 s, then nothing |
+| That, with read-ahead, and the page cache used while evicted payloads are read | 32 | 191 | Never healthy; the log grew to 10 GB |
+
+The last two are spoiled by steal, so the changes in them rest on the first one's metrics and are not
+shown to help. The rule of a sixteenth was removed. d8289ca was not run this long.
+
+So 99.9% holds for about 13 s on a quiet host, and is not shown for longer. What starts the collapse is not
+established. Once it has started:
+
+- Missed coflows stay for 10 s, and unread ones until the reader catches up, so the log needs new segments.
+  Each is prewritten, which doubles the writes.
+- Only grants stop at 64 MiB of unsynced log. On a fast link many bytes are unscheduled; a sync took up to
+  1.6 s, and the RSS reached 1.6 to 2.3 GB.
