@@ -28,6 +28,11 @@ bound, so the deadline that follows from it is never early.
 Greetings give every pair of hosts a first reading. The bound loses 1 ms a second until the next one,
 so for a lead that was last heard an hour ago it says nothing, and the timeout applies as before.
 
+The first version kept the best reading for ever. An independent check stalled a real daemon for 500 ms between
+its clock read and its socket read, which paired an old local time with a new reading: from then on, no coflow
+of that lead with a timeout of 250 ms completed. The daemon now reads the clock after each datagram, and a
+reading yields to any later one after 1 s.
+
 On separate machines (56 VMs, 448 daemons; [control-traffic.md](control-traffic.md#fast-links) has the
 runs) the longest split of three runs fell from 265, 44 and 33 ms to 22, 32 and 17 ms. The changes to
 control traffic are part of that.

@@ -70,4 +70,8 @@ the Offer that follows the greeting is taken. 0.2.0 ignores the bit. The cost is
 again after both copies were lost, are left out too unless some host has the manifest. I first rejected the
 flag for that, and changed my mind when it was the only kind of violation left in 60,000 seeds.
 
+The first version lost acknowledged data, and 70,000 seeds did not show it; an independent reading did. A
+backup's host that had lost power read its copy only after greeting the new incarnation, and so called the only
+copy fresh. A backup is now fresh only for the incarnation that took the Send.
+
 A rival still passes for an old attempt if the receiver restarts once more after it was sent.

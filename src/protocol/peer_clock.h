@@ -10,7 +10,9 @@ class PeerClock {
   // The peer's clock showed `peer_time` at or before `now`. A delayed or replayed sample only gives
   // a weaker bound.
   void AddSample(Time now, Time peer_time) {
-    if (ConvertToLocalTime(peer_time) <= now) return;
+    // A better sample is not kept for long, so that a step of either clock has no lasting effect.
+    constexpr Duration kSampleLifetime = 1s;
+    if (ConvertToLocalTime(peer_time) <= now && now < sample_time_ + kSampleLifetime) return;
     sample_time_ = now;
     peer_time_ = peer_time;
   }

@@ -140,7 +140,8 @@ void Replicator::HandleBackupReply(uint64_t id, const Reply& reply) {
     if (ValidateSpec(description.spec)) {
       return callbacks_.backup({kClientId, id},
                                {description.spec, description.flow_id, transfer.replica_spec.lead,
-                                flow.checksum, flow.payload});
+                                flow.checksum, flow.payload},
+                               transfer.replica_spec.lead_boot_id);
     }
   }
   callbacks_.submit(kIgnoredReply, ReleaseRequest{transfer.replica_spec});

@@ -21,8 +21,8 @@ class Replicator {
 
   struct Callbacks {
     std::function<void(RequestHandle, Request)> submit;
-    std::function<void(RequestHandle, SendRequest)> send;    // Without a backup.
-    std::function<void(RequestHandle, SendRequest)> backup;  // See Sender::HandleBackup.
+    std::function<void(RequestHandle, SendRequest)> send;            // Without a backup.
+    std::function<void(RequestHandle, SendRequest, BootId)> backup;  // See Sender::HandleBackup.
     // True if no new attempt can be acknowledged, so that it needs no second copy.
     std::function<bool(const CoflowSpec&)> is_closed;
   };

@@ -173,7 +173,7 @@ bool Sender::HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checks
   return flow != nullptr && flow->checksum != checksum;
 }
 
-void Sender::HandleBackup(RequestHandle handle, const SendRequest& request) {
+void Sender::HandleBackup(RequestHandle handle, const SendRequest& request, BootId origin_boot_id) {
   const CoflowKey key = ComputeKey(request.spec);
   OutboundFlow* flow = FindFlow(key, request.flow_id, request.receiver);
   if (flow != nullptr) {
@@ -183,6 +183,7 @@ void Sender::HandleBackup(RequestHandle handle, const SendRequest& request) {
   }
   flow = &CreateFlow(request, key);
   flow->backup_handle = handle;
+  flow->is_fresh = origin_boot_id == peers_.GetBootId(request.receiver);
   flow->is_offered = flow->is_acknowledged = true;
   flow->retry.Start(flow->receiver, kFirstPollInterval, Urgency::kBackground);
 }
@@ -543,7 +544,11 @@ void Sender::HandleDisconnect(ClientId client) {
 
 void Sender::HandleIncarnation(HostId peer, bool has_restarted) {
   for (auto& [key, coflow] : coflows_) {
-    if (coflow.spec.lead == peer) CheckLeadRestart(coflow);
+    if (coflow.spec.lead == peer) {
+      CheckLeadRestart(coflow);
+      // A Send that directly followed this host's start preceded the first reading of that clock.
+      MergeOutcome(coflow, {}, peers_.BoundDeadline(coflow.spec));
+    }
     for (auto& [flow_key, flow] : coflow.flows) {
       if (flow->receiver != peer) continue;
       flow->is_fresh &= !has_restarted;

@@ -22,8 +22,9 @@ class Sender {
 
   void HandleSend(RequestHandle handle, const SendRequest& request);
   // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
-  // comes when the copy is no longer needed.
-  void HandleBackup(RequestHandle handle, const SendRequest& request);
+  // comes when the copy is no longer needed. Incarnation `origin_boot_id` of that host took the
+  // Send.
+  void HandleBackup(RequestHandle handle, const SendRequest& request, BootId origin_boot_id);
   // True if this host holds another attempt of the flow.
   [[nodiscard]] bool HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum);
   void HandleGrant(HostId peer, const GrantFrame& frame);

@@ -91,6 +91,19 @@ TEST_F(LateSendTest, UnansweredSenderStopsAtTheDeadlineOfTheLead) {
   EXPECT_LT(stop_time, coflow.deadline + 2 * kLazyTimerSlack);
 }
 
+TEST_F(LateSendTest, SendThatIsRepeatedAfterARestartStopsOnceTheLeadHasGreeted) {
+  Coflow coflow = Create(0, {.timeout = 300ms, .flows = MakeFanIn(0, 1, 1)});
+  Open(coflow);
+  cluster->RunFor(500ms);
+  cluster->GetFabric().SetFilter(
+      [](const SimulatedDatagram& datagram) { return !HasFrame<OfferFrame>(datagram); });
+  Restart(1);
+  Send(coflow, coflow.flows[0], 500'000);
+  cluster->RunFor(100ms);
+  ASSERT_FALSE(stamps[coflow.spec.id].empty());
+  EXPECT_EQ(stamps[coflow.spec.id].back().second, StampEvent::kIdle);
+}
+
 TEST_F(LateSendTest, ForgedRankDoesNotExpireOtherCoflowsOfTheLead) {
   for (const HostId receiver : {0, 2}) {
     Coflow forged = Create(0, {.timeout = 50ms, .flows = MakeFanIn(receiver, 1, 1)});
