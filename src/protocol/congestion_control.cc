@@ -23,7 +23,7 @@ constexpr int kMaxTimeoutCount = 4;
 constexpr Duration kCongestionMemory = std::chrono::milliseconds(500);
 // A window that the link cannot fill still grows to this much link time, which saves Pings.
 constexpr Duration kMaxUnusedWindowTime = std::chrono::milliseconds(2);
-// A delay that outlasts the minimum window by this time is not this port's queue.
+// A delay that outlasts the minimum window by this time is not this coflow's queue.
 constexpr Duration kBaseRttLifetime = std::chrono::seconds(2);
 
 }  // namespace
@@ -120,7 +120,7 @@ Duration CongestionControl::AddSample(Duration sample) {
   return sorted[kSampleCount / 2];
 }
 
-// A minimum that expired while this port keeps a queue would rise by that queue each time.
+// A minimum that expired while this coflow keeps a queue would rise by that queue each time.
 void CongestionControl::UpdateBaseRtt(Duration rtt) {
   base_rtt_ = std::min(base_rtt_, rtt);
   floor_rtt_ = std::min(floor_rtt_, rtt);
