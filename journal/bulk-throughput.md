@@ -90,5 +90,9 @@ On a slower host, alternating: 1.96, 2.09, 1.81 ns at 8.7, 7.3, 8.3 Gbit/s; d828
 8.1, 8.7, 10.2 Gbit/s; TLS 2.04 to 2.40 ns. So where one core cannot carry the flow, the later threads can
 cost throughput.
 
+7ee51e7 on an idle VM, alternating: 2.01, 1.67, 1.79 ns at 7.4, 9.3, 9.3 Gbit/s; TLS 5.27, 2.01, 1.75 ns at
+1.8, 6.6, 7.5 Gbit/s. The first pair was the VM's first large write. The CPU target is now met by the median,
+and the rate on one of three VMs.
+
 Not built: sealing from a mapped source, because a truncated file would raise `SIGBUS`; and decrypting
 into the chunk, because the offset is inside the ciphertext. Each copy is about a twentieth of the samples.

@@ -38,6 +38,20 @@ The format is unchanged. `DirectFile` copies a frame into an aligned buffer behi
 first block, and pads the last block with zeros. A quiet log stays in the page cache, where the sync marker
 costs no request to the device.
 
+## Result
+
+`aggregator.py --repeats 1 --duration-s 3 --seed N` for seeds 1 to 3, without violations. Steal includes the
+warm-up. The first two rows alternated; the second is the third version of the next table.
+
+| Version | On time, % (steal) |
+|---|---|
+| d8289ca | 74.6 (2), 68.8 (14), 47.0 (9) |
+| Nearly final | 91.4 (8), 89.1 (17), 79.5 (10) |
+| 7ee51e7, on another VM | 99.81 (2), 99.71 (7), 99.86 (0.3) |
+
+The target of 99.9% is narrowly missed on these seeds. The runs of the second row sent 0.56 to 0.93 control
+datagrams a flow instead of 0.24, for a reason that is not established.
+
 ## Longer runs collapse
 
 Four runs of 56 or 70 s had 27% to 45% on time.
@@ -51,7 +65,7 @@ Four runs of 56 or 70 s had 27% to 45% on time.
 The last two are spoiled by steal, so the changes in them rest on the first one's metrics and are not
 shown to help. The rule of a sixteenth was removed. d8289ca was not run this long.
 
-So 99.9% holds for about 13 s on a quiet host, and is not shown for longer. What starts the collapse is not
+So about 99.8% holds for 13 s on a quiet host, and is not shown for longer. What starts the collapse is not
 established. Once it has started:
 
 - Missed coflows stay for 10 s, and unread ones until the reader catches up, so the log needs new segments.

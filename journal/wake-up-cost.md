@@ -120,3 +120,6 @@ measured on another VM, and the released commit was not run in these series.
 Twice gRPC's efficiency is out of reach on this VM while a flow passes through a local daemon. Bare UDP
 costs 76 to 90 µs a flow, with one wake-up of the sender. Half of gRPC's cost is 110 to 175 µs, and a
 flow needs at least two wake-ups at its sender: the job's, for the request, and the daemon's.
+
+At 7ee51e7, with no further change to the wake-up, alternating on an idle VM (5 s of the fan-in trace, seed
+1): 232, 230 and 227 µs a flow, against 374, 393 and 370 for the baseline. The ratio is 0.62.
