@@ -385,9 +385,10 @@ void Receiver::HandleData(HostId peer, const DataFrame& frame) {
 
 void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
   if (offset + bytes.size() > flow.granted_size || flow.IsReceived()) return;
-  // Unscheduled bytes are the only ones that Poll's memory check does not cover.
-  if (buffered_bytes_ > 2 * context_.options.memory_quota_bytes && !flow.reassembly.HasBuffers() &&
-      flow.charge.size == 0) {
+  // Unscheduled bytes are the only ones that Poll's checks do not cover.
+  const bool is_full = buffered_bytes_ > 2 * context_.options.memory_quota_bytes ||
+                       context_.store.GetUnsyncedBytes() > 2 * kMaxUnsyncedLogBytes;
+  if (is_full && !flow.reassembly.HasBuffers() && flow.charge.size == 0) {
     // They are granted in their turn; a probe's answer would be dropped again.
     if (!flow.needs_resend) ingress_.RestartFlow(flow, 0);
     return;

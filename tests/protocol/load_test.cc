@@ -26,6 +26,17 @@ TEST_F(LoadTest, DatagramsToAPausedPeerDoNotGrowWithTheOverdueFlows) {
   for (const Coflow& coflow : coflows) ExpectOnTime(coflow);
 }
 
+TEST_F(LoadTest, SlowDiskBoundsTheUnscheduledBytesThatWaitForIt) {
+  Start({.host_count = 9, .fabric = {.link_mbps = 10'000}});
+  GetHost(0).GetDisk().SetOptions({.sync_latency = 10s});
+  for (int index = 0; index < 1000; ++index) {
+    Launch(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 8)}, 30'000);
+    cluster->RunFor(500us);
+  }
+  EXPECT_GT(GetHost(0).GetMetrics().payload_bytes_received, 64 << 20);
+  EXPECT_LT(GetHost(0).GetMetrics().payload_bytes_received, 140 << 20);
+}
+
 TEST_F(LoadTest, OneTimeoutRecoversALostWindow) {
   Start({.host_count = 4,
          .fabric = {.link_mbps = 2000, .rtt = 10ms, .port_buffer_bytes = 256 << 10},
