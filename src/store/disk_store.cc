@@ -12,8 +12,10 @@ class LogAndBlobStore final : public DiskStore {
   LogAndBlobStore(const std::shared_ptr<FileSystem>& file_system, Executor& executor,
                   const StoreOptions& options, RecoveredLog recovered, BlobStore blobs)
       : blobs_(std::move(blobs)),
-        log_(file_system, executor, options, std::move(recovered),
-             [this](Group group, LogSequence sequence) { blobs_.FinishDrop(group, sequence); }) {}
+        log_(
+            file_system, executor, options, std::move(recovered),
+            [this](Group group, LogSequence sequence) { blobs_.FinishDrop(group, sequence); },
+            [this](Group group) { return blobs_.IsDropPending(group); }) {}
 
   void Replay(const RecordVisitor& visitor) override {
     for (const RecordRef& record : log_.GetIndex().ListRecords()) {

@@ -1,7 +1,6 @@
 #include "store/log.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "store/try.h"
@@ -13,8 +12,6 @@ namespace {
 constexpr uint64_t kEarlyWriteBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxFrameBytes = uint64_t{8} << 20;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{16} << 20;
-// Limits the zeros that follow each frame in a segment that is not prewritten.
-constexpr uint64_t kMaxExtensionBytes = uint64_t{64} << 10;
 // Relocation per sync, when changes wait for that sync and when none do.
 constexpr uint64_t kForegroundRelocationBytes = uint64_t{128} << 10;
 constexpr uint64_t kBackgroundRelocationBytes = uint64_t{1} << 20;
@@ -23,37 +20,32 @@ constexpr uint64_t kWritesPerRelocation = 8;
 
 }  // namespace
 
-struct Log::WriteTask {
-  FileRef file;
-  OutputFrame frame;  // Not written if it has no entries.
-  uint64_t old_file_size = 0;
-  uint64_t new_file_size = 0;
-  bool should_sync = true;
-  bool is_reclaiming = false;
-  Result<> result;
+uint64_t Log::WriteTask::GetEnd() const {
+  return frame.offset + (frame.entries.empty() ? 0 : frame.header.GetFrameSize());
+}
 
-  [[nodiscard]] uint64_t GetEnd() const {
-    return frame.offset + (frame.entries.empty() ? 0 : frame.header.GetFrameSize());
+Result<> Log::WriteTask::Write() {
+  if (!frame.entries.empty()) COFLOW_STORE_TRY(WriteFrame(*file, frame));
+  const uint64_t file_size = std::max(old_file_size, GetEnd());
+  if (Result<> extension = WriteZeros(*file, file_size, new_file_size); !extension) {
+    if (!is_extension_optional) return extension;
+    COFLOW_STORE_TRY(file->Truncate(file_size));
+    new_file_size = file_size;
   }
-
-  [[nodiscard]] Result<> Write() const {
-    if (!frame.entries.empty()) COFLOW_STORE_TRY(WriteFrame(*file, frame));
-    COFLOW_STORE_TRY(WriteZeros(*file, std::max(old_file_size, GetEnd()), new_file_size));
-    if (!should_sync) {
-      file->StartWriteBack(frame.offset, GetEnd() - frame.offset);
-      return {};
-    }
-    COFLOW_STORE_TRY(file->Sync());
-    // The marker only improves the detection of corruption, so its failure is not the frame's.
-    std::ignore = WriteSyncMarker(*file, GetEnd(), frame.header.salt, frame.header.number + 1);
+  if (!should_sync) {
+    file->StartWriteBack(frame.offset, GetEnd() - frame.offset);
     return {};
   }
+  COFLOW_STORE_TRY(file->Sync());
+  // The marker only improves the detection of corruption, so its failure is not the frame's.
+  std::ignore = WriteSyncMarker(*file, GetEnd(), frame.header.salt, frame.header.number + 1);
+  return {};
+}
 
-  void Run() {
-    result = Write();
-    if (!result && new_file_size > old_file_size) std::ignore = file->Truncate(old_file_size);
-  }
-};
+void Log::WriteTask::Run() {
+  result = Write();
+  if (!result && new_file_size > old_file_size) std::ignore = file->Truncate(old_file_size);
+}
 
 uint64_t Log::Change::GetStoredSize() const {
   constexpr uint64_t kDropEntryBytes = 16;
@@ -61,15 +53,17 @@ uint64_t Log::Change::GetStoredSize() const {
 }
 
 Log::Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const StoreOptions& options,
-         RecoveredLog recovered, DropListener on_drop)
+         RecoveredLog recovered, DropListener on_drop, BlobPredicate has_dropped_blobs)
     : file_system_(std::move(file_system)),
       executor_(executor),
       options_(options),
       on_drop_(std::move(on_drop)),
+      has_dropped_blobs_(std::move(has_dropped_blobs)),
       index_(std::move(recovered.index)),
       pool_(file_system_, executor, options.seed,
             [this] {
-              is_retry_due_ = true;
+              is_retry_due_ = is_reclaim_due_ = true;
+              if (write_error_) ReleaseSpares();
               StartNextWrite();
             }),
       active_(std::move(recovered.active_segment)),
@@ -89,7 +83,6 @@ PayloadRef Log::Append(Group group, Bytes record, PayloadRef payload) {
 }
 
 LogSequence Log::Drop(Group group) {
-  is_reclaim_due_ = true;
   Enqueue({group, ++appended_sequence_});
   return appended_sequence_;
 }
@@ -121,10 +114,7 @@ void Log::Enqueue(Change change) {
 void Log::StartNextWrite() {
   if (is_writing_) return;
   if (write_error_) {
-    if (is_reclaim_due_ && write_error_->code == ErrorCode::kResourceExhausted) {
-      is_reclaim_due_ = false;
-      StartReclaimingWrite();
-    }
+    if (IsDiskFull() && std::exchange(is_reclaim_due_, false)) StartReclaimingWrite();
     if (!is_writing_ && std::exchange(is_retry_due_, false)) {
       DiscardDroppedAppends();
       StartOrdinaryWrite(true);
@@ -142,54 +132,35 @@ void Log::StartOrdinaryWrite(bool should_sync) {
   const std::shared_ptr<WriteTask> task = BeginFrame();
   OutputFrame& frame = task->frame;
   // Only directly after a sync, so that a record's copy never follows the record's drop entry.
-  if (frame.offset == frame.header.synced_offset) {
+  if (!write_error_ && frame.offset == frame.header.synced_offset) {
     const uint64_t foreground_bytes =
         std::max(kForegroundRelocationBytes,
                  std::min(queued_bytes_ / kWritesPerRelocation, kBackgroundRelocationBytes));
-    AddCompaction(frame, queue_.empty() ? kBackgroundRelocationBytes : foreground_bytes,
-                  !write_error_);
+    AddCompaction(frame, queue_.empty() ? kBackgroundRelocationBytes : foreground_bytes);
   }
+  // On a full disk, a prefix of the backlog may fit, and its readers may then release data.
+  const uint64_t allocated_bytes = GetAllocatedBytes();
+  const uint64_t retry_limit =
+      std::max(retry_frame_bytes_, allocated_bytes - std::min(allocated_bytes, GetReserveBytes()));
   for (; !queue_.empty() && frame.header.GetFrameSize() < kMaxFrameBytes; queue_.pop_front()) {
+    if (IsDiskFull() && !unsynced_.changes.empty() &&
+        frame.header.GetFrameSize() + queue_.front().GetStoredSize() > retry_limit) {
+      break;
+    }
     AddChange(frame, std::move(queue_.front()));
   }
+  task->keeps_error = IsDiskFull() && !queue_.empty();
   write_offset_ = task->GetEnd();
   const bool completes_request = requested_sequence_ > durable_sequence_ &&
                                  (queue_.empty() || queue_.front().sequence > requested_sequence_);
   task->should_sync = should_sync || completes_request || written_bytes_ >= kMaxUnsyncedBytes ||
                       (NeedsRotation() && pool_.HasReadySegment());
-  const uint64_t reserve_bytes =
-      std::min(ComputeReserveBytes(active_.capacity), kMaxExtensionBytes);
-  task->new_file_size = std::max(task->old_file_size, write_offset_ + reserve_bytes);
-  SubmitFrame(task);
-}
-
-// On a full disk, uses the reserve for what frees space: compaction without payloads, and drops. A
-// drop takes along the earlier records without payloads, but no change overtakes another of its own
-// group.
-void Log::StartReclaimingWrite() {
-  DiscardDroppedAppends();
-  SelectVictims();
-  const std::shared_ptr<WriteTask> task = BeginFrame();
-  task->is_reclaiming = true;
-  AddCompaction(task->frame, ComputeReserveBytes(active_.capacity) / 4, false);
-
-  auto end = std::ranges::find(queue_.rbegin(), queue_.rend(), nullptr, &Change::record).base();
-  std::set<Group> blocked_groups;
-  const auto kept_end = std::remove_if(queue_.begin(), end, [&](const Change& change) {
-    if (change.record && change.record->HasPayload()) blocked_groups.insert(change.group);
-    if (blocked_groups.contains(change.group)) return false;
-    AddChange(task->frame, change);
-    return true;
-  });
-  queue_.erase(kept_end, end);
-  if (task->frame.entries.empty()) return;
-  write_offset_ = task->GetEnd();
-  task->new_file_size = std::max(task->old_file_size, write_offset_);
   SubmitFrame(task);
 }
 
 std::shared_ptr<Log::WriteTask> Log::BeginFrame() {
-  if (write_offset_ == GetActiveSegment().end && NeedsRotation() && pool_.HasReadySegment()) {
+  if (!IsDiskFull() && write_offset_ == GetActiveSegment().end && NeedsRotation() &&
+      pool_.HasReadySegment()) {
     RotateSegment();
   }
   const Segment& segment = GetActiveSegment();
@@ -217,6 +188,10 @@ void Log::AddChange(OutputFrame& frame, Change change) {
   } else {
     frame.AddEntry({EntryType::kDrop, change.sequence, change.group});
   }
+  MarkWritten(std::move(change));
+}
+
+void Log::MarkWritten(Change change) {
   queued_bytes_ -= change.GetStoredSize();
   written_bytes_ += change.GetStoredSize();
   unsynced_.changes.push_back(std::move(change));
@@ -227,10 +202,12 @@ void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
   const FrameHeader& header = task->frame.header;
   for (std::vector<Change>* changes : {&unsynced_.relocations, &unsynced_.changes}) {
     for (auto change = changes->rbegin(); change != changes->rend(); ++change) {
+      if (change->block_seed == 0 && !change->record) continue;  // A drop without an entry.
       if (change->block_seed != header.GetBlockSeed()) break;
       change->payload_offset += task->frame.offset + kFrameHeaderBytes + header.entry_bytes;
     }
   }
+  task->new_file_size = std::max(task->old_file_size, write_offset_ + GetReserveBytes());
   is_writing_ = true;
   executor_.Submit(IoLane::kLog, {.work = [task] { task->Run(); },
                                   .completion = [this, task] { FinishWrite(*task); },
@@ -242,11 +219,15 @@ void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
 void Log::FinishWrite(const WriteTask& task) {
   if (task.result) {
     GetActiveSegment().file_size = task.new_file_size;
+    // The active segment must not take all of the free space before the next one exists.
+    if (task.new_file_size > task.old_file_size) pool_.AllowRetry();
     counters_.log_written_bytes += task.GetEnd() - task.frame.offset;
-    if (!task.is_reclaiming) write_error_.reset();
+    if (!task.keeps_error) write_error_.reset();
+    if (task.keeps_error && !task.is_reclaiming)
+      retry_frame_bytes_ = std::min(kMaxFrameBytes, 2 * task.frame.header.GetFrameSize());
     if (task.should_sync) CommitUnsynced();
-    is_reclaim_due_ |= task.is_reclaiming;
-    is_retry_due_ |= task.is_reclaiming;
+    is_reclaim_due_ |= task.keeps_error;
+    is_retry_due_ |= task.keeps_error;
   } else {
     RollBackUnsynced(task);
   }
@@ -264,7 +245,6 @@ void Log::CommitUnsynced() {
                      change.block_seed);
   }
   std::ranges::copy(unsynced_.relocated_drops, std::back_inserter(segment.drops));
-  for (const uint64_t segment_index : unsynced_.retired_segments) RetireSegment(segment_index);
   for (Change& change : unsynced_.changes) {
     if (change.record) {
       index_.AddRecord(std::move(change.record), active_.index, change.payload_offset,
@@ -274,6 +254,8 @@ void Log::CommitUnsynced() {
       on_drop_(change.group, change.sequence);
     }
   }
+  for (const uint64_t segment_index : unsynced_.retired_segments) RetireSegment(segment_index);
+  if (write_error_) ReleaseSpares();
   unsynced_ = {};
   written_bytes_ = 0;
   durable_sequence_ = queue_.empty() ? appended_sequence_ : queue_.front().sequence - 1;
@@ -287,11 +269,16 @@ void Log::CommitUnsynced() {
 void Log::RollBackUnsynced(const WriteTask& task) {
   constexpr uint64_t kRelocationRetryTicks = 120;
   ++counters_.write_error_count;
+  retry_frame_bytes_ = 0;
   is_reclaim_due_ |= !write_error_;
   is_retry_due_ &= write_error_.has_value();
   write_error_ = task.result.error();
-  if (task.frame.relocated_payload_count > 0) {
-    // A victim may be unreadable, which must not block the log.
+  // A victim may be unreadable, which must not block the log.
+  if (task.frame.relocated_payload_count > 0 && task.is_reclaiming && !IsDiskFull()) {
+    for (const uint64_t segment_index : unsynced_.retired_segments) {
+      index_.GetSegments().at(segment_index).reclaim_retry_tick = tick_ + kRelocationRetryTicks;
+    }
+  } else if (task.frame.relocated_payload_count > 0 && !task.is_reclaiming) {
     for (const uint64_t segment_index : std::exchange(victims_, {})) {
       Segment& victim = index_.GetSegments().at(segment_index);
       if (std::ranges::none_of(victim.records, &LogRecord::HasPayload)) continue;
@@ -305,23 +292,7 @@ void Log::RollBackUnsynced(const WriteTask& task) {
   queued_bytes_ += std::exchange(written_bytes_, 0);
   unsynced_ = {};
   write_offset_ = GetActiveSegment().end;
-  pool_.RemoveSparesAbove(0);
-}
-
-// Their payloads keep their sources, and so stay readable.
-void Log::DiscardDroppedAppends() {
-  std::map<Group, LogSequence> drop_sequences;
-  for (const Change& change : queue_) {
-    if (!change.record) drop_sequences[change.group] = change.sequence;
-  }
-  std::erase_if(queue_, [&](const Change& change) {
-    const auto drop = drop_sequences.find(change.group);
-    if (!change.record || drop == drop_sequences.end() || drop->second < change.sequence) {
-      return false;
-    }
-    queued_bytes_ -= change.GetStoredSize();
-    return true;
-  });
+  ReleaseSpares();
 }
 
 }  // namespace coflow

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "store/log_recovery.h"
 
@@ -14,9 +15,11 @@ class Log {
  public:
   // Runs for each Drop once it is durable.
   using DropListener = std::function<void(Group group, LogSequence sequence)>;
+  // Whether a queued drop of `group` deletes blobs.
+  using BlobPredicate = std::function<bool(Group group)>;
 
   Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const StoreOptions& options,
-      RecoveredLog recovered, DropListener on_drop);
+      RecoveredLog recovered, DropListener on_drop, BlobPredicate has_dropped_blobs);
 
   // As in Store.
   PayloadRef Append(Group group, Bytes record, PayloadRef payload);
@@ -50,20 +53,36 @@ class Log {
     std::vector<Change> changes;
   };
 
-  struct WriteTask;
+  struct WriteTask {
+    FileRef file;
+    OutputFrame frame;  // Not written if it has no entries.
+    uint64_t old_file_size = 0;
+    uint64_t new_file_size = 0;
+    bool should_sync = true;
+    bool is_reclaiming = false;
+    bool keeps_error = false;            // Its success leaves blocked changes in the queue.
+    bool is_extension_optional = false;  // Failing to reach `new_file_size` is not an error.
+    Result<> result;
+
+    [[nodiscard]] uint64_t GetEnd() const;
+    Result<> Write();
+    void Run();
+  };
+
+  struct ReclaimCandidate;
+  using ChangesByKey = std::map<uint64_t, std::vector<const Change*>>;  // Point into `queue_`.
 
   // log.cc
   void Enqueue(Change change);
   void StartNextWrite();
   void StartOrdinaryWrite(bool should_sync);
-  void StartReclaimingWrite();
   std::shared_ptr<WriteTask> BeginFrame();
   void AddChange(OutputFrame& frame, Change change);
+  void MarkWritten(Change change);
   void SubmitFrame(const std::shared_ptr<WriteTask>& task);
   void FinishWrite(const WriteTask& task);
   void CommitUnsynced();
   void RollBackUnsynced(const WriteTask& task);
-  void DiscardDroppedAppends();
   Segment& GetActiveSegment() { return index_.GetSegments().at(active_.index); }
 
   // log_maintenance.cc
@@ -74,13 +93,30 @@ class Log {
   void PrepareNextSegment();
   void RotateSegment();
   void SelectVictims();
-  void AddCompaction(OutputFrame& frame, uint64_t byte_budget, bool allows_payloads);
+  void AddCompaction(OutputFrame& frame, uint64_t byte_budget);
+  void AddRelocation(OutputFrame& frame, const RecordRef& record);
+  void AddRetirement(OutputFrame& frame, uint64_t segment_index);
   void RetireSegment(uint64_t segment_index);
+
+  // log_reclaim.cc
+  [[nodiscard]] bool IsDiskFull() const;
+  void StartReclaimingWrite();
+  [[nodiscard]] ChangesByKey ListOvertakingChanges() const;
+  std::vector<ReclaimCandidate> ListReclaimCandidates(const ChangesByKey& changes);
+  [[nodiscard]] bool NeedsEntry(const Change& change,
+                                const std::set<uint64_t>& retired_segments) const;
+  [[nodiscard]] bool ShouldRotateToReclaim(const std::vector<ReclaimCandidate>& candidates) const;
+  [[nodiscard]] uint64_t GetAllocatedBytes() const;
+  [[nodiscard]] uint64_t GetReclaimBytes() const;
+  [[nodiscard]] uint64_t GetReserveBytes() const;
+  void ReleaseSpares();
+  void DiscardDroppedAppends();
 
   std::shared_ptr<FileSystem> file_system_;
   Executor& executor_;
   StoreOptions options_;
   DropListener on_drop_;
+  BlobPredicate has_dropped_blobs_;
   LogIndex index_;
   SegmentPool pool_;
   StoreMetrics counters_;
@@ -101,7 +137,9 @@ class Log {
 
   std::optional<Error> write_error_;
   bool is_retry_due_ = false;
+  uint64_t retry_frame_bytes_ = 0;  // On a full disk: twice the last frame, if that succeeded.
   bool is_reclaim_due_ = false;
+  uint64_t reclaim_rotation_tick_ = 0;  // The first tick in which reclaiming may rotate again.
 
   std::deque<uint64_t> victims_;  // Sealed segments to empty and retire.
   bool is_maintenance_due_ = false;

@@ -55,6 +55,19 @@ void LogIndex::PruneDrops(uint64_t segment_index) {
   });
 }
 
+std::span<const RecordRef> LogIndex::GetRecords(Group group) const {
+  const auto found = groups_.find(group);
+  return found == groups_.end() ? std::span<const RecordRef>() : found->second.records;
+}
+
+bool LogIndex::HasCopiesOutside(Group group, const std::set<uint64_t>& segment_indexes) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() &&
+         std::any_of(segments_.lower_bound(found->second.first_segment),
+                     segments_.upper_bound(found->second.last_segment),
+                     [&](const auto& entry) { return !segment_indexes.contains(entry.first); });
+}
+
 std::vector<RecordRef> LogIndex::ListRecords() const {
   std::vector<RecordRef> records;
   for (const auto& [index, segment] : segments_) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <set>
 
 #include "store/log_record.h"
 
@@ -28,6 +29,7 @@ struct Segment {
   uint64_t sealed_tick = 0;
   // Relocating its records failed, and is not tried again before this tick.
   uint64_t relocation_retry_tick = 0;
+  uint64_t reclaim_retry_tick = 0;  // The same on a full disk, where ENOSPC does not count.
 };
 
 class LogIndex {
@@ -47,6 +49,11 @@ class LogIndex {
   void PruneDrops(uint64_t segment_index);
 
   [[nodiscard]] bool HasGroup(Group group) const { return groups_.contains(group); }
+  // The group's live records.
+  [[nodiscard]] std::span<const RecordRef> GetRecords(Group group) const;
+  static uint64_t GetSegmentIndex(const LogRecord& record) { return record.segment_index_; }
+  // Whether a segment other than `segment_indexes` may hold a copy of a live record of `group`.
+  [[nodiscard]] bool HasCopiesOutside(Group group, const std::set<uint64_t>& segment_indexes) const;
   // In the order of their sequences.
   [[nodiscard]] std::vector<RecordRef> ListRecords() const;
   [[nodiscard]] uint64_t GetCachedBytes() const { return small_cache_.bytes + large_cache_.bytes; }

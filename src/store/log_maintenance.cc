@@ -45,8 +45,8 @@ void Log::HandleTick() {
     read_count += segment.file->TakeOpenCount();
   if (read_count > kMaxDirectReadCount) direct_resume_tick_ = tick_ + 2;
   pool_.AllowRetry();
-  pool_.RemoveSparesAbove(kOversizeFactor * GetTargetCapacity());
   PrepareNextSegment();
+  pool_.RemoveSparesAbove(kOversizeFactor * GetTargetCapacity());
   SelectVictims();
   is_maintenance_due_ = is_retry_due_ = is_reclaim_due_ = true;
   RequestSync();
@@ -66,20 +66,26 @@ bool Log::NeedsRotation() const {
   // A segment's first frame lists the sealed segments; recovery relies on each having one.
   if (write_offset_ == kSegmentHeaderBytes) return false;
   const uint64_t usable_bytes = active_.capacity - ComputeReserveBytes(active_.capacity);
-  // While writes fail, sealing the segment early allows its dead records to be reclaimed.
-  return write_offset_ >= (write_error_ ? usable_bytes / 2 : usable_bytes - usable_bytes / 8) ||
+  return write_offset_ >= usable_bytes - usable_bytes / 8 ||
          active_.capacity > kOversizeFactor * GetTargetCapacity();
 }
 
 void Log::PrepareNextSegment() {
-  if (write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
+  if (!pool_.CanPrepareSegment()) return;
+  if (!IsDiskFull() && write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
+  const uint64_t reclaim_bytes = std::max(options_.min_segment_bytes, GetReclaimBytes());
+  if (IsDiskFull()) {
+    pool_.PrepareSegment(
+        {.index = active_.index + 1, .capacity = reclaim_bytes, .reclaim_bytes = reclaim_bytes});
+    return;
+  }
   const bool is_direct = !write_error_ &&
                          GetTargetCapacity() >= options_.min_direct_segment_bytes &&
                          tick_ >= direct_resume_tick_;
   pool_.PrepareSegment(
       {active_.index + 1, GetTargetCapacity(),
        !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes,
-       is_direct});
+       is_direct, reclaim_bytes});
 }
 
 void Log::RotateSegment() {
@@ -102,7 +108,7 @@ void Log::SelectVictims() {
   const uint64_t min_rotation_count = kMinVictimAge * age_factor;
   for (auto& [segment_index, segment] : index_.GetSegments()) {
     if (segment_index == active_.index) continue;
-    const bool is_old = write_error_ || active_.index > segment_index + min_rotation_count ||
+    const bool is_old = active_.index > segment_index + min_rotation_count ||
                         tick_ >= segment.sealed_tick + kMinVictimAge;
     if (!segment.records.empty() && (!is_old || tick_ < segment.relocation_retry_tick)) continue;
     const uint64_t cost = ComputeRelocationCost(segment);
@@ -115,26 +121,33 @@ void Log::SelectVictims() {
 
 // Copies victims' live records into `frame` with their original sequences, and retires each victim
 // whose last record fits. A frame is atomic, so a crash leaves at least one copy.
-void Log::AddCompaction(OutputFrame& frame, uint64_t byte_budget, bool allows_payloads) {
+void Log::AddCompaction(OutputFrame& frame, uint64_t byte_budget) {
   const uint64_t size_limit = frame.header.GetFrameSize() + byte_budget;
   for (const uint64_t segment_index : victims_) {
     const Segment& segment = index_.GetSegments().at(segment_index);
-    if (!allows_payloads && std::ranges::any_of(segment.records, &LogRecord::HasPayload)) continue;
     for (const RecordRef& record : segment.records) {
       if (frame.header.GetFrameSize() >= size_limit) return;
-      unsynced_.relocations.push_back({record->GetGroup(), record->GetSequence(), record,
-                                       frame.header.payload_bytes, frame.header.GetBlockSeed()});
-      frame.AddEntry(record->GetEntry(), record->HasPayload() ? record : nullptr);
-      frame.relocated_payload_count = frame.payloads.size();
+      AddRelocation(frame, record);
     }
-    index_.PruneDrops(segment_index);
-    for (const DropEntry& drop : segment.drops) {
-      frame.AddEntry({EntryType::kDrop, drop.sequence, drop.group});
-      unsynced_.relocated_drops.push_back(drop);
-    }
-    frame.AddEntry({EntryType::kRetiredSegment, segment_index});
-    unsynced_.retired_segments.push_back(segment_index);
+    AddRetirement(frame, segment_index);
   }
+}
+
+void Log::AddRelocation(OutputFrame& frame, const RecordRef& record) {
+  unsynced_.relocations.push_back({record->GetGroup(), record->GetSequence(), record,
+                                   frame.header.payload_bytes, frame.header.GetBlockSeed()});
+  frame.AddEntry(record->GetEntry(), record->HasPayload() ? record : nullptr);
+  frame.relocated_payload_count = frame.payloads.size();
+}
+
+void Log::AddRetirement(OutputFrame& frame, uint64_t segment_index) {
+  index_.PruneDrops(segment_index);
+  for (const DropEntry& drop : index_.GetSegments().at(segment_index).drops) {
+    frame.AddEntry({EntryType::kDrop, drop.sequence, drop.group});
+    unsynced_.relocated_drops.push_back(drop);
+  }
+  frame.AddEntry({EntryType::kRetiredSegment, segment_index});
+  unsynced_.retired_segments.push_back(segment_index);
 }
 
 void Log::RetireSegment(uint64_t segment_index) {
@@ -144,7 +157,7 @@ void Log::RetireSegment(uint64_t segment_index) {
   // Payloads of dropped records may still refer to the file.
   const bool is_referenced = segment.file.use_count() > 1;
   if (is_referenced) segment.file->Detach();
-  if (is_referenced || write_error_ || file.size > kOversizeFactor * GetTargetCapacity()) {
+  if (is_referenced || (!write_error_ && file.size > kOversizeFactor * GetTargetCapacity())) {
     pool_.RemoveFile(file);
   } else {
     pool_.RecycleFile(file);

@@ -40,18 +40,23 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
 
   const uint64_t capacity = std::clamp(*old_size, request.capacity, 2 * request.capacity);
   if (*old_size > capacity) COFLOW_STORE_TRY(file.Truncate(capacity));
-  uint64_t size = std::clamp(*old_size, ComputeReserveBytes(0), capacity);
+  // A recycled file needs no allocation, so it becomes a segment even on a full disk.
+  uint64_t size = *old_size >= ComputeReserveBytes(0) ? std::min(*old_size, capacity)
+                                                      : ComputeExtensionBytes(capacity);
   COFLOW_STORE_TRY(WriteZeros(file, *old_size, size));
   const auto wrap = [&](const FileRef& plain) {
     return request.is_direct ? WrapForDirectAppends(plain) : plain;
   };
-  if (request.should_prewrite) {
+  const uint64_t reclaim_size = std::clamp(request.reclaim_bytes, size, capacity);
+  const uint64_t target_size = request.should_prewrite ? capacity : reclaim_size;
+  if (size == target_size || PrewriteRange(*wrap(*opened), size, target_size)) {
+    size = target_size;
+  } else {
     // On a nearly full disk, the log extends the file as far as it can instead.
-    if (PrewriteRange(*wrap(*opened), size, capacity)) {
-      size = capacity;
-    } else {
-      COFLOW_STORE_TRY(file.Truncate(size));
-    }
+    const Result<uint64_t> written_size = file.GetSize();
+    COFLOW_STORE_TRY(written_size);
+    size = std::clamp(*written_size, size, reclaim_size);
+    COFLOW_STORE_TRY(file.Truncate(size));
   }
   // The header is durable before the name, so an invalid header under that name is corruption.
   const uint64_t salt = ComputeChecksum(Encode(seed, request.index));
@@ -72,7 +77,6 @@ SegmentPool::SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& exec
       on_change_(std::move(on_change)) {}
 
 void SegmentPool::PrepareSegment(const SegmentRequest& request) {
-  if (ready_ || is_preparing_ || has_failed_) return;
   FileInfo source{kTemporarySegmentName};
   if (!spares_.empty()) {
     source = std::move(spares_.back());
@@ -89,13 +93,15 @@ void SegmentPool::PrepareSegment(const SegmentRequest& request) {
              if (!*segment) std::ignore = file_system->Remove(source.name);
            },
        .completion =
-           [this, source, segment] {
+           [this, source, request, segment] {
              is_preparing_ = false;
              in_flight_bytes_ -= source.size;
-             has_failed_ = !*segment;
-             if (has_failed_) return;
-             ready_ = std::move(**segment);
-             on_change_();
+             is_short_of_space_ =
+                 !*segment ||
+                 (*segment)->file_size < std::min(request.reclaim_bytes, request.capacity);
+             is_retry_allowed_ = segment->has_value();
+             if (*segment) ready_ = std::move(**segment);
+             if (ready_ || !spares_.empty()) on_change_();
            },
        .byte_count =
            request.should_prewrite ? request.capacity - std::min(request.capacity, source.size) : 0,
@@ -122,14 +128,16 @@ void SegmentPool::RemoveFile(const FileInfo& file) {
                                    .completion =
                                        [this, size = file.size] {
                                          in_flight_bytes_ -= size;
-                                         has_failed_ = false;
+                                         AllowRetry();
                                          on_change_();
                                        }});
 }
 
 void SegmentPool::RemoveSparesAbove(uint64_t size) {
+  // The preparation may fail for lack of space, and then needs a spare.
+  bool should_keep_spare = is_preparing_;
   for (FileInfo& spare : std::exchange(spares_, {})) {
-    if (spare.size > size) {
+    if (!std::exchange(should_keep_spare, false) && spare.size > size) {
       RemoveFile(spare);
     } else {
       spares_.push_back(std::move(spare));
@@ -138,7 +146,7 @@ void SegmentPool::RemoveSparesAbove(uint64_t size) {
 }
 
 uint64_t SegmentPool::GetDiskBytes() const {
-  uint64_t total = in_flight_bytes_ + (ready_ ? ready_->file_size : 0);
+  uint64_t total = in_flight_bytes_ + GetReadyFileSize();
   for (const FileInfo& spare : spares_) total += spare.size;
   return total;
 }

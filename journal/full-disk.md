@@ -1,0 +1,47 @@
+# Recovering from a full disk
+
+## Problem
+
+A busy log that filled its disk never recovered: releases did not return, and the disk stayed full
+of dead segments. The reproduction is `coflow bench` with 5 hosts whose data directories share one
+tmpfs, and 4,500 fan-in coflows of 1-600 KB flows at 190 MB/s, all released at once. No faults.
+
+The first four causes each have a test in `tests/store/full_disk_test.cc` that failed before.
+
+| Cause | Change |
+|---|---|
+| One frame took every queued drop and record without a payload, and could exceed the reserve | A frame is bounded by the allocated bytes. A group that lies wholly in retired segments needs no drop entry |
+| A segment with any live payload was never retired, and every tombstone has one | Any segment is retired whose live records fit, cheapest first |
+| Drops that freed nothing used up the reserve, one frame each | Only frames that retire a segment or delete a blob use it |
+| Retired files were deleted, and the backlog or another process took the space | One retired file becomes the next segment |
+| Compaction concentrates tombstones: a trace showed 230 KiB in one segment, against 214 KiB allocated | The reserve is 1/16 of the largest segment, held in the next segment, or else in the active one |
+| The retry wrote the whole backlog or nothing: 3.3 MB against 2 MB allocated, while 4 MB of live flows were not released | The retry writes the prefix that fits |
+
+## Wrong guesses
+
+- The first version fixed only the first four causes. It passed 500 seeds of the random test and
+  the 120 MB tmpfs, and still wedged on 60 MB. Traces of real daemons showed the last two.
+- A retired file was deleted if a preparation from an empty file was in flight, which then failed.
+  The test with another process that takes all freed space found it.
+- A larger run of zeros after every frame was rejected without a measurement: it would add up to
+  2 MiB of writes to each frame of a segment that is not prewritten.
+
+## Results
+
+Processes on one shared machine, seed 915. Each entry is one run: coflows on time of 4,500, and in
+parentheses the violations of P4 (requests that never ended). The last column's runs were
+concurrent with one another and with tests. The changes were not measured one by one.
+
+| tmpfs | Before | First four causes | All six |
+|---|---|---|---|
+| 30 MB | | | 697 (3,454) |
+| 45 MB | | | 4,031 (0) |
+| 60 MB | 261 (4,241) | 971 (3,369); 4,033 (0) | 1,783 (2,495) |
+| 120 MB | 410 (4,092); 386 (4,115) | 4,425 (0); 4,431 (0) | 4,406 (0) |
+| 200 MB, 400 MB | 4,500 (0) | 4,500 (0) | |
+
+Of 30 seeds of `RandomFullDiskTest.EverythingBecomesDurable`, 26 failed before and none does now.
+
+## What remains
+
+A disk smaller than two segments of 32 MiB can still wedge at this write rate.
