@@ -16,11 +16,12 @@ The first four causes each have a test in `tests/store/full_disk_test.cc` that f
 | Retired files were deleted, and the backlog or another process took the space | One retired file becomes the next segment |
 | Compaction concentrates tombstones: a trace showed 230 KiB in one segment, against 214 KiB allocated | The reserve is 1/16 of the largest segment, held in the next segment, or else in the active one |
 | The retry wrote the whole backlog or nothing: 3.3 MB against 2 MB allocated, while 4 MB of live flows were not released | The retry writes the prefix that fits |
+| A dead active segment had 2 MiB allocated, and the next one 52 KiB, for 900 KiB of live records | The sealed segment is truncated, and the next one extends into that space |
 
 ## Wrong guesses
 
 - The first version fixed only the first four causes. It passed 500 seeds of the random test and
-  the 120 MB tmpfs, and still wedged on 60 MB. Traces of real daemons showed the last two.
+  the 120 MB tmpfs, and still wedged on 60 MB. Traces of real daemons showed the last three.
 - A retired file was deleted if a preparation from an empty file was in flight, which then failed.
   The test with another process that takes all freed space found it.
 - A larger run of zeros after every frame was rejected without a measurement: it would add up to
@@ -29,19 +30,23 @@ The first four causes each have a test in `tests/store/full_disk_test.cc` that f
 ## Results
 
 Processes on one shared machine, seed 915. Each entry is one run: coflows on time of 4,500, and in
-parentheses the violations of P4 (requests that never ended). The last column's runs were
+parentheses the violations of P4 (requests that never ended). The runs of the last two columns were
 concurrent with one another and with tests. The changes were not measured one by one.
 
-| tmpfs | Before | First four causes | All six |
-|---|---|---|---|
-| 30 MB | | | 697 (3,454) |
-| 45 MB | | | 4,031 (0) |
-| 60 MB | 261 (4,241) | 971 (3,369); 4,033 (0) | 1,783 (2,495) |
-| 120 MB | 410 (4,092); 386 (4,115) | 4,425 (0); 4,431 (0) | 4,406 (0) |
-| 200 MB, 400 MB | 4,500 (0) | 4,500 (0) | |
+| tmpfs | Before | First four causes | First six | All seven |
+|---|---|---|---|---|
+| 30 MB | | | 697 (3,454) | 2,556 (265) |
+| 45 MB | | | 4,031 (0) | 4,078 (0) |
+| 60 to 62 MB | 261 (4,241) | 971 (3,369); 4,033 (0) | 1,783 (2,495) | 3,683 (0); 3,394 (748); 4,138 (0) |
+| 90 MB | | | | 4,332 (0) |
+| 120 MB | 410 (4,092); 386 (4,115) | 4,425 (0); 4,431 (0) | 4,406 (0) | 4,424 (0) |
+| 200 MB, 400 MB | 4,500 (0) | 4,500 (0) | | |
 
 Of 30 seeds of `RandomFullDiskTest.EverythingBecomesDurable`, 26 failed before and none does now.
 
 ## What remains
 
-A disk smaller than two segments of 32 MiB can still wedge at this write rate.
+A disk smaller than two segments of 32 MiB can still wedge at this write rate. In the traces, each
+segment held more tombstones and unreleased flows than the reserve, and the backlog did not fit
+either. Limiting the segment size by the free space is the next thing to try; `FileSystem` does not
+report it.

@@ -25,6 +25,8 @@ uint64_t Log::WriteTask::GetEnd() const {
 }
 
 Result<> Log::WriteTask::Write() {
+  if (sealed_file)
+    COFLOW_STORE_TRY(std::exchange(sealed_file, nullptr)->Truncate(sealed_file_size));
   if (!frame.entries.empty()) COFLOW_STORE_TRY(WriteFrame(*file, frame));
   const uint64_t file_size = std::max(old_file_size, GetEnd());
   if (Result<> extension = WriteZeros(*file, file_size, new_file_size); !extension) {

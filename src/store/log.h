@@ -58,6 +58,8 @@ class Log {
     OutputFrame frame;  // Not written if it has no entries.
     uint64_t old_file_size = 0;
     uint64_t new_file_size = 0;
+    FileRef sealed_file;  // If not null, it is truncated first.
+    uint64_t sealed_file_size = 0;
     bool should_sync = true;
     bool is_reclaiming = false;
     bool keeps_error = false;            // Its success leaves blocked changes in the queue.

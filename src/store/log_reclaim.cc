@@ -39,6 +39,7 @@ void Log::StartReclaimingWrite() {
   DiscardDroppedAppends();
   const ChangesByKey changes = ListOvertakingChanges();
   std::vector<ReclaimCandidate> candidates = ListReclaimCandidates(changes);
+  const WritableSegment previous = active_;
   if (ShouldRotateToReclaim(candidates)) {
     reclaim_rotation_tick_ = tick_ + 1;
     RotateSegment();
@@ -72,6 +73,14 @@ void Log::StartReclaimingWrite() {
   const std::shared_ptr<WriteTask> task = BeginFrame();
   task->is_reclaiming = task->keeps_error = true;
   task->is_extension_optional = is_allocated;
+  if (!is_allocated && previous.index != active_.index) {
+    // The sealed segment's reserve provides the space for the extension.
+    Segment& sealed = index_.GetSegments().at(previous.index);
+    sealed.file_size = std::min(sealed.file_size, sealed.end + kFrameHeaderBytes);
+    task->sealed_file = previous.file;
+    task->sealed_file_size = sealed.file_size;
+    task->is_extension_optional = true;
+  }
   for (const uint64_t segment_index : segment_indexes) {
     for (const RecordRef& record : index_.GetSegments().at(segment_index).records) {
       if (!dropped_groups.contains(record->GetGroup())) AddRelocation(task->frame, record);
@@ -164,7 +173,7 @@ bool Log::NeedsEntry(const Change& change, const std::set<uint64_t>& retired_seg
 }
 
 // Only when no candidate fits in the active segment, and at most once in a tick: to gain allocated
-// bytes, or to retire the active segment if its live records fit in the next one or few allocated
+// bytes, or to retire the active segment if its live records fit in both reserves or few allocated
 // bytes are lost.
 bool Log::ShouldRotateToReclaim(const std::vector<ReclaimCandidate>& candidates) const {
   if (!pool_.HasReadySegment() || write_offset_ == kSegmentHeaderBytes ||
@@ -177,9 +186,9 @@ bool Log::ShouldRotateToReclaim(const std::vector<ReclaimCandidate>& candidates)
   bool frees_active_segment = false;
   for (const ReclaimCandidate& candidate : candidates) {
     if (candidate.segment_index == active_.index) {
-      frees_active_segment =
-          (candidate.cost_bytes <= next_bytes || 2 * next_bytes >= allocated_bytes) &&
-          write_offset_ >= candidate.cost_bytes + ComputeReserveBytes(0);
+      frees_active_segment = write_offset_ >= candidate.cost_bytes + ComputeReserveBytes(0) &&
+                             (candidate.cost_bytes <= next_bytes + allocated_bytes ||
+                              2 * next_bytes >= allocated_bytes);
     } else if (candidate.cost_bytes <= allocated_bytes) {
       return false;
     }
