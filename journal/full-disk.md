@@ -42,11 +42,15 @@ concurrent with one another and with tests. The changes were not measured one by
 | 120 MB | 410 (4,092); 386 (4,115) | 4,425 (0); 4,431 (0) | 4,406 (0) | 4,424 (0) |
 | 200 MB, 400 MB | 4,500 (0) | 4,500 (0) | | |
 
+Eight more concurrent runs of the final code with tracing, on 30, 61, 62, 93, 94, 95, 125 and 126 MB,
+had no violation.
+
 Of 30 seeds of `RandomFullDiskTest.EverythingBecomesDurable`, 26 failed before and none does now.
 
 ## What remains
 
-A disk smaller than two segments of 32 MiB can still wedge at this write rate. In the traces, each
+A disk smaller than two segments of 32 MiB can still wedge at this write rate: 2 of 8 runs on 30 to
+62 MB, and none of 7 on 90 MB or more. No trace of the final code caught it. In earlier traces, each
 segment held more tombstones and unreleased flows than the reserve, and the backlog did not fit
 either. Limiting the segment size by the free space is the next thing to try; `FileSystem` does not
 report it.
