@@ -13,6 +13,7 @@ constexpr uint64_t kOversizeFactor = 4;
 // A segment's records get this many ticks or rotations to be dropped before they are relocated.
 constexpr uint64_t kMinVictimAge = 3;
 constexpr uint64_t kMaxAgeFactor = 3;
+constexpr uint64_t kCostShareDivisor = 64;
 // The CPU cost of relocating an entry, in bytes. It keeps a busy log from copying a large number of
 // small records at each rotation.
 constexpr uint64_t kRecordCostBytes = 1024;
@@ -108,10 +109,14 @@ void Log::SelectVictims() {
   const uint64_t min_rotation_count = kMinVictimAge * age_factor;
   for (auto& [segment_index, segment] : index_.GetSegments()) {
     if (segment_index == active_.index) continue;
-    const bool is_old = active_.index > segment_index + min_rotation_count ||
+    const uint64_t cost = ComputeRelocationCost(segment);
+    // A busy log would copy all its tombstones again every few rotations, so a costlier victim
+    // waits longer. See journal/direct-log-writes.md.
+    const uint64_t cost_factor =
+        age_factor > 1 ? 1 + cost * kCostShareDivisor / segment.file_size : 1;
+    const bool is_old = active_.index > segment_index + min_rotation_count * cost_factor ||
                         tick_ >= segment.sealed_tick + kMinVictimAge;
     if (!segment.records.empty() && (!is_old || tick_ < segment.relocation_retry_tick)) continue;
-    const uint64_t cost = ComputeRelocationCost(segment);
     if (2 * cost >= segment.file_size) continue;
     index_.PruneDrops(segment_index);
     if (2 * (cost + segment.drops.size() * kDropCostBytes) >= segment.file_size) continue;
