@@ -67,7 +67,7 @@ MUTANTS = [
         "forget-unfinished-flow",
         "P4",
         "protocol/sender.cc",
-        "if (flow->receiver == peer) Reoffer(*flow);",
+        "flow->is_fresh &= !has_restarted;",
         "if (flow->receiver == peer && !flow->is_finished) flow->handles.clear();",
     ),
 ]
