@@ -189,3 +189,37 @@ The lower on-time share of `mixed` at eba7fea is not a regression. With one faul
 300 ms), alternating on 30 vCPUs while a build used the other two, aeb799f had 61.9%, 71.7% and 69.9%, and
 eba7fea 66.0%, 69.8% and 69.6%. Two of aeb799f's runs had one late notice each (P2, 41 and 5 ms); the client
 library is the same in both commits.
+
+## The check of 0.3.0
+
+At f2a17d8: 512 daemons, `--fault-interval 250ms`, 268 faults. Every run is listed in its order, and none was
+repeated. The second checker ([promise-check.md](promise-check.md#the-check-of-030)) agreed on each. The machine
+was not idle throughout: a parallel build overlapped at least the second run, and the checking of other
+histories the fourth. Steal time was not recorded.
+
+| Trace, seed | Faults | On time | Longest split | Excused late notices | Violations | Peak CPU use | Uninvolved: on time with faults, without, of |
+|---|---|---|---|---|---|---|---|
+| Fan-in, 931 | 69 | 48.4% | 170 ms | 1 | 0 | 100% | 569, 894, 973 |
+| Mixed, 932 | 66 | 61.5% | 116 ms | 2 | 0 | 100% | 797, 697, 978 |
+| Fan-in, 933 | 66 | 75.3% | 94 ms | 1 | 0 | 97% | 949, 1,025, 1,114 |
+| Mixed, 934 | 67 | 65.7% | 103 ms | 2 | 0 | 81% | 789, 621, 950 |
+| Fan-in, 931 | 0 | 92.2% | 9 ms | 0 | 0 | 61% | |
+| Mixed, 932 | 0 | 70.9% | 188 ms | 5 | 0 | 85% | |
+
+Two reads failed with `data_loss` (mixed, 932), and the second checker confirmed that both copies were lost. The
+bulk coflow of the mixed trace was on time in all three runs.
+
+`bench/resume/resume.py` resent 0% of a flow of 4 GiB + 1 after a crash of the sender, and 0.93% after one of the
+receiver. Both files compared equal.
+
+### Few coflows on time (open)
+
+These runs do not show that faults leave uninvolved coflows alone. On the fan-in trace those lost 33.4 and 6.8
+points, against 0.1 in the check of 0.2.0. Both runs saturated the CPUs at times, and in seed 933, 75 of the 165
+uninvolved misses started in the last second.
+
+The mixed trace had 70.9% on time without faults, against 91.8% in the check of 0.2.0, and its uninvolved coflows
+did better with faults than without. No other load is known for that run. Its misses came in bursts, in the seconds
+in which the replay's own threads waited for a CPU, and the replay's sends lagged by 98 ms at the 99th percentile.
+That fits a busy host, but does not exclude a regression. Alternating 0.2.0 and 0.3.0 on an idle machine, with
+steal time recorded, would decide it.

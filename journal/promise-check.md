@@ -196,3 +196,106 @@ time over the run. A descheduled vCPU fits, as in the
 **A bug in the second checker.** It excused that notice, because it applied one machine's stalls to
 all machines. With stalls kept per machine, it agrees with the harness on both runs, and its verdicts on
 the four runs at aeb799f are unchanged.
+
+## The check of 0.3.0
+
+At f2a17d8, by a reader who wrote none of the code. Every run is listed, and none was repeated.
+[promise-check-processes.md](promise-check-processes.md#the-check-of-030) has the runs on one machine. The
+promises are P1 to P4 of [guarantees.md](../docs/guarantees.md#promises). The harness and the second checker
+read every history of `bench`, and agreed on each.
+
+### The first pass
+
+By a reader who wrote none of the code, while other work shared the machine. Every run is listed.
+
+#### Changes to tests and to the checker
+
+| Change | Finding |
+|---|---|
+| `PriorityTest.LateSenderThatLosesItsOffer…` cancels its coflow | As strict: without `kMaxUrgentTimeout` it fails with 218 ms |
+| `DropFrames` takes a predicate; the replay requests overdue specs; `IgnoresAnswersToOtherPings` follows the new nonces | No assertion or excuse is weaker |
+| The I/O thread records its wait after a standby's late notice | The same excuse as before, although a standby might have run |
+| A client's stop is recorded when it is requested | Correct: replies are ignored from then. A notice due after that is no longer checked, as for any stopped job |
+
+#### Bugs
+
+| Bug | Evidence | State |
+|---|---|---|
+| P1: a backup that lost power offered its copy as fresh, so a lead without its disk refused it | Simulator, `BackupTest`; 0.2.0 passes | Fixed in b39261c |
+| One stall of a sender made its bound on a lead's clock early for 1,000 times as long | Processes: after one 500 ms stall, 0 of 5 coflows of 250 ms completed, also 10 s later; 0.2.0: 5 of 5 | Fixed in 4cb5d8b (5 of 5); samples expire since b39261c |
+| A slow receiver starved its sender's other bulk coflows | Simulator, `SlowHostTest`: 48.7 s; 0.2.0: 0.43 s | Fixed in 17002af (0.43 s) |
+| P3: a Send repeated 8 ms after its daemon's restart, past the deadline, stamped normal for 212 ms | 512 daemons, seed 922 | Addressed in b39261c; not run again on real daemons |
+| A busy log never recovers from a really full disk | Processes, tmpfs, 190 MB/s: releases never return. 0.2.0 at 60 and 120 MB, not at 200 or 400; now at 120, 200 and (with kills) 400, not at 300 | Fixed in bae7add and 8f2564c, [except on very small disks](full-disk.md); not run again in this check |
+| P3 during an upgrade: for bytes that are pulled back, 0.2.0 stamps normal and the new daemon low | 307 ms, seed 905; the host's version is inferred | Open; no deadline depends on it |
+
+#### Runs
+
+| Run | Commit | Faults | Violations |
+|---|---|---|---|
+| Campaign 2,100,001 to 2,106,000; 2,110,001 to 2,113,000 | a2b0802; 17002af | 106,465; 53,899 | 0 |
+| Simulator, crossed on 32 hosts, seeds 905 to 907 | 350e7fd, and 0.2.0 | 292 each | 0 |
+| Mixed on 48 daemons, seed 901; fan-in on 64, seed 903 | eadb2f9 | 202 | 0 |
+| Each start picks 0.2.0 or the new daemon: mixed on 48, seed 902; light on 32, seed 904 | eadb2f9 | 194 | 0 |
+| The same, crossed on 32, seed 905 | 350e7fd | 96 | 1 of P3 (above) |
+| 5 daemons at 190 MB/s: ext4, tmpfs, both versions on ext4; ramfs, seeds 911 to 914 | 030ffc2; a2b0802 | 98 | 0 |
+| The same on 400 MB of tmpfs, seed 915 | a2b0802 | 24 | 273 of P4 and 1 of progress (above) |
+| 16 replays on loopback addresses, seed 50 | 45832dc | 5 | 0 |
+| Fan-in on 512 daemons, seed 921, peak CPU use 84% | a2b0802 | 71 | 3 of P3, 216 to 251 ms; not diagnosed |
+| The same, seed 922, 66% | 350e7fd | 67 | 1 of P3 (above) |
+| The same, seed 922, 93% | 0.2.0 | 67 | 2 of P3, 205 and 252 ms |
+
+Three more runs of seeds 911 to 913 ended at their first disk fault, which needs shaping. In seed 905, three reads that the
+harness excused failed the second checker's stricter rule: a busy receiver had not pulled its flows back 0.8 to 1.9 s after losing its
+disk, when a sender died too. The simulator shows no such read with either version.
+
+A cluster of 0.2.0 with complete flows of 0 B to 30 MB and an 800 MB shuffle in progress was killed and restarted as the new
+version, at once and host by host; every byte matched. TSan reported nothing for the client, daemon, store, net, bench, C and
+Python tests (the fork test needs `die_after_fork=0`), nor for 5,000 watches with 1,997 notices from standby threads and 386
+clients destroyed in a callback.
+
+### Changes since the first pass
+
+| Change | Finding |
+|---|---|
+| Reclaiming on a full disk (`log_reclaim.cc`) | No loss of data found by reading. A segment's retirement, its live records and the drops that it needs share one frame. Only records of groups dropped in that frame are left behind, and a drop has no entry only if no other segment can hold its group. The durable sequence still stops at the first queued change, and a sealed segment is truncated only after its committed end and sync marker |
+| A drop takes along only the earlier records of its own key | Every pair in the [table above](#order-across-groups-on-a-full-disk) shares a key |
+| Unscheduled bytes are dropped while the log is far behind | They are not acknowledged, and are granted again |
+| `Shard::RecordWait` | No weaker: only the I/O thread's wait is an excuse, and both checkers count only its part before the notice. The check is looser than the stated limit, under which both standby threads must stall too |
+| The time of `client_stop` | No weaker: it precedes the first ignored reply, and a notice that was due by then is still checked |
+
+### Simulator
+
+| Run | Faults | Violations |
+|---|---|---|
+| Campaign 2,200,001 to 2,210,000 | 175,095 | 1 of P1 (seed 2205577); one priority at most 99 ms after a heal |
+| `ConvergenceTest`: outages of 10 ms to 60 s | 10 | 0; one priority after 22 to 48 ms |
+| Planted bugs, in the order of their table | | Caught in 5, 360, 9, 50, 10 and 354 scenarios; none without a bug |
+
+The last planted bug had not applied to the source since 45832dc. It now has a new anchor and the same insertion.
+
+**Seed 2205577 (known limit).** A coflow completes, and its lead is also its receiver. A sender loses power at
+1.49 s, and with it its copy and the manifest. At 1.76 s its job sends other bytes for that flow, which the
+recovering lead neither takes nor refuses for good. At 1.99 s the lead loses its disk for the second time, and a
+read without a status then returns those bytes. Both copies were lost, and the rival preceded the lead's last
+restart: this is the limit [Rival attempts without a manifest](../docs/guarantees.md#p1-complete-means-stored).
+0.2.0 fails the same seed with the same violation.
+
+### Separate machines
+
+16 VMs with 4 vCPUs, and the schedules of [separate-machines.md](separate-machines.md#promise-runs). Single VMs
+had up to 17% steal time.
+
+| Run | On time | Bulk on time | Longest split | Excused late notices | Violations |
+|---|---|---|---|---|---|
+| Schedule A, seed 41, 110 s: power losses, empty disks, partitions, pauses, clock steps, loss | 7,093 of 11,876 | 13 of 13 | 138 ms; 4 ms after a heal | 5 | 0 |
+| Schedule B, seed 42, 80 s: a machine is destroyed at 7 s and replaced at 51 s | 4,662 of 8,595 | 7 of 9 | 73 ms | 1 | 0 |
+
+No read of a complete coflow failed. In schedule B, 186 complete coflows count as unread, all on the destroyed
+machine and started before its history was lost.
+
+**Power loss under a busy log.** On each VM, two daemons sent flows of 0.7 to 1 MB to a third at 75 to 136 MiB/s,
+and half of them were released. After 9 s the VM lost power, and only the receiver was restarted. All 9,672
+acknowledged, unreleased flows read back with the right SHA-1. The receivers alternated between the two ways of
+writing: one had a segment open with `O_DIRECT` in 40% of the samples, and 8 of the 16 in the last one before
+the power loss. These VMs keep unsynced direct writes and never tear a 4 KiB block, so the run does not test
+those cases.
