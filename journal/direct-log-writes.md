@@ -65,10 +65,29 @@ Four runs of 56 or 70 s had 27% to 45% on time.
 The last two are spoiled by steal, so the changes in them rest on the first one's metrics and are not
 shown to help. The rule of a sixteenth was removed. d8289ca was not run this long.
 
-So about 99.8% holds for 13 s on a quiet host, and is not shown for longer. What starts the collapse is not
-established. Once it has started:
+So about 99.8% holds for 13 s on a quiet host, and is not shown for longer. Once the collapse has
+started:
 
 - Missed coflows stay for 10 s, and unread ones until the reader catches up, so the log needs new segments.
   Each is prewritten, which doubles the writes.
-- Only grants stop at 64 MiB of unsynced log. On a fast link many bytes are unscheduled; a sync took up to
-  1.6 s, and the RSS reached 1.6 to 2.3 GB.
+- Only grants stopped at 64 MiB of unsynced log. On a fast link many bytes are unscheduled; a sync took up to
+  1.6 s, and the RSS reached 1.6 to 2.3 GB. Those bytes are now dropped at 128 MiB.
+
+## The cause: tombstones
+
+Two runs had collapsed after 13 and 14 s, which suggested something that grows. Each coflow leaves a tombstone
+of 2 KB and a lead record for 60 s. Every victim's live records move to the active segment, which is a victim
+9 rotations (0.4 s) later. So by 13 s compaction copied about 50 MB/s, and it would have reached 200. The other
+suspect was the host's disk, but 20 GB of direct overwrites kept 1.2 to 2.2 GB/s.
+
+Seed 11, alternating within each pair of rows; percent on time, and in parentheses the steal:
+
+| Version | Length | On time |
+|---|---|---|
+| 0219495 | 22 s | 31.5 (64), 99.29 (2), 99.52 (1) |
+| The same with `retry_period = "3s"` | 22 s | 99.21 (36), 99.94 (1), 99.96 (1) |
+| bae7add | 30 s | 40.0 (19), 94.2 (4), 91.0 (2) |
+| **A victim waits 9 more rotations for each 64th of its size that it costs, up to 1.5 s** | 30 s | 99.65 (3), 99.64 (4), 99.52 (3) |
+
+That copies a quarter as much, for up to 1.1 GB of segments. A log of its own for long-lived records would copy
+nothing, and by the second row would meet the target; it needs a new disk format, and was not built.

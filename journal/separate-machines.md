@@ -197,3 +197,34 @@ because neither loses a window.
 The loss itself remains. The smoothed RTT rose from 3 ms to between 30 and 90 ms during these runs, because a bulk
 flow's samples include its own queue, and the window grows with the estimate. The likely cure is a
 windowed minimum for the base RTT, or a delay-based window for bulk.
+
+## 250 machines with 8 vCPUs
+
+Commit 3838323, one cluster, every run in order. `docs/performance-machines.md` has them by deadline, and
+[control-traffic.md](control-traffic.md#fast-links) the smaller runs before them. Only the harness's checker was used.
+
+| Run | On time | Datagrams a flow | Steal of the worst VM (cores) | Violations |
+|---|---|---|---|---|
+| Bare fan-in, 3,000/s, equal rates | p50 33 ms, p99 76 ms | 2 | | |
+| 3,000/s, 60 s | 0.3% | 4.0 | 2.6 | 224 of P3, 94,054 of P4 with a drain timeout of 15 s, `progress` |
+| Bare fan-in, 3,000/s, the trace's rates | p50 36 ms, p99 118 ms | 2 | | |
+| The same at 5,700/s | 63% within 300 ms | 2 | | |
+| 1,000/s, 24 s, delayed reads | 15.3% | 3.7 | 5.3 | 4 of P3 |
+| 300/s, 12 s | 89.7% | 3.2 | 4.4 | 0 |
+| 2,000/s, 10 s | 13.9% | 3.6 | 5.4 | 1 of P3 |
+| Without the two worst VMs: 1,000/s, 20 s, delayed reads | 85.2% | 3.9 | 2.4 | 0 |
+| 2,000/s, 10 s | 42.3% | 3.4 | 2.4 | 0 |
+| 1,000/s, 24 s, a 20 GB shuffle, 3 power losses | 62.2% | 4.6 | 3.0 | 2 of P3, `progress` |
+
+I expected twice the vCPUs to carry 3,000/s, since 56 such machines carry the same load each. The median machine
+used 2.8 of its 8. But the tunnel is one process, which took 0.6 of a core there, and 0.9 or more on seven machines:
+the three with the busiest aggregators, and four slow ones. A coflow has a sender on any given machine with a
+probability of two thirds, so a few saturated tunnels fail nearly all. Misses then cost more datagrams than
+successes, and it did not recover. More CPUs cannot help; fewer datagrams can, and the floor with a reliable
+result is 3 a flow with the request.
+
+The 290,000 coflows of these runs had no violation of P1 or P2; 0.2.0 had 11 late notices in about 35,000. At
+3,000/s it had 3,605 violations of P3 in 6 s, against 224 in 60 s now.
+
+After the power losses, 5% were on time until the arrivals ended, 2 s after the last restart. That greetings saturated
+those three tunnels is a guess. Backing the rounds of greetings off while earlier ones are unanswered was not tried.
