@@ -212,7 +212,7 @@ bulk coflow of the mixed trace was on time in all three runs.
 `bench/resume/resume.py` resent 0% of a flow of 4 GiB + 1 after a crash of the sender, and 0.93% after one of the
 receiver. Both files compared equal.
 
-### Few coflows on time (open)
+### Few coflows on time
 
 These runs do not show that faults leave uninvolved coflows alone. On the fan-in trace those lost 33.4 and 6.8
 points, against 0.1 in the check of 0.2.0. Both runs saturated the CPUs at times, and in seed 933, 75 of the 165
@@ -221,5 +221,18 @@ uninvolved misses started in the last second.
 The mixed trace had 70.9% on time without faults, against 91.8% in the check of 0.2.0, and its uninvolved coflows
 did better with faults than without. No other load is known for that run. Its misses came in bursts, in the seconds
 in which the replay's own threads waited for a CPU, and the replay's sends lagged by 98 ms at the 99th percentile.
-That fits a busy host, but does not exclude a regression. Alternating 0.2.0 and 0.3.0 on an idle machine, with
-steal time recorded, would decide it.
+That fits a busy host, but does not exclude a regression.
+
+So the two versions then alternated on a VM that ran nothing else, with only the harness's checker. It shows no
+regression, and none of these runs had a violation. Steal time is in parentheses, in seconds.
+
+| Run | Version | On time (%) | Of the uninvolved (%) | Longest split (ms) |
+|---|---|---|---|---|
+| Fan-in, 931, 69 faults | 0.2.0 | 76.7 (99), 74.7 (125), 82.0 (2) | 89.9, 90.2, 92.4 | 133 |
+| | 0.3.0 | 80.3 (26), 79.1 (41), 80.0 (11) | 91.7, 91.2, 92.2 | 130 |
+| Fan-in, no faults | 0.3.0 | 88.2 (134) | | 32 |
+| Mixed, 932, no faults | 0.3.0 | 91.3 (0) | 92.3 | 77 |
+| Mixed, 932, 66 faults | 0.3.0 | 74.2 (13) | 89.9 | 82 |
+
+The fan-in's run without faults is spoiled by steal; in the one above, seed 931's uninvolved coflows had 91.9%. On
+the mixed trace they lose 2.4 points, for the reason in [bulk-after-faults.md](bulk-after-faults.md).

@@ -74,4 +74,7 @@ The first version lost acknowledged data, and 70,000 seeds did not show it; an i
 backup's host that had lost power read its copy only after greeting the new incarnation, and so called the only
 copy fresh. A backup is now fresh only for the incarnation that took the Send.
 
-A rival still passes for an old attempt if the receiver restarts once more after it was sent.
+A rival still passes for an old attempt if the receiver restarts once more after it was sent, or if its sender
+had just restarted and not yet heard from the receiver (seed 2205577 at f2a17d8). Keeping the flag across
+restarts, once a Receipt has shown that the coflow completed without the attempt, was tried. It fixed neither that
+seed, whose Offer never had the flag, nor a directed test, and was dropped.
