@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/payload.h"
+#include "base/share.h"
 
 namespace coflow {
 
@@ -23,7 +24,7 @@ class Sampler {
   uint64_t DrawIndex(uint64_t count) { return engine_() % count; }
   // In [low, high).
   double DrawUniform(double low = 0, double high = 1) {
-    return low + (high - low) * static_cast<double>(engine_() >> 11) * 0x1p-53;
+    return low + (high - low) * ConvertHashToShare(engine_());
   }
   double DrawLogUniform(double low, double high) {
     return std::exp(DrawUniform(std::log(low), std::log(high)));

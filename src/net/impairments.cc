@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/share.h"
 #include "base/units.h"
 
 namespace coflow {
@@ -150,7 +151,7 @@ double ImpairmentModel::DrawUniform() {
   uint64_t bits = random_state_ += 0x9E3779B97F4A7C15;
   bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
   bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
-  return static_cast<double>((bits ^ (bits >> 31)) >> 11) * 0x1p-53;
+  return ConvertHashToShare(bits ^ (bits >> 31));
 }
 
 }  // namespace coflow

@@ -94,6 +94,10 @@ class Context {
   void NoteFlow(const CoflowSpec& spec) {
     if (!IsBulk(spec)) deadline_flow_time_ = now;
   }
+  // Whether the coflow's bytes to or from `peer` count against a congestion window.
+  [[nodiscard]] bool UsesCongestionControl(const CoflowSpec& spec, HostId peer) const {
+    return IsBulk(spec) && peer != options.host && policy.GetFlowOrder() == FlowOrder::kByCoflow;
+  }
   // For the bytes of a bulk coflow in `lane`.
   [[nodiscard]] CongestionControl::Mode GetCongestionMode(Lane lane) const;
   void HandlePong(const PongFrame& frame);

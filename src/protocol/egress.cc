@@ -210,8 +210,7 @@ void Egress::ApplyJob(PlannedCoflow& planned, const PortJob& job) {
 }
 
 bool Egress::IsCongestionControlled(const OutboundFlow& flow) const {
-  return IsBulk(flow.coflow.spec) && flow.is_offered && flow.receiver != context_.options.host &&
-         context_.policy.GetFlowOrder() == FlowOrder::kByCoflow;
+  return flow.is_offered && context_.UsesCongestionControl(flow.coflow.spec, flow.receiver);
 }
 
 bool Egress::CheckWindowRoom(const OutboundFlow& flow, Lane lane) {

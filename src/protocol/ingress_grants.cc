@@ -153,9 +153,8 @@ void Ingress::ServeByCoflow(const Limits& limits) {
 }
 
 bool Ingress::IsCongestionControlled(const InboundFlow& flow) const {
-  return flow.coflow.view != nullptr && IsBulk(flow.coflow.view->spec) &&
-         flow.sender != context_.options.host &&
-         context_.policy.GetFlowOrder() == FlowOrder::kByCoflow;
+  return flow.coflow.view != nullptr &&
+         context_.UsesCongestionControl(flow.coflow.view->spec, flow.sender);
 }
 
 bool Ingress::ServeCoflow(InboundCoflow& coflow, Lane lane, const Limits& limits) {

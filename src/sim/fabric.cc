@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/share.h"
 #include "harness/random.h"
 
 namespace coflow {

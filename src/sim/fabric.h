@@ -11,11 +11,6 @@
 
 namespace coflow {
 
-// In [0, 1).
-constexpr double ConvertHashToShare(uint64_t hash) {
-  return static_cast<double>(hash >> 11) * 0x1p-53;
-}
-
 struct FabricOptions {
   double link_mbps = 100;
   Duration rtt = std::chrono::microseconds(50);  // Without serialization and queueing.

@@ -1,5 +1,6 @@
 #include "sim/host.h"
 
+#include "base/share.h"
 #include "sim/timing_store.h"
 
 namespace coflow {
