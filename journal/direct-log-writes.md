@@ -77,7 +77,7 @@ started:
 
 Two runs had collapsed after 13 and 14 s, which suggested something that grows. Each coflow leaves a tombstone
 of 2 KB and a lead record for 60 s. Every victim's live records move to the active segment, which is a victim
-9 rotations (0.4 s) later. So by 13 s compaction copied about 50 MB/s, and it would have reached 200. The other
+9 rotations (0.4 s) later. So by calculation, at 13 s compaction copied about 50 MB/s, and it would have reached 200. The other
 suspect was the host's disk, but 20 GB of direct overwrites kept 1.2 to 2.2 GB/s.
 
 Seed 11, alternating within each pair of rows; percent on time, and in parentheses the steal:
@@ -89,5 +89,5 @@ Seed 11, alternating within each pair of rows; percent on time, and in parenthes
 | bae7add | 30 s | 40.0 (19), 94.2 (4), 91.0 (2) |
 | **A victim waits 9 more rotations for each 64th of its size that it costs, up to 1.5 s** | 30 s | 99.65 (3), 99.64 (4), 99.52 (3) |
 
-That copies a quarter as much, for up to 1.1 GB of segments. A log of its own for long-lived records would copy
+By calculation that copies a quarter as much, for up to 1.1 GB of segments. A log of its own for long-lived records would copy
 nothing, and by the second row would meet the target; it needs a new disk format, and was not built.

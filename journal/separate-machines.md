@@ -223,7 +223,8 @@ probability of two thirds, so a few saturated tunnels fail nearly all. Misses th
 successes, and it did not recover. More CPUs cannot help; fewer datagrams can, and the floor with a reliable
 result is 3 a flow with the request.
 
-The 290,000 coflows of these runs had no violation of P1 or P2; 0.2.0 had 11 late notices in about 35,000. At
+The 290,000 coflows of these runs had no violation of P1 or P2, and 358 late notices that a measured stall
+excused; 0.2.0 had 11 violations of P2 in about 35,000. At
 3,000/s it had 3,605 violations of P3 in 6 s, against 224 in 60 s now.
 
 After the power losses, 5% were on time until the arrivals ended, 2 s after the last restart. That greetings saturated
