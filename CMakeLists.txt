@@ -9,10 +9,9 @@ if(COFLOW_BUILD_TESTS)
 endif()
 
 file(GLOB component_lists CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt bench/baselines/CMakeLists.txt examples/CMakeLists.txt python/CMakeLists.txt)
+  src/*/CMakeLists.txt lab/*/CMakeLists.txt examples/CMakeLists.txt python/CMakeLists.txt)
 if(COFLOW_BUILD_TESTS)
-  file(GLOB test_lists CONFIGURE_DEPENDS bench/*/CMakeLists.txt tests/*/CMakeLists.txt)
-  list(REMOVE_ITEM test_lists ${component_lists})
+  file(GLOB test_lists CONFIGURE_DEPENDS lab/benchmarks/*/CMakeLists.txt tests/*/CMakeLists.txt)
 endif()
 foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)

@@ -1,10 +1,16 @@
-# A static library of the current directory's sources, except main.cc.
+# A static library of the sources in and below the current directory, except main.cc.
 function(coflow_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# The same for a directory of lab/, whose headers the product's libraries cannot include.
+function(coflow_add_lab_library name)
+  coflow_add_library(${name} ${ARGN})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 endfunction()
 
 # A GoogleTest executable of the current directory's sources.

@@ -9,7 +9,7 @@ had started just after a heal, so the guess was recovery traffic.
 ## Measurements
 
 Simulator at eeea5cd, 512 hosts at 100 Mbps, `--faults random --fault-interval 250ms`, compared by
-`bench/soak/compare_uninvolved.py` with seed 811 at an interval of 10000s. Removing the trace's one bulk
+`lab/benchmarks/soak/compare_uninvolved.py` with seed 811 at an interval of 10000s. Removing the trace's one bulk
 coflow leaves a seed's uninvolved coflows the same.
 
 | Seed | Uninvolved | Points lost | The bulk coflow ends at (12.0 s without faults) | Points lost without the bulk coflow |

@@ -35,7 +35,7 @@ One run each at a load average of 10 to 20, so small differences mean nothing.
 
 ## Result
 
-`bench/peers/compare_loopback.py --repeats 1 tls` on an otherwise idle VM, the commits alternating.
+`lab/benchmarks/peers/compare_loopback.py --repeats 1 tls` on an otherwise idle VM, the commits alternating.
 
 | | Gbit/s | ns per byte |
 |---|---|---|

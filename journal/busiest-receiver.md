@@ -6,7 +6,7 @@ One daemon on 4 cores must take 176,000 flows and 750 MB a second, 99.9% on time
 43%. Unless marked "simulator", the figures are from processes on one machine, a 32-vCPU AMD EPYC VM
 that also ran builds and simulations (load average 15 to 70):
 
-    bench/peers/aggregator.py --repeats 1 --duration-s 3 --realtime --seed N
+    lab/benchmarks/peers/aggregator.py --repeats 1 --duration-s 3 --realtime --seed N
 
 That noise is larger than most single steps, so the steps below are single runs, and only the result
 is an alternating comparison. The first two steps ran without `--realtime`.
@@ -44,7 +44,7 @@ of each large sync. These three were not timed apart.
 |---|---|---|
 | None | 611 of 691, no drops | 79% |
 | A Poll after every 64 datagrams | | 13% against 47%, before the reads moved. Grants shared fewer datagrams, and the send thread saturated |
-| Grants up to 1 ms ahead, released by the send thread (`bench/experiments/timed-grants.patch`) | 684, but 11% drops: grants that are issued cannot yield to unscheduled bytes | 28% against 79%; the thread fell behind, and resend requests rose twentyfold |
+| Grants up to 1 ms ahead, released by the send thread (`lab/experiments/timed-grants.patch`) | 684, but 11% drops: grants that are issued cannot yield to unscheduled bytes | 28% against 79%; the thread fell behind, and resend requests rose twentyfold |
 | **Larger bursts while late polls idle the port and under 0.5% is resent** | 672, 0.6% drops; at 400 µs 569 against 514 | See the result |
 
 I expected the timed grants to win, because they respect the buffer. The adaptive burst does not: it

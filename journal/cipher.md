@@ -9,7 +9,7 @@ its own key, so the size of an expanded key matters too.
 
 ## Options
 
-`bench/net/cipher_bench.cc` seals one buffer 200,000 times, under one key or a random one of 2,000.
+`lab/benchmarks/net/cipher_bench.cc` seals one buffer 200,000 times, under one key or a random one of 2,000.
 Nanoseconds per message, range of 3 runs. One process on a shared 32-core AMD EPYC VM with VAES; other
 builds were running, and the OpenSSL rows are the noisiest.
 

@@ -5,7 +5,7 @@ saturated daemon at a lower link load" as it was before it was rebased onto late
 
 ## The busiest aggregator
 
-`bench/peers/aggregator.py`: 48 senders, and a receiver pinned to 4 cores. Load 1 is 176,000 flows and
+`lab/benchmarks/peers/aggregator.py`: 48 senders, and a receiver pinned to 4 cores. Load 1 is 176,000 flows and
 about 750 MB a second. Roofline, estimated: 600,000 datagrams at 1.2 µs are 0.7 core, the log is 0.6 to 0.9
 ([store.md](store.md)), and the single event loop has 5.7 µs for each flow. It needs about 8.
 

@@ -8,7 +8,7 @@ sync took 50 to 77 ms, and the event loop waited for a CPU 14% of the time inste
 spent half a core in the page cache. Overwriting 1 MiB with `O_DIRECT` and syncing it took 0.4 ms, and 0.05 ms
 of CPU.
 
-All figures are from processes on one machine: `bench/peers/aggregator.py` at load 1, on 32-vCPU AMD EPYC
+All figures are from processes on one machine: `lab/benchmarks/peers/aggregator.py` at load 1, on 32-vCPU AMD EPYC
 VMs that ran nothing else, with a wrapper that also reads `schedstat` and the daemon's metrics. Each row ran
 on another VM, and only the first two alternated. *Steal* is in seconds, summed over the vCPUs.
 

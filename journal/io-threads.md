@@ -5,7 +5,7 @@
 The protocol runs on one thread. A busy host needs more than one core for sockets and the cipher, but
 most hosts are nearly idle, and there a hand-off between threads costs more than the work.
 
-All figures are from processes on one machine: `bench/net/link_bench.cc`, two event loops over
+All figures are from processes on one machine: `lab/benchmarks/net/link_bench.cc`, two event loops over
 loopback, 1,439-byte plaintexts, a window of 1,024, and 3 alternating runs of 0.5 s. The 32-core VM had a
 load average of 20 to 36 from other builds, so compare rows and do not trust absolute values. CPU is
 the sum of both sides. "Work" is a spin loop that stands for the protocol's cost per datagram and side.

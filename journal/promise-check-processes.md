@@ -91,7 +91,7 @@ to 1,675 (1,684 without faults). On the fan-in trace it was 1,722 against 1,721 
 
 ## Soak
 
-`bench/soak/soak.py`: 16 daemons, `light`, 20 minutes, 87,219 coflows, 330 faults, seed 71. The first
+`lab/benchmarks/soak/soak.py`: 16 daemons, `light`, 20 minutes, 87,219 coflows, 330 faults, seed 71. The first
 run had one notice 7 µs late. The second, after the two `at_risk` fixes, had no violation. In it the
 largest daemon had 17.2 MiB resident in the first tenth and 18.2 MiB in the last, at most 15
 descriptors, and at most 8.2 MiB on disk. Daemons older than 10 minutes had at most 16.7 MiB.
@@ -209,7 +209,7 @@ histories the fourth. Steal time was not recorded.
 Two reads failed with `data_loss` (mixed, 932), and the second checker confirmed that both copies were lost. The
 bulk coflow of the mixed trace was on time in all three runs.
 
-`bench/resume/resume.py` resent 0% of a flow of 4 GiB + 1 after a crash of the sender, and 0.93% after one of the
+`lab/benchmarks/resume/resume.py` resent 0% of a flow of 4 GiB + 1 after a crash of the sender, and 0.93% after one of the
 receiver. Both files compared equal.
 
 ### Few coflows on time

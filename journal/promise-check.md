@@ -1,7 +1,7 @@
 # The independent promise check
 
 A reader who wrote none of the code listed the promises (now `docs/guarantees.md`), read
-`src/protocol` against them, and wrote a simulator scenario for each suspicion before any fix. The
+`src/core` against them, and wrote a simulator scenario for each suspicion before any fix. The
 random campaign reported no violation in 300 seeds with most of these bugs present: its jobs never
 do these things.
 
@@ -71,7 +71,7 @@ test of the unmodified code.
 
 ## A 4 GiB + 1 flow, killed at 3 GiB
 
-`bench/resume/resume.py`; processes on one overloaded machine, one run each. Both files compared equal.
+`lab/benchmarks/resume/resume.py`; processes on one overloaded machine, one run each. Both files compared equal.
 
 | Killed daemon | Sent again |
 |---|---|
@@ -166,7 +166,7 @@ simulator, 200 senders, a receiver that had been paused for 100 ms and one lost 
 117 ms without the pause. That the real Offer was lost is a guess. Limiting the allowance so that an
 urgent wait ends by 150 ms makes that scenario pass.
 
-On one VM each, `bench/resume/resume.py` resent 0% after a crash of the sender and 0.60% after one of the
+On one VM each, `lab/benchmarks/resume/resume.py` resent 0% after a crash of the sender and 0.60% after one of the
 receiver, and both files compared equal.
 
 ### Repeated at eba7fea

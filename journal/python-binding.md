@@ -35,7 +35,7 @@ busy machine a new thread waits a whole 4 ms time slice, while a sleeping thread
 not. The fix adds the two asynchronous forms to the C++ client. Only `connect` and `list_hosts` still
 start a thread.
 
-Processes on one machine: two unshaped daemons at a nominal 10 Gbps, `bench/interfaces/run.py`, three
+Processes on one machine: two unshaped daemons at a nominal 10 Gbps, `lab/benchmarks/interfaces/run.py`, three
 alternating rounds of 100 (100 B) or 30 (1 MB) coflows. **The 32 cores were saturated by other work**
 (load average about 200), so waits are multiples of the time slice: the totals say little about an
 idle machine, and they hide small differences. Medians in µs; the two versions ran one after the

@@ -19,7 +19,7 @@ pair. In 452 tests, ASan and UBSan reported nothing, and TSan reported no data r
 The checks compile the tree in five configurations and parse it once more for clang-tidy. CPU
 seconds for two typical files, with Clang 14, ASan and UBSan:
 
-| Option | `protocol/peers.cc` | `cli/cancel_command.cc` |
+| Option | `core/peer/peers.cc` | `cli/cancel_command.cc` |
 |---|---|---|
 | `-O1` | 6.7 | 11.3 |
 | `-O0` | 4.5 | 7.2 |

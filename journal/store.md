@@ -8,7 +8,7 @@ data for hours. Up to 2,000 daemons share one disk, and the simulator must run t
 
 All figures are from one process on one machine (a 32-core VM, ext4 on a virtual disk) that was
 compiling other code at a load average of 14 to 35. They rank the options; they are not limits.
-Commands: `store_bench DIRECTORY` and `bench/store/sqlite_commit.py DIRECTORY`.
+Commands: `store_bench DIRECTORY` and `lab/benchmarks/store/sqlite_commit.py DIRECTORY`.
 
 ## How to commit
 

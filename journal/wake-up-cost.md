@@ -93,7 +93,7 @@ At 065a249, three alternating runs on the busy VM.
 The medians' ratio is 0.57, but only 0.78 with both bound, so the target of 0.5 is missed. Binding
 also costs completions when other work competes for the CPUs.
 
-`bench/peers/compare_loopback.py --repeats 1 grpc --duration-s 2`, and `udp --duration-s 8`; coflow's
+`lab/benchmarks/peers/compare_loopback.py --repeats 1 grpc --duration-s 2`, and `udp --duration-s 8`; coflow's
 figure divided by the peer's:
 
 | Run | Flows per CPU-second | p99 |

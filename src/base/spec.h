@@ -9,7 +9,7 @@
 
 namespace coflow {
 
-// Names a coflow on the wire and on disk; see protocol/key.h.
+// Names a coflow on the wire and on disk; see wire/key.h.
 using CoflowKey = uint64_t;
 
 std::array<uint64_t, 10> ListFields(const CoflowSpec& spec);

@@ -9,7 +9,7 @@ list(FILTER support_sources EXCLUDE REGEX "(_command|/main|/embedded_libraries)\
 add_library(coflow_cli STATIC ${support_sources})
 target_link_libraries(coflow_cli PUBLIC coflow_base absl::time CLI11::CLI11
   nlohmann_json::nlohmann_json Threads::Threads)
-foreach(component client config net ipc harness cluster bench sim report doctor)
+foreach(component client config net ipc doctor)
   target_link_libraries(coflow_cli PUBLIC $<TARGET_NAME_IF_EXISTS:coflow_${component}>)
 endforeach()
 

@@ -2,8 +2,8 @@
 
 #include "cli/admin.h"
 #include "cli/description.h"
+#include "core/counters.h"
 #include "net/link.h"
-#include "protocol/counters.h"
 
 namespace coflow {
 namespace {

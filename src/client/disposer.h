@@ -3,7 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "protocol/requests.h"
+#include "base/requests.h"
 
 namespace coflow {
 

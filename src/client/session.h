@@ -10,8 +10,8 @@
 
 #include <functional>
 
+#include "base/requests.h"
 #include "base/units.h"
-#include "protocol/requests.h"
 
 namespace coflow {
 

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/options.h"
 #include "net/link.h"
-#include "protocol/options.h"
 
 namespace coflow {
 

@@ -2,9 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "daemon/daemon.h"
 #include "daemon/heap.h"
-#include "daemon/log.h"
+#include "runtime/daemon.h"
+#include "runtime/log.h"
 
 namespace {
 

@@ -1,10 +1,10 @@
 // The bodies of frames. docs/api.md describes the exchange.
 #pragma once
 
+#include "base/requests.h"
 #include "base/spec.h"
 #include "ipc/admin.h"
 #include "ipc/framing.h"
-#include "protocol/requests.h"
 
 namespace coflow::ipc {
 

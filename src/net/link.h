@@ -14,11 +14,11 @@
 #include <string_view>
 
 #include "absl/functional/function_ref.h"
+#include "core/environment.h"
 #include "net/address.h"
 #include "net/impairments.h"
 #include "net/keyring.h"
 #include "net/port.h"
-#include "protocol/environment.h"
 
 namespace coflow {
 

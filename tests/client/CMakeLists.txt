@@ -1,1 +1,1 @@
-coflow_add_test(client_test coflow_client coflow_daemon)
+coflow_add_test(client_test coflow_client coflow_runtime)

@@ -4,8 +4,8 @@
 #include <sys/epoll.h>
 
 #include "client/connection.h"
-#include "daemon/client_server.h"
 #include "ipc/test_data.h"
+#include "runtime/client_server.h"
 #include "store/threaded_executor.h"
 
 namespace coflow {

@@ -3,10 +3,10 @@
 
 #include <set>
 
+#include "core/scenario.h"
 #include "ipc/test_data.h"
-#include "protocol/records.h"
-#include "protocol/scenario.h"
 #include "store/manual_executor.h"
+#include "wire/records.h"
 
 namespace coflow {
 namespace {

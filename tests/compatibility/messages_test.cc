@@ -6,9 +6,9 @@
 
 #include "ipc/flow_stream.h"
 #include "ipc/test_data.h"
-#include "protocol/frames.h"
-#include "protocol/records.h"
-#include "protocol/tagged.h"
+#include "wire/frames.h"
+#include "wire/records.h"
+#include "wire/tagged.h"
 
 namespace coflow {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "config/key_file.h"
 #include "daemon/cluster_fixture.h"
-#include "daemon/stamp_log.h"
+#include "runtime/stamp_log.h"
 
 namespace coflow {
 namespace {

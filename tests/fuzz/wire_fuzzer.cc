@@ -4,9 +4,9 @@
 // hang or use memory wrongly, now or when they replay what they logged.
 #include <cstdlib>
 
-#include "protocol/frames.h"
-#include "protocol/tagged.h"
 #include "sim/cluster.h"
+#include "wire/frames.h"
+#include "wire/tagged.h"
 
 namespace coflow {
 namespace {

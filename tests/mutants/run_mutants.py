@@ -29,14 +29,14 @@ MUTANTS = [
     Mutant(
         "announce-before-sync",
         "P1",
-        "protocol/context.cc",
+        "core/context.cc",
         "bool has_run = false;",
         "for (DurableWaiter& waiter : durable_waiters_) waiter.sequence = 0;",
     ),
     Mutant(
         "deliver-twice",
         "P1",
-        "protocol/receiver_clients.cc",
+        "core/retention/receiver_clients.cc",
         "return data;",
         "if (data.flows.size() > 2) data.flows.push_back(data.flows.front());",
     ),
@@ -51,7 +51,7 @@ MUTANTS = [
     Mutant(
         "contradict-after-restart",
         "P2",
-        "protocol/lead_durability.cc",
+        "core/status/lead_durability.cc",
         "Announce(coflow, {.is_orphaned = true});",
         "if (!coflow.announced.HasEnded()) Announce(coflow, {.ending = Status::kMissed, "
         ".miss_reason = MissReason::kDeadline});",
@@ -59,14 +59,14 @@ MUTANTS = [
     Mutant(
         "drop-demotion",
         "P3",
-        "protocol/sender.cc",
+        "core/retention/sender.cc",
         "outcome.is_unknown = false;",
         "if (context_.options.host % 2 == 0) outcome.decision = Status::kPending;",
     ),
     Mutant(
         "forget-unfinished-flow",
         "P4",
-        "protocol/sender.cc",
+        "core/retention/sender.cc",
         "flow->is_fresh &= !has_restarted;",
         "if (flow->receiver == peer && !flow->is_finished) flow->handles.clear();",
     ),

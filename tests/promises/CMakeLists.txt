@@ -3,4 +3,4 @@ coflow_add_test(promises_test coflow_sim)
 # A wall-clock step cannot change an outcome if the core links no clock.
 add_test(NAME FieldFailureTest.CoreReadsNoClock COMMAND sh -c
   [[symbols=$("$0" -uC "$@") && ! echo "$symbols" | grep -E 'clock::now| (clock_get)?time(ofday)?$| gettimeofday$']]
-  ${CMAKE_NM} $<TARGET_FILE:coflow_protocol> $<TARGET_FILE:coflow_sched>)
+  ${CMAKE_NM} $<TARGET_FILE:coflow_core> $<TARGET_FILE:coflow_sched>)

@@ -1,4 +1,4 @@
-#include "protocol/scenario.h"
+#include "core/scenario.h"
 
 namespace coflow {
 namespace {

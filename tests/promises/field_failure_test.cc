@@ -1,5 +1,5 @@
 // The protocol's part of the field failures. docs/guarantees.md lists the tests of each one.
-#include "protocol/scenario.h"
+#include "core/scenario.h"
 
 namespace coflow {
 namespace {

@@ -1,6 +1,6 @@
 // P3 where the first notice to a sender is lost or misleading.
-#include "protocol/scenario.h"
-#include "protocol/timer.h"
+#include "core/scenario.h"
+#include "core/timer.h"
 
 namespace coflow {
 namespace {

@@ -1,5 +1,5 @@
 // Corners of the promises that the random campaign does not reach.
-#include "protocol/scenario.h"
+#include "core/scenario.h"
 
 namespace coflow {
 namespace {

@@ -1,5 +1,5 @@
 // Different attempts of one flow: only the accepted one is ever read, and it is never replaced.
-#include "protocol/scenario.h"
+#include "core/scenario.h"
 
 namespace coflow {
 namespace {

@@ -1,7 +1,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "protocol/scenario.h"
+#include "core/scenario.h"
 
 namespace coflow {
 namespace {

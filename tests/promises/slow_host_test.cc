@@ -1,5 +1,5 @@
 // One slow host does not slow the coflows that do not involve it.
-#include "protocol/scenario.h"
+#include "core/scenario.h"
 
 namespace coflow {
 namespace {

@@ -1,2 +1,0 @@
-add_executable(client_transport_bench main.cc)
-target_link_libraries(client_transport_bench PRIVATE coflow_client coflow_daemon)

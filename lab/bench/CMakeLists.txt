@@ -1,0 +1,1 @@
+coflow_add_lab_library(coflow_bench coflow_cluster)

@@ -1,0 +1,158 @@
+#include <absl/strings/numbers.h>
+#include <mimalloc.h>
+
+#include <iostream>
+#include <thread>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "cli/progress.h"
+#include "commands/report_file.h"
+#include "harness/workload_flags.h"
+#include "sim/campaign.h"
+#include "sim/settings.h"
+#include "sim/simulation.h"
+
+namespace coflow {
+namespace {
+
+// Each round waits for the busiest shard, so further threads mostly spin.
+constexpr unsigned kMaxDefaultThreadCount = 8;
+
+// The hosts' state is far larger than the TLB covers with 4 KiB pages.
+void RequestHugePages() {
+#ifdef COFLOW_USES_MIMALLOC
+  mi_option_enable(mi_option_large_os_pages);
+#endif
+}
+
+class SimCommand final : public Command {
+ public:
+  void AddOptions(CLI::App& app) override {
+    AddWorkloadFlags(app, options_.workload);
+    app.add_option("--policy", options_.policy_name, "Scheduling policy")->capture_default_str();
+    app.add_option("--faults", faults_, "Inject faults, chosen by the seed")
+        ->check(CLI::IsMember({"none", "random"}))
+        ->capture_default_str();
+    AddDurationOption(app, "--fault-interval", options_.fault_interval,
+                      "Mean time between faults; default: a 25th of the run, at most 1s");
+    app.add_option("--history", options_.history_path,
+                   "Write what clients sent and got back to this file");
+    report_.AddOption(app);
+    AddSizeOption(app, "--port-buffer", options_.cluster.fabric.port_buffer_bytes,
+                  "Buffer of each switch port");
+    AddDurationOption(app, "--rtt", options_.cluster.fabric.rtt, "Base round-trip time");
+    app.add_flag("--real-store", options_.uses_real_store,
+                 "Run the real store on in-memory disks, as --faults random always does");
+    app.add_option("--set", settings_, "Set a transport, policy or model parameter")
+        ->type_name("NAME=VALUE");
+    app.add_option(
+           "--shards", options_.shard_count,
+           "Groups of hosts that threads simulate concurrently; default: 16 or 1, by the workload")
+        ->check(CLI::Range(1, 256));
+
+    CLI::Option* campaign =
+        app.add_option("--campaign", campaign_seeds_,
+                       "Run seeded fault scenarios, each with its own cluster and workload")
+            ->type_name("FIRST:COUNT");
+    for (CLI::Option* option : app.get_options()) {
+      const bool is_general = option->check_lname("json") || option->check_lname("help");
+      if (option != campaign && !is_general) campaign->excludes(option);
+    }
+    app.add_option("--threads", thread_count_,
+                   "Default: one for each core, and at most 8 without --campaign")
+        ->check(CLI::Range(1, 1024));
+    app.add_flag("--verbose", is_verbose_,
+                 "Print the first seed's faults, requests, replies and frames to stderr")
+        ->needs(campaign);
+  }
+
+  Result<ExitCode> Run(const Output& output) override {
+    if (!campaign_seeds_.empty()) return RunSeeds(output);
+    for (const std::string& setting : settings_) {
+      const auto applied = ApplySetting(setting, options_.cluster, options_.policy);
+      if (!applied) return tl::unexpected(applied.error());
+    }
+    // Simulated daemons skip the greetings from which real ones learn the round-trip time.
+    Duration& initial_rtt = options_.cluster.node.initial_rtt;
+    initial_rtt = std::max(initial_rtt, options_.cluster.fabric.rtt);
+    options_.has_random_faults = faults_ == "random";
+    options_.thread_count = thread_count_.value_or(std::min(core_count_, kMaxDefaultThreadCount));
+    RequestHugePages();
+    const auto trace = LoadWorkload(options_.workload);
+    if (!trace) return tl::unexpected(trace.error());
+
+    ProgressDisplay progress(output);
+    options_.on_progress = [&](double fraction) { progress.Update(fraction, "simulating"); };
+    const auto result = RunSimulation(options_, *trace);
+    progress.Clear();
+    if (!result) return tl::unexpected(result.error());
+    output.PrintResult(result->json, FormatResult(result->json));
+    if (auto written = report_.Write("sim, " + options_.policy_name, result->json); !written) {
+      return tl::unexpected(written.error());
+    }
+    return result->json["violations"] == 0 ? ExitCode::kSuccess : ExitCode::kCheckFailed;
+  }
+
+ private:
+  Result<ExitCode> RunSeeds(const Output& output) {
+    const size_t colon = campaign_seeds_.find(':');
+    uint64_t first_seed = 0;
+    uint64_t seed_count = 0;
+    if (colon == std::string::npos ||
+        !absl::SimpleAtoi(campaign_seeds_.substr(0, colon), &first_seed) ||
+        !absl::SimpleAtoi(campaign_seeds_.substr(colon + 1), &seed_count) || seed_count == 0) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--campaign must be FIRST:COUNT with a positive COUNT, got \"{}\"",
+                       campaign_seeds_);
+    }
+    if (is_verbose_) RunSeed(first_seed, &std::cerr);
+
+    SeedReport total;
+    std::vector<uint64_t> failed_seeds;
+    ProgressDisplay progress(output);
+    RunCampaign(
+        first_seed, seed_count, thread_count_.value_or(core_count_), [&](const SeedReport& report) {
+          total.Merge(report);
+          progress.Update(static_cast<double>(report.seed - first_seed) / seed_count, "seeds");
+          if (report.violations.CountAll() == 0) return;
+          failed_seeds.push_back(report.seed);
+          progress.Clear();
+          output.PrintNotice(
+              fmt::format("seed {0}: {1}\n  replay: coflow sim --campaign {0}:1 --verbose",
+                          report.seed, fmt::join(report.violations.examples, "\n  ")));
+        });
+    progress.Clear();
+    const double convergence_ms = total.convergence_max / std::chrono::microseconds(1) / 1e3;
+    output.PrintResult(
+        {{"seeds", seed_count},
+         {"coflows", total.coflow_count},
+         {"complete", total.complete_count},
+         {"faults", total.fault_count},
+         {"datagrams", total.datagram_count},
+         {"convergence_ms_max", convergence_ms},
+         {"violations", total.violations.CountAll()},
+         {"violation_examples", total.violations.examples},
+         {"failed_seeds", failed_seeds}},
+        fmt::format("{} seeds, {} faults, {} of {} coflows complete, worst convergence {} ms\n"
+                    "{} violations in {} seeds",
+                    seed_count, total.fault_count, total.complete_count, total.coflow_count,
+                    convergence_ms, total.violations.CountAll(), failed_seeds.size()));
+    return failed_seeds.empty() ? ExitCode::kSuccess : ExitCode::kCheckFailed;
+  }
+
+  SimulationOptions options_;
+  ReportOption report_;
+  std::string faults_ = "none";
+  std::vector<std::string> settings_;
+  std::string campaign_seeds_;
+  std::optional<unsigned> thread_count_;
+  unsigned core_count_ = std::max(1U, std::thread::hardware_concurrency());
+  bool is_verbose_ = false;
+};
+
+const CommandRegistrar<SimCommand> kSim("sim", CommandGroup::kTesting,
+                                        "Replay a workload on a deterministic simulated cluster");
+
+}  // namespace
+}  // namespace coflow

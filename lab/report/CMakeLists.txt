@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+coflow_add_lab_library(coflow_report coflow_base nlohmann_json::nlohmann_json)

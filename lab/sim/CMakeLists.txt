@@ -1,0 +1,1 @@
+coflow_add_lab_library(coflow_sim coflow_core coflow_client coflow_store coflow_net coflow_harness)

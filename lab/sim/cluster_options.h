@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/options.h"
+#include "core/environment.h"
+#include "sched/policy.h"
+#include "sim/disk_model.h"
+#include "sim/fabric.h"
+#include "store/disk_store.h"
+
+namespace coflow {
+
+class SimulatedCluster;
+
+enum class StoreKind : uint8_t {
+  kDisk,    // The real store, over a MemoryFileSystem.
+  kTiming,  // A TimingStore: a restarted host has an empty disk.
+};
+
+struct SimulatedClusterOptions {
+  size_t host_count = 4;
+  uint64_t seed = 1;
+  FabricOptions fabric;
+  DiskOptions disk;
+  StoreKind store_kind = StoreKind::kDisk;
+  StoreOptions store;
+  // The cluster sets the identity, membership, greet_peers, mtu and port_buffer_bytes.
+  NodeOptions node;
+  // A daemon handles its inputs and polls at most this often, so a busy one works in batches.
+  Duration poll_interval = std::chrono::microseconds(10);
+  // The CPU time of a daemon for each datagram that it receives or sends. Input waits meanwhile.
+  Duration datagram_cpu_time{};
+  // A daemon does not run in a random share of these periods, as on a VM that loses CPU time. That
+  // share rises with the cube of a random number for each host, up to max_steal_share.
+  double max_steal_share = 0;
+  Duration steal_period = std::chrono::milliseconds(4);
+  // Each clock starts at a random time, and its rate is off by up to this share.
+  double max_clock_skew = 0;
+
+  // Makes the policy that all nodes share; empty for the deadline policy. Hosts start afterwards.
+  std::function<std::unique_ptr<Policy>(SimulatedCluster&)> create_policy;
+  std::function<void(Time, HostId, const CoflowSpec&, StampEvent)> on_stamp;
+  std::function<void(Time, HostId, std::string_view)> on_warning;
+};
+
+}  // namespace coflow

@@ -1,0 +1,131 @@
+// One simulated machine: a clock, a disk, a daemon (the real Node) and a job (the real
+// ClientSession). Call the fault methods from outside reply handlers.
+#pragma once
+
+#include "client/session.h"
+#include "core/node.h"
+#include "harness/random.h"
+#include "sim/cluster_options.h"
+#include "store/memory_file_system.h"
+
+namespace coflow {
+
+inline constexpr uint32_t kSimulatedUid = 1000;
+
+// The replies to one request, as the job saw them.
+struct ReplyLog {
+  std::vector<Reply> replies;
+  std::vector<Time> times;  // In simulated time.
+  bool is_finished = false;
+
+  // The last reply, or null if there is none of this type.
+  template <typename T>
+  [[nodiscard]] const T* GetLast() const {
+    return replies.empty() ? nullptr : std::get_if<T>(&replies.back());
+  }
+};
+
+class SimulatedHost final : private Environment, private SessionTransport, private FabricEndpoint {
+ public:
+  SimulatedHost(HostId id, const SimulatedClusterOptions& options, EventQueue& queue,
+                Fabric& fabric);
+
+  // The job. Submit requires a running client.
+  [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
+  void Submit(Request request, ReplyHandler handler);
+  std::shared_ptr<const ReplyLog> Submit(Request request);
+  // The uid of the job's later requests and specs.
+  void SetUid(uint32_t uid) { uid_ = uid; }
+  // Unfinished requests are forgotten without a reply.
+  void StopClient();
+  void StartClient();
+
+  // SIGKILL: unsynced writes stay in the page cache, and the job keeps running.
+  void Kill();
+  // Kills the daemon and the job, loses unsynced writes, and resets the clock.
+  void LosePower();
+  // Starts the daemon, and after LosePower the job too. Fails if the store cannot be recovered.
+  Result<> Start();
+  void Pause() { is_paused_ = true; }
+  void Resume();
+  // Polls the node soon; call it after changing the node or the disk directly.
+  void Wake();
+
+  [[nodiscard]] bool IsRunning() const { return node_ != nullptr; }
+  [[nodiscard]] bool IsClientRunning() const { return session_ != nullptr; }
+  [[nodiscard]] BootId GetBootId() const { return boot_id_; }
+  // Requires IsRunning.
+  Node& GetNode() { return *node_; }
+  // Counters are summed over incarnations; gauges are the current one's.
+  [[nodiscard]] NodeMetrics GetMetrics() const;
+  // Restore and Wipe require a stopped daemon.
+  MemoryFileSystem& GetFileSystem() { return *file_system_; }
+  // Null unless the daemon runs with StoreKind::kDisk.
+  [[nodiscard]] const DiskStore* GetDiskStore() const;
+  DiskModel& GetDisk() { return disk_; }
+
+  // The host's monotonic clock.
+  [[nodiscard]] Time GetLocalTime() const { return ConvertToLocalTime(queue_.GetTime()); }
+  [[nodiscard]] Time ConvertToLocalTime(Time simulated_time) const;
+  // The first simulated time at which the clock reads at least `local_time`.
+  [[nodiscard]] Time ConvertToSimulatedTime(Time local_time) const;
+
+ private:
+  friend class SimulatedCluster;
+  struct PendingRequest {
+    RequestHandle handle;
+    uint32_t uid = 0;
+    std::optional<Request> request;  // Absent: the client disconnected.
+  };
+
+  MutableBytes ReserveDatagram() override;
+  void CommitDatagram(const DatagramHeader& header, size_t size) override;
+  void AdoptSourceAddress(HostId /*peer*/) override {}
+  void SendReply(RequestHandle handle, Reply reply) override;
+  void RecordStamp(const CoflowSpec& spec, StampEvent event) override;
+  void LogWarning(std::string_view message) override;
+  void SendRequest(uint64_t request_id, const Request& request) override;
+  void Receive(SimulatedDatagram* datagram) override;
+
+  uint64_t DrawRandom();
+  void ResetClock();
+  void ConnectClient();
+  void SkipStolenPeriod();
+  void RunDaemon();
+  void RunClient();
+
+  HostId id_;
+  const SimulatedClusterOptions& options_;
+  EventQueue& queue_;
+  Fabric& fabric_;
+  Policy* policy_ = nullptr;
+  uint32_t uid_ = kSimulatedUid;
+  uint64_t random_counter_ = 0;
+
+  uint64_t clock_id_ = 0;
+  Duration clock_offset_{};
+  double clock_skew_ = 0;
+
+  bool is_paused_ = false;
+  bool is_powered_off_ = true;
+  bool has_new_replies_ = false;
+  BootId boot_id_ = 0;
+  Time next_poll_time_;
+  Alarm wake_alarm_;
+  Alarm node_alarm_;
+  SimulatedDatagram* reserved_datagram_ = nullptr;
+  std::vector<SimulatedDatagram*> socket_buffer_;
+  uint64_t socket_buffer_bytes_ = 0;
+  std::vector<PendingRequest> pending_requests_;
+  std::shared_ptr<MemoryFileSystem> file_system_ = std::make_shared<MemoryFileSystem>();
+  DiskModel disk_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Node> node_;
+
+  ClientId client_id_ = 0;
+  Alarm client_alarm_;
+  std::unique_ptr<ClientSession> session_;
+  NodeMetrics earlier_counters_;
+};
+
+}  // namespace coflow

@@ -1,1 +1,0 @@
-coflow_add_library(coflow_bench coflow_cluster)

@@ -1,0 +1,45 @@
+// The outputs of the protocol core. Implementations only record or enqueue: they must not call back
+// into the Node.
+#pragma once
+
+#include "base/requests.h"
+#include "base/spec.h"
+
+namespace coflow {
+
+struct DatagramHeader {
+  HostId peer = kUnknownHost;
+  uint8_t queue = 0;  // 0 to 7; see kQueueCount.
+  bool has_payload = false;
+  // Send to the source address of the datagram being handled, not to the peer's known address.
+  bool to_source_address = false;
+};
+
+// What a sender does with a coflow on the wire; the evidence for P3.
+enum class StampEvent : uint8_t {
+  kNormal,   // Sent a frame with the initial priority: the first, or the first since kIdle.
+  kDemoted,  // The same, with the demoted priority, or the first after a kNormal one.
+  kIdle,     // Has no more bytes to send.
+};
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Returns space for the plaintext of one datagram, of at least mtu - kIpUdpBytes -
+  // kEnvelopeBytes. It is valid until the next call of either datagram method.
+  virtual MutableBytes ReserveDatagram() = 0;
+  // Sends the first `size` reserved bytes. Consecutive data datagrams of a flow have equal sizes,
+  // except the last, so that they can share one segmentation offload call.
+  virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
+  // The datagram being handled answered a challenge: its source address is the peer's address.
+  virtual void AdoptSourceAddress(HostId peer) = 0;
+
+  virtual void SendReply(RequestHandle handle, Reply reply) = 0;
+
+  virtual void RecordStamp(const CoflowSpec& /*spec*/, StampEvent /*event*/) {}
+  // An operating problem that an operator should see. Rare; never once per datagram.
+  virtual void LogWarning(std::string_view /*message*/) {}
+};
+
+}  // namespace coflow

@@ -1,0 +1,51 @@
+// The sans-IO protocol core of one host: its sender, receiver and lead. The daemon and the
+// simulator both drive it. It reads no clock, and its behaviour depends only on its inputs.
+// Single-threaded.
+//
+// A driver hands over a batch of inputs, calls Poll, and sleeps until the next input, a completion
+// in the store, or the time that Poll returned. `now` never decreases.
+#pragma once
+
+#include "base/options.h"
+#include "core/counters.h"
+#include "core/environment.h"
+#include "sched/policy.h"
+#include "store/store.h"
+
+namespace coflow {
+
+class Node {
+ public:
+  // Replays `store`. The references must outlive the node.
+  Node(NodeOptions options, Environment& environment, Store& store, Policy& policy, Time now);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  ~Node();
+
+  // `plaintext` is authenticated as coming from incarnation `boot_id` of `peer`, for this host. It
+  // may be a duplicate or a replay.
+  void HandleDatagram(Time now, HostId peer, BootId boot_id, Bytes plaintext);
+  // `uid` is the caller's, from the kernel; 0 may act on any coflow.
+  void HandleRequest(Time now, RequestHandle handle, uint32_t uid, Request request);
+  // Forgets the client's requests. Its coflows and flows keep running.
+  void HandleDisconnect(ClientId client);
+
+  // Runs timers and schedulers, and sends what is due. Returns the next timeout, or kNever.
+  Time Poll(Time now);
+
+  // Takes effect at once; new hosts are greeted.
+  void SetMembership(Time now, std::shared_ptr<const Membership> membership);
+  // While draining, Open fails with kUnavailable and new inbound coflows are refused.
+  void SetDraining(bool is_draining);
+  // Appends the copies that are only in memory and requests a sync. Call before a clean exit, then
+  // wait until the store is durable.
+  void PrepareShutdown(Time now);
+
+  [[nodiscard]] NodeMetrics GetMetrics() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace coflow

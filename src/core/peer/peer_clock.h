@@ -1,0 +1,32 @@
+// A lower bound on the monotonic clock of one incarnation of a peer.
+#pragma once
+
+#include "core/context.h"
+
+namespace coflow {
+
+class PeerClock {
+ public:
+  // The peer's clock showed `peer_time` at or before `now`. A delayed or replayed sample only gives
+  // a weaker bound.
+  void AddSample(Time now, Time peer_time) {
+    // A better sample is not kept for long, so that a step of either clock has no lasting effect.
+    constexpr Duration kSampleLifetime = 1s;
+    if (ConvertToLocalTime(peer_time) <= now && now < sample_time_ + kSampleLifetime) return;
+    sample_time_ = now;
+    peer_time_ = peer_time;
+  }
+
+  // A local time at which the peer's clock has certainly reached `peer_time`, or kNever.
+  [[nodiscard]] Time ConvertToLocalTime(Time peer_time) const {
+    if (sample_time_ == kNever) return kNever;
+    const Duration distance = peer_time - peer_time_;
+    return sample_time_ + distance + Scale(std::chrono::abs(distance), kClockRateTolerance);
+  }
+
+ private:
+  Time sample_time_ = kNever;
+  Time peer_time_;
+};
+
+}  // namespace coflow

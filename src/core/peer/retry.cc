@@ -1,0 +1,57 @@
+#include "core/peer/retry.h"
+
+#include "core/peer/peers.h"
+
+namespace coflow {
+
+Retry::Retry(Peers& peers, std::function<void()> callback)
+    : limiter_(peers.GetRetryLimiter()),
+      callback_(std::move(callback)),
+      timer_(limiter_.context_.timers, [this] { HandleTimeout(); }) {}
+
+void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
+  if (wait_sequence_ != 0) limiter_.Remove(*this);
+  peer_ = peer;
+  urgency_ = urgency;
+  attempt_count_ = 0;
+  is_retransmission_ = false;
+  timer_.Set(limiter_.context_.now + delay);
+}
+
+void Retry::AwaitAnswer(HostId peer, Duration timeout, Urgency urgency) {
+  Duration delay = timeout + limiter_.GetLagAllowance(peer, urgency);
+  if (limiter_.context_.now < urgency.end) {
+    delay = std::max(timeout, std::min(delay, kMaxUrgentTimeout));
+  }
+  Start(peer, delay, urgency);
+  is_retransmission_ = true;
+}
+
+void Retry::Stop() {
+  if (wait_sequence_ != 0) limiter_.Remove(*this);
+  timer_.Stop();
+}
+
+void Retry::HandleTimeout() {
+  const Context& context = limiter_.context_;
+  // The last attempt may still wait in this host's own queue; another would only lengthen that.
+  const Duration backlog = limiter_.transmitter_.GetLinkBacklog();
+  if (backlog > context.GetRetransmissionTimeout()) {
+    timer_.Set(context.now + backlog);
+  } else if (is_retransmission_ && peer_ != context.options.host) {
+    limiter_.Add(*this);
+  } else {
+    RunAttempt();
+  }
+}
+
+void Retry::RunAttempt() {
+  Context& context = limiter_.context_;
+  attempt_count_ = std::min(attempt_count_ + 1, 100);
+  is_retransmission_ = true;
+  timer_.Set(context.now + limiter_.DrawBackoff(peer_, urgency_, attempt_count_));
+  const auto callback = callback_;  // It may destroy this object.
+  callback();
+}
+
+}  // namespace coflow

@@ -1,0 +1,160 @@
+#include "core/peer/retry_limiter.h"
+
+#include "core/peer/peers.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kMaxRoundSize = 256;
+constexpr int kPingsBeforeSilence = 2;
+// The limit of an urgent backoff, unless the peer lags or is far.
+constexpr Duration kUrgentBackoff = 40ms;
+constexpr Duration kMinBackgroundBackoff = 40ms;
+constexpr Duration kMaxBackgroundBackoff = 1s;
+// All senders have a backlog after an outage, so each sends only a part of it in an interval.
+constexpr Duration kBackgroundInterval = 40ms;
+constexpr size_t kMinBackgroundBatchSize = 2;
+constexpr size_t kBackgroundBacklogDivisor = 8;
+constexpr Duration kLagHalfLife = 500ms;
+constexpr size_t kRecentPeerCount = 5;
+
+}  // namespace
+
+Duration RetryLimiter::Lag::Get(Time now) const {
+  return peak / (int64_t{1} << std::min<int64_t>((now - time) / kLagHalfLife, 32));
+}
+
+bool RetryLimiter::IsUnreachable(HostId peer) const {
+  const auto found = windows_.find(peer);
+  return found != windows_.end() && found->second->IsUnreachable();
+}
+
+size_t RetryLimiter::CountUnreachablePeers() const {
+  return std::ranges::count_if(windows_,
+                               [](const auto& entry) { return entry.second->IsUnreachable(); });
+}
+
+bool RetryLimiter::IsCongested(HostId peer) const {
+  const auto found = windows_.find(peer);
+  if (found == windows_.end()) return false;
+  const Window& window = *found->second;
+  return (window.is_late || window.ping_count > 1) && context_.now < window.background_ping_time;
+}
+
+Duration RetryLimiter::GetLag(HostId peer) const {
+  const Duration lag = common_lag_.Get(context_.now);
+  const auto found = windows_.find(peer);
+  return found == windows_.end() ? lag : std::max(lag, found->second->lag.Get(context_.now));
+}
+
+Duration RetryLimiter::GetLagAllowance(HostId peer, Urgency urgency) const {
+  return std::min(2 * GetLag(peer),
+                  context_.now < urgency.end ? kMaxUrgentBackoff : kMaxBackgroundBackoff);
+}
+
+Duration RetryLimiter::DrawBackoff(HostId peer, Urgency urgency, int attempt_count) {
+  const bool is_urgent = context_.now < urgency.end;
+  const Duration timeout =
+      std::max(context_.GetRetransmissionTimeout(), is_urgent ? 0ms : kMinBackgroundBackoff);
+  const Duration limit =
+      is_urgent ? std::clamp(4 * context_.rtt.GetBase(), kUrgentBackoff, kMaxUrgentBackoff)
+                : kMaxBackgroundBackoff;
+  return context_.AddJitter(std::max(std::min(timeout * (1 << std::min(attempt_count, 10)), limit),
+                                     GetLagAllowance(peer, urgency)));
+}
+
+void RetryLimiter::Add(Retry& retry) {
+  std::unique_ptr<Window>& window = windows_[retry.peer_];
+  if (!window) window = std::make_unique<Window>(*this, retry.peer_);
+  retry.wait_sequence_ = wait_sequence_--;
+  window->waiting.emplace(std::pair(retry.urgency_.end, retry.wait_sequence_), &retry);
+  window->timer.Set(context_.now);
+}
+
+void RetryLimiter::Remove(Retry& retry) {
+  Window& window = *windows_.at(retry.peer_);
+  window.waiting.erase({retry.urgency_.end, std::exchange(retry.wait_sequence_, 0)});
+  if (window.waiting.empty()) window.timer.Stop();
+}
+
+void RetryLimiter::Serve(HostId peer, Window& window) {
+  const Time now = context_.now;
+  while (!window.waiting.empty()) {
+    Retry& retry = *window.waiting.begin()->second;
+    const bool is_urgent = now < retry.urgency_.end;
+    const Time next_ping_time = is_urgent ? window.urgent_ping_time : window.background_ping_time;
+    if (window.ping_count == 0 && window.is_late && now < next_ping_time) {
+      return window.timer.Set(next_ping_time);
+    }
+    if (!is_urgent && now >= window.background_time) {
+      window.background_time = now + context_.AddJitter(kBackgroundInterval);
+      window.background_credit =
+          kMinBackgroundBatchSize + window.waiting.size() / kBackgroundBacklogDivisor;
+    }
+    if (!is_urgent && window.background_credit == 0) {
+      return window.timer.Set(window.background_time);
+    }
+    if (window.ping_count == 0 || now >= next_ping_time) {
+      SendPing(peer, window);
+    } else if (window.credit == 0) {
+      return window.timer.Set(next_ping_time);
+    } else {
+      --window.credit;
+      window.background_credit -= !is_urgent;
+      Remove(retry);
+      retry.RunAttempt();
+    }
+  }
+}
+
+void RetryLimiter::SendPing(HostId peer, Window& window) {
+  if (window.ping_count == 0) {
+    window.round_time = context_.now;
+  } else {
+    window.round_size = kMinRoundSize;
+    window.credit = std::min(window.credit, kMinRoundSize - 1) / 2;
+    window.is_silent = window.ping_count >= kPingsBeforeSilence &&
+                       peers_.GetLastHeardTime(peer) < window.ping_time;
+  }
+  window.ping_time = context_.now;
+  window.ping_count = std::min(window.ping_count + 1, 100);
+  window.urgent_ping_time = context_.now + DrawBackoff(peer, Urgency::kUrgent, window.ping_count);
+  window.background_ping_time =
+      context_.now + DrawBackoff(peer, Urgency::kBackground, window.ping_count);
+  transmitter_.PostProbe(peer, peers_.MakePing(peer));
+}
+
+void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
+  const auto found = windows_.find(peer);
+  if (found == windows_.end() || ping_time < found->second->round_time) return;
+  Window& window = *found->second;
+  const Duration rtt = context_.now - ping_time;
+  RecordLag(peer, window, rtt);
+  window.is_late = rtt > context_.GetRetransmissionTimeout();
+  window.is_silent = false;
+  if (std::exchange(window.ping_count, 0) > 0) {
+    if (window.credit == 0) window.round_size = std::min(2 * window.round_size, kMaxRoundSize);
+    if (window.is_late) window.round_size = kMinRoundSize;
+    window.credit = window.round_size;
+  }
+  if (window.is_late) {
+    window.urgent_ping_time = window.ping_time + DrawBackoff(peer, Urgency::kUrgent, 2);
+    window.background_ping_time = context_.now + DrawBackoff(peer, Urgency::kBackground, 2);
+  }
+  if (!window.waiting.empty()) window.timer.Set(context_.now);
+}
+
+void RetryLimiter::RecordLag(HostId peer, Window& window, Duration sample) {
+  sample = std::min(sample, kMaxBackgroundBackoff);
+  if (sample >= window.lag.Get(context_.now)) window.lag = {sample, context_.now};
+  std::erase_if(recent_lags_, [&](const auto& entry) { return entry.first == peer; });
+  recent_lags_.emplace(recent_lags_.begin(), peer, &window.lag);
+  if (recent_lags_.size() > kRecentPeerCount) recent_lags_.pop_back();
+  std::array<Duration, kRecentPeerCount> lags{};
+  std::ranges::transform(recent_lags_, lags.begin(),
+                         [&](const auto& entry) { return entry.second->Get(context_.now); });
+  std::ranges::sort(lags);
+  common_lag_ = {lags[kRecentPeerCount / 2], context_.now};
+}
+
+}  // namespace coflow

@@ -1,0 +1,86 @@
+// Congestion control for retransmissions, so that they cannot keep an overloaded peer overloaded.
+//
+// Retransmissions to a peer go in rounds. A round starts with a Ping and has a bounded size, and
+// only its Pong starts the next. A timely Pong doubles the size; a late or missing one resets it
+// and spaces the Pings. So a peer in trouble gets a few datagrams from each host, however many
+// flows are overdue. journal/overload.md has the measurements.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/peer/retry.h"
+#include "core/peer/transmitter.h"
+
+namespace coflow {
+
+class RetryLimiter {
+ public:
+  RetryLimiter(Context& context, Transmitter& transmitter, Peers& peers)
+      : context_(context), transmitter_(transmitter), peers_(peers) {}
+
+  // `peer` answered the Ping that this host sent at `ping_time`.
+  void HandlePong(HostId peer, Time ping_time);
+
+  // Retransmissions wait for `peer`, and nothing has come from it for several Pings.
+  [[nodiscard]] bool IsUnreachable(HostId peer) const;
+  [[nodiscard]] size_t CountUnreachablePeers() const;
+  // The last Pong of `peer` was late, or the next is overdue.
+  [[nodiscard]] bool IsCongested(HostId peer) const;
+
+ private:
+  friend class Retry;
+  static constexpr int kMinRoundSize = 4;
+
+  // The largest recent delay of an answer.
+  struct Lag {
+    [[nodiscard]] Duration Get(Time now) const;
+
+    Duration peak{};
+    Time time;
+  };
+  struct Window {
+    Window(RetryLimiter& owner, HostId peer)
+        : timer(owner.context_.timers, [this, &owner, peer] { owner.Serve(peer, *this); }) {}
+
+    [[nodiscard]] bool IsUnreachable() const { return is_silent && !waiting.empty(); }
+
+    // By the end of the urgency, latest first, then in order of arrival.
+    absl::btree_map<std::pair<Time, uint64_t>, Retry*, std::greater<>> waiting;
+    int round_size = kMinRoundSize;
+    int credit = kMinRoundSize;
+    int ping_count = 0;  // Of this round; 0 between rounds.
+    Time round_time;
+    Time ping_time;
+    // When the next Ping is due, for an urgent retry and for another.
+    Time urgent_ping_time;
+    Time background_ping_time;
+    size_t background_credit = 0;
+    Time background_time;  // Of the next refill.
+    bool is_late = false;
+    bool is_silent = false;
+    Lag lag;
+    Timer timer;
+  };
+
+  void Add(Retry& retry);
+  void Remove(Retry& retry);
+  void Serve(HostId peer, Window& window);
+  void SendPing(HostId peer, Window& window);
+  void RecordLag(HostId peer, Window& window, Duration sample);
+  [[nodiscard]] Duration GetLag(HostId peer) const;
+  // How much longer than usual to wait for an answer.
+  [[nodiscard]] Duration GetLagAllowance(HostId peer, Urgency urgency) const;
+  Duration DrawBackoff(HostId peer, Urgency urgency, int attempt_count);
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  absl::flat_hash_map<HostId, std::unique_ptr<Window>> windows_;
+  uint64_t wait_sequence_ = ~uint64_t{0};  // Counts down.
+  // The peers that answered last, newest first. Their median lag is that of the fabric or of this
+  // host, and holds for all peers; one slow peer does not change it.
+  std::vector<std::pair<HostId, const Lag*>> recent_lags_;
+  Lag common_lag_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,161 @@
+#include "core/peer/transmitter.h"
+
+#include <bit>
+
+namespace coflow {
+namespace {
+
+// A reduced path MTU is tried again after this time.
+constexpr Duration kPathMtuLifetime = 10min;
+constexpr uint64_t kMinBurstDatagrams = 4;
+constexpr Duration kMaxBurstTime = 2ms;
+constexpr size_t kDataFixedBytes = 10;    // Type, priority and key.
+constexpr size_t kDataTypicalBytes = 14;  // With the flow id and the offset.
+
+size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+}  // namespace
+
+size_t GetDataCapacity(size_t max_plaintext_size, FlowId flow_id, uint64_t flow_size) {
+  return max_plaintext_size - kDataFixedBytes - GetVarintSize(flow_id) - GetVarintSize(flow_size);
+}
+
+uint64_t GetWireBytes(size_t max_plaintext_size, uint64_t size) {
+  const size_t capacity = GetDataCapacity(max_plaintext_size, 0, 0);
+  return size + (size + capacity - 1) / capacity * (kDatagramOverheadBytes + kDataTypicalBytes);
+}
+
+uint32_t Transmitter::GetPathMtu(HostId peer) const {
+  if (path_mtus_.empty()) return context_.options.mtu;
+  const auto found = path_mtus_.find(peer);
+  const bool is_reduced = found != path_mtus_.end() && context_.now < found->second.expiry;
+  return is_reduced ? found->second.mtu : context_.options.mtu;
+}
+
+void Transmitter::SetPathMtu(HostId peer, uint32_t mtu) {
+  path_mtus_[peer] = {mtu, context_.now + kPathMtuLifetime};
+}
+
+size_t Transmitter::GetMaxPlaintextSize(HostId peer) const {
+  return GetPathMtu(peer) - kIpUdpBytes - kEnvelopeBytes;
+}
+
+size_t Transmitter::GetDueSize(HostId peer) const {
+  const auto found = outboxes_.find(peer);
+  return found != outboxes_.end() && found->second->is_due ? found->second->frames.size() : 0;
+}
+
+void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
+  if (peer == context_.options.host) {
+    loopback_.emplace_back(frame.begin(), frame.end());
+    return;
+  }
+  std::unique_ptr<Outbox>& outbox = outboxes_[peer];
+  if (!outbox) {
+    if (free_outboxes_.empty()) free_outboxes_.push_back(std::make_unique<Outbox>(*this));
+    outbox = std::move(free_outboxes_.back());
+    free_outboxes_.pop_back();
+    outbox->peer = peer;
+    outbox->is_due = false;
+  }
+  // Control datagrams stay within 1,280 bytes, so that they pass a tunnel that drops full ones.
+  const size_t limit = std::min(GetMaxPlaintextSize(peer), 1280 - kIpUdpBytes - kEnvelopeBytes);
+  if (outbox->frames.size() + frame.size() > limit) {
+    SendControl({.peer = peer, .queue = kControlQueue}, outbox->frames);
+    outbox->frames.clear();
+  }
+  outbox->frames.insert(outbox->frames.end(), frame.begin(), frame.end());
+  if (outbox->is_due) return;
+  if (delay > Duration::zero()) {
+    outbox->timer.SetIfEarlier(context_.now + delay);
+  } else {
+    outbox->is_due = true;
+    due_peers_.push_back(peer);
+  }
+}
+
+void Transmitter::FlushPosted() {
+  for (const HostId peer : due_peers_) FlushOutbox(peer, kControlQueue);
+  due_peers_.clear();
+  for (; !lazy_peers_.empty() && CheckLinkRoom(); lazy_peers_.pop_front()) {
+    FlushOutbox(lazy_peers_.front(), kUnscheduledQueue);
+  }
+}
+
+void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
+  auto entry = outboxes_.extract(peer);
+  if (entry.empty()) return;
+  Outbox& outbox = *entry.mapped();
+  SendControl({.peer = peer, .queue = queue}, outbox.frames);
+  outbox.frames.clear();
+  outbox.timer.Stop();
+  free_outboxes_.push_back(std::move(entry.mapped()));
+}
+
+// What waits below this layer cannot be reordered, so it is as little as the wake-ups allow.
+Duration Transmitter::GetBurstTime() const {
+  const Duration minimum = context_.GetWireTime(kMinBurstDatagrams * context_.options.mtu);
+  return std::max(minimum, std::min(context_.GetWakeUpAllowance(), kMaxBurstTime));
+}
+
+bool Transmitter::CheckLinkRoom() {
+  const Duration burst = GetBurstTime();
+  if (GetLinkBacklog() < burst * 3 / 4) return true;
+  link_timer_.Set(link_idle_time_ - burst / 2);
+  return false;
+}
+
+void Transmitter::SendControl(const DatagramHeader& header, Bytes frames) {
+  if (frames.empty()) return;
+  CopyBytes(frames, Reserve(header.peer).data());
+  Commit(header, frames.size());
+}
+
+void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload) {
+  // Posted frames do not ride in the background queues, which can starve.
+  const auto found = queue >= kDeadlineQueue ? outboxes_.find(peer) : outboxes_.end();
+  Bytes posted;
+  if (found != outboxes_.end()) {
+    const Outbox& outbox = *found->second;
+    if (outbox.frames.size() + frame.size() + payload.size() <= GetMaxPlaintextSize(peer)) {
+      posted = outbox.frames;
+    } else if (outbox.is_due) {
+      FlushOutbox(peer, kControlQueue);
+    }
+  }
+  std::byte* output = Reserve(peer).data();
+  for (const Bytes part : {posted, frame, payload}) output = CopyBytes(part, output);
+  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()},
+         posted.size() + frame.size() + payload.size());
+  if (posted.empty()) return;
+  found->second->frames.clear();
+  FlushOutbox(peer, queue);
+}
+
+MutableBytes Transmitter::Reserve(HostId peer) {
+  if (peer != context_.options.host) return context_.environment.ReserveDatagram();
+  loopback_buffer_.resize(context_.GetMaxPlaintextSize());
+  return loopback_buffer_;
+}
+
+void Transmitter::Commit(const DatagramHeader& header, size_t size) {
+  if (header.peer == context_.options.host) {
+    loopback_.emplace_back(loopback_buffer_.data(), loopback_buffer_.data() + size);
+    return;
+  }
+  if (!context_.options.membership->Contains(header.peer)) return;
+  link_idle_time_ =
+      std::max(link_idle_time_, context_.now) + context_.GetWireTime(size + kDatagramOverheadBytes);
+  ++(header.has_payload ? context_.metrics.data_datagrams_sent
+                        : context_.metrics.control_datagrams_sent);
+  context_.environment.CommitDatagram(header, size);
+}
+
+bool Transmitter::TakeLoopback(std::vector<std::byte>& datagram) {
+  if (loopback_.empty()) return false;
+  datagram = std::move(loopback_.front());
+  loopback_.pop_front();
+  return true;
+}
+
+}  // namespace coflow

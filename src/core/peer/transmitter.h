@@ -1,0 +1,118 @@
+// Packs frames into datagrams. Frames for one peer share a datagram; frames for this host go
+// through a loopback queue, so no role treats its own host as a special case.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "core/context.h"
+#include "wire/frames.h"
+
+namespace coflow {
+
+inline constexpr uint8_t kControlQueue = 7;
+inline constexpr uint8_t kUnscheduledQueue = 6;
+inline constexpr uint8_t kDeadlineQueue = 4;
+
+class Transmitter {
+ public:
+  explicit Transmitter(Context& context) : context_(context), link_timer_(context.timers, [] {}) {}
+
+  // Sends `frame` in this Poll. With a positive `delay` it waits that long for other traffic, and
+  // then for room on the link, so that a burst of such frames never delays a grant.
+  template <typename Message>
+  void Post(HostId peer, const Message& frame, Duration delay = {}) {
+    PostBytes(peer, EncodeFrame(frame), delay);
+  }
+
+  // These send a Ping or a Pong: in this Poll, or now and in a datagram of its own. Both are
+  // repeated, so on an overloaded link they are dropped: a standing queue of them would delay the
+  // recovery from a partition.
+  template <typename Message>
+  void PostProbe(HostId peer, const Message& frame) {
+    if (!IsOverloaded()) Post(peer, frame);
+  }
+  template <typename Message>
+  void SendAlone(HostId peer, const Message& frame, bool to_source_address = false) {
+    if (IsOverloaded()) return;
+    SendControl({.peer = peer, .queue = kControlQueue, .to_source_address = to_source_address},
+                EncodeFrame(frame));
+  }
+
+  // Sends an Offer or Data `frame` now, followed by `payload`. Posted frames go first.
+  template <typename Message>
+  void SendWithPayload(HostId peer, uint8_t queue, const Message& frame, Bytes payload) {
+    SendPayloadBytes(peer, queue, EncodeFrame(frame), payload);
+  }
+
+  // Valid until the next call of any method.
+  template <typename Message>
+  Bytes EncodeFrame(const Message& frame) {
+    frame_buffer_.clear();
+    EncodeTagged<Frame>(frame_buffer_, frame);
+    return frame_buffer_;
+  }
+
+  void FlushPosted();
+  // Moves the next loopback datagram to `datagram`; returns false if there is none.
+  bool TakeLoopback(std::vector<std::byte>& datagram);
+
+  // The link time that datagrams sent so far still need.
+  [[nodiscard]] Duration GetLinkBacklog() const { return link_idle_time_ - context_.now; }
+  // The link time that may still be added to the backlog.
+  [[nodiscard]] Duration GetLinkRoom() const {
+    return GetBurstTime() - std::max(GetLinkBacklog(), Duration::zero());
+  }
+  // Returns false, and schedules a Poll, if more datagrams would only queue below the scheduler.
+  bool CheckLinkRoom();
+  [[nodiscard]] size_t GetMaxPlaintextSize(HostId peer) const;
+  // The size of the frames that the next datagram to `peer` must carry.
+  [[nodiscard]] size_t GetDueSize(HostId peer) const;
+  [[nodiscard]] uint32_t GetPathMtu(HostId peer) const;
+  void SetPathMtu(HostId peer, uint32_t mtu);
+
+ private:
+  struct Outbox {
+    explicit Outbox(Transmitter& owner)
+        : timer(owner.context_.timers, [this, &owner] { owner.lazy_peers_.push_back(peer); }) {}
+
+    HostId peer = 0;
+    bool is_due = false;
+    std::vector<std::byte> frames;
+    Timer timer;
+  };
+  struct PathMtu {
+    uint32_t mtu;
+    Time expiry;
+  };
+
+  [[nodiscard]] bool IsOverloaded() const {
+    return GetLinkBacklog() > 2 * context_.GetRetransmissionTimeout();
+  }
+  void PostBytes(HostId peer, Bytes frame, Duration delay);
+  [[nodiscard]] Duration GetBurstTime() const;
+  void FlushOutbox(HostId peer, uint8_t queue);
+  void SendControl(const DatagramHeader& header, Bytes frames);
+  void SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload);
+  MutableBytes Reserve(HostId peer);
+  void Commit(const DatagramHeader& header, size_t size);
+
+  Context& context_;
+  absl::flat_hash_map<HostId, std::unique_ptr<Outbox>> outboxes_;
+  std::vector<std::unique_ptr<Outbox>> free_outboxes_;
+  std::vector<HostId> due_peers_;
+  std::deque<HostId> lazy_peers_;
+  absl::flat_hash_map<HostId, PathMtu> path_mtus_;
+  std::vector<std::byte> frame_buffer_;
+  std::vector<std::byte> loopback_buffer_;
+  std::deque<std::vector<std::byte>> loopback_;
+  Time link_idle_time_;
+  Timer link_timer_;
+};
+
+// The payload of a full Data datagram. Both ends compute it, so that grants end on its multiples.
+size_t GetDataCapacity(size_t max_plaintext_size, FlowId flow_id, uint64_t flow_size);
+
+// The bytes on the wire for `size` bytes of payload in full Data datagrams.
+uint64_t GetWireBytes(size_t max_plaintext_size, uint64_t size);
+
+}  // namespace coflow

@@ -1,0 +1,51 @@
+// What every layer of the core needs from its driver: the options, the time, timers, random numbers
+// and the outputs. It holds no protocol state; a layer gets that from the layer that owns it.
+#pragma once
+
+#include <random>
+
+#include "base/options.h"
+#include "core/counters.h"
+#include "core/environment.h"
+#include "core/timer.h"
+
+namespace coflow {
+
+using namespace std::chrono_literals;
+
+inline constexpr size_t kDatagramOverheadBytes = kFramingBytes + kEnvelopeBytes;
+
+// Expiries share wake-ups at whole seconds.
+constexpr Time RoundUpToSecond(Time time) { return std::chrono::ceil<std::chrono::seconds>(time); }
+
+template <typename Rep, typename Period>
+constexpr Duration Scale(std::chrono::duration<Rep, Period> duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
+struct NodeServices {
+  NodeServices(NodeOptions node_options, Environment& node_environment, Time start_time);
+
+  [[nodiscard]] double GetLinkMbps(HostId host) const;
+  // The time that `wire_bytes` take on this host's link.
+  [[nodiscard]] Duration GetWireTime(uint64_t wire_bytes) const {
+    return ComputeWireTime(wire_bytes, GetLinkMbps(options.host));
+  }
+  [[nodiscard]] size_t GetMaxPlaintextSize() const {
+    return options.mtu - kIpUdpBytes - kEnvelopeBytes;
+  }
+  // The port time that a pacer keeps queued, to cover the time until this daemon next runs.
+  [[nodiscard]] Duration GetWakeUpAllowance() const { return 30us + 4 * timer_lateness; }
+  // A uniformly random duration from half of `duration` to all of it.
+  Duration AddJitter(Duration duration);
+
+  NodeOptions options;
+  Environment& environment;
+  Time now;
+  TimerQueue timers;
+  Duration timer_lateness{};  // A moving average of how late the driver runs due timers.
+  NodeMetrics metrics;
+  std::mt19937_64 random;
+};
+
+}  // namespace coflow

@@ -1,3 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-find_library(CSV_LIBRARY csv REQUIRED)
-coflow_add_library(coflow_harness coflow_base nlohmann_json::nlohmann_json ${CSV_LIBRARY})

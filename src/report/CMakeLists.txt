@@ -1,2 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-coflow_add_library(coflow_report coflow_base nlohmann_json::nlohmann_json)

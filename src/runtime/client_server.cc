@@ -1,0 +1,308 @@
+#include "runtime/client_server.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "runtime/log.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kAcceptBatchSize = 16;
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+// Later replies wait for a job, so it is short. The event loop writes one batch in an iteration.
+constexpr int kJobBatchCount = 4;
+constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
+
+// The spec of a request that is answered with a series of updates.
+const CoflowSpec* FindWatchedSpec(const Request& request) {
+  if (const auto* watch = std::get_if<WatchRequest>(&request)) return &watch->spec;
+  const auto* open = std::get_if<OpenRequest>(&request);
+  return open != nullptr && open->watch ? &open->spec : nullptr;
+}
+
+}  // namespace
+
+ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<Listener> listener,
+                           int epoll_descriptor, RequestHandler& handler)
+    : options_(options),
+      listener_(std::move(listener)),
+      epoll_descriptor_(epoll_descriptor),
+      handler_(handler) {}
+
+void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
+  if (token == kFirstToken) return AcceptConnections();
+  Connection* connection = FindConnection(token);
+  if (connection == nullptr) return;
+  if ((epoll_events & EPOLLOUT) != 0) {
+    connection->output.is_blocked = false;
+    MarkDirty(*connection);
+  }
+  if (epoll_events == EPOLLOUT) return;
+  const auto received = connection->reader.Receive(
+      connection->socket->Get(), scratch_.GetMutableBytes(),
+      [&](ipc::Frame& frame) { return HandleFrame(*connection, frame); });
+  if (received) return;
+  if (received.error().code == ErrorCode::kInvalidArgument) {
+    LogLimited(fmt::format("closed a connection of uid {}: {}", connection->uid,
+                           received.error().message));
+  }
+  connection->has_failed = true;
+  MarkDirty(*connection);
+}
+
+void ClientServer::AcceptConnections() {
+  for (int index = 0; index < kAcceptBatchSize; ++index) {
+    ipc::Descriptor socket(
+        accept4(listener_->GetDescriptor(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (socket.IsOpen()) {
+      AddConnection(std::move(socket));
+      continue;
+    }
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    // The listener stays readable, so watching it would spin.
+    LogLimited(ipc::MakeSystemError(errno, "cannot accept a client").value().message);
+    ControlEpoll(EPOLL_CTL_DEL, listener_->GetDescriptor(), 0, 0);
+    accept_resume_time_ = Clock::now() + kAcceptRetryDelay;
+    return;
+  }
+}
+
+void ClientServer::AddConnection(ipc::Descriptor socket) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  if (getsockopt(socket.Get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return;
+  const auto usage = usage_by_uid_.find(credentials.uid);
+  const size_t user_count = usage == usage_by_uid_.end() ? 0 : usage->second.connection_count;
+  if (connections_.size() >= options_.max_connection_count ||
+      user_count >= options_.max_connection_count / 2) {
+    const Error error =
+        MakeError(ErrorCode::kResourceExhausted,
+                  "coflowd has {} connections, {} of them from uid {}; the limits are {} and {}",
+                  connections_.size(), user_count, credentials.uid, options_.max_connection_count,
+                  options_.max_connection_count / 2)
+            .value();
+    ipc::FrameWriter writer;
+    ipc::WriteReply(writer, 0, error);
+    writer.Flush(socket.Get());
+    return LogLimited(error.message);
+  }
+
+  const ClientId id = next_client_id_++;
+  if (!ControlEpoll(EPOLL_CTL_ADD, socket.Get(), id, EPOLLIN)) return;
+  ipc::EnlargeSendBuffer(socket.Get());
+  Connection& connection = *(connections_[id] = std::make_unique<Connection>());
+  connection.id = id;
+  connection.uid = credentials.uid;
+  connection.usage = &usage_by_uid_[credentials.uid];
+  connection.socket = std::make_shared<ipc::Descriptor>(std::move(socket));
+  connection.epoll_events = EPOLLIN;
+  ++connection.usage->connection_count;
+  ipc::WriteDaemonHello(connection.output.writer,
+                        {options_.host, options_.boot_id, credentials.uid});
+  MarkDirty(connection);
+}
+
+Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
+  if (!std::exchange(connection.has_hello, true)) return ipc::DecodeClientHello(frame);
+  if (frame.type == ipc::FrameType::kAdminRequest) {
+    const auto message = ipc::DecodeAdminMessage(frame, frame.type);
+    if (!message) return tl::unexpected(message.error());
+    return StartRequest(connection, message->request_id).map([&](bool is_accepted) {
+      if (!is_accepted) return;
+      handler_.HandleAdminRequest({connection.id, message->request_id}, connection.uid,
+                                  message->command, message->json);
+    });
+  }
+
+  static const std::shared_ptr<const void> kNoToken;
+  const bool has_capacity =
+      static_cast<size_t>(descriptor_token_.use_count()) <= options_.max_payload_descriptor_count;
+  auto message = ipc::DecodeRequest(frame, has_capacity ? descriptor_token_ : kNoToken);
+  if (!message) return tl::unexpected(message.error());
+  const RequestHandle handle{connection.id, message->request_id};
+  return StartRequest(connection, handle.request_id).map([&](bool is_accepted) {
+    if (!is_accepted) return;
+    if (!message->request) return SendReply(handle, std::move(message->request.error()));
+    if (const CoflowSpec* spec = FindWatchedSpec(*message->request)) {
+      connection.finish_late_by_watch[handle.request_id] = spec->finish_late;
+    }
+    handler_.HandleRequest(handle, connection.uid, std::move(*message->request));
+  });
+}
+
+Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request_id) {
+  if (request_id <= connection.last_request_id) {
+    return MakeError(ErrorCode::kInvalidArgument, "request_id must exceed {}, got {}",
+                     connection.last_request_id, request_id);
+  }
+  connection.last_request_id = request_id;
+  ++connection.request_count;
+  if (++connection.usage->request_count <= options_.max_request_count) return true;
+  SendReply({connection.id, request_id},
+            MakeError(ErrorCode::kResourceExhausted, "uid {} has {} unanswered requests, the limit",
+                      connection.uid, options_.max_request_count)
+                .value());
+  return false;
+}
+
+void ClientServer::FinishRequest(Connection& connection) {
+  if (connection.request_count == 0) return;
+  --connection.request_count;
+  --connection.usage->request_count;
+}
+
+void ClientServer::SendReply(RequestHandle handle, Reply reply) {
+  Connection* connection = FindConnection(handle.client);
+  if (connection == nullptr || connection->has_failed) return;
+  MarkDirty(*connection);
+  if (auto* data = std::get_if<FlowData>(&reply)) {
+    return StartStream(*connection, handle.request_id, std::move(*data));
+  }
+  ipc::WriteReply(connection->output.writer, handle.request_id, reply);
+  if (connection->output.writer.GetQueuedBytes() > options_.disconnect_bytes) {
+    LogLimited(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
+                           connection->uid, connection->output.writer.GetQueuedBytes()));
+    connection->has_failed = true;
+  }
+
+  const auto watch = connection->finish_late_by_watch.find(handle.request_id);
+  if (watch == connection->finish_late_by_watch.end()) return FinishRequest(*connection);
+  const auto* update = std::get_if<StatusUpdate>(&reply);
+  if (update == nullptr || IsFinalUpdate({.finish_late = watch->second}, *update)) {
+    connection->finish_late_by_watch.erase(watch);
+    FinishRequest(*connection);
+  }
+  // A notice that is due before the deadline does not wait for the rest of the iteration, in which
+  // a lead sends the outcome to hundreds of peers.
+  if (update != nullptr && update->status >= Status::kDemoted && !connection->job &&
+      !connection->output.is_blocked) {
+    connection->output.Flush(connection->socket->Get());
+  }
+}
+
+void ClientServer::SendAdminReply(RequestHandle handle, Result<std::string> result_json) {
+  if (!result_json) return SendReply(handle, std::move(result_json.error()));
+  Connection* connection = FindConnection(handle.client);
+  if (connection == nullptr) return;
+  ipc::WriteAdminMessage(connection->output.writer, ipc::FrameType::kAdminReply,
+                         {handle.request_id, {}, std::move(*result_json)});
+  FinishRequest(*connection);
+  MarkDirty(*connection);
+}
+
+void ClientServer::StartStream(Connection& connection, uint64_t request_id, FlowData data) {
+  ipc::FlowStreamWriter stream(request_id, std::move(data));
+  if (connection.stream_flow_count + stream.GetFlowCount() > kMaxStreamFlowCount) {
+    return SendReply(
+        {connection.id, request_id},
+        MakeError(ErrorCode::kResourceExhausted, "this client's unfinished reads exceed {} flows",
+                  kMaxStreamFlowCount)
+            .value());
+  }
+  if (connection.stream_flow_count == 0) connection.needs_executor = false;
+  // A read from the device would stall the event loop.
+  connection.needs_executor =
+      connection.needs_executor || read_load_.IsBusy(Clock::now()) || stream.NeedsDisk();
+  connection.stream_flow_count += stream.GetFlowCount();
+  connection.output.streams.push_back(std::move(stream));
+}
+
+void ClientServer::RecordProgress(Connection& connection, const ClientOutput::Progress& progress) {
+  if (progress.streamed_bytes > 0) read_load_.Record(Clock::now(), 0, progress.streamed_bytes);
+  for (const ipc::FlowStreamWriter& stream : progress.ended_streams) {
+    connection.stream_flow_count -= stream.GetFlowCount();
+    FinishRequest(connection);
+  }
+}
+
+void ClientServer::StartOutputJob(Connection& connection) {
+  const auto job = std::make_shared<OutputJob>(
+      OutputJob{connection.socket, std::exchange(connection.output, {})});
+  connection.job = job;
+  const auto write = [job] {
+    job->progress = job->output.Write(job->socket->Get(), kJobBatchCount);
+  };
+  const auto finish = [this, is_open = std::weak_ptr(connection.lifetime), id = connection.id] {
+    if (is_open.expired()) return;
+    Connection& owner = *FindConnection(id);
+    const std::shared_ptr<OutputJob> finished = std::exchange(owner.job, nullptr);
+    finished->output.Append(std::move(owner.output));
+    owner.output = std::move(finished->output);
+    RecordProgress(owner, finished->progress);
+    MarkDirty(owner);
+  };
+  options_.executor->Submit(IoLane::kRead, {.work = write, .completion = finish});
+}
+
+void ClientServer::WriteOutput(Connection& connection) {
+  ClientOutput& output = connection.output;
+  if (!connection.job && !output.is_blocked) {
+    if (!output.streams.empty() && options_.executor != nullptr &&
+        (options_.always_use_executor || connection.needs_executor ||
+         read_load_.IsBusy(Clock::now()))) {
+      StartOutputJob(connection);
+    } else {
+      RecordProgress(connection, output.Write(connection.socket->Get(), 1));
+    }
+  }
+
+  const uint64_t queued_bytes = output.writer.GetQueuedBytes();
+  uint32_t events = 0;
+  if (queued_bytes <= options_.pause_bytes && connection.stream_flow_count <= kMaxFlowCount) {
+    events |= EPOLLIN;
+  }
+  if (!connection.job && (queued_bytes > 0 || !output.streams.empty())) events |= EPOLLOUT;
+  if (std::exchange(connection.epoll_events, events) != events) {
+    ControlEpoll(EPOLL_CTL_MOD, connection.socket->Get(), connection.id, events);
+  }
+}
+
+Time ClientServer::Flush() {
+  while (!dirty_clients_.empty()) {
+    Connection* connection = FindConnection(dirty_clients_.back());
+    dirty_clients_.pop_back();
+    if (connection == nullptr) continue;
+    connection->is_dirty = false;
+    if (!connection->has_failed) WriteOutput(*connection);
+    if (connection->has_failed) CloseConnection(connection->id);
+  }
+  if (accept_resume_time_ != kNever && accept_resume_time_ <= Clock::now()) {
+    const bool is_watched =
+        ControlEpoll(EPOLL_CTL_ADD, listener_->GetDescriptor(), kFirstToken, EPOLLIN);
+    accept_resume_time_ = is_watched ? kNever : Clock::now() + kAcceptRetryDelay;
+  }
+  return accept_resume_time_;
+}
+
+void ClientServer::MarkDirty(Connection& connection) {
+  if (!std::exchange(connection.is_dirty, true)) dirty_clients_.push_back(connection.id);
+}
+
+void ClientServer::CloseConnection(ClientId client) {
+  const auto node = connections_.extract(client);
+  const Connection& connection = *node.mapped();
+  connection.usage->request_count -= connection.request_count;
+  if (--connection.usage->connection_count == 0) usage_by_uid_.erase(connection.uid);
+  handler_.HandleDisconnect(client);
+}
+
+void ClientServer::LogLimited(std::string_view message) {
+  const Time now = Clock::now();
+  if (now < next_log_time_) return;
+  next_log_time_ = now + std::chrono::seconds(1);
+  LogEvent(spdlog::level::warn, "client", message);
+}
+
+bool ClientServer::ControlEpoll(int operation, int descriptor, uint64_t token,
+                                uint32_t events) const {
+  epoll_event event{.events = events, .data = {.u64 = token}};
+  return epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0;
+}
+
+ClientServer::Connection* ClientServer::FindConnection(ClientId client) {
+  const auto position = connections_.find(client);
+  return position == connections_.end() ? nullptr : position->second.get();
+}
+
+}  // namespace coflow

@@ -1,0 +1,125 @@
+// The daemon's side of the client socket: connections, their limits and their output queues.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/units.h"
+#include "net/load_meter.h"
+#include "runtime/client_output.h"
+#include "runtime/listener.h"
+#include "store/executor.h"
+
+namespace coflow {
+
+class RequestHandler {
+ public:
+  virtual ~RequestHandler() = default;
+  virtual void HandleRequest(RequestHandle handle, uint32_t uid, Request request) = 0;
+  virtual void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
+                                  const std::string& arguments_json) = 0;
+  virtual void HandleDisconnect(ClientId client) = 0;
+};
+
+struct ClientServerOptions {
+  HostId host = 0;
+  BootId boot_id = 0;
+  // One user may have half of the connections.
+  size_t max_connection_count = 4096;
+  // Files and shared memory that flows hold.
+  size_t max_payload_descriptor_count = 16'384;
+  size_t max_request_count = 2'000'000;  // Unanswered, for each user.
+  // The daemon stops reading a connection while this many bytes of replies are unsent.
+  uint64_t pause_bytes = 4 << 20;
+  // Replies to earlier requests can still add to them; past this many, it closes the connection.
+  uint64_t disconnect_bytes = 256 << 20;
+  // If set, it writes the flows of Reads while there are many, and those that must be read from
+  // disk. Call Flush after its completions.
+  Executor* executor = nullptr;
+  bool always_use_executor = false;  // For tests, which cannot count on the machine's speed.
+};
+
+class ClientServer {
+ public:
+  // Its epoll tokens are kFirstToken and above.
+  static constexpr uint64_t kFirstToken = 16;
+
+  ClientServer(const ClientServerOptions& options, std::unique_ptr<Listener> listener,
+               int epoll_descriptor, RequestHandler& handler);
+
+  // Does a bounded amount of work.
+  void HandleEvent(uint64_t token, uint32_t epoll_events);
+  // These two never call the handler, and ignore a client that is gone.
+  void SendReply(RequestHandle handle, Reply reply);
+  void SendAdminReply(RequestHandle handle, Result<std::string> result_json);
+  // Writes the replies and closes failed connections. Returns when to call it again at the latest.
+  Time Flush();
+
+  [[nodiscard]] size_t GetConnectionCount() const { return connections_.size(); }
+
+ private:
+  struct UserUsage {
+    size_t connection_count = 0;
+    size_t request_count = 0;
+  };
+  // A connection's output while the executor writes it.
+  struct OutputJob {
+    std::shared_ptr<ipc::Descriptor> socket;
+    ClientOutput output;
+    ClientOutput::Progress progress;
+  };
+  struct Connection {
+    ClientId id = 0;
+    uint32_t uid = 0;
+    UserUsage* usage = nullptr;
+    std::shared_ptr<ipc::Descriptor> socket;
+    ipc::FrameReader reader;
+    ClientOutput output;
+    // While there is a job, `output` only collects what follows the job's.
+    std::shared_ptr<OutputJob> job;
+    // A job's completion can outlive the connection and the server.
+    std::shared_ptr<const void> lifetime = std::make_shared<char>();
+    size_t stream_flow_count = 0;
+    absl::flat_hash_map<uint64_t, bool> finish_late_by_watch;
+    size_t request_count = 0;
+    uint64_t last_request_id = 0;
+    uint32_t epoll_events = 0;
+    bool needs_executor = false;  // Until its streams have ended.
+    bool has_hello = false;
+    bool is_dirty = false;
+    bool has_failed = false;
+  };
+
+  void AcceptConnections();
+  void AddConnection(ipc::Descriptor socket);
+  Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
+  // Returns false, after replying, if the user has too many requests.
+  Result<bool> StartRequest(Connection& connection, uint64_t request_id);
+  static void FinishRequest(Connection& connection);
+  void StartStream(Connection& connection, uint64_t request_id, FlowData data);
+  void WriteOutput(Connection& connection);
+  void StartOutputJob(Connection& connection);
+  void RecordProgress(Connection& connection, const ClientOutput::Progress& progress);
+  void MarkDirty(Connection& connection);
+  void CloseConnection(ClientId client);
+  void LogLimited(std::string_view message);
+  bool ControlEpoll(int operation, int descriptor, uint64_t token, uint32_t events) const;
+  Connection* FindConnection(ClientId client);
+
+  ClientServerOptions options_;
+  std::unique_ptr<Listener> listener_;
+  int epoll_descriptor_;
+  RequestHandler& handler_;
+  ClientId next_client_id_ = kFirstToken + 1;
+  absl::flat_hash_map<ClientId, std::unique_ptr<Connection>> connections_;
+  std::unordered_map<uint32_t, UserUsage> usage_by_uid_;
+  std::vector<ClientId> dirty_clients_;
+  // Each payload that holds a descriptor or a mapping holds a reference.
+  std::shared_ptr<const void> descriptor_token_ = std::make_shared<char>();
+  // Bounds what one client adds to an iteration.
+  MemoryPayload scratch_{64 << 10};
+  LoadMeter read_load_{Duration::zero()};
+  Time accept_resume_time_;  // kNever while the listener is watched.
+  Time next_log_time_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,205 @@
+// Administrative commands, metrics and reloads.
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/daemon.h"
+#include "runtime/log.h"
+#include "runtime/metrics_server.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kMetricsTimeout = std::chrono::seconds(1);
+constexpr int64_t kMaxSyncDelayMicroseconds = 10'000'000;
+
+}  // namespace
+
+void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
+                                const std::string& arguments_json) {
+  const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts;
+  if (!is_public && uid != 0 && uid != geteuid()) {
+    return clients_->SendAdminReply(
+        handle, MakeError(ErrorCode::kPermissionDenied,
+                          "the command needs root or uid {}, the daemon's; the caller is uid {}",
+                          geteuid(), uid));
+  }
+  if (command == AdminCommand::kReload) return RequestReload(handle);
+  Result<std::string> result;
+  try {
+    result = ExecuteAdminCommand(command, arguments_json).map([](const nlohmann::json& document) {
+      return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    });
+  } catch (const nlohmann::json::exception& error) {
+    result = MakeError(ErrorCode::kInvalidArgument, "invalid arguments: {}", error.what());
+  }
+  clients_->SendAdminReply(handle, std::move(result));
+}
+
+Result<nlohmann::json> Daemon::ExecuteAdminCommand(AdminCommand command,
+                                                   const std::string& arguments_json) {
+  const auto make_empty = [] { return nlohmann::json::object(); };
+  switch (command) {
+    case AdminCommand::kGetInfo:
+      return GetInfo();
+    case AdminCommand::kListHosts: {
+      auto hosts = nlohmann::json::array();
+      for (const HostConfig& host : config_.hosts) {
+        hosts.push_back({{"id", host.id}, {"name", host.name}});
+      }
+      return nlohmann::json{{"hosts", std::move(hosts)}};
+    }
+    case AdminCommand::kDrain:
+    case AdminCommand::kUndrain:
+      is_draining_ = command == AdminCommand::kDrain;
+      node_->SetDraining(is_draining_);
+      LogEvent(spdlog::level::info, "drain",
+               is_draining_ ? "refusing new coflows" : "accepting new coflows");
+      return make_empty();
+    case AdminCommand::kSetImpairments:
+      return DecodeImpairments(arguments_json)
+          .and_then([this](const Impairments& value) { return link_->SetImpairments(value); })
+          .map(make_empty);
+    case AdminCommand::kSetDiskFaults:
+      return SetDiskFaults(nlohmann::json::parse(arguments_json)).map(make_empty);
+    case AdminCommand::kProbe:
+      return prober_.Probe(*link_, nlohmann::json::parse(arguments_json).get<ProbeRequest>())
+          .map([](const ProbeResult& result) { return nlohmann::json(result); });
+    default:
+      return MakeError(ErrorCode::kInvalidArgument, "unknown command {}",
+                       static_cast<int>(command));
+  }
+}
+
+Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
+  if (!disk_faults_) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "disk faults need shaping.enabled in the cluster file");
+  }
+  const auto delay_us = arguments.value<double>("sync_delay_us", 0);
+  const bool is_full = arguments.value("is_full", false);
+  if (arguments.size() != arguments.count("sync_delay_us") + arguments.count("is_full") ||
+      delay_us < 0 || delay_us > kMaxSyncDelayMicroseconds) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "expected only is_full, and sync_delay_us from 0 to {}; got {} keys and "
+                     "sync_delay_us {}",
+                     kMaxSyncDelayMicroseconds, arguments.size(), delay_us);
+  }
+  disk_faults_->sync_delay = Duration(static_cast<int64_t>(delay_us * 1000));
+  disk_faults_->is_full = is_full;
+  return {};
+}
+
+nlohmann::json Daemon::GetInfo() const {
+  const auto write_error = store_->GetWriteError();
+  nlohmann::json info{
+      {"version", COFLOWD_VERSION},
+      {"host_name", host_.name},
+      {"host_id", host_.id},
+      {"boot_id", boot_id_},
+      {"pid", getpid()},
+      {"uptime_ns", (Clock::now() - start_time_).count()},
+      {"is_draining", is_draining_},
+      {"host_count", config_.hosts.size()},
+      {"link_mbps", host_.link_mbps},
+      {"mtu", config_.node.mtu},
+      {"data_directory", options_.data_directory},
+      {"is_shaped", config_.shaping.enabled},
+      {"socket_buffer_bytes", link_->GetReceiveCapacity()},
+      {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},
+      {"write_error", write_error ? nlohmann::json(write_error->message) : nlohmann::json()}};
+  for (const Metric& metric : CollectMetrics()) info[metric.section][metric.name] = metric.value;
+  return info;
+}
+
+std::vector<Metric> Daemon::CollectMetrics() const {
+  return ListMetrics(node_->GetMetrics(), link_->GetCounters(), store_->GetMetrics(),
+                     {clients_->GetConnectionCount(), wakeup_count_, is_draining_,
+                      store_->GetWriteError().has_value()});
+}
+
+Result<> Daemon::StartMetrics() {
+  if (host_.metrics_address.empty()) return {};
+  const auto source = [this] {
+    auto promise = std::make_shared<std::promise<std::vector<Metric>>>();
+    auto future = promise->get_future();
+    tasks_.Post([this, promise] { promise->set_value(CollectMetrics()); });
+    const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
+    return is_ready ? future.get() : std::vector<Metric>();
+  };
+  return StartMetricsServer(host_.metrics_address, source)
+      .map([this](std::shared_ptr<void> server) { metrics_server_ = std::move(server); });
+}
+
+// A running reload may have read the file before it changed, so a request waits for the next one.
+void Daemon::RequestReload(std::optional<RequestHandle> requester) {
+  is_reload_requested_ = true;
+  if (requester) next_reload_requesters_.push_back(*requester);
+  if (!reload_.valid()) StartReload();
+}
+
+void Daemon::StartReload() {
+  is_reload_requested_ = false;
+  running_reload_requesters_ = std::exchange(next_reload_requesters_, {});
+  // Resolving host names can block.
+  const auto load = [this, path = options_.cluster_file] {
+    auto loaded = LoadClusterConfig(path).and_then([](ClusterConfig config) {
+      const auto log = [](std::string_view text) { LogEvent(spdlog::level::warn, "reload", text); };
+      return BuildLinkPeers(config, log).map([&](LinkPeers peers) {
+        return LoadedCluster{std::move(config), std::move(peers)};
+      });
+    });
+    tasks_.Post([this, loaded = std::move(loaded)]() mutable { FinishReload(std::move(loaded)); });
+  };
+  try {
+    reload_ = std::async(std::launch::async, load);
+  } catch (const std::system_error& error) {
+    FinishReload(MakeError(ErrorCode::kResourceExhausted, "no thread: {}", error.what()));
+  }
+}
+
+void Daemon::FinishReload(Result<LoadedCluster> loaded) {
+  reload_ = {};
+  const Result<bool> applied = std::move(loaded).and_then(
+      [this](LoadedCluster cluster) { return ApplyCluster(std::move(cluster)); });
+  if (applied) {
+    LogEvent(spdlog::level::info, "reloaded", fmt::format("{} hosts", config_.hosts.size()));
+  } else {
+    LogEvent(spdlog::level::err, "reload_failed",
+             "the previous configuration stays: " + applied.error().message);
+  }
+  for (const RequestHandle& requester : std::exchange(running_reload_requesters_, {})) {
+    clients_->SendAdminReply(requester, applied.map([](bool needs_restart) {
+      return nlohmann::json{{"needs_restart", needs_restart}}.dump();
+    }));
+  }
+  if (is_reload_requested_) StartReload();
+}
+
+Result<bool> Daemon::ApplyCluster(LoadedCluster loaded) {
+  const auto host = loaded.config.GetEffectiveHost(host_.id);
+  if (!host || host->name != host_.name) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} must list this host, {}, with id {}",
+                     options_.cluster_file.string(), host_.name, host_.id);
+  }
+  // Everything but the other hosts and the keys was fixed at the start.
+  ClusterConfig effective = config_;
+  effective.key_file = loaded.config.key_file;
+  effective.hosts = loaded.config.hosts;
+  const bool needs_restart =
+      *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);
+  if (needs_restart) {
+    LogEvent(spdlog::level::warn, "reload",
+             "changes to this host's entry and to cluster-wide settings need a restart");
+  }
+  auto membership = std::make_shared<Membership>(*BuildMembership(loaded.config));
+  membership->link_mbps[host_.id] = host_.link_mbps;
+  prober_.Configure(loaded.peers, config_.node.mtu);
+  link_->SetPeers(std::move(loaded.peers));
+  now_ = Clock::now();
+  node_->SetMembership(now_, std::move(membership));
+  config_ = std::move(effective);
+  return needs_restart;
+}
+
+}  // namespace coflow

@@ -1,0 +1,68 @@
+#include "runtime/metrics.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace coflow {
+namespace {
+
+uint64_t GetCpuNanoseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+uint64_t GetResidentBytes() {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+uint64_t CountDescriptors() {
+  std::error_code error;
+  uint64_t count = 0;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    ++count;
+  }
+  return count > 0 ? count - 1 : 0;  // Without the directory's own.
+}
+
+}  // namespace
+
+std::vector<Metric> ListMetrics(const NodeMetrics& node, const LinkCounters& link,
+                                const StoreMetrics& store, const LoopMetrics& loop) {
+  std::vector<Metric> metrics{
+      {"store", "log_disk_bytes", "Size of the log's files", false, store.log_disk_bytes},
+      {"store", "blob_disk_bytes", "Size of large flows' files", false, store.blob_disk_bytes},
+      {"store", "live_log_bytes", "Log bytes that are still needed", false, store.live_log_bytes},
+      {"store", "cached_bytes", "Durable payload bytes kept in memory", false, store.cached_bytes},
+      {"store", "log_sync_count", "Syncs of the log", true, store.log_sync_count},
+      {"store", "blob_sync_count", "Syncs of large flows' files", true, store.blob_sync_count},
+      {"store", "log_written_bytes", "Bytes written to the log", true, store.log_written_bytes},
+      {"store", "relocated_bytes", "Log bytes copied by compaction", true, store.relocated_bytes},
+      {"store", "write_error_count", "Failed writes and syncs", true, store.write_error_count},
+      {"store", "is_failing", "1 while writes fail", false, loop.has_write_error},
+      {"process", "cpu_ns", "User and system CPU time", true, GetCpuNanoseconds()},
+      {"process", "rss_bytes", "Resident memory", false, GetResidentBytes()},
+      {"process", "descriptor_count", "Open file descriptors", false, CountDescriptors()},
+      {"process", "client_count", "Connected clients", false, loop.client_count},
+      {"process", "wakeups", "Iterations of the event loop", true, loop.wakeups},
+      {"process", "is_draining", "1 while new coflows are refused", false, loop.is_draining},
+  };
+#define COFLOW_ADD_COUNTER(name, help) metrics.push_back({"node", #name, help, true, node.name});
+#define COFLOW_ADD_GAUGE(name, help) metrics.push_back({"node", #name, help, false, node.name});
+#define COFLOW_ADD_LINK(name, help) metrics.push_back({"link", #name, help, true, link.name});
+  COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)
+  COFLOW_NODE_GAUGES(COFLOW_ADD_GAUGE)
+  COFLOW_LINK_COUNTERS(COFLOW_ADD_LINK)
+#undef COFLOW_ADD_COUNTER
+#undef COFLOW_ADD_GAUGE
+#undef COFLOW_ADD_LINK
+  return metrics;
+}
+
+}  // namespace coflow

@@ -1,0 +1,29 @@
+// The daemon's metrics, as one list from which the JSON and the Prometheus forms are made.
+#pragma once
+
+#include "core/counters.h"
+#include "net/link.h"
+#include "store/disk_store.h"
+
+namespace coflow {
+
+struct Metric {
+  std::string_view section;  // "node", "link", "store" or "process".
+  std::string_view name;
+  std::string_view help;
+  bool is_counter = false;
+  uint64_t value = 0;
+};
+
+struct LoopMetrics {
+  uint64_t client_count = 0;
+  uint64_t wakeups = 0;
+  bool is_draining = false;
+  bool has_write_error = false;
+};
+
+// Adds the process's CPU time, memory and descriptors.
+std::vector<Metric> ListMetrics(const NodeMetrics& node, const LinkCounters& link,
+                                const StoreMetrics& store, const LoopMetrics& loop);
+
+}  // namespace coflow

@@ -1,1 +1,0 @@
-coflow_add_library(coflow_sim coflow_protocol coflow_client coflow_store coflow_net coflow_harness)

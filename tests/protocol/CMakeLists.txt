@@ -1,1 +1,0 @@
-coflow_add_test(protocol_test coflow_sim)
