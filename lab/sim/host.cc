@@ -63,18 +63,18 @@ Result<CoflowSpec> SimulatedHost::CreateSpec(const CoflowOptions& options) const
   return BuildSpec(options, {id_, boot_id_, uid_}, GetLocalTime());
 }
 
-void SimulatedHost::Submit(Request request, ReplyHandler handler) {
+void SimulatedHost::Submit(ClientRequest request, ReplyHandler handler) {
   session_->Submit(GetLocalTime(), std::move(request), std::move(handler));
   client_alarm_.SetIfEarlier(session_->HasDeliveries()
                                  ? queue_.GetTime()
                                  : ConvertToSimulatedTime(session_->GetNextTimeout()));
 }
 
-std::shared_ptr<const ReplyLog> SimulatedHost::Submit(Request request) {
+std::shared_ptr<const ReplyLog> SimulatedHost::Submit(ClientRequest request) {
   auto log = std::make_shared<ReplyLog>();
   const std::optional watched_spec =
       IsWatch(request) ? std::optional(*FindSpec(request)) : std::nullopt;
-  Submit(std::move(request), [this, log, watched_spec](Reply reply) {
+  Submit(std::move(request), [this, log, watched_spec](NodeReply reply) {
     const auto* update = std::get_if<StatusUpdate>(&reply);
     log->is_finished = !watched_spec || update == nullptr || IsFinalUpdate(*watched_spec, *update);
     log->replies.push_back(std::move(reply));
@@ -260,7 +260,7 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   fabric_.Send(datagram);
 }
 
-void SimulatedHost::SendReply(RequestHandle handle, Reply reply) {
+void SimulatedHost::SendReply(RequestHandle handle, NodeReply reply) {
   if (!session_ || handle.client != client_id_) return;
   session_->HandleReply(GetLocalTime(), handle.request_id, std::move(reply));
   has_new_replies_ = true;
@@ -274,7 +274,7 @@ void SimulatedHost::LogWarning(std::string_view message) {
   if (options_.on_warning) options_.on_warning(queue_.GetTime(), id_, message);
 }
 
-void SimulatedHost::SendRequest(uint64_t request_id, const Request& request) {
+void SimulatedHost::SendRequest(uint64_t request_id, const ClientRequest& request) {
   pending_requests_.push_back({{client_id_, request_id}, uid_, request});
   Wake();
 }

@@ -14,7 +14,7 @@ inline constexpr uint32_t kSimulatedUid = 1000;
 
 // The replies to one request, as the job saw them.
 struct ReplyLog {
-  std::vector<Reply> replies;
+  std::vector<NodeReply> replies;
   std::vector<Time> times;  // In simulated time.
   bool is_finished = false;
 
@@ -32,8 +32,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   // The job. Submit requires a running client.
   [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
-  void Submit(Request request, ReplyHandler handler);
-  std::shared_ptr<const ReplyLog> Submit(Request request);
+  void Submit(ClientRequest request, ReplyHandler handler);
+  std::shared_ptr<const ReplyLog> Submit(ClientRequest request);
   // The uid of the job's later requests and specs.
   void SetUid(uint32_t uid) { uid_ = uid; }
   // Unfinished requests are forgotten without a reply.
@@ -75,16 +75,16 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   struct PendingRequest {
     RequestHandle handle;
     uint32_t uid = 0;
-    std::optional<Request> request;  // Absent: the client disconnected.
+    std::optional<ClientRequest> request;  // Absent: the client disconnected.
   };
 
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId /*peer*/) override {}
-  void SendReply(RequestHandle handle, Reply reply) override;
+  void SendReply(RequestHandle handle, NodeReply reply) override;
   void RecordStamp(const CoflowSpec& spec, StampEvent event) override;
   void LogWarning(std::string_view message) override;
-  void SendRequest(uint64_t request_id, const Request& request) override;
+  void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void Receive(SimulatedDatagram* datagram) override;
 
   uint64_t DrawRandom();

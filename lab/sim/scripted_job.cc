@@ -18,7 +18,7 @@ constexpr Duration kStartRetryDelay = 50ms;
 // Reboots and skew move a deadline by at most this much.
 constexpr Duration kDeadlineTolerance = 2ms;
 
-std::string DescribeReply(const Reply& reply) {
+std::string DescribeReply(const NodeReply& reply) {
   if (const auto* error = std::get_if<Error>(&reply)) {
     return fmt::format("{}: {}", GetName(error->code), error->message);
   }
@@ -97,7 +97,7 @@ void ScriptedJob::HandleClientStart(HostId host) {
   }
 }
 
-Request ScriptedJob::MakeRequest(const Task& task) {
+ClientRequest ScriptedJob::MakeRequest(const Task& task) {
   const CoflowSpec& spec = task.coflow.spec;
   const std::vector<ExpectedFlow>& flows = task.coflow.script.options.flows;
   const ScriptedStep& step = task.step;
@@ -129,10 +129,11 @@ void ScriptedJob::IssueTask(Task& task) {
       cluster_.GetTime() <= task.coflow.deadline + kDeadlineTolerance) {
     task.coflow.sent_in_time.insert(task.step.flow_id);
   }
-  host.Submit(MakeRequest(task), [this, &task](const Reply& reply) { HandleReply(task, reply); });
+  host.Submit(MakeRequest(task),
+              [this, &task](const NodeReply& reply) { HandleReply(task, reply); });
 }
 
-void ScriptedJob::HandleReply(Task& task, const Reply& reply) {
+void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
   if (log_) log_(fmt::format("{} -> {}", DescribeTask(task), DescribeReply(reply)));
   Coflow& coflow = task.coflow;
   const Action action = task.step.action;

@@ -53,8 +53,8 @@ class ScriptedJob final : public SimulatedJob {
   // Repeats the task after the last heal. Returns false if it has no attempts left.
   bool RetryTask(Task& task);
   void IssueTask(Task& task);
-  [[nodiscard]] static Request MakeRequest(const Task& task);
-  void HandleReply(Task& task, const Reply& reply);
+  [[nodiscard]] static ClientRequest MakeRequest(const Task& task);
+  void HandleReply(Task& task, const NodeReply& reply);
   void ObserveUpdate(const Task& task, const StatusUpdate& update);
   void ObserveError(const Task& task, const Error& error);
   void ObserveAttempt(const Task& task, FlowId flow_id, uint64_t checksum);

@@ -55,7 +55,7 @@ void TraceJob::Record(const Event& event) {
 }
 
 ReplyHandler TraceJob::MakeUpdateHandler(const ReplayRequest& request) {
-  return [this, request](Reply reply) {
+  return [this, request](NodeReply reply) {
     if (auto* update = std::get_if<StatusUpdate>(&reply)) {
       if (update->deadline) {
         update->deadline = cluster_.GetHost(request.host).ConvertToSimulatedTime(*update->deadline);
@@ -69,7 +69,7 @@ ReplyHandler TraceJob::MakeUpdateHandler(const ReplayRequest& request) {
 }
 
 ReplyHandler TraceJob::MakeResultHandler(const ReplayRequest& request) {
-  return [this, request_id = request.id](Reply reply) {
+  return [this, request_id = request.id](NodeReply reply) {
     auto* error = std::get_if<Error>(&reply);
     replay_.HandleResult(GetTime(), request_id,
                          error != nullptr ? tl::unexpected(std::move(*error)) : Result<>());
@@ -98,7 +98,7 @@ void TraceJob::Release(const ReplayRequest& request, const CoflowSpec& spec) {
 }
 
 void TraceJob::Read(const ReplayRequest& request, const CoflowSpec& spec) {
-  cluster_.GetHost(request.host).Submit(ReadRequest{spec}, [this, request](Reply reply) {
+  cluster_.GetHost(request.host).Submit(ReadRequest{spec}, [this, request](NodeReply reply) {
     if (auto* data = std::get_if<FlowData>(&reply)) {
       replay_.HandleRead(GetTime(), request.id, VerifyFlows(request, std::move(*data)));
     } else {

@@ -66,8 +66,8 @@ struct ListRequest {
   std::optional<CoflowId> id;
 };
 
-using Request = std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest, ReleaseRequest,
-                             CancelRequest, StatusRequest, ListRequest>;
+using ClientRequest = std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest,
+                                   ReleaseRequest, CancelRequest, StatusRequest, ListRequest>;
 
 struct Done {};
 
@@ -88,6 +88,6 @@ struct ReportList {
 };
 
 // An Error ends any request.
-using Reply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList>;
+using NodeReply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList>;
 
 }  // namespace coflow

@@ -10,24 +10,24 @@ namespace coflow {
 namespace {
 
 template <typename Expected>
-Result<Expected> ExtractReply(Reply& reply) {
+Result<Expected> ExtractReply(NodeReply& reply) {
   if (auto* value = std::get_if<Expected>(&reply)) return std::move(*value);
   if (auto* error = std::get_if<Error>(&reply)) return tl::unexpected(std::move(*error));
   return MakeError(ErrorCode::kInternal, "unexpected reply of type {}", reply.index());
 }
 
 template <typename T>
-Result<T> ConvertReply(Reply& reply) {
+Result<T> ConvertReply(NodeReply& reply) {
   return ExtractReply<T>(reply);
 }
 
 template <>
-Result<> ConvertReply<void>(Reply& reply) {
+Result<> ConvertReply<void>(NodeReply& reply) {
   return ExtractReply<Done>(reply).map([](Done) {});
 }
 
 template <>
-Result<ReadResult> ConvertReply<ReadResult>(Reply& reply) {
+Result<ReadResult> ConvertReply<ReadResult>(NodeReply& reply) {
   return ExtractReply<FlowData>(reply).map([](FlowData data) {
     ReadResult result{.status = data.status, .missing_flows = std::move(data.missing_flows)};
     result.flows.reserve(data.flows.size());
@@ -41,7 +41,7 @@ Result<ReadResult> ConvertReply<ReadResult>(Reply& reply) {
 
 template <typename T>
 ReplyHandler MakeHandler(Callback<T> callback) {
-  return [callback = std::move(callback)](Reply reply) {
+  return [callback = std::move(callback)](NodeReply reply) {
     if (callback) callback(ConvertReply<T>(reply));
   };
 }
@@ -68,11 +68,11 @@ Result<T> WaitForResult(Start start) {
 
 struct Client::Impl {
   template <typename T>
-  void Submit(Request&& request, Callback<T> callback) {
+  void Submit(ClientRequest&& request, Callback<T> callback) {
     connection->Submit(std::move(request), MakeHandler(std::move(callback)));
   }
   template <typename T>
-  Result<T> Call(Request&& request) {
+  Result<T> Call(ClientRequest&& request) {
     return WaitForResult<T>(
         [&](Callback<T> callback) { Submit(std::move(request), std::move(callback)); });
   }

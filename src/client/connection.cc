@@ -21,7 +21,7 @@ constexpr uint64_t kBatchBytes = 128 << 10;
 Error MakeClosedError() { return {ErrorCode::kUnavailable, "the client was destroyed"}; }
 
 // About what `request` adds to a FrameWriter's buffer; never 0.
-uint64_t EstimateBufferedBytes(const Request& request) {
+uint64_t EstimateBufferedBytes(const ClientRequest& request) {
   constexpr uint64_t kHeaderBytes = 64;
   constexpr uint64_t kBytesPerFlow = 4;
   return kHeaderBytes + std::visit(
@@ -96,7 +96,7 @@ Result<LeadIdentity> DaemonConnection::GetIdentity() const {
   return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
 }
 
-void DaemonConnection::Submit(Request request, ReplyHandler handler) {
+void DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
   auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
   if (!accepted) return Reject(std::move(handler), std::move(accepted.error()));
   const bool is_watch = IsWatch(request);
@@ -138,7 +138,7 @@ void DaemonConnection::Reject(ReplyHandler handler, Error error) {
   ScheduleDelivery();
 }
 
-Result<> DaemonConnection::ReserveCapacity(const Request& request) {
+Result<> DaemonConnection::ReserveCapacity(const ClientRequest& request) {
   // A watcher must not wait: it needs its at_risk most when the daemon has stopped reading.
   for (Time end = kNever; !IsWatch(request); std::this_thread::sleep_for(kCapacityPollInterval)) {
     const uint64_t queued_bytes = backlog_bytes_ + buffered_bytes_;
@@ -197,7 +197,7 @@ void DaemonConnection::AcceptSubmissions() {
   });
 }
 
-void DaemonConnection::SendRequest(uint64_t request_id, const Request& request) {
+void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& request) {
   if (submitted_wire_id_ != 0) {
     request_ids_by_wire_id_[submitted_wire_id_] = request_id;
     return;
@@ -344,7 +344,7 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
   return {};
 }
 
-void DaemonConnection::HandleReply(uint64_t wire_id, Reply reply) {
+void DaemonConnection::HandleReply(uint64_t wire_id, NodeReply reply) {
   if (!submissions_.IsEmpty()) AcceptSubmissions();
   const auto position = request_ids_by_wire_id_.find(wire_id);
   if (position == request_ids_by_wire_id_.end()) return;
@@ -352,7 +352,7 @@ void DaemonConnection::HandleReply(uint64_t wire_id, Reply reply) {
   if (session_.FindRequest(position->second) == nullptr) request_ids_by_wire_id_.erase(position);
 }
 
-Reply DaemonConnection::IncomingRead::TakeReply(const std::stop_token& stop) {
+NodeReply DaemonConnection::IncomingRead::TakeReply(const std::stop_token& stop) {
   auto flows = assembler.TakeFlows(stop);
   if (!flows) return std::move(flows.error());
   FlowData data = std::move(reply).value_or(FlowData{});
@@ -395,7 +395,7 @@ void DaemonConnection::StartVerification(uint64_t wire_id, IncomingRead read) tr
 }
 
 bool DaemonConnection::RunNextHandler() {
-  std::optional<Request> finished_request;
+  std::optional<ClientRequest> finished_request;
   {
     const StandbyNotifier::CallbackLock lock(dispatcher_->GetNotifier());
     if (dispatcher_->GetNotifier().IsCallbackSuspended() && !is_closed_) return false;

@@ -28,7 +28,7 @@ class DaemonConnection final : public EventHandler,
   // Fails the unfinished requests and runs their handlers before it returns.
   void Close();
 
-  void Submit(Request request, ReplyHandler handler);
+  void Submit(ClientRequest request, ReplyHandler handler);
   // Calls `handler` with `error` on the loop's thread.
   void Reject(ReplyHandler handler, Error error);
 
@@ -42,18 +42,18 @@ class DaemonConnection final : public EventHandler,
     ipc::FlowAssembler assembler;
     std::optional<FlowData> reply;  // Waits for the verification.
 
-    Reply TakeReply(const std::stop_token& stop);
+    NodeReply TakeReply(const std::stop_token& stop);
   };
 
   struct Submission {
     Time time;
-    Result<Request> request;
+    Result<ClientRequest> request;
     ReplyHandler handler;
     uint64_t wire_id = 0;  // 0 if the loop's thread must write the request.
   };
 
   // These run on any thread.
-  Result<> ReserveCapacity(const Request& request);
+  Result<> ReserveCapacity(const ClientRequest& request);
   [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
   void ReleaseWriter();
   void FlushWriter();  // Needs the writer.
@@ -63,7 +63,7 @@ class DaemonConnection final : public EventHandler,
   // These run on the loop's thread.
   void HandleSocketEvents(uint32_t epoll_events) override;
   void HandleTimeout() override;
-  void SendRequest(uint64_t request_id, const Request& request) override;
+  void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void AcceptSubmissions();
   void WriteBacklog();
   void ClearBacklog();
@@ -71,7 +71,7 @@ class DaemonConnection final : public EventHandler,
   Result<> HandleFrame(ipc::Frame& frame);
   Result<> HandleHello(const ipc::Frame& frame);
   void HandleConnect(const LeadIdentity& identity);
-  void HandleReply(uint64_t wire_id, Reply reply);
+  void HandleReply(uint64_t wire_id, NodeReply reply);
   void FinishReads();
   void StartVerification(uint64_t wire_id, IncomingRead read);
   void DeliverReplies();

@@ -12,7 +12,7 @@ namespace coflow {
 class RequestDisposer {
  public:
   // Only the loop's thread calls it. Past a limit, it frees `request` itself.
-  void Add(Request request) {
+  void Add(ClientRequest request) {
     const auto* send = std::get_if<SendRequest>(&request);
     // The job can see when a borrowed payload or a file is released, so that must not wait.
     if (send != nullptr && dynamic_cast<const MemoryPayload*>(send->payload.get()) == nullptr)
@@ -30,7 +30,7 @@ class RequestDisposer {
   void FreeRequests() {
     State expected = State::kOffered;
     if (state_ != expected || !state_.compare_exchange_strong(expected, State::kTaken)) return;
-    for (const Request& request : offered_) held_bytes_ -= GetHeldBytes(request);
+    for (const ClientRequest& request : offered_) held_bytes_ -= GetHeldBytes(request);
     offered_.clear();  // The vector's own memory stays with the loop's thread.
     state_ = State::kEmpty;
   }
@@ -40,7 +40,7 @@ class RequestDisposer {
 
   static constexpr uint64_t kMaxHeldBytes = 4 << 20;
 
-  static uint64_t GetHeldBytes(const Request& request) {
+  static uint64_t GetHeldBytes(const ClientRequest& request) {
     uint64_t size = sizeof request;
     if (const auto* send = std::get_if<SendRequest>(&request)) size += send->payload->GetSize();
     if (const auto* open = std::get_if<OpenRequest>(&request)) {
@@ -57,8 +57,8 @@ class RequestDisposer {
 
   std::atomic<State> state_ = State::kEmpty;
   std::atomic<uint64_t> held_bytes_ = 0;
-  std::vector<Request> offered_;  // The loop's thread has it while it is empty.
-  std::vector<Request> pending_;
+  std::vector<ClientRequest> offered_;  // The loop's thread has it while it is empty.
+  std::vector<ClientRequest> pending_;
 };
 
 }  // namespace coflow

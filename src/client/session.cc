@@ -19,12 +19,12 @@ int GetStage(Status status) {
   return IsTerminal(status) ? 2 : 1;
 }
 
-bool IsWaitingForOutcome(const Request& request) {
+bool IsWaitingForOutcome(const ClientRequest& request) {
   return IsWatch(request) || std::holds_alternative<SendRequest>(request) ||
          std::holds_alternative<ReadRequest>(request);
 }
 
-Error MakeReconnectError(const Request& request, bool was_sent, Duration reconnect_timeout) {
+Error MakeReconnectError(const ClientRequest& request, bool was_sent, Duration reconnect_timeout) {
   const bool reports_outcome = IsWatch(request) || std::holds_alternative<SendRequest>(request) ||
                                std::holds_alternative<CancelRequest>(request);
   return MakeError(
@@ -36,7 +36,7 @@ Error MakeReconnectError(const Request& request, bool was_sent, Duration reconne
 
 }  // namespace
 
-const CoflowSpec* FindSpec(const Request& request) {
+const CoflowSpec* FindSpec(const ClientRequest& request) {
   return std::visit(
       [](const auto& alternative) -> const CoflowSpec* {
         if constexpr (requires { alternative.spec; }) return &alternative.spec;
@@ -45,7 +45,7 @@ const CoflowSpec* FindSpec(const Request& request) {
       request);
 }
 
-bool IsWatch(const Request& request) {
+bool IsWatch(const ClientRequest& request) {
   const auto* open = std::get_if<OpenRequest>(&request);
   return open != nullptr ? open->watch : std::holds_alternative<WatchRequest>(request);
 }
@@ -68,7 +68,7 @@ Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead) {
 ClientSession::ClientSession(SessionOptions options, SessionTransport& transport)
     : options_(options), transport_(transport) {}
 
-uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) {
+uint64_t ClientSession::Submit(Time now, ClientRequest request, ReplyHandler handler) {
   const uint64_t request_id = next_request_id_++;
   Entry& entry = requests_[request_id];
   entry.request = std::move(request);
@@ -83,7 +83,7 @@ uint64_t ClientSession::Submit(Time now, Request request, ReplyHandler handler) 
   if (IsWatch(entry.request)) {
     // Each delivery copies the handler, and the copies must share its state.
     entry.handler = [shared = std::make_shared<ReplyHandler>(std::move(entry.handler))](
-                        Reply reply) { (*shared)(std::move(reply)); };
+                        NodeReply reply) { (*shared)(std::move(reply)); };
     entry.watch = WatchState{};
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
@@ -124,7 +124,7 @@ void ClientSession::HandleDisconnect(Time now) {
   }
 }
 
-void ClientSession::HandleReply(Time /*now*/, uint64_t request_id, Reply reply) {
+void ClientSession::HandleReply(Time /*now*/, uint64_t request_id, NodeReply reply) {
   const auto position = requests_.find(request_id);
   if (position == requests_.end()) return;
   auto* update = std::get_if<StatusUpdate>(&reply);
@@ -202,7 +202,7 @@ void ClientSession::TakeDeliveries(std::vector<Delivery>& deliveries) {
   deliveries.swap(deliveries_);
 }
 
-const Request* ClientSession::FindRequest(uint64_t request_id) const {
+const ClientRequest* ClientSession::FindRequest(uint64_t request_id) const {
   const auto position = requests_.find(request_id);
   return position == requests_.end() ? nullptr : &position->second.request;
 }
@@ -216,7 +216,7 @@ void ClientSession::RaiseAtRisk(Entry& entry) {
        StatusUpdate{.status = watch.status, .at_risk = true, .deadline = watch.deadline}});
 }
 
-void ClientSession::Finish(RequestMap::iterator position, Reply reply) {
+void ClientSession::Finish(RequestMap::iterator position, NodeReply reply) {
   auto& [request_id, entry] = *position;
   SetTimer(request_id, entry, kNever);
   deliveries_.push_back({std::move(entry.handler), std::move(reply), std::move(entry.request)});

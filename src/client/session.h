@@ -26,21 +26,21 @@ class SessionTransport {
  public:
   virtual ~SessionTransport() = default;
   // Called only while connected. It must not call back into the session.
-  virtual void SendRequest(uint64_t request_id, const Request& request) = 0;
+  virtual void SendRequest(uint64_t request_id, const ClientRequest& request) = 0;
 };
 
 // Called once, or for a watch once per update. An Error is always the last call.
-using ReplyHandler = std::function<void(Reply)>;
+using ReplyHandler = std::function<void(NodeReply)>;
 
 struct Delivery {
   ReplyHandler handler;
-  Reply reply;
-  std::optional<Request> finished_request;  // Lets a driver choose the thread that frees it.
+  NodeReply reply;
+  std::optional<ClientRequest> finished_request;  // Lets a driver choose the thread that frees it.
 };
 
 // Null for a request that names no coflow.
-const CoflowSpec* FindSpec(const Request& request);
-bool IsWatch(const Request& request);
+const CoflowSpec* FindSpec(const ClientRequest& request);
+bool IsWatch(const ClientRequest& request);
 
 // How late a driver's timers have recently fired.
 struct TimerLateness {
@@ -61,7 +61,7 @@ class ClientSession {
   ClientSession(SessionOptions options, SessionTransport& transport);
 
   // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase.
-  uint64_t Submit(Time now, Request request, ReplyHandler handler);
+  uint64_t Submit(Time now, ClientRequest request, ReplyHandler handler);
 
   // Queues the failure of a request that was never submitted.
   void Reject(ReplyHandler handler, Error error) {
@@ -76,7 +76,7 @@ class ClientSession {
   // Raises `at_risk` for every watcher that has had no notice.
   void HandleDisconnect(Time now);
   // Ignores an unknown `request_id`, and an update that repeats or reverses an earlier one.
-  void HandleReply(Time now, uint64_t request_id, Reply reply);
+  void HandleReply(Time now, uint64_t request_id, NodeReply reply);
   // Fails every unfinished request.
   void FailRequests(const Error& error);
 
@@ -95,7 +95,7 @@ class ClientSession {
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
   [[nodiscard]] size_t GetRequestCount() const { return requests_.size(); }
   // Null if the request has finished.
-  [[nodiscard]] const Request* FindRequest(uint64_t request_id) const;
+  [[nodiscard]] const ClientRequest* FindRequest(uint64_t request_id) const;
 
  private:
   struct WatchState {
@@ -105,7 +105,7 @@ class ClientSession {
     bool is_notified = false;
   };
   struct Entry {
-    Request request;
+    ClientRequest request;
     ReplyHandler handler;
     Time latest_deadline;  // An upper bound.
     Time timeout = kNever;
@@ -116,7 +116,7 @@ class ClientSession {
 
   void HandleUpdate(RequestMap::iterator position, StatusUpdate update);
   void RaiseAtRisk(Entry& entry);
-  void Finish(RequestMap::iterator position, Reply reply);
+  void Finish(RequestMap::iterator position, NodeReply reply);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);
   void StartGuardTimer(uint64_t request_id, Entry& entry);
   void SetTimer(uint64_t request_id, Entry& entry, Time timeout);

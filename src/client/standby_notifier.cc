@@ -133,7 +133,7 @@ StandbyNotifier::Timer StandbyNotifier::WrapHandler(Time now, Duration timeout,
                                                     std::optional<Time> deadline,
                                                     ReplyHandler& handler) {
   const auto watcher = std::make_shared<Watcher>(Watcher{std::move(handler), timeout, deadline});
-  handler = [this, watcher](Reply reply) { HandleReply(watcher, std::move(reply)); };
+  handler = [this, watcher](NodeReply reply) { HandleReply(watcher, std::move(reply)); };
   return UpdateNoticeTime(watcher, now);
 }
 
@@ -153,7 +153,7 @@ void StandbyNotifier::StartTimer(const Timer& timer) {
   }
 }
 
-void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, Reply reply) {
+void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeReply reply) {
   const auto* update = std::get_if<StatusUpdate>(&reply);
   if (update == nullptr || update->at_risk || update->status >= Status::kDemoted) {
     watcher->notice_time = kNever;

@@ -83,7 +83,7 @@ class StandbyNotifier {
   };
 
   Timer UpdateNoticeTime(const std::shared_ptr<Watcher>& watcher, Time now) const;
-  void HandleReply(const std::shared_ptr<Watcher>& watcher, Reply reply);
+  void HandleReply(const std::shared_ptr<Watcher>& watcher, NodeReply reply);
   void SampleStealTime(Time now);
   void WaitUntil(Standby& standby, Time time);
   // Does nothing if another thread holds `callback_mutex_`.

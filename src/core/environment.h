@@ -35,7 +35,7 @@ class Environment {
   // The datagram being handled answered a challenge: its source address is the peer's address.
   virtual void AdoptSourceAddress(HostId peer) = 0;
 
-  virtual void SendReply(RequestHandle handle, Reply reply) = 0;
+  virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
 
   virtual void RecordStamp(const CoflowSpec& /*spec*/, StampEvent /*event*/) {}
   // An operating problem that an operator should see. Rare; never once per datagram.

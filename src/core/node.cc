@@ -36,12 +36,13 @@ struct Node::Impl final : Environment {
         sender(context, transmitter, peers, follower, std::bind_front(&Lead::PrepareOffer, &lead)),
         receiver(context, transmitter, peers, follower,
                  [this](const CoflowSpec& spec) { replicator.HandleInboundCoflow(spec); }),
-        replicator(context, peers,
-                   {.submit = [this](RequestHandle handle,
-                                     Request request) { Dispatch(handle, 0, std::move(request)); },
-                    .send = std::bind_front(&Sender::HandleSend, &sender),
-                    .backup = std::bind_front(&Sender::HandleBackup, &sender),
-                    .is_closed = std::bind_front(&Impl::IsClosed, this)}) {
+        replicator(
+            context, peers,
+            {.submit = [this](RequestHandle handle,
+                              ClientRequest request) { Dispatch(handle, 0, std::move(request)); },
+             .send = std::bind_front(&Sender::HandleSend, &sender),
+             .backup = std::bind_front(&Sender::HandleBackup, &sender),
+             .is_closed = std::bind_front(&Impl::IsClosed, this)}) {
     receiver.SetLocalRivalCallback([this](const OfferFrame& offer) {
       return HasOtherLocalAttempt(offer.key, offer.flow_id, offer.checksum);
     });
@@ -52,7 +53,7 @@ struct Node::Impl final : Environment {
     driver.CommitDatagram(header, size);
   }
   void AdoptSourceAddress(HostId peer) override { driver.AdoptSourceAddress(peer); }
-  void SendReply(RequestHandle handle, Reply reply) override {
+  void SendReply(RequestHandle handle, NodeReply reply) override {
     if (handle.client == Replicator::kClientId) {
       replicator.HandleReply(handle.request_id, std::move(reply));
     } else {
@@ -234,7 +235,7 @@ struct Node::Impl final : Environment {
     return list;
   }
 
-  void Dispatch(RequestHandle handle, uint32_t uid, Request request) {
+  void Dispatch(RequestHandle handle, uint32_t uid, ClientRequest request) {
     Result<> result =
         std::visit(Overloaded{[](const ListRequest& /*list*/) { return Result<>(); },
                               [&](const auto& other) { return Authorize(other.spec, uid); }},
@@ -333,7 +334,7 @@ void Node::HandleDatagram(Time now, HostId peer, BootId boot_id, Bytes plaintext
   impl_->HandleFrames(peer, boot_id, impl_->peers.AcceptDatagram(peer, boot_id), plaintext);
 }
 
-void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, Request request) {
+void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request) {
   impl_->context.now = now;
   impl_->Dispatch(handle, uid, std::move(request));
 }

@@ -26,7 +26,7 @@ class Node {
   // may be a duplicate or a replay.
   void HandleDatagram(Time now, HostId peer, BootId boot_id, Bytes plaintext);
   // `uid` is the caller's, from the kernel; 0 may act on any coflow.
-  void HandleRequest(Time now, RequestHandle handle, uint32_t uid, Request request);
+  void HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request);
   // Forgets the client's requests. Its coflows and flows keep running.
   void HandleDisconnect(ClientId client);
 

@@ -80,7 +80,7 @@ void SerializeBody(Codec& codec, ReportList& list) {
 }
 
 // An alternative's index is its tag, so a change of Request or Reply needs a new kProtocolVersion.
-static_assert(std::variant_size_v<Request> == 8 && std::variant_size_v<Reply> == 5);
+static_assert(std::variant_size_v<ClientRequest> == 8 && std::variant_size_v<NodeReply> == 5);
 
 template <typename Variant>
 void EncodeVariant(Encoder& encoder, const Variant& value) {
@@ -168,7 +168,7 @@ Result<LeadIdentity> DecodeDaemonHello(const Frame& frame) {
   return FinishDecoding(frame, FrameType::kHello, decoder).map([&] { return identity; });
 }
 
-Result<> ValidateRequest(const Request& request) {
+Result<> ValidateRequest(const ClientRequest& request) {
   return std::visit(
       [](const auto& body) {
         Result<> valid;
@@ -187,7 +187,7 @@ Result<> ValidateRequest(const Request& request) {
       request);
 }
 
-void WriteRequest(FrameWriter& writer, uint64_t request_id, const Request& request) {
+void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest& request) {
   const auto* send = std::get_if<SendRequest>(&request);
   const auto region = send != nullptr ? send->payload->GetFileRegion() : std::nullopt;
   Encoder encoder = region
@@ -234,7 +234,7 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
   return message;
 }
 
-void WriteReply(FrameWriter& writer, uint64_t request_id, const Reply& reply) {
+void WriteReply(FrameWriter& writer, uint64_t request_id, const NodeReply& reply) {
   Encoder encoder = writer.BeginFrame(FrameType::kReply);
   encoder(request_id);
   EncodeVariant(encoder, reply);

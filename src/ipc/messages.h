@@ -17,14 +17,14 @@ void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity);
 Result<LeadIdentity> DecodeDaemonHello(const Frame& frame);
 
 // Checks the limits that the encoding and the daemon rely on.
-Result<> ValidateRequest(const Request& request);
+Result<> ValidateRequest(const ClientRequest& request);
 
 // A Send's payload must be resident and at most kMaxInlineBytes, or else a whole file.
-void WriteRequest(FrameWriter& writer, uint64_t request_id, const Request& request);
+void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest& request);
 
 struct RequestMessage {
   uint64_t request_id = 0;
-  Result<Request> request;  // An error for a well-formed frame with an unusable request.
+  Result<ClientRequest> request;  // An error for a well-formed frame with an unusable request.
 };
 // A payload that is made from the frame's descriptor holds `descriptor_token`; if that is null, the
 // request fails with kResourceExhausted.
@@ -33,11 +33,11 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
 
 // Omits the flows of a FlowData, which precede it; see flow_stream.h. A reply that exceeds the
 // frame limit is replaced by an error.
-void WriteReply(FrameWriter& writer, uint64_t request_id, const Reply& reply);
+void WriteReply(FrameWriter& writer, uint64_t request_id, const NodeReply& reply);
 
 struct ReplyMessage {
   uint64_t request_id = 0;
-  Reply reply;
+  NodeReply reply;
 };
 Result<ReplyMessage> DecodeReply(const Frame& frame);
 

@@ -15,7 +15,7 @@ constexpr int kJobBatchCount = 4;
 constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
 
 // The spec of a request that is answered with a series of updates.
-const CoflowSpec* FindWatchedSpec(const Request& request) {
+const CoflowSpec* FindWatchedSpec(const ClientRequest& request) {
   if (const auto* watch = std::get_if<WatchRequest>(&request)) return &watch->spec;
   const auto* open = std::get_if<OpenRequest>(&request);
   return open != nullptr && open->watch ? &open->spec : nullptr;
@@ -152,7 +152,7 @@ void ClientServer::FinishRequest(Connection& connection) {
   --connection.usage->request_count;
 }
 
-void ClientServer::SendReply(RequestHandle handle, Reply reply) {
+void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   Connection* connection = FindConnection(handle.client);
   if (connection == nullptr || connection->has_failed) return;
   MarkDirty(*connection);

@@ -14,7 +14,7 @@ namespace coflow {
 class RequestHandler {
  public:
   virtual ~RequestHandler() = default;
-  virtual void HandleRequest(RequestHandle handle, uint32_t uid, Request request) = 0;
+  virtual void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) = 0;
   virtual void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                   const std::string& arguments_json) = 0;
   virtual void HandleDisconnect(ClientId client) = 0;
@@ -49,7 +49,7 @@ class ClientServer {
   // Does a bounded amount of work.
   void HandleEvent(uint64_t token, uint32_t epoll_events);
   // These two never call the handler, and ignore a client that is gone.
-  void SendReply(RequestHandle handle, Reply reply);
+  void SendReply(RequestHandle handle, NodeReply reply);
   void SendAdminReply(RequestHandle handle, Result<std::string> result_json);
   // Writes the replies and closes failed connections. Returns when to call it again at the latest.
   Time Flush();

@@ -234,13 +234,13 @@ Result<> Daemon::ShutDown() {
   return {};
 }
 
-void Daemon::HandleRequest(RequestHandle handle, uint32_t uid, Request request) {
+void Daemon::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
   // The spec can be newer than the start of the iteration.
   now_ = Clock::now();
   node_->HandleRequest(now_, handle, uid, std::move(request));
 }
 
-void Daemon::SendReply(RequestHandle handle, Reply reply) {
+void Daemon::SendReply(RequestHandle handle, NodeReply reply) {
   if (clients_) clients_->SendReply(handle, std::move(reply));
 }
 

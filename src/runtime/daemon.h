@@ -53,11 +53,11 @@ class Daemon final : private Environment, private RequestHandler {
     link_->CommitDatagram(header, size);
   }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
-  void SendReply(RequestHandle handle, Reply reply) override;
+  void SendReply(RequestHandle handle, NodeReply reply) override;
   void RecordStamp(const CoflowSpec& spec, StampEvent event) override;
   void LogWarning(std::string_view message) override;
 
-  void HandleRequest(RequestHandle handle, uint32_t uid, Request request) override;
+  void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
   void HandleDisconnect(ClientId client) override { node_->HandleDisconnect(client); }
 
   // daemon.cc

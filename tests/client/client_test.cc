@@ -70,11 +70,11 @@ class ClientTest : public testing::Test, private RequestHandler {
   ipc::Descriptor epoll_{epoll_create1(0)};
   ClientServerOptions server_options_{.host = 3};
   std::optional<ClientServer> server_;
-  std::vector<std::pair<RequestHandle, Request>> requests_;
+  std::vector<std::pair<RequestHandle, ClientRequest>> requests_;
   int disconnect_count_ = 0;
 
  private:
-  void HandleRequest(RequestHandle handle, uint32_t uid, Request request) override {
+  void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override {
     EXPECT_EQ(uid, geteuid());
     requests_.emplace_back(handle, std::move(request));
   }
@@ -149,7 +149,7 @@ TEST_F(ClientTest, AThreadThatStopsInSubmitDelaysNoNoticeAndReordersNothing) {
   const CoflowOptions options{.id = 1, .timeout = 20ms, .flows = {{0}}};
   const CoflowSpec spec = BuildSpec(options, *connection->GetIdentity(), Clock::now()).value();
   const auto payload = std::make_shared<BlockingPayload>();
-  const auto ignore_reply = [](const Reply& /*reply*/) {};
+  const auto ignore_reply = [](const NodeReply& /*reply*/) {};
   std::jthread sender([&] {
     connection->Submit(SendRequest{spec, 0, 0, 0, payload}, ignore_reply);
   });
@@ -157,7 +157,7 @@ TEST_F(ClientTest, AThreadThatStopsInSubmitDelaysNoNoticeAndReordersNothing) {
 
   std::atomic<bool> is_at_risk = false;
   std::jthread watcher([&] {
-    connection->Submit(WatchRequest{spec}, [&](const Reply& reply) {
+    connection->Submit(WatchRequest{spec}, [&](const NodeReply& reply) {
       const auto* update = std::get_if<StatusUpdate>(&reply);
       if (update == nullptr || !update->at_risk) return;
       connection->Submit(CancelRequest{spec}, ignore_reply);

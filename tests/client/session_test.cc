@@ -21,7 +21,7 @@ CoflowSpec MakeSpec(HostId lead, Duration timeout = 100ms, bool finish_late = fa
 }
 
 struct RecordingTransport final : SessionTransport {
-  void SendRequest(uint64_t request_id, const Request& /*request*/) override {
+  void SendRequest(uint64_t request_id, const ClientRequest& /*request*/) override {
     sent_ids.push_back(request_id);
   }
   std::vector<uint64_t> sent_ids;
@@ -31,8 +31,8 @@ class SessionTest : public testing::Test {
  protected:
   SessionTest() { session_.HandleConnect(kStart); }
 
-  uint64_t Submit(Request request, Time now = kStart) {
-    return session_.Submit(now, std::move(request), [this](Reply reply) {
+  uint64_t Submit(ClientRequest request, Time now = kStart) {
+    return session_.Submit(now, std::move(request), [this](NodeReply reply) {
       if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
         replies_.push_back(std::string(GetName(update->status)) + (update->at_risk ? "!" : ""));
       } else if (const auto* error = std::get_if<Error>(&reply)) {
@@ -176,7 +176,7 @@ TEST_F(SessionTest, FailsRequestsAfterTheReconnectTimeout) {
 TEST_F(SessionTest, HandlersMaySubmit) {
   const CoflowSpec spec = MakeSpec(kLocalHost);
   const uint64_t id = session_.Submit(kStart, ReadRequest{spec},
-                                      [&](const Reply&) { Submit(ReleaseRequest{spec}); });
+                                      [&](const NodeReply&) { Submit(ReleaseRequest{spec}); });
   session_.HandleReply(kStart, id, FlowData{});
   session_.RunHandlers();
   session_.FailRequests({ErrorCode::kUnavailable, ""});

@@ -18,7 +18,7 @@ using testing::ElementsAre;
 class StandbyNotifierTest : public testing::Test {
  protected:
   ReplyHandler StartWatch(Duration timeout, std::optional<Time> deadline) {
-    ReplyHandler handler = [this](const Reply& reply) {
+    ReplyHandler handler = [this](const NodeReply& reply) {
       const auto& update = std::get<StatusUpdate>(reply);
       updates_.push_back(std::string(GetName(update.status)) + (update.at_risk ? "!" : ""));
       ++update_count_;

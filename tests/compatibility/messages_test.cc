@@ -245,7 +245,7 @@ void ExpectStream(const Write& write, const std::string& hex,
   EXPECT_EQ(CaptureAsHex(decode_and_write), hex);
 }
 
-void ExpectRequest(const Request& request, const std::string& hex) {
+void ExpectRequest(const ClientRequest& request, const std::string& hex) {
   ExpectStream([&](auto& writer) { ipc::WriteRequest(writer, kRequestId, request); }, hex,
                [](ipc::Frame& frame, ipc::FrameWriter& writer) {
                  return ipc::DecodeRequest(frame, nullptr).map([&](const auto& message) {
@@ -254,7 +254,7 @@ void ExpectRequest(const Request& request, const std::string& hex) {
                });
 }
 
-void ExpectReply(const Reply& reply, const std::string& hex) {
+void ExpectReply(const NodeReply& reply, const std::string& hex) {
   ExpectStream([&](auto& writer) { ipc::WriteReply(writer, kRequestId, reply); }, hex,
                [](ipc::Frame& frame, ipc::FrameWriter& writer) {
                  return ipc::DecodeReply(frame).map([&](const auto& message) {

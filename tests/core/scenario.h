@@ -70,7 +70,7 @@ class ScenarioTest : public testing::Test {
   // The distinct statuses after pending, in order.
   std::vector<Status> GetStatuses(const Log& log) {
     std::vector<Status> statuses;
-    for (const Reply& reply : Finish(log).replies) {
+    for (const NodeReply& reply : Finish(log).replies) {
       const auto* update = std::get_if<StatusUpdate>(&reply);
       if (update != nullptr && update->status != Status::kPending &&
           (statuses.empty() || statuses.back() != update->status)) {

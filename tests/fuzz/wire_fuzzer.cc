@@ -177,7 +177,7 @@ class FuzzRun {
     host.Wake();
   }
 
-  Request GenerateRequest() {
+  ClientRequest GenerateRequest() {
     CoflowSpec spec = input_.Pick(specs_);
     const uint8_t variation = input_.ConsumeByte();
     if (variation >= 224) ++spec.id;

@@ -64,7 +64,7 @@ class IpcTest : public testing::Test {
   void WriteEveryMessage() {
     const StatusUpdate update{Status::kMissed,       true,     true,
                               MissReason::kDeadline, Time(5s), {{1, 2, 3}}};
-    const std::vector<Request> requests{
+    const std::vector<ClientRequest> requests{
         OpenRequest{kSpec, {{1, 2, 3}, {4}}, true},
         SendRequest{kSpec, 1, 2, 3, MemoryPayload::Copy(MakeBytes(20, 1))},
         WatchRequest{kSpec},
@@ -73,12 +73,12 @@ class IpcTest : public testing::Test {
         CancelRequest{kSpec},
         StatusRequest{kSpec},
         ListRequest{8}};
-    const std::vector<Reply> replies{
+    const std::vector<NodeReply> replies{
         Error{ErrorCode::kConflict, "text"}, Done{}, update, FlowData{Status::kMissed, {}, {4, 5}},
         ReportList{{{kSpec, update, true, false, 1, 2, 3, 4, 5, 6, 7, 1s, 2s, 3s, 4s,
                      DemotionCause{1, PortSide::kEgress, {2}}}}}};
-    for (const Request& request : requests) WriteRequest(writer_, 1, request);
-    for (const Reply& reply : replies) WriteReply(writer_, 2, reply);
+    for (const ClientRequest& request : requests) WriteRequest(writer_, 1, request);
+    for (const NodeReply& reply : replies) WriteReply(writer_, 2, reply);
   }
   Result<std::vector<StoredFlow>> StreamFlows(std::vector<StoredFlow> flows) {
     FlowStreamWriter stream(1, {Status::kComplete, std::move(flows)});

@@ -64,7 +64,7 @@ TEST_F(SecurityTest, EveryRequestOfAnotherUserIsDenied) {
   const CoflowSpec& spec = coflow.spec;
   for (const HostId host : {0, 1}) {
     GetHost(host).SetUid(kSimulatedUid + 1);
-    for (const Request& request : std::vector<Request>{
+    for (const ClientRequest& request : std::vector<ClientRequest>{
              OpenRequest{spec, coflow.flows}, MakeSendRequest(spec, 0, {.size = 7}),
              WatchRequest{spec}, ReadRequest{spec}, ReleaseRequest{spec}, CancelRequest{spec},
              StatusRequest{spec}}) {

@@ -37,7 +37,7 @@ class Server final : private RequestHandler {
 
  private:
   // A Read's only flow id is the size of the 100 flows that it returns.
-  void HandleRequest(RequestHandle handle, uint32_t /*uid*/, Request request) override {
+  void HandleRequest(RequestHandle handle, uint32_t /*uid*/, ClientRequest request) override {
     if (const auto* read = std::get_if<ReadRequest>(&request)) {
       if (stored_.id != read->flow_ids[0]) {
         const std::vector<std::byte> bytes(read->flow_ids[0]);

@@ -115,7 +115,8 @@ class Receiver {
   void CheckRecovery(InboundCoflow& coflow);
   void RemoveUnlistedFlows(InboundCoflow& coflow);
   void AnswerWaiters(InboundCoflow& coflow);
-  [[nodiscard]] Reply ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) const;
+  [[nodiscard]] NodeReply ReadFlows(InboundCoflow& coflow,
+                                    const std::vector<FlowId>& flow_ids) const;
   // Returns true if every flow is now released.
   bool ReleaseFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids);
   void ConfirmRelease(const InboundCoflow::Waiter& waiter);

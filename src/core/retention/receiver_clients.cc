@@ -124,7 +124,7 @@ void Receiver::AnswerWaiters(InboundCoflow& coflow) {
   for (const auto& release : releases) ConfirmRelease(release);
 }
 
-Reply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) const {
+NodeReply Receiver::ReadFlows(InboundCoflow& coflow, const std::vector<FlowId>& flow_ids) const {
   const CoflowSpec& spec = coflow.view->spec;
   const bool is_success = coflow.outcome.IsSuccess() && coflow.manifest;
   if (is_success && !coflow.IsWhole()) {

@@ -104,7 +104,7 @@ void Replicator::HandleTimeout(uint64_t id) {
   }
 }
 
-void Replicator::HandleOriginReply(uint64_t id, const Reply& reply) {
+void Replicator::HandleOriginReply(uint64_t id, const NodeReply& reply) {
   auto entry = transfers_.extract(id);
   Transfer& transfer = entry.mapped();
   const SendRequest& original = transfer.request;
@@ -124,7 +124,7 @@ void Replicator::HandleOriginReply(uint64_t id, const Reply& reply) {
   }
 }
 
-void Replicator::HandleBackupReply(uint64_t id, const Reply& reply) {
+void Replicator::HandleBackupReply(uint64_t id, const NodeReply& reply) {
   Transfer& transfer = transfers_.at(id);
   const auto* error = std::get_if<Error>(&reply);
   if (error != nullptr && error->code == ErrorCode::kUnavailable) {
@@ -148,7 +148,7 @@ void Replicator::HandleBackupReply(uint64_t id, const Reply& reply) {
   transfers_.erase(id);
 }
 
-void Replicator::HandleReply(uint64_t request_id, Reply reply) {
+void Replicator::HandleReply(uint64_t request_id, NodeReply reply) {
   if (request_id != 0) replies_.emplace_back(request_id, std::move(reply));
 }
 

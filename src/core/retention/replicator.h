@@ -20,7 +20,7 @@ class Replicator {
   static constexpr uint32_t kOwnerUid = ~uint32_t{0};
 
   struct Callbacks {
-    std::function<void(RequestHandle, Request)> submit;
+    std::function<void(RequestHandle, ClientRequest)> submit;
     std::function<void(RequestHandle, SendRequest)> send;            // Without a backup.
     std::function<void(RequestHandle, SendRequest, BootId)> backup;  // See Sender::HandleBackup.
     // True if no new attempt can be acknowledged, so that it needs no second copy.
@@ -34,7 +34,7 @@ class Replicator {
   // True if another attempt of the flow is being copied.
   [[nodiscard]] bool HasOtherAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum) const;
   void HandleInboundCoflow(const CoflowSpec& spec);
-  void HandleReply(uint64_t request_id, Reply reply);
+  void HandleReply(uint64_t request_id, NodeReply reply);
   // Returns true if it did anything.
   bool Poll();
 
@@ -53,14 +53,14 @@ class Replicator {
   Transfer& AddTransfer(uint64_t& id);
   void StartReplica(RequestHandle handle, SendRequest request, int attempt_count);
   void HandleTimeout(uint64_t id);
-  void HandleOriginReply(uint64_t id, const Reply& reply);
-  void HandleBackupReply(uint64_t id, const Reply& reply);
+  void HandleOriginReply(uint64_t id, const NodeReply& reply);
+  void HandleBackupReply(uint64_t id, const NodeReply& reply);
 
   Context& context_;
   Peers& peers_;
   Callbacks callbacks_;
   std::unordered_map<uint64_t, Transfer> transfers_;
-  std::vector<std::pair<uint64_t, Reply>> replies_;
+  std::vector<std::pair<uint64_t, NodeReply>> replies_;
   // The key, flow id and checksum of each transfer that this host originates.
   absl::btree_multiset<std::array<uint64_t, 3>> attempts_;
   uint64_t next_id_ = 1;  // 0 marks requests whose replies are ignored.

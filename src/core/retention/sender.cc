@@ -222,12 +222,12 @@ void Sender::SpillAll() {
   }
 }
 
-void Sender::AnswerRequests(OutboundFlow& flow, const Reply& reply) {
+void Sender::AnswerRequests(OutboundFlow& flow, const NodeReply& reply) {
   for (const RequestHandle handle : flow.handles) context_.environment.SendReply(handle, reply);
   flow.handles.clear();
 }
 
-void Sender::RemoveFlow(OutboundFlow& flow, const Reply& reply, bool is_obsolete) {
+void Sender::RemoveFlow(OutboundFlow& flow, const NodeReply& reply, bool is_obsolete) {
   OutboundCoflow& coflow = flow.coflow;
   if (!is_obsolete) {
     dropped_keys_.resize(kDroppedKeyBitCount);
@@ -479,7 +479,8 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
   if (frame.is_released) {
     // With another verdict, the receiver's retention may have ended instead.
     return RemoveFlow(
-        *flow, flow->handles.empty() ? Reply(Done{}) : MakeUnknownOutcomeError(flow->coflow.spec),
+        *flow,
+        flow->handles.empty() ? NodeReply(Done{}) : MakeUnknownOutcomeError(flow->coflow.spec),
         /*is_obsolete=*/frame.verdict == FlowVerdict::kConfirmed);
   }
   if (frame.outcome.is_unknown) {

@@ -56,8 +56,8 @@ class Sender {
   [[nodiscard]] bool IsExpired(const OutboundCoflow& coflow) const;
   // Ends the flow's requests with `reply`, and frees it; its coflow too if it was the last.
   // `is_obsolete`: no receiver needs the flow, because the job released it or its coflow failed.
-  void RemoveFlow(OutboundFlow& flow, const Reply& reply, bool is_obsolete = false);
-  void AnswerRequests(OutboundFlow& flow, const Reply& reply);
+  void RemoveFlow(OutboundFlow& flow, const NodeReply& reply, bool is_obsolete = false);
+  void AnswerRequests(OutboundFlow& flow, const NodeReply& reply);
   // Returns false if the coflow has failed and is freed.
   bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
   // The same, for the fields of a frame from receiver `peer`.
