@@ -7,6 +7,8 @@
 
 namespace coflow {
 
+struct OutcomeRecord;
+
 struct DatagramHeader {
   HostId peer = kUnknownHost;
   uint8_t queue = 0;  // 0 to 7; see kQueueCount.
@@ -38,6 +40,8 @@ class Environment {
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
 
   virtual void RecordStamp(const CoflowSpec& /*spec*/, StampEvent /*event*/) {}
+  // Called at the lead, once for each gather and stored coflow, when its final status is decided.
+  virtual void RecordOutcome(const OutcomeRecord& /*record*/) {}
   // An operating problem that an operator should see. Rare; never once per datagram.
   virtual void LogWarning(std::string_view /*message*/) {}
 };

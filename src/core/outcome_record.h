@@ -1,0 +1,59 @@
+// What a lead reports about each gather and stored coflow when it ends. The core keeps none of it:
+// the runtime turns the records into histograms, and keeps the latest ones for `coflow explain`.
+#pragma once
+
+#include <span>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// How far a flow had come when its coflow ended. The stage of a late flow says what to blame.
+enum class FlowStage : uint8_t {
+  kNotRequested,    // The lead held the request: its own port was busy, or it shed the coflow.
+  kNoResponse,      // The lead heard nothing of the flow.
+  kHandlerRunning,  // The sender said that the request was queued for, or running in, its handler.
+  kQueuedAtSender,  // The sender had the bytes, and its egress port served other coflows first.
+  kTransferring,    // Some of the bytes had arrived, or their size was known.
+  kSyncing,         // The receiver had verified the bytes, and its disk had not synced them.
+  kFailed,          // The sender or the receiver returned an error.
+  kDelivered,
+};
+
+// Times count from the start of the coflow's timeout.
+struct SlowFlow {
+  FlowId id = 0;  // In a gather: the shard's index.
+  HostId sender = kUnknownHost;
+  HostId receiver = kUnknownHost;  // kUnknownHost: the lead.
+  FlowStage stage = FlowStage::kNoResponse;
+  bool is_host_unreachable = false;  // The flow's remote host was not answering at all.
+  uint32_t request_count = 0;        // In a gather; retries and hedged requests included.
+  std::optional<Duration> requested_after;
+};
+
+inline constexpr size_t kMaxSlowFlowCount = 8;
+
+// The views and the pointer are valid only during Environment::RecordOutcome, so that building a
+// record allocates nothing. Times count from the start of the coflow's timeout.
+struct OutcomeRecord {
+  CoflowId id = 0;
+  uint32_t owner_uid = 0;
+  std::string_view service;  // Empty for a stored coflow.
+  Duration timeout{};
+  uint32_t weight = 1;
+  Status status = Status::kComplete;  // Complete or missed.
+  MissReason miss_reason = MissReason::kNone;
+  Duration finished_after{};
+  std::optional<Duration> admitted_after;
+  std::optional<Duration> demoted_after;
+  const DemotionCause* demotion_cause = nullptr;
+  uint32_t flow_count = 0;
+  uint32_t delivered_flow_count = 0;
+  uint64_t delivered_bytes = 0;
+  uint32_t retry_count = 0;
+  uint32_t hedge_count = 0;
+  // Missed: up to kMaxSlowFlowCount of the absent flows. Complete: the flow that arrived last.
+  std::span<const SlowFlow> slow_flows;
+};
+
+}  // namespace coflow
