@@ -8,28 +8,13 @@ constexpr uint64_t kControlDatagramBytes = 130;
 
 }  // namespace
 
-void RttEstimator::AddSample(Duration sample) {
-  // A paused peer must not raise the timeouts of all others.
-  sample = std::clamp<Duration>(sample, 1us, 4 * GetUpperBound() + 1ms);
-  base_ += sample < base_ ? (sample - base_) / 8 : std::min(sample - base_, base_) / 32;
-  deviation_ += (std::chrono::abs(sample - smoothed_) - deviation_) / 16;
-  smoothed_ += (sample - smoothed_) / 16;
-}
-
 Context::Context(NodeOptions node_options, Environment& node_environment, Store& node_store,
                  Policy& node_policy, Time start_time)
     : NodeServices(std::move(node_options), node_environment, start_time),
       store(node_store),
       policy(node_policy),
-      rtt(options.initial_rtt),
+      rtt(*this),
       sync_timer_(timers, [this] { WaitUntilDurable(/*force_sync=*/true, [] {}); }) {}
-
-Duration Context::GetRetransmissionTimeout() const {
-  constexpr Duration kSchedulingAllowance = 2ms;
-  return std::min<Duration>(rtt.GetUpperBound(), 20ms + 2 * rtt.GetBase()) +
-         std::min<Duration>(GetWireTime(options.port_buffer_bytes / 2), 10ms) +
-         kSchedulingAllowance;
-}
 
 // Away from the lead it takes two syncs in a row.
 Duration Context::GetCompletionDelay(const CoflowSpec& spec) const {

@@ -4,8 +4,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "core/peer/peer_clock.h"
+#include "core/peer/rtt_estimator.h"
 #include "core/port/congestion_control.h"
-#include "core/services.h"
 #include "sched/policy.h"
 #include "wire/records.h"
 #include "wire/tagged.h"
@@ -20,34 +21,15 @@ inline constexpr uint64_t kMaxPulledFlowBytes = 5600;
 // A delay for Transmitter::Post that only subjects the frame to pacing.
 inline constexpr Duration kPacedDelay = 1ns;
 
-// The most that two hosts' clock rates are assumed to differ, which is twice NTP's slew limit.
-inline constexpr double kClockRateTolerance = 0.001;
 // A role keeps at most this many times max_coflow_count tombstones.
 inline constexpr size_t kTombstonesPerCoflow = 10;
-
-// One estimate for all peers: they share one fabric.
-class RttEstimator {
- public:
-  explicit RttEstimator(Duration initial) : base_(initial), smoothed_(initial) {}
-
-  void AddSample(Duration sample);
-  // A low quantile, which busy senders and queues do not inflate.
-  [[nodiscard]] Duration GetBase() const { return base_; }
-  [[nodiscard]] Duration GetSmoothed() const { return smoothed_; }
-  [[nodiscard]] Duration GetUpperBound() const { return smoothed_ + 4 * deviation_; }
-
- private:
-  Duration base_;
-  Duration smoothed_;
-  Duration deviation_{};
-};
 
 class Context : public NodeServices {
  public:
   Context(NodeOptions node_options, Environment& node_environment, Store& node_store,
           Policy& node_policy, Time start_time);
 
-  [[nodiscard]] Duration GetRetransmissionTimeout() const;
+  [[nodiscard]] Duration GetRetransmissionTimeout() const { return rtt.GetRetransmissionTimeout(); }
   // The time between the last byte of a coflow on this host and the lead's announcement.
   [[nodiscard]] Duration GetCompletionDelay(const CoflowSpec& spec) const;
   // How long a frame that nobody waits for may wait for a datagram to share. It grows with the

@@ -26,7 +26,7 @@ struct Node::Impl final : Environment {
   Impl(NodeOptions options, Environment& driver_environment, Store& store, Policy& policy, Time now)
       : driver(driver_environment),
         context(std::move(options), *this, store, policy, now),
-        transmitter(context),
+        transmitter(context, context.rtt),
         peers(context, transmitter,
               [this](HostId peer, bool has_restarted) { HandleIncarnation(peer, has_restarted); }),
         lead(context, transmitter, peers),

@@ -1,9 +1,12 @@
 // A lower bound on the monotonic clock of one incarnation of a peer.
 #pragma once
 
-#include "core/context.h"
+#include "core/services.h"
 
 namespace coflow {
+
+// The most that two hosts' clock rates are assumed to differ, which is twice NTP's slew limit.
+inline constexpr double kClockRateTolerance = 0.001;
 
 class PeerClock {
  public:

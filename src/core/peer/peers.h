@@ -17,7 +17,7 @@ class Peers {
   // Otherwise an earlier one may still have existed, and received what this host sent.
   using IncarnationCallback = std::function<void(HostId peer, bool has_restarted)>;
 
-  Peers(Context& context, Transmitter& transmitter, IncarnationCallback on_incarnation);
+  Peers(NodeServices& services, Transmitter& transmitter, IncarnationCallback on_incarnation);
 
   // Returns false if the datagram's other frames must be ignored.
   bool AcceptDatagram(HostId peer, BootId boot_id);
@@ -62,7 +62,7 @@ class Peers {
   };
   struct MtuProbe {
     MtuProbe(Peers& owner, HostId peer)
-        : timer(owner.context_.timers, [&owner, peer] { owner.SendMtuProbe(peer); }) {}
+        : timer(owner.services_.timers, [&owner, peer] { owner.SendMtuProbe(peer); }) {}
 
     int round_count = 0;
     Time round_time;
@@ -76,7 +76,7 @@ class Peers {
   // Tries the next larger size after a reduction.
   struct MtuRecheck {
     MtuRecheck(Peers& owner, HostId peer)
-        : timer(owner.context_.timers, [&owner, peer] { owner.SendMtuRecheck(peer); }) {}
+        : timer(owner.services_.timers, [&owner, peer] { owner.SendMtuRecheck(peer); }) {}
 
     uint32_t mtu = 0;
     int attempt_count = 0;
@@ -91,7 +91,7 @@ class Peers {
   void ContinueGreeting();
   void SendMtuProbe(HostId peer);
 
-  Context& context_;
+  NodeServices& services_;
   Transmitter& transmitter_;
   IncarnationCallback on_incarnation_;
   absl::flat_hash_map<HostId, Peer> peers_;

@@ -7,7 +7,7 @@ namespace coflow {
 Retry::Retry(Peers& peers, std::function<void()> callback)
     : limiter_(peers.GetRetryLimiter()),
       callback_(std::move(callback)),
-      timer_(limiter_.context_.timers, [this] { HandleTimeout(); }) {}
+      timer_(limiter_.services_.timers, [this] { HandleTimeout(); }) {}
 
 void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
   if (wait_sequence_ != 0) limiter_.Remove(*this);
@@ -15,12 +15,12 @@ void Retry::Start(HostId peer, Duration delay, Urgency urgency) {
   urgency_ = urgency;
   attempt_count_ = 0;
   is_retransmission_ = false;
-  timer_.Set(limiter_.context_.now + delay);
+  timer_.Set(limiter_.services_.now + delay);
 }
 
 void Retry::AwaitAnswer(HostId peer, Duration timeout, Urgency urgency) {
   Duration delay = timeout + limiter_.GetLagAllowance(peer, urgency);
-  if (limiter_.context_.now < urgency.end) {
+  if (limiter_.services_.now < urgency.end) {
     delay = std::max(timeout, std::min(delay, kMaxUrgentTimeout));
   }
   Start(peer, delay, urgency);
@@ -33,12 +33,12 @@ void Retry::Stop() {
 }
 
 void Retry::HandleTimeout() {
-  const Context& context = limiter_.context_;
+  const NodeServices& services = limiter_.services_;
   // The last attempt may still wait in this host's own queue; another would only lengthen that.
   const Duration backlog = limiter_.transmitter_.GetLinkBacklog();
-  if (backlog > context.GetRetransmissionTimeout()) {
-    timer_.Set(context.now + backlog);
-  } else if (is_retransmission_ && peer_ != context.options.host) {
+  if (backlog > limiter_.transmitter_.GetRtt().GetRetransmissionTimeout()) {
+    timer_.Set(services.now + backlog);
+  } else if (is_retransmission_ && peer_ != services.options.host) {
     limiter_.Add(*this);
   } else {
     RunAttempt();
@@ -46,10 +46,10 @@ void Retry::HandleTimeout() {
 }
 
 void Retry::RunAttempt() {
-  Context& context = limiter_.context_;
+  NodeServices& services = limiter_.services_;
   attempt_count_ = std::min(attempt_count_ + 1, 100);
   is_retransmission_ = true;
-  timer_.Set(context.now + limiter_.DrawBackoff(peer_, urgency_, attempt_count_));
+  timer_.Set(services.now + limiter_.DrawBackoff(peer_, urgency_, attempt_count_));
   const auto callback = callback_;  // It may destroy this object.
   callback();
 }

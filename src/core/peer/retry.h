@@ -1,7 +1,7 @@
 // Retransmission with backoff. retry_limiter.h decides when a peer can take one.
 #pragma once
 
-#include "core/context.h"
+#include "core/services.h"
 
 namespace coflow {
 

@@ -38,29 +38,29 @@ bool RetryLimiter::IsCongested(HostId peer) const {
   const auto found = windows_.find(peer);
   if (found == windows_.end()) return false;
   const Window& window = *found->second;
-  return (window.is_late || window.ping_count > 1) && context_.now < window.background_ping_time;
+  return (window.is_late || window.ping_count > 1) && services_.now < window.background_ping_time;
 }
 
 Duration RetryLimiter::GetLag(HostId peer) const {
-  const Duration lag = common_lag_.Get(context_.now);
+  const Duration lag = common_lag_.Get(services_.now);
   const auto found = windows_.find(peer);
-  return found == windows_.end() ? lag : std::max(lag, found->second->lag.Get(context_.now));
+  return found == windows_.end() ? lag : std::max(lag, found->second->lag.Get(services_.now));
 }
 
 Duration RetryLimiter::GetLagAllowance(HostId peer, Urgency urgency) const {
   return std::min(2 * GetLag(peer),
-                  context_.now < urgency.end ? kMaxUrgentBackoff : kMaxBackgroundBackoff);
+                  services_.now < urgency.end ? kMaxUrgentBackoff : kMaxBackgroundBackoff);
 }
 
 Duration RetryLimiter::DrawBackoff(HostId peer, Urgency urgency, int attempt_count) {
-  const bool is_urgent = context_.now < urgency.end;
-  const Duration timeout =
-      std::max(context_.GetRetransmissionTimeout(), is_urgent ? 0ms : kMinBackgroundBackoff);
+  const bool is_urgent = services_.now < urgency.end;
+  const Duration timeout = std::max(transmitter_.GetRtt().GetRetransmissionTimeout(),
+                                    is_urgent ? 0ms : kMinBackgroundBackoff);
   const Duration limit =
-      is_urgent ? std::clamp(4 * context_.rtt.GetBase(), kUrgentBackoff, kMaxUrgentBackoff)
+      is_urgent ? std::clamp(4 * transmitter_.GetRtt().GetBase(), kUrgentBackoff, kMaxUrgentBackoff)
                 : kMaxBackgroundBackoff;
-  return context_.AddJitter(std::max(std::min(timeout * (1 << std::min(attempt_count, 10)), limit),
-                                     GetLagAllowance(peer, urgency)));
+  return services_.AddJitter(std::max(std::min(timeout * (1 << std::min(attempt_count, 10)), limit),
+                                      GetLagAllowance(peer, urgency)));
 }
 
 void RetryLimiter::Add(Retry& retry) {
@@ -68,7 +68,7 @@ void RetryLimiter::Add(Retry& retry) {
   if (!window) window = std::make_unique<Window>(*this, retry.peer_);
   retry.wait_sequence_ = wait_sequence_--;
   window->waiting.emplace(std::pair(retry.urgency_.end, retry.wait_sequence_), &retry);
-  window->timer.Set(context_.now);
+  window->timer.Set(services_.now);
 }
 
 void RetryLimiter::Remove(Retry& retry) {
@@ -78,7 +78,7 @@ void RetryLimiter::Remove(Retry& retry) {
 }
 
 void RetryLimiter::Serve(HostId peer, Window& window) {
-  const Time now = context_.now;
+  const Time now = services_.now;
   while (!window.waiting.empty()) {
     Retry& retry = *window.waiting.begin()->second;
     const bool is_urgent = now < retry.urgency_.end;
@@ -87,7 +87,7 @@ void RetryLimiter::Serve(HostId peer, Window& window) {
       return window.timer.Set(next_ping_time);
     }
     if (!is_urgent && now >= window.background_time) {
-      window.background_time = now + context_.AddJitter(kBackgroundInterval);
+      window.background_time = now + services_.AddJitter(kBackgroundInterval);
       window.background_credit =
           kMinBackgroundBatchSize + window.waiting.size() / kBackgroundBacklogDivisor;
     }
@@ -109,18 +109,18 @@ void RetryLimiter::Serve(HostId peer, Window& window) {
 
 void RetryLimiter::SendPing(HostId peer, Window& window) {
   if (window.ping_count == 0) {
-    window.round_time = context_.now;
+    window.round_time = services_.now;
   } else {
     window.round_size = kMinRoundSize;
     window.credit = std::min(window.credit, kMinRoundSize - 1) / 2;
     window.is_silent = window.ping_count >= kPingsBeforeSilence &&
                        peers_.GetLastHeardTime(peer) < window.ping_time;
   }
-  window.ping_time = context_.now;
+  window.ping_time = services_.now;
   window.ping_count = std::min(window.ping_count + 1, 100);
-  window.urgent_ping_time = context_.now + DrawBackoff(peer, Urgency::kUrgent, window.ping_count);
+  window.urgent_ping_time = services_.now + DrawBackoff(peer, Urgency::kUrgent, window.ping_count);
   window.background_ping_time =
-      context_.now + DrawBackoff(peer, Urgency::kBackground, window.ping_count);
+      services_.now + DrawBackoff(peer, Urgency::kBackground, window.ping_count);
   transmitter_.PostProbe(peer, peers_.MakePing(peer));
 }
 
@@ -128,9 +128,9 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
   const auto found = windows_.find(peer);
   if (found == windows_.end() || ping_time < found->second->round_time) return;
   Window& window = *found->second;
-  const Duration rtt = context_.now - ping_time;
+  const Duration rtt = services_.now - ping_time;
   RecordLag(peer, window, rtt);
-  window.is_late = rtt > context_.GetRetransmissionTimeout();
+  window.is_late = rtt > transmitter_.GetRtt().GetRetransmissionTimeout();
   window.is_silent = false;
   if (std::exchange(window.ping_count, 0) > 0) {
     if (window.credit == 0) window.round_size = std::min(2 * window.round_size, kMaxRoundSize);
@@ -139,22 +139,22 @@ void RetryLimiter::HandlePong(HostId peer, Time ping_time) {
   }
   if (window.is_late) {
     window.urgent_ping_time = window.ping_time + DrawBackoff(peer, Urgency::kUrgent, 2);
-    window.background_ping_time = context_.now + DrawBackoff(peer, Urgency::kBackground, 2);
+    window.background_ping_time = services_.now + DrawBackoff(peer, Urgency::kBackground, 2);
   }
-  if (!window.waiting.empty()) window.timer.Set(context_.now);
+  if (!window.waiting.empty()) window.timer.Set(services_.now);
 }
 
 void RetryLimiter::RecordLag(HostId peer, Window& window, Duration sample) {
   sample = std::min(sample, kMaxBackgroundBackoff);
-  if (sample >= window.lag.Get(context_.now)) window.lag = {sample, context_.now};
+  if (sample >= window.lag.Get(services_.now)) window.lag = {sample, services_.now};
   std::erase_if(recent_lags_, [&](const auto& entry) { return entry.first == peer; });
   recent_lags_.emplace(recent_lags_.begin(), peer, &window.lag);
   if (recent_lags_.size() > kRecentPeerCount) recent_lags_.pop_back();
   std::array<Duration, kRecentPeerCount> lags{};
   std::ranges::transform(recent_lags_, lags.begin(),
-                         [&](const auto& entry) { return entry.second->Get(context_.now); });
+                         [&](const auto& entry) { return entry.second->Get(services_.now); });
   std::ranges::sort(lags);
-  common_lag_ = {lags[kRecentPeerCount / 2], context_.now};
+  common_lag_ = {lags[kRecentPeerCount / 2], services_.now};
 }
 
 }  // namespace coflow

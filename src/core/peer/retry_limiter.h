@@ -15,8 +15,8 @@ namespace coflow {
 
 class RetryLimiter {
  public:
-  RetryLimiter(Context& context, Transmitter& transmitter, Peers& peers)
-      : context_(context), transmitter_(transmitter), peers_(peers) {}
+  RetryLimiter(NodeServices& services, Transmitter& transmitter, Peers& peers)
+      : services_(services), transmitter_(transmitter), peers_(peers) {}
 
   // `peer` answered the Ping that this host sent at `ping_time`.
   void HandlePong(HostId peer, Time ping_time);
@@ -40,7 +40,7 @@ class RetryLimiter {
   };
   struct Window {
     Window(RetryLimiter& owner, HostId peer)
-        : timer(owner.context_.timers, [this, &owner, peer] { owner.Serve(peer, *this); }) {}
+        : timer(owner.services_.timers, [this, &owner, peer] { owner.Serve(peer, *this); }) {}
 
     [[nodiscard]] bool IsUnreachable() const { return is_silent && !waiting.empty(); }
 
@@ -72,7 +72,7 @@ class RetryLimiter {
   [[nodiscard]] Duration GetLagAllowance(HostId peer, Urgency urgency) const;
   Duration DrawBackoff(HostId peer, Urgency urgency, int attempt_count);
 
-  Context& context_;
+  NodeServices& services_;
   Transmitter& transmitter_;
   Peers& peers_;
   absl::flat_hash_map<HostId, std::unique_ptr<Window>> windows_;

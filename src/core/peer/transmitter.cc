@@ -26,14 +26,14 @@ uint64_t GetWireBytes(size_t max_plaintext_size, uint64_t size) {
 }
 
 uint32_t Transmitter::GetPathMtu(HostId peer) const {
-  if (path_mtus_.empty()) return context_.options.mtu;
+  if (path_mtus_.empty()) return services_.options.mtu;
   const auto found = path_mtus_.find(peer);
-  const bool is_reduced = found != path_mtus_.end() && context_.now < found->second.expiry;
-  return is_reduced ? found->second.mtu : context_.options.mtu;
+  const bool is_reduced = found != path_mtus_.end() && services_.now < found->second.expiry;
+  return is_reduced ? found->second.mtu : services_.options.mtu;
 }
 
 void Transmitter::SetPathMtu(HostId peer, uint32_t mtu) {
-  path_mtus_[peer] = {mtu, context_.now + kPathMtuLifetime};
+  path_mtus_[peer] = {mtu, services_.now + kPathMtuLifetime};
 }
 
 size_t Transmitter::GetMaxPlaintextSize(HostId peer) const {
@@ -46,7 +46,7 @@ size_t Transmitter::GetDueSize(HostId peer) const {
 }
 
 void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
-  if (peer == context_.options.host) {
+  if (peer == services_.options.host) {
     loopback_.emplace_back(frame.begin(), frame.end());
     return;
   }
@@ -67,7 +67,7 @@ void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
   outbox->frames.insert(outbox->frames.end(), frame.begin(), frame.end());
   if (outbox->is_due) return;
   if (delay > Duration::zero()) {
-    outbox->timer.SetIfEarlier(context_.now + delay);
+    outbox->timer.SetIfEarlier(services_.now + delay);
   } else {
     outbox->is_due = true;
     due_peers_.push_back(peer);
@@ -94,8 +94,8 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
 
 // What waits below this layer cannot be reordered, so it is as little as the wake-ups allow.
 Duration Transmitter::GetBurstTime() const {
-  const Duration minimum = context_.GetWireTime(kMinBurstDatagrams * context_.options.mtu);
-  return std::max(minimum, std::min(context_.GetWakeUpAllowance(), kMaxBurstTime));
+  const Duration minimum = services_.GetWireTime(kMinBurstDatagrams * services_.options.mtu);
+  return std::max(minimum, std::min(services_.GetWakeUpAllowance(), kMaxBurstTime));
 }
 
 bool Transmitter::CheckLinkRoom() {
@@ -133,22 +133,22 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
 }
 
 MutableBytes Transmitter::Reserve(HostId peer) {
-  if (peer != context_.options.host) return context_.environment.ReserveDatagram();
-  loopback_buffer_.resize(context_.GetMaxPlaintextSize());
+  if (peer != services_.options.host) return services_.environment.ReserveDatagram();
+  loopback_buffer_.resize(services_.GetMaxPlaintextSize());
   return loopback_buffer_;
 }
 
 void Transmitter::Commit(const DatagramHeader& header, size_t size) {
-  if (header.peer == context_.options.host) {
+  if (header.peer == services_.options.host) {
     loopback_.emplace_back(loopback_buffer_.data(), loopback_buffer_.data() + size);
     return;
   }
-  if (!context_.options.membership->Contains(header.peer)) return;
-  link_idle_time_ =
-      std::max(link_idle_time_, context_.now) + context_.GetWireTime(size + kDatagramOverheadBytes);
-  ++(header.has_payload ? context_.metrics.data_datagrams_sent
-                        : context_.metrics.control_datagrams_sent);
-  context_.environment.CommitDatagram(header, size);
+  if (!services_.options.membership->Contains(header.peer)) return;
+  link_idle_time_ = std::max(link_idle_time_, services_.now) +
+                    services_.GetWireTime(size + kDatagramOverheadBytes);
+  ++(header.has_payload ? services_.metrics.data_datagrams_sent
+                        : services_.metrics.control_datagrams_sent);
+  services_.environment.CommitDatagram(header, size);
 }
 
 bool Transmitter::TakeLoopback(std::vector<std::byte>& datagram) {

@@ -4,8 +4,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "core/context.h"
+#include <deque>
+
+#include "core/peer/rtt_estimator.h"
 #include "wire/frames.h"
+#include "wire/tagged.h"
 
 namespace coflow {
 
@@ -15,7 +18,8 @@ inline constexpr uint8_t kDeadlineQueue = 4;
 
 class Transmitter {
  public:
-  explicit Transmitter(Context& context) : context_(context), link_timer_(context.timers, [] {}) {}
+  Transmitter(NodeServices& services, RttEstimator& rtt)
+      : services_(services), rtt_(rtt), link_timer_(services.timers, [] {}) {}
 
   // Sends `frame` in this Poll. With a positive `delay` it waits that long for other traffic, and
   // then for room on the link, so that a burst of such frames never delays a grant.
@@ -56,8 +60,9 @@ class Transmitter {
   // Moves the next loopback datagram to `datagram`; returns false if there is none.
   bool TakeLoopback(std::vector<std::byte>& datagram);
 
+  [[nodiscard]] RttEstimator& GetRtt() const { return rtt_; }
   // The link time that datagrams sent so far still need.
-  [[nodiscard]] Duration GetLinkBacklog() const { return link_idle_time_ - context_.now; }
+  [[nodiscard]] Duration GetLinkBacklog() const { return link_idle_time_ - services_.now; }
   // The link time that may still be added to the backlog.
   [[nodiscard]] Duration GetLinkRoom() const {
     return GetBurstTime() - std::max(GetLinkBacklog(), Duration::zero());
@@ -73,7 +78,7 @@ class Transmitter {
  private:
   struct Outbox {
     explicit Outbox(Transmitter& owner)
-        : timer(owner.context_.timers, [this, &owner] { owner.lazy_peers_.push_back(peer); }) {}
+        : timer(owner.services_.timers, [this, &owner] { owner.lazy_peers_.push_back(peer); }) {}
 
     HostId peer = 0;
     bool is_due = false;
@@ -86,7 +91,7 @@ class Transmitter {
   };
 
   [[nodiscard]] bool IsOverloaded() const {
-    return GetLinkBacklog() > 2 * context_.GetRetransmissionTimeout();
+    return GetLinkBacklog() > 2 * rtt_.GetRetransmissionTimeout();
   }
   void PostBytes(HostId peer, Bytes frame, Duration delay);
   [[nodiscard]] Duration GetBurstTime() const;
@@ -96,7 +101,8 @@ class Transmitter {
   MutableBytes Reserve(HostId peer);
   void Commit(const DatagramHeader& header, size_t size);
 
-  Context& context_;
+  NodeServices& services_;
+  RttEstimator& rtt_;
   absl::flat_hash_map<HostId, std::unique_ptr<Outbox>> outboxes_;
   std::vector<std::unique_ptr<Outbox>> free_outboxes_;
   std::vector<HostId> due_peers_;

@@ -1,6 +1,7 @@
 // Runs the policy over the coflows that have work at one port: on change, at a bounded rate.
 #pragma once
 
+#include "core/context.h"
 #include "core/peer/transmitter.h"
 
 namespace coflow {

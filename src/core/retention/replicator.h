@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "core/context.h"
 #include "core/peer/peers.h"
 
 namespace coflow {

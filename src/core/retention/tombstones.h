@@ -3,6 +3,7 @@
 
 #include <queue>
 
+#include "core/context.h"
 #include "core/peer/transmitter.h"
 
 namespace coflow {

@@ -2,6 +2,7 @@
 // the coflow, because a job releases a cancelled or refused coflow before its senders have heard.
 #pragma once
 
+#include "core/context.h"
 #include "core/peer/peers.h"
 
 namespace coflow {

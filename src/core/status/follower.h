@@ -2,6 +2,7 @@
 // watching clients. The host's state goes to the lead in Reports; the outcome returns in Verdicts.
 #pragma once
 
+#include "core/context.h"
 #include "core/peer/peers.h"
 
 namespace coflow {

@@ -9,6 +9,7 @@
 
 #include <list>
 
+#include "core/context.h"
 #include "core/peer/peers.h"
 
 namespace coflow {

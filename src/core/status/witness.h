@@ -2,6 +2,7 @@
 // cannot contradict what it announced.
 #pragma once
 
+#include "core/context.h"
 #include "core/peer/transmitter.h"
 
 namespace coflow {
