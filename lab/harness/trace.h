@@ -35,6 +35,9 @@ struct TraceCoflow {
   uint32_t weight = 1;
   uint32_t flow_count = 0;
   uint64_t first_flow = 0;  // Repeated coflows share their flows.
+  uint16_t user = 0;        // The jobs of different users run with different uids.
+  // Replayed as a gather: the lead is the caller, and flow i is the reply of shard i.
+  bool is_gather = false;
   // Derived by Trace::Normalize.
   uint64_t total_bytes = 0;
   uint32_t receiver_count = 0;
@@ -46,6 +49,7 @@ struct TraceCoflow {
 
 struct Trace {
   uint32_t host_count = 0;
+  uint32_t replica_count = 1;        // The hosts that can answer for each shard of a gather.
   std::vector<TraceCoflow> coflows;  // Sorted by start, then label.
   std::vector<TraceFlow> flows;      // Within a coflow: by ready_us, sender, receiver and bytes.
 
@@ -59,6 +63,10 @@ struct Trace {
 
   [[nodiscard]] std::span<const TraceFlow> GetFlows(CoflowIndex index) const {
     return std::span(flows).subspan(coflows[index].first_flow, coflows[index].flow_count);
+  }
+  // The host of replica `index` of a flow from `sender`. Replica 0 is the sender itself.
+  [[nodiscard]] HostId GetReplica(HostId sender, uint32_t index) const {
+    return (sender + index * (host_count / replica_count + 1)) % host_count;
   }
   [[nodiscard]] uint64_t CountFlows() const;
   [[nodiscard]] Duration GetLastStart() const;
