@@ -13,6 +13,7 @@
 #include <memory>
 #include <span>
 
+#include "coflow/gather.h"
 #include "coflow/types.h"
 
 namespace coflow {
@@ -95,11 +96,27 @@ struct ClientOptions {
   uint64_t max_queued_bytes = 64 << 20;
 };
 
+// Describes a node that runs inside the job's process instead of in coflowd.
+struct EmbeddedOptions {
+  // The process must be able to read this file and the key file that it names.
+  std::filesystem::path cluster_file;
+  std::string host;  // This host's name or id in the cluster file.
+  // Needed only for stored coflows. If it is empty, the node writes no file and refuses them.
+  std::filesystem::path data_directory;
+  // If it is not empty, the node also serves the host's other jobs and the `coflow` command on this
+  // Unix socket, as coflowd does.
+  std::filesystem::path socket_path;
+};
+
 class Client {
  public:
   // An empty `socket_path` means $COFLOW_SOCKET, or else /run/coflow/coflowd.sock.
   static Result<std::unique_ptr<Client>> Connect(const std::filesystem::path& socket_path = {},
                                                  const ClientOptions& options = {});
+  // Starts this host's node inside the process, and returns its client. No coflowd may run for the
+  // same host. The node stops when the client is destroyed. `options.event_loop` must be null.
+  static Result<std::unique_ptr<Client>> StartEmbedded(const EmbeddedOptions& node_options,
+                                                       const ClientOptions& options = {});
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   // Unfinished requests fail with kUnavailable before it returns. Flows that the daemon holds keep
@@ -108,6 +125,32 @@ class Client {
 
   [[nodiscard]] HostId GetHostId() const;
   Result<std::vector<HostInfo>> ListHosts();
+
+  // Runs `callback` as a callback of this client at `time`, or as soon as possible after it. It is
+  // dropped if the client is destroyed first.
+  void RunAt(Time time, std::function<void()> callback);
+
+  // Registers `handler` for the requests to `service` on this host, until StopServing or the
+  // client's destruction. The registration is renewed after a daemon restart. Fails with kConflict
+  // if the same user already serves `service` here. The handler is a callback, so the client runs
+  // one at a time; for more parallelism, pass the Request to other threads. An exception from the
+  // handler fails the request.
+  Result<> Serve(std::string service, ServiceHandler handler, ServeOptions options = {});
+  // `on_result` runs once for the registration, and again only if a renewal fails.
+  void ServeAsync(std::string service, ServiceHandler handler, ServeOptions options,
+                  Callback<> on_result);
+  // Unregisters `service` and cancels its unanswered requests. When it returns, the handler is not
+  // running, unless the caller is itself a callback, and it will not be called again.
+  void StopServing(std::string_view service);
+
+  // Sends a request to each shard, calls `on_reply` for each shard's result as it arrives, and
+  // returns the final update, which is complete or missed. An error means that the gather was
+  // refused or that the client was destroyed.
+  Result<GatherUpdate> Gather(const GatherOptions& options, ReplyCallback on_reply);
+  // Also reports each change of the status. The last call of either callback is that of `on_update`
+  // with a terminal status or an error.
+  GatherHandle GatherAsync(const GatherOptions& options, ReplyCallback on_reply,
+                           Callback<GatherUpdate> on_update);
 
   // Validates `options` and starts the timeout, without a round trip to the daemon. Fails with
   // kUnavailable while the daemon is unreachable.

@@ -59,6 +59,10 @@ enum class MissReason : uint8_t {
   kCancelled,
   kFlowFailed,  // With finish_late: a flow was still absent copy_retention after the deadline.
   kRefused,     // A receiver's quota or disk is full.
+  // The remaining reasons apply only to gathers.
+  kEnoughReplies,  // The gather stopped at its min_reply_count.
+  kShardFailed,    // Every shard has a result, and at least one result is an error.
+  kNodeLost,       // The client lost the connection to its daemon.
 };
 
 enum class PortSide : uint8_t { kEgress, kIngress };

@@ -1,8 +1,10 @@
-// Requests from local clients to the core, and its replies. Every request can be repeated.
+// Requests from local clients to the core, and its replies. Every request in this file can be
+// repeated; gather_requests.h has those of gathers.
 #pragma once
 
 #include <variant>
 
+#include "base/gather_requests.h"
 #include "base/payload.h"
 #include "coflow/types.h"
 
@@ -67,7 +69,8 @@ struct ListRequest {
 };
 
 using ClientRequest = std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest,
-                                   ReleaseRequest, CancelRequest, StatusRequest, ListRequest>;
+                                   ReleaseRequest, CancelRequest, StatusRequest, ListRequest,
+                                   GatherRequest, ServeRequest, AnswerRequest, StopRequest>;
 
 struct Done {};
 
@@ -88,6 +91,7 @@ struct ReportList {
 };
 
 // An Error ends any request.
-using NodeReply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList>;
+using NodeReply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList, GatherProgress,
+                               ServiceCall, CallCancelled>;
 
 }  // namespace coflow

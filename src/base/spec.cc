@@ -43,7 +43,9 @@ std::string_view GetName(Status status) {
 }
 
 std::string_view GetName(MissReason reason) {
-  return LookUpName(std::array{"none", "deadline", "cancelled", "flow_failed", "refused"}, reason);
+  return LookUpName(std::array{"none", "deadline", "cancelled", "flow_failed", "refused",
+                               "enough_replies", "shard_failed", "node_lost"},
+                    reason);
 }
 
 std::string_view GetName(ErrorCode code) {

@@ -91,8 +91,7 @@ std::string_view DescribeMiss(const CoflowReport& report) {
     case MissReason::kRefused:
       return "A receiver refused it: its quota or disk is full, or it is draining. Run\n"
              "  `coflow status` on the receivers.";
-    case MissReason::kNone:
-    case MissReason::kDeadline:
+    default:
       break;
   }
   if (report.opened_after && *report.opened_after >= report.spec.timeout) {

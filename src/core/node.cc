@@ -236,10 +236,12 @@ struct Node::Impl final : Environment {
   }
 
   void Dispatch(RequestHandle handle, uint32_t uid, ClientRequest request) {
-    Result<> result =
-        std::visit(Overloaded{[](const ListRequest& /*list*/) { return Result<>(); },
-                              [&](const auto& other) { return Authorize(other.spec, uid); }},
-                   request);
+    Result<> result = std::visit(
+        [&](const auto& body) {
+          if constexpr (requires { body.spec; }) return Authorize(body.spec, uid);
+          return Result<>();
+        },
+        request);
     if (result) {
       std::visit(
           Overloaded{
@@ -250,7 +252,10 @@ struct Node::Impl final : Environment {
               [&](ReleaseRequest& release) { receiver.HandleRelease(handle, std::move(release)); },
               [&](CancelRequest& cancel) { follower.HandleCancel(handle, cancel.spec); },
               [&](StatusRequest& status) { follower.HandleStatus(handle, status.spec); },
-              [&](ListRequest& list) { SendReply(handle, ListCoflows(uid, list.id)); }},
+              [&](ListRequest& list) { SendReply(handle, ListCoflows(uid, list.id)); },
+              [&](auto& /*other*/) {
+                result = MakeError(ErrorCode::kInternal, "gathers are not implemented");
+              }},
           request);
     }
     if (!result) SendReply(handle, std::move(result.error()));

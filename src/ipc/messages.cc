@@ -79,8 +79,14 @@ void SerializeBody(Codec& codec, ReportList& list) {
   }
 }
 
-// An alternative's index is its tag, so a change of Request or Reply needs a new kProtocolVersion.
-static_assert(std::variant_size_v<ClientRequest> == 8 && std::variant_size_v<NodeReply> == 5);
+// The messages of gathers do not cross the socket yet.
+template <typename Codec, typename Message>
+void SerializeBody(Codec& codec, Message& /*message*/) {
+  codec.Require(false);
+}
+
+// An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion.
+static_assert(std::variant_size_v<ClientRequest> == 12 && std::variant_size_v<NodeReply> == 8);
 
 template <typename Variant>
 void EncodeVariant(Encoder& encoder, const Variant& value) {

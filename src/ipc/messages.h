@@ -8,7 +8,7 @@
 
 namespace coflow::ipc {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 // Each side's first frame starts with kProtocolVersion. The daemon's adds the caller's identity.
 void WriteClientHello(FrameWriter& writer);

@@ -1,0 +1,169 @@
+// The values of a gather: one call that sends a request to many shards and collects their replies
+// before a deadline. Client::Serve answers requests and Client::Gather makes them; see client.h.
+//
+// A shard is one part of the job's data, and its replicas are the hosts that can answer for it. A
+// request can run on several replicas, or again after a restart, so handlers must be idempotent.
+// The caller gets at most one result for each shard. Nothing is written to disk.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// A value past one of these limits fails with kInvalidArgument.
+inline constexpr size_t kMaxServiceNameBytes = 64;
+inline constexpr size_t kMaxShardCount = 16'384;
+inline constexpr size_t kMaxReplicaCount = 8;
+inline constexpr size_t kMaxRequestBytes = 1 << 20;
+inline constexpr size_t kMaxTotalRequestBytes = 8 << 20;  // The sum of `shard_requests`.
+inline constexpr size_t kMaxReplyBytes = 8 << 20;
+inline constexpr size_t kMaxAllowedUidCount = 1024;
+inline constexpr Duration kMaxGatherTimeout = std::chrono::seconds(60);
+// A handler's error message is truncated to this size.
+inline constexpr size_t kMaxShardErrorBytes = 512;
+
+class Payload;
+
+// The immutable bytes of a request or a reply. Copies of a buffer share the bytes, which stay valid
+// while any copy lives.
+class Buffer {
+ public:
+  Buffer() = default;
+  // NOLINTBEGIN(google-explicit-constructor): any sequence of bytes can be passed as a buffer.
+  Buffer(std::span<const std::byte> bytes);
+  Buffer(std::string_view text) : Buffer(std::as_bytes(std::span(text))) {}
+  Buffer(const char* text) : Buffer(std::string_view(text)) {}
+  // These two take over the memory of an rvalue instead of copying it.
+  Buffer(std::string text);
+  Buffer(std::vector<std::byte> bytes);
+  // NOLINTEND(google-explicit-constructor)
+  // Refers to `bytes`, which must not change while the library holds `owner`.
+  static Buffer Borrow(std::span<const std::byte> bytes, std::shared_ptr<const void> owner);
+
+  [[nodiscard]] std::span<const std::byte> GetBytes() const { return bytes_; }
+  [[nodiscard]] std::string_view GetText() const {
+    return {reinterpret_cast<const char*>(bytes_.data()), bytes_.size()};
+  }
+  // NOLINTBEGIN(google-explicit-constructor): a buffer can be passed as a view of its bytes.
+  operator std::span<const std::byte>() const { return bytes_; }
+  operator std::string_view() const { return GetText(); }
+  // NOLINTEND(google-explicit-constructor)
+
+ private:
+  friend struct BufferConverter;
+  std::span<const std::byte> bytes_;
+  std::shared_ptr<const Payload> payload_;
+};
+
+// One request, as its handler receives it. Copies refer to the same request, and every method is
+// thread-safe. The first call of Reply or Fail answers the request, and later calls do nothing. If
+// the last copy is destroyed without an answer, the request fails with kInternal.
+class Request {
+ public:
+  struct State;
+  explicit Request(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  [[nodiscard]] const Buffer& GetPayload() const;
+  // The index of the requested shard in the caller's `shards`.
+  [[nodiscard]] uint32_t GetShardIndex() const;
+  // This host's estimate of the gather's deadline, on its own monotonic clock.
+  [[nodiscard]] Time GetDeadline() const;
+  [[nodiscard]] CoflowId GetCoflowId() const;
+  [[nodiscard]] HostId GetCallerHost() const;
+  [[nodiscard]] uint32_t GetCallerUid() const;
+
+  // True once an answer is useless: the gather was cancelled, its deadline has passed, or the
+  // client has lost its node.
+  [[nodiscard]] bool IsCancelled() const;
+  // Runs `callback` once, as a callback of the client, if the request is cancelled before it is
+  // answered. If it is cancelled already, `callback` runs at once on this thread.
+  void AddCancelCallback(std::function<void()> callback) const;
+
+  // Answers with `payload`, during the handler or later, from any thread. It never blocks. A
+  // payload larger than kMaxReplyBytes fails the request with kInvalidArgument instead.
+  void Reply(const Buffer& payload) const;
+  // Answers with `error`, which becomes the shard's result unless another replica replies.
+  void Fail(Error error) const;
+
+ private:
+  friend class Client;
+  std::shared_ptr<State> state_;
+};
+
+using ServiceHandler = std::function<void(Request)>;
+
+// A service is identified by its name and by its owner, the user who serves it, so no user can
+// answer in the place of another. Its owner and root may always call it.
+struct ServeOptions {
+  std::vector<uint32_t> allowed_uids;  // The other users who may call the service.
+  bool allow_all_users = false;
+};
+
+struct GatherOptions {
+  std::string service;
+  Buffer request;  // Sent to every shard. It must be empty if `shard_requests` is not.
+  // Counts from the call of Gather. With a `parent` it may be zero.
+  Duration timeout{};
+  // The replicas of each shard. Among equally fast replicas, the first is preferred.
+  std::vector<std::vector<HostId>> shards;
+  std::vector<Buffer> shard_requests;  // Empty, or one request for each shard.
+  // If nonzero and less than the shard count, the gather stops after this many replies, not
+  // counting errors. It is then missed with MissReason::kEnoughReplies.
+  uint32_t min_reply_count = 0;
+  // Makes this a nested gather, which computes the answer to `*parent`. Its timeout is at most 90%
+  // of the time that the parent has left, and it is cancelled with the parent. The pointer is used
+  // only during the call of Gather or GatherAsync.
+  const Request* parent = nullptr;
+  // The user who serves `service`; by default, the caller.
+  std::optional<uint32_t> service_owner_uid;
+  uint32_t weight = 1;
+  CoflowId id =
+      0;  // Identifies the gather to handlers and in `coflow explain`; need not be unique.
+};
+
+// The result of one shard: its verified reply, or the error of the last replica that was tried.
+struct Reply {
+  uint32_t shard_index = 0;
+  HostId host = kUnknownHost;  // The replica that answered.
+  Buffer payload;              // Empty if there is an error.
+  std::optional<Error> error;
+};
+
+using ReplyCallback = std::function<void(Reply)>;
+
+// One observation of a gather. Complete, demoted, missed or `at_risk` arrives before the deadline,
+// and neither complete nor demoted arrives after it.
+struct GatherUpdate {
+  Status status = Status::kPending;
+  // The deadline is near and replies are still absent. With Status::kDemoted, the library's timer
+  // demoted the gather, because the node had not decided in time.
+  bool at_risk = false;
+  MissReason miss_reason = MissReason::kNone;
+  Time deadline{};
+  uint32_t reply_count = 0;  // The replies delivered so far, not counting errors.
+  // If the status is missed: the indexes of the shards that failed or have no result, ascending.
+  std::vector<uint32_t> absent_shards;
+};
+
+// Refers to a gather that GatherAsync started. Destroying the handle leaves the gather running.
+class GatherHandle {
+ public:
+  GatherHandle() = default;
+  explicit GatherHandle(std::function<void()> cancel) : cancel_(std::move(cancel)) {}
+
+  // Ends the gather as missed with MissReason::kCancelled, and tells the handlers that still run.
+  // It is thread-safe, and does nothing once the gather has ended or the client is destroyed.
+  void Cancel() const {
+    if (cancel_) cancel_();
+  }
+
+ private:
+  std::function<void()> cancel_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,84 @@
+#include "base/gather_requests.h"
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+Result<> ValidateRange(std::string_view name, uint64_t value, uint64_t minimum, uint64_t maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{} must be {} to {}, got {}", name, minimum,
+                   maximum, value);
+}
+
+Result<> ValidateServiceName(const std::string& service) {
+  return ValidateRange("the size of service", service.size(), 1, kMaxServiceNameBytes);
+}
+
+Result<> ValidateShards(const std::vector<ReplicaList>& shards) {
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const ReplicaList& replicas = shards[index];
+    if (replicas.empty() || replicas.size() > kMaxReplicaCount) {
+      return MakeError(ErrorCode::kInvalidArgument, "shards[{}] must list 1 to {} replicas, got {}",
+                       index, kMaxReplicaCount, replicas.size());
+    }
+    for (const auto* replica = replicas.begin() + 1; replica != replicas.end(); ++replica) {
+      if (std::find(replicas.begin(), replica, *replica) == replica) continue;
+      return MakeError(ErrorCode::kInvalidArgument, "shards[{}] lists host {} twice", index,
+                       *replica);
+    }
+  }
+  return ValidateRange("the size of shards", shards.size(), 1, kMaxShardCount);
+}
+
+Result<> ValidateRequestPayloads(const std::vector<PayloadRef>& requests, size_t shard_count) {
+  if (requests.size() != 1 && requests.size() != shard_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "shard_requests must have one request for each of the {} shards, got {}",
+                     shard_count, requests.size());
+  }
+  uint64_t total_size = 0;
+  uint64_t largest_size = 0;
+  for (const PayloadRef& request : requests) {
+    total_size += request->GetSize();
+    largest_size = std::max(largest_size, request->GetSize());
+  }
+  return ValidateRange("the size of a request", largest_size, 0, kMaxRequestBytes).and_then([&] {
+    return ValidateRange("the total size of shard_requests", total_size, 0, kMaxTotalRequestBytes);
+  });
+}
+
+}  // namespace
+
+Result<> Validate(const GatherRequest& request) {
+  if (request.timeout <= Duration::zero() || request.timeout > kMaxGatherTimeout) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "timeout must be positive and at most {} s, got {} ns",
+                     kMaxGatherTimeout / std::chrono::seconds(1), request.timeout.count());
+  }
+  const size_t shard_count = request.shards.size();
+  return ValidateServiceName(request.service)
+      .and_then([&] { return ValidateRange("weight", request.weight, 1, kMaxWeight); })
+      .and_then([&] { return ValidateShards(request.shards); })
+      .and_then([&] { return ValidateRequestPayloads(request.requests, shard_count); })
+      .and_then([&] {
+        return ValidateRange("min_reply_count", request.min_reply_count, 0, shard_count);
+      });
+}
+
+Result<> Validate(const ServeRequest& request) {
+  return ValidateServiceName(request.service).and_then([&] {
+    return ValidateRange("the size of allowed_uids", request.options.allowed_uids.size(), 0,
+                         kMaxAllowedUidCount);
+  });
+}
+
+Result<> Validate(const AnswerRequest& request) {
+  if (request.result) {
+    return ValidateRange("the size of a reply", (*request.result)->GetSize(), 0, kMaxReplyBytes);
+  }
+  return ValidateRange("the size of an error message", request.result.error().message.size(), 0,
+                       kMaxShardErrorBytes);
+}
+
+}  // namespace coflow

@@ -1,0 +1,89 @@
+// What a local client and the core exchange for gathers and services.
+//
+// A GatherRequest or a ServeRequest starts an operation. AnswerRequest and StopRequest continue
+// one: they carry that operation's RequestHandle, have no reply, and are ignored once it has ended.
+// Times are on the host's monotonic clock, which the client and the node share. Payloads are never
+// null, and checksums are those of ComputeChecksum.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/payload.h"
+#include "coflow/gather.h"
+
+namespace coflow {
+
+using ReplicaList = absl::InlinedVector<HostId, kMaxReplicaCount>;
+
+// Replies: GatherProgress, up to the one with a terminal status. It is never repeated: a gather
+// ends when the client loses its node.
+struct GatherRequest {
+  std::string service;
+  std::optional<uint32_t> service_owner_uid;  // Absent: the caller's uid.
+  CoflowId id = 0;
+  Time deadline;
+  Duration timeout{};  // The gather started at deadline - timeout.
+  uint32_t weight = 1;
+  uint32_t min_reply_count = 0;  // 0: every shard.
+  std::vector<ReplicaList> shards;
+  std::vector<PayloadRef> requests;  // One that all shards share, or one for each shard.
+};
+
+// Registers `service` under the caller's uid. Replies: Done, or kConflict if that user already
+// serves it on this host; then a ServiceCall or a CallCancelled whenever one is due.
+struct ServeRequest {
+  std::string service;
+  ServeOptions options;
+};
+
+// Answers a ServiceCall. The client answers every call exactly once, even a cancelled one, so the
+// unanswered calls are the service's backlog.
+struct AnswerRequest {
+  uint64_t call_id = 0;
+  // When the handler started. Until then the call waited in a queue. A call whose deadline passes
+  // in the queue is answered with kMissed, and its handler does not run.
+  Time start_time;
+  uint64_t checksum = 0;
+  Result<PayloadRef> result;
+};
+
+// Cancels a gather, or unregisters a service. The client has forgotten the operation already.
+struct StopRequest {};
+
+struct ShardResult {
+  uint32_t shard_index = 0;
+  HostId host = kUnknownHost;
+  uint64_t checksum = 0;  // The core has verified it.
+  Result<PayloadRef> result;
+};
+
+// What happened to a gather since its previous GatherProgress; the core sends at most one for each
+// Poll. The results precede the update. The core sets only the update's status and miss_reason.
+// ClientSession, whose view is authoritative, fills in the rest.
+struct GatherProgress {
+  std::vector<ShardResult> results;
+  std::optional<GatherUpdate> update;
+};
+
+struct ServiceCall {
+  uint64_t call_id = 0;  // Unique for this incarnation of the node.
+  CoflowId coflow_id = 0;
+  uint32_t shard_index = 0;
+  uint32_t caller_uid = 0;
+  HostId caller_host = kUnknownHost;
+  Time deadline;
+  PayloadRef payload;
+};
+
+// The caller no longer needs the answer to an unanswered call. The core also sends this at the
+// call's deadline, so the client needs no timer for a call.
+struct CallCancelled {
+  uint64_t call_id = 0;
+};
+
+// These check the limits of coflow/gather.h. Drivers call them, so the core can rely on the limits.
+Result<> Validate(const GatherRequest& request);
+Result<> Validate(const ServeRequest& request);
+Result<> Validate(const AnswerRequest& request);
+
+}  // namespace coflow
