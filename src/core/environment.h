@@ -2,6 +2,7 @@
 // into the Node.
 #pragma once
 
+#include "base/payload_read.h"
 #include "base/requests.h"
 #include "base/spec.h"
 
@@ -38,6 +39,13 @@ class Environment {
   virtual void AdoptSourceAddress(HostId peer) = 0;
 
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
+
+  // Loads bytes of a payload that is on disk, and calls Node::Poll after completing `read`. The
+  // core never reads such a payload itself. The default suits a driver that has no real disk.
+  virtual void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) {
+    read->Execute();
+    read->Complete();
+  }
 
   virtual void RecordStamp(const CoflowSpec& /*spec*/, StampEvent /*event*/) {}
   // Called at the lead, once for each gather and stored coflow, when its final status is decided.
