@@ -132,15 +132,14 @@ class Client {
 
   // Registers `handler` for the requests to `service` on this host, until StopServing or the
   // client's destruction. The registration is renewed after a daemon restart. Fails with kConflict
-  // if the same user already serves `service` here. The handler is a callback, so the client runs
-  // one at a time; for more parallelism, pass the Request to other threads. An exception from the
-  // handler fails the request.
+  // if the same user already serves `service` here. Unlike a callback, the handler may block and
+  // may call the blocking methods, and it can run at the same time as callbacks. An exception from
+  // the handler fails the request.
   Result<> Serve(std::string service, ServiceHandler handler, ServeOptions options = {});
-  // `on_result` runs once for the registration, and again only if a renewal fails.
   void ServeAsync(std::string service, ServiceHandler handler, ServeOptions options,
                   Callback<> on_result);
-  // Unregisters `service` and cancels its unanswered requests. When it returns, the handler is not
-  // running, unless the caller is itself a callback, and it will not be called again.
+  // Unregisters `service` and cancels its unanswered requests. No further request reaches the
+  // handler. Unless it is called from a callback or a handler, it waits for the running handlers.
   void StopServing(std::string_view service);
 
   // Sends a request to each shard, calls `on_reply` for each shard's result as it arrives, and

@@ -23,6 +23,7 @@ inline constexpr size_t kMaxRequestBytes = 1 << 20;
 inline constexpr size_t kMaxTotalRequestBytes = 8 << 20;  // The sum of `shard_requests`.
 inline constexpr size_t kMaxReplyBytes = 8 << 20;
 inline constexpr size_t kMaxAllowedUidCount = 1024;
+inline constexpr size_t kMaxHandlerThreadCount = 1024;
 inline constexpr Duration kMaxGatherTimeout = std::chrono::seconds(60);
 // A handler's error message is truncated to this size.
 inline constexpr size_t kMaxShardErrorBytes = 512;
@@ -102,6 +103,8 @@ using ServiceHandler = std::function<void(Request)>;
 struct ServeOptions {
   std::vector<uint32_t> allowed_uids;  // The other users who may call the service.
   bool allow_all_users = false;
+  // How many calls of the handler may run at once. Further requests wait in a queue.
+  uint32_t thread_count = 1;
 };
 
 struct GatherOptions {

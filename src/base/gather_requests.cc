@@ -67,10 +67,15 @@ Result<> Validate(const GatherRequest& request) {
 }
 
 Result<> Validate(const ServeRequest& request) {
-  return ValidateServiceName(request.service).and_then([&] {
-    return ValidateRange("the size of allowed_uids", request.options.allowed_uids.size(), 0,
-                         kMaxAllowedUidCount);
-  });
+  return ValidateServiceName(request.service)
+      .and_then([&] {
+        return ValidateRange("the size of allowed_uids", request.options.allowed_uids.size(), 0,
+                             kMaxAllowedUidCount);
+      })
+      .and_then([&] {
+        return ValidateRange("thread_count", request.options.thread_count, 1,
+                             kMaxHandlerThreadCount);
+      });
 }
 
 Result<> Validate(const AnswerRequest& request) {

@@ -1,7 +1,8 @@
 // What a local client and the core exchange for gathers and services.
 //
 // A GatherRequest or a ServeRequest starts an operation. AnswerRequest and StopRequest continue
-// one: they carry that operation's RequestHandle, have no reply, and are ignored once it has ended.
+// one: they have no reply, and are ignored once it has ended.
+//
 // Times are on the host's monotonic clock, which the client and the node share. Payloads are never
 // null, and checksums are those of ComputeChecksum.
 #pragma once
@@ -37,7 +38,7 @@ struct ServeRequest {
 };
 
 // Answers a ServiceCall. The client answers every call exactly once, even a cancelled one, so the
-// unanswered calls are the service's backlog.
+// unanswered calls are the service's backlog. The request id is 0.
 struct AnswerRequest {
   uint64_t call_id = 0;
   // When the handler started. Until then the call waited in a queue. A call whose deadline passes
@@ -47,7 +48,8 @@ struct AnswerRequest {
   Result<PayloadRef> result;
 };
 
-// Cancels a gather, or unregisters a service. The client has forgotten the operation already.
+// Cancels a gather, or unregisters a service. It has the operation's request id. The client has
+// forgotten the operation already.
 struct StopRequest {};
 
 struct ShardResult {
@@ -66,7 +68,8 @@ struct GatherProgress {
 };
 
 struct ServiceCall {
-  uint64_t call_id = 0;  // Unique for this incarnation of the node.
+  // Nonzero. Later incarnations of the node do not reuse it, because an answer can outlive one.
+  uint64_t call_id = 0;
   CoflowId coflow_id = 0;
   uint32_t shard_index = 0;
   uint32_t caller_uid = 0;
@@ -80,6 +83,9 @@ struct ServiceCall {
 struct CallCancelled {
   uint64_t call_id = 0;
 };
+
+// The call_id with which ClientSession cancels every call of a service that lost its registration.
+inline constexpr uint64_t kAllCalls = 0;
 
 // These check the limits of coflow/gather.h. Drivers call them, so the core can rely on the limits.
 Result<> Validate(const GatherRequest& request);

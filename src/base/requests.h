@@ -72,6 +72,14 @@ using ClientRequest = std::variant<OpenRequest, SendRequest, WatchRequest, ReadR
                                    ReleaseRequest, CancelRequest, StatusRequest, ListRequest,
                                    GatherRequest, ServeRequest, AnswerRequest, StopRequest>;
 
+// True for the requests of gather_requests.h.
+inline bool IsGatherMessage(const ClientRequest& request) {
+  return std::holds_alternative<GatherRequest>(request) ||
+         std::holds_alternative<ServeRequest>(request) ||
+         std::holds_alternative<AnswerRequest>(request) ||
+         std::holds_alternative<StopRequest>(request);
+}
+
 struct Done {};
 
 struct StoredFlow {

@@ -27,11 +27,9 @@ bool IsWaitingForOutcome(const ClientRequest& request) {
 Error MakeReconnectError(const ClientRequest& request, bool was_sent, Duration reconnect_timeout) {
   const bool reports_outcome = IsWatch(request) || std::holds_alternative<SendRequest>(request) ||
                                std::holds_alternative<CancelRequest>(request);
-  return MakeError(
-             was_sent && reports_outcome ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
-             "the local daemon was unreachable for longer than reconnect_timeout ({} ms)",
-             std::chrono::duration_cast<milliseconds>(reconnect_timeout).count())
-      .value();
+  return MakeUnreachableError(
+      was_sent && reports_outcome ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+      reconnect_timeout);
 }
 
 }  // namespace
@@ -70,6 +68,24 @@ ClientSession::ClientSession(SessionOptions options, SessionTransport& transport
 
 uint64_t ClientSession::Submit(Time now, ClientRequest request, ReplyHandler handler) {
   const uint64_t request_id = next_request_id_++;
+  Submit(now, request_id, std::move(request), std::move(handler));
+  return request_id;
+}
+
+void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
+                           ReplyHandler handler) {
+  if (const auto* gather = std::get_if<GatherRequest>(&request)) {
+    const Time notice_time =
+        ComputeNoticeTime(now, gather->timeout, gather->deadline, timer_lateness_);
+    return gathers_.StartGather(now, request_id, request, notice_time, std::move(handler));
+  }
+  if (std::holds_alternative<ServeRequest>(request)) {
+    return gathers_.StartService(now, request_id, std::move(request), std::move(handler));
+  }
+  if (std::holds_alternative<AnswerRequest>(request)) {
+    if (is_connected_) transport_.SendRequest(0, request);
+    return;
+  }
   Entry& entry = requests_[request_id];
   entry.request = std::move(request);
   entry.handler = std::move(handler);
@@ -81,16 +97,14 @@ uint64_t ClientSession::Submit(Time now, ClientRequest request, ReplyHandler han
       is_lead_host && (daemon_boot_id_ == 0 || spec->lead_boot_id == daemon_boot_id_);
   if (spec != nullptr) entry.latest_deadline = ComputeLatestDeadline(now, *spec, is_lead);
   if (IsWatch(entry.request)) {
-    // Each delivery copies the handler, and the copies must share its state.
-    entry.handler = [shared = std::make_shared<ReplyHandler>(std::move(entry.handler))](
-                        NodeReply reply) { (*shared)(std::move(reply)); };
+    entry.handler = ShareHandler(std::move(entry.handler));
     entry.watch = WatchState{};
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
 
   if (!is_connected_) {
     StartReconnectTimer(now, request_id, entry);
-    return request_id;
+    return;
   }
   if (entry.watch && is_lead) {
     StartGuardTimer(request_id, entry);
@@ -101,12 +115,12 @@ uint64_t ClientSession::Submit(Time now, ClientRequest request, ReplyHandler han
   }
   entry.was_sent = true;
   transport_.SendRequest(request_id, entry.request);
-  return request_id;
 }
 
 void ClientSession::HandleConnect(Time /*now*/) {
   if (is_connected_) return;
   is_connected_ = true;
+  gathers_.HandleConnect();
   timers_.clear();  // Every watcher got its notice at the disconnection.
   for (const uint64_t request_id : ListRequestIds()) {
     Entry& entry = requests_.at(request_id);
@@ -119,14 +133,15 @@ void ClientSession::HandleConnect(Time /*now*/) {
 void ClientSession::HandleDisconnect(Time now) {
   if (!is_connected_) return;
   is_connected_ = false;
+  gathers_.HandleDisconnect(now);
   for (const uint64_t request_id : ListRequestIds()) {
     StartReconnectTimer(now, request_id, requests_.at(request_id));
   }
 }
 
-void ClientSession::HandleReply(Time /*now*/, uint64_t request_id, NodeReply reply) {
+void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) {
   const auto position = requests_.find(request_id);
-  if (position == requests_.end()) return;
+  if (position == requests_.end()) return gathers_.HandleReply(now, request_id, std::move(reply));
   auto* update = std::get_if<StatusUpdate>(&reply);
   if (update != nullptr && position->second.watch) {
     HandleUpdate(position, std::move(*update));
@@ -168,9 +183,11 @@ void ClientSession::HandleUpdate(RequestMap::iterator position, StatusUpdate upd
 
 void ClientSession::FailRequests(const Error& error) {
   for (const uint64_t request_id : ListRequestIds()) Finish(requests_.find(request_id), error);
+  gathers_.FailRequests(error);
 }
 
 Time ClientSession::Poll(Time now) {
+  gathers_.Poll(now);
   while (GetNextTimeout() <= now) {
     const auto position = requests_.find(timers_.begin()->second);
     auto& [request_id, entry] = *position;
@@ -186,7 +203,7 @@ Time ClientSession::Poll(Time now) {
 }
 
 Time ClientSession::GetNextTimeout() const {
-  return timers_.empty() ? kNever : timers_.begin()->first;
+  return std::min(timers_.empty() ? kNever : timers_.begin()->first, gathers_.GetNextTimeout());
 }
 
 void ClientSession::RunHandlers() {

@@ -8,10 +8,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
-
-#include "base/requests.h"
-#include "base/units.h"
+#include "client/delivery.h"
+#include "client/gather_session.h"
 
 namespace coflow {
 
@@ -20,22 +18,6 @@ struct SessionOptions {
   // While the daemon is unreachable, a request that waits for an outcome fails this long after the
   // later of its deadline and the disconnection; any other request, this long after the latter.
   Duration reconnect_timeout = std::chrono::seconds(30);
-};
-
-class SessionTransport {
- public:
-  virtual ~SessionTransport() = default;
-  // Called only while connected. It must not call back into the session.
-  virtual void SendRequest(uint64_t request_id, const ClientRequest& request) = 0;
-};
-
-// Called once, or for a watch once per update. An Error is always the last call.
-using ReplyHandler = std::function<void(NodeReply)>;
-
-struct Delivery {
-  ReplyHandler handler;
-  NodeReply reply;
-  std::optional<ClientRequest> finished_request;  // Lets a driver choose the thread that frees it.
 };
 
 // Null for a request that names no coflow.
@@ -60,8 +42,13 @@ class ClientSession {
   // Starts disconnected. `transport` must outlive the session.
   ClientSession(SessionOptions options, SessionTransport& transport);
 
-  // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase.
+  // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase. An
+  // AnswerRequest has no reply and needs no handler.
   uint64_t Submit(Time now, ClientRequest request, ReplyHandler handler);
+  // The same for a driver that chooses all ids itself. They must be nonzero and unique.
+  void Submit(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
+  // Cancels a gather or unregisters a service. Ignores any other `request_id`.
+  void Stop(Time now, uint64_t request_id) { gathers_.Stop(now, request_id); }
 
   // Queues the failure of a request that was never submitted.
   void Reject(ReplyHandler handler, Error error) {
@@ -73,7 +60,7 @@ class ClientSession {
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
   // Sends every unfinished request, in the order of Submit.
   void HandleConnect(Time now);
-  // Raises `at_risk` for every watcher that has had no notice.
+  // Raises `at_risk` for every watcher that has had no notice, and ends every gather.
   void HandleDisconnect(Time now);
   // Ignores an unknown `request_id`, and an update that repeats or reverses an earlier one.
   void HandleReply(Time now, uint64_t request_id, NodeReply reply);
@@ -93,8 +80,10 @@ class ClientSession {
 
   [[nodiscard]] bool HasDeliveries() const { return !deliveries_.empty(); }
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
-  [[nodiscard]] size_t GetRequestCount() const { return requests_.size(); }
-  // Null if the request has finished.
+  [[nodiscard]] size_t GetRequestCount() const {
+    return requests_.size() + gathers_.GetRequestCount();
+  }
+  // Null if the request has finished, or belongs to a gather or a service.
   [[nodiscard]] const ClientRequest* FindRequest(uint64_t request_id) const;
 
  private:
@@ -132,6 +121,7 @@ class ClientSession {
   // While connected, the at_risk timers; otherwise the reconnect timers.
   absl::btree_set<std::pair<Time, uint64_t>> timers_;
   std::vector<Delivery> deliveries_;
+  GatherSession gathers_{options_.reconnect_timeout, transport_, deliveries_};
 };
 
 }  // namespace coflow

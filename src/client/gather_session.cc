@@ -1,0 +1,161 @@
+#include "client/gather_session.h"
+
+namespace coflow {
+namespace {
+
+// A renewal is refused while another connection, such as this client's previous one, has the name.
+constexpr Duration kRenewalRetryDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void GatherSession::StartGather(Time now, uint64_t request_id, const ClientRequest& request,
+                                Time notice_time, ReplyHandler handler) {
+  auto gather = std::make_unique<Gather>(
+      Gather{GatherView(std::get<GatherRequest>(request)), ShareHandler(std::move(handler))});
+  const auto position = gathers_.emplace(request_id, std::move(gather)).first;
+  if (!is_connected_) return EndGather(now, position, MissReason::kNodeLost);
+  SetTimer(request_id, position->second->timeout, notice_time);
+  transport_.SendRequest(request_id, request);
+}
+
+void GatherSession::StartService(Time now, uint64_t request_id, ClientRequest request,
+                                 ReplyHandler handler) {
+  Service& service = services_[request_id];
+  service = {std::move(request), ShareHandler(std::move(handler))};
+  if (is_connected_) return transport_.SendRequest(request_id, service.request);
+  SetTimer(request_id, service.timeout, now + reconnect_timeout_);
+}
+
+void GatherSession::Stop(Time now, uint64_t request_id) {
+  if (const auto gather = gathers_.find(request_id); gather != gathers_.end()) {
+    EndGather(now, gather, MissReason::kCancelled);
+  } else if (const auto service = services_.find(request_id); service != services_.end()) {
+    FinishService(service, CallCancelled{kAllCalls});
+  } else {
+    return;
+  }
+  if (is_connected_) transport_.SendRequest(request_id, StopRequest{});
+}
+
+void GatherSession::HandleConnect() {
+  is_connected_ = true;
+  for (auto& [request_id, service] : services_) {
+    SetTimer(request_id, service.timeout, kNever);
+    transport_.SendRequest(request_id, service.request);
+  }
+}
+
+void GatherSession::HandleDisconnect(Time now) {
+  is_connected_ = false;
+  while (!gathers_.empty()) EndGather(now, gathers_.begin(), MissReason::kNodeLost);
+  for (auto& [request_id, service] : services_) {
+    if (service.was_registered) {
+      deliveries_.push_back({service.handler, CallCancelled{kAllCalls}});
+    } else {
+      SetTimer(request_id, service.timeout, now + reconnect_timeout_);
+    }
+  }
+}
+
+void GatherSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) {
+  if (const auto service = services_.find(request_id); service != services_.end()) {
+    return HandleServiceReply(now, service, std::move(reply));
+  }
+  const auto gather = gathers_.find(request_id);
+  if (gather == gathers_.end()) return;
+  if (auto* progress = std::get_if<GatherProgress>(&reply)) {
+    HandleProgress(now, gather, std::move(*progress));
+  } else {
+    FinishGather(gather, std::move(reply));
+  }
+}
+
+void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
+                                   GatherProgress progress) {
+  const uint64_t request_id = position->first;
+  Gather& gather = *position->second;
+  GatherView& view = gather.view;
+  std::erase_if(progress.results,
+                [&](const ShardResult& result) { return !view.AcceptResult(result); });
+  const bool has_node_ended =
+      (progress.update && IsTerminal(progress.update->status)) || now >= view.GetDeadline();
+  progress.update =
+      progress.update ? view.ApplyUpdate(now, *progress.update) : view.CheckCompletion(now);
+  if (view.HasEnded()) {
+    if (!has_node_ended) transport_.SendRequest(request_id, StopRequest{});
+    FinishGather(position, std::move(progress));
+  } else if (progress.update || !progress.results.empty()) {
+    deliveries_.push_back({gather.handler, std::move(progress)});
+  }
+}
+
+void GatherSession::HandleServiceReply(Time now, ServiceMap::iterator position, NodeReply reply) {
+  auto& [request_id, service] = *position;
+  if (std::holds_alternative<Error>(reply)) {
+    if (!service.was_registered) return FinishService(position, std::move(reply));
+    return SetTimer(request_id, service.timeout, now + kRenewalRetryDelay);
+  }
+  if (std::holds_alternative<Done>(reply) && std::exchange(service.was_registered, true)) return;
+  deliveries_.push_back({service.handler, std::move(reply)});
+}
+
+void GatherSession::FailRequests(const Error& error) {
+  while (!gathers_.empty()) FinishGather(gathers_.begin(), error);
+  while (!services_.empty()) FinishService(services_.begin(), error);
+}
+
+void GatherSession::Poll(Time now) {
+  while (GetNextTimeout() <= now) {
+    const uint64_t request_id = timers_.begin()->second;
+    if (const auto gather = gathers_.find(request_id); gather != gathers_.end()) {
+      HandleGatherTimeout(now, gather);
+    } else {
+      HandleServiceTimeout(services_.find(request_id));
+    }
+  }
+}
+
+// The node ends a gather at the deadline too, so it needs no StopRequest.
+void GatherSession::HandleGatherTimeout(Time now, GatherMap::iterator position) {
+  Gather& gather = *position->second;
+  if (now >= gather.view.GetDeadline()) return EndGather(now, position, MissReason::kDeadline);
+  SetTimer(position->first, gather.timeout, gather.view.GetDeadline());
+  if (auto notice = gather.view.RaiseNotice(now)) {
+    deliveries_.push_back({gather.handler, GatherProgress{.update = std::move(notice)}});
+  }
+}
+
+void GatherSession::HandleServiceTimeout(ServiceMap::iterator position) {
+  auto& [request_id, service] = *position;
+  if (!service.was_registered) {
+    return FinishService(position,
+                         MakeUnreachableError(ErrorCode::kUnavailable, reconnect_timeout_));
+  }
+  SetTimer(request_id, service.timeout, kNever);
+  if (is_connected_) transport_.SendRequest(request_id, service.request);
+}
+
+void GatherSession::EndGather(Time now, GatherMap::iterator position, MissReason reason) {
+  const GatherUpdate missed{.status = Status::kMissed, .miss_reason = reason};
+  FinishGather(position, GatherProgress{.update = position->second->view.ApplyUpdate(now, missed)});
+}
+
+void GatherSession::FinishGather(GatherMap::iterator position, NodeReply reply) {
+  SetTimer(position->first, position->second->timeout, kNever);
+  deliveries_.push_back({std::move(position->second->handler), std::move(reply)});
+  gathers_.erase(position);
+}
+
+void GatherSession::FinishService(ServiceMap::iterator position, NodeReply reply) {
+  SetTimer(position->first, position->second.timeout, kNever);
+  deliveries_.push_back({std::move(position->second.handler), std::move(reply)});
+  services_.erase(position);
+}
+
+void GatherSession::SetTimer(uint64_t request_id, Time& timeout, Time new_timeout) {
+  if (timeout != kNever) timers_.erase({timeout, request_id});
+  timeout = new_timeout;
+  if (timeout != kNever) timers_.emplace(timeout, request_id);
+}
+
+}  // namespace coflow

@@ -1,0 +1,75 @@
+// The part of ClientSession that runs gathers and keeps services registered.
+//
+// The handler of a GatherRequest gets GatherProgress up to a terminal status, or an Error if the
+// node refuses the gather. The handler of a ServeRequest gets Done or an Error once, and after Done
+// any number of ServiceCall and CallCancelled.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "client/delivery.h"
+#include "client/gather_view.h"
+
+namespace coflow {
+
+class GatherSession {
+ public:
+  // The references must outlive the session, which appends to `deliveries`.
+  GatherSession(Duration reconnect_timeout, SessionTransport& transport,
+                std::vector<Delivery>& deliveries)
+      : reconnect_timeout_(reconnect_timeout), transport_(transport), deliveries_(deliveries) {}
+
+  // Unless the gather is demoted or has ended by `notice_time`, its caller is warned then.
+  void StartGather(Time now, uint64_t request_id, const ClientRequest& request, Time notice_time,
+                   ReplyHandler handler);
+  void StartService(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
+  // The remaining methods are those of ClientSession.
+  void Stop(Time now, uint64_t request_id);
+  void HandleConnect();
+  void HandleDisconnect(Time now);
+  void HandleReply(Time now, uint64_t request_id, NodeReply reply);
+  void FailRequests(const Error& error);
+  void Poll(Time now);
+
+  [[nodiscard]] Time GetNextTimeout() const {
+    return timers_.empty() ? kNever : timers_.begin()->first;
+  }
+  [[nodiscard]] size_t GetRequestCount() const { return gathers_.size() + services_.size(); }
+
+ private:
+  struct Gather {
+    GatherView view;
+    ReplyHandler handler;
+    Time timeout = kNever;  // First the notice time, then the deadline.
+  };
+  struct Service {
+    ClientRequest request;
+    ReplyHandler handler;
+    bool was_registered = false;
+    // Before the first registration, when it fails; later, when a refused renewal is repeated.
+    Time timeout = kNever;
+  };
+  // The maps are ordered, so that a simulation is repeatable.
+  using GatherMap = absl::btree_map<uint64_t, std::unique_ptr<Gather>>;
+  using ServiceMap = absl::btree_map<uint64_t, Service>;
+
+  void HandleProgress(Time now, GatherMap::iterator position, GatherProgress progress);
+  void HandleServiceReply(Time now, ServiceMap::iterator position, NodeReply reply);
+  void HandleGatherTimeout(Time now, GatherMap::iterator position);
+  void HandleServiceTimeout(ServiceMap::iterator position);
+  void EndGather(Time now, GatherMap::iterator position, MissReason reason);
+  void FinishGather(GatherMap::iterator position, NodeReply reply);
+  void FinishService(ServiceMap::iterator position, NodeReply reply);
+  void SetTimer(uint64_t request_id, Time& timeout, Time new_timeout);
+
+  Duration reconnect_timeout_;
+  SessionTransport& transport_;
+  std::vector<Delivery>& deliveries_;
+  bool is_connected_ = false;
+  GatherMap gathers_;
+  ServiceMap services_;
+  absl::btree_set<std::pair<Time, uint64_t>> timers_;
+};
+
+}  // namespace coflow

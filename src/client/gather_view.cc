@@ -1,0 +1,68 @@
+#include "client/gather_view.h"
+
+namespace coflow {
+
+GatherView::GatherView(const GatherRequest& request)
+    : shards_(request.shards.size(), ShardState::kAbsent),
+      required_reply_count_(request.min_reply_count != 0 ? request.min_reply_count
+                                                         : request.shards.size()),
+      state_{.deadline = request.deadline} {}
+
+bool GatherView::HasEnoughResults() const {
+  return state_.reply_count >= required_reply_count_ || result_count_ == shards_.size();
+}
+
+bool GatherView::AcceptResult(const ShardResult& result) {
+  if (HasEnded() || HasEnoughResults() || result.shard_index >= shards_.size() ||
+      shards_[result.shard_index] != ShardState::kAbsent) {
+    return false;
+  }
+  shards_[result.shard_index] = result.result ? ShardState::kReplied : ShardState::kFailed;
+  ++result_count_;
+  if (result.result) ++state_.reply_count;
+  return true;
+}
+
+std::optional<GatherUpdate> GatherView::CheckCompletion(Time now) {
+  if (HasEnded()) return std::nullopt;
+  if (now >= state_.deadline) return DecideMissed(MissReason::kDeadline);
+  if (!HasEnoughResults()) return std::nullopt;
+  if (state_.reply_count < required_reply_count_) return DecideMissed(MissReason::kShardFailed);
+  if (state_.reply_count < shards_.size()) return DecideMissed(MissReason::kEnoughReplies);
+  state_.status = Status::kComplete;
+  state_.at_risk = false;
+  return state_;
+}
+
+std::optional<GatherUpdate> GatherView::ApplyUpdate(Time now, const GatherUpdate& update) {
+  if (auto final_update = CheckCompletion(now); final_update || HasEnded()) return final_update;
+  if (update.status == Status::kMissed) return DecideMissed(update.miss_reason);
+  // The node has every reply, but this view does not.
+  if (update.status == Status::kComplete) return DecideMissed(MissReason::kShardFailed);
+  if (update.at_risk) return RaiseNotice(now);
+  if (state_.status != Status::kPending || update.status == Status::kPending) return std::nullopt;
+  state_.status = update.status;
+  return state_;
+}
+
+std::optional<GatherUpdate> GatherView::RaiseNotice(Time now) {
+  if (state_.at_risk || state_.status >= Status::kDemoted || now >= state_.deadline) {
+    return std::nullopt;
+  }
+  state_.at_risk = true;
+  if (state_.status == Status::kPending) state_.status = Status::kDemoted;
+  return state_;
+}
+
+GatherUpdate GatherView::DecideMissed(MissReason reason) {
+  state_.status = Status::kMissed;
+  state_.at_risk = false;
+  state_.miss_reason = reason;
+  GatherUpdate update = state_;
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index] != ShardState::kReplied) update.absent_shards.push_back(index);
+  }
+  return update;
+}
+
+}  // namespace coflow

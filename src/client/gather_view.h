@@ -1,0 +1,44 @@
+// One observer's view of a gather: the shards that have a result, and the status. It filters what
+// the node reports, so that the promises hold for the observer however late the node is:
+//
+// - Each shard has at most one result.
+// - The status only moves forward, and is complete only if every shard's reply was accepted.
+// - From the deadline on, the only possible update is missed.
+#pragma once
+
+#include "base/gather_requests.h"
+
+namespace coflow {
+
+class GatherView {
+ public:
+  explicit GatherView(const GatherRequest& request);
+
+  // Returns false if the observer must not see `result`: it is a duplicate or the gather has ended.
+  bool AcceptResult(const ShardResult& result);
+
+  // Each of the following returns the update that the observer must see, if there is one.
+
+  // Ends the gather if the accepted results or the deadline decide it.
+  std::optional<GatherUpdate> CheckCompletion(Time now);
+  // Applies the status, miss_reason and at_risk of `update`.
+  std::optional<GatherUpdate> ApplyUpdate(Time now, const GatherUpdate& update);
+  // Warns of the deadline, once: a pending gather becomes demoted, and an admitted one at_risk.
+  std::optional<GatherUpdate> RaiseNotice(Time now);
+
+  [[nodiscard]] bool HasEnded() const { return IsTerminal(state_.status); }
+  [[nodiscard]] Time GetDeadline() const { return state_.deadline; }
+
+ private:
+  [[nodiscard]] bool HasEnoughResults() const;
+  GatherUpdate DecideMissed(MissReason reason);
+
+  enum class ShardState : uint8_t { kAbsent, kReplied, kFailed };
+
+  std::vector<ShardState> shards_;
+  uint32_t required_reply_count_;
+  uint32_t result_count_ = 0;
+  GatherUpdate state_;
+};
+
+}  // namespace coflow
