@@ -73,7 +73,7 @@ class SimCommand final : public Command {
       const auto applied = ApplySetting(setting, options_.cluster, options_.policy);
       if (!applied) return tl::unexpected(applied.error());
     }
-    // Simulated daemons skip the greetings from which real ones learn the round-trip time.
+    // Simulated daemons skip the handshakes from which real ones learn the round-trip time.
     Duration& initial_rtt = options_.cluster.node.initial_rtt;
     initial_rtt = std::max(initial_rtt, options_.cluster.fabric.rtt);
     options_.has_random_faults = faults_ == "random";

@@ -23,7 +23,7 @@ struct SimulatedClusterOptions {
   DiskOptions disk;
   StoreKind store_kind = StoreKind::kDisk;
   StoreOptions store;
-  // The cluster sets the identity, membership, greet_peers, mtu and port_buffer_bytes.
+  // The cluster sets the identity, membership, mtu and port_buffer_bytes.
   NodeOptions node;
   // A daemon handles its inputs and polls at most this often, so a busy one works in batches.
   Duration poll_interval = std::chrono::microseconds(10);

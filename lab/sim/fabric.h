@@ -40,6 +40,7 @@ struct SimulatedDatagram {
   HostId source = 0;
   HostId destination = 0;
   BootId boot_id = 0;  // 0: the datagram occupies the links, and the destination discards it.
+  uint32_t sequence = 0;
   uint8_t queue = 0;
   bool has_payload = false;
   uint32_t size = 0;

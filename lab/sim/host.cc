@@ -143,7 +143,12 @@ Result<> SimulatedHost::Start() {
   node_options.host = id_;
   node_options.boot_id = DrawRandom() | 1;
   node_options.clock_id = clock_id_;
-  node_options.greet_peers = boot_id_ != 0;
+  if (boot_id_ == 0) {
+    node_options.get_verified_boot_id = [seed = options_.seed](HostId host) {
+      return HashValues(seed, host, 2) | 1;  // Its second DrawRandom.
+    };
+    node_options.boot_id = node_options.get_verified_boot_id(id_);
+  }
   if (options_.store_kind == StoreKind::kTiming) {
     store_ = std::make_unique<TimingStore>(disk_);
   } else {
@@ -215,7 +220,8 @@ void SimulatedHost::RunDaemon() {
   for (SimulatedDatagram* datagram : std::span(socket_buffer_.begin(), batch_end)) {
     next_poll_time_ += options_.datagram_cpu_time;
     socket_buffer_bytes_ -= GetWireBytes(*datagram);
-    node_->HandleDatagram(now, datagram->source, datagram->boot_id, datagram->GetPlaintext());
+    node_->HandleDatagram(now, {datagram->source, datagram->boot_id, datagram->sequence},
+                          datagram->GetPlaintext());
     fabric_.Free(datagram);
   }
   socket_buffer_.erase(socket_buffer_.begin(), batch_end);
@@ -254,6 +260,7 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->source = id_;
   datagram->destination = header.peer;
   datagram->boot_id = boot_id_;
+  datagram->sequence = TakeSequence(header.peer);
   datagram->queue = header.queue;
   datagram->has_payload = header.has_payload;
   datagram->size = static_cast<uint32_t>(size);

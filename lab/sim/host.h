@@ -54,6 +54,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   [[nodiscard]] bool IsRunning() const { return node_ != nullptr; }
   [[nodiscard]] bool IsClientRunning() const { return session_ != nullptr; }
   [[nodiscard]] BootId GetBootId() const { return boot_id_; }
+  // The sequence number for this host's next datagram to `destination`.
+  uint32_t TakeSequence(HostId destination) { return next_sequences_[destination]++; }
   // Requires IsRunning.
   Node& GetNode() { return *node_; }
   // Counters are summed over incarnations; gauges are the current one's.
@@ -110,6 +112,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   bool is_powered_off_ = true;
   bool has_new_replies_ = false;
   BootId boot_id_ = 0;
+  absl::flat_hash_map<HostId, uint32_t> next_sequences_;  // By destination, as in the envelope.
   Time next_poll_time_;
   Alarm wake_alarm_;
   Alarm node_alarm_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -40,16 +41,34 @@ struct TransportOptions {
   Duration shared_queue_delay = std::chrono::milliseconds(1);
 };
 
+// The pace of a starting node's handshakes; see journal/replay-and-handshake.md.
+struct HandshakeOptions {
+  // This many start at once, which covers a small cluster.
+  uint32_t burst_size = 64;
+  // After them, a batch starts in each `interval`, so that at most `window_size` are unanswered.
+  uint32_t window_size = 8;
+  Duration interval = std::chrono::milliseconds(16);
+  // An unanswered handshake leaves the window after this time. It is also how long a datagram from
+  // an unverified incarnation is held.
+  Duration timeout = std::chrono::milliseconds(100);
+  // Silent peers are tried this many times. One that starts later begins the handshake itself.
+  int round_count = 6;
+};
+
 struct NodeOptions {
   HostId host = 0;
   BootId boot_id = 1;
   // Equal between incarnations exactly if the monotonic clock is: a hash of the kernel's boot id.
   uint64_t clock_id = 1;
   std::shared_ptr<const Membership> membership;
-  // False only where no earlier incarnation can exist: the first start in a simulation.
-  bool greet_peers = true;
+  // If set, this node has already completed a handshake with that incarnation of each peer. It
+  // lets a simulation of thousands of hosts begin in the steady state.
+  std::function<BootId(HostId)> get_verified_boot_id;
 
+  // Sizes in the core assume an IPv4 header. With IPv6, `mtu` is the configured value less the
+  // `extra_ip_header_bytes`.
   uint32_t mtu = 1500;
+  uint32_t extra_ip_header_bytes = 0;
   uint64_t port_buffer_bytes = 128 << 10;
   // The wire bytes of full datagrams that the receive socket can hold.
   uint64_t socket_buffer_bytes = 4 << 20;
@@ -71,6 +90,7 @@ struct NodeOptions {
   // The bounded wait for evidence before kOutcomeUnknown.
   Duration outcome_timeout = std::chrono::seconds(2);
 
+  HandshakeOptions handshake;
   TransportOptions transport;
 };
 

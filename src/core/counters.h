@@ -5,29 +5,31 @@
 namespace coflow {
 
 // X(name, help) for each monotonic counter of a node.
-#define COFLOW_NODE_COUNTERS(X)                                                \
-  X(data_datagrams_sent, "Datagrams sent with payload")                        \
-  X(control_datagrams_sent, "Datagrams sent without payload")                  \
-  X(datagrams_received, "Authenticated datagrams received")                    \
-  X(malformed_datagrams, "Authenticated datagrams that did not decode")        \
-  X(stale_datagrams, "Datagrams from an unverified or earlier incarnation")    \
-  X(payload_bytes_sent, "Payload bytes sent, retransmissions included")        \
-  X(payload_bytes_retransmitted, "Payload bytes sent more than once")          \
-  X(payload_bytes_received, "Payload bytes accepted, duplicates excluded")     \
-  X(offers_retransmitted, "Offers sent again, or sent to ask for the outcome") \
-  X(grants_sent, "Grants sent")                                                \
-  X(resend_requests_sent, "Requests for overdue bytes")                        \
-  X(flows_sent, "Flows accepted from local clients")                           \
-  X(flows_verified, "Flows received with the expected checksum")               \
-  X(checksum_failures, "Flows received with another checksum")                 \
-  X(coflows_opened, "Coflows opened on this host")                             \
-  X(coflows_admitted, "Coflows admitted by this lead")                         \
-  X(coflows_demoted, "Coflows demoted by this lead")                           \
-  X(coflows_completed, "Coflows that this lead announced complete")            \
-  X(coflows_missed, "Coflows that this lead announced missed")                 \
-  X(coflows_refused, "Coflows refused for a full quota or disk")               \
-  X(outcomes_unknown, "Coflows whose outcome could not be established")        \
-  X(peer_restarts, "New incarnations of peers")                                \
+#define COFLOW_NODE_COUNTERS(X)                                                 \
+  X(data_datagrams_sent, "Datagrams sent with payload")                         \
+  X(control_datagrams_sent, "Datagrams sent without payload")                   \
+  X(datagrams_received, "Authenticated datagrams received")                     \
+  X(malformed_datagrams, "Authenticated datagrams that did not decode")         \
+  X(stale_datagrams, "Datagrams from an unverified or earlier incarnation")     \
+  X(replayed_datagrams, "Datagrams dropped as duplicates, replays or too late") \
+  X(duplicate_host_reports, "Times that two running nodes used one host id")    \
+  X(payload_bytes_sent, "Payload bytes sent, retransmissions included")         \
+  X(payload_bytes_retransmitted, "Payload bytes sent more than once")           \
+  X(payload_bytes_received, "Payload bytes accepted, duplicates excluded")      \
+  X(offers_retransmitted, "Offers sent again, or sent to ask for the outcome")  \
+  X(grants_sent, "Grants sent")                                                 \
+  X(resend_requests_sent, "Requests for overdue bytes")                         \
+  X(flows_sent, "Flows accepted from local clients")                            \
+  X(flows_verified, "Flows received with the expected checksum")                \
+  X(checksum_failures, "Flows received with another checksum")                  \
+  X(coflows_opened, "Coflows opened on this host")                              \
+  X(coflows_admitted, "Coflows admitted by this lead")                          \
+  X(coflows_demoted, "Coflows demoted by this lead")                            \
+  X(coflows_completed, "Coflows that this lead announced complete")             \
+  X(coflows_missed, "Coflows that this lead announced missed")                  \
+  X(coflows_refused, "Coflows refused for a full quota or disk")                \
+  X(outcomes_unknown, "Coflows whose outcome could not be established")         \
+  X(peer_restarts, "New incarnations of peers")                                 \
   X(copies_spilled, "Copies of sent flows written to disk")
 
 // X(name, help) for each current value of a node.
@@ -39,6 +41,7 @@ namespace coflow {
   X(stored_bytes, "Bytes announced or received, and not released")              \
   X(copy_memory_bytes, "Memory held by copies of sent flows")                   \
   X(granted_bytes, "Bytes granted and expected to arrive")                      \
+  X(verified_peers, "Peers that have completed a handshake")                    \
   X(unreachable_peers, "Peers that are being probed")                           \
   X(rtt_ns, "Smoothed round-trip time")                                         \
   X(ingress_window_bytes, "Congestion window of the last bulk coflow received") \

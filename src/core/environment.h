@@ -18,6 +18,13 @@ struct DatagramHeader {
   bool to_source_address = false;
 };
 
+// What the envelope of a received datagram has authenticated.
+struct DatagramOrigin {
+  HostId peer = kUnknownHost;
+  BootId boot_id = 0;
+  uint64_t sequence = 0;  // Increases with each datagram that the incarnation sends to this host.
+};
+
 // What a sender does with a coflow on the wire; the evidence for P3.
 enum class StampEvent : uint8_t {
   kNormal,   // Sent a frame with the initial priority: the first, or the first since kIdle.

@@ -115,11 +115,12 @@ struct Node::Impl final : Environment {
     follower.HandleIncarnation(peer);
   }
 
-  void HandleFrames(HostId peer, BootId boot_id, bool is_current, Bytes plaintext) {
+  void HandleFrames(const DatagramOrigin& origin, Bytes plaintext) {
+    const HostId peer = origin.peer;
     const Overloaded handle_frame{
-        [&](const PingFrame& frame) { peers.HandlePing(peer, boot_id, frame); },
+        [&](const PingFrame& frame) { peers.HandlePing(origin, frame); },
         [&](const PongFrame& frame) {
-          peers.HandlePong(peer, boot_id, frame);
+          peers.HandlePong(origin, frame);
           context.HandlePong(frame);
         },
         [&](const OfferFrame& frame) { receiver.HandleOffer(peer, frame); },
@@ -149,16 +150,7 @@ struct Node::Impl final : Environment {
         [&](const WitnessRequestFrame& frame) { witness.HandleRequest(peer, frame); },
         [&](const WitnessReplyFrame& frame) { lead.HandleWitnessReply(peer, frame); }};
     Decoder decoder(plaintext);
-    while (decoder.GetRemainingSize() > 0) {
-      DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
-        if (is_current || std::is_same_v<Message, PingFrame> ||
-            std::is_same_v<Message, PongFrame>) {
-          handle_frame(frame);
-        } else {
-          ++context.metrics.stale_datagrams;
-        }
-      });
-    }
+    while (decoder.GetRemainingSize() > 0) DecodeTagged<Frame>(decoder, handle_frame);
     context.metrics.malformed_datagrams += !decoder.IsValid();
   }
 
@@ -267,7 +259,7 @@ struct Node::Impl final : Environment {
     while (true) {
       while (transmitter.TakeLoopback(loopback_datagram)) {
         has_delivered = true;
-        HandleFrames(context.options.host, context.options.boot_id, true, loopback_datagram);
+        HandleFrames({context.options.host, context.options.boot_id}, loopback_datagram);
       }
       const std::vector<CoflowKey> keys = follower.TakeChangedKeys();
       if (keys.empty()) return has_delivered;
@@ -322,21 +314,24 @@ struct Node::Impl final : Environment {
 Node::Node(NodeOptions options, Environment& environment, Store& store, Policy& policy, Time now)
     : impl_(std::make_unique<Impl>(std::move(options), environment, store, policy, now)) {
   impl_->Restore();
-  if (impl_->context.options.greet_peers) impl_->peers.StartGreeting();
 }
 
 Node::~Node() = default;
 
-void Node::HandleDatagram(Time now, HostId peer, BootId boot_id, Bytes plaintext) {
+void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext) {
   Context& context = impl_->context;
   context.now = now;
   ++context.metrics.datagrams_received;
-  if (peer == context.options.host || !context.options.membership->Contains(peer) || boot_id == 0) {
+  if (origin.peer == context.options.host || !context.options.membership->Contains(origin.peer) ||
+      origin.boot_id == 0) {
     ++context.metrics.malformed_datagrams;
     return;
   }
   impl_->receiver.NoteDatagram(plaintext.size());
-  impl_->HandleFrames(peer, boot_id, impl_->peers.AcceptDatagram(peer, boot_id), plaintext);
+  if (impl_->peers.AcceptDatagram(origin, plaintext)) return impl_->HandleFrames(origin, plaintext);
+  while (const auto held = impl_->peers.TakeAcceptedDatagram()) {
+    impl_->HandleFrames(held->origin, held->plaintext);
+  }
 }
 
 void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request) {
@@ -358,7 +353,7 @@ Time Node::Poll(Time now) {
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {
   impl_->context.now = now;
   impl_->context.options.membership = std::move(membership);
-  impl_->peers.StartGreeting();
+  impl_->peers.StartHandshakes();
 }
 
 void Node::SetDraining(bool is_draining) { impl_->context.is_draining = is_draining; }

@@ -22,9 +22,9 @@ class Node {
   Node& operator=(const Node&) = delete;
   ~Node();
 
-  // `plaintext` is authenticated as coming from incarnation `boot_id` of `peer`, for this host. It
-  // may be a duplicate or a replay.
-  void HandleDatagram(Time now, HostId peer, BootId boot_id, Bytes plaintext);
+  // `plaintext` is authenticated as coming from `origin`, for this host. It may be a duplicate or a
+  // replay.
+  void HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext);
   // `uid` is the caller's, from the kernel; 0 may act on any coflow.
   void HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request);
   // Forgets the client's requests. Its coflows and flows keep running.
@@ -33,7 +33,7 @@ class Node {
   // Runs timers and schedulers, and sends what is due. Returns the next timeout, or kNever.
   Time Poll(Time now);
 
-  // Takes effect at once; new hosts are greeted.
+  // Takes effect at once; new hosts get a handshake.
   void SetMembership(Time now, std::shared_ptr<const Membership> membership);
   // While draining, Open fails with kUnavailable and new inbound coflows are refused.
   void SetDraining(bool is_draining);

@@ -110,6 +110,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     }
     datagram.peer = envelope->peer;
     datagram.boot_id = envelope->boot_id;
+    datagram.sequence = envelope->counter;
     datagram.plaintext = envelope->plaintext;
     handler(datagram);
   } while (!bytes.empty());

@@ -10,10 +10,9 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint8_t kEnvelopeVersion = 1;
 constexpr size_t kCounterBytes = 6;
 constexpr char kDerivationContext[crypto_generichash_blake2b_PERSONALBYTES + 1] =
-    "coflow-envelope1";
+    "coflow-envelope2";
 
 // The first 11 bytes of the header. They select the key, which authenticates them.
 struct [[gnu::packed]] Origin {
@@ -24,14 +23,22 @@ struct [[gnu::packed]] Origin {
 static_assert(sizeof(Origin) + kCounterBytes == kEnvelopeHeaderBytes);
 
 Origin MakeOrigin(uint8_t key_id, HostId host, BootId boot_id) {
-  return {static_cast<uint8_t>(kEnvelopeVersion << 4 | key_id), host, boot_id};
+  return {static_cast<uint8_t>(kWireVersion << 4 | key_id), host, boot_id};
 }
 
-void DeriveKey(const ClusterKey& cluster_key, const Origin& origin, GcmKey& key) {
+Origin ReadOrigin(Bytes datagram) {
+  Origin origin{};
+  std::memcpy(&origin, datagram.data(), sizeof origin);
+  return origin;
+}
+
+void DeriveKey(const ClusterKey& cluster_key, const Origin& origin, uint64_t epoch, GcmKey& key) {
+  std::array<uint8_t, crypto_generichash_blake2b_SALTBYTES> salt{};
+  std::memcpy(salt.data(), &epoch, sizeof epoch);
   GcmSecret secret;
   crypto_generichash_blake2b_salt_personal(
       secret.data(), secret.size(), reinterpret_cast<const uint8_t*>(&origin), sizeof origin,
-      cluster_key.secret.data(), cluster_key.secret.size(), nullptr,
+      cluster_key.secret.data(), cluster_key.secret.size(), salt.data(),
       reinterpret_cast<const uint8_t*>(kDerivationContext));
   key.SetSecret(secret);
 }
@@ -51,24 +58,43 @@ MutableBytes GetBody(MutableBytes datagram) {
 }  // namespace
 
 EnvelopeSealer::EnvelopeSealer(HostId host, BootId boot_id, const ClusterKey& key,
-                               uint64_t first_counter)
-    : host_(host), boot_id_(boot_id), counter_(first_counter) {
+                               uint64_t first_counter, uint64_t max_epoch_bytes)
+    : host_(host),
+      boot_id_(boot_id),
+      first_counter_(first_counter),
+      max_epoch_bytes_(max_epoch_bytes) {
   SetKey(key);
 }
 
 void EnvelopeSealer::SetKey(const ClusterKey& key) {
-  key_id_ = key.id;
-  DeriveKey(key, MakeOrigin(key_id_, host_, boot_id_), key_);
+  cluster_key_ = key;
+  DeriveKey(key, MakeOrigin(key.id, host_, boot_id_), first_counter_ >> kEpochShift, key_);
 }
 
 bool EnvelopeSealer::Seal(HostId destination, MutableBytes datagram) {
-  if (counter_ > kMaxEnvelopeCounter) return false;
-  const Origin origin = MakeOrigin(key_id_, host_, boot_id_);
+  if (destination >= counters_.size()) counters_.resize(destination + 1);
+  uint64_t& counter = counters_[destination];
+  const uint64_t epoch = first_counter_ >> kEpochShift;
+  if (epoch_bytes_ + datagram.size() > max_epoch_bytes_ || counter >> kEpochShift > epoch) {
+    first_counter_ = (epoch + 1) << kEpochShift;
+    epoch_bytes_ = 0;
+    SetKey(cluster_key_);
+  }
+  counter = std::max(counter, first_counter_);
+  if (counter > kMaxEnvelopeCounter) return false;
+  const Origin origin = MakeOrigin(cluster_key_.id, host_, boot_id_);
   std::memcpy(datagram.data(), &origin, sizeof origin);
-  std::memcpy(datagram.data() + sizeof origin, &counter_, kCounterBytes);
-  ++counter_;
+  std::memcpy(datagram.data() + sizeof origin, &counter, kCounterBytes);
+  ++counter;
+  epoch_bytes_ += datagram.size();
   key_.Encrypt(MakeNonce(datagram, destination), GetBody(datagram), datagram.last<kGcmTagBytes>());
   return true;
+}
+
+std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram) {
+  if (datagram.size() < kEnvelopeBytes) return std::nullopt;
+  const Origin origin = ReadOrigin(datagram);
+  return EnvelopeClaim{static_cast<uint8_t>(origin.version_and_key_id >> 4), origin.host};
 }
 
 void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member) {
@@ -80,21 +106,24 @@ void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_memb
 
 std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::byte* output) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
-  Origin origin{};
-  std::memcpy(&origin, datagram.data(), sizeof origin);
+  const Origin origin = ReadOrigin(datagram);
+  uint64_t counter = 0;
+  std::memcpy(&counter, datagram.data() + sizeof origin, kCounterBytes);
+  const auto epoch = static_cast<uint32_t>(counter >> kEpochShift);
   const uint8_t key_id = origin.version_and_key_id % kKeyIdCount;
-  if (origin.version_and_key_id >> 4 != kEnvelopeVersion || origin.boot_id == 0 ||
+  if (origin.version_and_key_id >> 4 != kWireVersion || origin.boot_id == 0 ||
       origin.host >= peers_.size() || !peers_[origin.host].is_member) {
     return std::nullopt;
   }
 
   Peer& peer = peers_[origin.host];
-  const bool is_cached = peer.boot_id == origin.boot_id && peer.key_id == key_id;
+  const bool is_cached =
+      peer.boot_id == origin.boot_id && peer.key_id == key_id && peer.epoch == epoch;
   if (!is_cached) {
     const ClusterKey* cluster_key = keyring_.FindKey(key_id);
     if (cluster_key == nullptr) return std::nullopt;
     if (!candidate_key_) candidate_key_ = std::make_unique<GcmKey>();
-    DeriveKey(*cluster_key, origin, *candidate_key_);
+    DeriveKey(*cluster_key, origin, epoch, *candidate_key_);
     ++derivation_count_;
   }
   GcmKey& key = is_cached ? *peer.key : *candidate_key_;
@@ -107,8 +136,9 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
     peer.key.swap(candidate_key_);
     peer.boot_id = origin.boot_id;
     peer.key_id = key_id;
+    peer.epoch = epoch;
   }
-  return OpenedEnvelope{origin.host, origin.boot_id, {output, body.size()}};
+  return OpenedEnvelope{origin.host, origin.boot_id, counter, {output, body.size()}};
 }
 
 }  // namespace coflow

@@ -11,29 +11,48 @@ namespace coflow {
 
 inline constexpr size_t kEnvelopeHeaderBytes = kEnvelopeBytes - kGcmTagBytes;
 inline constexpr uint64_t kMaxEnvelopeCounter = (uint64_t{1} << 48) - 1;
+// The version of the wire format: the envelope and the frames in it.
+inline constexpr uint8_t kWireVersion = 2;
+// The counter's bits above these are the epoch. Each epoch has a key of its own.
+inline constexpr int kEpochShift = 28;
+// One key encrypts at most this much, which is below the 2^38.5 bytes of RFC 8446, section 5.5.
+inline constexpr uint64_t kMaxEpochBytes = uint64_t{1} << 38;
 
-// There must be at most one for each boot id: it owns the counter that keeps nonces unique.
+// There must be at most one for each boot id: it owns the counters that keep nonces unique. Each
+// destination has its own counter, so that it sees consecutive values.
 class EnvelopeSealer {
  public:
-  EnvelopeSealer(HostId host, BootId boot_id, const ClusterKey& key, uint64_t first_counter = 0);
+  EnvelopeSealer(HostId host, BootId boot_id, const ClusterKey& key, uint64_t first_counter = 0,
+                 uint64_t max_epoch_bytes = kMaxEpochBytes);
 
-  // The counter continues, so returning to an earlier key repeats no nonce.
+  // The counters continue, so returning to an earlier key repeats no nonce.
   void SetKey(const ClusterKey& key);
   // `datagram` is kEnvelopeHeaderBytes of space, the plaintext, and kGcmTagBytes of space. Returns
-  // false, and changes nothing, once the counter is exhausted.
+  // false, and leaves it unchanged, once the counters are exhausted.
   [[nodiscard]] bool Seal(HostId destination, MutableBytes datagram);
 
  private:
   HostId host_;
   BootId boot_id_;
-  uint8_t key_id_ = 0;
-  uint64_t counter_;
+  uint64_t first_counter_;  // Of the current epoch.
+  uint64_t epoch_bytes_ = 0;
+  uint64_t max_epoch_bytes_;
+  std::vector<uint64_t> counters_;  // By destination.
+  ClusterKey cluster_key_;
   GcmKey key_;
 };
+
+// The version and the source host that a datagram claims. Neither is authenticated.
+struct EnvelopeClaim {
+  uint8_t version = 0;
+  HostId host = kUnknownHost;
+};
+std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram);
 
 struct OpenedEnvelope {
   HostId peer = kUnknownHost;
   BootId boot_id = 0;
+  uint64_t counter = 0;
   Bytes plaintext;
 };
 
@@ -53,6 +72,7 @@ class EnvelopeOpener {
   struct Peer {
     std::unique_ptr<GcmKey> key;
     BootId boot_id = 0;
+    uint32_t epoch = 0;
     uint8_t key_id = 0;
     bool is_member = false;
   };

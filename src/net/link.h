@@ -4,7 +4,7 @@
 //   loop:
 //     wait for events until min(node_timeout, link_timeout)
 //     link->Receive(now, an event had kLinkToken, [&](const ReceivedDatagram& datagram) {
-//       node.HandleDatagram(now, datagram.peer, datagram.boot_id, datagram.plaintext); });
+//       node.HandleDatagram(now, {peer, boot_id, sequence}, datagram.plaintext); });
 //     node_timeout = node.Poll(now);
 //     link_timeout = link->Flush(Clock::now());
 #pragma once
@@ -85,6 +85,7 @@ struct LinkOptions {
 struct ReceivedDatagram {
   HostId peer = kUnknownHost;
   BootId boot_id = 0;
+  uint64_t sequence = 0;
   Bytes plaintext;  // Valid until the handler returns.
   uint8_t dscp = 0;
   SocketAddress source;

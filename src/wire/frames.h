@@ -8,6 +8,7 @@
 #include "base/range_set.h"
 #include "sched/policy.h"
 #include "wire/outcome.h"
+#include "wire/peer_frames.h"
 
 namespace coflow {
 
@@ -21,29 +22,6 @@ void SerializeTail(Codec& codec, Bytes& tail) {
     codec.PutRaw(tail);
   }
 }
-
-// Any host to any host: a greeting, a challenge to a new incarnation, or a probe.
-struct PingFrame {
-  uint64_t nonce = 0;
-  Time sent_time;
-  Bytes padding;  // Tests the path MTU.
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(Fixed64{nonce}, sent_time, padding);
-  }
-};
-
-struct PongFrame {
-  uint64_t nonce = 0;
-  Time ping_time;
-  bool was_padded = false;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(Fixed64{nonce}, ping_time, was_padded);
-  }
-};
 
 // What a sender repeats for a receiver that may not know the coflow.
 struct OfferDetail {

@@ -59,7 +59,7 @@ TEST_F(PullTest, UnpulledSendersLearnOfAMiss) {
   EXPECT_LT(cluster->GetTime(), coflow.deadline);
 }
 
-TEST_F(RecoveryTest, DelayedGreetingsDoNotDemoteLaterCoflows) {
+TEST_F(RecoveryTest, DelayedHandshakesDoNotDemoteLaterCoflows) {
   constexpr HostId kHostCount = 300;
   Start({.host_count = kHostCount});
   for (HostId host = 0; host < kHostCount; ++host) Restart(host);

@@ -173,7 +173,9 @@ class FuzzRun {
     const HostId peer = (host_id + 1 + input_.ConsumeByte() % (kHostCount - 1)) % kHostCount;
     const BootId boot_id = cluster_.GetHost(peer).GetBootId() + input_.ConsumeByte() / 250;
     SimulatedHost& host = cluster_.GetHost(host_id);
-    host.GetNode().HandleDatagram(host.GetLocalTime(), peer, boot_id, plaintext);
+    host.GetNode().HandleDatagram(host.GetLocalTime(),
+                                  {peer, boot_id, cluster_.GetHost(peer).TakeSequence(host_id)},
+                                  plaintext);
     host.Wake();
   }
 

@@ -55,15 +55,34 @@ TEST_F(EnvelopeTest, RoundTripsEverySize) {
   EXPECT_EQ(opener.GetDerivationCount(), 1);
 }
 
+TEST_F(EnvelopeTest, EachDestinationSeesConsecutiveCounters) {
+  for (uint64_t expected = 0; expected < 3; ++expected) {
+    SealDatagram(sealer, 40, /*destination=*/0);
+    Datagram datagram = SealDatagram(sealer);
+    EXPECT_EQ(opener.Open(datagram).value().counter, expected);
+  }
+}
+
+TEST_F(EnvelopeTest, KeyChangesAtItsUsageLimit) {
+  EnvelopeSealer limited_sealer(kSource, kBootId, kKey, 0, /*max_epoch_bytes=*/2500);
+  const Datagram first = SealDatagram(limited_sealer, 1000);
+  SealDatagram(limited_sealer, 1000, /*destination=*/0);
+  Datagram third = SealDatagram(limited_sealer, 1000);
+  EXPECT_EQ(opener.Open(third).value().counter, uint64_t{1} << kEpochShift);
+  EXPECT_TRUE(IsAccepted(first));
+  EXPECT_EQ(opener.GetDerivationCount(), 2);
+}
+
 // Builds the datagram from docs/envelope.md, with OpenSSL as the cipher.
 TEST_F(EnvelopeTest, MatchesTheDocumentedFormat) {
   constexpr int kSize = 1000;
-  std::vector<uint8_t> expected = {0x13, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0x34, 0x12, 0, 0, 0, 0};
-  const std::array<uint8_t, 12> nonce = {0x34, 0x12, 0, 0, 0, 0, 2, 0};
+  std::vector<uint8_t> expected = {0x23, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0x34, 0x12, 0, 0x50, 0, 0};
+  const std::array<uint8_t, 12> nonce = {0x34, 0x12, 0, 0x50, 0, 0, 2, 0};
+  const std::array<uint8_t, 16> salt = {5};
   std::array<uint8_t, 16> key{};
   crypto_generichash_blake2b_salt_personal(key.data(), key.size(), expected.data(), 11,
-                                           kKey.secret.data(), kKey.secret.size(), nullptr,
-                                           reinterpret_cast<const uint8_t*>("coflow-envelope1"));
+                                           kKey.secret.data(), kKey.secret.size(), salt.data(),
+                                           reinterpret_cast<const uint8_t*>("coflow-envelope2"));
   expected.resize(kSize + kEnvelopeBytes);
   const Datagram plaintext = MakePlaintext(kSize);
   EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
@@ -75,7 +94,7 @@ TEST_F(EnvelopeTest, MatchesTheDocumentedFormat) {
   EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, 16, &expected[17 + kSize]);
   EVP_CIPHER_CTX_free(context);
 
-  EnvelopeSealer counted_sealer(kSource, kBootId, kKey, 0x1234);
+  EnvelopeSealer counted_sealer(kSource, kBootId, kKey, 0x50001234);
   EXPECT_TRUE(
       std::ranges::equal(SealDatagram(counted_sealer, kSize), std::as_bytes(std::span(expected))));
 }

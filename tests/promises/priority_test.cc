@@ -148,7 +148,7 @@ TEST_F(LateSendTest, BytesThatArePulledBackHaveTheLowPriority) {
   EXPECT_EQ(events[events.size() - 2].second, StampEvent::kDemoted);
 }
 
-TEST_F(LateSendTest, SenderThatReplayedGrantsReviveHearsOfACancellation) {
+TEST_F(LateSendTest, ReplayedGrantsDoNotReviveARestartedSender) {
   std::vector<SimulatedDatagram> grants;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
     if (HasFrame<GrantFrame>(datagram) && grants.size() < 2) grants.push_back(datagram);
@@ -167,7 +167,8 @@ TEST_F(LateSendTest, SenderThatReplayedGrantsReviveHearsOfACancellation) {
     cluster->GetFabric().Inject(cluster->GetTime(), grant);
   }
   cluster->RunFor(1ms);
-  ASSERT_EQ(stamps[coflow.spec.id].back().second, StampEvent::kNormal);
+  EXPECT_GE(GetHost(1).GetMetrics().replayed_datagrams, 2);
+  EXPECT_NE(stamps[coflow.spec.id].back().second, StampEvent::kNormal);
   Finish(GetHost(2).Submit(CancelRequest{coflow.spec}));
   cluster->RunFor(150ms);
   EXPECT_EQ(dropped_count, 1);

@@ -142,7 +142,7 @@ def count_cpu_ticks(process_ids: Sequence[int]) -> int:
 
 
 def wait_until_idle(process_ids: Sequence[int]) -> None:
-    """Waits for the daemons to finish greeting each other."""
+    """Waits for the daemons to finish their handshakes."""
     for _ in range(DAEMON_START_TIMEOUT_S):
         ticks_before = count_cpu_ticks(process_ids)
         time.sleep(1)

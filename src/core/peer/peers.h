@@ -1,106 +1,115 @@
-// Incarnations and reachability of peers.
+// The incarnations and the reachability of peers. An incarnation is one run of a node, and is named
+// by its boot id.
 //
-// Boot ids are random, so they cannot be ordered. A new one counts only once it has answered a
-// fresh challenge, which a delayed or replayed datagram cannot do.
+// Boot ids are random, so they cannot be ordered. An incarnation counts only once it is verified:
+// it has answered a Ping with a fresh nonce, which a delayed or replayed datagram cannot do. That
+// Pong also starts the replay window, so a datagram that an earlier incarnation of this host
+// accepted is never accepted again. A handshake verifies both directions in three datagrams: a
+// Ping, a Pong with a Ping, and a Pong. After a restart, a fourth confirms that the peer knows.
 #pragma once
 
-#include <unordered_map>
+#include <deque>
 
+#include "core/peer/handshake_pacer.h"
+#include "core/peer/path_mtu_prober.h"
 #include "core/peer/peer_clock.h"
+#include "core/peer/replay_window.h"
 #include "core/peer/retry_limiter.h"
 
 namespace coflow {
 
-class Peers {
+class Peers final : private HandshakePacer::Delegate {
  public:
-  // Runs when an incarnation is verified. `has_restarted`: this host has heard from another one.
+  // Runs when an incarnation is verified. `has_restarted`: this host had verified another one.
   // Otherwise an earlier one may still have existed, and received what this host sent.
   using IncarnationCallback = std::function<void(HostId peer, bool has_restarted)>;
 
+  struct HeldDatagram {
+    DatagramOrigin origin;
+    Time expiry;
+    std::vector<std::byte> plaintext;
+  };
+
   Peers(NodeServices& services, Transmitter& transmitter, IncarnationCallback on_incarnation);
 
-  // Returns false if the datagram's other frames must be ignored.
-  bool AcceptDatagram(HostId peer, BootId boot_id);
-  void HandlePing(HostId peer, BootId boot_id, const PingFrame& frame);
-  void HandlePong(HostId peer, BootId boot_id, const PongFrame& frame);
+  // Returns true if the caller must dispatch the datagram's frames. A replay is dropped, and a
+  // datagram of an unverified incarnation is held during a handshake.
+  bool AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext);
+  // The next held datagram that has since been accepted. Call it after AcceptDatagram.
+  std::optional<HeldDatagram> TakeAcceptedDatagram();
+  void HandlePing(const DatagramOrigin& origin, const PingFrame& frame);
+  void HandlePong(const DatagramOrigin& origin, const PongFrame& frame);
 
-  // Tells every peer that has not yet answered this incarnation about it.
-  void StartGreeting();
+  // Tells every peer that does not know this incarnation about it.
+  void StartHandshakes() { handshake_pacer_.Start(); }
   // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause.
   void CheckPathMtu(HostId peer);
+  // Sends a Ping, unless one was sent within `interval`. GetLastHeardTime then shows the response.
+  void ProbePeer(HostId peer, Duration interval);
 
   // The verified incarnation of `peer`, or 0.
-  [[nodiscard]] BootId GetBootId(HostId peer) const {
-    const auto found = peers_.find(peer);
-    return found == peers_.end() ? 0 : found->second.boot_id;
-  }
+  [[nodiscard]] BootId GetBootId(HostId peer) const;
   // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
   [[nodiscard]] bool IsReplaced(HostId peer, BootId boot_id) const {
     const auto found = peers_.find(peer);
     return found != peers_.end() && found->second.previous_boot_id == boot_id;
   }
+  // The clock of incarnation `boot_id` has reached `peer_time`. Ignored unless that is current.
+  void NoteClock(HostId peer, BootId boot_id, Time peer_time);
+  // A local time at which that clock has certainly reached `peer_time`; kNever if it is unknown.
+  [[nodiscard]] Time ConvertToLocalTime(HostId peer, BootId boot_id, Time peer_time) const;
   // `peer` sent a frame of this coflow with `time_left`. If it is the lead, that shows its clock.
   void NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left);
   // The coflow's deadline on this host's clock. It is never early; see journal/late-sends.md.
   [[nodiscard]] Time BoundDeadline(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return retry_limiter_.IsUnreachable(peer); }
-  [[nodiscard]] Time GetLastHeardTime(HostId peer) { return peers_[peer].last_heard_time; }
+  [[nodiscard]] Time GetLastHeardTime(HostId peer) { return GetPeer(peer).last_heard_time; }
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.
   [[nodiscard]] std::vector<HostId> ChooseHosts(uint64_t seed, size_t count) const;
 
  private:
+  enum class HandshakeState : uint8_t {
+    kUnverified,
+    kVerified,     // The peer may still take an earlier incarnation of this host for current.
+    kEstablished,  // It does not.
+  };
+  // The fields that every datagram needs come first.
   struct Peer {
     BootId boot_id = 0;
-    BootId previous_boot_id = 0;
-    uint64_t nonce = 0;
+    ReplayWindow window;
     Time last_heard_time;
-    Time last_challenge_time = Time::min();
     PeerClock clock;
-    bool is_verified = false;
-  };
-  struct MtuProbe {
-    MtuProbe(Peers& owner, HostId peer)
-        : timer(owner.services_.timers, [&owner, peer] { owner.SendMtuProbe(peer); }) {}
-
-    int round_count = 0;
-    Time round_time;
-    int small_answer_count = 0;
-    bool has_passed = false;
-    bool is_round_padded = false;
-    bool is_round_answered = false;
-    Timer timer;
+    BootId previous_boot_id = 0;
+    BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
+    uint64_t nonce = 0;
+    Time last_probe_time = Time::min();
+    HandshakeState state = HandshakeState::kUnverified;
+    bool has_answered_other_incarnation = false;
   };
 
-  // Tries the next larger size after a reduction.
-  struct MtuRecheck {
-    MtuRecheck(Peers& owner, HostId peer)
-        : timer(owner.services_.timers, [&owner, peer] { owner.SendMtuRecheck(peer); }) {}
+  [[nodiscard]] bool IsEstablished(HostId peer) const override;
+  void SendHandshake(HostId peer) override { transmitter_.SendAlone(peer, MakePing(peer)); }
 
-    uint32_t mtu = 0;
-    int attempt_count = 0;
-    Time ping_time = kNever;
-    Timer timer;
-  };
-
-  void SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu);
-  void SetPathMtu(HostId peer, uint32_t mtu);
-  void SendMtuRecheck(HostId peer);
-  void Challenge(HostId peer);
-  void ContinueGreeting();
-  void SendMtuProbe(HostId peer);
+  Peer& GetPeer(HostId peer);
+  void HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plaintext);
+  void HoldDatagram(const DatagramOrigin& origin, Bytes plaintext);
+  void AcceptHeldDatagrams(HostId peer);
+  void AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame);
+  void ReportDuplicateHost(HostId host);
+  [[nodiscard]] bool IsDuplicated(HostId host) const;
 
   NodeServices& services_;
   Transmitter& transmitter_;
   IncarnationCallback on_incarnation_;
   absl::flat_hash_map<HostId, Peer> peers_;
+  std::deque<HeldDatagram> held_datagrams_;
+  std::deque<HeldDatagram> accepted_datagrams_;
+  absl::flat_hash_map<HostId, Time> duplicate_report_times_;
   RetryLimiter retry_limiter_;
-  std::unordered_map<HostId, MtuProbe> mtu_probes_;
-  std::unordered_map<HostId, MtuRecheck> mtu_rechecks_;
-  Timer greeting_timer_;
-  size_t greeting_index_ = 0;
-  int greeting_round_ = 0;
+  PathMtuProber path_mtu_prober_;
+  HandshakePacer handshake_pacer_;
 };
 
 }  // namespace coflow

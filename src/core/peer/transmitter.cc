@@ -59,7 +59,9 @@ void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
     outbox->is_due = false;
   }
   // Control datagrams stay within 1,280 bytes, so that they pass a tunnel that drops full ones.
-  const size_t limit = std::min(GetMaxPlaintextSize(peer), 1280 - kIpUdpBytes - kEnvelopeBytes);
+  const size_t limit =
+      std::min(GetMaxPlaintextSize(peer),
+               1280 - services_.options.extra_ip_header_bytes - kIpUdpBytes - kEnvelopeBytes);
   if (outbox->frames.size() + frame.size() > limit) {
     SendControl({.peer = peer, .queue = kControlQueue}, outbox->frames);
     outbox->frames.clear();

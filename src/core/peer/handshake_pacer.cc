@@ -1,0 +1,37 @@
+#include "core/peer/handshake_pacer.h"
+
+namespace coflow {
+
+void HandshakePacer::Start() {
+  next_offset_ = 1;
+  round_count_ = 0;
+  burst_credit_ = services_.options.handshake.burst_size;
+  timer_.Set(services_.now);
+}
+
+void HandshakePacer::SendBatch() {
+  const HandshakeOptions& options = services_.options.handshake;
+  const Membership& membership = *services_.options.membership;
+  const size_t host_count = membership.link_mbps.size();
+  std::erase_if(unanswered_, [&](const auto& entry) {
+    return delegate_.IsEstablished(entry.first) || entry.second + options.timeout <= services_.now;
+  });
+  for (; next_offset_ < host_count; ++next_offset_) {
+    const auto peer = static_cast<HostId>((services_.options.host + next_offset_) % host_count);
+    if (!membership.Contains(peer) || delegate_.IsEstablished(peer)) continue;
+    if (burst_credit_ > 0) {
+      --burst_credit_;
+    } else if (unanswered_.size() < options.window_size) {
+      unanswered_.emplace_back(peer, services_.now);
+    } else {
+      return timer_.Set(services_.now + options.interval);
+    }
+    delegate_.SendHandshake(peer);
+  }
+  next_offset_ = 1;
+  if (++round_count_ < options.round_count) {
+    timer_.Set(services_.now + options.interval * (1 << round_count_));
+  }
+}
+
+}  // namespace coflow

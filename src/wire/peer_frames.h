@@ -1,0 +1,43 @@
+// The frames of the peer layer. They are the only ones that a host handles before it has verified
+// their sender's incarnation; core/peer/peers.h describes the handshake.
+#pragma once
+
+#include "base/codec.h"
+#include "base/payload.h"
+
+namespace coflow {
+
+// Asks for a Pong: to verify an incarnation, or to measure the path.
+struct PingFrame {
+  uint64_t nonce = 0;
+  Time sent_time;
+  Bytes padding;  // Tests the path MTU.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{nonce}, sent_time, padding);
+  }
+};
+
+struct PongFrame {
+  uint64_t nonce = 0;
+  Time ping_time;
+  bool was_padded = false;
+  // The responder has sent no Pong to another incarnation of the requester. None of those can have
+  // accepted a datagram from it, so its earlier datagrams are not replays.
+  bool is_first_contact = false;
+  // The responder still takes another incarnation of the requester for the current one.
+  bool has_other_incarnation = false;
+  // The responder has recently seen two running nodes with the requester's host id.
+  bool is_host_duplicated = false;
+  std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{nonce}, ping_time);
+    SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated);
+    codec(ping);
+  }
+};
+
+}  // namespace coflow
