@@ -269,7 +269,7 @@ class BenchRun {
         .seed = options_.workload.seed,
         .origin = origin_,
         .expect_faults = options_.inject_faults || options_.expect_faults,
-        .has_fixed_senders = options_.workload.has_fixed_senders,
+        .job = options_.workload.job,
         .first_open_time = may_have_lost_specs ? Clock::now() - origin_ : Duration{}};
     if (!exchange_) return pool_->Start(replay_options, {}, {}, nullptr);
     pool_->Start(replay_options, earlier_events_, exchange_->GetEarlierSpecs(),

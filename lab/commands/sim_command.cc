@@ -31,9 +31,11 @@ class SimCommand final : public Command {
   void AddOptions(CLI::App& app) override {
     AddWorkloadFlags(app, options_.workload);
     app.add_option("--policy", options_.policy_name, "Scheduling policy")->capture_default_str();
-    app.add_option("--faults", faults_, "Inject faults, chosen by the seed")
-        ->check(CLI::IsMember({"none", "random"}))
-        ->capture_default_str();
+    AddJobFlags(app, options_.workload.job);
+    auto* faults = app.add_option("--faults", faults_, "Inject faults, chosen by the seed")
+                       ->check(CLI::IsMember({"none", "random"}))
+                       ->capture_default_str();
+    for (CLI::Option* flag : AddConditionFlags(app, options_.conditions)) flag->excludes(faults);
     AddDurationOption(app, "--fault-interval", options_.fault_interval,
                       "Mean time between faults; default: a 25th of the run, at most 1s");
     app.add_option("--history", options_.history_path,

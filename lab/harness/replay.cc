@@ -64,9 +64,13 @@ std::vector<ExpectedFlow> Replay::ListFlows(CoflowIndex coflow) const {
 }
 
 Duration Replay::DrawDelay(const Task& task) const {
-  if (!options_.expect_faults || options_.max_delay <= Duration::zero()) return {};
   const uint64_t hash = HashValues(options_.seed, task.coflow,
                                    uint64_t{task.host} << 8 | static_cast<uint64_t>(task.action));
+  if (task.action == Action::kRelease &&
+      ConvertHashToShare(hash) < options_.job.late_release_share) {
+    return ToDuration(options_.job.late_release_s);
+  }
+  if (!options_.expect_faults || options_.max_delay <= Duration::zero()) return {};
   return hash % 4 == 0 ? Duration((hash >> 2) % options_.max_delay.count()) : Duration{};
 }
 
@@ -75,7 +79,7 @@ CoflowOptions Replay::MakeOptions(CoflowIndex coflow) const {
           .timeout = trace_.coflows[coflow].timeout,
           .weight = trace_.coflows[coflow].weight,
           .flows = ListFlows(coflow),
-          .has_fixed_senders = options_.has_fixed_senders};
+          .has_fixed_senders = options_.job.has_fixed_senders};
 }
 
 // A coflow that is never opened counts as offered and not on time.

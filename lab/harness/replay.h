@@ -50,7 +50,7 @@ struct ReplayOptions {
   // of the releases by up to `max_delay`, so that acknowledged data must outlive crashes.
   bool expect_faults = false;
   Duration max_delay = std::chrono::seconds(2);
-  bool has_fixed_senders = true;
+  JobOptions job;
   // Coflows that start before this run time are not opened. A process whose specs are lost may
   // have opened them, and a second spec would be another coflow with the same index.
   Duration first_open_time{};

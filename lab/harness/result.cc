@@ -47,6 +47,11 @@ struct Tally {
     on_time += is_on_time ? weight : 0;
   }
   [[nodiscard]] Json GetShare() const { return Divide(on_time, offered); }
+  // Appends the counts to the object `row`.
+  [[nodiscard]] Json ToJson(Json row) const {
+    row.update({{"offered", offered}, {"on_time", on_time}, {"on_time_share", GetShare()}});
+    return row;
+  }
 };
 
 // Each range includes its upper bound.
@@ -62,11 +67,9 @@ class RangeTally {
     Json rows = Json::array();
     for (size_t index = 0; index < tallies_.size(); ++index) {
       if (tallies_[index].offered == 0) continue;
-      rows.push_back({{"min_" + unit, index == 0 ? 0 : bounds_[index - 1]},
-                      {"max_" + unit, index < bounds_.size() ? Json(bounds_[index]) : Json()},
-                      {"offered", tallies_[index].offered},
-                      {"on_time", tallies_[index].on_time},
-                      {"on_time_share", tallies_[index].GetShare()}});
+      rows.push_back(tallies_[index].ToJson(
+          {{"min_" + unit, index == 0 ? 0 : bounds_[index - 1]},
+           {"max_" + unit, index < bounds_.size() ? Json(bounds_[index]) : Json()}}));
     }
     return rows;
   }
@@ -131,7 +134,8 @@ uint64_t CountFaults(const std::vector<FaultRecord>& faults) {
 
 // Totals over the coflows, as their leads' watchers saw them.
 struct Outcomes {
-  void Add(const TraceCoflow& coflow, const CoflowRecord& record, bool touches_fault) {
+  void Add(const TraceCoflow& coflow, const CoflowRecord& record, bool touches_fault,
+           bool has_failed_lead) {
     const bool on_time = record.lead && record.lead->completed &&
                          *record.lead->completed <= coflow.GetDeadline() &&
                          record.verified_receiver_count >= coflow.receiver_count;
@@ -140,6 +144,10 @@ struct Outcomes {
     weighted.Add(on_time, coflow.weight);
     if (coflow.IsBulk()) bulk.Add(on_time);
     if (!touches_fault) uninvolved.Add(on_time);
+    if (!has_failed_lead) of_live_leads.Add(on_time);
+    bytes.Add(on_time, coflow.total_bytes);
+    by_user[coflow.user].Add(on_time);
+    gather_count += coflow.is_gather;
     by_size.Add(static_cast<double>(coflow.total_bytes), on_time);
     by_deadline.Add(ToMilliseconds(coflow.timeout), on_time);
     const bool was_demoted = record.first_demoted_stamp || (record.observations & kSawDemoted) != 0;
@@ -166,13 +174,14 @@ struct Outcomes {
   }
 
   std::vector<bool> is_on_time;
-  Tally all, weighted, bulk, uninvolved;
+  Tally all, weighted, bulk, uninvolved, of_live_leads, bytes;
+  std::map<uint16_t, Tally> by_user;
   RangeTally by_size{{3e4, 1e5, 3e5, 1e6, 3e6, 1e7, 1e8, 1e9}};
   RangeTally by_deadline{{10, 20, 30, 50, 100, 200, 300, 1000}};
   std::vector<double> admission_notices, demotion_notices, latencies_ms;
   std::map<std::string, uint64_t> miss_reasons;
   uint64_t not_opened = 0, missed = 0, admitted_missed = 0, demoted_on_time = 0, at_risk = 0;
-  uint64_t outcome_unknown = 0, refused = 0;
+  uint64_t outcome_unknown = 0, refused = 0, gather_count = 0;
   int priority_changes_max = 0;
 };
 
@@ -185,10 +194,16 @@ std::string FormatNumber(const Json& value, double scale = 1, int precision = 1)
 Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunSummary& summary,
                  const TransportTotals& totals, const CheckOptions& check_options) {
   const Verdict verdict = CheckPromises(trace, summary, check_options);
+  std::vector<bool> has_fault(trace.host_count);
+  for (const FaultRecord& fault : summary.faults) has_fault[fault.host] = true;
   Outcomes outcomes;
   for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
-    outcomes.Add(trace.coflows[index], summary.coflows[index], verdict.touches_fault[index]);
+    outcomes.Add(trace.coflows[index], summary.coflows[index], verdict.touches_fault[index],
+                 has_fault[trace.coflows[index].lead]);
   }
+  Json by_user = Json::array();
+  for (const auto& [user, tally] : outcomes.by_user)
+    by_user.push_back(tally.ToJson({{"user", user}}));
   const uint64_t flow_count = trace.CountFlows();
   const uint64_t datagram_count = totals.data_datagrams + totals.control_datagrams;
   Json result{
@@ -198,7 +213,9 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"seed", workload.seed},
       {"flows", flow_count},
       {"offered", outcomes.all.offered},
+      {"gathers", outcomes.gather_count},
       {"on_time", outcomes.all.on_time},
+      {"on_time_bytes", outcomes.bytes.on_time},
       {"on_time_share", outcomes.all.GetShare()},
       {"weighted_on_time_share", outcomes.weighted.GetShare()},
       {"bulk_offered", outcomes.bulk.offered},
@@ -226,6 +243,7 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"faults", CountFaults(summary.faults)},
       {"uninvolved_offered", outcomes.uninvolved.offered},
       {"uninvolved_on_time_share", outcomes.uninvolved.GetShare()},
+      {"live_lead_on_time_share", outcomes.of_live_leads.GetShare()},
       {"convergence_ms_max",
        verdict.convergence_max ? Json(ToMilliseconds(*verdict.convergence_max)) : Json()},
       {"split_priority_ms_max", ToMilliseconds(verdict.split_priority_max)},
@@ -239,6 +257,7 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"send_lag_ms", SummarizeLag(summary.send_lag)},
       {"by_size", outcomes.by_size.ToJson("bytes")},
       {"by_deadline", outcomes.by_deadline.ToJson("ms")},
+      {"by_user", by_user},
       {"port_load", BuildPortLoad(trace, workload.link_mbps, outcomes.is_on_time)}};
   return result;
 }

@@ -1,5 +1,6 @@
 #include "harness/trace.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/ostream.h>
 
@@ -97,21 +98,22 @@ uint64_t Trace::ComputeFingerprint() const {
   uint64_t fingerprint = host_count;
   for (CoflowIndex index = 0; index < coflows.size(); ++index) {
     const TraceCoflow& coflow = coflows[index];
-    fingerprint = HashValues(
-        fingerprint, HashValues(coflow.start.count(), coflow.timeout.count(), coflow.weight),
-        ComputeChecksum(std::as_bytes(GetFlows(index))));
+    fingerprint = HashValues(fingerprint,
+                             HashValues(coflow.start.count(), coflow.timeout.count(),
+                                        uint64_t{coflow.user} << 32 | coflow.weight),
+                             ComputeChecksum(std::as_bytes(GetFlows(index))));
   }
   return fingerprint;
 }
 
 void WriteTrace(const Trace& trace, std::ostream& output) {
-  output << "coflow,start_us,deadline_us,weight,sender,receiver,bytes,ready_us\n";
+  output << "coflow,start_us,deadline_us,weight,sender,receiver,bytes,ready_us,user\n";
   for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
     const TraceCoflow& coflow = trace.coflows[index];
     for (const TraceFlow& flow : trace.GetFlows(index)) {
-      fmt::print(output, "{},{},{},{},{},{},{},{}\n", coflow.label, coflow.start / microseconds(1),
-                 coflow.timeout / microseconds(1), coflow.weight, flow.sender, flow.receiver,
-                 flow.bytes, flow.ready_us);
+      fmt::print(output, "{},{},{},{},{},{},{},{},{}\n", coflow.label,
+                 coflow.start / microseconds(1), coflow.timeout / microseconds(1), coflow.weight,
+                 flow.sender, flow.receiver, flow.bytes, flow.ready_us, coflow.user);
     }
   }
 }
@@ -122,6 +124,18 @@ uint64_t EstimateWireBytes(uint64_t payload_bytes) {
   const uint64_t datagram_count =
       std::max<uint64_t>(1, (payload_bytes + kDatagramPayload - 1) / kDatagramPayload);
   return payload_bytes + datagram_count * (kFramingBytes + kEnvelopeBytes + kFrameHeaderBytes);
+}
+
+double CountBusiestPortBytes(std::span<const TraceFlow> flows) {
+  absl::flat_hash_map<uint32_t, uint64_t> port_bytes;
+  port_bytes.reserve(std::min<size_t>(flows.size() + 1, kMaxTraceHostCount));
+  uint64_t busiest_bytes = 0;
+  for (const TraceFlow& flow : flows) {
+    for (const uint32_t port : {2U * flow.sender, 2U * flow.receiver + 1}) {
+      busiest_bytes = std::max(busiest_bytes, port_bytes[port] += EstimateWireBytes(flow.bytes));
+    }
+  }
+  return static_cast<double>(busiest_bytes);
 }
 
 }  // namespace coflow

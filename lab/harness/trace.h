@@ -13,6 +13,7 @@ namespace coflow {
 inline constexpr uint32_t kMaxTraceHostCount = 65'535;
 inline constexpr uint64_t kMaxTraceRowCount = 200'000'000;
 inline constexpr uint32_t kMaxTraceCoflowCount = 10'000'000;
+inline constexpr uint32_t kMaxTraceUser = 999;
 inline constexpr Duration kMaxTraceStart = std::chrono::hours(24 * 7);
 
 // A position in Trace::coflows; also the `id` in the coflow's spec.
@@ -75,8 +76,7 @@ struct Trace {
   [[nodiscard]] uint64_t ComputeFingerprint() const;
 };
 
-// Errors name the file, the line and the cause.
-Result<Trace> ReadTrace(const std::filesystem::path& path, uint32_t host_count);
+// Reads a CSV trace. Errors name the file, the line and the cause.
 Result<Trace> ParseTrace(std::istream& input, std::string_view name, uint32_t host_count);
 void WriteTrace(const Trace& trace, std::ostream& output);
 
@@ -92,5 +92,7 @@ constexpr Duration ToDuration(double seconds) {
 
 // The bytes that a flow occupies on the wire, at an MTU of 1,500.
 uint64_t EstimateWireBytes(uint64_t payload_bytes);
+// The wire bytes that `flows` put on the busiest egress or ingress port.
+double CountBusiestPortBytes(std::span<const TraceFlow> flows);
 
 }  // namespace coflow

@@ -8,7 +8,7 @@
 #include <array>
 #include <charconv>
 #include <cstring>
-#include <fstream>
+#include <istream>
 
 #include "base/error.h"
 #include "harness/trace.h"
@@ -21,10 +21,23 @@ using std::chrono::microseconds;
 constexpr size_t kChunkBytes = 64 << 10;  // The header must be in the first chunk.
 constexpr std::string_view kSeparators = ",;\t| ";
 
-enum Column : uint8_t { kCoflow, kStart, kDeadline, kWeight, kSender, kReceiver, kBytes, kReady };
-constexpr size_t kColumnCount = 8;
+enum Column : uint8_t {
+  kCoflow,
+  kStart,
+  kDeadline,
+  kWeight,
+  kSender,
+  kReceiver,
+  kBytes,
+  kReady,
+  kUser
+};
+constexpr size_t kColumnCount = 9;
 constexpr std::array<std::string_view, kColumnCount> kColumnNames{
-    "coflow", "start_us", "deadline_us", "weight", "sender", "receiver", "bytes", "ready_us"};
+    "coflow",   "start_us", "deadline_us", "weight", "sender",
+    "receiver", "bytes",    "ready_us",    "user"};
+// A trace may omit these columns. The weight is then 1, and the others are 0.
+constexpr uint32_t kOptionalColumns = 1U << kWeight | 1U << kReady | 1U << kUser;
 
 // Returns kColumnCount for another name. Ignores letter case, quotes, spaces and byte order marks.
 size_t FindColumn(std::string_view field) {
@@ -58,8 +71,10 @@ bool ParseInteger(std::string_view field, uint64_t& value) {
 }
 
 struct Header {
+  std::string text;  // In lowercase.
   char separator = ',';
-  std::vector<size_t> columns;  // For each field; kColumnCount if it is ignored.
+  std::vector<size_t> columns;   // For each field; kColumnCount if it is ignored.
+  uint32_t omitted_columns = 0;  // One bit for each Column.
   size_t end_offset = 0;
   uint64_t line = 1;
 
@@ -80,9 +95,11 @@ Result<Header> FindHeader(std::string_view text) {
   for (size_t start = 0; start < text.size() && best.CountKnownColumns() < kColumnCount; ++line) {
     const size_t end = std::min(text.find_first_of("\r\n", start), text.size());
     for (const char separator : kSeparators) {
-      Header header{.separator = separator, .end_offset = end, .line = line};
-      const std::vector<std::string> fields =
-          absl::StrSplit(std::string(text.substr(start, end - start)), separator);
+      Header header{.text = absl::AsciiStrToLower(std::string(text.substr(start, end - start))),
+                    .separator = separator,
+                    .end_offset = end,
+                    .line = line};
+      const std::vector<std::string> fields = absl::StrSplit(header.text, separator);
       for (const std::string& field : fields) header.columns.push_back(FindColumn(field));
       if (header.CountKnownColumns() > best.CountKnownColumns()) best = std::move(header);
     }
@@ -90,10 +107,22 @@ Result<Header> FindHeader(std::string_view text) {
   }
   for (size_t column = 0; column < kColumnCount; ++column) {
     const auto count = std::ranges::count(best.columns, column);
-    if (count == 1) continue;
+    if (count == 0) best.omitted_columns |= 1U << column;
+    if (count <= 1 && (best.omitted_columns & ~kOptionalColumns) == 0) continue;
     return MakeError(ErrorCode::kInvalidArgument, "{}: the header has {} column {}; expected {}",
                      best.line, count == 0 ? "no" : "more than one", kColumnNames[column],
                      fmt::join(kColumnNames, ","));
+  }
+  // A default must not silently replace a column that has another unit or spelling.
+  for (const Column column : {kWeight, kReady}) {
+    const std::string_view name = kColumnNames[column];
+    if ((best.omitted_columns >> column & 1) == 0 ||
+        best.text.find(name.substr(0, name.find('_'))) == std::string::npos) {
+      continue;
+    }
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{}: the header has a column that resembles {}; rename or remove it",
+                     best.line, name);
   }
   return best;
 }
@@ -110,7 +139,9 @@ class RowParser {
                 {0, max_host},
                 {0, max_host},
                 {0, kMaxFlowBytes},
-                {0, UINT32_MAX}}};
+                {0, UINT32_MAX},
+                {0, kMaxTraceUser}}};
+    values_[kWeight] = 1;
     csv_init(&parser_, CSV_REPALL_NL);
     csv_set_delim(&parser_, header_.separator);
   }
@@ -181,7 +212,8 @@ class RowParser {
   }
 
   void AddRow() {
-    if (const size_t column = std::countr_one(present_columns_); column < kColumnCount) {
+    if (const size_t column = std::countr_one(present_columns_ | header_.omitted_columns);
+        column < kColumnCount) {
       return Fail(fmt::format("{} is missing", kColumnNames[column]));
     }
     if (trace_.flows.size() == kMaxTraceRowCount) {
@@ -191,7 +223,8 @@ class RowParser {
                           .start = microseconds(values_[kStart]),
                           .timeout = microseconds(values_[kDeadline]),
                           .weight = static_cast<uint32_t>(values_[kWeight]),
-                          .first_flow = trace_.flows.size()};
+                          .first_flow = trace_.flows.size(),
+                          .user = static_cast<uint16_t>(values_[kUser])};
     const auto [entry, is_new] = indices_.try_emplace(row.label, trace_.coflows.size(), line_);
     const auto [index, first_line] = entry->second;
     if (index == kMaxTraceCoflowCount) {
@@ -199,9 +232,11 @@ class RowParser {
     }
     if (is_new) trace_.coflows.push_back(row);
     TraceCoflow& coflow = trace_.coflows[index];
-    if (coflow.start != row.start || coflow.timeout != row.timeout || coflow.weight != row.weight) {
-      return Fail(fmt::format("start_us, deadline_us or weight of coflow {} differs from line {}",
-                              row.label, first_line));
+    if (coflow.start != row.start || coflow.timeout != row.timeout || coflow.weight != row.weight ||
+        coflow.user != row.user) {
+      return Fail(
+          fmt::format("start_us, deadline_us, weight or user of coflow {} differs from line {}",
+                      row.label, first_line));
     }
     if (++coflow.flow_count > kMaxFlowCount) {
       return Fail(fmt::format("coflow {} has more than {} flows", row.label, kMaxFlowCount));
@@ -267,15 +302,6 @@ Result<Trace> ParseTrace(std::istream& input, std::string_view name, uint32_t ho
   }
   if (!trace) return MakeError(trace.error().code, "{}: line {}", name, trace.error().message);
   return trace;
-}
-
-Result<Trace> ReadTrace(const std::filesystem::path& path, uint32_t host_count) {
-  std::ifstream input(path, std::ios::binary);
-  if (!input) {
-    return MakeError(ErrorCode::kInvalidArgument, "cannot open trace {}: {}", path.string(),
-                     std::strerror(errno));
-  }
-  return ParseTrace(input, path.string(), host_count);
 }
 
 }  // namespace coflow

@@ -1,8 +1,9 @@
-// The command-line options that select a workload.
+// The command-line options that select a workload, the behaviour of its jobs, and the conditions.
 #pragma once
 
 #include <CLI/CLI.hpp>
 
+#include "harness/conditions.h"
 #include "harness/workloads.h"
 
 namespace coflow {
@@ -12,7 +13,8 @@ inline void AddWorkloadFlags(CLI::App& command, WorkloadOptions& options) {
   for (const auto& [name, summary] : ListWorkloads()) {
     workload_help.append("\n").append(name).append(": ").append(summary);
   }
-  auto* trace = command.add_option("--trace", options.trace_path, "CSV file with one row per flow");
+  auto* trace = command.add_option("--trace", options.trace_path,
+                                   "CSV file with one row per flow, or a coflow-benchmark trace");
   command.add_option("--workload", options.name, workload_help)
       ->capture_default_str()
       ->excludes(trace);
@@ -27,9 +29,50 @@ inline void AddWorkloadFlags(CLI::App& command, WorkloadOptions& options) {
   command.add_option("--duration-s", options.duration_s, "Arrival period of the built-in workload")
       ->capture_default_str()
       ->excludes(trace);
-  command.add_flag("!--movable-senders", options.has_fixed_senders,
-                   "Do not promise that each flow comes from its listed host");
   command.add_option("--repeat-s", options.repeat_s, "Repeat the arrivals until this time");
+  command
+      .add_option("--size-scale", options.benchmark_trace.size_scale,
+                  "Multiplier of a coflow-benchmark trace's sizes and arrival times")
+      ->capture_default_str()
+      ->needs(trace);
+  command
+      .add_option("--deadline-factor", options.benchmark_trace.deadline_factor,
+                  "A coflow-benchmark coflow's timeout is this times its isolated time, plus 5 ms")
+      ->capture_default_str()
+      ->needs(trace);
+}
+
+inline void AddJobFlags(CLI::App& command, JobOptions& options) {
+  const auto add_number = [&](const std::string& name, auto& value, const std::string& help) {
+    command.add_option(name, value, help)->capture_default_str();
+  };
+  add_number("--late-release-share", options.late_release_share,
+             "Share of the stored coflows that are released late");
+  add_number("--late-release-s", options.late_release_s, "Delay of a late release");
+  command.add_flag("--fixed-senders", options.has_fixed_senders,
+                   "Stored coflows promise that each flow comes from its listed host");
+}
+
+// Returns the options that it added.
+inline std::vector<CLI::Option*> AddConditionFlags(CLI::App& command, RunConditions& conditions) {
+  const auto add_timed_values = [&](const std::string& name, std::vector<TimedValue>& values,
+                                    const std::string& help) {
+    const auto parse = [name, &values](const std::vector<std::string>& texts) {
+      for (const std::string& text : texts) {
+        const auto value = ParseTimedValue(name, text);
+        if (!value) throw CLI::ValidationError(value.error().message);
+        values.push_back(*value);
+      }
+    };
+    return command.add_option_function<std::vector<std::string>>(name, parse, help);
+  };
+  return {command.add_option("--loss", conditions.loss, "Probability that a datagram is lost"),
+          add_timed_values("--path-mbps", conditions.path_rates,
+                           "Real rate of every port from this time on; nodes know only --link-mbps")
+              ->type_name("MBPS[@SECONDS]"),
+          add_timed_values("--kill", conditions.killed_hosts,
+                           "Kill a host's node for the rest of the run")
+              ->type_name("HOST[@SECONDS]")};
 }
 
 }  // namespace coflow

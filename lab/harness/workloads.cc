@@ -1,6 +1,8 @@
 #include "harness/workloads.h"
 
 #include <algorithm>
+#include <cstring>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -24,6 +26,11 @@ struct Profile {
   bool repeats_leaves = false;  // A smaller cluster keeps leaf_count: a host has several flows.
   std::pair<double, double> total_bytes{50e3, 5e6};
   bool scales_with_link = true;  // total_bytes is for 100 Mbps, and grows up to tenfold.
+  std::pair<double, double> timeout_s{0.02, 0.3};
+  double size_sigma = 0.5;     // Of the log-normal distribution of a coflow's flow sizes.
+  double mean_ready_us = 500;  // Of the exponential distribution of the senders' ready times.
+  // If positive, busiest_port_load is that of the 4:1 uplinks of racks with this many hosts.
+  uint32_t rack_size = 0;
   double shuffle_share = 0;
   double fan_out_share = 0;
   double disjoint_share = 0;
@@ -32,7 +39,10 @@ struct Profile {
   uint32_t mean_burst_size = 1;
   double hub_rotation_s = 0;
   bool has_weights = false;
-  bool has_bulk = false;
+  // Of coflows: opened by user 1, with the largest weight. The others belong to user 0.
+  double second_user_share = 0;
+  double bulk_port_share = 0;  // The share of each hub's port that one bulk shuffle needs.
+  uint32_t bulk_weight = 100;
 };
 
 const std::vector<Profile>& GetProfiles() {
@@ -56,7 +66,7 @@ const std::vector<Profile>& GetProfiles() {
        .hub_skew = 0.8,
        .shuffle_share = 0.15,
        .fan_out_share = 0.15,
-       .has_bulk = true},
+       .bulk_port_share = 0.1},
       {.description = {"stragglers", "fan-ins in which a few senders are ready late"},
        .busiest_port_load = 1.1,
        .straggler_share = 0.4},
@@ -90,6 +100,51 @@ const std::vector<Profile>& GetProfiles() {
        .hub_count = 1,
        .repeats_leaves = true,
        .scales_with_link = false},
+      {.description = {"uniform",
+                       "1.5 fan-ins per host and second, of 50 KB to 5 MB, without skew"},
+       .coflows_per_host_s = 1.5,
+       .hub_count = 0,
+       .hub_skew = 0,
+       .scales_with_link = false},
+      {.description = {"queries", "100 fan-ins a second to host 0: 40 flows of 2 KB within 100 ms"},
+       .coflows_per_s = 100,
+       .hub_count = 1,
+       .leaf_count = {40, 40},
+       .repeats_leaves = true,
+       .total_bytes = {80e3, 80e3},
+       .scales_with_link = false,
+       .timeout_s = {0.1, 0.1},
+       .size_sigma = 0},
+      {.description = {"synchronized", "400 flows of 12 KB that are ready at the same time"},
+       .busiest_port_load = 0.1,
+       .hub_count = 2,
+       .hub_skew = 0,
+       .leaf_count = {400, 400},
+       .repeats_leaves = true,
+       .total_bytes = {4.8e6, 4.8e6},
+       .scales_with_link = false,
+       .timeout_s = {0.2, 0.3},
+       .size_sigma = 0,
+       .mean_ready_us = 0},
+      {.description = {"heavy-tailed", "fan-ins in which a few flows hold most of the bytes"},
+       .size_sigma = 2.5},
+      {.description = {"users",
+                       "user 0 offers 30% of a port, and user 1 offers 270% at top weight"},
+       .busiest_port_load = 3,
+       .hub_count = 2,
+       .hub_skew = 0,
+       .second_user_share = 0.9},
+      {.description = {"large-bulk",
+                       "fan-ins beside a heavy shuffle that needs 55% of their ports"},
+       .busiest_port_load = 0.8,
+       .hub_count = 4,
+       .hub_skew = 0,
+       .bulk_port_share = 0.55,
+       .bulk_weight = 100'000},
+      {.description = {"racks", "fan-ins that overload the 4:1 uplinks of 40-host racks by 30%"},
+       .hub_count = 0,
+       .hub_skew = 0,
+       .rack_size = 40},
   };
   return profiles;
 }
@@ -97,11 +152,7 @@ const std::vector<Profile>& GetProfiles() {
 class Generator {
  public:
   Generator(const Profile& profile, const WorkloadOptions& options, uint64_t seed)
-      : profile_(profile),
-        options_(options),
-        sampler_(seed),
-        hosts_(options.host_count),
-        port_bytes_(2 * size_t{options.host_count}) {
+      : profile_(profile), options_(options), sampler_(seed), hosts_(options.host_count) {
     std::iota(hosts_.begin(), hosts_.end(), 0);
     hub_count_ = profile.hub_count == 0 ? options.host_count
                                         : std::min(profile.hub_count, options.host_count / 2);
@@ -116,18 +167,27 @@ class Generator {
     if (profile_.coflows_per_s > 0) return profile_.coflows_per_s;
     if (profile_.coflows_per_host_s > 0) return profile_.coflows_per_host_s * options_.host_count;
     constexpr int kSampleCount = 2000;
-    std::vector<double> totals(port_bytes_.size());
+    // A group is a rack, or one host. Only traffic between groups counts.
+    const bool has_racks = profile_.rack_size > 0 && profile_.rack_size < options_.host_count;
+    const size_t group_size = has_racks ? profile_.rack_size : 1;
+    const double group_mbps = options_.link_mbps * (has_racks ? profile_.rack_size / 4.0 : 1);
+    std::vector<double> totals(2 * hosts_.size());  // Egress and ingress of each group.
     for (int index = 0; index < kSampleCount; ++index) {
       DrawCoflow(profile_.hub_rotation_s * index);
-      for (const TraceFlow& flow : flows_) AddToPorts(flow, totals);
+      for (const TraceFlow& flow : flows_) {
+        if (has_racks && flow.sender / group_size == flow.receiver / group_size) continue;
+        const auto wire_bytes = static_cast<double>(EstimateWireBytes(flow.bytes));
+        totals[flow.sender / group_size * 2] += wire_bytes;
+        totals[flow.receiver / group_size * 2 + 1] += wire_bytes;
+      }
     }
     const double mean_bits = 8 * std::ranges::max(totals) / kSampleCount;
-    return profile_.busiest_port_load * options_.link_mbps * 1e6 / mean_bits;
+    return profile_.busiest_port_load * group_mbps * 1e6 / mean_bits;
   }
 
   Result<Trace> Generate(double coflows_per_s) {
     Trace trace{.host_count = options_.host_count};
-    if (profile_.has_bulk) AddBulkShuffle(trace);
+    if (profile_.bulk_port_share > 0) AddBulkShuffle(trace);
     const double coflow_count = coflows_per_s * options_.duration_s;
     const double row_count = coflow_count * (GetLeafRange().first + GetLeafRange().second) / 2;
     if (coflow_count > kMaxTraceCoflowCount || row_count > kMaxTraceRowCount) {
@@ -143,6 +203,10 @@ class Generator {
       const Duration timeout = DrawCoflow(start_s);
       const uint32_t weight = profile_.has_weights ? 1U << (2 * sampler_.DrawIndex(3)) : 1;
       trace.AddCoflow(ToDuration(start_s), timeout, weight, flows_);
+      if (profile_.second_user_share > 0 && sampler_.DrawUniform() < profile_.second_user_share) {
+        trace.coflows.back().user = 1;
+        trace.coflows.back().weight = kMaxWeight;
+      }
       const bool ends_burst = sampler_.DrawUniform() < 1 / burst_size;
       start_s += sampler_.DrawExponential((ends_burst ? burst_size : 0.02) / coflows_per_s);
     }
@@ -151,12 +215,6 @@ class Generator {
   }
 
  private:
-  static void AddToPorts(const TraceFlow& flow, std::vector<double>& ports) {
-    const auto wire_bytes = static_cast<double>(EstimateWireBytes(flow.bytes));
-    ports[2 * flow.sender] += wire_bytes;
-    ports[2 * flow.receiver + 1] += wire_bytes;
-  }
-
   [[nodiscard]] std::pair<double, double> GetLeafRange() const {
     if (profile_.repeats_leaves) return profile_.leaf_count;
     const double scale = std::min(1.0, (options_.host_count - 1) / profile_.leaf_count.second);
@@ -193,7 +251,8 @@ class Generator {
   }
 
   uint32_t DrawReadyMicroseconds() {
-    return static_cast<uint32_t>(std::min(sampler_.DrawExponential(500), 4000.0));
+    return static_cast<uint32_t>(
+        std::min(sampler_.DrawExponential(profile_.mean_ready_us), 4000.0));
   }
 
   void DrawEndpoints(double start_s, Duration timeout) {
@@ -222,7 +281,7 @@ class Generator {
 
   void DrawSizes(double total_bytes) {
     std::vector<double> shares(flows_.size());
-    for (double& share : shares) share = sampler_.DrawLogNormal(0.5);
+    for (double& share : shares) share = sampler_.DrawLogNormal(profile_.size_sigma);
     const double unit = total_bytes * (1 - profile_.hot_sender_share) /
                         std::accumulate(shares.begin(), shares.end(), 0.0);
     for (size_t index = 0; index < flows_.size(); ++index) {
@@ -237,14 +296,8 @@ class Generator {
 
   // The completion time on an idle fabric, with a margin.
   Duration ComputeIsolatedTime() {
-    double busiest_bytes = 0;
-    uint32_t last_ready_us = 0;
-    for (const TraceFlow& flow : flows_) AddToPorts(flow, port_bytes_);
-    for (const TraceFlow& flow : flows_) {
-      busiest_bytes = std::max({busiest_bytes, std::exchange(port_bytes_[2 * flow.sender], 0),
-                                std::exchange(port_bytes_[2 * flow.receiver + 1], 0)});
-      last_ready_us = std::max(last_ready_us, flow.ready_us);
-    }
+    const double busiest_bytes = CountBusiestPortBytes(flows_);
+    const uint32_t last_ready_us = std::ranges::max(flows_, {}, &TraceFlow::ready_us).ready_us;
     return ComputeWireTime(static_cast<uint64_t>(1.15 * busiest_bytes), options_.link_mbps) +
            std::chrono::microseconds(last_ready_us + 6000);
   }
@@ -254,7 +307,8 @@ class Generator {
     constexpr int kMaxAttemptCount = 20;
     const double scale = profile_.scales_with_link ? std::min(options_.link_mbps / 100, 10.0) : 1;
     for (int attempt = 1;; ++attempt) {
-      const Duration timeout = ToDuration(sampler_.DrawUniform(0.02, 0.3));
+      const Duration timeout =
+          ToDuration(sampler_.DrawUniform(profile_.timeout_s.first, profile_.timeout_s.second));
       DrawEndpoints(start_s, timeout);
       DrawSizes(scale *
                 sampler_.DrawLogUniform(profile_.total_bytes.first, profile_.total_bytes.second));
@@ -265,10 +319,10 @@ class Generator {
     }
   }
 
-  // Uses a tenth of each hub's port for the whole run.
+  // Uses bulk_port_share of each hub's port for the whole run.
   void AddBulkShuffle(Trace& trace) {
     const double timeout_s = std::max(2.0, options_.duration_s);
-    const double hub_bytes = 0.1 * options_.link_mbps * 1e6 / 8 * timeout_s;
+    const double hub_bytes = profile_.bulk_port_share * options_.link_mbps * 1e6 / 8 * timeout_s;
     flows_.clear();
     for (uint32_t sender = 0; sender < hub_count_; ++sender) {
       for (uint32_t receiver = 0; receiver < hub_count_; ++receiver) {
@@ -277,14 +331,13 @@ class Generator {
                           static_cast<HostId>(receiver)});
       }
     }
-    trace.AddCoflow({}, ToDuration(timeout_s), 100, flows_);
+    trace.AddCoflow({}, ToDuration(timeout_s), profile_.bulk_weight, flows_);
   }
 
   const Profile& profile_;
   const WorkloadOptions& options_;
   Sampler sampler_;
   std::vector<HostId> hosts_;
-  std::vector<double> port_bytes_;  // Egress and ingress of each host; zero between calls.
   uint32_t hub_count_ = 0;
   std::vector<double> hub_weights_;  // Cumulative.
   std::vector<TraceFlow> flows_;
@@ -303,6 +356,46 @@ Result<Trace> GenerateTrace(const WorkloadOptions& options) {
                    fmt::join(names, ", "), options.name);
 }
 
+Result<Trace> ReadTraceFile(const WorkloadOptions& options) {
+  const std::string& path = options.trace_path;
+  std::ifstream input(path, std::ios::binary);
+  if (!input) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot open trace {}: {}", path,
+                     std::strerror(errno));
+  }
+  // A pipe cannot seek, so the first bytes are taken from the stream's buffer and put back.
+  std::string prefix(64, '\0');
+  input.peek();
+  prefix.resize(input.readsome(prefix.data(), std::ssize(prefix)));
+  for (size_t count = 0; count < prefix.size(); ++count) input.unget();
+  if (IsBenchmarkTraceHeader(prefix.substr(0, prefix.find('\n')))) {
+    return ParseBenchmarkTrace(input, path, options.host_count, options.link_mbps,
+                               options.benchmark_trace);
+  }
+  if (options.benchmark_trace != BenchmarkTraceOptions{}) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{}: line 1: size_scale and deadline_factor need a coflow-benchmark trace, "
+                     "whose first line is \"port_count coflow_count\"",
+                     path);
+  }
+  return ParseTrace(input, path, options.host_count);
+}
+
+// Decides which coflows are gathers.
+Result<> AssignApis(const JobOptions& job, Trace& trace) {
+  trace.replica_count = job.replica_count;
+  for (uint32_t index = 1; index < job.replica_count; ++index) {
+    if (trace.GetReplica(0, index) != 0) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "replicas {} would put two replicas of a shard on one of {} hosts",
+                     job.replica_count, trace.host_count);
+  }
+  for (TraceCoflow& coflow : trace.coflows) {
+    coflow.is_gather = job.uses_gathers && coflow.receiver_count == 1 && !coflow.IsBulk();
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<WorkloadDescription> ListWorkloads() {
@@ -313,47 +406,54 @@ std::vector<WorkloadDescription> ListWorkloads() {
 
 Result<Trace> LoadWorkload(const WorkloadOptions& options) {
   const double max_seconds = ToSeconds(kMaxTimeout);
+  const JobOptions& job = options.job;
   const bool is_built_in = options.trace_path.empty();
   const std::initializer_list<std::tuple<std::string_view, double, double, double>> ranges{
       {"hosts", options.host_count, is_built_in ? 2 : 1, kMaxTraceHostCount},
       {"link_mbps", options.link_mbps, 1, 1e6},
       {"load", options.load, 0.001, 1000},
       {"duration_s", options.duration_s, 0.001, max_seconds},
-      {"repeat_s", options.repeat_s, 0, max_seconds}};
+      {"repeat_s", options.repeat_s, 0, max_seconds},
+      {"size_scale", options.benchmark_trace.size_scale, 1e-9, 1},
+      {"deadline_factor", options.benchmark_trace.deadline_factor, 1, 1e6},
+      {"replicas", job.replica_count, 1, kMaxJobReplicaCount},
+      {"request_bytes", job.request_bytes, 0, kMaxJobRequestBytes},
+      {"handler_ms", job.handler.time_ms, 0, 1e4},
+      {"stall_share", job.handler.stall_share, 0, 1},
+      {"stall_ms", job.handler.stall_ms, 0, 1e4},
+      {"late_release_share", job.late_release_share, 0, 1},
+      {"late_release_s", job.late_release_s, 0, 50}};
   for (const auto& [name, value, low, high] : ranges) {
     if (value >= low && value <= high) continue;
     return MakeError(ErrorCode::kInvalidArgument, "{} must be {} to {}, got {}", name, low, high,
                      value);
   }
-  auto trace =
-      is_built_in ? GenerateTrace(options) : ReadTrace(options.trace_path, options.host_count);
-  if (trace && options.repeat_s > 0) {
-    auto repeated = trace->Repeat(ToDuration(options.repeat_s));
-    if (!repeated) return tl::unexpected(repeated.error());
-  }
+  auto trace = is_built_in ? GenerateTrace(options) : ReadTraceFile(options);
+  if (!trace) return trace;
+  Result<> result = AssignApis(job, *trace);
+  if (result && options.repeat_s > 0) result = trace->Repeat(ToDuration(options.repeat_s));
+  if (!result) return tl::unexpected(result.error());
   return trace;
 }
 
-void to_json(nlohmann::json& json, const WorkloadOptions& options) {
-  json = {{"trace_path", options.trace_path},
-          {"name", options.name},
-          {"host_count", options.host_count},
-          {"link_mbps", options.link_mbps},
-          {"seed", options.seed},
-          {"load", options.load},
-          {"duration_s", options.duration_s},
-          {"repeat_s", options.repeat_s}};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchmarkTraceOptions, size_scale, deadline_factor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerOptions, time_ms, is_serial, stall_share, stall_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobOptions, uses_gathers, replica_count, request_bytes, handler,
+                                   has_fixed_senders, late_release_share, late_release_s)
+
+#define COFLOW_VISIT_WORKLOAD_FIELDS(visit)                                                   \
+  NLOHMANN_JSON_PASTE(visit, trace_path, name, host_count, link_mbps, seed, load, duration_s, \
+                      repeat_s, benchmark_trace, job)
+
+// The library's macros fix the names of the parameters.
+void to_json(nlohmann::json& nlohmann_json_j, const WorkloadOptions& nlohmann_json_t) {
+  COFLOW_VISIT_WORKLOAD_FIELDS(NLOHMANN_JSON_TO)
 }
 
-void from_json(const nlohmann::json& json, WorkloadOptions& options) {
-  options = {.trace_path = json.at("trace_path"),
-             .name = json.at("name"),
-             .host_count = json.at("host_count"),
-             .link_mbps = json.at("link_mbps"),
-             .seed = json.at("seed"),
-             .load = json.at("load"),
-             .duration_s = json.at("duration_s"),
-             .repeat_s = json.at("repeat_s")};
+void from_json(const nlohmann::json& nlohmann_json_j, WorkloadOptions& nlohmann_json_t) {
+  COFLOW_VISIT_WORKLOAD_FIELDS(NLOHMANN_JSON_FROM)
 }
+
+#undef COFLOW_VISIT_WORKLOAD_FIELDS
 
 }  // namespace coflow

@@ -4,7 +4,8 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
-#include "harness/trace.h"
+#include "harness/benchmark_trace.h"
+#include "harness/job_options.h"
 
 namespace coflow {
 
@@ -13,12 +14,12 @@ struct WorkloadOptions {
   std::string name = "light";  // See ListWorkloads.
   uint32_t host_count = 16;
   double link_mbps = 100;
-  uint64_t seed = 1;      // Also selects payload content and faults.
-  double load = 1;        // Multiplies the arrival rate of a built-in workload.
-  double duration_s = 5;  // Of a built-in workload's arrivals.
-  // Jobs set CoflowOptions::has_fixed_senders, because a trace fixes the host of each flow.
-  bool has_fixed_senders = true;
-  double repeat_s = 0;  // If positive, the trace repeats until this time.
+  uint64_t seed = 1;                      // Also selects payload content and faults.
+  double load = 1;                        // Multiplies the arrival rate of a built-in workload.
+  double duration_s = 5;                  // Of a built-in workload's arrivals.
+  double repeat_s = 0;                    // If positive, the trace repeats until this time.
+  BenchmarkTraceOptions benchmark_trace;  // For a trace_path in the coflow-benchmark format.
+  JobOptions job;
 };
 
 struct WorkloadDescription {
@@ -33,7 +34,7 @@ std::vector<WorkloadDescription> ListWorkloads();
 Result<Trace> LoadWorkload(const WorkloadOptions& options);
 
 // The conversion functions of nlohmann::json.
-void to_json(nlohmann::json& json, const WorkloadOptions& options);
-void from_json(const nlohmann::json& json, WorkloadOptions& options);
+void to_json(nlohmann::json&, const WorkloadOptions&);
+void from_json(const nlohmann::json&, WorkloadOptions&);
 
 }  // namespace coflow

@@ -27,8 +27,14 @@ struct SimulatedClusterOptions {
   NodeOptions node;
   // A daemon handles its inputs and polls at most this often, so a busy one works in batches.
   Duration poll_interval = std::chrono::microseconds(10);
-  // The CPU time of a daemon for each datagram that it receives or sends. Input waits meanwhile.
+  // The CPU time of a daemon for each datagram that it receives or sends, and for each of its
+  // bytes. Input waits in the socket buffer meanwhile, and a datagram leaves once its time is
+  // spent.
   Duration datagram_cpu_time{};
+  double byte_cpu_ns = 0;
+  // Only this range of hosts pays those costs.
+  uint32_t first_slow_host = 0;
+  uint32_t last_slow_host = kUnknownHost;
   // A daemon does not run in a random share of these periods, as on a VM that loses CPU time. That
   // share rises with the cube of a random number for each host, up to max_steal_share.
   double max_steal_share = 0;

@@ -14,7 +14,8 @@ void DiskModel::StartJob(size_t lane_index) {
   const Job& job = jobs_[lane_index].front();
   const Duration transfer_time(
       static_cast<int64_t>(static_cast<double>(job.byte_count) * 1e9 / options_.bytes_per_second));
-  queue_.Schedule(queue_.GetTime() + job.sync_count * options_.sync_latency + transfer_time, *this,
+  transfer_end_ = std::max(transfer_end_, queue_.GetTime()) + transfer_time;
+  queue_.Schedule(transfer_end_ + job.sync_count * options_.sync_latency, *this,
                   generation_ * kIoLaneCount + lane_index);
 }
 
@@ -51,6 +52,7 @@ void DiskModel::RunCurrentWork() {
 
 void DiskModel::Reset() {
   ++generation_;
+  transfer_end_ = {};
   for (std::deque<Job>& jobs : jobs_) jobs.clear();
   completions_.clear();
 }

@@ -39,6 +39,7 @@ class DiskModel final : public Executor, private SimulatedEventHandler {
   DiskOptions options_;
   std::function<void()> on_completion_;
   uint64_t generation_ = 0;
+  Time transfer_end_;  // The lanes share the bandwidth, and transfer their bytes in turn.
   std::array<std::deque<Job>, kIoLaneCount> jobs_;
   std::vector<std::function<void()>> completions_;
 };

@@ -36,6 +36,30 @@ Fabric::Fabric(EventQueue& queue, size_t host_count, const FabricOptions& option
                       make_port(options.ingress_mbps, ingress_buffer_bytes, 2),
                       ImpairmentModel(HashValues(seed, host))});
   }
+  if (options.rack_size == 0) return;
+  const double port_count = options.rack_size / options.rack_oversubscription;
+  const Port<SimulatedDatagram*> rack_port(
+      {options.link_mbps * port_count,
+       static_cast<uint64_t>(static_cast<double>(ingress_buffer_bytes) *
+                             std::max(1.0, port_count))});
+  const size_t rack_count = (host_count + options.rack_size - 1) / options.rack_size;
+  uplinks_.assign(rack_count, {rack_port, /*is_uplink=*/true});
+  downlinks_.assign(rack_count, {rack_port, /*is_uplink=*/false});
+}
+
+void Fabric::SetImpairments(HostId host, Impairments impairments) {
+  Link& link = links_[host];
+  link.egress.OverrideRate(impairments.path_mbps);
+  link.ingress.OverrideRate(impairments.path_mbps);
+  link.impairments.SetImpairments(std::move(impairments));
+}
+
+void Fabric::ChangeImpairments(const std::function<void(Impairments&)>& change) {
+  for (size_t host = 0; host < links_.size(); ++host) {
+    Impairments impairments = GetImpairments(host);
+    change(impairments);
+    SetImpairments(host, std::move(impairments));
+  }
 }
 
 bool Fabric::Enqueue(Port<SimulatedDatagram*>& port, SimulatedDatagram* datagram) {
@@ -162,6 +186,37 @@ void Fabric::StartRound(std::span<Fabric* const> fabrics) {
   }
 }
 
+void Fabric::RouteArrival(SimulatedDatagram* datagram) {
+  const uint32_t rack_size = options_.rack_size;
+  if (rack_size == 0 || datagram->source / rack_size == datagram->destination / rack_size) {
+    EnqueueAtSwitch(datagram);
+  } else {
+    EnqueueAtRack(uplinks_[datagram->source / rack_size], datagram);
+  }
+}
+
+void Fabric::EnqueueAtRack(RackPort& rack_port, SimulatedDatagram* datagram) {
+  const bool was_idle = rack_port.port.IsIdle();
+  if (!Enqueue(rack_port.port, datagram)) {
+    ++counters_.port_drops;
+    Free(datagram);
+  } else if (was_idle) {
+    ScheduleEvent(rack_port.port.GetNextDeparture(), kRackDeparture, &rack_port);
+  }
+}
+
+void Fabric::ForwardFromRack(RackPort& rack_port) {
+  SimulatedDatagram* datagram = rack_port.port.Dequeue();
+  if (!rack_port.port.IsIdle()) {
+    ScheduleEvent(rack_port.port.GetNextDeparture(), kRackDeparture, &rack_port);
+  }
+  if (rack_port.is_uplink) {
+    EnqueueAtRack(downlinks_[datagram->destination / options_.rack_size], datagram);
+  } else {
+    EnqueueAtSwitch(datagram);
+  }
+}
+
 void Fabric::EnqueueAtSwitch(SimulatedDatagram* datagram) {
   Link& link = links_[datagram->destination];
   const bool was_idle = link.ingress.IsIdle();
@@ -195,7 +250,9 @@ void Fabric::HandleEvent(uint64_t argument) {
   void* target = reinterpret_cast<void*>(argument & ~kEventTypeMask);
   const uint64_t type = argument & kEventTypeMask;
   if (type == kSwitchArrival) {
-    EnqueueAtSwitch(static_cast<SimulatedDatagram*>(target));
+    RouteArrival(static_cast<SimulatedDatagram*>(target));
+  } else if (type == kRackDeparture) {
+    ForwardFromRack(*static_cast<RackPort*>(target));
   } else if (type == kIngressDeparture) {
     Deliver(*static_cast<Link*>(target));
   } else {
@@ -224,12 +281,10 @@ void Fabric::Partition(const std::vector<HostId>& hosts, PartitionDirection dire
 }
 
 void Fabric::HealPartitions() {
-  for (Link& link : links_) {
-    Impairments impairments = link.impairments.GetImpairments();
+  ChangeImpairments([](Impairments& impairments) {
     impairments.blocked_destinations.clear();
     impairments.blocked_sources.clear();
-    link.impairments.SetImpairments(std::move(impairments));
-  }
+  });
 }
 
 }  // namespace coflow

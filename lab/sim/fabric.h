@@ -1,5 +1,6 @@
 // The simulated network: each host's egress port, a fixed delay, and the switch port that faces
-// the destination.
+// the destination. With racks, a datagram between two racks also passes the uplink of its source's
+// rack and the downlink of its destination's rack.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,10 @@ struct FabricOptions {
   bool ignores_dscp = false;
   // The mean of an exponential extra delay in each direction, which does not reorder datagrams.
   Duration jitter{};
+  // Consecutive hosts form racks of this size; 0 for a fabric that never blocks. A rack's uplink
+  // and downlink each have the rate and the buffer of rack_size / rack_oversubscription host ports.
+  uint32_t rack_size = 0;
+  double rack_oversubscription = 4;
 };
 
 // The hosts that one event queue simulates: those whose id modulo `count` is `index`.
@@ -91,9 +96,9 @@ class Fabric final : private SimulatedEventHandler {
   [[nodiscard]] const Impairments& GetImpairments(HostId host) const {
     return links_[host].impairments.GetImpairments();
   }
-  void SetImpairments(HostId host, Impairments impairments) {
-    links_[host].impairments.SetImpairments(std::move(impairments));
-  }
+  void SetImpairments(HostId host, Impairments impairments);
+  // Applies `change` to the impairments of every host.
+  void ChangeImpairments(const std::function<void(Impairments&)>& change);
   // Cuts `hosts` off from `other_hosts`, or from all the rest if that is empty. It replaces an
   // earlier partition of the same hosts.
   void Partition(const std::vector<HostId>& hosts,
@@ -109,7 +114,7 @@ class Fabric final : private SimulatedEventHandler {
   FabricCounters& GetCounters() { return counters_; }
 
  private:
-  enum EventType : uint8_t { kEgressDeparture, kSwitchArrival, kIngressDeparture };
+  enum EventType : uint8_t { kEgressDeparture, kSwitchArrival, kIngressDeparture, kRackDeparture };
   struct Link {
     Port<SimulatedDatagram*> egress;
     Port<SimulatedDatagram*> ingress;
@@ -117,6 +122,11 @@ class Fabric final : private SimulatedEventHandler {
     FabricEndpoint* receiver = nullptr;
     bool has_egress_event = false;
     Time last_arrival;  // Of the datagrams that this host has sent.
+  };
+
+  struct RackPort {
+    Port<SimulatedDatagram*> port;
+    bool is_uplink = false;
   };
 
   struct Transfer {
@@ -135,6 +145,9 @@ class Fabric final : private SimulatedEventHandler {
   void AdvanceEgress(Link& link);
   void ScheduleEgress(Link& link);
   void Propagate(Link& link);
+  void RouteArrival(SimulatedDatagram* datagram);
+  void EnqueueAtRack(RackPort& rack_port, SimulatedDatagram* datagram);
+  void ForwardFromRack(RackPort& rack_port);
   void EnqueueAtSwitch(SimulatedDatagram* datagram);
   void Deliver(Link& link);
 
@@ -143,6 +156,8 @@ class Fabric final : private SimulatedEventHandler {
   uint64_t seed_;
   ShardId shard_;
   std::vector<Link> links_;
+  std::vector<RackPort> uplinks_;  // Indexed by rack.
+  std::vector<RackPort> downlinks_;
   std::deque<SimulatedDatagram> datagrams_;
   std::vector<SimulatedDatagram*> free_datagrams_;
   Filter filter_;

@@ -197,6 +197,18 @@ void SimulatedHost::SkipStolenPeriod() {
   next_poll_time_ = std::max(next_poll_time_, Time((period + 1) * options_.steal_period));
 }
 
+bool SimulatedHost::ChargeCpuTime(const SimulatedDatagram& datagram) {
+  const Duration cost = options_.datagram_cpu_time +
+                        Duration(static_cast<int64_t>(options_.byte_cpu_ns * datagram.size));
+  if (cost == Duration::zero() || id_ < options_.first_slow_host || id_ > options_.last_slow_host) {
+    return false;
+  }
+  cpu_time_ += cost;
+  cpu_free_time_ = std::max(cpu_free_time_, queue_.GetTime()) + cost;
+  next_poll_time_ = std::max(next_poll_time_, cpu_free_time_);
+  return true;
+}
+
 void SimulatedHost::RunDaemon() {
   if (!node_ || is_paused_) return;
   if (options_.max_steal_share > 0) SkipStolenPeriod();
@@ -218,7 +230,7 @@ void SimulatedHost::RunDaemon() {
   pending_requests_.clear();
   const auto batch_end = socket_buffer_.begin() + std::min(socket_buffer_.size(), kMaxBatchSize);
   for (SimulatedDatagram* datagram : std::span(socket_buffer_.begin(), batch_end)) {
-    next_poll_time_ += options_.datagram_cpu_time;
+    ChargeCpuTime(*datagram);
     socket_buffer_bytes_ -= GetWireBytes(*datagram);
     node_->HandleDatagram(now, {datagram->source, datagram->boot_id, datagram->sequence},
                           datagram->GetPlaintext());
@@ -256,7 +268,6 @@ MutableBytes SimulatedHost::ReserveDatagram() {
 
 void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   SimulatedDatagram* datagram = std::exchange(reserved_datagram_, nullptr);
-  next_poll_time_ += options_.datagram_cpu_time;
   datagram->source = id_;
   datagram->destination = header.peer;
   datagram->boot_id = boot_id_;
@@ -264,7 +275,11 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->queue = header.queue;
   datagram->has_payload = header.has_payload;
   datagram->size = static_cast<uint32_t>(size);
-  fabric_.Send(datagram);
+  if (ChargeCpuTime(*datagram)) {
+    queue_.Schedule(cpu_free_time_, [this, datagram] { fabric_.Send(datagram); });
+  } else {
+    fabric_.Send(datagram);
+  }
 }
 
 void SimulatedHost::SendReply(RequestHandle handle, NodeReply reply) {

@@ -60,6 +60,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Node& GetNode() { return *node_; }
   // Counters are summed over incarnations; gauges are the current one's.
   [[nodiscard]] NodeMetrics GetMetrics() const;
+  // The modelled CPU time that the daemon has used; see SimulatedClusterOptions.
+  [[nodiscard]] Duration GetCpuTime() const { return cpu_time_; }
   // Restore and Wipe require a stopped daemon.
   MemoryFileSystem& GetFileSystem() { return *file_system_; }
   // Null unless the daemon runs with StoreKind::kDisk.
@@ -93,6 +95,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void ResetClock();
   void ConnectClient();
   void SkipStolenPeriod();
+  // Returns whether the datagram cost any time.
+  bool ChargeCpuTime(const SimulatedDatagram& datagram);
   void RunDaemon();
   void RunClient();
 
@@ -114,6 +118,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   BootId boot_id_ = 0;
   absl::flat_hash_map<HostId, uint32_t> next_sequences_;  // By destination, as in the envelope.
   Time next_poll_time_;
+  Time cpu_free_time_;  // When the work that the daemon has started is done.
+  Duration cpu_time_{};
   Alarm wake_alarm_;
   Alarm node_alarm_;
   SimulatedDatagram* reserved_datagram_ = nullptr;

@@ -53,6 +53,10 @@ ShardTotals ShardedReplay::SumCounters() {
     totals.fabric.socket_drops += fabric.socket_drops;
     AddMetrics(shard.cluster.SumMetrics(), totals.metrics);
   }
+  for (uint32_t host = 0; host < trace_.host_count; ++host) {
+    const Duration cpu_time = shards_[host % shards_.size()].cluster.GetHost(host).GetCpuTime();
+    totals.busiest_cpu_time = std::max(totals.busiest_cpu_time, cpu_time);
+  }
   return totals;
 }
 

@@ -12,6 +12,7 @@ struct ShardTotals {
   uint64_t event_count = 0;
   FabricCounters fabric;
   NodeMetrics metrics;
+  Duration busiest_cpu_time{};
 };
 
 class ShardedReplay {

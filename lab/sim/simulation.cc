@@ -20,6 +20,22 @@ constexpr size_t kShardCount = 16;
 constexpr double kMinDatagramsPerRound = 25;
 constexpr double kMinDatagramsPerFlow = 2;
 
+bool HasFaults(const SimulationOptions& options) {
+  return options.has_random_faults || !options.conditions.killed_hosts.empty();
+}
+
+void ApplyNetworkConditions(const RunConditions& conditions, SimulatedCluster& cluster) {
+  Fabric& fabric = cluster.GetFabric();
+  fabric.ChangeImpairments([&](Impairments& impairments) { impairments.loss = conditions.loss; });
+  for (const TimedValue rate : conditions.path_rates) {
+    cluster.GetQueue().Schedule(Time(rate.time), [&fabric, rate] {
+      fabric.ChangeImpairments([&](Impairments& impairments) {
+        impairments.path_mbps = static_cast<uint64_t>(rate.value);
+      });
+    });
+  }
+}
+
 Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& options,
                                                    const Trace& trace) {
   const auto factory = GetPolicyRegistry().find(options.policy_name);
@@ -39,7 +55,7 @@ Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& opti
   cluster.seed = options.workload.seed;
   cluster.fabric.link_mbps = options.workload.link_mbps;
   cluster.store_kind =
-      options.uses_real_store || options.has_random_faults ? StoreKind::kDisk : StoreKind::kTiming;
+      options.uses_real_store || HasFaults(options) ? StoreKind::kDisk : StoreKind::kTiming;
   if (options.has_random_faults) {
     cluster.max_clock_skew = std::max(cluster.max_clock_skew, kClockSkewWithFaults);
   }
@@ -52,11 +68,11 @@ Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& opti
 // See journal/simulator-speed.md.
 Result<size_t> SelectShardCount(const SimulationOptions& options, const Trace& trace) {
   const Duration round_time = options.cluster.fabric.rtt / 2;
-  const bool is_divisible = !options.has_random_faults && options.policy_name == "coflow" &&
-                            round_time > Duration::zero();
+  const bool is_divisible = !HasFaults(options) && options.policy_name == "coflow" &&
+                            options.cluster.fabric.rack_size == 0 && round_time > Duration::zero();
   if (options.shard_count > 1 && !is_divisible) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "{} shards need the coflow policy, no faults and a positive rtt",
+                     "{} shards need the coflow policy, no faults, no racks and a positive rtt",
                      options.shard_count);
   }
   if (options.shard_count != 0) return options.shard_count;
@@ -73,6 +89,7 @@ void AddSimulatorKeys(const SimulationOptions& options, const ShardTotals& total
   json["mode"] = "sim";
   json["policy"] = options.policy_name;
   json["simulated_s"] = ToSeconds(end_time.time_since_epoch());
+  json["busiest_cpu_s"] = ToSeconds(totals.busiest_cpu_time);
   json["event_count"] = totals.event_count;
 #define COFLOW_ADD_COUNTER(name, help) json["counters"][#name] = totals.metrics.name;
   COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)
@@ -82,6 +99,9 @@ void AddSimulatorKeys(const SimulationOptions& options, const ShardTotals& total
 }  // namespace
 
 Result<SimulationResult> RunSimulation(const SimulationOptions& options, const Trace& trace) {
+  if (auto valid = ValidateConditions(options.conditions, trace.host_count); !valid) {
+    return tl::unexpected(valid.error());
+  }
   const auto cluster_options = MakeClusterOptions(options, trace);
   if (!cluster_options) return tl::unexpected(cluster_options.error());
   const auto shard_count = SelectShardCount(options, trace);
@@ -101,16 +121,18 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
   }
 
   const uint64_t seed = options.workload.seed;
-  ShardedReplay replay(*cluster_options, trace,
-                       {.seed = seed,
-                        .expect_faults = options.has_random_faults,
-                        .has_fixed_senders = options.workload.has_fixed_senders},
-                       sinks, history ? 1 : options.thread_count);
+  ShardedReplay replay(
+      *cluster_options, trace,
+      {.seed = seed, .expect_faults = options.has_random_faults, .job = options.workload.job},
+      sinks, history ? 1 : options.thread_count);
+  for (size_t index = 0; index < *shard_count; ++index) {
+    ApplyNetworkConditions(options.conditions, replay.GetShard(index).cluster);
+  }
   const SimulatedFaultInjector injector(
       replay.GetShard(0).cluster,
       options.has_random_faults
           ? GenerateFaults(trace, {.seed = seed, .mean_interval = options.fault_interval})
-          : std::vector<Fault>(),
+          : ListKillFaults(options.conditions, trace),
       *sinks[0], {&replay.GetShard(0).job});
   const Time limit(trace.GetLastDeadline() + kCompletionTimeout);
   while ((!replay.IsIdle() || replay.GetTime() <= injector.GetLastHealTime()) &&

@@ -1,6 +1,7 @@
 // One run of `coflow sim`.
 #pragma once
 
+#include "harness/conditions.h"
 #include "harness/result.h"
 #include "sim/cluster_options.h"
 
@@ -13,6 +14,7 @@ struct SimulationOptions {
   bool uses_real_store = false;  // Always so with faults; otherwise a TimingStore.
   std::string policy_name = "coflow";
   PolicyOptions policy;
+  RunConditions conditions;
   bool has_random_faults = false;
   Duration fault_interval{};  // The mean; zero: see FaultScheduleOptions.
   std::string history_path;   // Empty: no history file.

@@ -105,6 +105,7 @@ void VisitShapingFields(auto& shaping, auto& visit) {
   visit("reorder_delay", impairments.reorder_delay, kDelay);
   visit("corruption", impairments.corruption, kShare);
   visit("path_mtu", impairments.path_mtu, Range<uint32_t>{0, kMaxMtu});
+  visit("path_mbps", impairments.path_mbps, Range<uint64_t>{0, 1'000'000});
 }
 
 }  // namespace coflow::schema

@@ -17,6 +17,7 @@ using Microseconds = std::chrono::duration<double, std::micro>;
 constexpr Microseconds kMaxDelay = std::chrono::seconds(60);
 constexpr uint32_t kMinPathMtu = 68;  // RFC 791.
 constexpr uint32_t kMaxPathMtu = 65535;
+constexpr double kMaxPathMbps = 1e6;
 
 template <typename Value, typename Visitor>
 void VisitFields(Value& impairments, Visitor visit) {
@@ -28,6 +29,7 @@ void VisitFields(Value& impairments, Visitor visit) {
   visit("reordering", impairments.reordering);
   visit("corruption", impairments.corruption);
   visit("path_mtu", impairments.path_mtu);
+  visit("path_mbps", impairments.path_mbps);
   visit("blocked_destinations", impairments.blocked_destinations);
   visit("blocked_sources", impairments.blocked_sources);
 }
@@ -61,6 +63,14 @@ const char* ReadField(const Json& json, uint32_t& field) {
     return "0, or an integer from 68 to 65535";
   }
   field = json.get<uint32_t>();
+  return nullptr;
+}
+
+const char* ReadField(const Json& json, uint64_t& field) {
+  if (!json.is_number_integer() || !IsInRange(json, kMaxPathMbps)) {
+    return "an integer from 0 to 1000000";
+  }
+  field = json.get<uint64_t>();
   return nullptr;
 }
 

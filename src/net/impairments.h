@@ -11,7 +11,7 @@
 
 namespace coflow {
 
-// Everything but blocked_sources applies to the datagrams that the host sends.
+// Everything but path_mbps and blocked_sources applies to the datagrams that the host sends.
 struct Impairments {
   Duration delay{};
   Duration jitter{};  // A uniform extra delay of up to this much.
@@ -22,6 +22,8 @@ struct Impairments {
   double corruption = 0;  // One bit is inverted.
   Duration reorder_delay = std::chrono::milliseconds(1);
   uint32_t path_mtu = 0;  // Larger IP packets are dropped silently; 0 for no limit.
+  // The real rate of both of the host's ports, which the protocol is not told; 0 for link_mbps.
+  uint64_t path_mbps = 0;
   // A peer in one list is a one-way partition; in both, a two-way partition.
   std::vector<HostId> blocked_destinations;
   std::vector<HostId> blocked_sources;
@@ -32,7 +34,8 @@ struct Impairments {
 Result<> ValidateImpairments(const Impairments& impairments);
 
 // A JSON object with the keys delay_us, jitter_us, reorder_delay_us, loss, duplication, reordering,
-// corruption, path_mtu, blocked_destinations and blocked_sources. An absent key has its default, so
+// corruption, path_mtu, path_mbps, blocked_destinations and blocked_sources. An absent key has its
+// default, so
 // "{}" heals everything. DecodeImpairments validates, and refuses unknown keys.
 std::string EncodeImpairments(const Impairments& impairments);
 Result<Impairments> DecodeImpairments(std::string_view json);

@@ -36,8 +36,14 @@ template <typename Packet>  // Default-constructible and movable.
 class Port {
  public:
   explicit Port(const PortOptions& options = {})
-      : buffer_bytes_(options.buffer_bytes),
-        ticks_per_byte_(std::ceil(8000.0 * (1 << kTickBits) / options.link_mbps)) {}
+      : buffer_bytes_(options.buffer_bytes), link_mbps_(options.link_mbps) {
+    OverrideRate(0);
+  }
+
+  // Transmissions that start later run at `mbps`; 0 restores PortOptions::link_mbps.
+  void OverrideRate(double mbps) {
+    ticks_per_byte_ = std::ceil(8000.0 * (1 << kTickBits) / (mbps > 0 ? mbps : link_mbps_));
+  }
 
   // `udp_payload_bytes` includes the envelope; the port adds kFramingBytes. Returns false, and
   // leaves `packet` untouched, if the buffer has no room.
@@ -138,7 +144,8 @@ class Port {
   Time departure_ = kNever;
   uint64_t buffered_bytes_ = 0;
   uint64_t buffer_bytes_;
-  int64_t ticks_per_byte_;
+  double link_mbps_;
+  int64_t ticks_per_byte_ = 0;
   int32_t surplus_ticks_ = 0;
   uint32_t current_wire_bytes_ = 0;
   uint32_t occupied_queues_ = 0;  // One bit for each queue.

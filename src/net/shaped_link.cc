@@ -24,7 +24,13 @@ ShapedLink::ShapedLink(std::unique_ptr<UdpLink> link, const ShapingOptions& opti
       egress_(options.egress, ComputeEgressTiming(options, mtu)),
       ingress_(options.ingress, {.quantum = ComputeEgressTiming(options, mtu).quantum}),
       impairments_(options.seed) {
-  impairments_.SetImpairments(options.impairments);
+  ApplyImpairments(options.impairments);
+}
+
+void ShapedLink::ApplyImpairments(const Impairments& impairments) {
+  impairments_.SetImpairments(impairments);
+  egress_.OverrideRate(impairments.path_mbps);
+  ingress_.OverrideRate(impairments.path_mbps);
 }
 
 // The ingress port runs on the kernel's arrival times, so its queues and drops do not depend on
@@ -86,7 +92,7 @@ Time ShapedLink::Flush(Time now) {
 }
 
 Result<> ShapedLink::SetImpairments(const Impairments& impairments) {
-  return ValidateImpairments(impairments).map([&] { impairments_.SetImpairments(impairments); });
+  return ValidateImpairments(impairments).map([&] { ApplyImpairments(impairments); });
 }
 
 LinkCounters ShapedLink::GetCounters() const {

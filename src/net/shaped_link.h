@@ -35,6 +35,7 @@ class ShapedLink final : public Link {
     std::optional<uint32_t> corrupted_bit;
   };
 
+  void ApplyImpairments(const Impairments& impairments);
   void Transmit(Time now, const Route& route, Bytes plaintext);
 
   std::unique_ptr<UdpLink> link_;

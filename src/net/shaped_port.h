@@ -62,6 +62,7 @@ class ShapedPort {
     return std::max(port_.GetNextDeparture() - timing_.lookahead, clock_ + timing_.quantum);
   }
 
+  void OverrideRate(double mbps) { port_.OverrideRate(mbps); }
   [[nodiscard]] uint64_t GetDropCount() const { return drop_count_; }
 
  private:

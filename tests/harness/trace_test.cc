@@ -30,6 +30,45 @@ TEST(TraceTest, ReadsCoflowsAndSortsFlowsByReadyTime) {
   EXPECT_EQ(trace.coflows[0].lead, 0);
 }
 
+TEST(TraceTest, OmittedColumnsHaveDefaults) {
+  const auto trace =
+      ParseText("coflow,start_us,deadline_us,sender,receiver,bytes\n7,10,900,1,0,5\n");
+  EXPECT_EQ(trace.value().ComputeFingerprint(),
+            ParseText(kHeader + "7,10,900,1,1,0,5,0\n")->ComputeFingerprint());
+}
+
+Result<Trace> ParseBenchmarkText(const std::string& text) {
+  std::istringstream input(text);
+  return ParseBenchmarkTrace(input, "trace.txt", 4, 100, {.size_scale = 0.5, .deadline_factor = 3});
+}
+
+TEST(BenchmarkTraceTest, SplitsReducersAmongMappersAndDerivesDeadlines) {
+  const Trace trace =
+      ParseBenchmarkText("4 2\r\n1 0 1 0 1 1:1.0\r\n\n2 800 2 0 1 2 2:4.0 3:1\n").value();
+  ASSERT_EQ(trace.coflows.size(), 2);
+  EXPECT_THAT(trace.GetFlows(1),
+              testing::ElementsAre(TraceFlow{1 << 20, 0, 0, 2}, TraceFlow{1 << 18, 0, 0, 3},
+                                   TraceFlow{1 << 20, 0, 1, 2}, TraceFlow{1 << 18, 0, 1, 3}));
+  EXPECT_EQ(trace.coflows[1].start, std::chrono::milliseconds(400));
+  const double wire_time_s = 2.0 * EstimateWireBytes(1 << 20) * 8 / 100e6;
+  EXPECT_NEAR(ToSeconds(trace.coflows[1].timeout), 3 * wire_time_s + 0.005, 2e-6);
+}
+
+TEST(BenchmarkTraceTest, ErrorsNameTheLineAndTheCause) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"150 1\n", "line 1: the trace has 150 ports, so --hosts must be at least 150, got 4"},
+      {"4 2\n1 0 1 0 1 1:1.0\n", "has 1 coflows, but line 1 announces 2"},
+      {"4 1\n1 0 1 4 1 1:1.0\n", "line 2: mapper_port must be an integer from 0 to 3, got \"4\""},
+      {"4 1\n1 1.000 1 0 1 1:1.0\n", "arrival_ms must be an integer"},
+      {"4 1\n1 0 1 0 1 1:1,5\n", "megabytes must be a number"},
+      {"4 1\n1 0 1 0 2 1:1.0\n", "reducer_port must be"},
+      {"4 1\n1 0 1 0 1 1:1.0 2:1.0\n", "expected the end of the line"}};
+  for (const auto& [text, expected] : cases) {
+    const auto trace = ParseBenchmarkText(text);
+    EXPECT_THAT(trace ? "" : trace.error().message, HasSubstr(expected));
+  }
+}
+
 TEST(TraceTest, SoleSenderLeadsOneToMany) {
   EXPECT_EQ(ParseText(kHeader + "0,0,9,1,3,0,1,0\n0,0,9,1,3,1,1,0\n")->coflows[0].lead, 3);
 }
@@ -53,7 +92,8 @@ TEST(TraceTest, OtherFormsGiveTheSameTrace) {
 TEST(TraceTest, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "line 1: the header has no column coflow"},
-      {"title\ncoflow,start_us,deadline_us\n", "line 2: the header has no column weight"},
+      {"title\ncoflow,start_us,deadline_us\n", "line 2: the header has no column sender"},
+      {"coflow,start_us,deadline_us,sender,receiver,bytes,ready_ms\n", "resembles ready_us"},
       {std::string("c\0o\0", 4), "UTF-16"},
       {kHeader, "no rows"},
       {kHeader + "\r\n\r\n1,0,9,1,4,0,1,0\r\n", "line 4: sender must be an integer from 0 to 3"},
@@ -64,7 +104,8 @@ TEST(TraceTest, ErrorsNameTheLineAndTheCause) {
       {kHeader + "#REF!,0,9,1,1,0,1,0\n", "line 2: coflow must be"},
       {kHeader + "1,0,9,1,1,0,1\n", "line 2: ready_us is missing"},
       {kHeader + "1,0,9,1,1,0,1,000,0\n", "line 2: the row has more"},
-      {kHeader + kRows + "7,11,50000,1,1,0,1,0\n", "line 5: start_us, deadline_us or weight"}};
+      {kHeader + kRows + "7,11,50000,1,1,0,1,0\n",
+       "line 5: start_us, deadline_us, weight or user"}};
   for (const auto& [text, expected] : cases) {
     const auto trace = ParseText(text);
     ASSERT_FALSE(trace) << text;

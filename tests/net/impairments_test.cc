@@ -70,7 +70,7 @@ TEST(ImpairmentsTest, PartitionsHaveADirectionAndHeal) {
 }
 
 TEST(ImpairmentsTest, JsonRoundTrips) {
-  const Impairments impairments{1500ns, 2ms, 0.1, 0.2, 0.3, 0.4, 5ms, 1280, {1, 2}, {3}};
+  const Impairments impairments{1500ns, 2ms, 0.1, 0.2, 0.3, 0.4, 5ms, 1280, 50, {1, 2}, {3}};
   EXPECT_EQ(DecodeImpairments(EncodeImpairments(impairments)).value(), impairments);
   EXPECT_EQ(DecodeImpairments("{}").value(), Impairments{});
 }

@@ -14,7 +14,9 @@ class FabricTest : public testing::Test, public FabricEndpoint {
  protected:
   static constexpr HostId kHostCount = 8;
 
-  FabricTest() {
+  explicit FabricTest(uint32_t rack_size = 0)
+      : fabric_(queue_, kHostCount,
+                {.link_mbps = 100, .port_buffer_bytes = 5000, .rack_size = rack_size}, 1) {
     for (HostId host = 0; host < kHostCount; ++host) fabric_.Attach(host, *this);
   }
   void Receive(SimulatedDatagram* datagram) override {
@@ -36,7 +38,7 @@ class FabricTest : public testing::Test, public FabricEndpoint {
   }
 
   EventQueue queue_;
-  Fabric fabric_{queue_, kHostCount, {.link_mbps = 100, .port_buffer_bytes = 5000}, 1};
+  Fabric fabric_;
   std::vector<std::pair<Duration, int>> arrivals_;
 };
 
@@ -73,6 +75,31 @@ TEST_F(FabricTest, ChargedAndCorruptedDatagramsUseTheLinkButAreNotDelivered) {
   Send(0, 1, 0);
   RunEvents();
   EXPECT_THAT(arrivals_, ElementsAre(Pair(325us, 0)));
+}
+
+TEST_F(FabricTest, PathRateOverridesTheLinkRateUntilItIsCleared) {
+  fabric_.SetImpairments(1, {.path_mbps = 25});
+  Send(0, 1, 0);
+  RunEvents();
+  fabric_.SetImpairments(1, {});
+  const Duration start = queue_.GetTime().time_since_epoch();
+  Send(0, 1, 0);
+  RunEvents();
+  EXPECT_THAT(arrivals_, ElementsAre(Pair(525us, 0), Pair(start + 225us, 0)));
+}
+
+// Four hosts share an uplink with the rate of one host's port.
+class RackFabricTest : public FabricTest {
+ protected:
+  RackFabricTest() : FabricTest(/*rack_size=*/4) {}
+};
+
+TEST_F(RackFabricTest, OnlyTrafficBetweenRacksSharesTheUplink) {
+  Send(0, 4, 1);
+  Send(1, 5, 1);
+  Send(2, 3, 2);
+  RunEvents();
+  EXPECT_THAT(arrivals_, ElementsAre(Pair(225us, 2), Pair(425us, 1), Pair(525us, 1)));
 }
 
 }  // namespace
