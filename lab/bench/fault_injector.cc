@@ -43,9 +43,13 @@ Result<> FaultInjector::Poll() {
 }
 
 Result<> FaultInjector::RunFault(const Fault& fault) {
-  sink_.RecordFault(Clock::now() - origin_, fault);
+  // A real daemon is paused while its disk is copied.
+  const Fault pause{.kind = FaultKind::kPause, .hosts = fault.hosts};
+  sink_.RecordFault(Clock::now() - origin_, DisruptsAtBegin(fault.kind) ? fault : pause);
   if (auto begun = action_(fault, true); !begun) return begun;
+  if (!DisruptsAtBegin(fault.kind)) sink_.RecordHeal(Clock::now() - origin_, pause);
   std::this_thread::sleep_for(fault.duration);
+  if (!DisruptsAtBegin(fault.kind)) sink_.RecordFault(Clock::now() - origin_, fault);
   return action_(fault, false).map([&] { sink_.RecordHeal(Clock::now() - origin_, fault); });
 }
 

@@ -8,46 +8,9 @@
 
 namespace coflow {
 
-template <typename Codec>
-void Serialize(Codec& codec, Interval& interval) {
-  codec(interval.start, interval.end);
-}
-
-template <typename Codec>
-void Serialize(Codec& codec, LeadObservation& lead) {
-  codec(lead.opened, lead.admitted, lead.demoted, lead.completed, lead.miss_reason);
-  SerializeFlags(codec, lead.is_missed, lead.is_at_risk, lead.is_outcome_unknown, lead.is_refused);
-}
-
-template <typename Codec>
-void Serialize(Codec& codec, CoflowRecord& record) {
-  codec(record.observations, record.verified_receiver_count, record.lead,
-        record.first_demoted_stamp, record.normal_intervals);
-}
-
-template <typename Codec>
-void Serialize(Codec& codec, FailedRead& read) {
-  codec(read.coflow, read.host, read.time, read.claimed_complete);
-}
-
-template <typename Codec>
-void Serialize(Codec& codec, LateNotice& notice) {
-  codec(notice.coflow, notice.host, notice.deadline, notice.time, notice.stall);
-}
-
-template <typename Codec>
-void Serialize(Codec& codec, FaultRecord& fault) {
-  codec(fault.kind, fault.host, fault.interval);
-}
-
-template <typename Codec>
-void Serialize(Codec& codec, BackupInterval& backup) {
-  codec(backup.coflow, backup.host, backup.interval);
-}
-
 namespace {
 
-constexpr std::string_view kMagic = "coflow-record 1\n";
+constexpr std::string_view kMagic = "coflow-record 2\n";
 constexpr Duration kMinKeptInterval = std::chrono::milliseconds(50);
 constexpr uint64_t kMaxRecordBytes = uint64_t{1} << 31;
 
@@ -71,7 +34,8 @@ PackedCoflows PackCoflows(const std::vector<CoflowRecord>& coflows) {
     });
     const bool has_details = record.observations >= kHasDetails || record.lead ||
                              record.verified_receiver_count > 0 || record.first_demoted_stamp ||
-                             !record.normal_intervals.empty();
+                             !record.normal_intervals.empty() || record.first_direct_watch ||
+                             std::popcount(record.normal_queues) > 1;
     packed.codes[index / 4] |= (has_details ? kHasDetails : record.observations) << (index % 4 * 2);
     if (has_details) packed.details.push_back(std::move(record));
   }
@@ -93,17 +57,11 @@ bool UnpackCoflows(PackedCoflows packed, std::vector<CoflowRecord>& coflows) {
 
 template <typename Codec, typename Record>
 void SerializeBody(Codec& codec, Record& record, std::string& metadata, PackedCoflows& packed) {
-  auto& summary = record.summary;
   codec(metadata, packed.count, packed.codes, packed.details, record.header.trace_fingerprint,
-        record.machine, record.hosts, summary.failed_reads, summary.late_notices, summary.faults,
-        summary.violations.examples, summary.open_lag, summary.send_lag,
-        record.totals.data_datagrams, record.totals.control_datagrams,
-        record.totals.dropped_datagrams, record.totals.daemon_cpu, record.duration,
-        record.replay_cpu, record.stamp_count, record.clock_error, record.unsynchronized_count);
-  if constexpr (Codec::kIsDecoder) {
-    if (codec.GetRemainingSize() == 0) return;  // A record of version 0.1.0.
-  }
-  codec(summary.backup_intervals);
+        record.machine, record.hosts, record.summary, record.totals.data_datagrams,
+        record.totals.control_datagrams, record.totals.dropped_datagrams, record.totals.daemon_cpu,
+        record.duration, record.replay_cpu, record.stamp_count, record.clock_error,
+        record.unsynchronized_count);
 }
 
 bool DecodeRecord(Bytes bytes, MachineRecord& record) {
@@ -125,14 +83,9 @@ bool DecodeRecord(Bytes bytes, MachineRecord& record) {
   } catch (const nlohmann::json::exception&) {
     return false;
   }
-  const RunSummary& summary = record.summary;
   const auto is_host = [&](HostId host) { return host < record.header.workload.host_count; };
   return std::ranges::all_of(record.hosts, is_host) &&
-         std::ranges::all_of(summary.faults, is_host, &FaultRecord::host) &&
-         std::ranges::all_of(summary.backup_intervals, is_host, &BackupInterval::host) &&
-         std::ranges::all_of(summary.failed_reads, [&](const FailedRead& read) {
-           return is_host(read.host) && read.coflow < summary.coflows.size();
-         });
+         record.summary.HasValidIndices(record.header.workload.host_count);
 }
 
 }  // namespace
@@ -199,7 +152,7 @@ Result<MachineRecord> ReadMachineRecord(const std::filesystem::path& path) {
       DecodeRecord(std::as_bytes(std::span(text)).subspan(kMagic.size()), record)) {
     return record;
   }
-  return MakeError(ErrorCode::kInvalidArgument, "{} is not an intact record of version 1",
+  return MakeError(ErrorCode::kInvalidArgument, "{} is not an intact record of version 2",
                    path.string());
 }
 

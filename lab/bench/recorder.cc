@@ -1,8 +1,5 @@
 #include "bench/recorder.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <cinttypes>
 #include <cstdio>
 
@@ -38,15 +35,16 @@ uint64_t Recorder::ImportStamps(HostId host, const std::vector<StampLog>& logs, 
     for (std::string line; std::getline(file, line) && !file.eof();) {
       std::erase(line, '\0');
       int64_t time_ns = 0;
-      CoflowId id = 0;
-      unsigned stamp = 0;
-      if (std::sscanf(line.c_str(), "%" SCNd64 ",%" SCNu64 ",%*u,%u", &time_ns, &id, &stamp) != 3 ||
-          Time(Duration(time_ns)) < origin || id >= trace_.coflows.size() ||
-          stamp > static_cast<unsigned>(StampEvent::kIdle)) {
+      unsigned kind = 0;
+      Stamp stamp;
+      if (std::sscanf(line.c_str(), "%" SCNd64 ",%u,%" SCNx64 ",%" SCNu64 ",%" SCNu16, &time_ns,
+                      &kind, &stamp.key, &stamp.value, &stamp.destination) != 5 ||
+          Time(Duration(time_ns)) < origin || kind > static_cast<unsigned>(StampKind::kId)) {
         continue;
       }
-      buffer.RecordStamp(Time(Duration(time_ns)) - origin, host, id,
-                         static_cast<StampEvent>(stamp));
+      stamp.kind = static_cast<StampKind>(kind);
+      buffer.RecordStamp(Time(Duration(time_ns)) - origin, host, stamp);
+      if (!IsConsistent(buffer.events.back(), trace_)) buffer.events.pop_back();
       ++stamp_count;
     }
     if (log.end_time) buffer.RecordDaemonStop(*log.end_time - origin, host);
@@ -74,32 +72,6 @@ StallMonitor::StallMonitor(EventSink& sink, Time origin)
           if (now - before > kMinStall) sink.RecordStall(now - origin, kUnknownHost, now - before);
         }
       }) {}
-
-void RunQueueMonitor::Sample(Time now) {
-  if (now - last_time_ < milliseconds(10)) return;
-  last_time_ = now;
-  if (!is_open_) {
-    file_ = ipc::Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
-    is_open_ = true;
-  }
-  previous_wait_ = std::exchange(last_wait_, ReadTotalWait());
-}
-
-Duration RunQueueMonitor::MeasureWait() const {
-  if (!is_open_) return {};
-  const Duration previous_wait = previous_wait_;
-  return ReadTotalWait() - previous_wait;
-}
-
-// The file's second field is the time spent on a run queue, in nanoseconds.
-Duration RunQueueMonitor::ReadTotalWait() const {
-  std::array<char, 96> text{};
-  int64_t wait_ns = 0;
-  if (pread(file_.Get(), text.data(), text.size() - 1, 0) > 0) {
-    std::sscanf(text.data(), "%*u %" SCNd64, &wait_ns);
-  }
-  return Duration(wait_ns);
-}
 
 CpuMonitor::CpuMonitor() : first_(ReadCpuTicks()), last_(first_) {}
 

@@ -43,24 +43,6 @@ class StallMonitor {
   std::jthread thread_;
 };
 
-// Measures how long one thread was recently runnable but not running.
-class RunQueueMonitor {
- public:
-  // The monitored thread calls this whenever it runs; it reads the kernel's counter every 10 ms.
-  void Sample(Time now);
-  // The wait since the sample before the last. Thread-safe.
-  [[nodiscard]] Duration MeasureWait() const;
-
- private:
-  [[nodiscard]] Duration ReadTotalWait() const;
-
-  ipc::Descriptor file_;
-  std::atomic<bool> is_open_ = false;
-  Time last_time_;
-  Duration last_wait_{};
-  std::atomic<Duration> previous_wait_{};
-};
-
 // The CPU use of the whole machine.
 class CpuMonitor {
  public:

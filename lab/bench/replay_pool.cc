@@ -115,7 +115,6 @@ class ReplayPool::Shard final : public ReplayClient {
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override {
     clients_.at(request.host)->ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
       const Time time = Clock::now();
-      SampleWait(time);
       pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
         const auto summary = result.map([&](const ReadResult& read) {
           return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
@@ -127,30 +126,9 @@ class ReplayPool::Shard final : public ReplayClient {
   }
 
  private:
-  void SampleWait(Time now) {
-    if (event_loop_->GetDispatcher()->IsCurrentThread()) io_thread_monitor_.Sample(now);
-  }
-
-  // Only the I/O thread's wait for a CPU excuses a late notice, also one from a standby thread. The
-  // kernel counts a wait when it ends, so that thread measures it.
-  void RecordWait(HostId host) {
-    EventDispatcher& dispatcher = *event_loop_->GetDispatcher();
-    const auto record = [this, host] {
-      const Time time = Clock::now();
-      io_thread_monitor_.Sample(time);
-      const Duration wait = io_thread_monitor_.MeasureWait();
-      if (wait <= Duration::zero()) return;
-      Post([=, this] { events_.RecordStall(time - options_.origin, host, wait); });
-    };
-    dispatcher.IsCurrentThread() ? record() : dispatcher.Post(record);
-  }
-
   Callback<StatusUpdate> MakeUpdateCallback(const ReplayRequest& request) {
-    const Time deadline = options_.origin + pool_.trace_.coflows[request.coflow].GetDeadline();
-    return [this, request, deadline](Result<StatusUpdate> update) {
+    return [this, request](Result<StatusUpdate> update) {
       const Time time = Clock::now();
-      SampleWait(time);
-      if (time > deadline) RecordWait(request.host);
       Post([=, this, update = std::move(update)] {
         GetReplay().HandleUpdate(time, request.id, update);
       });
@@ -160,7 +138,6 @@ class ReplayPool::Shard final : public ReplayClient {
   Callback<> MakeResultCallback(const ReplayRequest& request) {
     return [this, id = request.id](Result<> result) {
       const Time time = Clock::now();
-      SampleWait(time);
       Post([=, this, result = std::move(result)] { GetReplay().HandleResult(time, id, result); });
     };
   }
@@ -219,7 +196,6 @@ class ReplayPool::Shard final : public ReplayClient {
   Time wake_time_;
   bool is_stopping_ = false;
 
-  RunQueueMonitor io_thread_monitor_;
   std::atomic<bool> is_replay_idle_ = false;
   std::atomic<size_t> unfinished_task_count_ = 0;
   Inbox<std::function<void()>> inbox_;

@@ -133,7 +133,10 @@ class SimCommand final : public Command {
          {"faults", total.fault_count},
          {"datagrams", total.datagram_count},
          {"convergence_ms_max", convergence_ms},
+         {"exempt_read_failures", total.exempt_read_failure_count},
+         {"late_watches", total.late_watch_count},
          {"violations", total.violations.CountAll()},
+         {"violations_by_check", total.violations.counts},
          {"violation_examples", total.violations.examples},
          {"failed_seeds", failed_seeds}},
         fmt::format("{} seeds, {} faults, {} of {} coflows complete, worst convergence {} ms\n"

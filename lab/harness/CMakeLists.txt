@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
 find_library(CSV_LIBRARY csv REQUIRED)
-coflow_add_lab_library(coflow_harness coflow_base nlohmann_json::nlohmann_json ${CSV_LIBRARY})
+coflow_add_lab_library(coflow_harness coflow_wire nlohmann_json::nlohmann_json ${CSV_LIBRARY})

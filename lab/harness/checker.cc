@@ -3,92 +3,91 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
+#include <set>
 
 namespace coflow {
 namespace {
 
 constexpr uint64_t kMinProgressSampleCount = 20;
 
-bool Overlaps(Interval first, Interval second) {
-  return first.start <= second.end && second.start <= first.end;
-}
-
 class Checker {
  public:
-  Checker(const Trace& trace, const RunSummary& summary)
-      : trace_(trace), summary_(summary), host_faults_(trace.host_count) {
-    for (const FaultRecord& fault : summary.faults) host_faults_[fault.host].push_back(fault);
+  Checker(const Trace& trace, const RunSummary& summary, const CheckOptions& options)
+      : trace_(trace),
+        summary_(summary),
+        options_(options),
+        timeline_(trace, summary.faults, options.repair) {
     for (const FailedRead& read : summary.failed_reads) ++failed_read_counts_[read.coflow];
-    for (const BackupInterval& backup : summary.backup_intervals) {
-      backup_intervals_[backup.coflow].push_back(backup);
+    for (const UnlistedInterval& entry : summary.unlisted_intervals) {
+      unlisted_intervals_[entry.coflow].push_back(entry);
     }
-    verdict_.violations = summary.violations;
-    if (!summary.faults.empty()) verdict_.convergence_max = Duration{};
+    for (const CopyHolder& holder : summary.copy_holders) {
+      copy_holders_[{holder.coflow, holder.flow_id}].push_back(holder);
+    }
+    result_.violations = summary.violations;
+    if (!summary.faults.empty()) result_.convergence_max = Duration{};
   }
 
-  Verdict Check(const CheckOptions& options) {
+  CheckResult Check() {
     for (CoflowIndex coflow = 0; coflow < trace_.coflows.size(); ++coflow) {
       const TraceCoflow& entry = trace_.coflows[coflow];
-      verdict_.touches_fault.push_back(
-          !FindFaults(coflow, {entry.start, entry.GetDeadline()}).empty());
+      result_.touches_fault.push_back(
+          !timeline_.FindFaults(coflow, {entry.start, entry.GetDeadline()}).empty());
       CheckStatuses(coflow);
       CheckDelivery(coflow);
+      CheckQueues(coflow);
       CheckPriorities(coflow);
     }
+    std::map<FlowKey, std::vector<AttemptRecord>> attempts;
+    for (const AttemptRecord& attempt : summary_.attempts) {
+      attempts[{attempt.coflow, attempt.flow_id}].push_back(attempt);
+    }
+    for (const auto& [flow, records] : attempts) CheckAttempts(flow.first, flow.second, records);
     for (const FailedRead& read : summary_.failed_reads) CheckFailedRead(read);
     for (const LateNotice& notice : summary_.late_notices) CheckLateNotice(notice);
-    if (summary_.faults.empty()) {
-      CheckProgress(Duration::min(), options.min_complete_share, "in the run");
-    } else {
-      const double share = options.min_complete_share_with_faults;
-      Duration last_heal = Duration::min();
-      for (const FaultRecord& fault : summary_.faults) {
-        last_heal = std::max(last_heal, fault.interval.end);
-      }
-      CheckProgress(Duration::min(), share, "in the run");
-      CheckProgress(last_heal, share, "after the last heal");
-    }
-    return std::move(verdict_);
+    CheckProgress();
+    return std::move(result_);
   }
 
  private:
-  void AddViolation(const std::string& promise, CoflowIndex coflow, std::string_view description) {
-    verdict_.violations.Add(promise, fmt::format("coflow {}: {}", coflow, description));
+  using FlowKey = std::pair<CoflowIndex, FlowId>;
+
+  void AddViolation(const std::string& check, CoflowIndex coflow, std::string_view description) {
+    result_.violations.Add(check, fmt::format("coflow {}: {}", coflow, description));
   }
 
+  // Whether there was any of `observations`.
   [[nodiscard]] bool HasObserved(CoflowIndex coflow, uint16_t observations) const {
-    return (summary_.coflows[coflow].observations & observations) == observations;
+    return (summary_.coflows[coflow].observations & observations) != 0;
   }
 
-  // The faults of the coflow's hosts and of `other_host` that overlap `window`, by start; with
-  // repetitions.
-  [[nodiscard]] std::vector<FaultRecord> FindFaults(CoflowIndex coflow, Interval window,
-                                                    std::optional<HostId> other_host = {}) const {
-    std::vector<FaultRecord> faults;
-    if (summary_.faults.empty()) return faults;
-    const auto add_faults = [&](HostId host) {
-      for (const FaultRecord& fault : host_faults_[host]) {
-        if (Overlaps(fault.interval, window)) faults.push_back(fault);
-      }
-    };
-    for (const TraceFlow& flow : trace_.GetFlows(coflow)) {
-      add_faults(flow.sender);
-      add_faults(flow.receiver);
-    }
-    if (other_host) add_faults(*other_host);
-    std::ranges::sort(faults, {}, [](const FaultRecord& fault) { return fault.interval.start; });
-    return faults;
+  [[nodiscard]] bool IsAcknowledged(CoflowIndex coflow) const {
+    return HasObserved(coflow, kSawComplete | kSawFinished);
   }
 
   void CheckStatuses(CoflowIndex coflow) {
-    if (HasObserved(coflow, kSawComplete | kSawMissed)) {
-      AddViolation("P2", coflow, "one client saw complete and another saw missed");
+    const bool is_complete = HasObserved(coflow, kSawComplete);
+    if (is_complete && HasObserved(coflow, kSawMissed | kSawRunningLate)) {
+      AddViolation("P2/conflict", coflow, "one client saw complete and another saw missed");
     }
-    if (HasObserved(coflow, kSawAdmitted | kSawDemoted)) {
-      AddViolation("P2", coflow, "one client saw admitted and another saw demoted");
+    if (HasObserved(coflow, kSawAdmitted) && HasObserved(coflow, kSawDemoted)) {
+      AddViolation("P2/conflict", coflow, "one client saw admitted and another saw demoted");
     }
-    if (HasObserved(coflow, kSawComplete | kSawSendAfterDeadline)) {
-      AddViolation("P2", coflow, "complete, although a flow was sent after the deadline");
+    if (HasObserved(coflow, kSawFinished) && HasObserved(coflow, kSawMissed)) {
+      AddViolation("P4/false-success", coflow, "one client saw it finish and another saw it fail");
+    }
+    if (is_complete && HasObserved(coflow, kSawSendAfterDeadline)) {
+      AddViolation("P2/late-complete", coflow, "complete, but a flow was sent after the deadline");
+    }
+    const CoflowRecord& record = summary_.coflows[coflow];
+    if (!record.lead || !record.first_direct_watch) return;
+    const std::optional<Duration> decided = std::max(record.lead->admitted, record.lead->demoted);
+    if (decided && *record.first_direct_watch < *decided) {
+      AddViolation("P2/skipped-step", coflow,
+                   fmt::format("the watch that began at {:.6f} s was never told {}",
+                               ToSeconds(*record.first_direct_watch),
+                               record.lead->admitted ? "admitted" : "demoted"));
     }
   }
 
@@ -104,76 +103,122 @@ class Checker {
       return (KillsDaemon(fault.kind) || fault.kind == FaultKind::kClientRestart) &&
              std::ranges::find(flows, fault.host, &TraceFlow::receiver) != flows.end();
     };
-    if (std::ranges::none_of(FindFaults(coflow, {entry.start, Duration::max()}),
+    if (std::ranges::none_of(timeline_.FindFaults(coflow, {entry.start, Duration::max()}),
                              stops_receiving_job)) {
-      AddViolation("P1", coflow,
+      AddViolation("P1/incomplete", coflow,
                    fmt::format("complete, but only {} of {} receivers read their flows", read_count,
                                entry.receiver_count));
     } else {
-      ++verdict_.unread_complete_count;
+      ++result_.unread_complete_count;
     }
   }
 
-  // Acknowledged data must survive any crashes with intact disks, and the loss of any one host.
-  [[nodiscard]] bool LostBothCopies(const FailedRead& read) const {
-    const Interval window{trace_.coflows[read.coflow].start, read.time};
-    const auto has_fault = [&](HostId host, bool (*is_relevant)(FaultKind)) {
-      return std::ranges::any_of(host_faults_[host], [&](const FaultRecord& fault) {
-        return is_relevant(fault.kind) && Overlaps(fault.interval, window);
-      });
+  void CheckAttempts(CoflowIndex coflow, FlowId flow_id,
+                     const std::vector<AttemptRecord>& records) {
+    using Kind = AttemptRecord::Kind;
+    const auto count_checksums = [&](Kind first_kind, Kind last_kind) {
+      std::set<uint64_t> checksums;
+      for (const AttemptRecord& record : records) {
+        if (first_kind <= record.kind && record.kind <= last_kind)
+          checksums.insert(record.checksum);
+      }
+      return checksums.size();
     };
-    if (!has_fault(read.host, LosesDisk)) return false;
-    return std::ranges::any_of(trace_.GetFlows(read.coflow), [&](const TraceFlow& flow) {
-      if (flow.receiver != read.host) return false;
-      if (flow.sender != read.host) return has_fault(flow.sender, KillsDaemon);
-      // The copy of a flow within one host can be on any other host.
-      return std::ranges::any_of(summary_.faults, [&](const FaultRecord& fault) {
-        return fault.host != read.host && has_fault(fault.host, KillsDaemon);
-      });
-    });
+    const auto add_violation = [&](const std::string& check, std::string_view description) {
+      AddViolation(check, coflow, fmt::format("flow {} {}", flow_id, description));
+    };
+    // A partial result of a missed coflow can be any attempt.
+    const Kind last_accepted_kind = IsAcknowledged(coflow) ? Kind::kDelivered : Kind::kAccepted;
+    if (count_checksums(Kind::kAccepted, last_accepted_kind) > 1) {
+      add_violation("P1/two-attempts", "was acknowledged or delivered with two different attempts");
+    }
+    if (HasObserved(coflow, kSawComplete) && count_checksums(Kind::kSent, Kind::kSent) == 0) {
+      add_violation("P2/late-complete", "was not sent before the deadline, but is complete");
+    }
+    if (count_checksums(Kind::kConflict, Kind::kConflict) > 0 &&
+        count_checksums(Kind::kSent, Kind::kSentLate) < 2) {
+      add_violation("api/unexpected-error", "has only one attempt, whose Send got conflict");
+    }
   }
 
+  [[nodiscard]] bool HasLostBothCopies(const FailedRead& read, FlowId flow_id) const {
+    const TraceFlow& flow = trace_.GetFlows(read.coflow)[flow_id];
+    if (flow.receiver != read.host) return false;
+    const Duration start = trace_.coflows[read.coflow].start;
+    if (timeline_.HasLostBothCopies(read.host, flow.sender, {start, read.time})) return true;
+    const auto holders = copy_holders_.find({read.coflow, flow_id});
+    return holders != copy_holders_.end() &&
+           std::ranges::any_of(holders->second, [&](const CopyHolder& holder) {
+             return timeline_.HasLostBothCopies(read.host, holder.host, {holder.time, read.time});
+           });
+  }
+
+  // Acknowledged data must survive unless both holders of one flow fail within the repair time.
+  // Even then the read must fail with an error.
   void CheckFailedRead(const FailedRead& read) {
-    if (!HasObserved(read.coflow, kSawComplete)) return;
-    if (!read.claimed_complete && LostBothCopies(read)) {
-      ++verdict_.excused_read_failure_count;
+    if (!IsAcknowledged(read.coflow)) return;
+    for (FlowId id = 0; read.has_error && id < trace_.coflows[read.coflow].flow_count; ++id) {
+      if (read.flow_id.value_or(id) != id || !HasLostBothCopies(read, id)) continue;
+      ++result_.exempt_read_failure_count;
       return;
     }
-    AddViolation("P1", read.coflow,
-                 fmt::format("complete, but Read on host {} {} at {:.6f} s", read.host,
-                             read.claimed_complete ? "lacked flows" : "failed or lacked a status",
-                             ToSeconds(read.time)));
+    AddViolation(
+        read.has_error ? "P1/lost-data" : "P1/incomplete", read.coflow,
+        fmt::format("acknowledged, but Read of {} on host {} {} at {:.6f} s",
+                    read.flow_id ? fmt::format("flow {}", *read.flow_id) : "all flows", read.host,
+                    read.has_error ? "failed" : "lacked flows", ToSeconds(read.time)));
   }
 
   void CheckLateNotice(const LateNotice& notice) {
-    if (notice.time - notice.deadline <= notice.stall) {
-      ++verdict_.stalled_watcher_count;
+    const Duration lateness = notice.time - notice.due_time;
+    if (lateness <= notice.stall) {
+      ++result_.stalled_watcher_count;
       return;
     }
-    AddViolation("P2", notice.coflow,
-                 fmt::format("the watcher on host {} was told {:.3f} ms after the deadline at "
-                             "{:.6f} s, and was not running for only {:.3f} ms",
-                             notice.host, ToMilliseconds(notice.time - notice.deadline),
-                             ToSeconds(notice.deadline), ToMilliseconds(notice.stall)));
+    AddViolation(
+        notice.is_demotion ? "P2/late-demotion" : "P2/late-notice", notice.coflow,
+        fmt::format("the watcher on host {} was told {:.3f} ms after {:.6f} s, and its job "
+                    "was stopped for only {:.3f} ms",
+                    notice.host, ToMilliseconds(lateness), ToSeconds(notice.due_time),
+                    ToMilliseconds(notice.stall)));
   }
 
-  // Measures the times without a fault in which one sender stamped normal after another's demoted.
-  // The fault of a backup's host excuses only that host's own stamps.
+  // The queue of payload depends only on the priority and on the class. A bulk coflow has two
+  // classes, because the slice by which it is behind schedule is protected.
+  void CheckQueues(CoflowIndex coflow) {
+    const CoflowRecord& record = summary_.coflows[coflow];
+    const int class_count = trace_.coflows[coflow].IsBulk() ? 2 : 1;
+    if (std::popcount(record.normal_queues) > class_count ||
+        std::popcount(record.demoted_queues) > 1) {
+      AddViolation("P3/mixed-queues", coflow,
+                   fmt::format("payload used the queue mask {:#010b} when normal and {:#010b} when "
+                               "demoted",
+                               record.normal_queues, record.demoted_queues));
+    }
+  }
+
+  // Measures the times without a fault in which a sender stamped normal although the coflow had
+  // been demoted or had ended. The fault of an unlisted host exempts only that host's own stamps.
   void CheckPriorities(CoflowIndex coflow) {
     const CoflowRecord& record = summary_.coflows[coflow];
-    if (!record.first_demoted_stamp) return;
+    std::optional<Duration> change_time = record.first_demoted_stamp;
+    if (record.lead) {
+      KeepEarliest(change_time, record.lead->demoted);
+      KeepEarliest(change_time, record.lead->ended);
+    }
+    if (!change_time) return;
     Interval longest;
-    const auto measure_split = [&](Interval normal, std::optional<HostId> backup_host) {
-      const Interval split{std::max(normal.start, *record.first_demoted_stamp), normal.end};
+    const auto measure_split = [&](Interval normal, std::optional<HostId> unlisted_host) {
+      const Interval split{std::max(normal.start, *change_time), normal.end};
       if (split.end <= split.start) return;
       Duration start = split.start;
       const auto measure_until = [&](Duration end) {
         if (end - start > longest.end - longest.start) longest = {start, end};
         if (start > split.start) {
-          verdict_.convergence_max = std::max(verdict_.convergence_max, std::optional(end - start));
+          result_.convergence_max = std::max(result_.convergence_max, std::optional(end - start));
         }
       };
-      for (const FaultRecord& fault : FindFaults(coflow, split, backup_host)) {
+      for (const FaultRecord& fault : timeline_.FindFaults(coflow, split, unlisted_host)) {
         if (fault.kind == FaultKind::kClientRestart) continue;  // The daemon does the stamping.
         measure_until(fault.interval.start);
         start = std::max(start, fault.interval.end);
@@ -181,19 +226,38 @@ class Checker {
       measure_until(split.end);
     };
     for (const Interval normal : record.normal_intervals) measure_split(normal, std::nullopt);
-    for (const BackupInterval& backup : backup_intervals_[coflow]) {
-      measure_split(backup.interval, backup.host);
+    if (const auto entries = unlisted_intervals_.find(coflow);
+        entries != unlisted_intervals_.end()) {
+      for (const UnlistedInterval& entry : entries->second)
+        measure_split(entry.interval, entry.host);
     }
     const Duration duration = longest.end - longest.start;
-    verdict_.split_priority_max = std::max(verdict_.split_priority_max, duration);
+    result_.split_priority_max = std::max(result_.split_priority_max, duration);
     if (duration > kConvergenceLimit) {
-      AddViolation("P3", coflow,
-                   fmt::format("senders stamped both priorities for {:.1f} ms from {:.6f} s",
+      AddViolation("P3/split", coflow,
+                   fmt::format("a sender kept the normal priority for {:.1f} ms from {:.6f} s",
                                ToMilliseconds(duration), ToSeconds(longest.start)));
     }
   }
 
-  void CheckProgress(Duration since, double min_share, std::string_view period) {
+  void CheckProgress() {
+    for (const CoflowIndex coflow : options_.required_coflows) {
+      if (HasObserved(coflow, kSawComplete)) continue;
+      AddViolation("progress", coflow, "started on a healthy cluster and did not complete");
+    }
+    if (summary_.faults.empty()) {
+      return CheckCompleteShare(Duration::min(), options_.min_complete_share, "in the run");
+    }
+    const double share = options_.min_complete_share_with_faults;
+    Duration last_heal = Duration::min();
+    for (const FaultRecord& fault : summary_.faults) {
+      last_heal = std::max(last_heal, fault.interval.end);
+    }
+    CheckCompleteShare(Duration::min(), share, "in the run");
+    CheckCompleteShare(last_heal, share, "after the last heal");
+  }
+
+  void CheckCompleteShare(Duration since, double min_share, std::string_view period) {
     uint64_t offered_count = 0;
     uint64_t complete_count = 0;
     for (CoflowIndex coflow = 0; coflow < trace_.coflows.size(); ++coflow) {
@@ -205,23 +269,26 @@ class Checker {
         static_cast<double>(complete_count) >= min_share * static_cast<double>(offered_count)) {
       return;
     }
-    verdict_.violations.Add(
+    result_.violations.Add(
         "progress", fmt::format("{} of {} coflows completed {}; expected a share of at least {}",
                                 complete_count, offered_count, period, min_share));
   }
 
   const Trace& trace_;
   const RunSummary& summary_;
-  std::vector<std::vector<FaultRecord>> host_faults_;
+  const CheckOptions& options_;
+  FaultTimeline timeline_;
   absl::flat_hash_map<CoflowIndex, uint32_t> failed_read_counts_;
-  absl::flat_hash_map<CoflowIndex, std::vector<BackupInterval>> backup_intervals_;
-  Verdict verdict_;
+  absl::flat_hash_map<CoflowIndex, std::vector<UnlistedInterval>> unlisted_intervals_;
+  absl::flat_hash_map<FlowKey, std::vector<CopyHolder>> copy_holders_;
+  CheckResult result_;
 };
 
 }  // namespace
 
-Verdict CheckPromises(const Trace& trace, const RunSummary& summary, const CheckOptions& options) {
-  return Checker(trace, summary).Check(options);
+CheckResult CheckPromises(const Trace& trace, const RunSummary& summary,
+                          const CheckOptions& options) {
+  return Checker(trace, summary, options).Check();
 }
 
 }  // namespace coflow

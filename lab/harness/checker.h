@@ -1,6 +1,8 @@
-// Checks the promises P1 to P4 against the summary of a history.
+// Checks the promises P1 to P4 against the summary of a history. The simulator, its fault campaigns
+// and the benchmark all use this one checker. docs/promise-checks.md lists its checks.
 #pragma once
 
+#include "harness/fault_timeline.h"
 #include "harness/ledger.h"
 
 namespace coflow {
@@ -12,19 +14,21 @@ struct CheckOptions {
   // after the last heal. Applies to sets of at least 20 coflows.
   double min_complete_share = 0.02;
   double min_complete_share_with_faults = 0.1;
+  std::vector<CoflowIndex> required_coflows;  // Each of these must complete.
+  RepairLimits repair;
 };
 
-struct Verdict {
+struct CheckResult {
   Violations violations;
   std::optional<Duration> convergence_max;  // From a heal to one priority; absent without faults.
   Duration split_priority_max{};            // The same, also from a demotion.
-  uint64_t stalled_watcher_count = 0;       // Late notices to watchers that were not running.
-  uint64_t excused_read_failure_count = 0;  // Explicit errors after two hosts lost their state.
+  uint64_t stalled_watcher_count = 0;       // Late notices to jobs that were stopped.
+  uint64_t exempt_read_failure_count = 0;   // Errors after both copies of a flow were lost.
   uint64_t unread_complete_count = 0;       // Complete, but a failed receiver's job never read it.
   std::vector<bool> touches_fault;          // By CoflowIndex: a host failed during its lifetime.
 };
 
-Verdict CheckPromises(const Trace& trace, const RunSummary& summary,
-                      const CheckOptions& options = {});
+CheckResult CheckPromises(const Trace& trace, const RunSummary& summary,
+                          const CheckOptions& options = {});
 
 }  // namespace coflow

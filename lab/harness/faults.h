@@ -57,6 +57,10 @@ constexpr bool KillsDaemon(FaultKind kind) {
   return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || LosesDisk(kind);
 }
 
+// A snapshot of a disk disturbs nothing, so the history records that fault only when it is
+// restored.
+constexpr bool DisruptsAtBegin(FaultKind kind) { return kind != FaultKind::kOldDisk; }
+
 std::string_view GetName(FaultKind kind);
 Result<FaultKind> ParseFaultKind(std::string_view name);
 

@@ -7,16 +7,22 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace coflow {
 namespace {
 
-constexpr std::string_view kHeaderPrefix = "# coflow-history 1 ";
-constexpr std::string_view kColumnLine = "time_ns,event,host,coflow,value,status,error,flags";
-constexpr std::array<std::string_view, 15> kEventNames{
-    "open",  "watch",       "update",  "send",           "send_result",
-    "read",  "read_result", "release", "release_result", "client_stop",
-    "stamp", "daemon_stop", "stall",   "fault",          "heal"};
+constexpr std::string_view kHeaderPrefix = "# coflow-history 2 ";
+constexpr std::string_view kColumnLine =
+    "time_ns,event,host,coflow,value,status,error,flags,detail";
+constexpr auto kEventNames = std::to_array<std::string_view>(
+    {"open",          "gather",        "watch",         "update",         "send",
+     "send_result",   "handler_reply", "delivery",      "handler_run",    "read",
+     "read_result",   "gather_result", "release",       "release_result", "get_status",
+     "status_result", "cancel",        "cancel_result", "client_stop",    "key",
+     "normal_stamp",  "demoted_stamp", "copy_stamp",    "daemon_stop",    "stall",
+     "fault",         "heal"});
+static_assert(kEventNames.size() == static_cast<size_t>(EventKind::kHeal) + 1);
 
 template <typename Enum>
 std::string_view GetNameOrEmpty(std::optional<Enum> value) {
@@ -57,32 +63,6 @@ class FieldReader {
   bool is_valid_ = true;
 };
 
-bool IsConsistent(const Event& event, const Trace& trace) {
-  constexpr uint64_t kMaxNanoseconds = uint64_t{1} << 60;
-  if (event.kind > EventKind::kHeal || event.coflow >= trace.coflows.size() ||
-      event.value >= kMaxNanoseconds || event.time > Duration(kMaxNanoseconds) ||
-      event.time < -Duration(kMaxNanoseconds)) {
-    return false;
-  }
-  if (event.host >= trace.host_count) {
-    return event.kind == EventKind::kStall && event.host == kUnknownHost;
-  }
-  switch (event.kind) {
-    case EventKind::kSend:
-    case EventKind::kSendResult:
-      return event.value < trace.coflows[event.coflow].flow_count;
-    case EventKind::kUpdate:
-      return event.status.has_value() != event.error.has_value();
-    case EventKind::kStamp:
-      return event.value <= static_cast<uint64_t>(StampEvent::kIdle);
-    case EventKind::kFault:
-    case EventKind::kHeal:
-      return event.value < kFaultKindCount;
-    default:
-      return true;
-  }
-}
-
 std::optional<Event> ParseEvent(std::string_view line, const Trace& trace) {
   FieldReader reader(line);
   const Event event{.time = Duration(reader.ReadInteger<int64_t>()),
@@ -93,7 +73,8 @@ std::optional<Event> ParseEvent(std::string_view line, const Trace& trace) {
                     .value = reader.ReadInteger<uint64_t>(),
                     .status = reader.ReadName(Status::kMissed),
                     .error = reader.ReadName(ErrorCode::kInternal),
-                    .flags = reader.ReadInteger<uint8_t>()};
+                    .flags = reader.ReadInteger<uint16_t>(),
+                    .detail = reader.ReadInteger<uint64_t>()};
   if (!reader.IsValid() || !IsConsistent(event, trace)) return std::nullopt;
   return event;
 }
@@ -128,12 +109,15 @@ void EventSink::RecordHeal(Duration time, const Fault& fault) {
   RecordForHosts(*this, time, EventKind::kHeal, fault);
 }
 
-void EventSink::RecordStamp(Duration time, HostId host, CoflowId spec_id, StampEvent stamp) {
+void EventSink::RecordStamp(Duration time, HostId host, const Stamp& stamp) {
+  constexpr std::array kKinds{EventKind::kNormalStamp, EventKind::kDemotedStamp,
+                              EventKind::kCopyStamp, EventKind::kKey};
   Record({.time = time,
-          .kind = EventKind::kStamp,
-          .host = host,
-          .coflow = static_cast<CoflowIndex>(spec_id),
-          .value = static_cast<uint64_t>(stamp)});
+          .kind = kKinds.at(static_cast<size_t>(stamp.kind)),
+          .host = stamp.kind == StampKind::kCopy ? stamp.destination : host,
+          .coflow = stamp.kind == StampKind::kId ? static_cast<CoflowIndex>(stamp.value) : 0,
+          .value = stamp.value,
+          .detail = stamp.key});
 }
 
 void EventSink::RecordDaemonStop(Duration time, HostId host) {
@@ -169,10 +153,10 @@ HistoryWriter::HistoryWriter(std::filesystem::path path, std::ofstream file, Eve
 
 void HistoryWriter::Record(const Event& event) {
   fmt::memory_buffer line;
-  fmt::format_to(std::back_inserter(line), "{},{},{},{},{},{},{},{}\n", event.time.count(),
+  fmt::format_to(std::back_inserter(line), "{},{},{},{},{},{},{},{},{}\n", event.time.count(),
                  kEventNames.at(static_cast<size_t>(event.kind)), event.host, event.coflow,
                  event.value, GetNameOrEmpty(event.status), GetNameOrEmpty(event.error),
-                 event.flags);
+                 event.flags, event.detail);
   file_.write(line.data(), std::ssize(line));
   next_.Record(event);
 }
@@ -181,6 +165,35 @@ Result<> HistoryWriter::Flush() {
   if (file_.flush()) return {};
   return MakeError(ErrorCode::kInvalidArgument, "cannot write history {}: {}", path_.string(),
                    std::strerror(errno));
+}
+
+bool IsConsistent(const Event& event, const Trace& trace) {
+  constexpr uint64_t kMaxNanoseconds = uint64_t{1} << 60;
+  if (event.kind > EventKind::kHeal || event.coflow >= trace.coflows.size() ||
+      event.value >= kMaxNanoseconds || event.time > Duration(kMaxNanoseconds) ||
+      event.time < -Duration(kMaxNanoseconds)) {
+    return false;
+  }
+  if (event.host >= trace.host_count) {
+    return event.kind == EventKind::kStall && event.host == kUnknownHost;
+  }
+  switch (event.kind) {
+    case EventKind::kSend:
+    case EventKind::kSendResult:
+    case EventKind::kHandlerReply:
+    case EventKind::kDelivery:
+      return event.value < trace.coflows[event.coflow].flow_count;
+    case EventKind::kUpdate:
+      return event.status.has_value() != event.error.has_value();
+    case EventKind::kNormalStamp:
+    case EventKind::kDemotedStamp:
+      return event.value < kQueueCount;
+    case EventKind::kFault:
+    case EventKind::kHeal:
+      return event.value < kFaultKindCount;
+    default:
+      return true;
+  }
 }
 
 Result<HistoryHeader> ReadHistoryHeader(const std::filesystem::path& path) {

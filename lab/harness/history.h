@@ -4,41 +4,62 @@
 #include <fstream>
 #include <functional>
 
-#include "core/environment.h"
 #include "harness/faults.h"
 #include "harness/workloads.h"
+#include "wire/stamp.h"
 
 namespace coflow {
 
 enum class EventKind : uint8_t {
-  // Recorded by Replay.
-  kOpen,        // Open and Watch. `value`: the spec's deadline, in ns of run time.
-  kWatch,       // Watch, on a host that is not the lead.
-  kUpdate,      // A watcher's `status` or `error`. `value`: the MissReason.
-  kSend,        // `value`: the flow id.
-  kSendResult,  // `value`: the flow id.
+  // Recorded by jobs. In the first four, `detail` tells apart the watchers of a coflow on one host.
+  kOpen,    // Open and Watch. `value`: the spec's deadline, in ns of run time.
+  kGather,  // The same for a gather, which is never repeated.
+  kWatch,   // Any other watch.
+  kUpdate,  // A watcher's `status` or `error`. `value`: the MissReason.
+  // In the next four, `value` is the flow id. `detail` is the checksum of the attempt, or 0 if the
+  // job never sends different attempts of a flow.
+  kSend,
+  kSendResult,
+  kHandlerReply,  // Optional: a gather's handler replied.
+  kDelivery,      // Optional: a Read returned the flow, with `status`. Precedes the kReadResult.
+  kHandlerRun,    // Optional: a gather's handler got a request. `value`: the flow id.
   kRead,
-  kReadResult,  // `value`: the count of verified flows.
+  kReadResult,    // `value`: the count of verified flows.
+  kGatherResult,  // The same for a gather's replies. Follows its last kUpdate.
   kRelease,
   kReleaseResult,
+  kGetStatus,
+  kStatusResult,
+  kCancel,
+  kCancelResult,
   kClientStop,  // The host's job lost its unfinished requests.
-  // Recorded by the driver.
-  kStamp,       // `value`: the StampEvent.
-  kDaemonStop,  // The daemon died. Must be in order with the host's kStamp events.
-  kStall,       // The job on `host` (kUnknownHost: all) did not run for the last `value` ns.
+  kKey,         // Datagrams name the coflow by the key `detail`. Must precede its stamps.
+  // Recorded by the driver. A stamp has Stamp::value in `value`, the key in `detail`, and no
+  // `coflow`.
+  kNormalStamp,
+  kDemotedStamp,
+  kCopyStamp,   // `host` is the destination of the copy.
+  kDaemonStop,  // The daemon died. Must be in order with the host's stamps.
+  kStall,       // The whole job on `host` (kUnknownHost: all) was stopped for `value` ns.
   kFault,       // `value`: the FaultKind. One event for each host of the fault.
   kHeal,
 };
 
 std::string_view GetName(EventKind kind);
 
-enum EventFlag : uint8_t {
+enum EventFlag : uint16_t {
   kAtRiskFlag = 1,
   kFinalFlag = 2,  // The last update of a watch, or the last attempt of a read.
   kRetryFlag = 4,  // The request repeats one of an earlier client.
   kAllFlowsFlag = 8,
   kWrongBytesFlag = 16,
   kDuplicateFlag = 32,
+  kOneFlowFlag = 64,  // A read or a release of only the flow whose id is `detail`.
+  kRereadFlag = 128,  // The host has read the coflow before.
+  // With finish_late: `missed` need not be a failure, and a successful Send need not mean complete.
+  kCanFinishLateFlag = 256,
+  kFinishedLateFlag = 512,
+  kWrongResultFlag = 1024,  // A gather's result contradicts the replies that the caller got.
 };
 
 struct Event {
@@ -49,7 +70,11 @@ struct Event {
   uint64_t value = 0;
   std::optional<Status> status;
   std::optional<ErrorCode> error;
-  uint8_t flags = 0;
+  uint16_t flags = 0;
+  uint64_t detail = 0;
+
+  [[nodiscard]] bool HasFlag(EventFlag flag) const { return (flags & flag) != 0; }
+  void SetFlagIf(EventFlag flag, bool condition) { flags |= condition ? flag : 0; }
 
   bool operator==(const Event&) const = default;
 };
@@ -62,7 +87,7 @@ class EventSink {
 
   void RecordFault(Duration time, const Fault& fault);
   void RecordHeal(Duration time, const Fault& fault);
-  void RecordStamp(Duration time, HostId host, CoflowId spec_id, StampEvent stamp);
+  void RecordStamp(Duration time, HostId host, const Stamp& stamp);
   void RecordDaemonStop(Duration time, HostId host);
   void RecordStall(Duration end_time, HostId host, Duration duration);
 };
@@ -96,6 +121,9 @@ class HistoryWriter final : public EventSink {
   std::ofstream file_;
   EventSink& next_;
 };
+
+// Whether the hosts, coflows and flows that `event` names exist in `trace`.
+bool IsConsistent(const Event& event, const Trace& trace);
 
 Result<HistoryHeader> ReadHistoryHeader(const std::filesystem::path& path);
 // Validates each event against `trace`. Ignores a last line without a line feed.

@@ -7,43 +7,30 @@
 namespace coflow {
 namespace {
 
-using std::chrono::milliseconds;
+// A reboot of the lead moves a deadline by at most this much.
+constexpr Duration kDeadlineTolerance = std::chrono::milliseconds(2);
+// Allows for the offset between the run times of two machines.
+constexpr Duration kClockTolerance = std::chrono::milliseconds(100);
 
-// Shorter runs of normal stamps are not kept, which bounds the summary. It is also the resolution
-// of the convergence time.
-constexpr Duration kMinNormalInterval = milliseconds(2);
-// A stall counts if it falls within this time before the deadline, or later.
-constexpr Duration kStallWindow = milliseconds(20);
-// Allows for the offset between machines' run times.
-constexpr Duration kClockTolerance = milliseconds(100);
-
-bool IsForward(Status from, Status to) {
-  return from == to || from == Status::kPending || (!IsTerminal(from) && IsTerminal(to));
+std::optional<FlowId> GetSelectedFlow(const Event& event) {
+  return event.HasFlag(kOneFlowFlag) ? std::optional(event.detail) : std::nullopt;
 }
 
-// The length of the part of `window` that any of `intervals` covers.
-Duration MeasureCoverage(std::vector<Interval> intervals, Interval window) {
-  std::ranges::sort(intervals, {}, &Interval::start);
-  Duration covered{};
-  for (const Interval interval : intervals) {
-    const Duration start = std::max(interval.start, window.start);
-    const Duration end = std::min(interval.end, window.end);
-    if (end <= start) continue;
-    covered += end - start;
-    window.start = end;
-  }
-  return covered;
-}
-
-// Hash iteration order is not deterministic.
-template <typename Map>
-auto SortByKey(const Map& map) {
-  return std::map<typename Map::key_type, typename Map::mapped_type>(map.begin(), map.end());
+uint16_t ListObservations(const Event& event) {
+  if (event.error == ErrorCode::kMissed) return kSawMissed;
+  if (event.error == ErrorCode::kOutcomeUnknown) return kSawOutcomeUnknown;
+  if (event.status == Status::kAdmitted) return kSawAdmitted;
+  if (event.status == Status::kDemoted) return kSawDemoted;
+  if (event.status == Status::kComplete) return kSawComplete;
+  if (event.status != Status::kMissed) return 0;
+  if (event.HasFlag(kFinishedLateFlag)) return kSawRunningLate | kSawFinished;
+  return event.HasFlag(kCanFinishLateFlag) ? kSawRunningLate : kSawMissed;
 }
 
 }  // namespace
 
-Ledger::Ledger(const Trace& trace) : trace_(trace), hosts_(trace.host_count) {
+Ledger::Ledger(const Trace& trace)
+    : trace_(trace), watches_(trace, summary_), stamps_(trace, summary_), hosts_(trace.host_count) {
   summary_.coflows.resize(trace.coflows.size());
 }
 
@@ -51,196 +38,216 @@ void Ledger::Record(const Event& event) {
   switch (event.kind) {
     case EventKind::kOpen:
     case EventKind::kWatch:
-      return RecordWatch(event);
+    case EventKind::kGather:
+      // A gather has a last update, and then a result.
+      CountRequest(event, event.kind == EventKind::kGather ? 2 : 1);
+      return watches_.RecordWatch(event);
     case EventKind::kUpdate:
-      return RecordUpdate(event);
+      if (!watches_.RecordUpdate(event)) return;
+      return event.HasFlag(kFinalFlag) ? FinishRequest(event) : ObserveReply(event);
     case EventKind::kSend:
+      CountRequest(event, 1);
+      stamps_.RecordSend(event);
+      return RecordSend(event);
+    case EventKind::kHandlerReply:
       return RecordSend(event);
     case EventKind::kSendResult:
-      if (!event.error) summary_.coflows[event.coflow].observations |= kSawComplete;
-      ObserveReply(event);
-      return CountRequest(event, -1);
+      return RecordSendResult(event);
     case EventKind::kRead:
-    case EventKind::kRelease:
+    case EventKind::kGetStatus:
+    case EventKind::kCancel:
       return CountRequest(event, 1);
+    case EventKind::kDelivery:
+      return RecordDelivery(event);
     case EventKind::kReadResult:
       return RecordReadResult(event);
+    case EventKind::kGatherResult:
+      return RecordGatherResult(event);
+    case EventKind::kRelease:
+      CountRequest(event, 1);
+      return RecordRelease(event, ReleaseState::kRequested);
     case EventKind::kReleaseResult:
-      return CountRequest(event, -1);
-    case EventKind::kClientStop:
-      hosts_[event.host].request_counts.clear();
-      for (auto& [coflow, watcher] : SortByKey(hosts_[event.host].watchers)) {
-        RecordNotice({.time = event.time, .host = event.host, .coflow = coflow});
+      if (!event.error) RecordRelease(event, ReleaseState::kReleased);
+      return FinishRequest(event);
+    case EventKind::kCancelResult:
+      if (event.status && !IsTerminal(*event.status)) {
+        summary_.violations.Add("P2/undecided-cancel", event, "Cancel did not end the coflow");
+      }
+      return FinishRequest(event);
+    case EventKind::kStatusResult:
+      return FinishRequest(event);
+    case EventKind::kHandlerRun:
+      if (event.HasFlag(kDuplicateFlag)) {
+        summary_.violations.Add("api/repeated-handler", event, "a request ran its handler twice");
+      }
+      if (event.HasFlag(kWrongBytesFlag)) {
+        summary_.violations.Add("P1/wrong-bytes", event, "a handler got a wrong request");
       }
       return;
-    case EventKind::kStamp:
+    case EventKind::kClientStop:
+      hosts_[event.host].request_counts.clear();
+      return watches_.StopWatchers(event.host, event.time);
+    case EventKind::kKey:
+      coflow_indices_.emplace(event.detail, event.coflow);
+      return;
+    case EventKind::kNormalStamp:
+    case EventKind::kDemotedStamp:
+    case EventKind::kCopyStamp:
       return RecordStampEvent(event);
     case EventKind::kDaemonStop:
-      return CloseStamps(event.host, event.time);
+      return stamps_.EndIncarnation(event.host);
     case EventKind::kStall:
-      (event.host == kUnknownHost ? process_stalls_ : hosts_[event.host].stalls)
-          .push_back({event.time - Duration(event.value), event.time});
-      return;
+      return watches_.RecordStall(event);
     case EventKind::kFault:
     case EventKind::kHeal:
       return RecordFaultEvent(event);
   }
 }
 
-void Ledger::AddViolation(const std::string& promise, const Event& event,
-                          std::string_view description) {
-  summary_.violations.Add(promise, fmt::format("coflow {}, host {}, at {:.6f} s: {}", event.coflow,
-                                               event.host, ToSeconds(event.time), description));
-}
-
 void Ledger::CountRequest(const Event& event, int change) {
   auto& counts = hosts_[event.host].request_counts;
   const auto entry = counts.try_emplace(event.coflow).first;
   entry->second += change;
-  if (entry->second < 0) AddViolation("P1", event, "a reply has no request");
+  if (entry->second < 0) summary_.violations.Add("P1/duplicate", event, "a reply has no request");
   if (entry->second <= 0) counts.erase(entry);
 }
 
-void Ledger::RecordWatch(const Event& event) {
-  CountRequest(event, 1);
-  const TraceCoflow& coflow = trace_.coflows[event.coflow];
-  const bool is_retry = (event.flags & kRetryFlag) != 0;
-  const bool is_lead = event.kind == EventKind::kOpen;
-  // The status survives a client restart, so that a step backward across it is found.
-  Watcher& watcher = hosts_[event.host].watchers[event.coflow];
-  watcher.deadline = is_lead ? Duration(event.value) : coflow.GetDeadline();
-  // Until the lead answers, another host knows only the timeout, not how much of it has passed.
-  watcher.registration_lag = is_lead ? Duration{} : std::max(event.time - coflow.start, Duration{});
-  watcher.has_update = false;
-  watcher.needs_notice = event.time < watcher.deadline;
-  std::optional<LeadObservation>& lead = summary_.coflows[event.coflow].lead;
-  if (is_lead && !lead) lead = LeadObservation{.opened = event.time};
-  if (is_lead && !is_retry) summary_.open_lag.Add(event.time - coflow.start);
-}
-
-void Ledger::RecordNotice(const Event& event) {
-  Watcher& watcher = hosts_[event.host].watchers.at(event.coflow);
-  if (std::exchange(watcher.needs_notice, false) && event.time > watcher.deadline) {
-    summary_.late_notices.push_back(
-        {event.coflow, event.host, watcher.deadline, event.time, watcher.registration_lag});
-  }
-}
-
 void Ledger::ObserveReply(const Event& event) {
-  uint16_t& observations = summary_.coflows[event.coflow].observations;
-  if (event.status == Status::kAdmitted) observations |= kSawAdmitted;
-  if (event.status == Status::kDemoted) observations |= kSawDemoted;
-  if (event.status == Status::kComplete) observations |= kSawComplete;
-  if (event.status == Status::kMissed || event.error == ErrorCode::kMissed) {
-    observations |= kSawMissed;
-  }
-  if (event.error == ErrorCode::kOutcomeUnknown) observations |= kSawOutcomeUnknown;
-  // The replay sends one attempt of each listed flow, as one user. The client library reports
-  // conflicting terminal statuses as kInternal.
-  if (event.error == ErrorCode::kInternal || event.error == ErrorCode::kConflict ||
-      event.error == ErrorCode::kInvalidArgument || event.error == ErrorCode::kPermissionDenied) {
-    AddViolation("api", event, fmt::format("unexpected error {}", GetName(*event.error)));
+  summary_.coflows[event.coflow].observations |= ListObservations(event);
+  // Jobs make only valid requests. The client library reports conflicting terminal statuses as
+  // kInternal. A conflict between attempts is judged by CheckPromises, which knows all of them.
+  const bool has_other_attempts = event.kind == EventKind::kSendResult && event.detail != 0;
+  if (event.error == ErrorCode::kInternal || event.error == ErrorCode::kInvalidArgument ||
+      event.error == ErrorCode::kPermissionDenied ||
+      (event.error == ErrorCode::kConflict && !has_other_attempts) ||
+      (event.error == ErrorCode::kOutcomeUnknown && trace_.coflows[event.coflow].is_gather)) {
+    summary_.violations.Add(
+        "api/unexpected-error", event,
+        fmt::format("{} has the error {}", GetName(event.kind), GetName(*event.error)));
   }
 }
 
-void Ledger::RecordUpdate(const Event& event) {
-  auto& watchers = hosts_[event.host].watchers;
-  const auto watcher = watchers.find(event.coflow);
-  if (watcher == watchers.end()) return AddViolation("P2", event, "an update follows the last one");
+void Ledger::FinishRequest(const Event& event) {
   ObserveReply(event);
-  const bool is_at_risk = (event.flags & kAtRiskFlag) != 0;
-  // A new client's at_risk notice has no status to repeat.
-  const bool is_first_update = !std::exchange(watcher->second.has_update, true);
-  if (event.status && !(is_first_update && is_at_risk && event.status == Status::kPending)) {
-    const Status previous = std::exchange(watcher->second.status, *event.status);
-    if (!IsForward(previous, *event.status)) {
-      AddViolation("P2", event,
-                   fmt::format("status {} follows {}", GetName(*event.status), GetName(previous)));
-    }
-  }
-  if (is_at_risk || event.error || event.status >= Status::kDemoted) RecordNotice(event);
+  CountRequest(event, -1);
+}
 
-  std::optional<LeadObservation>& lead = summary_.coflows[event.coflow].lead;
-  if (lead && event.host == trace_.coflows[event.coflow].lead) {
-    if (event.status == Status::kAdmitted && !lead->admitted) lead->admitted = event.time;
-    if (event.status == Status::kDemoted && !lead->demoted) lead->demoted = event.time;
-    if (event.status == Status::kComplete && !lead->completed) lead->completed = event.time;
-    if (event.status == Status::kMissed) {
-      lead->is_missed = true;
-      lead->miss_reason = static_cast<MissReason>(event.value);
-    }
-    lead->is_at_risk |= is_at_risk;
-    lead->is_outcome_unknown |= event.error == ErrorCode::kOutcomeUnknown;
-    lead->is_refused |= event.error && !lead->is_outcome_unknown;
-  }
-  if ((event.flags & kFinalFlag) != 0) {
-    watchers.erase(watcher);
-    CountRequest(event, -1);
-  }
+bool Ledger::IsAfterDeadline(const Event& event) const {
+  const std::optional<LeadObservation>& lead = summary_.coflows[event.coflow].lead;
+  return event.time > (lead ? lead->deadline + kDeadlineTolerance
+                            : trace_.coflows[event.coflow].GetDeadline() + kClockTolerance);
 }
 
 void Ledger::RecordSend(const Event& event) {
-  CountRequest(event, 1);
-  if ((event.flags & kRetryFlag) != 0) return;
-  const TraceCoflow& coflow = trace_.coflows[event.coflow];
-  const std::chrono::microseconds ready(trace_.GetFlows(event.coflow)[event.value].ready_us);
-  summary_.send_lag.Add(event.time - coflow.start - ready);
-  if (event.time > coflow.GetDeadline() + kClockTolerance) {
-    summary_.coflows[event.coflow].observations |= kSawSendAfterDeadline;
+  const TraceFlow& flow = trace_.GetFlows(event.coflow)[event.value];
+  if (event.host != flow.sender) RecordCopyHolder(event);
+  if (event.detail != 0) {
+    return RecordAttempt(event, IsAfterDeadline(event) ? AttemptRecord::Kind::kSentLate
+                                                       : AttemptRecord::Kind::kSent);
   }
+  if (event.HasFlag(kRetryFlag)) return;
+  summary_.send_lag.Add(event.time - trace_.coflows[event.coflow].start -
+                        std::chrono::microseconds(flow.ready_us));
+  if (IsAfterDeadline(event)) summary_.coflows[event.coflow].observations |= kSawSendAfterDeadline;
+}
+
+void Ledger::RecordSendResult(const Event& event) {
+  FinishRequest(event);
+  if (event.error == ErrorCode::kConflict) RecordAttempt(event, AttemptRecord::Kind::kConflict);
+  if (event.error) return;
+  summary_.coflows[event.coflow].observations |=
+      event.HasFlag(kCanFinishLateFlag) ? kSawFinished : kSawComplete;
+  RecordAttempt(event, AttemptRecord::Kind::kAccepted);
+}
+
+void Ledger::RecordAttempt(const Event& event, AttemptRecord::Kind kind) {
+  if (event.detail != 0)
+    summary_.attempts.push_back({event.coflow, event.value, event.detail, kind});
+}
+
+void Ledger::RecordCopyHolder(const Event& event) {
+  if (!hosts_[event.host].copies.emplace(event.coflow, event.value).second) return;
+  summary_.copy_holders.push_back({event.coflow, event.value, event.host, event.time});
+}
+
+bool Ledger::CheckBytes(const Event& event) {
+  if (event.HasFlag(kWrongBytesFlag)) {
+    summary_.violations.Add("P1/wrong-bytes", event, "the job got wrong bytes or a wrong checksum");
+    return false;
+  }
+  if (event.HasFlag(kDuplicateFlag)) {
+    summary_.violations.Add("P1/duplicate", event, "the job got a flow twice");
+    return false;
+  }
+  if (!event.HasFlag(kAllFlowsFlag)) return false;
+  if (!event.HasFlag(kRereadFlag)) {
+    CoflowRecord& record = summary_.coflows[event.coflow];
+    ++record.verified_receiver_count;
+    record.last_read_time = std::max(record.last_read_time, event.time);
+  }
+  return true;
 }
 
 void Ledger::RecordReadResult(const Event& event) {
-  CountRequest(event, -1);
-  ObserveReply(event);
-  if ((event.flags & kWrongBytesFlag) != 0) AddViolation("P1", event, "Read returned wrong bytes");
-  if ((event.flags & kDuplicateFlag) != 0) AddViolation("P1", event, "Read returned a flow twice");
-  if ((event.flags & kFinalFlag) == 0) return;
-  if ((event.flags & (kAllFlowsFlag | kWrongBytesFlag | kDuplicateFlag)) == kAllFlowsFlag) {
-    ++summary_.coflows[event.coflow].verified_receiver_count;
-  } else if (event.status != Status::kMissed) {
-    summary_.failed_reads.push_back(
-        {event.coflow, event.host, event.time, event.status == Status::kComplete});
+  FinishRequest(event);
+  const std::optional<FlowId> flow_id = GetSelectedFlow(event);
+  const ReleaseState release = GetReleaseState(event, flow_id);
+  if (!event.error && !event.status) {
+    summary_.violations.Add("P1/read-without-status", event, "Read succeeded without a status");
+  } else if (release == ReleaseState::kReleased &&
+             (event.value > 0 || event.status == Status::kComplete)) {
+    summary_.violations.Add("P1/read-after-release", event,
+                            fmt::format("Read succeeded, with {} flows", event.value));
+  }
+  if (CheckBytes(event) || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
+  if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
+  summary_.failed_reads.push_back(
+      {event.coflow, event.host, event.time, flow_id, event.error.has_value()});
+}
+
+void Ledger::RecordDelivery(const Event& event) {
+  RecordAttempt(event, event.status == Status::kComplete ? AttemptRecord::Kind::kAccepted
+                                                         : AttemptRecord::Kind::kDelivered);
+  if (GetReleaseState(event, event.value) == ReleaseState::kReleased) {
+    summary_.violations.Add("P1/read-after-release", event,
+                            fmt::format("Read returned the released flow {}", event.value));
   }
 }
 
-void Ledger::CloseNormalInterval(CoflowIndex coflow, HostId host, Interval interval) {
-  if (interval.end - interval.start < kMinNormalInterval) return;
-  const auto has_host = [host](const TraceFlow& flow) {
-    return flow.sender == host || flow.receiver == host;
+void Ledger::RecordGatherResult(const Event& event) {
+  FinishRequest(event);
+  if (!CheckBytes(event) && event.status == Status::kComplete) {
+    summary_.violations.Add("P1/incomplete", event,
+                            fmt::format("the gather is complete with {} of {} replies", event.value,
+                                        trace_.coflows[event.coflow].flow_count));
+  }
+  if (event.HasFlag(kWrongResultFlag)) {
+    summary_.violations.Add("api/wrong-result", event,
+                            "the gather's reason or absent shards contradict its replies");
+  }
+}
+
+void Ledger::RecordRelease(const Event& event, ReleaseState state) {
+  ReleaseState& recorded = hosts_[event.host].releases[{event.coflow, GetSelectedFlow(event)}];
+  recorded = std::max(recorded, state);
+}
+
+Ledger::ReleaseState Ledger::GetReleaseState(const Event& event,
+                                             std::optional<FlowId> flow_id) const {
+  const auto& releases = hosts_[event.host].releases;
+  const auto find_state = [&](std::optional<FlowId> id) {
+    const auto entry = releases.find({event.coflow, id});
+    return entry == releases.end() ? ReleaseState::kHeld : entry->second;
   };
-  if (std::ranges::any_of(trace_.GetFlows(coflow), has_host)) {
-    summary_.coflows[coflow].AddNormalInterval(interval);
-  } else {
-    summary_.backup_intervals.push_back({coflow, host, interval});
-  }
+  return std::max(find_state(std::nullopt), find_state(flow_id));
 }
 
-void Ledger::RecordStampEvent(const Event& event) {
-  HostState& host = hosts_[event.host];
-  CoflowRecord& record = summary_.coflows[event.coflow];
-  const auto stamp = static_cast<StampEvent>(event.value);
-  if (stamp == StampEvent::kNormal) {
-    host.normal_since.try_emplace(event.coflow, event.time);
-    if (host.stamped_demoted.contains(event.coflow)) record.observations |= kSawPriorityRevert;
-    return;
-  }
-  if (const auto since = host.normal_since.extract(event.coflow)) {
-    CloseNormalInterval(event.coflow, event.host, {since.mapped(), event.time});
-  }
-  if (stamp == StampEvent::kDemoted) {
-    host.stamped_demoted.insert(event.coflow);
-    record.AddDemotedStamp(event.time);
-  }
-}
-
-void Ledger::CloseStamps(HostId host_id, Duration time) {
-  HostState& host = hosts_[host_id];
-  for (const auto& [coflow, since] : host.normal_since) {
-    CloseNormalInterval(coflow, host_id, {since, time});
-  }
-  host.normal_since.clear();
-  host.stamped_demoted.clear();
+void Ledger::RecordStampEvent(Event event) {
+  // A daemon can also carry the coflows of other jobs.
+  const auto index = coflow_indices_.find(event.detail);
+  if (index == coflow_indices_.end()) return;
+  event.coflow = index->second;
+  event.kind == EventKind::kCopyStamp ? RecordCopyHolder(event) : stamps_.RecordStamp(event);
 }
 
 void Ledger::RecordFaultEvent(const Event& event) {
@@ -258,27 +265,21 @@ void Ledger::RecordFaultEvent(const Event& event) {
   open_faults.erase(open);
 }
 
-Duration Ledger::MeasureStall(const LateNotice& notice) const {
-  std::vector<Interval> stalls = hosts_[notice.host].stalls;
-  stalls.insert(stalls.end(), process_stalls_.begin(), process_stalls_.end());
-  return MeasureCoverage(std::move(stalls), {notice.deadline - kStallWindow, notice.time});
-}
-
 RunSummary Ledger::Finish(Duration end_time) {
   for (size_t index = 0; index < hosts_.size(); ++index) {
-    HostState& host = hosts_[index];
-    CloseStamps(static_cast<HostId>(index), end_time);
+    const auto id = static_cast<HostId>(index);
+    const HostHistory& host = hosts_[id];
+    stamps_.EndIncarnation(id);
+    watches_.StopWatchers(id, end_time);
     for (const size_t fault : host.open_faults) summary_.faults[fault].interval.end = end_time;
-    for (const auto& [coflow, count] : SortByKey(host.request_counts)) {
-      const Event event{.time = end_time, .host = static_cast<HostId>(index), .coflow = coflow};
-      const bool is_watching = host.watchers.contains(coflow);
-      AddViolation("P4", event,
-                   fmt::format("{} requests never ended{}", count,
-                               is_watching ? ", among them the watch" : ""));
-      if (is_watching) RecordNotice(event);
+    // Hash iteration order is not deterministic.
+    for (const auto& [coflow, count] :
+         std::map(host.request_counts.begin(), host.request_counts.end())) {
+      summary_.violations.Add("P4/unfinished", {.time = end_time, .host = id, .coflow = coflow},
+                              fmt::format("{} requests never ended", count));
     }
   }
-  for (LateNotice& notice : summary_.late_notices) notice.stall += MeasureStall(notice);
+  watches_.MeasureStalls();
   return std::move(summary_);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "harness/random.h"
+#include "wire/key.h"
 
 namespace coflow {
 namespace {
@@ -101,6 +102,11 @@ void Replay::HandleSpec(CoflowIndex coflow, const CoflowSpec& spec, Time start) 
   has_spec_[coflow] = true;
   live_coflows_[coflow] = {.spec = spec, .start = start, .task_count = 1};
   const HostId lead = trace_.coflows[coflow].lead;
+  sink_.Record({.time = start - options_.origin,
+                .kind = EventKind::kKey,
+                .host = lead,
+                .coflow = coflow,
+                .detail = ComputeKey(spec)});
   if (IsLocal(lead)) Schedule(start, {.action = Action::kOpen, .host = lead, .coflow = coflow});
   if (options_.expect_faults) {
     const auto flows = trace_.GetFlows(coflow);

@@ -193,12 +193,12 @@ std::string FormatNumber(const Json& value, double scale = 1, int precision = 1)
 
 Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunSummary& summary,
                  const TransportTotals& totals, const CheckOptions& check_options) {
-  const Verdict verdict = CheckPromises(trace, summary, check_options);
+  const CheckResult check = CheckPromises(trace, summary, check_options);
   std::vector<bool> has_fault(trace.host_count);
   for (const FaultRecord& fault : summary.faults) has_fault[fault.host] = true;
   Outcomes outcomes;
   for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
-    outcomes.Add(trace.coflows[index], summary.coflows[index], verdict.touches_fault[index],
+    outcomes.Add(trace.coflows[index], summary.coflows[index], check.touches_fault[index],
                  has_fault[trace.coflows[index].lead]);
   }
   Json by_user = Json::array();
@@ -234,19 +234,21 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"demotion_notice_p50", GetQuantile(outcomes.demotion_notices, 0.5)},
       {"admission_notice_p50", GetQuantile(outcomes.admission_notices, 0.5)},
       {"latency_ms", SummarizeValues(outcomes.latencies_ms)},
-      {"violations", verdict.violations.CountAll()},
-      {"violations_by_promise", verdict.violations.counts},
-      {"violation_examples", verdict.violations.examples},
-      {"stalled_watchers", verdict.stalled_watcher_count},
-      {"excused_read_failures", verdict.excused_read_failure_count},
-      {"unread_complete", verdict.unread_complete_count},
+      {"violations", check.violations.CountAll()},
+      {"violations_by_promise", check.violations.CountByPromise()},
+      {"violations_by_check", check.violations.counts},
+      {"violation_examples", check.violations.examples},
+      {"stalled_watchers", check.stalled_watcher_count},
+      {"late_watches", summary.late_watch_count},
+      {"exempt_read_failures", check.exempt_read_failure_count},
+      {"unread_complete", check.unread_complete_count},
       {"faults", CountFaults(summary.faults)},
       {"uninvolved_offered", outcomes.uninvolved.offered},
       {"uninvolved_on_time_share", outcomes.uninvolved.GetShare()},
       {"live_lead_on_time_share", outcomes.of_live_leads.GetShare()},
       {"convergence_ms_max",
-       verdict.convergence_max ? Json(ToMilliseconds(*verdict.convergence_max)) : Json()},
-      {"split_priority_ms_max", ToMilliseconds(verdict.split_priority_max)},
+       check.convergence_max ? Json(ToMilliseconds(*check.convergence_max)) : Json()},
+      {"split_priority_ms_max", ToMilliseconds(check.split_priority_max)},
       {"priority_changes_max", outcomes.priority_changes_max},
       {"control_datagrams_per_flow", Divide(totals.control_datagrams, flow_count)},
       {"datagrams_per_flow", Divide(datagram_count, flow_count)},

@@ -6,25 +6,19 @@
 #include <mutex>
 #include <thread>
 
-#include "core/port/port_planner.h"
-#include "harness/checker.h"
 #include "sim/frame_format.h"
 #include "sim/scripted_job.h"
 #include "sim/trace_job.h"
-#include "wire/frames.h"
 #include "wire/key.h"
-#include "wire/tagged.h"
 
 namespace coflow {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Every request must finish within this time of the start.
-constexpr Duration kCampaignCompletionTimeout = 50s;
+// Most replayed datagrams arrive within this time. The others can arrive as late as the audit.
 constexpr Duration kMaxReplayDelay = 5s;
-// A sender's next plan moves a demoted coflow to a lower queue.
-constexpr Duration kMaxPlanDelay = 2ms;
+constexpr double kLateReplayShare = 0.25;
 
 class SeedRun final : private EventSink {
  public:
@@ -33,43 +27,54 @@ class SeedRun final : private EventSink {
         log_(log),
         sampler_(HashValues(seed_, 1)),
         scenario_(std::move(scenario)),
-        ledger_(scenario_.trace),
+        checked_trace_(scenario_.trace),
         cluster_(MakeClusterOptions()),
         trace_job_(cluster_, scenario_.trace, {.seed = seed_, .expect_faults = true}, *this),
-        scripted_job_(cluster_, scenario_, MakeLogger()),
+        scripted_job_(cluster_, scenario_, checked_trace_, *this),
+        ledger_(checked_trace_),
         injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_}) {
     cluster_.GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       InspectDatagram(datagram);
       return true;
     });
+    for (const Drain& drain : scenario_.drains) {
+      ScheduleDrain(drain.host, drain.start, true);
+      ScheduleDrain(drain.host, drain.end, false);
+    }
   }
 
   SeedReport Run() {
     LogScenario();
     cluster_.RunFor(scenario_.last_heal);
-    cluster_.RunUntil([&] { return scripted_job_.IsIdle() && trace_job_.IsIdle(); },
-                      kCampaignCompletionTimeout);
+    Violations violations;
+    if (RunUntilIdle() && RunAudit()) {
+      violations = CheckTablesDrain();
+    } else {
+      violations.Add("P4/unfinished", "the jobs did not finish their steps");
+    }
     LogGauges();
     const RunSummary summary = ledger_.Finish(cluster_.GetTime().time_since_epoch());
-    is_finished_ = true;
-    // The recovery coflow checks progress, so an overloaded scenario is not a violation.
-    const Verdict verdict = CheckPromises(
-        scenario_.trace, summary, {.min_complete_share = 0, .min_complete_share_with_faults = 0});
+    // The recovery coflows check progress, so an overloaded scenario is not a violation.
+    const CheckResult result =
+        CheckPromises(checked_trace_, summary,
+                      {.min_complete_share = 0,
+                       .min_complete_share_with_faults = 0,
+                       .required_coflows = scripted_job_.ListRequiredCoflows(),
+                       .repair = {.repair_time = scenario_.repair_time}});
     SeedReport report{.seed = seed_,
-                      .coflow_count = summary.coflows.size() + scenario_.scripted_coflows.size(),
-                      .complete_count = scripted_job_.CountComplete(),
+                      .coflow_count = summary.coflows.size(),
                       .fault_count = scenario_.faults.size(),
-                      .convergence_max = verdict.convergence_max.value_or(Duration{}),
-                      .violations = verdict.violations};
+                      .exempt_read_failure_count = result.exempt_read_failure_count,
+                      .late_watch_count = summary.late_watch_count,
+                      .convergence_max = result.convergence_max.value_or(Duration{}),
+                      .violations = result.violations};
     for (const CoflowRecord& coflow : summary.coflows) {
       report.complete_count += (coflow.observations & kSawComplete) != 0;
     }
-    report.violations.Merge(scripted_job_.Finish());
-    report.violations.Merge(queue_violations_);
+    report.violations.Merge(violations);
     for (const std::string& error : injector_.GetStartErrors()) {
       report.violations.Add("progress", error);
     }
-    if (report.violations.CountAll() == 0) CheckDrain(report.violations);
     const FabricCounters& counters = cluster_.GetFabric().GetCounters();
     report.datagram_count = counters.data_datagrams + counters.control_datagrams;
     return report;
@@ -78,11 +83,8 @@ class SeedRun final : private EventSink {
  private:
   SimulatedClusterOptions MakeClusterOptions() {
     SimulatedClusterOptions options = scenario_.cluster;
-    options.on_stamp = [this](Time time, HostId host, const CoflowSpec& spec, StampEvent stamp) {
-      if (spec.id < kFirstScriptedId) RecordStamp(time.time_since_epoch(), host, spec.id, stamp);
-      const std::pair key(host, ComputeKey(spec));
-      demotion_times_.erase(key);
-      if (stamp == StampEvent::kDemoted) demotion_times_.emplace(key, time);
+    options.on_stamp = [this](Time time, HostId host, const Stamp& stamp) {
+      RecordStamp(time.time_since_epoch(), host, stamp);
     };
     options.on_warning = [this](Time /*time*/, HostId host, std::string_view message) {
       Log(fmt::format("host {} warning: {}", host, message));
@@ -90,9 +92,24 @@ class SeedRun final : private EventSink {
     return options;
   }
 
-  ScriptedJob::Logger MakeLogger() {
-    if (log_ == nullptr) return nullptr;
-    return [this](std::string_view text) { Log(text); };
+  void ScheduleDrain(HostId id, Duration time, bool is_draining) {
+    cluster_.GetQueue().Schedule(Time(time), [&host = cluster_.GetHost(id), is_draining] {
+      if (host.IsRunning()) host.GetNode().SetDraining(is_draining);
+    });
+  }
+
+  // Returns false if a request does not end.
+  bool RunUntilIdle() {
+    return cluster_.RunUntil(
+        [&] { return trace_job_.IsIdle() && scripted_job_.IsIdle(scenario_.audit_time); },
+        Scenario::kCompletionTimeout);
+  }
+
+  bool RunAudit() {
+    cluster_.RunFor(std::max<Duration>(0s, Time(scenario_.audit_time) - cluster_.GetTime()));
+    Log("the audit starts");
+    scripted_job_.StartAudit();
+    return RunUntilIdle();
   }
 
   void Log(std::string_view text) {
@@ -104,9 +121,10 @@ class SeedRun final : private EventSink {
     const SimulatedClusterOptions& options = scenario_.cluster;
     Log(fmt::format(
         "{} hosts, {} Mbps, rtt {} us, sync {} us, replay_share {:.3f}, "
-        "memory_quota_bytes {}",
+        "memory_quota_bytes {}, max_coflow_count {}, max_clock_skew {}, repair time {} ms",
         options.host_count, options.fabric.link_mbps, options.fabric.rtt / 1us,
-        options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes));
+        options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes,
+        options.node.max_coflow_count, options.max_clock_skew, scenario_.repair_time / 1ms));
   }
 
   void LogGauges() {
@@ -121,50 +139,34 @@ class SeedRun final : private EventSink {
   }
 
   void Record(const Event& event) override {
-    if (!is_finished_) ledger_.Record(event);
+    ledger_.Record(event);
     if (log_ == nullptr) return;
     if (event.kind == EventKind::kFault || event.kind == EventKind::kHeal) {
       Log(fmt::format("fault {} {} on host {}", GetName(static_cast<FaultKind>(event.value)),
                       event.kind == EventKind::kFault ? "begins" : "heals", event.host));
       return;
     }
-    if (event.kind == EventKind::kClientStop || event.kind == EventKind::kDaemonStop) return;
-    Log(fmt::format("trace coflow {}: host {} {} value={} status={} error={} flags={}",
+    if (event.kind == EventKind::kClientStop || event.kind >= EventKind::kNormalStamp) return;
+    Log(fmt::format("coflow {}: host {} {} value={} status={} error={} flags={} detail={:x}",
                     event.coflow, event.host, GetName(event.kind), event.value,
                     event.status ? GetName(*event.status) : "-",
-                    event.error ? GetName(*event.error) : "-", event.flags));
-  }
-
-  // The checker reads the stamps that senders report. This compares them with the datagrams.
-  void CheckQueue(const SimulatedDatagram& datagram) {
-    if (datagram.queue != GetQueue(Lane::kDeadline) && datagram.queue != GetQueue(Lane::kProtected))
-      return;
-    Decoder decoder(datagram.GetPlaintext());
-    const auto check_frame = [&]<typename Message>(const Message& frame) {
-      if constexpr (std::is_same_v<Message, DataFrame> || std::is_same_v<Message, OfferFrame>) {
-        const auto demotion = demotion_times_.find({datagram.source, frame.key});
-        if (demotion == demotion_times_.end() ||
-            cluster_.GetTime() < demotion->second + kMaxPlanDelay)
-          return;
-        queue_violations_.Add(
-            "P3", fmt::format("host {} sent key {:x} in queue {} after its demoted stamp",
-                              datagram.source, frame.key, datagram.queue));
-      }
-    };
-    while (decoder.GetRemainingSize() > 0) DecodeTagged<Frame>(decoder, check_frame);
+                    event.error ? GetName(*event.error) : "-", event.flags, event.detail));
   }
 
   void InspectDatagram(const SimulatedDatagram& datagram) {
-    CheckQueue(datagram);
     if (log_ != nullptr) {
       for (const std::string& frame : FormatFrames(datagram.GetPlaintext())) {
-        Log(fmt::format("{} > {} {}", datagram.source, datagram.destination, frame));
+        Log(fmt::format("{} > {} queue {} {}", datagram.source, datagram.destination,
+                        datagram.queue, frame));
       }
     }
     if (cluster_.GetTime() < Time(scenario_.last_heal) &&
         sampler_.DrawUniform() < scenario_.replay_share) {
       const Duration delay(std::llround(sampler_.DrawLogUniform(1e5, kMaxReplayDelay.count())));
       cluster_.GetFabric().Inject(cluster_.GetTime() + delay, datagram);
+      if (sampler_.DrawUniform() >= kLateReplayShare) return;
+      const Duration late_delay(sampler_.DrawIndex(scenario_.audit_time.count()));
+      cluster_.GetFabric().Inject(cluster_.GetTime() + late_delay, datagram);
     }
   }
 
@@ -175,16 +177,11 @@ class SeedRun final : private EventSink {
     return list != nullptr ? list->reports : std::vector<CoflowReport>();
   }
 
-  void CheckDrain(Violations& violations) {
+  // Once the jobs have released everything and every retention period has passed, no host may hold
+  // anything.
+  Violations CheckTablesDrain() {
+    Violations violations;
     const NodeOptions& node = scenario_.cluster.node;
-    // A host that lost its disk can get back complete coflows that the job had released. It cannot
-    // know that, so it keeps them until the job releases them again.
-    cluster_.RunFor(node.retry_period);
-    for (const Fault& fault : scenario_.faults) {
-      if (!LosesDisk(fault.kind)) continue;
-      SimulatedHost& host = cluster_.GetHost(fault.hosts.front());
-      for (const CoflowReport& report : ListCoflows(host)) host.Submit(ReleaseRequest{report.spec});
-    }
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
       SimulatedHost& host = cluster_.GetHost(id);
@@ -211,19 +208,18 @@ class SeedRun final : private EventSink {
       }
       violations.Add("leak", fmt::format("host {} after the retention periods:{}", id, text));
     }
+    return violations;
   }
 
   uint64_t seed_;
   std::ostream* log_;
-  bool is_finished_ = false;
-  std::map<std::pair<HostId, CoflowKey>, Time> demotion_times_;  // By sender and coflow.
-  Violations queue_violations_;
   Sampler sampler_;
   Scenario scenario_;
-  Ledger ledger_;
+  Trace checked_trace_;  // The trace, and then the scripted coflows.
   SimulatedCluster cluster_;
   TraceJob trace_job_;
   ScriptedJob scripted_job_;
+  Ledger ledger_;
   SimulatedFaultInjector injector_;
 };
 
@@ -234,6 +230,8 @@ void SeedReport::Merge(const SeedReport& other) {
   complete_count += other.complete_count;
   fault_count += other.fault_count;
   datagram_count += other.datagram_count;
+  exempt_read_failure_count += other.exempt_read_failure_count;
+  late_watch_count += other.late_watch_count;
   convergence_max = std::max(convergence_max, other.convergence_max);
   violations.Merge(other.violations);
 }

@@ -3,7 +3,7 @@
 
 #include <ostream>
 
-#include "harness/ledger.h"
+#include "harness/checker.h"
 #include "sim/scenario.h"
 
 namespace coflow {
@@ -14,6 +14,8 @@ struct SeedReport {
   uint64_t complete_count = 0;
   uint64_t fault_count = 0;
   uint64_t datagram_count = 0;
+  uint64_t exempt_read_failure_count = 0;
+  uint64_t late_watch_count = 0;
   Duration convergence_max{};
   Violations violations;
 

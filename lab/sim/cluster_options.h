@@ -6,6 +6,7 @@
 #include "sim/disk_model.h"
 #include "sim/fabric.h"
 #include "store/disk_store.h"
+#include "wire/stamp.h"
 
 namespace coflow {
 
@@ -44,7 +45,7 @@ struct SimulatedClusterOptions {
 
   // Makes the policy that all nodes share; empty for the deadline policy. Hosts start afterwards.
   std::function<std::unique_ptr<Policy>(SimulatedCluster&)> create_policy;
-  std::function<void(Time, HostId, const CoflowSpec&, StampEvent)> on_stamp;
+  std::function<void(Time, HostId, const Stamp&)> on_stamp;
   std::function<void(Time, HostId, std::string_view)> on_warning;
 };
 

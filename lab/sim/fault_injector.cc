@@ -17,7 +17,7 @@ SimulatedFaultInjector::SimulatedFaultInjector(SimulatedCluster& cluster, std::v
 
 void SimulatedFaultInjector::SetFault(const Fault& fault, bool is_active) {
   const Duration now = cluster_.GetTime().time_since_epoch();
-  if (is_active) sink_.RecordFault(now, fault);
+  if (is_active == DisruptsAtBegin(fault.kind)) sink_.RecordFault(now, fault);
   if (!IsPartition(fault.kind)) {
     for (const HostId host : fault.hosts) SetHostFault(fault, host, is_active);
   } else if (!is_active) {
@@ -52,10 +52,10 @@ void SimulatedFaultInjector::SetHostFault(const Fault& fault, HostId host_id, bo
       break;
     case FaultKind::kOldDisk:
       if (is_active) {
-        snapshots_[host_id] = file_system.TakeSnapshot();
+        snapshots_[&fault] = file_system.TakeSnapshot();
       } else {
         KillDaemon(host_id);
-        file_system.Restore(snapshots_.extract(host_id).mapped());
+        file_system.Restore(snapshots_.extract(&fault).mapped());
         StartDaemon(host_id);
       }
       break;

@@ -43,7 +43,7 @@ class SimulatedFaultInjector {
   EventSink& sink_;
   std::vector<SimulatedJob*> jobs_;
   Time last_heal_time_;
-  std::map<HostId, MemoryFileSystem::Snapshot> snapshots_;
+  std::map<const Fault*, MemoryFileSystem::Snapshot> snapshots_;
   std::vector<std::string> start_errors_;
 };
 

@@ -275,6 +275,10 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->queue = header.queue;
   datagram->has_payload = header.has_payload;
   datagram->size = static_cast<uint32_t>(size);
+  if (options_.on_stamp && header.has_payload) {
+    stamp_decoder_.DecodeSent(queue_.GetTime(), header.peer, header.queue,
+                              datagram->GetPlaintext());
+  }
   if (ChargeCpuTime(*datagram)) {
     queue_.Schedule(cpu_free_time_, [this, datagram] { fabric_.Send(datagram); });
   } else {
@@ -286,10 +290,6 @@ void SimulatedHost::SendReply(RequestHandle handle, NodeReply reply) {
   if (!session_ || handle.client != client_id_) return;
   session_->HandleReply(GetLocalTime(), handle.request_id, std::move(reply));
   has_new_replies_ = true;
-}
-
-void SimulatedHost::RecordStamp(const CoflowSpec& spec, StampEvent event) {
-  if (options_.on_stamp) options_.on_stamp(queue_.GetTime(), id_, spec, event);
 }
 
 void SimulatedHost::LogWarning(std::string_view message) {

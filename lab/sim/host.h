@@ -86,7 +86,6 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId /*peer*/) override {}
   void SendReply(RequestHandle handle, NodeReply reply) override;
-  void RecordStamp(const CoflowSpec& spec, StampEvent event) override;
   void LogWarning(std::string_view message) override;
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void Receive(SimulatedDatagram* datagram) override;
@@ -123,6 +122,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Alarm wake_alarm_;
   Alarm node_alarm_;
   SimulatedDatagram* reserved_datagram_ = nullptr;
+  StampDecoder stamp_decoder_{
+      [this](Time time, const Stamp& stamp) { options_.on_stamp(time, id_, stamp); }};
   std::vector<SimulatedDatagram*> socket_buffer_;
   uint64_t socket_buffer_bytes_ = 0;
   std::vector<PendingRequest> pending_requests_;

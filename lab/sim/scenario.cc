@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "harness/fault_timeline.h"
 #include "harness/random.h"
 
 namespace coflow {
@@ -16,6 +17,8 @@ constexpr int kTraceCoflowCount = 24;
 constexpr int kScriptedCoflowCount = 24;
 // A coflow that starts this long after the last heal must complete.
 constexpr Duration kRecoveryTime = 1500ms;
+// The same after the audit, by when even small tables must have room again.
+constexpr Duration kTableRecoveryTime = 400s;
 
 class ScenarioGenerator {
  public:
@@ -32,7 +35,14 @@ class ScenarioGenerator {
     scenario_.trace.Normalize();
     DrawFaults();
     for (int index = 0; index < kScriptedCoflowCount; ++index) DrawScriptedCoflow();
-    AddRecoveryCoflow();
+    AddRecoveryCoflow(scenario_.last_heal + kRecoveryTime, 900ms);
+    DrawOperatingConditions();
+    for (ScriptedCoflow& coflow : scenario_.scripted_coflows) DrawSourcesAndReleases(coflow);
+    SetRepairTime();
+    scenario_.audit_time = scenario_.last_heal + Scenario::kCompletionTimeout;
+    if (DrawChance(0.3)) DrawLossSequence();
+    scenario_.audit_time += DrawDuration(1ms, 60s);
+    AddRecoveryCoflow(scenario_.audit_time + kTableRecoveryTime, 5s);
     return std::move(scenario_);
   }
 
@@ -131,9 +141,8 @@ class ScenarioGenerator {
   }
 
   ScriptedCoflow& AddScriptedCoflow(Duration start, Duration timeout) {
-    const CoflowId id = kFirstScriptedId + scenario_.scripted_coflows.size();
     return scenario_.scripted_coflows.emplace_back(
-        ScriptedCoflow{.options = {.id = id, .timeout = timeout}, .start = start});
+        ScriptedCoflow{.options = {.timeout = timeout}, .start = start});
   }
 
   FlowContent DrawContent(uint64_t size) { return {sampler_.DrawIndex(kContentPeriod), size}; }
@@ -187,9 +196,72 @@ class ScenarioGenerator {
     for (const HostId receiver : receivers) add_step(Action::kRead, receiver, timeout + 3s, 0.6);
   }
 
+  void DrawOperatingConditions() {
+    // chrony slews a monotonic clock by up to a twelfth.
+    if (DrawChance(0.2)) scenario_.cluster.max_clock_skew = 0.083;
+    if (DrawChance(0.1)) {
+      scenario_.cluster.node.max_coflow_count = 2 + sampler_.DrawIndex(20);
+      scenario_.cluster.node.max_flow_count = 100 + sampler_.DrawIndex(100);
+      // The tables can still be full. The coflow after the audit checks progress instead.
+      scenario_.scripted_coflows.back().must_complete = false;
+    }
+    while (DrawChance(0.25)) {
+      const Duration start = DrawStart();
+      const Duration end = std::min(start + DrawDuration(10ms, 2s), scenario_.last_heal);
+      if (start < end) scenario_.drains.push_back({DrawHost(), start, end});
+    }
+  }
+
+  void DrawSourcesAndReleases(ScriptedCoflow& coflow) {
+    const double file_share = coflow.options.timeout > kBulkTimeout ? 0.8 : 0.2;
+    for (ScriptedStep& step : coflow.steps) step.is_file = DrawChance(file_share);
+    if (DrawChance(0.3))
+      coflow.first_released_flow = sampler_.DrawIndex(coflow.options.flows.size());
+    coflow.reread_delay = DrawDuration(100us, 3s);
+    coflow.is_retained = DrawChance(0.3);
+  }
+
+  // Two seconds, plus the time that all the retained bytes need at half of one link's rate.
+  void SetRepairTime() {
+    uint64_t retained_bytes = 0;
+    for (const ScriptedCoflow& coflow : scenario_.scripted_coflows) {
+      if (!coflow.is_retained) continue;
+      for (const ScriptedStep& step : coflow.steps) retained_bytes += step.content.size;
+    }
+    const double bytes_per_second = scenario_.cluster.fabric.link_mbps * 1e6 / 8 / 2;
+    scenario_.repair_time = RepairLimits{}.repair_time +
+                            ToDuration(static_cast<double>(retained_bytes) / bytes_per_second);
+  }
+
+  // Any hosts lose their disks or their memory, each just after the last loss has to be repaired.
+  // Each loss moves the audit further back.
+  void DrawLossSequence() {
+    Duration& time = scenario_.audit_time;
+    const auto add_loss = [&](HostId host) {
+      using enum FaultKind;
+      const FaultKind kind =
+          std::array{kEmptyDisk, kEmptyDisk, kOldDisk, kKill, kPowerLoss}[sampler_.DrawIndex(5)];
+      const Duration end = time + DrawDuration(1ms, 2s);
+      const Duration start = kind == kOldDisk ? DrawDuration(10ms, time) : time;
+      scenario_.faults.push_back({kind, start, end - start, {host}});
+      time = end + scenario_.repair_time + 1ms;
+    };
+    const size_t host_count = scenario_.cluster.host_count;
+    if (host_count >= 5 && DrawChance(0.3)) {
+      // One host stays away until it is declared lost, and until another has failed.
+      const HostId lost_host = DrawHost();
+      const Duration start = time;
+      time += RepairLimits{}.host_loss_timeout + scenario_.repair_time + 1ms;
+      add_loss((lost_host + 1 + sampler_.DrawIndex(host_count - 1)) % host_count);
+      scenario_.faults.push_back({FaultKind::kEmptyDisk, start, time - start, {lost_host}});
+      time += scenario_.repair_time + 1ms;
+    }
+    for (uint64_t count = 2 + sampler_.DrawIndex(5); count > 0; --count) add_loss(DrawHost());
+  }
+
   // A small flow between every pair of hosts.
-  void AddRecoveryCoflow() {
-    ScriptedCoflow& coflow = AddScriptedCoflow(scenario_.last_heal + kRecoveryTime, 900ms);
+  void AddRecoveryCoflow(Duration start, Duration timeout) {
+    ScriptedCoflow& coflow = AddScriptedCoflow(start, timeout);
     const auto host_count = static_cast<HostId>(scenario_.cluster.host_count);
     coflow.must_complete = true;
     coflow.options.weight = kMaxWeight;

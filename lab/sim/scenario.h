@@ -7,9 +7,6 @@
 
 namespace coflow {
 
-// Scripted coflows have ids from here on; lower ids are indices in the trace.
-inline constexpr CoflowId kFirstScriptedId = CoflowId{1} << 32;
-
 // One request. Its delay counts from the creation of the spec.
 struct ScriptedStep {
   enum class Action : uint8_t { kOpen, kWatch, kSend, kCancel, kGetStatus, kRead, kRelease };
@@ -17,8 +14,10 @@ struct ScriptedStep {
   Action action = Action::kOpen;
   HostId host = 0;
   Duration delay{};
-  FlowId flow_id = 0;   // kSend: also the index in ScriptedCoflow::options.flows.
-  FlowContent content;  // kSend.
+  // An index in ScriptedCoflow::options.flows. Absent for a read or a release of all flows.
+  std::optional<FlowId> flow_id;
+  FlowContent content;   // For kSend.
+  bool is_file = false;  // For kSend: the source is a file, not memory.
 };
 
 // A coflow that uses the parts of the API that a trace cannot express.
@@ -26,19 +25,37 @@ struct ScriptedCoflow {
   CoflowOptions options;
   HostId lead = 0;
   Duration start{};
-  Duration release_delay{};  // From a receiver's last read.
+  Duration release_delay{};                   // From a receiver's last read.
+  Duration reread_delay{};                    // From its release.
+  std::optional<FlowId> first_released_flow;  // Released by itself, before the others.
+  bool is_retained = false;                   // Released only in the audit.
   bool must_complete = false;
   std::vector<ScriptedStep> steps;
 };
 
+// A period in which a host refuses new coflows. It is no fault, and exempts nothing.
+struct Drain {
+  HostId host = 0;
+  Duration start{};
+  Duration end{};
+};
+
+// A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,
+// hosts lose their disks one by one. Last comes the audit, in which every receiver reads again.
 struct Scenario {
+  // Each request of a phase must end within this time after the phase's faults.
+  static constexpr Duration kCompletionTimeout = std::chrono::seconds(50);
+
   SimulatedClusterOptions cluster;
   Trace trace;
   std::vector<ScriptedCoflow> scripted_coflows;
   std::vector<Fault> faults;
-  Duration last_heal{};
-  double replay_share =
-      0;  // Of the datagrams sent before last_heal, those that arrive again later.
+  std::vector<Drain> drains;
+  Duration last_heal{};  // Of the first phase.
+  Duration audit_time{};
+  Duration repair_time{};  // The limit for rebuilding a lost copy.
+  // The share of the datagrams that arrive again later, of those sent before last_heal.
+  double replay_share = 0;
 };
 
 Scenario GenerateScenario(uint64_t seed);

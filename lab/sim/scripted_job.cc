@@ -1,7 +1,5 @@
 #include "sim/scripted_job.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "wire/key.h"
@@ -12,80 +10,165 @@ namespace {
 using namespace std::chrono_literals;
 using Action = ScriptedStep::Action;
 
-constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxFailureCount = 3;
 constexpr Duration kRetryDelay = 4s;
 constexpr Duration kStartRetryDelay = 50ms;
-// Reboots and skew move a deadline by at most this much.
-constexpr Duration kDeadlineTolerance = 2ms;
 
-std::string DescribeReply(const NodeReply& reply) {
-  if (const auto* error = std::get_if<Error>(&reply)) {
-    return fmt::format("{}: {}", GetName(error->code), error->message);
-  }
-  if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
-    return fmt::format("{} at_risk={} finished_late={} miss_reason={}", GetName(update->status),
-                       update->at_risk, update->finished_late, GetName(update->miss_reason));
-  }
-  if (const auto* data = std::get_if<FlowData>(&reply)) {
-    return fmt::format("{}, {} flows, {} missing",
-                       data->status ? GetName(*data->status) : "unknown", data->flows.size(),
-                       data->missing_flows.size());
-  }
-  return "done";
+struct ActionEvents {
+  EventKind request;
+  EventKind reply;
+};
+
+ActionEvents GetEventKinds(Action action) {
+  using enum EventKind;
+  constexpr std::array<ActionEvents, 7> kKinds{{{kOpen, kUpdate},
+                                                {kWatch, kUpdate},
+                                                {kSend, kSendResult},
+                                                {kCancel, kCancelResult},
+                                                {kGetStatus, kStatusResult},
+                                                {kRead, kReadResult},
+                                                {kRelease, kReleaseResult}}};
+  return kKinds.at(static_cast<size_t>(action));
 }
 
 bool IsSendOf(const ScriptedStep& step, FlowId flow_id) {
   return step.action == Action::kSend && step.flow_id == flow_id;
 }
 
+// The sender of a flow is that of its first attempt.
+void AppendToTrace(const ScriptedCoflow& script, Trace& trace) {
+  std::vector<TraceFlow> flows;
+  std::set<HostId> receivers;
+  for (const ExpectedFlow& flow : script.options.flows) {
+    const auto send = std::ranges::find_if(
+        script.steps, [&](const ScriptedStep& step) { return IsSendOf(step, flow.id); });
+    flows.push_back({.sender = send == script.steps.end() ? flow.receiver : send->host,
+                     .receiver = flow.receiver});
+    receivers.insert(flow.receiver);
+  }
+  trace.AddCoflow(script.start, script.options.timeout, script.options.weight, flows);
+  trace.coflows.back().lead = script.lead;
+  trace.coflows.back().receiver_count = receivers.size();
+}
+
+// What a receiver does after its first read. It reads again after each release.
+std::deque<ScriptedStep> ListReceiverSteps(const ScriptedCoflow& script, const ScriptedStep& read) {
+  std::deque<ScriptedStep> steps{read};
+  const std::optional<FlowId> flow_id = script.first_released_flow;
+  if (flow_id && script.options.flows[*flow_id].receiver == read.host) {
+    steps.push_back({Action::kRelease, read.host, 0s, flow_id});
+    steps.push_back({Action::kRead, read.host, script.release_delay});
+  }
+  if (!script.is_retained) {
+    steps.push_back({Action::kRelease, read.host, script.release_delay});
+    steps.push_back({Action::kRead, read.host, script.reread_delay});
+  }
+  return steps;
+}
+
+bool IsTransient(std::optional<ErrorCode> error) {
+  return error == ErrorCode::kUnavailable || error == ErrorCode::kResourceExhausted;
+}
+
 }  // namespace
 
-ScriptedJob::ScriptedJob(SimulatedCluster& cluster, const Scenario& scenario, Logger log)
-    : cluster_(cluster), scenario_(scenario), log_(std::move(log)) {
+void ScheduleOnClient(SimulatedCluster& cluster, HostId host, Time time,
+                      std::function<void()> start) {
+  cluster.GetQueue().Schedule(time, [&cluster, host, start = std::move(start)] {
+    if (cluster.GetHost(host).IsClientRunning()) return start();
+    ScheduleOnClient(cluster, host, cluster.GetTime() + kStartRetryDelay, start);
+  });
+}
+
+ScriptedJob::ScriptedJob(SimulatedCluster& cluster, const Scenario& scenario, Trace& checked_trace,
+                         EventSink& sink)
+    : cluster_(cluster), scenario_(scenario), checked_trace_(checked_trace), sink_(sink) {
   for (const ScriptedCoflow& script : scenario.scripted_coflows) {
-    Coflow& coflow = coflows_.emplace_back(Coflow{script});
-    ++unfinished_count_;
-    cluster.GetQueue().Schedule(Time(script.start), [this, &coflow] { StartCoflow(coflow); });
+    const auto index = static_cast<CoflowIndex>(checked_trace.coflows.size());
+    Coflow& coflow = coflows_.emplace_back(Coflow{script, index});
+    AppendToTrace(script, checked_trace);
+    ScheduleOnClient(cluster, script.lead, Time(script.start),
+                     [this, &coflow] { StartCoflow(coflow); });
   }
+}
+
+bool ScriptedJob::IsIdle(Duration time) const {
+  return unfinished_task_count_ == 0 && std::ranges::all_of(coflows_, [&](const Coflow& coflow) {
+           return coflow.has_started || coflow.script.start > time;
+         });
+}
+
+std::vector<CoflowIndex> ScriptedJob::ListRequiredCoflows() const {
+  std::vector<CoflowIndex> indices;
+  for (const Coflow& coflow : coflows_) {
+    if (coflow.has_started && coflow.script.must_complete) indices.push_back(coflow.index);
+  }
+  return indices;
 }
 
 void ScriptedJob::StartCoflow(Coflow& coflow) {
   const SimulatedHost& lead = cluster_.GetHost(coflow.script.lead);
-  if (!lead.IsClientRunning()) {
-    cluster_.GetQueue().Schedule(cluster_.GetTime() + kStartRetryDelay,
-                                 [this, &coflow] { StartCoflow(coflow); });
-    return;
+  CoflowOptions options = coflow.script.options;
+  options.id = coflow.index;
+  coflow.spec = lead.CreateSpec(options).value();
+  coflow.has_started = true;
+  TraceCoflow& entry = checked_trace_.coflows[coflow.index];
+  entry.start = cluster_.GetTime().time_since_epoch();
+  entry.timeout =
+      lead.ConvertToSimulatedTime(Time(Duration(coflow.spec.rank))) - cluster_.GetTime();
+  sink_.Record({.time = entry.start,
+                .kind = EventKind::kKey,
+                .host = entry.lead,
+                .coflow = coflow.index,
+                .detail = ComputeKey(coflow.spec)});
+  for (const ScriptedStep& step : coflow.script.steps) {
+    AddTask(coflow, step.action == Action::kRead ? ListReceiverSteps(coflow.script, step)
+                                                 : std::deque{step});
   }
-  --unfinished_count_;
-  const CoflowSpec& spec = coflow.spec = lead.CreateSpec(coflow.script.options).value();
-  coflow.deadline = lead.ConvertToSimulatedTime(Time(Duration(spec.rank)));
-  if (log_) {
-    log_(fmt::format("scripted coflow {}: key {:x}, lead {}, timeout {} us, finish_late {}",
-                     spec.id - kFirstScriptedId, ComputeKey(spec), spec.lead, spec.timeout / 1us,
-                     spec.finish_late));
-  }
-  for (const ScriptedStep& step : coflow.script.steps) AddTask(coflow, step);
 }
 
-void ScriptedJob::AddTask(Coflow& coflow, const ScriptedStep& step) {
-  ++unfinished_count_;
-  ScheduleTask(tasks_.emplace_back(Task{coflow, step}), cluster_.GetTime() + step.delay);
+void ScriptedJob::StartAudit() {
+  for (Coflow& coflow : coflows_) {
+    for (const ScriptedStep& step : coflow.script.steps) {
+      if (!coflow.has_started || step.action != Action::kRead) continue;
+      std::deque<ScriptedStep> steps{{Action::kGetStatus, step.host}, {Action::kRead, step.host}};
+      if (coflow.script.is_retained) steps.push_back({Action::kRelease, step.host});
+      AddTask(coflow, std::move(steps)).has_read = true;
+    }
+  }
 }
 
-void ScriptedJob::ScheduleTask(Task& task, Time time) {
+ScriptedJob::Task& ScriptedJob::AddTask(Coflow& coflow, std::deque<ScriptedStep> steps) {
+  ++unfinished_task_count_;
+  Task& task = tasks_.emplace_back(Task{coflow, std::move(steps), tasks_.size()});
+  ScheduleStep(task, cluster_.GetTime() + task.steps.front().delay);
+  return task;
+}
+
+void ScriptedJob::ScheduleStep(Task& task, Time time) {
   task.state = TaskState::kScheduled;
-  cluster_.GetQueue().Schedule(time, [this, &task] { IssueTask(task); });
+  cluster_.GetQueue().Schedule(time, [this, &task] { IssueStep(task); });
 }
 
-bool ScriptedJob::RetryTask(Task& task) {
-  if (++task.attempt_count == kMaxAttemptCount) return false;
-  ScheduleTask(task, std::max(cluster_.GetTime(), Time(scenario_.last_heal)) + kRetryDelay);
+bool ScriptedJob::RetryStep(Task& task) {
+  if (++task.failure_count == kMaxFailureCount) return false;
+  ScheduleStep(task, std::max(cluster_.GetTime(), Time(scenario_.last_heal)) + kRetryDelay);
   return true;
+}
+
+void ScriptedJob::FinishStep(Task& task) {
+  task.has_read |= task.steps.front().action == Action::kRead;
+  task.steps.pop_front();
+  task.failure_count = 0;
+  task.is_retry = false;
+  if (!task.steps.empty()) return ScheduleStep(task, cluster_.GetTime() + task.steps.front().delay);
+  task.state = TaskState::kFinished;
+  --unfinished_task_count_;
 }
 
 void ScriptedJob::HandleClientStop(HostId host) {
   for (Task& task : tasks_) {
-    if (task.step.host == host && task.state == TaskState::kIssued) {
+    if (task.state == TaskState::kIssued && task.steps.front().host == host) {
       task.state = TaskState::kDeferred;
     }
   }
@@ -93,212 +176,156 @@ void ScriptedJob::HandleClientStop(HostId host) {
 
 void ScriptedJob::HandleClientStart(HostId host) {
   for (Task& task : tasks_) {
-    if (task.step.host == host && task.state == TaskState::kDeferred) IssueTask(task);
+    if (task.state == TaskState::kDeferred && task.steps.front().host == host) IssueStep(task);
   }
 }
 
 ClientRequest ScriptedJob::MakeRequest(const Task& task) {
   const CoflowSpec& spec = task.coflow.spec;
   const std::vector<ExpectedFlow>& flows = task.coflow.script.options.flows;
-  const ScriptedStep& step = task.step;
+  const ScriptedStep& step = task.steps.front();
+  std::vector<FlowId> flow_ids;
+  if (step.flow_id) flow_ids.push_back(*step.flow_id);
   switch (step.action) {
     case Action::kOpen:
       return OpenRequest{spec, flows, /*watch=*/true};
     case Action::kWatch:
       return WatchRequest{spec};
     case Action::kSend:
-      return MakeSendRequest(spec, step.flow_id, step.content, flows[step.flow_id].receiver);
+      return SendRequest{spec, flow_ids.at(0), flows[flow_ids[0]].receiver,
+                         step.content.ComputeChecksum(), step.content.MakePayload(step.is_file)};
     case Action::kCancel:
       return CancelRequest{spec};
     case Action::kGetStatus:
       return StatusRequest{spec};
     case Action::kRead:
-      return ReadRequest{spec};
+      return ReadRequest{spec, flow_ids};
     case Action::kRelease:
       break;
   }
-  return ReleaseRequest{spec};
+  return ReleaseRequest{spec, flow_ids};
 }
 
-void ScriptedJob::IssueTask(Task& task) {
-  SimulatedHost& host = cluster_.GetHost(task.step.host);
+std::set<FlowId> ScriptedJob::ListUnreleasedFlows(const Task& task) {
+  const ScriptedStep& step = task.steps.front();
+  std::set<FlowId> flow_ids;
+  for (const ExpectedFlow& flow : task.coflow.script.options.flows) {
+    if (flow.receiver == step.host && step.flow_id.value_or(flow.id) == flow.id &&
+        !task.coflow.released_flows.contains(flow.id)) {
+      flow_ids.insert(flow.id);
+    }
+  }
+  return flow_ids;
+}
+
+Event ScriptedJob::MakeEvent(const Task& task, EventKind kind) const {
+  const ScriptedStep& step = task.steps.front();
+  Event event{.time = cluster_.GetTime().time_since_epoch(),
+              .kind = kind,
+              .host = step.host,
+              .coflow = task.coflow.index};
+  if (step.action == Action::kSend) {
+    event.value = step.flow_id.value_or(0);
+    event.detail = step.content.ComputeChecksum();
+  } else if (step.action == Action::kOpen || step.action == Action::kWatch) {
+    event.detail = task.id;
+  } else if (step.flow_id) {
+    event.detail = *step.flow_id;
+    event.flags = kOneFlowFlag;
+  }
+  return event;
+}
+
+void ScriptedJob::IssueStep(Task& task) {
+  const ScriptedStep& step = task.steps.front();
+  SimulatedHost& host = cluster_.GetHost(step.host);
   task.state = host.IsClientRunning() ? TaskState::kIssued : TaskState::kDeferred;
   if (task.state == TaskState::kDeferred) return;
-  if (log_) log_(DescribeTask(task));
-  if (task.step.action == Action::kSend &&
-      cluster_.GetTime() <= task.coflow.deadline + kDeadlineTolerance) {
-    task.coflow.sent_in_time.insert(task.step.flow_id);
+  Event event = MakeEvent(task, GetEventKinds(step.action).request);
+  event.SetFlagIf(kRetryFlag, std::exchange(task.is_retry, true));
+  if (step.action == Action::kOpen) {
+    event.value = checked_trace_.coflows[event.coflow].GetDeadline().count();
   }
+  if (step.action == Action::kRelease) task.coflow.released_flows.merge(ListUnreleasedFlows(task));
+  sink_.Record(event);
   host.Submit(MakeRequest(task),
               [this, &task](const NodeReply& reply) { HandleReply(task, reply); });
 }
 
 void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
-  if (log_) log_(fmt::format("{} -> {}", DescribeTask(task), DescribeReply(reply)));
-  Coflow& coflow = task.coflow;
-  const Action action = task.step.action;
-  if (const auto* error = std::get_if<Error>(&reply)) {
-    ObserveError(task, *error);
-    // With finish_late the coflow waits for a flow that failed, so the job must send it again.
-    const bool is_transient =
-        error->code == ErrorCode::kUnavailable || error->code == ErrorCode::kResourceExhausted;
-    if (action == Action::kSend && coflow.spec.finish_late && is_transient && RetryTask(task))
-      return;
-  } else if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
-    ObserveUpdate(task, *update);
-    const bool is_watch = action == Action::kOpen || action == Action::kWatch;
-    if (is_watch && !IsFinalUpdate(coflow.spec, *update)) return;
-  } else if (action == Action::kSend) {
-    coflow.is_acknowledged = true;
-    if (!coflow.spec.finish_late) coflow.statuses.insert(Status::kComplete);
-    ObserveAttempt(task, task.step.flow_id, task.step.content.ComputeChecksum());
+  const ScriptedStep step = task.steps.front();
+  const CoflowSpec& spec = task.coflow.spec;
+  Event event = MakeEvent(task, GetEventKinds(step.action).reply);
+  bool is_last_reply = true;
+  if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
+    event.status = update->status;
+    event.value = static_cast<uint64_t>(update->miss_reason);
+    event.SetFlagIf(kAtRiskFlag, update->at_risk);
+    event.SetFlagIf(kFinishedLateFlag, update->finished_late);
+    event.SetFlagIf(kCanFinishLateFlag, spec.finish_late && !IsFinalUpdate(spec, *update));
+    is_last_reply = event.kind != EventKind::kUpdate || IsFinalUpdate(spec, *update);
+  } else {
+    event.SetFlagIf(kCanFinishLateFlag, spec.finish_late);
+    if (const auto* error = std::get_if<Error>(&reply)) event.error = error->code;
+    if (const auto* data = std::get_if<FlowData>(&reply)) VerifyFlows(task, *data, event);
   }
 
-  if (action == Action::kRead) {
-    const auto* data = std::get_if<FlowData>(&reply);
-    if (data == nullptr || !CheckFlows(task, *data)) {
-      const bool is_missed = data != nullptr && data->status == Status::kMissed;
-      if (!is_missed && RetryTask(task)) return;
-      coflow.incomplete_reads[task.step.host] = cluster_.GetTime();
+  // With finish_late the coflow waits for a flow that failed, so the job must send it again.
+  const bool needs_retry =
+      step.action == Action::kRead
+          ? (IsTransient(event.error) || event.error == ErrorCode::kOutcomeUnknown) &&
+                !ListUnreleasedFlows(task).empty()
+          : IsTransient(event.error) && (step.action == Action::kRelease ||
+                                         (spec.finish_late && (step.action == Action::kSend ||
+                                                               step.action == Action::kCancel)));
+  const bool is_final = is_last_reply && !(needs_retry && RetryStep(task));
+  event.SetFlagIf(kFinalFlag, is_final);
+  sink_.Record(event);
+  if (!is_final) return;
+  // Only reads of single flows show which ones are lost.
+  if (step.action == Action::kRead && !step.flow_id && event.error == ErrorCode::kDataLoss) {
+    for (const FlowId flow_id : ListUnreleasedFlows(task)) {
+      task.steps.insert(task.steps.begin() + 1, {Action::kRead, step.host, 0s, flow_id});
     }
-    AddTask(coflow, {Action::kRelease, task.step.host, coflow.script.release_delay});
   }
-  task.state = TaskState::kFinished;
-  --unfinished_count_;
+  FinishStep(task);
 }
 
-void ScriptedJob::ObserveUpdate(const Task& task, const StatusUpdate& update) {
-  Coflow& coflow = task.coflow;
-  coflow.statuses.insert(update.status);
-  const bool is_success = update.status == Status::kComplete || update.finished_late;
-  coflow.is_acknowledged |= is_success;
-  coflow.has_failed |= !is_success && IsFinalUpdate(coflow.spec, update);
-  if (task.step.action == Action::kCancel && !IsTerminal(update.status)) {
-    AddViolation("P2", task, "Cancel returned a status that is not terminal");
-  }
-}
-
-void ScriptedJob::ObserveError(const Task& task, const Error& error) {
-  Coflow& coflow = task.coflow;
-  const auto is_other_attempt = [&](const ScriptedStep& step) {
-    return IsSendOf(step, task.step.flow_id) &&
-           step.content.ComputeChecksum() != task.step.content.ComputeChecksum();
-  };
-  if (error.code == ErrorCode::kMissed) {
-    coflow.statuses.insert(Status::kMissed);
-    coflow.has_failed = true;
-  } else if (error.code == ErrorCode::kInternal || error.code == ErrorCode::kPermissionDenied ||
-             error.code == ErrorCode::kInvalidArgument ||
-             (error.code == ErrorCode::kConflict &&
-              std::ranges::none_of(coflow.script.steps, is_other_attempt))) {
-    AddViolation("api", task, fmt::format("unexpected error {}", DescribeReply(error)));
-  }
-}
-
-void ScriptedJob::ObserveAttempt(const Task& task, FlowId flow_id, uint64_t checksum) {
-  if (task.coflow.attempts.try_emplace(flow_id, checksum).first->second != checksum) {
-    AddViolation("P1", task, fmt::format("two attempts of flow {} were accepted", flow_id));
-  }
-}
-
-bool ScriptedJob::CheckFlows(const Task& task, const FlowData& data) {
-  Coflow& coflow = task.coflow;
-  std::set<FlowId> missing_flows;
-  for (const ExpectedFlow& flow : coflow.script.options.flows) {
-    if (flow.receiver == task.step.host) missing_flows.insert(flow.id);
-  }
-  if (data.status) coflow.statuses.insert(*data.status);
-  coflow.is_acknowledged |= data.status == Status::kComplete;
+void ScriptedJob::VerifyFlows(const Task& task, const FlowData& data, Event& result) {
+  const ScriptedCoflow& script = task.coflow.script;
+  const ScriptedStep& read = task.steps.front();
+  std::map<FlowId, uint64_t> checksums;
   for (const StoredFlow& flow : data.flows) {
     std::vector<std::byte> bytes(flow.payload->GetSize());
-    // The client library turns an unreadable flow into an explicit error.
-    if (!flow.payload->Read(0, bytes) || ComputeChecksum(bytes) != flow.checksum) return false;
-    const bool was_sent = std::ranges::any_of(coflow.script.steps, [&](const ScriptedStep& step) {
+    // The client library turns an unreadable flow into this error.
+    if (!flow.payload->Read(0, bytes)) {
+      result.error = ErrorCode::kDataLoss;
+      return;
+    }
+    const bool was_sent = std::ranges::any_of(script.steps, [&](const ScriptedStep& step) {
       return IsSendOf(step, flow.id) && step.content.size == bytes.size() &&
              step.content.MatchesBytes(0, bytes);
     });
-    if (!was_sent || missing_flows.erase(flow.id) == 0) {
-      AddViolation("P1", task, fmt::format("flow {} is wrong, duplicated or unexpected", flow.id));
-    }
-    coflow.delivered_attempts[flow.id] = flow.checksum;
-    if (data.status == Status::kComplete) ObserveAttempt(task, flow.id, flow.checksum);
+    result.SetFlagIf(kWrongBytesFlag, !was_sent || ComputeChecksum(bytes) != flow.checksum ||
+                                          script.options.flows[flow.id].receiver != read.host ||
+                                          read.flow_id.value_or(flow.id) != flow.id);
+    result.SetFlagIf(kDuplicateFlag, was_sent && !checksums.emplace(flow.id, flow.checksum).second);
   }
-  if (data.status == Status::kComplete && !missing_flows.empty()) {
-    AddViolation("P1", task, fmt::format("complete without flow {}", *missing_flows.begin()));
+  result.status = data.status;
+  result.value = checksums.size();
+  result.SetFlagIf(kRereadFlag, task.has_read);
+  std::set<FlowId> absent_flows = ListUnreleasedFlows(task);
+  for (const auto& [flow_id, checksum] : checksums) {
+    absent_flows.erase(flow_id);
+    sink_.Record({.time = result.time,
+                  .kind = EventKind::kDelivery,
+                  .host = result.host,
+                  .coflow = result.coflow,
+                  .value = flow_id,
+                  .status = data.status,
+                  .detail = checksum});
   }
-  return missing_flows.empty();
-}
-
-// The receiver lost its disk, and another host lost its memory, which may have held the only copy.
-bool ScriptedJob::IsBeyondFaultModel(const Coflow& coflow, HostId receiver, Time read_time) const {
-  bool has_lost_disk = false;
-  bool has_lost_copy = false;
-  for (const Fault& fault : scenario_.faults) {
-    if (fault.start + fault.duration < coflow.script.start || Time(fault.start) > read_time) {
-      continue;
-    }
-    has_lost_disk |= LosesDisk(fault.kind) && fault.hosts.front() == receiver;
-    has_lost_copy |= KillsDaemon(fault.kind) && fault.hosts.front() != receiver;
-  }
-  return has_lost_disk && has_lost_copy;
-}
-
-void ScriptedJob::CheckCoflow(const Coflow& coflow) {
-  auto require = [&](bool condition, const std::string& promise, std::string_view description) {
-    if (condition) return;
-    violations_.Add(promise, fmt::format("scripted coflow {}: {}",
-                                         coflow.script.options.id - kFirstScriptedId, description));
-  };
-  const std::set<Status>& statuses = coflow.statuses;
-  const bool is_complete = statuses.contains(Status::kComplete);
-  require(!is_complete || !statuses.contains(Status::kMissed), "P2", "both complete and missed");
-  require(!statuses.contains(Status::kAdmitted) || !statuses.contains(Status::kDemoted), "P2",
-          "both admitted and demoted");
-  require(!coflow.is_acknowledged || !coflow.has_failed, "P4", "both succeeded and failed");
-  require(!is_complete || coflow.sent_in_time.size() == coflow.script.options.flows.size(), "P2",
-          "complete, but a flow was not sent before the deadline");
-  require(is_complete || !coflow.script.must_complete, "progress",
-          "started after the last heal and did not complete");
-  if (!coflow.is_acknowledged) return;
-  for (const auto& [flow_id, checksum] : coflow.delivered_attempts) {
-    const auto accepted = coflow.attempts.find(flow_id);
-    require(
-        accepted == coflow.attempts.end() || accepted->second == checksum, "P1",
-        fmt::format("flow {} was delivered with an attempt that was not acknowledged", flow_id));
-  }
-  for (const auto& [host, time] : coflow.incomplete_reads) {
-    require(IsBeyondFaultModel(coflow, host, time), "P1",
-            fmt::format("acknowledged, but host {} cannot read all its flows", host));
-  }
-}
-
-Violations ScriptedJob::Finish() {
-  for (const Task& task : tasks_) {
-    if (task.state != TaskState::kFinished) AddViolation("P4", task, "never finished");
-  }
-  for (const Coflow& coflow : coflows_) CheckCoflow(coflow);
-  return std::move(violations_);
-}
-
-uint64_t ScriptedJob::CountComplete() const {
-  return std::ranges::count_if(
-      coflows_, [](const Coflow& coflow) { return coflow.statuses.contains(Status::kComplete); });
-}
-
-std::string ScriptedJob::DescribeTask(const Task& task) {
-  constexpr std::array kNames{"Open", "Watch", "Send", "Cancel", "GetStatus", "Read", "Release"};
-  const ScriptedStep& step = task.step;
-  const CoflowOptions& options = task.coflow.script.options;
-  std::string text = fmt::format("scripted coflow {}: host {} {}", options.id - kFirstScriptedId,
-                                 step.host, kNames[static_cast<size_t>(step.action)]);
-  if (step.action != Action::kSend) return text;
-  return fmt::format("{} flow {} to host {} (phase {}, {} bytes)", text, step.flow_id,
-                     options.flows[step.flow_id].receiver, step.content.phase, step.content.size);
-}
-
-void ScriptedJob::AddViolation(const std::string& promise, const Task& task,
-                               std::string_view description) {
-  violations_.Add(promise, fmt::format("{}: {}", DescribeTask(task), description));
+  result.SetFlagIf(kAllFlowsFlag, absent_flows.empty());
 }
 
 }  // namespace coflow

@@ -1,9 +1,8 @@
-// Runs a scenario's scripted coflows, and checks the replies against the promises.
+// Runs a scenario's scripted coflows, and records each request and reply for the promise checker.
 #pragma once
 
 #include <set>
 
-#include "harness/ledger.h"
 #include "sim/fault_injector.h"
 #include "sim/scenario.h"
 
@@ -11,17 +10,19 @@ namespace coflow {
 
 class ScriptedJob final : public SimulatedJob {
  public:
-  using Logger = std::function<void(std::string_view)>;
-
-  // The references must outlive the job. `log`, if any, gets each request and reply.
-  ScriptedJob(SimulatedCluster& cluster, const Scenario& scenario, Logger log);
+  // Appends an entry for each coflow to `checked_trace`, and sets its times when the coflow starts.
+  // The references must outlive the job.
+  ScriptedJob(SimulatedCluster& cluster, const Scenario& scenario, Trace& checked_trace,
+              EventSink& sink);
   ScriptedJob(const ScriptedJob&) = delete;
   ScriptedJob& operator=(const ScriptedJob&) = delete;
 
-  [[nodiscard]] bool IsIdle() const { return unfinished_count_ == 0; }
-  [[nodiscard]] uint64_t CountComplete() const;
-  // Ends the run. Call once.
-  Violations Finish();
+  // Whether every coflow that is due by `time` has started and has no steps left.
+  [[nodiscard]] bool IsIdle(Duration time) const;
+  [[nodiscard]] std::vector<CoflowIndex> ListRequiredCoflows() const;
+  // Makes each receiver read its flows again, long after they were stored or released, and release
+  // those that it still holds.
+  void StartAudit();
 
   void HandleClientStop(HostId host) override;
   void HandleClientStart(HostId host) override;
@@ -29,50 +30,48 @@ class ScriptedJob final : public SimulatedJob {
  private:
   struct Coflow {
     const ScriptedCoflow& script;
+    CoflowIndex index = 0;
+    bool has_started = false;
     CoflowSpec spec;
-    Time deadline;
-    std::set<Status> statuses;
-    bool is_acknowledged = false;         // Some client saw success.
-    bool has_failed = false;              // Some client saw a final miss.
-    std::set<FlowId> sent_in_time;        // Flows with a Send before the deadline.
-    std::map<FlowId, uint64_t> attempts;  // The checksum that was acknowledged or delivered.
-    std::map<FlowId, uint64_t> delivered_attempts;  // Partial results included.
-    std::map<HostId, Time> incomplete_reads;
+    std::set<FlowId> released_flows;  // Whether or not the release has succeeded.
   };
   enum class TaskState : uint8_t { kScheduled, kDeferred, kIssued, kFinished };
+  // Steps on one host. Each one's delay counts from the last reply to the one before.
   struct Task {
     Coflow& coflow;
-    ScriptedStep step;
+    std::deque<ScriptedStep> steps;
+    uint64_t id = 0;
     TaskState state = TaskState::kScheduled;
-    int attempt_count = 0;
+    int failure_count = 0;  // Of the current step.
+    bool is_retry = false;
+    bool has_read = false;
   };
 
   void StartCoflow(Coflow& coflow);
-  void AddTask(Coflow& coflow, const ScriptedStep& step);
-  void ScheduleTask(Task& task, Time time);
-  // Repeats the task after the last heal. Returns false if it has no attempts left.
-  bool RetryTask(Task& task);
-  void IssueTask(Task& task);
-  [[nodiscard]] static ClientRequest MakeRequest(const Task& task);
+  Task& AddTask(Coflow& coflow, std::deque<ScriptedStep> steps);
+  void ScheduleStep(Task& task, Time time);
+  void IssueStep(Task& task);
+  // Repeats the step after the last heal. Returns false if it has failed too often.
+  bool RetryStep(Task& task);
+  void FinishStep(Task& task);
   void HandleReply(Task& task, const NodeReply& reply);
-  void ObserveUpdate(const Task& task, const StatusUpdate& update);
-  void ObserveError(const Task& task, const Error& error);
-  void ObserveAttempt(const Task& task, FlowId flow_id, uint64_t checksum);
-  // Returns true if the read has all of the host's flows.
-  bool CheckFlows(const Task& task, const FlowData& data);
-  void CheckCoflow(const Coflow& coflow);
-  [[nodiscard]] bool IsBeyondFaultModel(const Coflow& coflow, HostId receiver,
-                                        Time read_time) const;
-  [[nodiscard]] static std::string DescribeTask(const Task& task);
-  void AddViolation(const std::string& promise, const Task& task, std::string_view description);
+  // Compares the flows with what was sent, and fills in `result`.
+  void VerifyFlows(const Task& task, const FlowData& data, Event& result);
+  [[nodiscard]] static ClientRequest MakeRequest(const Task& task);
+  [[nodiscard]] static std::set<FlowId> ListUnreleasedFlows(const Task& task);
+  [[nodiscard]] Event MakeEvent(const Task& task, EventKind kind) const;
 
   SimulatedCluster& cluster_;
   const Scenario& scenario_;
-  Logger log_;
+  Trace& checked_trace_;
+  EventSink& sink_;
   std::deque<Coflow> coflows_;
   std::deque<Task> tasks_;
-  size_t unfinished_count_ = 0;
-  Violations violations_;
+  size_t unfinished_task_count_ = 0;
 };
+
+// Calls `start` at `time`, or once the job on `host` runs again.
+void ScheduleOnClient(SimulatedCluster& cluster, HostId host, Time time,
+                      std::function<void()> start);
 
 }  // namespace coflow

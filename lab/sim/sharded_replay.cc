@@ -4,8 +4,8 @@ namespace coflow {
 namespace {
 
 SimulatedClusterOptions AddStampSink(SimulatedClusterOptions options, EventSink& sink) {
-  options.on_stamp = [&sink](Time time, HostId host, const CoflowSpec& spec, StampEvent stamp) {
-    sink.RecordStamp(time.time_since_epoch(), host, spec.id, stamp);
+  options.on_stamp = [&sink](Time time, HostId host, const Stamp& stamp) {
+    sink.RecordStamp(time.time_since_epoch(), host, stamp);
   };
   return options;
 }

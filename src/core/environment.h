@@ -25,13 +25,6 @@ struct DatagramOrigin {
   uint64_t sequence = 0;  // Increases with each datagram that the incarnation sends to this host.
 };
 
-// What a sender does with a coflow on the wire; the evidence for P3.
-enum class StampEvent : uint8_t {
-  kNormal,   // Sent a frame with the initial priority: the first, or the first since kIdle.
-  kDemoted,  // The same, with the demoted priority, or the first after a kNormal one.
-  kIdle,     // Has no more bytes to send.
-};
-
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -54,7 +47,6 @@ class Environment {
     read->Complete();
   }
 
-  virtual void RecordStamp(const CoflowSpec& /*spec*/, StampEvent /*event*/) {}
   // Called at the lead, once for each gather and stored coflow, when its final status is decided.
   virtual void RecordOutcome(const OutcomeRecord& /*record*/) {}
   // An operating problem that an operator should see. Rare; never once per datagram.

@@ -60,9 +60,6 @@ struct Node::Impl final : Environment {
       driver.SendReply(handle, std::move(reply));
     }
   }
-  void RecordStamp(const CoflowSpec& spec, StampEvent event) override {
-    if (spec.owner_uid != Replicator::kOwnerUid) driver.RecordStamp(spec, event);
-  }
   void LogWarning(std::string_view message) override { driver.LogWarning(message); }
 
   void Restore() {

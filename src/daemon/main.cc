@@ -24,9 +24,8 @@ int RunDaemon(int argc, char** argv) {
   app.add_option("--data-directory", options.data_directory, "Overrides data_directory")
       ->type_name("DIR");
   app.add_option("--socket", options.socket_path, "Overrides socket_path")->type_name("PATH");
-  app.add_option(
-         "--stamp-log", options.stamp_log,
-         "For fault tests: append monotonic_ns,coflow_id,rank,event for each priority change")
+  app.add_option("--stamp-log", options.stamp_log,
+                 "For fault tests: log the switch queue in which each coflow's payload is sent")
       ->type_name("FILE");
   app.add_option("--log-level", log_level, "The least severe level that is logged")
       ->check(CLI::IsMember({"info", "warning", "error"}))

@@ -245,9 +245,9 @@ void Daemon::SendReply(RequestHandle handle, NodeReply reply) {
   if (clients_) clients_->SendReply(handle, std::move(reply));
 }
 
-void Daemon::RecordStamp(const CoflowSpec& spec, StampEvent event) {
+void Daemon::LogStamp(Time time, const Stamp& stamp) {
   if (!stamp_log_) return;
-  if (const auto appended = stamp_log_->Append(now_, spec, event); !appended) {
+  if (const auto appended = stamp_log_->Append(time, stamp); !appended) {
     LogEvent(spdlog::level::err, "stamp_log_stopped", appended.error().message);
     stamp_log_.reset();
   }

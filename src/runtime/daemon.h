@@ -48,13 +48,16 @@ class Daemon final : private Environment, private RequestHandler {
     LinkPeers peers;
   };
 
-  MutableBytes ReserveDatagram() override { return link_->ReserveDatagram(); }
+  MutableBytes ReserveDatagram() override { return reserved_datagram_ = link_->ReserveDatagram(); }
   void CommitDatagram(const DatagramHeader& header, size_t size) override {
+    if (stamp_log_ && header.has_payload) {
+      stamp_decoder_.DecodeSent(now_, header.peer, header.queue, reserved_datagram_.first(size));
+    }
     link_->CommitDatagram(header, size);
   }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
   void SendReply(RequestHandle handle, NodeReply reply) override;
-  void RecordStamp(const CoflowSpec& spec, StampEvent event) override;
+  void LogStamp(Time time, const Stamp& stamp);
   void LogWarning(std::string_view message) override;
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
@@ -110,6 +113,8 @@ class Daemon final : private Environment, private RequestHandler {
   std::unique_ptr<Link> link_;
   Prober prober_;
   std::unique_ptr<StampLogWriter> stamp_log_;
+  StampDecoder stamp_decoder_{[this](Time time, const Stamp& stamp) { LogStamp(time, stamp); }};
+  MutableBytes reserved_datagram_;
   std::unique_ptr<Policy> policy_;
   std::optional<Node> node_;
   std::optional<ClientServer> clients_;

@@ -53,13 +53,13 @@ Result<> StampLogWriter::MapWindow() {
   return {};
 }
 
-Result<> StampLogWriter::Append(Time now, const CoflowSpec& spec, StampEvent event) {
+Result<> StampLogWriter::Append(Time now, const Stamp& stamp) {
   if (window_ == nullptr || size_ + kMaxLineBytes > window_offset_ + kWindowBytes) {
     if (auto mapped = MapWindow(); !mapped) return mapped;
   }
   char* start = window_ + (size_ - window_offset_);
-  size_ += fmt::format_to(start, FMT_COMPILE("{},{},{},{}\n"), now.time_since_epoch().count(),
-                          spec.id, spec.rank, static_cast<int>(event)) -
+  size_ += fmt::format_to(start, FMT_COMPILE("{},{},{:x},{},{}\n"), now.time_since_epoch().count(),
+                          static_cast<int>(stamp.kind), stamp.key, stamp.value, stamp.destination) -
            start;
   return {};
 }

@@ -2,13 +2,13 @@
 
 #include <memory>
 
-#include "core/environment.h"
 #include "ipc/descriptor.h"
+#include "wire/stamp.h"
 
 namespace coflow {
 
-// Appends "monotonic_ns,coflow_id,rank,event" lines through a shared mapping, so that a line costs
-// no system call and survives SIGKILL. The file ends in NUL bytes while the daemon runs.
+// Appends "monotonic_ns,kind,key,value,destination" lines through a shared mapping, so that a line
+// costs no system call and survives SIGKILL. The file ends in NUL bytes while the daemon runs.
 class StampLogWriter {
  public:
   // Continues an existing file.
@@ -18,7 +18,7 @@ class StampLogWriter {
   StampLogWriter& operator=(const StampLogWriter&) = delete;
   ~StampLogWriter();
 
-  Result<> Append(Time now, const CoflowSpec& spec, StampEvent event);
+  Result<> Append(Time now, const Stamp& stamp);
 
  private:
   Result<> MapWindow();

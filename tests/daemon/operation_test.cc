@@ -10,6 +10,7 @@
 #include "config/key_file.h"
 #include "daemon/cluster_fixture.h"
 #include "runtime/stamp_log.h"
+#include "wire/key.h"
 
 namespace coflow {
 namespace {
@@ -232,7 +233,7 @@ TEST_F(OperationTest, TheStampLogSurvivesAKill) {
     SendFlows(coflow);
     ExpectComplete(coflow);
     ReleaseCoflow(coflow);
-    expected += fmt::format("[0-9]+,{},{},0\n.*", coflow.spec.id, coflow.spec.rank);
+    expected += fmt::format("[0-9]+,0,{:x},[0-7],0\n.*", ComputeKey(coflow.spec));
     cluster_->KillHost(1);
     StartHost(1);
   }
@@ -249,9 +250,8 @@ TEST(StampLogTest, ContinuesAfterAPartialLineAndCrossesWindows) {
   std::ofstream(path) << expected << "4,5" << std::string(1000, '\0');
   auto log = StampLogWriter::Open(path).value();
   for (uint64_t index = 0; index < 30'000; ++index) {
-    ASSERT_TRUE(
-        IsOk(log->Append(Time(Duration(index)), {.id = 7, .rank = index}, StampEvent::kIdle)));
-    expected += fmt::format("{0},7,{0},2\n", index);
+    ASSERT_TRUE(IsOk(log->Append(Time(Duration(index)), {StampKind::kCopy, 7, index, 3})));
+    expected += fmt::format("{0},2,7,{0},3\n", index);
   }
   log.reset();
   EXPECT_TRUE(ReadText(path) == expected);

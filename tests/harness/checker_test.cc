@@ -8,13 +8,18 @@ namespace coflow {
 namespace {
 
 using std::chrono::milliseconds;
+using testing::ElementsAre;
+using testing::IsEmpty;
 using enum EventKind;
+
+constexpr CoflowKey kCoflowKey = 77;
 
 class CheckerTest : public testing::Test {
  protected:
   CheckerTest() {
     trace_.AddCoflow({}, milliseconds(900), 1, std::vector<TraceFlow>{{9, 0, 1, 0}, {9, 0, 2, 0}});
     trace_.Normalize();
+    AddEvent(0, {.kind = kKey, .host = 0, .detail = kCoflowKey});
     AddEvent(0, {.kind = kOpen, .host = 0, .value = 900'000'000});
   }
 
@@ -32,13 +37,13 @@ class CheckerTest : public testing::Test {
     AddEvent(time_ms, {.kind = kSend, .host = 1});
     AddEvent(time_ms, {.kind = kSendResult, .host = 1, .error = error});
   }
-  void AddRead(std::optional<Status> status, int flags) {
-    AddEvent(2000, {.kind = kRead, .host = 0});
-    AddEvent(2000, {.kind = kReadResult,
-                    .host = 0,
-                    .status = status,
-                    .error = status ? std::nullopt : std::optional(ErrorCode::kDataLoss),
-                    .flags = static_cast<uint8_t>(flags | kFinalFlag)});
+  void AddRead(std::optional<Status> status, int flags, int time_ms = 2000) {
+    AddEvent(time_ms, {.kind = kRead, .host = 0});
+    AddEvent(time_ms, {.kind = kReadResult,
+                       .host = 0,
+                       .status = status,
+                       .error = status ? std::nullopt : std::optional(ErrorCode::kDataLoss),
+                       .flags = static_cast<uint8_t>(flags | kFinalFlag)});
   }
   void AddCompletion(int time_ms = 800) {
     AddUpdate(time_ms, Status::kComplete);
@@ -48,11 +53,19 @@ class CheckerTest : public testing::Test {
     history_.RecordFault(milliseconds(start_ms), {.kind = kind, .hosts = {host}});
     history_.RecordHeal(milliseconds(end_ms), {.kind = kind, .hosts = {host}});
   }
-  // Host 1 stamps demoted at 100 ms; host 2 stamps normal in the given period.
+  void AddStamp(int time_ms, HostId host, StampKind kind) {
+    history_.RecordStamp(milliseconds(time_ms), host,
+                         {kind, kCoflowKey, kind == StampKind::kNormal ? 4U : 0U});
+  }
+  // Host 1 stamps demoted at 100 ms; `host` stamps normal in the given period.
+  void AddNormalPeriod(HostId host, int start_ms, int end_ms) {
+    AddStamp(100, 1, StampKind::kDemoted);
+    AddStamp(start_ms, host, StampKind::kNormal);
+    AddStamp(end_ms, host, StampKind::kNormal);
+    AddStamp(end_ms, host, StampKind::kDemoted);
+  }
   void AddSplitPriority(int start_ms, int end_ms) {
-    history_.RecordStamp(milliseconds(100), 1, 0, StampEvent::kDemoted);
-    history_.RecordStamp(milliseconds(start_ms), 2, 0, StampEvent::kNormal);
-    history_.RecordStamp(milliseconds(end_ms), 2, 0, StampEvent::kDemoted);
+    AddNormalPeriod(2, start_ms, end_ms);
     AddCompletion();
   }
 
@@ -79,6 +92,13 @@ class CheckerTest : public testing::Test {
       promises += (promises.empty() ? "" : " ") + entry.key();
     }
     return promises;
+  }
+
+  std::vector<std::string> ListFailedChecks() {
+    std::vector<std::string> checks;
+    const auto result = CheckHistory();
+    for (const auto& entry : result["violations_by_check"].items()) checks.push_back(entry.key());
+    return checks;
   }
 
   Trace trace_{.host_count = 4};
@@ -116,7 +136,7 @@ TEST_F(CheckerTest, FindsBadReads) {
   }
 }
 
-TEST_F(CheckerTest, ExcusesLostDataOnlyAfterTheLossOfBothCopies) {
+TEST_F(CheckerTest, ExemptsLostDataOnlyAfterTheLossOfBothCopies) {
   AddUpdate(800, Status::kComplete);
   AddRead(std::nullopt, 0);
   AddFault(FaultKind::kEmptyDisk, 0, 1000, 1100);
@@ -124,10 +144,80 @@ TEST_F(CheckerTest, ExcusesLostDataOnlyAfterTheLossOfBothCopies) {
   EXPECT_EQ(FindViolations(), "P1");
   AddFault(FaultKind::kKill, 1, 900, 950);
   EXPECT_EQ(FindViolations(), "");
-  EXPECT_EQ(CheckHistory()["excused_read_failures"], 1);
+  EXPECT_EQ(CheckHistory()["exempt_read_failures"], 1);
+}
+
+TEST_F(CheckerTest, FindsDataThatIsLostAfterTheRepairTime) {
+  AddUpdate(800, Status::kComplete);
+  AddFault(FaultKind::kKill, 1, 900, 950);
+  AddFault(FaultKind::kEmptyDisk, 0, 3000, 3100);
+  AddRead(std::nullopt, 0, 4000);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
+  // The partition delays the repair.
+  AddFault(FaultKind::kPartition, 1, 1000, 1500);
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, ExemptsOnlyTheFlowWhoseHoldersFailed) {
+  AddUpdate(800, Status::kComplete);
+  AddFault(FaultKind::kEmptyDisk, 0, 1000, 1100);
+  AddFault(FaultKind::kKill, 2, 1000, 1100);
+  AddFault(FaultKind::kKill, 3, 1000, 1100);
+  AddRead(std::nullopt, kOneFlowFlag);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
+  history_.RecordStamp(milliseconds(850), 0, {StampKind::kCopy, kCoflowKey, 0, 3});
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, FindsADeliveryAfterARelease) {
+  AddCompletion();
+  AddEvent(2100, {.kind = kRelease, .host = 0});
+  AddEvent(2100, {.kind = kReleaseResult, .host = 0});
+  AddRead(std::nullopt, 0, 2200);
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+  AddRead(Status::kComplete, 0, 2300);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/read-after-release"));
+}
+
+TEST_F(CheckerTest, FindsADeliveredAttemptThatWasNotAcknowledged) {
+  AddEvent(1, {.kind = kSend, .host = 1, .detail = 11});
+  AddEvent(800, {.kind = kSendResult, .host = 1, .detail = 11});
+  AddCompletion();
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+  AddEvent(2000, {.kind = kDelivery, .host = 0, .detail = 12});
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/two-attempts"));
+}
+
+TEST_F(CheckerTest, AnErrorIsNoNotice) {
+  AddEvent(10,
+           {.kind = kUpdate, .host = 0, .error = ErrorCode::kOutcomeUnknown, .flags = kFinalFlag});
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P2/no-notice"));
+}
+
+TEST_F(CheckerTest, FindsADemotionAfterTheDeadline) {
+  AddEvent(899, {.kind = kUpdate, .host = 0, .status = Status::kPending, .flags = kAtRiskFlag});
+  AddUpdate(901, Status::kDemoted);
+  AddUpdate(902, Status::kMissed);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P2/late-demotion"));
+}
+
+TEST_F(CheckerTest, FindsAWatcherThatSkipsAStepOfTheLead) {
+  AddEvent(0, {.kind = kWatch, .host = 1});
+  AddUpdate(10, Status::kAdmitted);
+  AddUpdate(800, Status::kComplete, 1);
+  AddCompletion();
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P2/skipped-step"));
+}
+
+TEST_F(CheckerTest, FindsTwoQueuesForOnePriority) {
+  AddStamp(10, 1, StampKind::kDemoted);
+  history_.RecordStamp(milliseconds(10), 2, {StampKind::kDemoted, kCoflowKey, 2});
+  AddCompletion();
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P3/mixed-queues"));
 }
 
 TEST_F(CheckerTest, SuccessfulSendRequiresReadableBytes) {
+  AddEvent(9, {.kind = kUpdate, .host = 0, .status = Status::kPending, .flags = kAtRiskFlag});
   AddEvent(10,
            {.kind = kUpdate, .host = 0, .error = ErrorCode::kOutcomeUnknown, .flags = kFinalFlag});
   AddRead(std::nullopt, 0);
@@ -166,7 +256,7 @@ TEST_F(CheckerTest, FindsACompletionWithALateFlow) {
   EXPECT_EQ(FindViolations(), "P2");
 }
 
-TEST_F(CheckerTest, ExcusesALateNoticeOnlyByAnEqualStall) {
+TEST_F(CheckerTest, ExemptsALateNoticeOnlyByAnEqualStall) {
   AddUpdate(905, Status::kMissed);
   history_.RecordStall(milliseconds(500), 0, milliseconds(100));
   history_.RecordStall(milliseconds(905), 1, milliseconds(100));
@@ -190,8 +280,7 @@ TEST_F(CheckerTest, FindsASplitPriorityUnlessAnInvolvedHostFailed) {
 }
 
 TEST_F(CheckerTest, FindsTheSplitPriorityOfABackupUnlessItsHostFailed) {
-  history_.RecordStamp(milliseconds(0), 3, 0, StampEvent::kNormal);
-  history_.RecordStamp(milliseconds(500), 3, 0, StampEvent::kDemoted);
+  AddNormalPeriod(3, 0, 500);
   AddSplitPriority(0, 110);
   EXPECT_EQ(FindViolations(), "P3");
   AddFault(FaultKind::kPause, 3, 50, 290);
@@ -202,8 +291,7 @@ TEST_F(CheckerTest, FindsTheSplitPriorityOfABackupUnlessItsHostFailed) {
 }
 
 TEST_F(CheckerTest, FindsASplitPriorityOfSendersDuringTheFaultOfABackup) {
-  history_.RecordStamp(milliseconds(0), 3, 0, StampEvent::kNormal);
-  history_.RecordStamp(milliseconds(500), 3, 0, StampEvent::kDemoted);
+  AddNormalPeriod(3, 0, 500);
   AddFault(FaultKind::kPause, 3, 50, 490);
   AddSplitPriority(10, 400);
   EXPECT_EQ(FindViolations(), "P3");
@@ -213,7 +301,7 @@ TEST_F(CheckerTest, AllowsALateSenderOneRoundTrip) {
   AddSplitPriority(600, 610);
   EXPECT_EQ(FindViolations(), "");
   EXPECT_EQ(CheckHistory()["priority_changes_max"], 1);
-  history_.RecordStamp(milliseconds(700), 2, 0, StampEvent::kNormal);
+  AddStamp(700, 2, StampKind::kNormal);
   EXPECT_EQ(FindViolations(), "P3");
   EXPECT_EQ(CheckHistory()["priority_changes_max"], 2);
 }

@@ -23,7 +23,8 @@ inline Scenario GeneratePowerLossScenario(uint64_t seed) {
   }
   scenario.last_heal = 3s;
   for (ScriptedCoflow& coflow : scenario.scripted_coflows) {
-    if (coflow.must_complete) coflow.start = scenario.last_heal + 1500ms;
+    if (coflow.must_complete)
+      coflow.start = std::max<Duration>(coflow.start, scenario.last_heal + 1500ms);
   }
   return scenario;
 }

@@ -67,19 +67,6 @@ void Egress::FinishFlow(OutboundFlow& flow) {
       coflow.deadline_timer.Stop();
     }
   }
-  if (coflow.unfinished_count == 0 && coflow.last_stamp != StampEvent::kIdle) {
-    coflow.last_stamp = StampEvent::kIdle;
-    context_.environment.RecordStamp(coflow.spec, StampEvent::kIdle);
-  }
-}
-
-void Egress::RecordStamp(OutboundCoflow& coflow) {
-  // The bytes that a receiver pulls back after a success have no deadline.
-  const bool is_low = coflow.outcome.HasLowPriority() || coflow.outcome.IsSuccess();
-  const StampEvent stamp = is_low ? StampEvent::kDemoted : StampEvent::kNormal;
-  if (stamp == coflow.last_stamp || coflow.unfinished_count == 0) return;
-  coflow.last_stamp = stamp;
-  context_.environment.RecordStamp(coflow.spec, stamp);
 }
 
 uint64_t Egress::GetUnscheduledSize(const OutboundFlow& flow) const {
@@ -309,7 +296,6 @@ bool Egress::SendOffer(OutboundFlow& flow, uint64_t unscheduled_size, bool is_re
   if (is_repeated) frame.unscheduled_size = range.end;
   const std::optional<Bytes> bytes = ReadRange(flow, range);
   if (!bytes) return false;
-  RecordStamp(coflow);
   const uint8_t queue =
       flow.uses_lane_queue && !is_repeated ? GetQueue(GetLane(flow)) : kUnscheduledQueue;
   transmitter_.SendWithPayload(flow.receiver, queue, frame, *bytes);
@@ -335,7 +321,6 @@ bool Egress::SendData(OutboundFlow& flow, Lane lane) {
   const Range range = flow.pending.TakeFront(datagram_count * capacity);
   const std::optional<Bytes> bytes = ReadRange(flow, range);
   if (!bytes) return false;
-  RecordStamp(coflow);
   const uint64_t sent_bytes = bytes->size();
   for (uint64_t offset = 0; offset < sent_bytes; offset += capacity) {
     transmitter_.SendWithPayload(

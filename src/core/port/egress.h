@@ -28,7 +28,6 @@ class Egress final : private PortPlanner::Delegate {
   void Enqueue(OutboundFlow& flow);
   // Sends the Offer again now. Returns false if the flow has failed.
   bool RepeatOffer(OutboundFlow& flow, bool with_payload);
-  void RecordStamp(OutboundCoflow& coflow);
 
   void NoteChange() { planner_.NoteChange(); }
 

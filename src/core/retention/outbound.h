@@ -71,7 +71,6 @@ struct OutboundCoflow : PlannedCoflow {
   uint32_t unfinished_count = 0;
   uint64_t total_wire_bytes = 0;
   uint64_t remaining_wire_bytes = 0;
-  StampEvent last_stamp = StampEvent::kIdle;
   Time retention_end;
   Timer deadline_timer;  // Set while a flow is unfinished.
   Timer expiry_timer;

@@ -253,7 +253,6 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
     coflow.deadline = std::min(coflow.deadline, deadline);
     if (coflow.deadline_timer.IsSet()) coflow.deadline_timer.SetLazily(coflow.deadline);
     egress_.NoteChange();
-    if (coflow.last_stamp == StampEvent::kNormal) egress_.RecordStamp(coflow);
     if (CoflowView* view = follower_.Find(coflow.key)) {
       follower_.MergeOutcome(*view, coflow.outcome.ToEvidence());
     }
@@ -520,9 +519,7 @@ void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {
   const auto found = coflows_.find(frame.key);
   const Outcome outcome{.decision = frame.is_orphaned ? Status::kPending : Status::kDemoted,
                         .is_orphaned = frame.is_orphaned};
-  if (found != coflows_.end() && MergeOutcome(found->second, outcome, found->second.deadline)) {
-    egress_.RecordStamp(found->second);
-  }
+  if (found != coflows_.end()) MergeOutcome(found->second, outcome, found->second.deadline);
 }
 
 // This incarnation held the flow and no longer does, so it became obsolete unless it was dropped.

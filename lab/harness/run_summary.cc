@@ -1,9 +1,10 @@
-// The parts of harness/ledger.h that merge.
+#include "harness/run_summary.h"
+
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-
-#include "harness/ledger.h"
 
 namespace coflow {
 namespace {
@@ -17,23 +18,35 @@ void Append(std::vector<T>& destination, const std::vector<T>& source) {
 
 }  // namespace
 
-void Violations::Add(const std::string& promise, std::string_view description) {
+void Violations::Add(const std::string& check, std::string_view description) {
   // One frequent kind must not hide the others.
-  if (++counts[promise] <= kMaxExampleCount / 4 && examples.size() < kMaxExampleCount) {
-    examples.push_back(promise + ": " + std::string(description));
+  if (++counts[check] <= kMaxExampleCount / 4 && examples.size() < kMaxExampleCount) {
+    examples.push_back(check + ": " + std::string(description));
   }
 }
 
+void Violations::Add(const std::string& check, const Event& event, std::string_view description) {
+  Add(check, fmt::format("coflow {}, host {}, at {:.6f} s: {}", event.coflow, event.host,
+                         ToSeconds(event.time), description));
+}
+
 void Violations::Merge(const Violations& other) {
-  for (const auto& [promise, count] : other.counts) counts[promise] += count;
+  for (const auto& [check, count] : other.counts) counts[check] += count;
   Append(examples, other.examples);
   examples.resize(std::min(examples.size(), kMaxExampleCount));
 }
 
 uint64_t Violations::CountAll() const {
   uint64_t total = 0;
-  for (const auto& [promise, count] : counts) total += count;
+  for (const auto& [check, count] : counts) total += count;
   return total;
+}
+
+std::map<std::string, uint64_t> Violations::CountByPromise() const {
+  std::map<std::string, uint64_t> promise_counts;
+  for (const auto& [check, count] : counts)
+    promise_counts[check.substr(0, check.find('/'))] += count;
+  return promise_counts;
 }
 
 // Bucket 0 is for durations below 1 microsecond.
@@ -74,28 +87,44 @@ void CoflowRecord::AddNormalInterval(Interval interval) {
   normal_intervals.push_back(interval);
 }
 
-void CoflowRecord::AddDemotedStamp(Duration time) {
-  first_demoted_stamp = std::min(first_demoted_stamp.value_or(time), time);
+void CoflowRecord::Merge(const CoflowRecord& other) {
+  observations |= other.observations;
+  verified_receiver_count += other.verified_receiver_count;
+  last_read_time = std::max(last_read_time, other.last_read_time);
+  if (other.lead) lead = other.lead;
+  KeepEarliest(first_direct_watch, other.first_direct_watch);
+  normal_queues |= other.normal_queues;
+  demoted_queues |= other.demoted_queues;
+  KeepEarliest(first_demoted_stamp, other.first_demoted_stamp);
+  for (const Interval interval : other.normal_intervals) AddNormalInterval(interval);
 }
 
 void RunSummary::Merge(const RunSummary& other) {
   coflows.resize(std::max(coflows.size(), other.coflows.size()));
   for (size_t index = 0; index < other.coflows.size(); ++index) {
-    const CoflowRecord& source = other.coflows[index];
-    CoflowRecord& record = coflows[index];
-    record.observations |= source.observations;
-    record.verified_receiver_count += source.verified_receiver_count;
-    if (source.lead) record.lead = source.lead;
-    if (source.first_demoted_stamp) record.AddDemotedStamp(*source.first_demoted_stamp);
-    for (const Interval interval : source.normal_intervals) record.AddNormalInterval(interval);
+    coflows[index].Merge(other.coflows[index]);
   }
   Append(failed_reads, other.failed_reads);
   Append(late_notices, other.late_notices);
   Append(faults, other.faults);
-  Append(backup_intervals, other.backup_intervals);
+  Append(attempts, other.attempts);
+  Append(copy_holders, other.copy_holders);
+  Append(unlisted_intervals, other.unlisted_intervals);
+  late_watch_count += other.late_watch_count;
   violations.Merge(other.violations);
   open_lag.Merge(other.open_lag);
   send_lag.Merge(other.send_lag);
+}
+
+bool RunSummary::HasValidIndices(uint32_t host_count) const {
+  const auto is_host = [&](HostId host) { return host < host_count; };
+  const auto is_coflow = [&](CoflowIndex coflow) { return coflow < coflows.size(); };
+  return std::ranges::all_of(failed_reads, is_host, &FailedRead::host) &&
+         std::ranges::all_of(failed_reads, is_coflow, &FailedRead::coflow) &&
+         std::ranges::all_of(attempts, is_coflow, &AttemptRecord::coflow) &&
+         std::ranges::all_of(copy_holders, is_host, &CopyHolder::host) &&
+         std::ranges::all_of(faults, is_host, &FaultRecord::host) &&
+         std::ranges::all_of(unlisted_intervals, is_host, &UnlistedInterval::host);
 }
 
 }  // namespace coflow

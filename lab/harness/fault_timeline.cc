@@ -1,0 +1,69 @@
+#include "harness/fault_timeline.h"
+
+#include <algorithm>
+
+namespace coflow {
+namespace {
+
+bool Overlaps(Interval first, Interval second) {
+  return first.start <= second.end && second.start <= first.end;
+}
+
+void SortByStart(std::vector<FaultRecord>& faults) {
+  std::ranges::sort(faults, {}, [](const FaultRecord& fault) { return fault.interval.start; });
+}
+
+}  // namespace
+
+FaultTimeline::FaultTimeline(const Trace& trace, const std::vector<FaultRecord>& faults,
+                             RepairLimits limits)
+    : trace_(trace), limits_(limits), host_faults_(faults.empty() ? 0 : trace.host_count) {
+  for (const FaultRecord& fault : faults) host_faults_[fault.host].push_back(fault);
+}
+
+std::vector<FaultRecord> FaultTimeline::FindFaults(CoflowIndex coflow, Interval window,
+                                                   std::optional<HostId> other_host) const {
+  std::vector<FaultRecord> faults;
+  if (host_faults_.empty()) return faults;
+  const auto add_faults = [&](HostId host) {
+    for (const FaultRecord& fault : host_faults_[host]) {
+      if (Overlaps(fault.interval, window)) faults.push_back(fault);
+    }
+  };
+  VisitHosts(trace_, coflow, add_faults);
+  if (other_host) add_faults(*other_host);
+  SortByStart(faults);
+  return faults;
+}
+
+bool FaultTimeline::HasLostBothCopies(HostId receiver, HostId holder, Interval window) const {
+  if (host_faults_.empty() || holder == receiver) return false;
+  for (const FaultRecord& disk_loss : host_faults_[receiver]) {
+    if (!LosesDisk(disk_loss.kind) || !Overlaps(disk_loss.interval, window)) continue;
+    const Interval exposure{disk_loss.interval.start, ComputeRepairDeadline(disk_loss, holder)};
+    for (const FaultRecord& crash : host_faults_[holder]) {
+      if (KillsDaemon(crash.kind) && Overlaps(crash.interval, window) &&
+          Overlaps(exposure, {crash.interval.start, ComputeRepairDeadline(crash, receiver)})) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Any further fault of a host that takes part in the repair restarts the repair time.
+Duration FaultTimeline::ComputeRepairDeadline(const FaultRecord& loss, HostId other_host) const {
+  Duration start = std::min(loss.interval.end, loss.interval.start + limits_.host_loss_timeout);
+  std::vector<FaultRecord> faults = host_faults_[other_host];
+  if (start == loss.interval.end) {
+    faults.insert(faults.end(), host_faults_[loss.host].begin(), host_faults_[loss.host].end());
+  }
+  SortByStart(faults);
+  for (const FaultRecord& fault : faults) {
+    if (fault.interval.start > start + limits_.repair_time) break;
+    if (fault.kind != FaultKind::kClientRestart) start = std::max(start, fault.interval.end);
+  }
+  return start + limits_.repair_time;
+}
+
+}  // namespace coflow

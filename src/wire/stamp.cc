@@ -1,0 +1,39 @@
+#include "wire/stamp.h"
+
+#include "wire/frames.h"
+#include "wire/tagged.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kStampInterval = std::chrono::milliseconds(1);
+
+// This is the only part of the promise checker that depends on the frames and the queues.
+template <typename Message>
+std::optional<Stamp> DecodeStamp(const Message& frame, HostId /*destination*/, uint8_t queue) {
+  if constexpr (std::is_same_v<Message, DataFrame> || std::is_same_v<Message, OfferFrame>) {
+    if (frame.payload.empty()) return std::nullopt;
+    const bool is_demoted = queue == 0 || queue == 2;
+    return Stamp{is_demoted ? StampKind::kDemoted : StampKind::kNormal, frame.key, queue};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void StampDecoder::DecodeSent(Time now, HostId destination, uint8_t queue, Bytes plaintext) {
+  for (Decoder decoder(plaintext); decoder.GetRemainingSize() > 0;) {
+    DecodeTagged<Frame>(decoder, [&](const auto& frame) {
+      if (const auto stamp = DecodeStamp(frame, destination, queue)) EmitStamp(now, *stamp);
+    });
+  }
+}
+
+void StampDecoder::EmitStamp(Time now, const Stamp& stamp) {
+  RecentStamp& recent = recent_stamps_[stamp.key % recent_stamps_.size()];
+  if (recent.stamp == stamp && now < recent.time + kStampInterval) return;
+  recent = {stamp, now};
+  handler_(now, stamp);
+}
+
+}  // namespace coflow
