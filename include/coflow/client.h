@@ -44,9 +44,14 @@ class FlowSource {
   // Calls `fill` once with `size` zeroed bytes. Above 1 MiB the daemon reads them without a copy.
   static Result<FlowSource> Allocate(size_t size,
                                      const std::function<void(std::span<std::byte>)>& fill);
-  // Refers to a regular file, which must not change until the receiver releases the flow. Reads the
-  // whole file once, for the checksum.
+  // Refers to a regular file, which must not change until the receiver releases the flow; it may be
+  // unlinked. Reads the whole file once, for the checksum, and fails if the file is modified
+  // meanwhile. A file of up to 64 KiB is copied, and may be one of /proc or /sys.
   static Result<FlowSource> OpenFile(const std::filesystem::path& path);
+  // The same for `size` bytes from `offset`; only those must not change. The ranges of one file
+  // share a descriptor, here and in the daemon.
+  static Result<FlowSource> OpenFileRange(const std::filesystem::path& path, uint64_t offset,
+                                          uint64_t size);
 
   struct Impl;
 

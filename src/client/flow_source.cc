@@ -5,14 +5,10 @@
 #include <unistd.h>
 
 #include "ipc/messages.h"
-#include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 
 namespace coflow {
 namespace {
-
-// A smaller file is copied, so that it occupies no descriptor.
-constexpr uint64_t kMaxCopiedFileBytes = 64 << 10;
 
 using ImplRef = std::shared_ptr<FlowSource::Impl>;
 
@@ -35,34 +31,6 @@ ImplRef CopyToSharedMemory(Bytes bytes) {
   return std::make_shared<FlowSource::Impl>(FlowSource::Impl{
       ipc::CreateSharedMemory(bytes.size(), [&](int file) { return WriteAll(file, bytes); }),
       ComputeChecksum(bytes)});
-}
-
-Result<ImplRef> ReadFile(const std::filesystem::path& path) {
-  // O_NONBLOCK keeps a FIFO from blocking; it has no effect on a regular file.
-  ipc::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  if (!file.IsOpen()) {
-    const int error_number = errno;
-    auto error = ipc::MakeSystemError(error_number, "cannot open the file");
-    if (error_number == ENOENT) error.value().code = ErrorCode::kNotFound;
-    return error;
-  }
-  const auto size = ipc::GetRegularFileSize(file.Get());
-  if (!size) return tl::unexpected(size.error());
-  if (*size > kMaxFlowBytes) {
-    return MakeError(ErrorCode::kInvalidArgument, "the flow size must be at most {}, got {}",
-                     kMaxFlowBytes, *size);
-  }
-  PayloadRef payload = ipc::WrapFile(std::move(file), *size, true);
-  if (*size <= kMaxCopiedFileBytes) {
-    const auto copy = MemoryPayload::Allocate(*size);
-    return payload->Read(0, copy->GetMutableBytes()).map([&] { return MakeResidentSource(copy); });
-  }
-  const auto read_block = [&](uint64_t offset, MutableBytes buffer) {
-    return payload->Read(offset, buffer).map([&] { return Bytes(buffer); });
-  };
-  return ipc::ComputeChecksumInParallel(*size, read_block).map([&](uint64_t checksum) {
-    return std::make_shared<FlowSource::Impl>(FlowSource::Impl{payload, checksum});
-  });
 }
 
 }  // namespace
@@ -93,6 +61,10 @@ Result<FlowSource> FlowSource::Allocate(size_t size,
   }
   uint64_t checksum = 0;
   auto payload = ipc::CreateSharedMemory(size, [&](int file) -> Result<> {
+    // Without this, a lack of memory would raise SIGBUS in `fill`.
+    if (TEMP_FAILURE_RETRY(fallocate(file, 0, 0, static_cast<off_t>(size))) != 0) {
+      return ipc::MakeSystemError(errno, "cannot allocate shared memory");
+    }
     void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file, 0);
     if (address == MAP_FAILED) return ipc::MakeSystemError(errno, "cannot map shared memory");
     const std::shared_ptr<void> mapping(address, [size](void* start) { munmap(start, size); });
@@ -103,12 +75,6 @@ Result<FlowSource> FlowSource::Allocate(size_t size,
   });
   if (!payload) return tl::unexpected(payload.error());
   return FlowSource(std::make_shared<Impl>(Impl{std::move(payload), checksum}));
-}
-
-Result<FlowSource> FlowSource::OpenFile(const std::filesystem::path& path) {
-  auto impl = ReadFile(path);
-  if (!impl) return MakeError(impl.error().code, "{}: {}", path.string(), impl.error().message);
-  return FlowSource(std::move(*impl));
 }
 
 }  // namespace coflow

@@ -58,6 +58,7 @@ int RunDaemon(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   coflow::ConfigureHeap();
+  std::atexit(coflow::FlushLog);
   try {
     return RunDaemon(argc, argv);
   } catch (const std::exception& error) {  // No memory, or no thread.

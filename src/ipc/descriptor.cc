@@ -9,6 +9,9 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/background.h"
+#include "ipc/file_payload.h"
+
 namespace coflow::ipc {
 namespace {
 
@@ -30,7 +33,14 @@ ErrorCode ClassifyError(int error_number) {
 }  // namespace
 
 void Descriptor::Close() {
-  if (value_ >= 0) close(std::exchange(value_, -1));
+  if (value_ < 0) return;
+  const int value = std::exchange(value_, -1);
+  if (!closes_in_background_) {
+    close(value);
+    return;
+  }
+  const auto status = GetFileStatus(value, StatusSource::kKernelCache);
+  RunInBackground(status ? status->device : kUnknownDeviceQueue, [value] { close(value); });
 }
 
 tl::unexpected<Error> MakeSystemError(int error_number, std::string_view operation) {

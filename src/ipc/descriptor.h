@@ -14,9 +14,12 @@ namespace coflow::ipc {
 class Descriptor {
  public:
   explicit Descriptor(int value = -1) : value_(value) {}
-  Descriptor(Descriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
+  Descriptor(Descriptor&& other) noexcept
+      : value_(std::exchange(other.value_, -1)),
+        closes_in_background_(other.closes_in_background_) {}
   Descriptor& operator=(Descriptor&& other) noexcept {
     std::swap(value_, other.value_);
+    std::swap(closes_in_background_, other.closes_in_background_);
     other.Close();
     return *this;
   }
@@ -25,9 +28,13 @@ class Descriptor {
   [[nodiscard]] int Get() const { return value_; }
   [[nodiscard]] bool IsOpen() const { return value_ >= 0; }
   void Close();
+  // For a descriptor that an event loop holds. Closing a file waits for its FUSE or NFS server,
+  // and closing an unlinked one frees its pages and blocks.
+  void SetCloseInBackground() { closes_in_background_ = true; }
 
  private:
   int value_;
+  bool closes_in_background_ = false;
 };
 
 // "`operation`: <description of error_number>".

@@ -17,10 +17,9 @@ constexpr size_t kFrameTargetBytes = 192 << 10;
 // else, such as a log segment, must never reach a client.
 Descriptor ReopenOwnFile(const Payload& payload) {
   const auto region = payload.GetFileRegion();
-  if (!region || region->descriptor < 0 || region->offset != 0 ||
-      GetRegularFileSize(region->descriptor) != payload.GetSize()) {
-    return Descriptor();
-  }
+  if (!region || region->descriptor < 0 || region->offset != 0) return Descriptor();
+  const auto status = GetFileStatus(region->descriptor);
+  if (!status || status->size != payload.GetSize()) return Descriptor();
   const std::string path = fmt::format("/proc/self/fd/{}", region->descriptor);
   return Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
@@ -29,6 +28,7 @@ Descriptor ReopenOwnFile(const Payload& payload) {
 std::shared_ptr<void> AllocatePages(size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return nullptr;
+  madvise(address, size, MADV_HUGEPAGE);  // Only a hint. Every page is about to be written.
   return {address, [size](void* start) { munmap(start, size); }};
 }
 
@@ -49,7 +49,9 @@ bool FlowStreamWriter::WriteNext(FrameWriter& writer) {
   return true;
 }
 
-bool FlowStreamWriter::NeedsDisk() const {
+bool FlowStreamWriter::MayNeedDisk() const {
+  constexpr size_t kMaxCheckedFlowCount = 2048;
+  if (data_.flows.size() > kMaxCheckedFlowCount) return true;
   return std::ranges::any_of(data_.flows, [](const StoredFlow& flow) {
     const Payload* payload = flow.payload.get();
     return payload != nullptr && payload->GetSize() > 0 && payload->GetResidentBytes().empty() &&
@@ -65,7 +67,8 @@ bool FlowStreamWriter::TryWriteFile(FrameWriter& writer) {
   if (!file.IsOpen()) return false;
   const uint64_t size = flow.payload->GetSize();
   const int descriptor = file.Get();
-  writer.BeginFrame(FrameType::kFlowFile, descriptor, WrapFile(std::move(file), size, true))(
+  writer.BeginFrame(FrameType::kFlowFile, descriptor,
+                    MakeFilePayload(MakeSourceFile({std::move(file)}), 0, size))(
       request_id_, flow.id, Fixed64{flow.checksum}, size);
   writer.EndFrame();
   flow.payload = nullptr;
@@ -140,7 +143,7 @@ Result<> FlowAssembler::HandleChunks(Frame& frame) {
     if (!decoder.IsValid()) break;
     CopyBytes(chunk, unfilled_bytes_.data());
     unfilled_bytes_ = unfilled_bytes_.subspan(chunk.size());
-    if (unfilled_bytes_.empty()) large_flows_.push_back(std::exchange(partial_flow_, {}));
+    if (unfilled_bytes_.empty()) large_flows_.push_back({std::exchange(partial_flow_, {})});
   }
   return FinishDecoding(frame, FrameType::kFlowChunks, decoder);
 }
@@ -158,13 +161,14 @@ Result<> FlowAssembler::HandleFile(Frame& frame) {
   const int file = frame.descriptor->Get();
   const auto payload = [&]() -> Result<PayloadRef> {
     if (file < 0) return MakeSystemError(EMFILE, "cannot receive its descriptor");
-    const uint64_t actual_size = GetRegularFileSize(file).value_or(0);
+    const uint64_t actual_size =
+        GetFileStatus(file, StatusSource::kKernelCache).value_or(FileStatus{}).size;
     if (actual_size >= size) return MapFile(file, size);
     return MakeError(ErrorCode::kDataLoss, "expected {} bytes, found {}", size, actual_size);
   }();
   if (payload) {
     flow.payload = *payload;
-    large_flows_.push_back(std::move(flow));
+    large_flows_.push_back({std::move(flow), /*is_file_mapping=*/true});
   } else {
     RecordError(flow.id, payload.error());
   }
@@ -181,9 +185,24 @@ void FlowAssembler::AddFlow(StoredFlow flow, const Result<uint64_t>& actual_chec
   flows_.push_back(std::move(flow));
 }
 
+void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool should_copy,
+                                    const std::stop_token& stop) {
+  const PayloadRef mapping = flow.payload;
+  MutableBytes copy;
+  if (const auto memory = should_copy ? AllocatePages(mapping->GetSize()) : nullptr) {
+    copy = {static_cast<std::byte*>(memory.get()), mapping->GetSize()};
+    flow.payload = BorrowBytes(copy, memory);
+  }
+  AddFlow(std::move(flow), ComputeMappingChecksum(mapping->GetResidentBytes(), copy, stop));
+}
+
 Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& stop) {
-  for (const StoredFlow& flow : large_flows_) {
-    if (!error_) AddFlow(flow, ComputeMappingChecksum(flow.payload->GetResidentBytes(), stop));
+  uint64_t copy_budget = kMaxCopiedBytesPerRead;
+  for (auto& [flow, is_file_mapping] : large_flows_) {
+    const uint64_t size = flow.payload->GetSize();
+    const bool should_copy = is_file_mapping && size <= copy_budget;
+    if (should_copy) copy_budget -= size;
+    if (!error_) VerifyLargeFlow(std::move(flow), should_copy, stop);
   }
   large_flows_.clear();
   if (!unfilled_bytes_.empty()) {

@@ -18,8 +18,8 @@ class FlowStreamWriter {
   // Writes one frame of flows, and after the last of them the reply. Returns true once it has
   // written the reply, which is an error if a payload is unreadable.
   bool WriteNext(FrameWriter& writer);
-  // True if a flow is not in memory now.
-  [[nodiscard]] bool NeedsDisk() const;
+  // True if an unwritten flow is not in memory now, or if there are too many to check quickly.
+  [[nodiscard]] bool MayNeedDisk() const;
   [[nodiscard]] size_t GetFlowCount() const {
     return data_.flows.size() + data_.missing_flows.size();
   }
@@ -33,6 +33,10 @@ class FlowStreamWriter {
   size_t flow_index_ = 0;
   uint64_t flow_offset_ = 0;
 };
+
+// A Read copies up to this much from the daemon's files into the job's own memory, where no later
+// disk failure can affect it. The rest stays mapped, so that a Read can exceed the job's memory.
+inline constexpr uint64_t kMaxCopiedBytesPerRead = 256 << 20;
 
 // Collects and verifies the flows of one Read.
 class FlowAssembler {
@@ -49,13 +53,19 @@ class FlowAssembler {
   Result<std::vector<StoredFlow>> TakeFlows(const std::stop_token& stop = {});
 
  private:
+  struct LargeFlow {
+    StoredFlow flow;
+    bool is_file_mapping = false;
+  };
+
   Result<> HandleChunks(Frame& frame);
   Result<> HandleFile(Frame& frame);
   void AddFlow(StoredFlow flow, const Result<uint64_t>& actual_checksum);
+  void VerifyLargeFlow(StoredFlow flow, bool should_copy, const std::stop_token& stop);
   void RecordError(FlowId flow_id, const Error& error);
 
   std::vector<StoredFlow> flows_;
-  std::vector<StoredFlow> large_flows_;  // Not yet verified.
+  std::vector<LargeFlow> large_flows_;  // Not yet verified.
   std::optional<Error> error_;
   // The flow whose chunks are arriving.
   MutableBytes unfilled_bytes_;

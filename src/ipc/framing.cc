@@ -39,7 +39,7 @@ void CollectDescriptors(msghdr& message, std::vector<Descriptor>& descriptors) {
   for (size_t index = 0; index < count; ++index) {
     int descriptor = -1;
     std::memcpy(&descriptor, CMSG_DATA(header) + index * sizeof descriptor, sizeof descriptor);
-    descriptors.emplace_back(descriptor);
+    descriptors.emplace_back(descriptor).SetCloseInBackground();
   }
   // The kernel discards a descriptor that exceeds RLIMIT_NOFILE.
   if (count == 0 && (message.msg_flags & MSG_CTRUNC) != 0) descriptors.emplace_back();

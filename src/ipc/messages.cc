@@ -12,7 +12,7 @@ void SerializeBody(Codec& codec, OpenRequest& request) {
   codec(request.spec, request.watch, request.flows);
 }
 
-// The payload's size, and its bytes if they are inline, follow.
+// The payload's size follows, and then its bytes or its offset in the frame's descriptor.
 template <typename Codec>
 void SerializeBody(Codec& codec, SendRequest& request) {
   codec(request.spec, request.flow_id, request.receiver, Fixed64{request.checksum});
@@ -121,13 +121,13 @@ Result<> DecodeVersion(Decoder& decoder) {
                    kProtocolVersion, version);
 }
 
-Result<PayloadRef> AdoptPayload(Descriptor file, uint64_t size,
+Result<PayloadRef> AdoptPayload(Descriptor file, uint64_t offset, uint64_t size, uid_t uid,
                                 const std::shared_ptr<const void>& descriptor_token) {
   if (!file.IsOpen() || descriptor_token == nullptr) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "coflowd holds too many files; release flows or raise its RLIMIT_NOFILE");
   }
-  return AdoptDescriptor(std::move(file), size, descriptor_token);
+  return AdoptDescriptor(std::move(file), offset, size, uid, descriptor_token);
 }
 
 Result<> ValidateLimit(std::string_view name, uint64_t value, uint64_t limit) {
@@ -202,28 +202,33 @@ void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest&
   encoder(request_id);
   EncodeVariant(encoder, request);
   if (send != nullptr) encoder(send->payload->GetSize());
+  if (region) encoder(region->offset);
   // Appending resident bytes cannot fail.
   if (send != nullptr && !region) writer.AppendPayload(send->payload, 0, send->payload->GetSize());
   writer.EndFrame();
 }
 
 Result<RequestMessage> DecodeRequest(Frame& frame,
-                                     const std::shared_ptr<const void>& descriptor_token) {
+                                     const std::shared_ptr<const void>& descriptor_token,
+                                     uid_t uid) {
   Decoder decoder(frame.body);
   RequestMessage message;
   decoder(message.request_id);
   DecodeVariant(decoder, *message.request);
   auto* send = std::get_if<SendRequest>(&*message.request);
   uint64_t size = 0;
+  uint64_t file_offset = 0;
   Bytes inline_bytes;
   if (send != nullptr) decoder(size);
+  if (send != nullptr && frame.descriptor) decoder(file_offset);
   if (send != nullptr && !frame.descriptor) inline_bytes = decoder.GetRaw(size);
   if (auto valid = FinishDecoding(frame, FrameType::kRequest, decoder); !valid) {
     return tl::unexpected(valid.error());
   }
 
   if (send != nullptr && frame.descriptor) {
-    auto payload = AdoptPayload(std::move(*frame.descriptor), size, descriptor_token);
+    auto payload =
+        AdoptPayload(std::move(*frame.descriptor), file_offset, size, uid, descriptor_token);
     if (!payload) {
       message.request = MakeError(payload.error().code, "flow {} of coflow {}: {}", send->flow_id,
                                   send->spec.id, payload.error().message);

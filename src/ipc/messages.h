@@ -19,7 +19,7 @@ Result<LeadIdentity> DecodeDaemonHello(const Frame& frame);
 // Checks the limits that the encoding and the daemon rely on.
 Result<> ValidateRequest(const ClientRequest& request);
 
-// A Send's payload must be resident and at most kMaxInlineBytes, or else a whole file.
+// A Send's payload must be resident and at most kMaxInlineBytes, or else a file region.
 void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest& request);
 
 struct RequestMessage {
@@ -27,9 +27,10 @@ struct RequestMessage {
   Result<ClientRequest> request;  // An error for a well-formed frame with an unusable request.
 };
 // A payload that is made from the frame's descriptor holds `descriptor_token`; if that is null, the
-// request fails with kResourceExhausted.
+// request fails with kResourceExhausted. Payloads of one `uid` and file share a descriptor.
 Result<RequestMessage> DecodeRequest(Frame& frame,
-                                     const std::shared_ptr<const void>& descriptor_token);
+                                     const std::shared_ptr<const void>& descriptor_token,
+                                     uid_t uid = 0);
 
 // Omits the flows of a FlowData, which precede it; see flow_stream.h. A reply that exceeds the
 // frame limit is replaced by an error.

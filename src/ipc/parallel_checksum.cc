@@ -1,5 +1,8 @@
 #include "ipc/parallel_checksum.h"
 
+#include <sys/uio.h>
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
 #include <system_error>
@@ -15,7 +18,16 @@ namespace {
 constexpr uint64_t kChecksumBlockBytes = 512 << 10;
 constexpr uint64_t kChecksumBytesPerThread = 32 << 20;
 constexpr uint64_t kMaxChecksumThreadCount = 4;
-constexpr size_t kMinPageBytes = 4096;
+
+// The kernel does the copy, and so reports a failed page fault as an error.
+bool CopyFromMapping(Bytes source, MutableBytes destination) {
+  const iovec local{destination.data(), destination.size()};
+  const iovec remote{const_cast<std::byte*>(source.data()), source.size()};
+  const ssize_t count = process_vm_readv(gettid(), &local, 1, &remote, 1, 0);
+  if (count >= 0 || errno == EFAULT) return count == std::ssize(source);
+  CopyBytes(source, destination.data());  // A container's seccomp filter forbids the call.
+  return true;
+}
 
 }  // namespace
 
@@ -56,17 +68,18 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
   return result.map([&] { return uint64_t{XXH3_64bits_digest(&state)}; });
 }
 
-Result<uint64_t> ComputeMappingChecksum(Bytes bytes, const std::stop_token& stop) {
+Result<uint64_t> ComputeMappingChecksum(Bytes mapping, MutableBytes copy,
+                                        const std::stop_token& stop) {
   return ComputeChecksumInParallel(
-      bytes.size(), [&](uint64_t offset, MutableBytes buffer) -> Result<Bytes> {
+      mapping.size(), [&](uint64_t offset, MutableBytes buffer) -> Result<Bytes> {
         if (stop.stop_requested()) {
           return MakeError(ErrorCode::kUnavailable, "the verification was stopped");
         }
-        const Bytes block = bytes.subspan(offset, buffer.size());
-        for (size_t index = 0; index < block.size(); index += kMinPageBytes) {
-          buffer.front() = *static_cast<const volatile std::byte*>(&block[index]);
-        }
-        return block;
+        const MutableBytes block = copy.empty() ? buffer : copy.subspan(offset, buffer.size());
+        if (CopyFromMapping(mapping.subspan(offset, block.size()), block)) return block;
+        return MakeError(
+            ErrorCode::kDataLoss,
+            "cannot read its file at offset {}: the disk failed or the file was truncated", offset);
       });
 }
 

@@ -17,7 +17,10 @@ using BlockLoader = absl::FunctionRef<Result<Bytes>(uint64_t offset, MutableByte
 // is in its cache.
 Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block);
 
-// The same for a mapping whose pages may be absent. Fails with kUnavailable after a stop request.
-Result<uint64_t> ComputeMappingChecksum(Bytes bytes, const std::stop_token& stop);
+// The same for a mapping whose pages may be absent, which it also copies to `copy` unless that is
+// empty. A page that cannot be loaded gives kDataLoss instead of SIGBUS. Fails with kUnavailable
+// after a stop request.
+Result<uint64_t> ComputeMappingChecksum(Bytes mapping, MutableBytes copy,
+                                        const std::stop_token& stop);
 
 }  // namespace coflow::ipc

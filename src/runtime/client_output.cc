@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace coflow {
 namespace {
 
@@ -34,6 +36,12 @@ void ClientOutput::Flush(int socket) {
     writer = {};
   }
   is_blocked = writer.GetQueuedBytes() > 0;
+}
+
+bool ClientOutput::MayNeedDisk() const {
+  const auto end =
+      std::next(streams.begin(), std::min<ptrdiff_t>(kStreamBatchFrameCount, std::ssize(streams)));
+  return std::ranges::any_of(streams.begin(), end, &ipc::FlowStreamWriter::MayNeedDisk);
 }
 
 void ClientOutput::Append(ClientOutput later) {

@@ -20,6 +20,8 @@ struct ClientOutput {
   // Writes the queue only. After a failure it shuts the socket down and discards the queue.
   void Flush(int socket);
   void Append(ClientOutput later);
+  // False if the next batch is certain to come from memory.
+  [[nodiscard]] bool MayNeedDisk() const;
 
   ipc::FrameWriter writer;
   std::list<ipc::FlowStreamWriter> streams;  // Served round-robin.

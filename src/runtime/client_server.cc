@@ -21,6 +21,10 @@ const CoflowSpec* FindWatchedSpec(const ClientRequest& request) {
   return open != nullptr && open->watch ? &open->spec : nullptr;
 }
 
+void LogClientWarning(std::string_view message) {
+  LogEvent(spdlog::level::warn, "client", message);
+}
+
 }  // namespace
 
 ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<Listener> listener,
@@ -44,8 +48,8 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
       [&](ipc::Frame& frame) { return HandleFrame(*connection, frame); });
   if (received) return;
   if (received.error().code == ErrorCode::kInvalidArgument) {
-    LogLimited(fmt::format("closed a connection of uid {}: {}", connection->uid,
-                           received.error().message));
+    LogClientWarning(fmt::format("closed a connection of uid {}: {}", connection->uid,
+                                 received.error().message));
   }
   connection->has_failed = true;
   MarkDirty(*connection);
@@ -61,7 +65,7 @@ void ClientServer::AcceptConnections() {
     }
     if (errno == EAGAIN || errno == ECONNABORTED) return;
     // The listener stays readable, so watching it would spin.
-    LogLimited(ipc::MakeSystemError(errno, "cannot accept a client").value().message);
+    LogClientWarning(ipc::MakeSystemError(errno, "cannot accept a client").value().message);
     ControlEpoll(EPOLL_CTL_DEL, listener_->GetDescriptor(), 0, 0);
     accept_resume_time_ = Clock::now() + kAcceptRetryDelay;
     return;
@@ -69,23 +73,24 @@ void ClientServer::AcceptConnections() {
 }
 
 void ClientServer::AddConnection(ipc::Descriptor socket) {
-  ucred credentials{};
-  socklen_t size = sizeof credentials;
-  if (getsockopt(socket.Get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return;
-  const auto usage = usage_by_uid_.find(credentials.uid);
-  const size_t user_count = usage == usage_by_uid_.end() ? 0 : usage->second.connection_count;
-  if (connections_.size() >= options_.max_connection_count ||
-      user_count >= options_.max_connection_count / 2) {
-    const Error error =
-        MakeError(ErrorCode::kResourceExhausted,
-                  "coflowd has {} connections, {} of them from uid {}; the limits are {} and {}",
-                  connections_.size(), user_count, credentials.uid, options_.max_connection_count,
-                  options_.max_connection_count / 2)
-            .value();
+  const auto refuse = [&](const Error& error) {
     ipc::FrameWriter writer;
     ipc::WriteReply(writer, 0, error);
     writer.Flush(socket.Get());
-    return LogLimited(error.message);
+    LogClientWarning(error.message);
+  };
+  const Result<uint32_t> uid = authenticator_.GetPeerUid(socket.Get());
+  if (!uid) return refuse(uid.error());
+  const auto usage = usage_by_uid_.find(*uid);
+  const size_t user_count = usage == usage_by_uid_.end() ? 0 : usage->second.connection_count;
+  if (connections_.size() >= options_.max_connection_count ||
+      user_count >= options_.max_connection_count / 2) {
+    return refuse(
+        MakeError(ErrorCode::kResourceExhausted,
+                  "coflowd has {} connections, {} of them from uid {}; the limits are {} and {}",
+                  connections_.size(), user_count, *uid, options_.max_connection_count,
+                  options_.max_connection_count / 2)
+            .value());
   }
 
   const ClientId id = next_client_id_++;
@@ -93,13 +98,12 @@ void ClientServer::AddConnection(ipc::Descriptor socket) {
   ipc::EnlargeSendBuffer(socket.Get());
   Connection& connection = *(connections_[id] = std::make_unique<Connection>());
   connection.id = id;
-  connection.uid = credentials.uid;
-  connection.usage = &usage_by_uid_[credentials.uid];
+  connection.uid = *uid;
+  connection.usage = &usage_by_uid_[*uid];
   connection.socket = std::make_shared<ipc::Descriptor>(std::move(socket));
   connection.epoll_events = EPOLLIN;
   ++connection.usage->connection_count;
-  ipc::WriteDaemonHello(connection.output.writer,
-                        {options_.host, options_.boot_id, credentials.uid});
+  ipc::WriteDaemonHello(connection.output.writer, {options_.host, options_.boot_id, *uid});
   MarkDirty(connection);
 }
 
@@ -118,7 +122,8 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   static const std::shared_ptr<const void> kNoToken;
   const bool has_capacity =
       static_cast<size_t>(descriptor_token_.use_count()) <= options_.max_payload_descriptor_count;
-  auto message = ipc::DecodeRequest(frame, has_capacity ? descriptor_token_ : kNoToken);
+  auto message =
+      ipc::DecodeRequest(frame, has_capacity ? descriptor_token_ : kNoToken, connection.uid);
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
   return StartRequest(connection, handle.request_id).map([&](bool is_accepted) {
@@ -161,8 +166,8 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   }
   ipc::WriteReply(connection->output.writer, handle.request_id, reply);
   if (connection->output.writer.GetQueuedBytes() > options_.disconnect_bytes) {
-    LogLimited(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
-                           connection->uid, connection->output.writer.GetQueuedBytes()));
+    LogClientWarning(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
+                                 connection->uid, connection->output.writer.GetQueuedBytes()));
     connection->has_failed = true;
   }
 
@@ -200,10 +205,6 @@ void ClientServer::StartStream(Connection& connection, uint64_t request_id, Flow
                   kMaxStreamFlowCount)
             .value());
   }
-  if (connection.stream_flow_count == 0) connection.needs_executor = false;
-  // A read from the device would stall the event loop.
-  connection.needs_executor =
-      connection.needs_executor || read_load_.IsBusy(Clock::now()) || stream.NeedsDisk();
   connection.stream_flow_count += stream.GetFlowCount();
   connection.output.streams.push_back(std::move(stream));
 }
@@ -238,9 +239,11 @@ void ClientServer::StartOutputJob(Connection& connection) {
 void ClientServer::WriteOutput(Connection& connection) {
   ClientOutput& output = connection.output;
   if (!connection.job && !output.is_blocked) {
-    if (!output.streams.empty() && options_.executor != nullptr &&
-        (options_.always_use_executor || connection.needs_executor ||
-         read_load_.IsBusy(Clock::now()))) {
+    // A read from the device would stall the event loop.
+    connection.needs_executor =
+        !output.streams.empty() && (connection.needs_executor || options_.always_use_executor ||
+                                    read_load_.IsBusy(Clock::now()) || output.MayNeedDisk());
+    if (connection.needs_executor && options_.executor != nullptr) {
       StartOutputJob(connection);
     } else {
       RecordProgress(connection, output.Write(connection.socket->Get(), 1));
@@ -285,13 +288,6 @@ void ClientServer::CloseConnection(ClientId client) {
   connection.usage->request_count -= connection.request_count;
   if (--connection.usage->connection_count == 0) usage_by_uid_.erase(connection.uid);
   handler_.HandleDisconnect(client);
-}
-
-void ClientServer::LogLimited(std::string_view message) {
-  const Time now = Clock::now();
-  if (now < next_log_time_) return;
-  next_log_time_ = now + std::chrono::seconds(1);
-  LogEvent(spdlog::level::warn, "client", message);
 }
 
 bool ClientServer::ControlEpoll(int operation, int descriptor, uint64_t token,

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "net/load_meter.h"
 #include "runtime/client_output.h"
+#include "runtime/credentials.h"
 #include "runtime/listener.h"
 #include "store/executor.h"
 
@@ -101,7 +102,6 @@ class ClientServer {
   void RecordProgress(Connection& connection, const ClientOutput::Progress& progress);
   void MarkDirty(Connection& connection);
   void CloseConnection(ClientId client);
-  void LogLimited(std::string_view message);
   bool ControlEpoll(int operation, int descriptor, uint64_t token, uint32_t events) const;
   Connection* FindConnection(ClientId client);
 
@@ -119,7 +119,7 @@ class ClientServer {
   MemoryPayload scratch_{64 << 10};
   LoadMeter read_load_{Duration::zero()};
   Time accept_resume_time_;  // kNever while the listener is watched.
-  Time next_log_time_;
+  ClientAuthenticator authenticator_;
 };
 
 }  // namespace coflow

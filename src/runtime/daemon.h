@@ -13,6 +13,7 @@
 #include "runtime/client_server.h"
 #include "runtime/disk_faults.h"
 #include "runtime/metrics.h"
+#include "runtime/payload_loader.h"
 #include "runtime/stamp_log.h"
 #include "runtime/task_queue.h"
 #include "store/threaded_executor.h"
@@ -58,6 +59,9 @@ class Daemon final : private Environment, private RequestHandler {
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void LogStamp(Time time, const Stamp& stamp);
+  void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override {
+    payload_loader_.StartRead(read);
+  }
   void LogWarning(std::string_view message) override;
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
@@ -107,6 +111,7 @@ class Daemon final : private Environment, private RequestHandler {
   ipc::Descriptor epoll_;
   ipc::Descriptor signals_;
   TaskQueue tasks_;
+  PayloadLoader payload_loader_{tasks_};
   std::shared_ptr<DiskFaults> disk_faults_;  // Null unless the link is shaped.
   std::optional<ThreadedExecutor> executor_;
   std::unique_ptr<DiskStore> store_;

@@ -20,7 +20,8 @@ Result<std::unique_ptr<StampLogWriter>> StampLogWriter::Open(const std::filesyst
   const std::string failure = fmt::format("cannot open the stamp log {}", path.string());
   ipc::Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file.IsOpen()) return ipc::MakeSystemError(errno, failure);
-  const auto size = ipc::GetRegularFileSize(file.Get());
+  const auto size =
+      ipc::GetFileStatus(file.Get()).map([](const ipc::FileStatus& status) { return status.size; });
   if (!size) return MakeError(size.error().code, "{}: {}", failure, size.error().message);
 
   // After SIGKILL the file ends in NUL bytes, possibly after a part of a line.

@@ -59,7 +59,7 @@ class IpcTest : public testing::Test {
   PayloadRef MakeFilePayload(Bytes contents, uint64_t size) {
     const auto path = directory_.GetPath() / std::to_string(file_count_++);
     WriteFile(path, contents);
-    return WrapFile(Descriptor(open(path.c_str(), O_RDWR)), size, true);
+    return ipc::MakeFilePayload(MakeSourceFile({Descriptor(open(path.c_str(), O_RDWR))}), 0, size);
   }
   void WriteEveryMessage() {
     const StatusUpdate update{Status::kMissed,       true,     true,
@@ -115,21 +115,23 @@ TEST(ParallelChecksumTest, EqualsTheSerialChecksumAndStops) {
   const auto bytes = MakeBytes((70 << 20) + 123, 1);  // Enough for two threads.
   for (const size_t size : {size_t{0}, size_t{1}, size_t{512} << 10, bytes.size()}) {
     const Bytes prefix = Bytes(bytes).first(size);
-    EXPECT_EQ(ComputeMappingChecksum(prefix, {}), ComputeChecksum(prefix)) << size;
+    EXPECT_EQ(ComputeMappingChecksum(prefix, {}, {}), ComputeChecksum(prefix)) << size;
   }
   std::stop_source stop;
   stop.request_stop();
-  EXPECT_TRUE(HasError(ComputeMappingChecksum(bytes, stop.get_token()), ErrorCode::kUnavailable));
+  EXPECT_TRUE(
+      HasError(ComputeMappingChecksum(bytes, {}, stop.get_token()), ErrorCode::kUnavailable));
 }
 
-TEST(PayloadTest, AnotherThreadReleasesALargeFile) {
+TEST(PayloadTest, AnotherThreadReleasesALargeMapping) {
   for (const uint64_t size : {uint64_t{1} << 20, uint64_t{1} << 30}) {
     const auto releaser = std::make_shared<std::promise<std::thread::id>>();
     auto releaser_id = releaser->get_future();
     std::shared_ptr<void> owner(nullptr, [releaser](void* /*pointer*/) {
       releaser->set_value(std::this_thread::get_id());
     });
-    WrapFile(Descriptor(), size, false, std::move(owner)).reset();
+    const Descriptor file(memfd_create("mapped", 0));
+    MapFile(file.Get(), size, std::move(owner)).value().reset();
     EXPECT_EQ(releaser_id.get() == std::this_thread::get_id(), size == 1 << 20);
   }
 }
@@ -212,15 +214,15 @@ TEST_F(IpcTest, InlineBytesAndDescriptorsStayWithTheirFrames) {
 TEST_F(IpcTest, AShrinkingSourceIsAnErrorWithBothLengths) {
   Descriptor file(memfd_create("unsealed", 0));
   ASSERT_EQ(write(file.Get(), MakeBytes(10'000, 1).data(), 10'000), 10'000);
-  const auto payload = AdoptDescriptor(Descriptor(dup(file.Get())), 10'000, token_);
+  const auto payload = AdoptDescriptor(Descriptor(dup(file.Get())), 0, 10'000, 0, token_);
   ASSERT_TRUE(IsOk(payload));
   EXPECT_FALSE((*payload)->IsOnDisk());
   ASSERT_EQ(ftruncate(file.Get(), 10), 0);
   std::vector<std::byte> bytes(100);
   constexpr std::string_view kExpected = "expected 10000 bytes, found 10";
   EXPECT_TRUE(HasError((*payload)->Read(5000, bytes), ErrorCode::kDataLoss, kExpected));
-  EXPECT_TRUE(
-      HasError(AdoptDescriptor(std::move(file), 10'000, token_), ErrorCode::kDataLoss, kExpected));
+  EXPECT_TRUE(HasError(AdoptDescriptor(std::move(file), 0, 10'000, 0, token_), ErrorCode::kDataLoss,
+                       kExpected));
 }
 
 TEST_F(IpcTest, SealedMemoryIsMappedAndCannotShrink) {
@@ -230,7 +232,7 @@ TEST_F(IpcTest, SealedMemoryIsMappedAndCannotShrink) {
     return Result<>();
   });
   const int file = memory.value()->GetFileRegion().value_or(FileRegion{}).descriptor;
-  const auto payload = AdoptDescriptor(Descriptor(dup(file)), bytes.size(), token_);
+  const auto payload = AdoptDescriptor(Descriptor(dup(file)), 0, bytes.size(), 0, token_);
   EXPECT_NE(ftruncate(file, 0), 0);
   EXPECT_TRUE(std::ranges::equal(payload.value()->GetResidentBytes(), bytes));
 }
@@ -240,8 +242,8 @@ TEST_F(IpcTest, OnlyReadableRegularFilesAreAdopted) {
   for (const int descriptor :
        {dup(input_.Get()), open(directory_.GetPath().c_str(), O_RDONLY),
         open(path.c_str(), O_WRONLY | O_CREAT, 0600), open(path.c_str(), O_PATH)}) {
-    EXPECT_TRUE(
-        HasError(AdoptDescriptor(Descriptor(descriptor), 0, token_), ErrorCode::kInvalidArgument));
+    EXPECT_TRUE(HasError(AdoptDescriptor(Descriptor(descriptor), 0, 0, 0, token_),
+                         ErrorCode::kInvalidArgument));
   }
 }
 
