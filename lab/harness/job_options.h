@@ -6,9 +6,6 @@
 
 namespace coflow {
 
-inline constexpr uint32_t kMaxJobReplicaCount = 8;
-inline constexpr uint32_t kMaxJobRequestBytes = 1 << 20;
-
 // The time that a shard's handler takes, in addition to its flow's ready_us.
 struct HandlerOptions {
   double time_ms = 0;

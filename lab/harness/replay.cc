@@ -23,7 +23,8 @@ Replay::Replay(const Trace& trace, ReplayOptions options, ReplayClient& client, 
 
 Time Replay::Poll() {
   while (true) {
-    while (next_coflow_ < trace_.coflows.size() && !IsLocal(trace_.coflows[next_coflow_].lead)) {
+    while (next_coflow_ < trace_.coflows.size() && (trace_.coflows[next_coflow_].is_gather ||
+                                                    !IsLocal(trace_.coflows[next_coflow_].lead))) {
       ++next_coflow_;
     }
     const Time next_start = next_coflow_ < trace_.coflows.size()
@@ -234,15 +235,8 @@ void Replay::HandleUpdate(Time time, uint64_t request_id, const Result<StatusUpd
   if (request == requests_.end()) return;
   const Task task = request->second;
   Event event = MakeEvent(time, EventKind::kUpdate, task);
-  if (update) {
-    event.status = update->status;
-    event.value = static_cast<uint64_t>(update->miss_reason);
-    if (update->at_risk) event.flags |= kAtRiskFlag;
-  } else {
-    event.error = update.error().code;
-  }
-  if (!update || IsTerminal(update->status)) {
-    event.flags |= kFinalFlag;
+  DescribeUpdate(update, event);
+  if ((event.flags & kFinalFlag) != 0) {
     requests_.erase(request);
     FinishRequest(time, task);
   }

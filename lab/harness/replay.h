@@ -1,5 +1,6 @@
-// The job that replays a trace, for some or all hosts. Sans-IO and single-threaded: a driver calls
-// Poll at the time that Poll last returned, and after any other method.
+// The job that replays a trace's stored coflows, for some or all hosts. Sans-IO and
+// single-threaded: a driver calls Poll at the time that Poll last returned, and after any other
+// method.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -55,6 +56,19 @@ struct ReplayOptions {
   // have opened them, and a second spec would be another coflow with the same index.
   Duration first_open_time{};
 };
+
+// Fills in a kUpdate event. `Update` is StatusUpdate or GatherUpdate.
+template <typename Update>
+void DescribeUpdate(const Result<Update>& update, Event& event) {
+  if (update) {
+    event.status = update->status;
+    event.value = static_cast<uint64_t>(update->miss_reason);
+    if (update->at_risk) event.flags |= kAtRiskFlag;
+  } else {
+    event.error = update.error().code;
+  }
+  if (!update || IsTerminal(update->status)) event.flags |= kFinalFlag;
+}
 
 class Replay {
  public:

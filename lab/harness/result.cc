@@ -147,6 +147,7 @@ struct Outcomes {
     if (!has_failed_lead) of_live_leads.Add(on_time);
     bytes.Add(on_time, coflow.total_bytes);
     by_user[coflow.user].Add(on_time);
+    on_time_by_read += on_time && record.last_read_time <= coflow.GetDeadline();
     gather_count += coflow.is_gather;
     by_size.Add(static_cast<double>(coflow.total_bytes), on_time);
     by_deadline.Add(ToMilliseconds(coflow.timeout), on_time);
@@ -181,7 +182,7 @@ struct Outcomes {
   std::vector<double> admission_notices, demotion_notices, latencies_ms;
   std::map<std::string, uint64_t> miss_reasons;
   uint64_t not_opened = 0, missed = 0, admitted_missed = 0, demoted_on_time = 0, at_risk = 0;
-  uint64_t outcome_unknown = 0, refused = 0, gather_count = 0;
+  uint64_t outcome_unknown = 0, refused = 0, gather_count = 0, on_time_by_read = 0;
   int priority_changes_max = 0;
 };
 
@@ -215,6 +216,7 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"offered", outcomes.all.offered},
       {"gathers", outcomes.gather_count},
       {"on_time", outcomes.all.on_time},
+      {"on_time_by_read", outcomes.on_time_by_read},
       {"on_time_bytes", outcomes.bytes.on_time},
       {"on_time_share", outcomes.all.GetShare()},
       {"weighted_on_time_share", outcomes.weighted.GetShare()},

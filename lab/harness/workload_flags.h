@@ -46,6 +46,20 @@ inline void AddJobFlags(CLI::App& command, JobOptions& options) {
   const auto add_number = [&](const std::string& name, auto& value, const std::string& help) {
     command.add_option(name, value, help)->capture_default_str();
   };
+  options.uses_gathers = true;
+  command
+      .add_option_function<std::string>(
+          "--api", [&options](const std::string& api) { options.uses_gathers = api == "gather"; },
+          "How to run coflows that have one receiver and a deadline of at most 1 s")
+      ->check(CLI::IsMember({"gather", "stored"}))
+      ->default_str("gather");
+  add_number("--replicas", options.replica_count, "Hosts that can answer for each shard");
+  add_number("--request-bytes", options.request_bytes, "Size of a gather's request");
+  add_number("--handler-ms", options.handler.time_ms, "Time of a handler call, besides ready_us");
+  command.add_flag("--serial-handlers", options.handler.is_serial,
+                   "Each host runs one handler call at a time, so requests queue");
+  add_number("--stall-share", options.handler.stall_share, "Share of handler calls that stall");
+  add_number("--stall-ms", options.handler.stall_ms, "Duration of a handler's stall");
   add_number("--late-release-share", options.late_release_share,
              "Share of the stored coflows that are released late");
   add_number("--late-release-s", options.late_release_s, "Delay of a late release");

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "coflow/gather.h"
 #include "harness/random.h"
 
 namespace coflow {
@@ -381,7 +382,7 @@ Result<Trace> ReadTraceFile(const WorkloadOptions& options) {
   return ParseTrace(input, path, options.host_count);
 }
 
-// Decides which coflows are gathers.
+// Decides which coflows are gathers. One that exceeds the limits of a gather stays a stored coflow.
 Result<> AssignApis(const JobOptions& job, Trace& trace) {
   trace.replica_count = job.replica_count;
   for (uint32_t index = 1; index < job.replica_count; ++index) {
@@ -390,8 +391,11 @@ Result<> AssignApis(const JobOptions& job, Trace& trace) {
                      "replicas {} would put two replicas of a shard on one of {} hosts",
                      job.replica_count, trace.host_count);
   }
-  for (TraceCoflow& coflow : trace.coflows) {
-    coflow.is_gather = job.uses_gathers && coflow.receiver_count == 1 && !coflow.IsBulk();
+  for (CoflowIndex index = 0; job.uses_gathers && index < trace.coflows.size(); ++index) {
+    TraceCoflow& coflow = trace.coflows[index];
+    coflow.is_gather =
+        coflow.receiver_count == 1 && !coflow.IsBulk() && coflow.flow_count <= kMaxShardCount &&
+        std::ranges::max(trace.GetFlows(index), {}, &TraceFlow::bytes).bytes <= kMaxReplyBytes;
   }
   return {};
 }
@@ -416,8 +420,8 @@ Result<Trace> LoadWorkload(const WorkloadOptions& options) {
       {"repeat_s", options.repeat_s, 0, max_seconds},
       {"size_scale", options.benchmark_trace.size_scale, 1e-9, 1},
       {"deadline_factor", options.benchmark_trace.deadline_factor, 1, 1e6},
-      {"replicas", job.replica_count, 1, kMaxJobReplicaCount},
-      {"request_bytes", job.request_bytes, 0, kMaxJobRequestBytes},
+      {"replicas", job.replica_count, 1, kMaxReplicaCount},
+      {"request_bytes", job.request_bytes, 0, kMaxRequestBytes},
       {"handler_ms", job.handler.time_ms, 0, 1e4},
       {"stall_share", job.handler.stall_share, 0, 1},
       {"stall_ms", job.handler.stall_ms, 0, 1e4},

@@ -297,7 +297,8 @@ void SimulatedHost::LogWarning(std::string_view message) {
 }
 
 void SimulatedHost::SendRequest(uint64_t request_id, const ClientRequest& request) {
-  pending_requests_.push_back({{client_id_, request_id}, uid_, request});
+  pending_requests_.push_back(
+      {{client_id_, request_id}, select_uid_ ? select_uid_(request) : uid_, request});
   Wake();
 }
 

@@ -36,6 +36,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   std::shared_ptr<const ReplyLog> Submit(ClientRequest request);
   // The uid of the job's later requests and specs.
   void SetUid(uint32_t uid) { uid_ = uid; }
+  // Chooses the uid of each request instead.
+  using UidSelector = std::function<uint32_t(const ClientRequest&)>;
+  void SetUidSelector(UidSelector select_uid) { select_uid_ = std::move(select_uid); }
   // Unfinished requests are forgotten without a reply.
   void StopClient();
   void StartClient();
@@ -105,6 +108,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Fabric& fabric_;
   Policy* policy_ = nullptr;
   uint32_t uid_ = kSimulatedUid;
+  UidSelector select_uid_;
   uint64_t random_counter_ = 0;
 
   uint64_t clock_id_ = 0;

@@ -74,6 +74,7 @@ void ShardedReplay::PrepareSpecs() {
   for (; next_coflow_ < trace_.coflows.size(); ++next_coflow_) {
     const TraceCoflow& coflow = trace_.coflows[next_coflow_];
     if (Time(coflow.start) > round_end_) return;
+    if (coflow.is_gather) continue;
     const auto spec = shards_[coflow.lead % shards_.size()].job.PrepareSpec(next_coflow_);
     if (spec) round_specs_.push_back(*spec);
   }

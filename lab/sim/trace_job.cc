@@ -3,22 +3,58 @@
 #include "sim/timing_store.h"
 
 namespace coflow {
+namespace {
+
+// The jobs of all users share one client on each host.
+uint32_t SelectUid(const Trace& trace, const ClientRequest& request) {
+  if (const auto* gather = std::get_if<GatherRequest>(&request)) {
+    return kSimulatedUid + trace.coflows[gather->id].user;
+  }
+  const CoflowSpec* spec = FindSpec(request);
+  return spec != nullptr ? spec->owner_uid : kSimulatedUid;
+}
+
+}  // namespace
 
 TraceJob::TraceJob(SimulatedCluster& cluster, const Trace& trace, const ReplayOptions& options,
                    EventSink& sink)
     : cluster_(cluster),
       trace_(trace),
-      seed_(options.seed),
+      options_(options),
       sink_(sink),
       deadlines_(trace.coflows.size()),
       replay_(trace, options, *this, *this),
       poll_alarm_(cluster.GetQueue(), [this] { poll_alarm_.Set(replay_.Poll()); }) {
+  const bool has_users = std::ranges::any_of(trace.coflows, &TraceCoflow::user);
+  for (uint32_t host = 0; host < trace.host_count; ++host) {
+    if (!options.local_hosts.empty() && !options.local_hosts[host]) continue;
+    if (has_users) {
+      cluster.GetHost(host).SetUidSelector(
+          [&trace](const ClientRequest& request) { return SelectUid(trace, request); });
+    }
+    StartGatherJob(host);
+  }
   SchedulePoll();
 }
 
-void TraceJob::HandleClientStop(HostId host) { replay_.StopClient(host); }
+bool TraceJob::IsIdle() const {
+  return replay_.IsIdle() &&
+         std::ranges::all_of(gather_jobs_, [](const auto& entry) { return entry.second.IsIdle(); });
+}
+
+void TraceJob::StartGatherJob(HostId host) {
+  if (!options_.job.uses_gathers) return;
+  gather_jobs_.emplace(std::piecewise_construct, std::tuple(host),
+                       std::tie(cluster_, host, trace_, options_, sink_));
+}
+
+void TraceJob::HandleClientStop(HostId host) {
+  for (auto [job, end] = gather_jobs_.equal_range(host); job != end; ++job) job->second.Stop();
+  replay_.StopClient(host);
+}
 
 void TraceJob::HandleClientStart(HostId host) {
+  StartGatherJob(host);
   replay_.StartClient(host);
   SchedulePoll();
 }
@@ -42,7 +78,9 @@ Result<CoflowSpec> TraceJob::CreateSpecAt(Time time, HostId host_id, const Coflo
   const SimulatedHost& host = cluster_.GetHost(host_id);
   const Time local_time = host.ConvertToLocalTime(time);
   deadlines_.at(options.id) = host.ConvertToSimulatedTime(local_time + options.timeout);
-  return BuildSpec(options, {host_id, host.GetBootId(), kSimulatedUid}, local_time);
+  return BuildSpec(options,
+                   {host_id, host.GetBootId(), kSimulatedUid + trace_.coflows[options.id].user},
+                   local_time);
 }
 
 // Replay assumes that all hosts share its clock; here each has its own.
@@ -115,12 +153,13 @@ ReadSummary TraceJob::VerifyFlows(const ReplayRequest& request, FlowData data) c
   for (StoredFlow& flow : data.flows) {
     const auto* digest = dynamic_cast<const DigestPayload*>(flow.payload.get());
     if (digest == nullptr || flow.id >= flows.size()) continue;
-    const auto content = FlowContent::Select(seed_, request.coflow, flow.id, flows[flow.id].bytes);
+    const auto content =
+        FlowContent::Select(options_.seed, request.coflow, flow.id, flows[flow.id].bytes);
     if (digest->GetSize() == content.size && digest->GetChecksum() == content.ComputeChecksum()) {
       flow.payload = content.MakePayload();
     }
   }
-  return VerifyRead(trace_, seed_, request.coflow, request.host, data);
+  return VerifyRead(trace_, options_.seed, request.coflow, request.host, data);
 }
 
 }  // namespace coflow

@@ -1,8 +1,9 @@
-// Runs the harness's Replay on a simulated cluster.
+// Replays a trace's stored coflows and gathers on a simulated cluster.
 #pragma once
 
 #include "harness/replay.h"
 #include "sim/fault_injector.h"
+#include "sim/gather_job.h"
 
 namespace coflow {
 
@@ -12,7 +13,7 @@ class TraceJob final : public SimulatedJob, private ReplayClient, private EventS
   TraceJob(SimulatedCluster& cluster, const Trace& trace, const ReplayOptions& options,
            EventSink& sink);
 
-  [[nodiscard]] bool IsIdle() const { return replay_.IsIdle(); }
+  [[nodiscard]] bool IsIdle() const;
   // For a run in shards, without faults: the lead's job creates a spec before the coflow's start,
   // and every job then gets it, so that senders start at the same time as in one shard.
   Result<CoflowSpec> PrepareSpec(CoflowIndex coflow);
@@ -36,15 +37,18 @@ class TraceJob final : public SimulatedJob, private ReplayClient, private EventS
   ReplyHandler MakeUpdateHandler(const ReplayRequest& request);
   ReplyHandler MakeResultHandler(const ReplayRequest& request);
   ReadSummary VerifyFlows(const ReplayRequest& request, FlowData data) const;
+  void StartGatherJob(HostId host);
   void SchedulePoll() { poll_alarm_.SetIfEarlier(cluster_.GetTime()); }
 
   SimulatedCluster& cluster_;
   const Trace& trace_;
-  uint64_t seed_;
+  ReplayOptions options_;
   EventSink& sink_;
   std::vector<Time> deadlines_;  // By CoflowIndex: when the lead's clock reaches the deadline.
   Replay replay_;
   Alarm poll_alarm_;
+  // A stopped job stays here, because the event queue may still refer to it.
+  std::multimap<HostId, SimulatedGatherJob> gather_jobs_;
 };
 
 }  // namespace coflow

@@ -1,0 +1,142 @@
+#include "harness/gather_replay.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "harness/random.h"
+
+namespace coflow {
+namespace {
+
+FlowContent SelectRequest(const ReplayOptions& options, CoflowIndex coflow) {
+  return FlowContent::Select(options.seed, coflow, /*flow_id=*/kMaxFlowCount,
+                             options.job.request_bytes);
+}
+
+bool IsReplica(const Trace& trace, HostId sender, HostId host) {
+  for (uint32_t index = 0; index < trace.replica_count; ++index) {
+    if (trace.GetReplica(sender, index) == host) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<ReplyPlan> PlanReply(const Trace& trace, const ReplayOptions& options, HostId host,
+                            CoflowId id, uint32_t shard_index, Bytes request) {
+  const bool is_known = id < trace.coflows.size() && shard_index < trace.coflows[id].flow_count;
+  if (!is_known || !IsReplica(trace, trace.GetFlows(id)[shard_index].sender, host) ||
+      request.size() != options.job.request_bytes ||
+      !SelectRequest(options, id).MatchesBytes(0, request)) {
+    return MakeError(ErrorCode::kDataLoss, "host {} got a wrong request for shard {} of gather {}",
+                     host, shard_index, id);
+  }
+  const TraceFlow& flow = trace.GetFlows(id)[shard_index];
+  const HandlerOptions& handler = options.job.handler;
+  const uint64_t hash = HashValues(~options.seed, id, uint64_t{shard_index} << 16 | host);
+  const bool is_stalled = ConvertHashToShare(hash) < handler.stall_share;
+  return ReplyPlan{FlowContent::Select(options.seed, id, shard_index, flow.bytes),
+                   ToDuration((handler.time_ms + (is_stalled ? handler.stall_ms : 0)) / 1e3),
+                   std::chrono::microseconds(flow.ready_us)};
+}
+
+struct GatherCaller::Progress {
+  CoflowIndex coflow = 0;
+  std::vector<bool> has_result;  // By shard.
+  uint32_t verified_count = 0;
+  uint16_t flags = 0;  // kWrongBytesFlag and kDuplicateFlag.
+};
+
+void GatherCaller::Start(Time origin) {
+  origin_ = origin;
+  gather_options_.service = kReplayService;
+  const auto first =
+      std::ranges::lower_bound(trace_.coflows, client_.GetTime() - origin, {}, &TraceCoflow::start);
+  ScheduleGather(first - trace_.coflows.begin());
+}
+
+void GatherCaller::ScheduleGather(CoflowIndex first_candidate) {
+  for (CoflowIndex coflow = first_candidate; coflow < trace_.coflows.size(); ++coflow) {
+    const TraceCoflow& entry = trace_.coflows[coflow];
+    if (entry.lead != host_ || !entry.is_gather) continue;
+    ++unfinished_count_;
+    return client_.RunAt(origin_ + entry.start, [this, coflow] {
+      ScheduleGather(coflow + 1);
+      StartGather(coflow);
+    });
+  }
+}
+
+// A gather whose deadline has passed by now counts as offered and not on time.
+void GatherCaller::StartGather(CoflowIndex coflow) {
+  const TraceCoflow& entry = trace_.coflows[coflow];
+  const auto flows = trace_.GetFlows(coflow);
+  GatherOptions& options = gather_options_;
+  options.id = coflow;
+  options.weight = entry.weight;
+  options.shards.resize(flows.size());
+  for (size_t shard = 0; shard < flows.size(); ++shard) {
+    options.shards[shard].resize(trace_.replica_count);
+    for (uint32_t index = 0; index < trace_.replica_count; ++index) {
+      options.shards[shard][index] = trace_.GetReplica(flows[shard].sender, index);
+    }
+  }
+  const auto progress =
+      std::make_shared<Progress>(Progress{coflow, std::vector<bool>(flows.size())});
+  const Duration start = client_.GetTime() - origin_;
+  options.timeout = entry.GetDeadline() - start;
+  if (options.timeout <= Duration::zero()) {
+    --unfinished_count_;
+    return;
+  }
+  client_.Gather(
+      options, SelectRequest(options_, coflow).GetChunk(),
+      [this, progress](uint32_t shard_index, const Result<Bytes>& result) {
+        VerifyResult(*progress, shard_index, result);
+      },
+      [this, progress](const Result<GatherUpdate>& update) { RecordUpdate(*progress, update); });
+  // The library starts the timeout at some time during the call, so this bounds its deadline.
+  const Duration deadline = client_.GetTime() - origin_ + options.timeout;
+  sink_.Record({start, EventKind::kGather, host_, coflow, static_cast<uint64_t>(deadline.count())});
+}
+
+void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
+                                const Result<Bytes>& result) const {
+  const auto flows = trace_.GetFlows(progress.coflow);
+  if (shard_index >= flows.size() || (!result && result.error().code == ErrorCode::kDataLoss)) {
+    progress.flags |= kWrongBytesFlag;
+    return;
+  }
+  if (progress.has_result[shard_index]) {
+    progress.flags |= kDuplicateFlag;
+    return;
+  }
+  progress.has_result[shard_index] = true;
+  if (!result) return;
+  const auto content =
+      FlowContent::Select(options_.seed, progress.coflow, shard_index, flows[shard_index].bytes);
+  if (result->size() == content.size && content.MatchesBytes(0, *result)) {
+    ++progress.verified_count;
+  } else {
+    progress.flags |= kWrongBytesFlag;
+  }
+}
+
+void GatherCaller::RecordUpdate(const Progress& progress, const Result<GatherUpdate>& update) {
+  Event event{client_.GetTime() - origin_, EventKind::kUpdate, host_, progress.coflow};
+  DescribeUpdate(update, event);
+  sink_.Record(event);
+  if (!event.HasFlag(kFinalFlag)) return;
+  event.kind = EventKind::kGatherResult;
+  event.value = progress.verified_count;
+  event.flags = progress.flags;
+  const size_t shard_count = progress.has_result.size();
+  event.SetFlagIf(kAllFlowsFlag, progress.verified_count == shard_count);
+  event.SetFlagIf(kWrongResultFlag,
+                  update && (update->reply_count != progress.verified_count ||
+                             update->reply_count + update->absent_shards.size() != shard_count));
+  sink_.Record(event);
+  --unfinished_count_;
+}
+
+}  // namespace coflow
