@@ -1,35 +1,19 @@
 // The fan-in over gRPC: each sender is a TLS server, and each flow is the reply to one unary call
 // with a deadline. Completion queues run every handler inline, with no hand-over between threads.
-#include <absl/synchronization/mutex.h>
 #include <grpcpp/alarm.h>
 #include <grpcpp/grpcpp.h>
 
-#include <fstream>
-#include <sstream>
 #include <thread>
 #include <variant>
 
 #include "fan_in.grpc.pb.h"
 #include "fan_in.h"
+#include "grpc_settings.h"
 
 namespace coflow {
 namespace {
 
 constexpr int kPostedCallCount = 32;
-// Features that cost CPU and that the fan-in does not use.
-constexpr const char* kDisabledFeatures[] = {GRPC_ARG_ENABLE_RETRIES, GRPC_ARG_ENABLE_CHANNELZ,
-                                             GRPC_ARG_HTTP2_BDP_PROBE, GRPC_ARG_ENABLE_HTTP_PROXY,
-                                             GRPC_ARG_ENABLE_PER_MESSAGE_COMPRESSION};
-// Replaces the BDP probe: no flow waits for a window update.
-constexpr int kStreamWindowBytes = 4 << 20;
-
-std::string ReadPem(const std::filesystem::path& path) {
-  std::ostringstream text;
-  if (!(text << std::ifstream(path).rdbuf())) {
-    ExitWithError(fmt::format("cannot read the PEM file '{}'", path.string()));
-  }
-  return text.str();
-}
 
 struct ServerCall {
   grpc::ServerContext context;
@@ -61,14 +45,10 @@ class GrpcFanIn final : public FanInTransport {
       : fan_in_(fan_in), options_(fan_in.GetOptions()), flow_counts_(fan_in.GetRoundCount()) {}
 
   void RunSender(uint32_t sender, const std::function<void()>& on_listening) override {
-    grpc::SslServerCredentialsOptions tls;
-    tls.pem_key_cert_pairs.push_back({ReadPem(options_.key), ReadPem(options_.certificate)});
     peers::Sender::AsyncService service;
     grpc::ServerBuilder builder;
-    builder.AddListeningPort(GetTarget(sender), grpc::SslServerCredentials(tls));
+    ConfigureTunedServer(builder, GetTarget(sender), options_.certificate, options_.key);
     builder.RegisterService(&service);
-    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-    for (const char* feature : kDisabledFeatures) builder.AddChannelArgument(feature, 0);
     const auto queue = builder.AddCompletionQueue();
     const auto server = builder.BuildAndStart();
     if (!server) ExitWithError(fmt::format("cannot listen on {}", GetTarget(sender)));
@@ -96,13 +76,9 @@ class GrpcFanIn final : public FanInTransport {
   }
 
   void StartAggregator() override {
-    const auto tls = grpc::SslCredentials({.pem_root_certs = ReadPem(options_.certificate)});
-    grpc::ChannelArguments arguments;
-    arguments.SetSslTargetNameOverride("localhost");
-    arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
-    for (const char* feature : kDisabledFeatures) arguments.SetInt(feature, 0);
+    const auto tls = LoadChannelCredentials(options_.certificate);
     for (uint32_t sender = 0; sender < options_.sender_count; ++sender) {
-      const auto channel = grpc::CreateCustomChannel("ipv4:" + GetTarget(sender), tls, arguments);
+      const auto channel = CreateTunedChannel("ipv4:" + GetTarget(sender), tls);
       if (!channel->WaitForConnected(std::chrono::system_clock::now() + std::chrono::seconds(10))) {
         ExitWithError(fmt::format("cannot connect to {} within 10 s", GetTarget(sender)));
       }
@@ -169,8 +145,7 @@ class GrpcFanIn final : public FanInTransport {
 }  // namespace
 
 std::unique_ptr<FanInTransport> CreateGrpcFanIn(FanIn& fan_in) {
-  // Debian's Abseil tracks lock order by default, which a production build does not pay for.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  DisableDeadlockDetection();
   return std::make_unique<GrpcFanIn>(fan_in);
 }
 
