@@ -176,7 +176,8 @@ class Checker {
       return;
     }
     AddViolation(
-        notice.is_demotion ? "P2/late-demotion" : "P2/late-notice", notice.coflow,
+        fmt::format("P2/late-{}", notice.status ? GetName(*notice.status) : "notice"),
+        notice.coflow,
         fmt::format("the watcher on host {} was told {:.3f} ms after {:.6f} s, and its job "
                     "was stopped for only {:.3f} ms",
                     notice.host, ToMilliseconds(lateness), ToSeconds(notice.due_time),

@@ -7,8 +7,6 @@
 
 namespace coflow {
 
-inline constexpr Duration kConvergenceLimit = std::chrono::milliseconds(200);
-
 struct CheckOptions {
   // Too little progress: a smaller share of the coflows completed, of all or of those that started
   // after the last heal. Applies to sets of at least 20 coflows.

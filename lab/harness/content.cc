@@ -59,16 +59,7 @@ bool MatchesFlow(const FlowContent& content, const ReceivedFlow& flow) {
 
 bool MatchesFlow(const FlowContent& content, const StoredFlow& flow) {
   if (flow.payload == nullptr) return content.size == 0;
-  if (flow.payload->GetSize() != content.size) return false;
-  if (const Bytes bytes = flow.payload->GetResidentBytes(); bytes.size() == content.size) {
-    return content.MatchesBytes(0, bytes);
-  }
-  std::vector<std::byte> buffer(std::min<uint64_t>(content.size, 256 << 10));
-  for (uint64_t offset = 0; offset < content.size; offset += buffer.size()) {
-    const auto chunk = std::span(buffer).first(std::min(buffer.size(), content.size - offset));
-    if (!flow.payload->Read(offset, chunk) || !content.MatchesBytes(offset, chunk)) return false;
-  }
-  return true;
+  return content.MatchesPayload(*flow.payload);
 }
 
 template <typename ReadReply>
@@ -110,6 +101,19 @@ bool FlowContent::MatchesBytes(uint64_t offset, Bytes bytes) const {
   for (uint64_t done = 0; done < bytes.size(); done += kContentPeriod) {
     const uint64_t count = std::min(kContentPeriod, bytes.size() - done);
     if (std::memcmp(bytes.data() + done, GetChunk(offset + done).data(), count) != 0) return false;
+  }
+  return true;
+}
+
+bool FlowContent::MatchesPayload(const Payload& payload) const {
+  if (payload.GetSize() != size) return false;
+  if (const Bytes bytes = payload.GetResidentBytes(); bytes.size() == size) {
+    return MatchesBytes(0, bytes);
+  }
+  std::vector<std::byte> buffer(std::min<uint64_t>(size, 256 << 10));
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    const auto chunk = std::span(buffer).first(std::min(buffer.size(), size - offset));
+    if (!payload.Read(offset, chunk) || !MatchesBytes(offset, chunk)) return false;
   }
   return true;
 }

@@ -23,6 +23,8 @@ struct FlowContent {
   [[nodiscard]] Bytes GetChunk(uint64_t offset = 0) const;
   // Whether `bytes` equal the content at `offset`.
   [[nodiscard]] bool MatchesBytes(uint64_t offset, Bytes bytes) const;
+  // Whether `payload` is readable and equals the whole content.
+  [[nodiscard]] bool MatchesPayload(const Payload& payload) const;
   // Equals ComputeChecksum of the whole content.
   [[nodiscard]] uint64_t ComputeChecksum() const;
   // A payload that occupies no memory. `is_on_disk` is the value of its IsOnDisk.

@@ -103,18 +103,19 @@ struct FailedRead {
   }
 };
 
-// A watcher's first notice, or a demotion, that came after it was due.
+// An update that came after it was due.
 struct LateNotice {
   CoflowIndex coflow = 0;
   HostId host = 0;
   Duration due_time{};
   Duration time{};
-  bool is_demotion = false;
+  // A status that must not come after the deadline. Absent: the watcher's first notice was late.
+  std::optional<Status> status;
   Duration stall{};  // How long the watcher's whole job was stopped around that time.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, host, due_time, time, is_demotion, stall);
+    codec(coflow, host, due_time, time, status, stall);
   }
 };
 

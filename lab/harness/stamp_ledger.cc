@@ -72,7 +72,8 @@ void StampLedger::ClosePeriod(CoflowIndex coflow, HostId host, SenderStamps& sta
   // A gather's request carries the priority, so even a sender's first datagram must have it.
   if (entry.is_gather) period->start = entry.start;
   if (period->end - period->start < kMinNormalInterval) return;
-  if (entry.is_gather || IsListed(coflow, host)) {
+  // IsListed visits every flow, so it is skipped for a period that is too short to be a violation.
+  if (period->end - period->start <= kConvergenceLimit || IsListed(coflow, host)) {
     summary_.coflows[coflow].AddNormalInterval(*period);
   } else {
     summary_.unlisted_intervals.push_back({coflow, host, *period});

@@ -8,6 +8,8 @@
 
 namespace coflow {
 
+inline constexpr Duration kConvergenceLimit = std::chrono::milliseconds(200);
+
 class StampLedger {
  public:
   // The references must outlive the ledger.

@@ -100,9 +100,12 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
         "P2/backward", event,
         fmt::format("status {} follows {}", GetName(status), GetName(previous)));
   }
-  if (status == Status::kDemoted && event.time > watcher.deadline) {
+  // The announcement of a stored coflow's completion waits for syncs, so it can be late.
+  const bool is_complete_gather =
+      status == Status::kComplete && trace_.coflows[event.coflow].is_gather;
+  if ((status == Status::kDemoted || is_complete_gather) && event.time > watcher.deadline) {
     summary_.late_notices.push_back(
-        {event.coflow, event.host, watcher.deadline, event.time, /*is_demotion=*/true});
+        {event.coflow, event.host, watcher.deadline, event.time, status});
   }
   if (previous == Status::kPending && IsTerminal(status) && watcher.needs_notice &&
       event.time < watcher.deadline) {

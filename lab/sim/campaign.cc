@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "sim/frame_format.h"
+#include "sim/scripted_gather_job.h"
 #include "sim/scripted_job.h"
 #include "sim/trace_job.h"
 #include "wire/key.h"
@@ -31,8 +32,9 @@ class SeedRun final : private EventSink {
         cluster_(MakeClusterOptions()),
         trace_job_(cluster_, scenario_.trace, {.seed = seed_, .expect_faults = true}, *this),
         scripted_job_(cluster_, scenario_, checked_trace_, *this),
+        gather_job_(cluster_, scenario_, checked_trace_, *this),
         ledger_(checked_trace_),
-        injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_}) {
+        injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_, &gather_job_}) {
     cluster_.GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       InspectDatagram(datagram);
       return true;
@@ -54,13 +56,14 @@ class SeedRun final : private EventSink {
     }
     LogGauges();
     const RunSummary summary = ledger_.Finish(cluster_.GetTime().time_since_epoch());
+    std::vector<CoflowIndex> required_coflows = scripted_job_.ListRequiredCoflows();
+    std::ranges::copy(gather_job_.ListRequiredCoflows(), std::back_inserter(required_coflows));
     // The recovery coflows check progress, so an overloaded scenario is not a violation.
-    const CheckResult result =
-        CheckPromises(checked_trace_, summary,
-                      {.min_complete_share = 0,
-                       .min_complete_share_with_faults = 0,
-                       .required_coflows = scripted_job_.ListRequiredCoflows(),
-                       .repair = {.repair_time = scenario_.repair_time}});
+    const CheckResult result = CheckPromises(checked_trace_, summary,
+                                             {.min_complete_share = 0,
+                                              .min_complete_share_with_faults = 0,
+                                              .required_coflows = required_coflows,
+                                              .repair = {.repair_time = scenario_.repair_time}});
     SeedReport report{.seed = seed_,
                       .coflow_count = summary.coflows.size(),
                       .fault_count = scenario_.faults.size(),
@@ -101,7 +104,10 @@ class SeedRun final : private EventSink {
   // Returns false if a request does not end.
   bool RunUntilIdle() {
     return cluster_.RunUntil(
-        [&] { return trace_job_.IsIdle() && scripted_job_.IsIdle(scenario_.audit_time); },
+        [&] {
+          return trace_job_.IsIdle() && gather_job_.IsIdle() &&
+                 scripted_job_.IsIdle(scenario_.audit_time);
+        },
         Scenario::kCompletionTimeout);
   }
 
@@ -182,6 +188,7 @@ class SeedRun final : private EventSink {
   Violations CheckTablesDrain() {
     Violations violations;
     const NodeOptions& node = scenario_.cluster.node;
+    cluster_.RunFor(Time(scenario_.scripted_coflows.back().start) - cluster_.GetTime());
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
       SimulatedHost& host = cluster_.GetHost(id);
@@ -219,6 +226,7 @@ class SeedRun final : private EventSink {
   SimulatedCluster cluster_;
   TraceJob trace_job_;
   ScriptedJob scripted_job_;
+  ScriptedGatherJob gather_job_;
   Ledger ledger_;
   SimulatedFaultInjector injector_;
 };

@@ -63,11 +63,18 @@ Result<CoflowSpec> SimulatedHost::CreateSpec(const CoflowOptions& options) const
   return BuildSpec(options, {id_, boot_id_, uid_}, GetLocalTime());
 }
 
-void SimulatedHost::Submit(ClientRequest request, ReplyHandler handler) {
-  session_->Submit(GetLocalTime(), std::move(request), std::move(handler));
+void SimulatedHost::Stop(uint64_t request_id) {
+  session_->Stop(GetLocalTime(), request_id);
+  client_alarm_.Set(queue_.GetTime());
+}
+
+uint64_t SimulatedHost::Submit(ClientRequest request, ReplyHandler handler) {
+  const uint64_t request_id =
+      session_->Submit(GetLocalTime(), std::move(request), std::move(handler));
   client_alarm_.SetIfEarlier(session_->HasDeliveries()
                                  ? queue_.GetTime()
                                  : ConvertToSimulatedTime(session_->GetNextTimeout()));
+  return request_id;
 }
 
 std::shared_ptr<const ReplyLog> SimulatedHost::Submit(ClientRequest request) {

@@ -32,7 +32,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   // The job. Submit requires a running client.
   [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
-  void Submit(ClientRequest request, ReplyHandler handler);
+  // Returns the id with which Stop cancels a gather or ends a service.
+  uint64_t Submit(ClientRequest request, ReplyHandler handler);
+  void Stop(uint64_t request_id);
   std::shared_ptr<const ReplyLog> Submit(ClientRequest request);
   // The uid of the job's later requests and specs.
   void SetUid(uint32_t uid) { uid_ = uid; }

@@ -15,6 +15,7 @@ using Action = ScriptedStep::Action;
 constexpr Duration kArrivalPeriod = 3s;
 constexpr int kTraceCoflowCount = 24;
 constexpr int kScriptedCoflowCount = 24;
+constexpr int kMaxGatherCount = 48;
 // A coflow that starts this long after the last heal must complete.
 constexpr Duration kRecoveryTime = 1500ms;
 // The same after the audit, by when even small tables must have room again.
@@ -53,6 +54,15 @@ class ScenarioGenerator {
     return Duration(std::llround(sampler_.DrawLogUniform(low.count(), high.count())));
   }
   Duration DrawStart() { return Duration(sampler_.DrawIndex(kArrivalPeriod.count())); }
+  // Half of these times are shortly before a fault of the first phase, or before its end.
+  Duration DrawStartNearFault() {
+    const Duration start = DrawStart();
+    if (scenario_.faults.empty() || !DrawChance(0.5)) return start;
+    const Fault& fault = scenario_.faults[sampler_.DrawIndex(scenario_.faults.size())];
+    const Duration edge = fault.start + (DrawChance(0.7) ? 0s : fault.duration);
+    return edge > kArrivalPeriod ? start
+                                 : std::max<Duration>(0s, edge - DrawDuration(100us, 100ms));
+  }
   Duration DrawTimeout() {
     return DrawChance(0.2) ? DrawDuration(1100ms, 8s) : DrawDuration(10ms, 600ms);
   }
@@ -149,14 +159,7 @@ class ScenarioGenerator {
 
   void DrawScriptedCoflow() {
     const Duration timeout = DrawTimeout();
-    // Half of them start shortly before a fault or its end.
-    Duration start = DrawStart();
-    if (!scenario_.faults.empty() && DrawChance(0.5)) {
-      const Fault& fault = scenario_.faults[sampler_.DrawIndex(scenario_.faults.size())];
-      const Duration edge = fault.start + (DrawChance(0.7) ? 0s : fault.duration);
-      start = std::max<Duration>(0s, edge - DrawDuration(100us, 100ms));
-    }
-    ScriptedCoflow& coflow = AddScriptedCoflow(start, timeout);
+    ScriptedCoflow& coflow = AddScriptedCoflow(DrawStartNearFault(), timeout);
     const std::vector<TraceFlow> flows = DrawFlows(timeout);
     coflow.lead = DrawChance(0.5) ? flows.front().receiver : DrawHost();
     coflow.options.finish_late = DrawChance(0.25);
@@ -257,6 +260,76 @@ class ScenarioGenerator {
       time += scenario_.repair_time + 1ms;
     }
     for (uint64_t count = 2 + sampler_.DrawIndex(5); count > 0; --count) add_loss(DrawHost());
+  }
+
+  FlowContent DrawContentUpTo(double max_size) {
+    return DrawContent(
+        DrawChance(0.05) ? 0 : std::llround(sampler_.DrawLogUniform(max_size / 30, max_size)));
+  }
+
+  ScriptedShard DrawShard(uint64_t replica_count, double max_reply_bytes, Duration max_handler_time,
+                          double irregular_share) {
+    ScriptedShard shard{.reply = DrawContentUpTo(max_reply_bytes),
+                        .handler_time = DrawDuration(10us, max_handler_time)};
+    const HostId first_host = DrawHost();
+    for (uint64_t index = 0; index < replica_count; ++index) {
+      shard.replicas.push_back((first_host + index) % scenario_.cluster.host_count);
+    }
+    using enum ScriptedShard::Behavior;
+    if (DrawChance(0.5)) shard.behavior = DrawChance(0.7) ? kVariesBytes : kVariesSize;
+    if (DrawChance(irregular_share)) {
+      shard.behavior =
+          std::array{kFirstReplicaFails, kFirstReplicaStalls, kFails}[sampler_.DrawIndex(5) / 2];
+    }
+    return shard;
+  }
+
+  void DrawGather() {
+    ScriptedGather gather{.caller = DrawHost(),
+                          .start = DrawStartNearFault(),
+                          .timeout = DrawTimeout(),
+                          .weight = static_cast<uint32_t>(1 + sampler_.DrawIndex(3))};
+    // Some gathers compete with the one before them for their caller's port.
+    if (!scenario_.gathers.empty() && DrawChance(0.3)) {
+      gather.caller = scenario_.gathers.back().caller;
+      gather.start = scenario_.gathers.back().start + DrawDuration(10us, 20ms);
+    }
+    const uint64_t shard_count = 1 + sampler_.DrawIndex(DrawChance(0.25) ? 100 : 12);
+    const uint64_t replica_count = DrawChance(0.4) ? 1 : 2 + sampler_.DrawIndex(2);
+    const auto width = static_cast<double>(shard_count);
+    const double max_request_bytes = DrawChance(0.15) ? 3e5 / width : 1000;
+    const double max_reply_bytes =
+        DrawChance(0.3) ? sampler_.DrawLogUniform(1e5, 3e6) / width : 3000;
+    const Duration max_handler_time = DrawChance(0.3) ? gather.timeout * 6 / 5 : 2ms;
+    const double irregular_share = DrawChance(0.3) ? 1 / width : 0;
+    for (uint64_t count = DrawChance(0.3) ? shard_count : 1; count > 0; --count) {
+      gather.requests.push_back(DrawContentUpTo(max_request_bytes));
+    }
+    while (gather.shards.size() < shard_count) {
+      gather.shards.push_back(
+          DrawShard(replica_count, max_reply_bytes, max_handler_time, irregular_share));
+    }
+    if (DrawChance(0.15)) gather.min_reply_count = 1 + sampler_.DrawIndex(shard_count);
+    if (DrawChance(0.15)) gather.cancel_delay = DrawDuration(10us, gather.timeout);
+    scenario_.gathers.push_back(std::move(gather));
+  }
+
+  // A small reply from every host.
+  void AddRecoveryGather() {
+    ScriptedGather gather{.caller = DrawHost(),
+                          .start = scenario_.last_heal + kRecoveryTime,
+                          .timeout = 900ms,
+                          .weight = kMaxWeight,
+                          .must_complete = !HasSmallTables(),
+                          .requests = {DrawContent(200)}};
+    for (HostId host = 0; host < scenario_.cluster.host_count; ++host) {
+      gather.shards.push_back({.replicas = {host}, .reply = DrawContent(2000)});
+    }
+    scenario_.gathers.push_back(std::move(gather));
+  }
+
+  [[nodiscard]] bool HasSmallTables() const {
+    return scenario_.cluster.node.max_coflow_count < NodeOptions{}.max_coflow_count;
   }
 
   // A small flow between every pair of hosts.

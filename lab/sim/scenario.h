@@ -4,6 +4,7 @@
 #include "harness/content.h"
 #include "harness/faults.h"
 #include "sim/cluster_options.h"
+#include "sim/scripted_gather.h"
 
 namespace coflow {
 
@@ -49,6 +50,7 @@ struct Scenario {
   SimulatedClusterOptions cluster;
   Trace trace;
   std::vector<ScriptedCoflow> scripted_coflows;
+  std::vector<ScriptedGather> gathers;
   std::vector<Fault> faults;
   std::vector<Drain> drains;
   Duration last_heal{};  // Of the first phase.

@@ -66,8 +66,13 @@ std::deque<ScriptedStep> ListReceiverSteps(const ScriptedCoflow& script, const S
   return steps;
 }
 
-bool IsTransient(std::optional<ErrorCode> error) {
-  return error == ErrorCode::kUnavailable || error == ErrorCode::kResourceExhausted;
+// Whether a job repeats the request after `error`.
+bool NeedsRetry(Action action, const CoflowSpec& spec, std::optional<ErrorCode> error) {
+  if (action == Action::kRead && error == ErrorCode::kOutcomeUnknown) return true;
+  if (error != ErrorCode::kUnavailable && error != ErrorCode::kResourceExhausted) return false;
+  // With finish_late the coflow waits until its flows are sent or it is cancelled.
+  return action == Action::kRead || action == Action::kRelease ||
+         (spec.finish_late && (action == Action::kSend || action == Action::kCancel));
 }
 
 }  // namespace
@@ -164,6 +169,7 @@ void ScriptedJob::FinishStep(Task& task) {
   if (!task.steps.empty()) return ScheduleStep(task, cluster_.GetTime() + task.steps.front().delay);
   task.state = TaskState::kFinished;
   --unfinished_task_count_;
+  if (task.parent != nullptr && --task.parent->child_count == 0) FinishStep(*task.parent);
 }
 
 void ScriptedJob::HandleClientStop(HostId host) {
@@ -270,25 +276,25 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
     if (const auto* data = std::get_if<FlowData>(&reply)) VerifyFlows(task, *data, event);
   }
 
-  // With finish_late the coflow waits for a flow that failed, so the job must send it again.
-  const bool needs_retry =
-      step.action == Action::kRead
-          ? (IsTransient(event.error) || event.error == ErrorCode::kOutcomeUnknown) &&
-                !ListUnreleasedFlows(task).empty()
-          : IsTransient(event.error) && (step.action == Action::kRelease ||
-                                         (spec.finish_late && (step.action == Action::kSend ||
-                                                               step.action == Action::kCancel)));
-  const bool is_final = is_last_reply && !(needs_retry && RetryStep(task));
-  event.SetFlagIf(kFinalFlag, is_final);
+  // A read of nothing but released flows is expected to fail.
+  const bool expects_error = step.action == Action::kRead && ListUnreleasedFlows(task).empty();
+  if (!expects_error && NeedsRetry(step.action, spec, event.error))
+    is_last_reply = !RetryStep(task);
+  event.SetFlagIf(kFinalFlag, is_last_reply && !expects_error);
   sink_.Record(event);
-  if (!is_final) return;
-  // Only reads of single flows show which ones are lost.
-  if (step.action == Action::kRead && !step.flow_id && event.error == ErrorCode::kDataLoss) {
-    for (const FlowId flow_id : ListUnreleasedFlows(task)) {
-      task.steps.insert(task.steps.begin() + 1, {Action::kRead, step.host, 0s, flow_id});
-    }
+  if (!is_last_reply) return;
+  if (step.action != Action::kRead || step.flow_id || expects_error ||
+      event.error != ErrorCode::kDataLoss) {
+    return FinishStep(task);
   }
-  FinishStep(task);
+  // Only reads of single flows show which ones are lost.
+  task.state = TaskState::kWaitingForChildren;
+  for (const FlowId flow_id : ListUnreleasedFlows(task)) {
+    Task& child = AddTask(task.coflow, {{Action::kRead, step.host, 0s, flow_id}});
+    child.has_read = true;
+    child.parent = &task;
+    ++task.child_count;
+  }
 }
 
 void ScriptedJob::VerifyFlows(const Task& task, const FlowData& data, Event& result) {

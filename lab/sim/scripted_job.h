@@ -35,7 +35,7 @@ class ScriptedJob final : public SimulatedJob {
     CoflowSpec spec;
     std::set<FlowId> released_flows;  // Whether or not the release has succeeded.
   };
-  enum class TaskState : uint8_t { kScheduled, kDeferred, kIssued, kFinished };
+  enum class TaskState : uint8_t { kScheduled, kDeferred, kIssued, kWaitingForChildren, kFinished };
   // Steps on one host. Each one's delay counts from the last reply to the one before.
   struct Task {
     Coflow& coflow;
@@ -45,6 +45,8 @@ class ScriptedJob final : public SimulatedJob {
     int failure_count = 0;  // Of the current step.
     bool is_retry = false;
     bool has_read = false;
+    Task* parent = nullptr;  // Its current step ends when its last child has finished.
+    size_t child_count = 0;
   };
 
   void StartCoflow(Coflow& coflow);

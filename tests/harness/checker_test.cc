@@ -198,7 +198,7 @@ TEST_F(CheckerTest, FindsADemotionAfterTheDeadline) {
   AddEvent(899, {.kind = kUpdate, .host = 0, .status = Status::kPending, .flags = kAtRiskFlag});
   AddUpdate(901, Status::kDemoted);
   AddUpdate(902, Status::kMissed);
-  EXPECT_THAT(ListFailedChecks(), ElementsAre("P2/late-demotion"));
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P2/late-demoted"));
 }
 
 TEST_F(CheckerTest, FindsAWatcherThatSkipsAStepOfTheLead) {
