@@ -50,10 +50,9 @@ struct SpecExchange::Message {
 
 Result<std::unique_ptr<SpecExchange>> SpecExchange::Open(const Trace& trace,
                                                          ExchangeOptions options) {
-  ipc::Descriptor udp(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const SocketAddress address = options.machines[options.machine];
-  const sockaddr_in bound = ConvertToSockaddr(address);
-  if (bind(udp.Get(), reinterpret_cast<const sockaddr*>(&bound), sizeof bound) != 0) {
+  ipc::Descriptor udp(socket(address.GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (bind(udp.Get(), address.GetSockaddr(), address.GetSize()) != 0) {
     return ipc::MakeSystemError(errno, "cannot bind replay_port at " + FormatAddress(address));
   }
   const int buffer_bytes = 4 << 20;
@@ -183,9 +182,9 @@ std::vector<std::byte> SpecExchange::EncodeMessage(uint32_t machine, Message mes
 
 // A failed send is a loss.
 void SpecExchange::SendDatagram(uint32_t machine, Bytes bytes) const {
-  const sockaddr_in address = ConvertToSockaddr(options_.machines[machine]);
-  sendto(socket_.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT,
-         reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  const SocketAddress& address = options_.machines[machine];
+  sendto(socket_.Get(), bytes.data(), bytes.size(), MSG_DONTWAIT, address.GetSockaddr(),
+         address.GetSize());
 }
 
 void SpecExchange::SendMessage(uint32_t machine, Message message) {
@@ -310,16 +309,16 @@ void SpecExchange::Run(const std::stop_token& stop) {
       RequestOverdueSpecs();
       next_tick_time = now + kTickInterval;
     }
-    sockaddr_in source{};
-    socklen_t source_size = sizeof source;
+    SocketAddress source;
+    socklen_t source_size = SocketAddress::kMaxSize;
     const ssize_t size = recvfrom(socket_.Get(), buffer.data(), buffer.size(), 0,
-                                  reinterpret_cast<sockaddr*>(&source), &source_size);
+                                  source.GetSockaddr(), &source_size);
     if (size < 0) continue;
     Message message;
     Decoder decoder{Bytes(buffer).first(size)};
     decoder(message);
     if (decoder.IsValid() && message.run_id == options_.run_id && message.machine < peers_.size() &&
-        ConvertFromSockaddr(source) == options_.machines[message.machine]) {
+        source == options_.machines[message.machine]) {
       HandleMessage(message);
       AcceptSpecs(message);
     }

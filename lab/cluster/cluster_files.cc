@@ -27,14 +27,15 @@ Result<std::vector<uint16_t>> FindFreePorts(const std::string& host, uint32_t co
   std::vector<ipc::Descriptor> sockets;
   std::vector<uint16_t> ports;
   while (ports.size() < count) {
-    const int udp = sockets.emplace_back(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)).Get();
-    sockaddr_in bound = ConvertToSockaddr({address->ip, 0});
-    socklen_t size = sizeof bound;
-    if (udp < 0 || bind(udp, reinterpret_cast<sockaddr*>(&bound), size) != 0 ||
-        getsockname(udp, reinterpret_cast<sockaddr*>(&bound), &size) != 0) {
+    const int udp =
+        sockets.emplace_back(socket(address->GetFamily(), SOCK_DGRAM | SOCK_CLOEXEC, 0)).Get();
+    SocketAddress bound = address->WithPort(0);
+    socklen_t size = bound.GetSize();
+    if (udp < 0 || bind(udp, bound.GetSockaddr(), size) != 0 ||
+        getsockname(udp, bound.GetSockaddr(), &size) != 0) {
       return ipc::MakeSystemError(errno, fmt::format("cannot find {} free ports", count));
     }
-    ports.push_back(ConvertFromSockaddr(bound).port);
+    ports.push_back(bound.GetPort());
   }
   return ports;
 }

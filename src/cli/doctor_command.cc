@@ -100,6 +100,7 @@ class DoctorCommand final : public DaemonCommand {
       return MakeError(ErrorCode::kInvalidArgument, "--timeout must be positive, got 0");
     }
     std::vector<Finding> findings = CheckDaemon(info);
+    std::ranges::copy(CheckNetwork(info), std::back_inserter(findings));
     const auto peers = SelectPeers(admin, info.at("host_id"), findings);
     if (!peers) return tl::unexpected(peers.error());
     const auto probe = [&](const ProbeRequest& request) {

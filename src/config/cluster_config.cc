@@ -2,8 +2,6 @@
 #include "config/cluster_config.h"
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
@@ -13,7 +11,7 @@
 namespace coflow {
 namespace {
 
-constexpr size_t kMaxResolverThreadCount = 16;
+constexpr Duration kResolverWait = std::chrono::seconds(1);
 
 size_t ComputeIdLimit(const ClusterConfig& config) {
   size_t limit = 0;
@@ -21,29 +19,30 @@ size_t ComputeIdLimit(const ClusterConfig& config) {
   return limit;
 }
 
-Result<SocketAddress> ResolveAddress(const HostConfig& host) {
-  return ParseEndpoint(host.address).and_then(ResolveEndpoint);
+// The address that `host` binds, as far as the file states it. For a name it is the wildcard: that
+// of IPv6, which also serves IPv4, if any host has an IPv6 address.
+SocketAddress GetStatedBindAddress(const ClusterConfig& config, const HostConfig& host) {
+  const Endpoint endpoint = ParseEndpoint(host.address).value_or(Endpoint{});
+  if (const auto address = ParseBindAddress(host.bind_address, endpoint.port)) return *address;
+  if (const auto address = ParseNumericAddress(endpoint)) return *address;
+  const bool has_ipv6 = std::ranges::any_of(
+      config.hosts, [](const HostConfig& other) { return other.address.starts_with('['); });
+  return has_ipv6 ? SocketAddress(in6addr_any, endpoint.port)
+                  : SocketAddress(INADDR_ANY, endpoint.port);
 }
 
-// Names resolve concurrently, because each look-up can take a round trip or a timeout.
-std::vector<Result<SocketAddress>> ResolveAddresses(const std::vector<HostConfig>& hosts) {
-  std::vector<Result<SocketAddress>> addresses(hosts.size());
-  std::atomic<size_t> next_index = 0;
-  const auto resolve = [&] {
-    for (size_t index = next_index++; index < hosts.size(); index = next_index++) {
-      addresses[index] = ResolveAddress(hosts[index]);
-    }
-  };
-  const size_t name_count = std::ranges::count_if(hosts, [](const HostConfig& host) {
-    return host.address.find_first_not_of("0123456789.:") != std::string::npos;
-  });
-  std::vector<std::future<void>> workers;
-  while (workers.size() + 1 < std::min(name_count, kMaxResolverThreadCount)) {
-    workers.push_back(std::async(resolve));
-  }
-  resolve();
-  for (const std::future<void>& worker : workers) worker.wait();
-  return addresses;
+// A name's own address is preferred to the wildcard, unless peers could not reach it: Debian maps a
+// machine's own name to 127.0.1.1.
+SocketAddress ChooseBindAddress(const ClusterConfig& config, const HostConfig& host,
+                                const LinkPeers& peers) {
+  const SocketAddress own = peers.addresses[host.id].value_or(SocketAddress{});
+  const bool is_reachable =
+      !own.IsLoopback() || std::ranges::all_of(peers.addresses, [](const auto& peer) {
+        return !peer || peer->IsLoopback();
+      });
+  return host.bind_address.empty() && own.GetPort() != 0 && is_reachable
+             ? own
+             : GetStatedBindAddress(config, host);
 }
 
 ShapingOptions BuildShapingOptions(const ClusterConfig& config, const HostConfig& host) {
@@ -75,6 +74,7 @@ Result<HostConfig> ClusterConfig::GetEffectiveHost(HostId id) const {
     return MakeError(ErrorCode::kNotFound, "the cluster file has no host with id {}", id);
   }
   HostConfig host = *found;
+  if (host.bind_address.empty()) host.bind_address = bind_address;
   if (host.link_mbps == 0) host.link_mbps = link_mbps;
   if (host.ingress_limit_mbps == 0) host.ingress_limit_mbps = ingress_limit_mbps;
   if (host.data_directory.empty()) host.data_directory = data_directory;
@@ -98,43 +98,53 @@ Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host) {
   return config.GetEffectiveHost(host).map([&](const HostConfig& effective) {
     NodeOptions options = config.node;
     options.host = host;
+    options.extra_ip_header_bytes = GetExtraIpHeaderBytes(GetStatedBindAddress(config, effective));
+    options.mtu -= options.extra_ip_header_bytes;
     options.membership = BuildMembership(config);
     options.ingress_limit_mbps = effective.ingress_limit_mbps;
     return options;
   });
 }
 
-Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, const WarningLogger& log_warning) {
+Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, HostId host,
+                                 const WarningLogger& log_warning) {
   Result<Keyring> keyring = LoadKeyFile(config.GetKeyFilePath());
   if (!keyring) return tl::unexpected(keyring.error());
   LinkPeers peers{.keyring = std::move(*keyring)};
   peers.addresses.resize(ComputeIdLimit(config));
-  const std::vector<Result<SocketAddress>> addresses = ResolveAddresses(config.hosts);
-  std::vector<std::string_view> failures;
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    peers.addresses[config.hosts[index].id] = addresses[index].value_or(SocketAddress{});
-    if (!addresses[index]) failures.push_back(addresses[index].error().message);
+  std::map<HostId, Endpoint> names;
+  for (const HostConfig& peer : config.hosts) {
+    const Result<Endpoint> endpoint = ParseEndpoint(peer.address);
+    if (!endpoint) return tl::unexpected(endpoint.error());
+    const std::optional<SocketAddress> address = ParseNumericAddress(*endpoint);
+    peers.addresses[peer.id] = address.value_or(SocketAddress{});
+    if (!address) names[peer.id] = *endpoint;
   }
-  if (!failures.empty() && log_warning) {
-    log_warning(fmt::format("{} of {} hosts have no address until they greet this one; first: {}",
-                            failures.size(), addresses.size(), failures.front()));
-  }
+  if (names.empty()) return peers;
+  peers.resolver = std::make_shared<NameResolver>(
+      names,
+      GetStatedBindAddress(config, config.GetEffectiveHost(host).value_or(HostConfig{}))
+          .GetFamily(),
+      log_warning);
+  peers.resolver->WaitUntilIdle(kResolverWait);
+  for (const auto& [id, address] : peers.resolver->TakeAddresses()) peers.addresses[id] = address;
   return peers;
 }
 
 Result<LinkOptions> BuildLinkOptions(const ClusterConfig& config, HostId host, BootId boot_id,
                                      WarningLogger log_warning) {
-  const Result<HostConfig> effective = config.GetEffectiveHost(host);
-  const Result<SocketAddress> bind_address = effective.and_then(ResolveAddress);
-  if (!bind_address) return tl::unexpected(bind_address.error());
-  Result<LinkPeers> peers = BuildLinkPeers(config, log_warning);
+  Result<LinkPeers> peers = BuildLinkPeers(config, host, log_warning);
   if (!peers) return tl::unexpected(peers.error());
+  const Result<HostConfig> effective = config.GetEffectiveHost(host);
+  if (!effective) return tl::unexpected(effective.error());
+  const SocketAddress bind_address = ChooseBindAddress(config, *effective, *peers);
 
   LinkOptions options{.host = host,
                       .boot_id = boot_id,
-                      .bind_address = *bind_address,
+                      .bind_address = bind_address,
                       .peers = std::move(*peers),
-                      .mtu = config.node.mtu,
+                      .mtu = config.node.mtu - GetExtraIpHeaderBytes(bind_address),
+                      .dscp_map = config.dscp_map,
                       .socket_buffer_bytes = config.node.socket_buffer_bytes,
                       .io_thread_count = config.io_thread_count,
                       .log_warning = std::move(log_warning)};

@@ -17,7 +17,8 @@ inline constexpr size_t kMaxClusterFileBytes = 16 << 20;
 struct HostConfig {
   HostId id = 0;
   std::string name;
-  std::string address;  // "host:port", for UDP.
+  std::string address;       // "host:port", for UDP.
+  std::string bind_address;  // An IP address, with or without a port. Empty: from `address`.
   double link_mbps = 0;
   double ingress_limit_mbps = 0;
   std::string data_directory;
@@ -40,6 +41,7 @@ struct ShapingConfig {
 struct ClusterConfig {
   std::string key_file = "cluster.key";
   // Defaults for the hosts.
+  std::string bind_address;
   double link_mbps = 10'000;
   double ingress_limit_mbps = 0;
   std::string data_directory = "/var/lib/coflow";
@@ -50,6 +52,7 @@ struct ClusterConfig {
   // The file sets mtu, port_buffer_bytes, socket_buffer_bytes (the requested size), initial_rtt,
   // the quotas, the retentions and `transport`. BuildNodeOptions fills in the rest.
   NodeOptions node;
+  DscpMap dscp_map;
   ShapingConfig shaping;
   std::vector<HostConfig> hosts;  // In file order.
 
@@ -78,10 +81,11 @@ Result<NodeOptions> BuildNodeOptions(const ClusterConfig& config, HostId host);
 
 using WarningLogger = std::function<void(std::string_view)>;
 
-// Loads the key file and resolves host names, which can block: on a reload, call it off the event
-// loop. A name that does not resolve is a warning; that peer is reachable once it has greeted.
-Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, const WarningLogger& log_warning);
-// Calls BuildLinkPeers. The link binds the host's own address.
+// Loads the key file, and waits for up to a second for host names to resolve: on a reload, call it
+// off the event loop. Slower names resolve in the background, and a failure is only a warning.
+Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, HostId host,
+                                 const WarningLogger& log_warning);
+// Calls BuildLinkPeers.
 Result<LinkOptions> BuildLinkOptions(const ClusterConfig& config, HostId host, BootId boot_id,
                                      WarningLogger log_warning);
 

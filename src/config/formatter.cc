@@ -37,6 +37,10 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
       [](auto& fields, auto& visit) { schema::VisitTransportFields(fields, visit); });
   if (!transport.empty()) text += "\n[transport]\n" + transport;
 
+  const std::string dscp = FormatChangedFields(
+      config.dscp_map, [](auto& fields, auto& visit) { schema::VisitDscpFields(fields, visit); });
+  if (!dscp.empty()) text += "\n[dscp]\n" + dscp;
+
   const std::string shaping = FormatChangedFields(
       config.shaping, [](auto& fields, auto& visit) { schema::VisitShapingFields(fields, visit); });
   if (!shaping.empty()) {

@@ -179,6 +179,8 @@ void ReadCluster(const toml::table& root, ClusterConfig& config, Diagnostics& di
   ReadSection(reader.FindNode("transport"), "[transport]", diagnostics, [&](TableReader& section) {
     schema::VisitTransportFields(config.node.transport, section);
   });
+  ReadSection(reader.FindNode("dscp"), "[dscp]", diagnostics,
+              [&](TableReader& section) { schema::VisitDscpFields(config.dscp_map, section); });
   ReadSection(reader.FindNode("shaping"), "[shaping]", diagnostics, [&](TableReader& section) {
     schema::VisitShapingFields(config.shaping, section);
     section.RefuseUnknownKeys();

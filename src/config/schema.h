@@ -4,6 +4,7 @@
 
 #include <sys/un.h>
 
+#include "base/queues.h"
 #include "config/cluster_config.h"
 
 namespace coflow::schema {
@@ -22,6 +23,7 @@ struct ByteSize : Range<uint64_t> {};
 struct Flag {};
 struct HostName {};
 struct Address {};
+struct BindAddress {};
 struct Path {
   size_t max_size = 4095;
 };
@@ -45,6 +47,7 @@ inline constexpr Path kSocketPath{sizeof(sockaddr_un::sun_path) - 1};
 
 // The keys that a host inherits from the top level.
 void VisitInheritedFields(auto& owner, auto& visit) {
+  visit("bind_address", owner.bind_address, BindAddress{});
   visit("link_mbps", owner.link_mbps, kLinkRate);
   visit("ingress_limit_mbps", owner.ingress_limit_mbps, kOptionalLinkRate);
   visit("data_directory", owner.data_directory, Path{});
@@ -89,6 +92,15 @@ void VisitTransportFields(auto& transport, auto& visit) {
   constexpr Range<Duration> kQueueDelay{microseconds(10), seconds(1)};
   visit("bulk_queue_delay", transport.bulk_queue_delay, kQueueDelay);
   visit("shared_queue_delay", transport.shared_queue_delay, kQueueDelay);
+}
+
+void VisitDscpFields(auto& dscp_map, auto& visit) {
+  constexpr Range<uint8_t> kDscp{0, 63};
+  visit("control", dscp_map.values[kControlQueue], kDscp);
+  visit("protected_bulk", dscp_map.values[kProtectedQueue], kDscp);
+  visit("query", dscp_map.values[kQueryQueue], kDscp);
+  visit("bulk", dscp_map.values[kBulkQueue], kDscp);
+  visit("demoted", dscp_map.values[kDemotedQueue], kDscp);
 }
 
 void VisitShapingFields(auto& shaping, auto& visit) {

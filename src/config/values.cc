@@ -108,6 +108,13 @@ Result<> ReadValue(const toml::node& node, std::string& field, Address /*rule*/)
   return MakeError(ErrorCode::kInvalidArgument, "is invalid: {}", endpoint.error().message);
 }
 
+Result<> ReadValue(const toml::node& node, std::string& field, BindAddress /*rule*/) {
+  field = node.value_or(std::string());
+  if (ParseBindAddress(field, 0)) return {};
+  return MakeValueError(node,
+                        R"(an IP address with an optional port, like "0.0.0.0" or "[::]:7400")");
+}
+
 Result<> ReadValue(const toml::node& node, std::string& field, Path rule) {
   field = node.value_or(std::string());
   if (field.empty() || field.size() > rule.max_size || field.find('\0') != std::string::npos) {

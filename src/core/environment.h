@@ -37,6 +37,8 @@ class Environment {
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
   // The datagram being handled answered a challenge: its source address is the peer's address.
   virtual void AdoptSourceAddress(HostId peer) = 0;
+  // `peer` does not respond, so its name may have a new address. Called for each further Ping.
+  virtual void RefreshAddress(HostId /*peer*/) {}
 
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
 

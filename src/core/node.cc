@@ -53,6 +53,7 @@ struct Node::Impl final : Environment {
     driver.CommitDatagram(header, size);
   }
   void AdoptSourceAddress(HostId peer) override { driver.AdoptSourceAddress(peer); }
+  void RefreshAddress(HostId peer) override { driver.RefreshAddress(peer); }
   void SendReply(RequestHandle handle, NodeReply reply) override {
     if (handle.client == Replicator::kClientId) {
       replicator.HandleReply(handle.request_id, std::move(reply));

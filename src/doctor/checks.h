@@ -29,6 +29,9 @@ Result<std::vector<Finding>> CheckPeers(std::span<const HostInfo> peers, const P
 // The daemon's state and socket buffers, from the result of AdminCommand::kGetInfo.
 std::vector<Finding> CheckDaemon(const nlohmann::json& info);
 
+// What the host's network stack and its peers' releases do to the node; from the same result.
+std::vector<Finding> CheckNetwork(const nlohmann::json& info);
+
 // Durability, free space and sync latency. Writes 128 KiB to an unnamed file.
 std::vector<Finding> CheckDisk(const std::filesystem::path& data_directory);
 

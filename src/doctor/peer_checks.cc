@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "base/queues.h"
 #include "base/units.h"
 #include "doctor/checks.h"
 
@@ -13,7 +14,6 @@ namespace coflow {
 namespace {
 
 constexpr int kAttemptCount = 5;
-constexpr uint32_t kControlQueue = kQueueCount - 1;
 // Paces full batches to 100 Mbps, so that their replies do not overflow a port buffer.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(2);
 constexpr std::array<uint32_t, 7> kCommonMtus{4000, 1500, 1460, 1420, 1400, 1280, 576};
@@ -132,7 +132,8 @@ class PeerChecker {
 
   void CheckSettings(const Replies& replies) {
     const auto describe = [](const HostSettings& settings) {
-      return fmt::format("{} hosts and mtu {}", settings.host_count, settings.mtu);
+      return fmt::format("{} hosts, DSCP {} and mtu {}", settings.host_count,
+                         fmt::join(settings.dscp_map, "/"), settings.mtu);
     };
     std::map<std::string, std::vector<HostId>> cluster_problems;
     std::map<std::string, std::vector<HostId>> key_problems;
@@ -176,8 +177,8 @@ class PeerChecker {
 
   void CheckDscp(const std::vector<HostId>& hosts) {
     std::map<HostId, std::vector<std::string>> changes;
-    for (uint32_t queue = 0; queue < kQueueCount; ++queue) {
-      const uint32_t dscp = queue * 8;
+    for (uint32_t queue = kDemotedQueue; queue <= kControlQueue; ++queue) {
+      const uint32_t dscp = settings_.dscp_map.at(queue - kDemotedQueue);
       std::vector<HostId> silent = hosts;
       for (const auto& [host, reply] : ProbeHosts(silent, queue, 0)) {
         if (reply.outbound_dscp == dscp && reply.inbound_dscp == dscp) continue;
@@ -193,7 +194,7 @@ class PeerChecker {
     AddFindings("dscp", Severity::kWarning, problems,
                 "Make every switch, hypervisor and tunnel on the path trust DSCP; see "
                 "docs/switch-queues.md. Until then, bulk traffic can delay deadline traffic.",
-                "all 8 classes arrive unchanged in both directions");
+                "all 5 classes arrive unchanged in both directions");
   }
 
   const ProbeFunction& probe_;

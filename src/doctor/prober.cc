@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/queues.h"
 #include "base/units.h"
 
 namespace coflow {
@@ -11,7 +12,6 @@ namespace {
 
 constexpr uint8_t kProbeVersion = 1;
 constexpr size_t kMaxStoredReplyCount = 4096;
-constexpr size_t kOverheadBytes = kIpUdpBytes + kEnvelopeBytes;
 
 // Follows the tag, and is padded with zeros.
 struct ProbeMessage {
@@ -26,23 +26,33 @@ struct ProbeMessage {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(version, is_reply, Fixed64{token}, send_time, queue, received_dscp, settings.mtu,
-          settings.host_count, settings.key_mask, settings.active_key_id);
+          settings.host_count, settings.key_mask, settings.active_key_id, settings.dscp_map);
     codec.Require(version == kProbeVersion && queue < kQueueCount);
   }
 };
 
-void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t packet_bytes) {
+void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t min_size) {
   std::vector<std::byte> plaintext = Encode(Prober::kTag, message);
-  packet_bytes = std::min<size_t>(packet_bytes, message.settings.mtu);
-  plaintext.resize(std::max(plaintext.size() + kOverheadBytes, packet_bytes) - kOverheadBytes);
-  CopyBytes(plaintext, link.ReserveDatagram().data());
+  const MutableBytes output = link.ReserveDatagram();
+  plaintext.resize(std::clamp(min_size, plaintext.size(), output.size()));
+  CopyBytes(plaintext, output.data());
   link.CommitDatagram({.peer = peer, .queue = message.queue}, plaintext.size());
 }
 
 }  // namespace
 
-void Prober::Configure(const LinkPeers& peers, uint32_t mtu) {
-  settings_ = {.mtu = mtu, .active_key_id = peers.keyring.active_id};
+void Prober::Configure(const LinkOptions& options) {
+  const uint32_t extra_bytes = GetExtraIpHeaderBytes(options.bind_address);
+  overhead_bytes_ = kIpUdpBytes + extra_bytes + kEnvelopeBytes;
+  settings_ = {.mtu = options.mtu + extra_bytes,
+               .dscp_map = {&options.dscp_map.values[kDemotedQueue],
+                            &options.dscp_map.values[kControlQueue + 1]}};
+  SetPeers(options.peers);
+}
+
+void Prober::SetPeers(const LinkPeers& peers) {
+  settings_.host_count = settings_.key_mask = 0;
+  settings_.active_key_id = peers.keyring.active_id;
   for (const ClusterKey& key : peers.keyring.keys) settings_.key_mask |= 1U << key.id;
   is_member_.clear();
   for (const auto& address : peers.addresses) {
@@ -67,7 +77,7 @@ void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram) {
   message.is_reply = true;
   message.received_dscp = datagram.dscp;
   message.settings = settings_;
-  SendMessage(link, datagram.peer, message, datagram.plaintext.size() + kOverheadBytes);
+  SendMessage(link, datagram.peer, message, datagram.plaintext.size());
 }
 
 Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
@@ -88,7 +98,8 @@ Result<ProbeResult> Prober::Probe(Link& link, const ProbeRequest& request) {
                              .send_time = Clock::now(),
                              .queue = static_cast<uint8_t>(request.queue),
                              .settings = settings_};
-  for (const HostId host : request.hosts) SendMessage(link, host, message, request.packet_bytes);
+  const size_t size = std::max(request.packet_bytes, overhead_bytes_) - overhead_bytes_;
+  for (const HostId host : request.hosts) SendMessage(link, host, message, size);
 
   ProbeResult result{.settings = settings_};
   for (const auto& [token, reply] : replies_) {

@@ -17,10 +17,11 @@ struct HostSettings {
   uint32_t host_count = 0;
   uint32_t key_mask = 0;  // Bit i: the host accepts key i.
   uint32_t active_key_id = 0;
+  std::vector<uint8_t> dscp_map;  // From kDemotedQueue to kControlQueue.
 
   bool operator==(const HostSettings&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSettings, mtu, host_count, key_mask, active_key_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSettings, mtu, host_count, key_mask, active_key_id, dscp_map)
 
 struct ProbeRequest {
   uint64_t token = 0;         // Selects the replies that are returned.
@@ -51,8 +52,9 @@ class Prober {
   static constexpr std::byte kTag{0x7F};
   static bool IsProbe(Bytes plaintext) { return !plaintext.empty() && plaintext.front() == kTag; }
 
-  // Call at the start and at each reload.
-  void Configure(const LinkPeers& peers, uint32_t mtu);
+  void Configure(const LinkOptions& options);
+  // Call at each reload.
+  void SetPeers(const LinkPeers& peers);
   // For a datagram that IsProbe.
   void HandleDatagram(Link& link, const ReceivedDatagram& datagram);
   // Sends only to hosts in the cluster file.
@@ -60,6 +62,7 @@ class Prober {
 
  private:
   HostSettings settings_;
+  uint32_t overhead_bytes_ = 0;  // Of an IP packet around a plaintext.
   std::vector<bool> is_member_;
   std::deque<std::pair<uint64_t, ProbeReply>> replies_;  // With their tokens; oldest first.
 };

@@ -1,8 +1,9 @@
-// IPv4 endpoints.
+// IPv4 and IPv6 endpoints.
 #pragma once
 
 #include <netinet/in.h>
 
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -10,15 +11,40 @@
 
 namespace coflow {
 
-// A resolved address and port, in host byte order. Port 0 means unknown.
-struct SocketAddress {
-  uint32_t ip = 0;
-  uint16_t port = 0;
+// A resolved address and port, in the kernel's representation. Port 0 means unknown.
+class SocketAddress {
+ public:
+  static constexpr socklen_t kMaxSize = sizeof(sockaddr_in6);
 
-  bool operator==(const SocketAddress&) const = default;
+  SocketAddress() : SocketAddress(INADDR_ANY, 0) {}
+  SocketAddress(uint32_t ipv4, uint16_t port);  // Both in host byte order.
+  SocketAddress(const in6_addr& ipv6, uint16_t port);
+
+  [[nodiscard]] int GetFamily() const { return storage_.sin6_family; }
+  [[nodiscard]] uint16_t GetPort() const { return ntohs(storage_.sin6_port); }
+  [[nodiscard]] SocketAddress WithPort(uint16_t port) const;
+  [[nodiscard]] bool IsLoopback() const;
+  // False for IPv4, also in its mapped form on an IPv6 socket.
+  [[nodiscard]] bool UsesIpv6Header() const;
+
+  [[nodiscard]] const sockaddr* GetSockaddr() const {
+    return reinterpret_cast<const sockaddr*>(&storage_);
+  }
+  // For a system call that writes up to kMaxSize bytes.
+  sockaddr* GetSockaddr() { return reinterpret_cast<sockaddr*>(&storage_); }
+  [[nodiscard]] socklen_t GetSize() const {
+    return GetFamily() == AF_INET6 ? kMaxSize : sizeof(sockaddr_in);
+  }
+
+  bool operator==(const SocketAddress& other) const {
+    return std::memcmp(&storage_, &other.storage_, sizeof storage_) == 0;
+  }
+
+ private:
+  sockaddr_in6 storage_{};  // Or a sockaddr_in, whose family and port are at the same offsets.
 };
 
-// "host:port" as a user writes it; `host` is an IPv4 address or a host name.
+// "host:port" as a user writes it; `host` is an IP address, without brackets, or a name.
 struct Endpoint {
   std::string host;
   uint16_t port = 0;
@@ -27,11 +53,16 @@ struct Endpoint {
 };
 
 Result<Endpoint> ParseEndpoint(std::string_view text);
-// Blocks on the resolver if the host is a name.
-Result<SocketAddress> ResolveEndpoint(const Endpoint& endpoint);
+// Absent if the host is a name.
+std::optional<SocketAddress> ParseNumericAddress(const Endpoint& endpoint);
+// An IP address alone, or with a port as in ParseEndpoint. Absent for any other text.
+std::optional<SocketAddress> ParseBindAddress(const std::string& text, uint16_t default_port);
+// Blocks on the resolver if the host is a name, which it looks up in `family`.
+Result<SocketAddress> ResolveInFamily(const Endpoint& endpoint, int family);
+inline Result<SocketAddress> ResolveEndpoint(const Endpoint& endpoint) {
+  return ResolveInFamily(endpoint, AF_INET);
+}
 
 std::string FormatAddress(const SocketAddress& address);
-sockaddr_in ConvertToSockaddr(const SocketAddress& address);
-SocketAddress ConvertFromSockaddr(const sockaddr_in& address);
 
 }  // namespace coflow

@@ -1,5 +1,6 @@
 #include "net/datagram_receiver.h"
 
+#include <fmt/core.h>
 #include <netinet/udp.h>
 
 #include <cstring>
@@ -10,6 +11,7 @@ namespace {
 // Holds any UDP payload, coalesced or not. Pages are touched only as far as messages reach. The odd
 // cache line keeps the buffers' first lines in different cache sets.
 constexpr size_t kBufferBytes = DatagramReceiver::kMaxMessageBytes + 64;
+constexpr Duration kVersionWarningInterval = std::chrono::seconds(60);
 constexpr size_t kLargeMessageCount = 3;
 
 template <typename T>
@@ -31,8 +33,8 @@ DatagramReceiver::DatagramReceiver(const UdpSocket& socket, HostId host)
 void DatagramReceiver::ResetMessage(size_t index) {
   MessageStorage& storage = storage_[index];
   storage.vector = {buffers_.get() + index * kBufferBytes, kMaxMessageBytes};
-  headers_[index].msg_hdr = {.msg_name = &storage.address,
-                             .msg_namelen = sizeof storage.address,
+  headers_[index].msg_hdr = {.msg_name = storage.address.GetSockaddr(),
+                             .msg_namelen = SocketAddress::kMaxSize,
                              .msg_iov = &storage.vector,
                              .msg_iovlen = 1,
                              .msg_control = storage.control,
@@ -79,12 +81,14 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
                                    OutputGetter get_output) {
   msghdr& header = headers_[index].msg_hdr;
   MutableBytes bytes(buffers_.get() + index * kBufferBytes, headers_[index].msg_len);
-  ReceivedDatagram datagram{.source = ConvertFromSockaddr(storage_[index].address), .arrival = now};
+  ReceivedDatagram datagram{.source = storage_[index].address, .arrival = now};
   size_t segment_bytes = bytes.size();
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
        control = CMSG_NXTHDR(&header, control)) {
     if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
       datagram.dscp = ReadControl<uint8_t>(control) >> 2;
+    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_TCLASS) {
+      datagram.dscp = ReadControl<int>(control) >> 2;
     } else if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       segment_bytes = std::max(1, ReadControl<int>(control));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
@@ -105,7 +109,7 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
     datagram_count_.Add(1);
     const std::optional<OpenedEnvelope> envelope = opener_.Open(segment, get_output());
     if (!envelope) {
-      unauthenticated_count_.Add(1);
+      RecordUnauthenticated(segment, datagram.source, now);
       continue;
     }
     datagram.peer = envelope->peer;
@@ -116,7 +120,24 @@ void DatagramReceiver::OpenMessage(size_t index, Time now, Link::Handler handler
   } while (!bytes.empty());
 }
 
+void DatagramReceiver::RecordUnauthenticated(Bytes datagram, const SocketAddress& source,
+                                             Time now) {
+  unauthenticated_count_.Add(1);
+  const std::optional<EnvelopeClaim> claim = ReadEnvelopeClaim(datagram);
+  if (!claim || claim->version == kWireVersion || claim->version == 0 ||
+      !opener_.IsMember(claim->host))
+    return;
+  version_mismatch_count_.Add(1);
+  if (now < next_version_warning_time_) return;
+  next_version_warning_time_ = now + kVersionWarningInterval;
+  socket_.LogWarning(
+      fmt::format("host {} at {} sends wire format version {}, but this node uses version {}; they "
+                  "cannot exchange coflows until both run the same release",
+                  claim->host, FormatAddress(source), claim->version, kWireVersion));
+}
+
 void DatagramReceiver::AddCounters(LinkCounters& counters) const {
+  counters.link_version_mismatches += version_mismatch_count_.Get();
   counters.link_datagrams_received += datagram_count_.Get();
   counters.link_bytes_received += byte_count_.Get();
   counters.link_receive_calls += call_count_.Get();

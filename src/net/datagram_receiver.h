@@ -29,13 +29,14 @@ class DatagramReceiver {
 
  private:
   struct MessageStorage {
-    sockaddr_in address;
+    SocketAddress address;
     iovec vector;
     alignas(cmsghdr) std::byte control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
   };
 
   void ResetMessage(size_t index);
   void ApplyPendingPeers();
+  void RecordUnauthenticated(Bytes datagram, const SocketAddress& source, Time now);
   void OpenMessage(size_t index, Time now, Link::Handler handler, OutputGetter get_output);
 
   const UdpSocket& socket_;
@@ -53,6 +54,8 @@ class DatagramReceiver {
   SharedCounter byte_count_;
   SharedCounter call_count_;
   SharedCounter unauthenticated_count_;
+  SharedCounter version_mismatch_count_;
+  Time next_version_warning_time_;
 };
 
 }  // namespace coflow

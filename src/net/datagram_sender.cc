@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <netinet/udp.h>
-#include <poll.h>
 
 #include <cstring>
 
@@ -16,11 +15,10 @@ constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMaxRunBytes = 65535 - kIpUdpBytes;
 constexpr size_t kFullRunsPerBatch = 2;
 constexpr size_t kMessagesPerCall = 64;
-constexpr std::chrono::milliseconds kSendBufferTimeout{1};
 
 // The storage that one mmsghdr points to.
 struct MessageStorage {
-  sockaddr_in address;
+  SocketAddress address;
   iovec vector;
   alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(uint16_t))];
 };
@@ -34,6 +32,14 @@ void AppendControl(msghdr& header, int level, int type, T value) {
   control->cmsg_type = type;
   std::memcpy(CMSG_DATA(control), &value, sizeof value);
   header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+// With IP_RECVERR, the ICMP error of an earlier datagram fails the next send, to any peer. These
+// are the values of the kernel's icmp_err_convert and icmpv6_err_convert.
+bool CanBeIcmpError(int error) {
+  constexpr std::array kErrors{ENETUNREACH, EHOSTUNREACH, ENOPROTOOPT, ECONNREFUSED, EMSGSIZE,
+                               EOPNOTSUPP,  EHOSTDOWN,    ENONET,      EACCES,       EPROTO};
+  return error > 0 && std::ranges::find(kErrors, error) != kErrors.end();
 }
 
 }  // namespace
@@ -82,7 +88,7 @@ void SendBatch::Clear() {
   datagram_count_ = 0;
 }
 
-DatagramSender::DatagramSender(const UdpSocket& socket, HostId host, BootId boot_id,
+DatagramSender::DatagramSender(UdpSocket& socket, HostId host, BootId boot_id,
                                const ClusterKey& key)
     : socket_(socket),
       sealer_(host, boot_id, key),
@@ -92,7 +98,7 @@ void DatagramSender::Send(SendBatch& batch) {
   messages_.clear();
   for (const SendBatch::Run& run : batch.GetRuns()) {
     const Message message{run.route, batch.GetBytes(run), run.segment_bytes};
-    if (run.route.address.port == 0) {
+    if (run.route.address.GetPort() == 0) {
       RecordDrop(message, EDESTADDRREQ);
       continue;
     }
@@ -128,45 +134,43 @@ int DatagramSender::SendPrefix(std::span<const Message> messages) {
   const size_t count = std::min(messages.size(), kMessagesPerCall);
   for (size_t index = 0; index < count; ++index) {
     const Message& message = messages[index];
-    storage[index] = {ConvertToSockaddr(message.route.address),
-                      {message.bytes.data(), message.bytes.size()}};
+    storage[index] = {message.route.address, {message.bytes.data(), message.bytes.size()}};
     msghdr& header = headers[index].msg_hdr;
-    header = {.msg_name = &storage[index].address,
-              .msg_namelen = sizeof(sockaddr_in),
+    header = {.msg_name = storage[index].address.GetSockaddr(),
+              .msg_namelen = message.route.address.GetSize(),
               .msg_iov = &storage[index].vector,
               .msg_iovlen = 1,
               .msg_control = storage[index].control};
-    AppendControl<int>(header, IPPROTO_IP, IP_TOS, message.route.dscp << 2);
+    const bool is_ipv6 = message.route.address.UsesIpv6Header();
+    AppendControl<int>(header, is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP, is_ipv6 ? IPV6_TCLASS : IP_TOS,
+                       message.route.dscp << 2);
     if (message.bytes.size() > message.segment_bytes) {
       AppendControl<uint16_t>(header, SOL_UDP, UDP_SEGMENT, message.segment_bytes);
     }
   }
   call_count_.Add(1);
   const int sent_count =
-      socket_.GetCalls().SendMessages(socket_.GetDescriptor(), headers.data(), count);
+      socket_.GetCalls().SendMessages(socket_.GetSendDescriptor(), headers.data(), count);
   if (sent_count < 0) return -errno;
   for (const Message& message : messages.first(sent_count)) {
     datagram_count_.Add(message.GetDatagramCount());
     byte_count_.Add(message.bytes.size());
   }
-  has_waited_for_buffer_ = false;
   return sent_count;
 }
 
 // sendmmsg reports an error only for its first message, so the call after a short count finds it.
 void DatagramSender::SendMessages(std::span<const Message> messages) {
   while (!messages.empty()) {
-    const int result = SendPrefix(messages);
+    int result = SendPrefix(messages);
+    if (CanBeIcmpError(-result) || (result == -EAGAIN && socket_.ReplaceSendSocket())) {
+      result = SendPrefix(messages);
+    }
     if (result > 0) {
       messages = messages.subspan(result);
       continue;
     }
     const int error = -result;
-    if (error == EAGAIN && !has_waited_for_buffer_) {
-      has_waited_for_buffer_ = true;
-      socket_.Wait(POLLOUT, kSendBufferTimeout);
-      continue;
-    }
     const Message& message = messages.front();
     if (message.GetDatagramCount() > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
       SendSegmentsSeparately(message, error);

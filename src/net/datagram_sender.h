@@ -56,7 +56,7 @@ class SendBatch {
 // One thread at a time may call SetKey and Send.
 class DatagramSender {
  public:
-  DatagramSender(const UdpSocket& socket, HostId host, BootId boot_id, const ClusterKey& key);
+  DatagramSender(UdpSocket& socket, HostId host, BootId boot_id, const ClusterKey& key);
 
   void SetKey(const ClusterKey& key) { sealer_.SetKey(key); }
   // Sends or drops every datagram of `batch`, in order, and clears it.
@@ -89,10 +89,9 @@ class DatagramSender {
   void SendSegmentsSeparately(const Message& message, int error);
   void RecordDrop(const Message& message, int error);
 
-  const UdpSocket& socket_;
+  UdpSocket& socket_;
   EnvelopeSealer sealer_;
   std::atomic<bool> uses_segmentation_;
-  bool has_waited_for_buffer_ = false;
   std::bitset<256> logged_errors_;
   std::vector<Message> messages_;
 

@@ -112,7 +112,7 @@ std::optional<OpenedEnvelope> EnvelopeOpener::Open(MutableBytes datagram, std::b
   const auto epoch = static_cast<uint32_t>(counter >> kEpochShift);
   const uint8_t key_id = origin.version_and_key_id % kKeyIdCount;
   if (origin.version_and_key_id >> 4 != kWireVersion || origin.boot_id == 0 ||
-      origin.host >= peers_.size() || !peers_[origin.host].is_member) {
+      !IsMember(origin.host)) {
     return std::nullopt;
   }
 

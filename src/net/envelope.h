@@ -66,6 +66,9 @@ class EnvelopeOpener {
   // Decrypts to `output`, which may be overwritten even on failure, or in place if that is null.
   std::optional<OpenedEnvelope> Open(MutableBytes datagram, std::byte* output = nullptr);
 
+  [[nodiscard]] bool IsMember(HostId host) const {
+    return host < peers_.size() && peers_[host].is_member;
+  }
   [[nodiscard]] uint64_t GetDerivationCount() const { return derivation_count_; }
 
  private:

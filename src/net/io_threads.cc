@@ -16,8 +16,9 @@ constexpr uint64_t kRingBytes = 16 << 20;
 constexpr uint64_t kRecordAlignment = 64;
 // The last record of a lap extends beyond kRingBytes.
 constexpr uint64_t kMaxRecordBytes = sizeof(ReceivedDatagram) + DatagramReceiver::kMaxMessageBytes;
-// A record is at most four times as large as its datagram.
-static_assert(sizeof(ReceivedDatagram) + kRecordAlignment <= 4 * kEnvelopeBytes);
+// A record is at most four times as large as its datagram: an empty one, or any other.
+static_assert(2 * kRecordAlignment <= 4 * kEnvelopeBytes &&
+              sizeof(ReceivedDatagram) + kRecordAlignment <= 4 * (kEnvelopeBytes + 1));
 constexpr uint64_t kMaxBatchRecordBytes =
     4 * DatagramReceiver::kMessageCount * DatagramReceiver::kMaxMessageBytes;
 constexpr std::chrono::milliseconds kIdleCheckInterval{10};

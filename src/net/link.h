@@ -18,6 +18,7 @@
 #include "net/address.h"
 #include "net/impairments.h"
 #include "net/keyring.h"
+#include "net/name_resolver.h"
 #include "net/port.h"
 
 namespace coflow {
@@ -35,8 +36,9 @@ inline constexpr uint32_t kMaxMtu = 65535;
   X(link_receive_calls, "Receive system calls")                                                 \
   X(link_offloaded_batches, "Batches that an I/O thread sent or received")                      \
   X(link_unauthenticated_datagrams, "Datagrams dropped for a bad envelope, key or host")        \
+  X(link_version_mismatches, "Those of them that claimed another wire format version")          \
   X(link_socket_receive_drops, "Packets that the kernel dropped at the receive socket")         \
-  X(link_socket_send_drops, "Datagrams dropped because the send buffer was full")               \
+  X(link_socket_send_drops, "Datagrams dropped because the host's queue was full")              \
   X(link_send_errors, "Datagrams dropped for a send error or an unknown address")               \
   X(link_oversize_errors, "Datagrams dropped because they exceed the path MTU (EMSGSIZE)")      \
   X(link_egress_port_drops, "Shaping: datagrams tail-dropped at the host's egress port")        \
@@ -51,9 +53,10 @@ struct LinkCounters {
 
 // The part of the options that can change at run time.
 struct LinkPeers {
-  // Indexed by HostId. Absent: not in the cluster. Port 0: a member whose name did not resolve.
+  // Indexed by HostId. Absent: not in the cluster. Port 0: a member whose name is not resolved yet.
   std::vector<std::optional<SocketAddress>> addresses;
   Keyring keyring;
+  std::shared_ptr<NameResolver> resolver;  // Supplies later addresses; null without names.
 };
 
 struct ShapingOptions {
@@ -67,12 +70,23 @@ struct ShapingOptions {
 
 struct SocketCalls;
 
+// The DSCP of each queue.
+struct DscpMap {
+  std::array<uint8_t, kQueueCount> values{0, 8, 16, 24, 32, 40, 48, 56};
+};
+
+// How much longer than an IPv4 header the IP header of a socket at `address` can be.
+inline uint32_t GetExtraIpHeaderBytes(const SocketAddress& address) {
+  return address.GetFamily() == AF_INET6 ? 20 : 0;
+}
+
 struct LinkOptions {
   HostId host = 0;
   BootId boot_id = 0;  // Must be random: the sending key is derived from it.
   SocketAddress bind_address;
   LinkPeers peers;
-  uint32_t mtu = 1500;
+  uint32_t mtu = 1500;  // Without the extra bytes of an IPv6 header.
+  DscpMap dscp_map;
   uint64_t socket_buffer_bytes = 4 << 20;  // Requested, for each direction.
   // 0: none; 1: for receiving; 2: and for sending. Threads start only when the link is busy.
   uint32_t io_thread_count = 2;
@@ -84,12 +98,12 @@ struct LinkOptions {
 
 struct ReceivedDatagram {
   HostId peer = kUnknownHost;
+  uint8_t dscp = 0;
+  SocketAddress source;
   BootId boot_id = 0;
   uint64_t sequence = 0;
   Bytes plaintext;  // Valid until the handler returns.
-  uint8_t dscp = 0;
-  SocketAddress source;
-  Time arrival;  // Set only for the shaped link.
+  Time arrival;     // Set only for the shaped link.
 };
 
 class Link {
@@ -111,6 +125,7 @@ class Link {
   virtual MutableBytes ReserveDatagram() = 0;
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
   virtual void AdoptSourceAddress(HostId peer) = 0;
+  virtual void RefreshAddress(HostId peer) = 0;
 
   // Sends what was committed. Returns when the next iteration is due at the latest, or kNever.
   virtual Time Flush(Time now) = 0;

@@ -44,7 +44,8 @@ void ShapedLink::Receive(Time now, bool is_readable, Handler handler) {
     if (impairments_.IsSourceBlocked(datagram.peer)) {
       ++impairment_drop_count_;
     } else {
-      ingress_.Submit(datagram.arrival, datagram.dscp, datagram, datagram.plaintext, release);
+      ingress_.Submit(datagram.arrival, link_->GetClassSelector(datagram.dscp), datagram,
+                      datagram.plaintext, release);
     }
   };
   if (!is_readable && now < ingress_.GetTimeout()) return;
@@ -56,7 +57,7 @@ void ShapedLink::Receive(Time now, bool is_readable, Handler handler) {
 void ShapedLink::CommitDatagram(const DatagramHeader& header, size_t size) {
   const Time now = Clock::now();
   const Route route = link_->GetRoute(header);
-  egress_.Submit(now, route.dscp, route, Bytes(reserved_).first(size),
+  egress_.Submit(now, ConvertQueueToDscp(header.queue), route, Bytes(reserved_).first(size),
                  [&](const Route& released, Bytes bytes) { Transmit(now, released, bytes); });
 }
 

@@ -21,6 +21,7 @@ UdpLink::UdpLink(LinkOptions options, std::unique_ptr<UdpSocket> socket)
     : socket_(std::move(socket)),
       max_datagram_bytes_(options.mtu - kIpUdpBytes),
       io_thread_count_(options.io_thread_count),
+      dscp_map_(options.dscp_map.values),
       batch_(max_datagram_bytes_),
       sender_(*socket_, options.host, options.boot_id,
               *options.peers.keyring.FindKey(options.peers.keyring.active_id)),
@@ -115,13 +116,19 @@ MutableBytes UdpLink::ReserveDatagram() {
 }
 
 Route UdpLink::GetRoute(const DatagramHeader& header) const {
-  Route route{.peer = header.peer, .dscp = ConvertQueueToDscp(header.queue)};
+  Route route{.peer = header.peer, .dscp = dscp_map_[header.queue]};
   if (header.to_source_address) {
     route.address = source_address_;
   } else if (header.peer < addresses_.size()) {
     route.address = addresses_[header.peer].current;
   }
   return route;
+}
+
+uint8_t UdpLink::GetClassSelector(uint8_t dscp) const {
+  // Queue 0 carries no traffic, so its entry can equal a configured one, and is the fallback.
+  const auto found = std::find(dscp_map_.begin() + 1, dscp_map_.end(), dscp);
+  return ConvertQueueToDscp((found - dscp_map_.begin()) % kQueueCount);
 }
 
 void UdpLink::CommitDatagram(const DatagramHeader& header, size_t size) {
@@ -137,7 +144,15 @@ void UdpLink::AdoptSourceAddress(HostId peer) {
   if (peer < addresses_.size()) addresses_[peer].current = source_address_;
 }
 
+void UdpLink::RefreshAddress(HostId peer) {
+  if (resolver_) resolver_->Refresh(peer);
+}
+
 Time UdpLink::Flush(Time now) {
+  if (resolver_) {
+    for (const auto& [host, address] : resolver_->TakeAddresses())
+      SetConfiguredAddress(host, address);
+  }
   if (!batch_.IsEmpty()) SubmitBatch(now);
   return HasUndelivered() ? now : kNever;
 }
@@ -155,17 +170,20 @@ void UdpLink::SubmitBatch(Time now) {
   }
 }
 
-void UdpLink::SetPeers(LinkPeers peers) {
-  addresses_.resize(peers.addresses.size());
-  for (size_t host = 0; host < addresses_.size(); ++host) {
-    const std::optional<SocketAddress>& configured = peers.addresses[host];
-    PeerAddress& address = addresses_[host];
-    // A name that stopped resolving keeps its last address.
-    const bool is_unresolved = configured && configured->port == 0 && address.configured;
-    if (configured != address.configured && !is_unresolved) {
-      address = {configured, configured.value_or(SocketAddress{})};
-    }
+void UdpLink::SetConfiguredAddress(size_t host, const std::optional<SocketAddress>& configured) {
+  PeerAddress& address = addresses_[host];
+  // A name that stopped resolving keeps its last address.
+  const bool is_unresolved = configured && configured->GetPort() == 0 && address.configured;
+  if (configured != address.configured && !is_unresolved) {
+    address = {configured, configured.value_or(SocketAddress{})};
   }
+}
+
+void UdpLink::SetPeers(LinkPeers peers) {
+  resolver_ = std::move(peers.resolver);
+  addresses_.resize(peers.addresses.size());
+  for (size_t host = 0; host < addresses_.size(); ++host)
+    SetConfiguredAddress(host, peers.addresses[host]);
   if (const ClusterKey* key = peers.keyring.FindKey(peers.keyring.active_id)) {
     if (send_thread_) send_thread_->WaitUntilIdle();
     sender_.SetKey(*key);

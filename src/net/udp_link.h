@@ -16,6 +16,7 @@ class UdpLink final : public Link {
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId peer) override;
+  void RefreshAddress(HostId peer) override;
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override;
   Result<> SetImpairments(const Impairments& impairments) override;
@@ -30,6 +31,8 @@ class UdpLink final : public Link {
   // Calls `handler` with `datagram` as the datagram being handled.
   void Dispatch(const ReceivedDatagram& datagram, Handler handler);
   [[nodiscard]] Route GetRoute(const DatagramHeader& header) const;
+  // The class selector of the queue that a switch with the configured map uses for `dscp`.
+  [[nodiscard]] uint8_t GetClassSelector(uint8_t dscp) const;
   void SendCopy(const Route& route, Bytes plaintext, std::optional<uint32_t> corrupted_bit);
   // Whether a readable socket wakes the event loop.
   void SetSocketWatched(bool is_watched);
@@ -43,6 +46,7 @@ class UdpLink final : public Link {
   [[nodiscard]] bool HasUndelivered() const {
     return receive_thread_ && receive_thread_->HasUndelivered();
   }
+  void SetConfiguredAddress(size_t host, const std::optional<SocketAddress>& configured);
   bool NeedsThread(const LoadMeter& load, Time now);
   void SubmitBatch(Time now);
   template <typename Thread, typename... Args>
@@ -53,6 +57,8 @@ class UdpLink final : public Link {
   uint32_t io_thread_count_;
   std::vector<PeerAddress> addresses_;
   SocketAddress source_address_;
+  std::shared_ptr<NameResolver> resolver_;
+  std::array<uint8_t, kQueueCount> dscp_map_;
 
   int epoll_descriptor_ = -1;
   int event_descriptor_ = -1;

@@ -1,5 +1,7 @@
 #include "net/udp_socket.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <poll.h>
@@ -46,68 +48,97 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::Open(const LinkOptions& options) {
 }
 
 UdpSocket::UdpSocket(const LinkOptions& options)
-    : descriptor_(-1),
+    : address_(options.bind_address),
+      buffer_bytes_(static_cast<int>(std::min<uint64_t>(options.socket_buffer_bytes, INT_MAX / 2))),
       calls_(options.socket_calls != nullptr ? *options.socket_calls : kernel_calls),
       log_warning_(options.log_warning) {}
 
 UdpSocket::~UdpSocket() {
+  if (send_descriptor_ >= 0) close(send_descriptor_);
   if (descriptor_ >= 0) close(descriptor_);
 }
 
+tl::unexpected<Error> UdpSocket::MakeSocketError(std::string_view action) const {
+  const char* cause = std::strerror(errno);
+  return MakeError(ErrorCode::kUnavailable, "cannot {} UDP socket {}: {}", action,
+                   FormatAddress(address_), cause);
+}
+
+Result<int> UdpSocket::OpenSocket(std::initializer_list<Option> options) const {
+  const int descriptor = socket(address_.GetFamily(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return MakeSocketError("create");
+  absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  // An IPv6 socket needs the IPv4 options too, for its IPv4 peers.
+  const auto set_option = [&](const Option& option) {
+    return (option.level == IPPROTO_IPV6 && address_.GetFamily() != AF_INET6) ||
+           calls_.SetOption(descriptor, option.level, option.name, option.value) == 0;
+  };
+  if (!set_option({IPPROTO_IPV6, IPV6_V6ONLY, 0}) || !std::ranges::all_of(options, set_option))
+    return MakeSocketError("configure");
+  // Optional. The kernel's receive offload can consult any socket of the port.
+  set_option({SOL_UDP, UDP_GRO, 1});
+  if (bind(descriptor, address_.GetSockaddr(), address_.GetSize()) != 0)
+    return MakeSocketError("bind");
+  std::move(close_descriptor).Cancel();
+  return descriptor;
+}
+
 Result<> UdpSocket::Configure(const LinkOptions& options) {
-  const auto fail = [&](std::string_view action) {
-    const char* cause = std::strerror(errno);
-    return MakeError(ErrorCode::kUnavailable, "cannot {} UDP socket {}: {}", action,
-                     FormatAddress(options.bind_address), cause);
-  };
-  const auto set_option = [&](int level, int name, int value) {
-    return calls_.SetOption(descriptor_, level, name, value) == 0;
-  };
-  descriptor_ = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor_ < 0) return fail("create");
-  // PROBE sets DF and ignores the path MTU learned from ICMP, which is unauthenticated.
-  if (!set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) ||
-      !set_option(IPPROTO_IP, IP_RECVTOS, 1) ||
-      (options.shaping && !set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1))) {
-    return fail("configure");
+  // Without SO_REUSEPORT, so that it fails if another node has the port.
+  const Result<int> exclusive = OpenSocket({});
+  if (!exclusive) return tl::unexpected(exclusive.error());
+  socklen_t size = SocketAddress::kMaxSize;
+  getsockname(*exclusive, address_.GetSockaddr(), &size);
+  calls_.SetOption(*exclusive, SOL_SOCKET, SO_REUSEPORT, 1);
+  const Result<int> shared = OpenSocket({{SOL_SOCKET, SO_REUSEPORT, 1},
+                                         {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
+                                         {SOL_SOCKET, SO_TIMESTAMPNS, options.shaping.has_value()},
+                                         {IPPROTO_IP, IP_RECVTOS, 1},
+                                         {IPPROTO_IPV6, IPV6_RECVTCLASS, 1}});
+  close(*exclusive);
+  if (!shared) return tl::unexpected(shared.error());
+  descriptor_ = *shared;
+  sock_filter select_first_socket = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{.len = 1, .filter = &select_first_socket};
+  if (setsockopt(descriptor_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) !=
+      0) {
+    return MakeSocketError("configure");
   }
-  // Both offloads are optional.
-  supports_segmentation_ = set_option(SOL_UDP, UDP_SEGMENT, 0);
-  set_option(SOL_UDP, UDP_GRO, 1);
+  receive_capacity_ = ComputeReceiveCapacity(ReadReceiveBufferSize(), options.mtu);
+  return ReplaceSendSocket().map([&] {
+    supports_segmentation_ = calls_.SetOption(send_descriptor_, SOL_UDP, UDP_SEGMENT, 0) == 0;
+  });
+}
 
-  receive_capacity_ = ComputeReceiveCapacity(
-      ResizeBuffer(SO_RCVBUF, "net.core.rmem_max", options.socket_buffer_bytes), options.mtu);
-  ResizeBuffer(SO_SNDBUF, "net.core.wmem_max", options.socket_buffer_bytes);
-
-  const sockaddr_in address = ConvertToSockaddr(options.bind_address);
-  if (bind(descriptor_, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    return fail("bind");
-  }
-  return {};
+Result<> UdpSocket::ReplaceSendSocket() {
+  // PMTUDISC_PROBE sets DF and ignores the path MTU learned from ICMP, which is unauthenticated.
+  // RECVERR makes a send fail if the qdisc drops it. It also queues ICMP errors, which are never
+  // read, so the receive buffer is as small as possible.
+  return OpenSocket({{SOL_SOCKET, SO_REUSEPORT, 1},
+                     {SOL_SOCKET, SO_SNDBUF, buffer_bytes_},
+                     {SOL_SOCKET, SO_RCVBUF, 0},
+                     {IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE},
+                     {IPPROTO_IP, IP_RECVERR, 1},
+                     {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE},
+                     {IPPROTO_IPV6, IPV6_RECVERR, 1}})
+      .map([&](int descriptor) {
+        if (send_descriptor_ >= 0) close(send_descriptor_);
+        send_descriptor_ = descriptor;
+      });
 }
 
 // The kernel caps the request at the sysctl, then doubles it for its bookkeeping; see socket(7).
-uint64_t UdpSocket::ResizeBuffer(int option, std::string_view sysctl_name,
-                                 uint64_t requested_bytes) const {
-  const int request = static_cast<int>(std::min<uint64_t>(requested_bytes, INT_MAX / 2));
-  calls_.SetOption(descriptor_, SOL_SOCKET, option, request);
+uint64_t UdpSocket::ReadReceiveBufferSize() const {
   int doubled_bytes = 0;
   socklen_t size = sizeof doubled_bytes;
-  getsockopt(descriptor_, SOL_SOCKET, option, &doubled_bytes, &size);
-  if (doubled_bytes / 2 < request) {
-    LogWarning(
-        fmt::format("{0} caps the socket buffer at {1} bytes, below socket_buffer_bytes = {2}; "
-                    "for full throughput run: sysctl -w {0}={2}",
-                    sysctl_name, doubled_bytes / 2, request));
+  getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &doubled_bytes, &size);
+  if (doubled_bytes / 2 < buffer_bytes_) {
+    LogWarning(fmt::format(
+        "net.core.rmem_max caps the socket buffer at {0} bytes, below socket_buffer_bytes = {1}; "
+        "for full throughput run: sysctl -w net.core.rmem_max={1}",
+        doubled_bytes / 2, buffer_bytes_));
   }
   return doubled_bytes;
-}
-
-SocketAddress UdpSocket::GetBoundAddress() const {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  getsockname(descriptor_, reinterpret_cast<sockaddr*>(&address), &size);
-  return ConvertFromSockaddr(address);
 }
 
 uint64_t UdpSocket::GetKernelDropCount() const {

@@ -1,4 +1,8 @@
-// The link's UDP socket, and what its sending and receiving halves share.
+// The link's UDP port: one socket that receives, and sockets on the same port that only send.
+//
+// A datagram counts against its socket's send buffer until the device has sent it, so datagrams
+// that wait for the link-layer address of a dead host can fill the buffer for seconds. A socket
+// that only sends can then be replaced. See journal/dead-neighbours.md.
 #pragma once
 
 #include <sys/socket.h>
@@ -35,10 +39,15 @@ class UdpSocket {
   ~UdpSocket();
 
   [[nodiscard]] int GetDescriptor() const { return descriptor_; }
+  // One thread at a time may use these two.
+  [[nodiscard]] int GetSendDescriptor() const { return send_descriptor_; }
+  // The kernel still sends what the old socket has queued. After a failure the old one stays in
+  // use.
+  Result<> ReplaceSendSocket();
   [[nodiscard]] SocketCalls& GetCalls() const { return calls_; }
   [[nodiscard]] bool SupportsSegmentation() const { return supports_segmentation_; }
   [[nodiscard]] uint64_t GetReceiveCapacity() const { return receive_capacity_; }
-  [[nodiscard]] SocketAddress GetBoundAddress() const;
+  [[nodiscard]] SocketAddress GetBoundAddress() const { return address_; }
   // A packet that GRO coalesced counts once.
   [[nodiscard]] uint64_t GetKernelDropCount() const;
 
@@ -47,11 +56,23 @@ class UdpSocket {
   void LogWarning(std::string_view message) const;
 
  private:
+  struct Option {
+    int level;
+    int name;
+    int value;
+  };
+
   explicit UdpSocket(const LinkOptions& options);
   Result<> Configure(const LinkOptions& options);
-  uint64_t ResizeBuffer(int option, std::string_view sysctl_name, uint64_t requested_bytes) const;
+  [[nodiscard]] tl::unexpected<Error> MakeSocketError(std::string_view action) const;
+  // Returns a descriptor that is bound to address_.
+  [[nodiscard]] Result<int> OpenSocket(std::initializer_list<Option> options) const;
+  [[nodiscard]] uint64_t ReadReceiveBufferSize() const;
 
-  int descriptor_;
+  int descriptor_ = -1;
+  int send_descriptor_ = -1;
+  SocketAddress address_;
+  int buffer_bytes_;
   SocketCalls& calls_;
   std::function<void(std::string_view)> log_warning_;
   bool supports_segmentation_ = false;

@@ -98,7 +98,7 @@ Result<> Daemon::OpenNetwork() {
     LogEvent(spdlog::level::warn, "link", message);
   });
   if (!link_options) return tl::unexpected(link_options.error());
-  prober_.Configure(link_options->peers, link_options->mtu);
+  prober_.Configure(*link_options);
   auto link = OpenLink(std::move(*link_options));
   if (!link) return tl::unexpected(link.error());
   link_ = std::move(*link);

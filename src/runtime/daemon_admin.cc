@@ -142,10 +142,10 @@ void Daemon::StartReload() {
   is_reload_requested_ = false;
   running_reload_requesters_ = std::exchange(next_reload_requesters_, {});
   // Resolving host names can block.
-  const auto load = [this, path = options_.cluster_file] {
-    auto loaded = LoadClusterConfig(path).and_then([](ClusterConfig config) {
+  const auto load = [this, path = options_.cluster_file, host_id = host_.id] {
+    auto loaded = LoadClusterConfig(path).and_then([host_id](ClusterConfig config) {
       const auto log = [](std::string_view text) { LogEvent(spdlog::level::warn, "reload", text); };
-      return BuildLinkPeers(config, log).map([&](LinkPeers peers) {
+      return BuildLinkPeers(config, host_id, log).map([&](LinkPeers peers) {
         return LoadedCluster{std::move(config), std::move(peers)};
       });
     });
@@ -194,7 +194,7 @@ Result<bool> Daemon::ApplyCluster(LoadedCluster loaded) {
   }
   auto membership = std::make_shared<Membership>(*BuildMembership(loaded.config));
   membership->link_mbps[host_.id] = host_.link_mbps;
-  prober_.Configure(loaded.peers, config_.node.mtu);
+  prober_.SetPeers(loaded.peers);
   link_->SetPeers(std::move(loaded.peers));
   now_ = Clock::now();
   node_->SetMembership(now_, std::move(membership));

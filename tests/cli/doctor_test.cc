@@ -19,7 +19,8 @@ auto MatchFinding(const char* check, Severity severity, const char* text) {
 TEST(DoctorTest, NamesThePeerBehindWhichDscpIsCleared) {
   std::vector<HostInfo> peers;
   for (HostId host = 1; host <= 40; ++host) peers.push_back({host, "host" + std::to_string(host)});
-  const HostSettings settings{.mtu = 1500, .host_count = 41, .key_mask = 1};
+  const HostSettings settings{
+      .mtu = 1500, .host_count = 41, .key_mask = 1, .dscp_map = {8, 16, 24, 32, 40}};
   const auto probe = [&](const ProbeRequest& request) {
     EXPECT_LE(request.hosts.size(), kMaxProbeHostCount);
     ProbeResult result{settings};

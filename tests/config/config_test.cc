@@ -140,7 +140,8 @@ TEST(ClusterConfigTest, ErrorsNameTheLineAndCause) {
            {replace(":7400", ""), "f:4: address is invalid: address \"127.0.0.1\" has no port"},
            {replace("7400", "70000"), "a port from 1 to 65535"},
            {replace("127.0.0.1", "127.0.0.256"), "not a valid IPv4 address"},
-           {replace("127.0.0.1", "[::1]"), "only IPv4"},
+           {replace("127.0.0.1", "::1"), "needs brackets"},
+           {replace("127.0.0.1", "[::g]"), "not a valid IPv6"},
            {replace("127.0.0.1", "0.0.0.0"), "peers can reach"},
            {host + host, "f:6: duplicate host id 0; first used on line 2"},
            {host + replace("0\nname = \"a\"", "1\nname = \"A\""), "f:7: duplicate host name A"},
@@ -198,6 +199,35 @@ TEST_F(ConfigFileTest, BuildsLinkOptions) {
   EXPECT_EQ(shaping.ingress.buffer_bytes, 32768);
   EXPECT_EQ(shaping.egress.buffer_bytes, 4 << 20);
   EXPECT_EQ(shaping.impairments.delay, 250us);
+}
+
+TEST_F(ConfigFileTest, ChoosesTheBindAddress) {
+  ASSERT_TRUE(CreateKeyFile(GenerateKeyring(), key_path));
+  const auto build = [&](std::string address, std::string bind_address, std::string peer_address) {
+    const ClusterConfig config{
+        .hosts = {{.id = 0,
+                   .name = "a",
+                   .address = std::move(address),
+                   .bind_address = std::move(bind_address)},
+                  {.id = 1, .name = "b", .address = std::move(peer_address)}}};
+    EXPECT_TRUE(SaveClusterConfig(config, cluster_path));
+    const LinkOptions options =
+        BuildLinkOptions(LoadClusterConfig(cluster_path).value(), 0, 9, {}).value();
+    return FormatAddress(options.bind_address) + " " + std::to_string(options.mtu);
+  };
+  EXPECT_EQ(build("localhost:7400", "", "192.0.2.2:7400"), "0.0.0.0:7400 1500");
+  EXPECT_EQ(build("192.0.2.1:7400", "", "192.0.2.2:7400"), "192.0.2.1:7400 1500");
+  EXPECT_EQ(build("192.0.2.1:7400", "0.0.0.0", "192.0.2.2:7400"), "0.0.0.0:7400 1500");
+  EXPECT_EQ(build("192.0.2.1:7400", "[::]:9", "192.0.2.2:7400"), "[::]:9 1480");
+  EXPECT_EQ(build("[2001:db8::1]:7400", "::", "[2001:db8::2]:7400"), "[::]:7400 1480");
+  EXPECT_EQ(build("[2001:db8::1]:7400", "", "[2001:db8::2]:7400"), "[2001:db8::1]:7400 1480");
+}
+
+TEST_F(ConfigFileTest, ReadsTheDscpMap) {
+  const ClusterConfig config =
+      ParseClusterConfig(std::string("[dscp]\nquery = 46\n") + kHost, cluster_path).value();
+  EXPECT_THAT(config.dscp_map.values, ElementsAre(0, 8, 16, 46, 32, 40, 48, 56));
+  EXPECT_THAT(FormatClusterConfig(config), HasSubstr("query = 46"));
 }
 
 TEST_F(ConfigFileTest, KeyFileIsPrivateAndNeverOverwrittenByCreate) {

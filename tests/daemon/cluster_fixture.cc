@@ -66,11 +66,11 @@ void ClusterTest::StartHost(HostId host) {
 
 uint16_t ClusterTest::FindFreePort(int socket_type) {
   const ipc::Descriptor probe(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
-  sockaddr_in address = ConvertToSockaddr({INADDR_LOOPBACK, 0});
-  socklen_t size = sizeof address;
-  EXPECT_EQ(bind(probe.Get(), reinterpret_cast<sockaddr*>(&address), size), 0);
-  getsockname(probe.Get(), reinterpret_cast<sockaddr*>(&address), &size);
-  return ConvertFromSockaddr(address).port;
+  SocketAddress address(INADDR_LOOPBACK, 0);
+  socklen_t size = address.GetSize();
+  EXPECT_EQ(bind(probe.Get(), address.GetSockaddr(), size), 0);
+  getsockname(probe.Get(), address.GetSockaddr(), &size);
+  return address.GetPort();
 }
 
 TestCoflow ClusterTest::CreateCoflow(std::vector<TestFlow> flows, Duration timeout,

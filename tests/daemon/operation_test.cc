@@ -197,8 +197,8 @@ TEST_F(OperationTest, ServesPrometheusMetrics) {
   StartHost(0);
   RunCoflow({{0, 1, 0, 100}});
   const ipc::Descriptor http(socket(AF_INET, SOCK_STREAM, 0));
-  const sockaddr_in address = ConvertToSockaddr({INADDR_LOOPBACK, port});
-  ASSERT_EQ(connect(http.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  const SocketAddress address(INADDR_LOOPBACK, port);
+  ASSERT_EQ(connect(http.Get(), address.GetSockaddr(), address.GetSize()), 0);
   constexpr std::string_view kRequest = "GET /metrics HTTP/1.0\r\n\r\n";
   ASSERT_EQ(write(http.Get(), kRequest.data(), kRequest.size()), std::ssize(kRequest));
   std::string response(1 << 20, '\0');

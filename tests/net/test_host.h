@@ -26,7 +26,7 @@ class TestHost {
   explicit TestHost(HostId id, LinkOptions options = {}) : id_(id) {
     options.host = id;
     if (options.boot_id == 0) options.boot_id = 100 + id;
-    options.bind_address = {INADDR_LOOPBACK, 0};
+    if (options.bind_address == SocketAddress()) options.bind_address = {INADDR_LOOPBACK, 0};
     options.peers = peers;
     options.log_warning = [this](std::string_view message) {
       const std::lock_guard lock(mutex_);

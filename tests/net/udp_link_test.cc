@@ -22,6 +22,11 @@ uint16_t GetPort(const msghdr& header) {
 // Fails messages as sendmmsg does: only the first message's error is reported.
 struct FaultyCalls : SocketCalls {
   int SendMessages(int descriptor, mmsghdr* messages, unsigned count) override {
+    last_descriptor = descriptor;
+    if (descriptor == full_descriptor) {
+      errno = EAGAIN;
+      return -1;
+    }
     for (unsigned index = 0; index < count; ++index) {
       if (const int error = get_error(messages[index].msg_hdr); error != 0) {
         errno = error;
@@ -40,6 +45,8 @@ struct FaultyCalls : SocketCalls {
   }
 
   std::function<int(const msghdr&)> get_error = [](const msghdr&) { return 0; };
+  int last_descriptor = -1;
+  int full_descriptor = -1;
   int segmented_count = 0;
   int rmem_max = INT32_MAX;
   bool has_offloads = true;
@@ -127,7 +134,7 @@ TEST_F(UdpLinkTest, OversizeDatagramsAreCountedAndKeepSegmentationEnabled) {
 TEST_F(UdpLinkTest, ErrorForOneDestinationDoesNotAffectOthers) {
   TestHost unreachable(2);
   sender.AddPeer(unreachable);
-  const uint16_t port = unreachable.link->GetBoundAddress().port;
+  const uint16_t port = unreachable.link->GetBoundAddress().GetPort();
   for (const int error : {EPERM, ENETUNREACH}) {
     calls.get_error = [&](const msghdr& header) { return GetPort(header) == port ? error : 0; };
     for (uint32_t sequence = 0; sequence < 10; ++sequence) {
@@ -206,6 +213,78 @@ TEST_F(UdpLinkTest, SourceAddressIsUsedOnlyOnRequestAndSurvivesAReload) {
   receiver.link->SetPeers(receiver.peers);
   receiver.SendSequence(0, 1);
   EXPECT_THAT(moved.TakeSequences(1), ElementsAre(0));
+}
+
+TEST_F(UdpLinkTest, FullSendSocketIsReplacedOnTheSamePort) {
+  receiver.AddPeer(sender);
+  receiver.on_datagram = [&](const ReceivedDatagram& datagram) {
+    EXPECT_EQ(datagram.source, sender.link->GetBoundAddress());
+  };
+  for (int round = 0; round < 20; ++round) {
+    calls.full_descriptor = calls.last_descriptor;
+    sender.SendSequence(1, 3);
+    EXPECT_EQ(receiver.TakeSequences(3), MakeSequence(3));
+    // The kernel would otherwise choose among the port's sockets by a hash of the source port.
+    TestHost other(2);
+    other.AddPeer(sender);
+    other.SendSequence(0, 1);
+    EXPECT_EQ(sender.TakeSequences(1), MakeSequence(1));
+  }
+}
+
+TEST_F(UdpLinkTest, IcmpErrorsOfAClosedPortCostOtherPeersNothing) {
+  {
+    const TestHost stopped(2);
+    sender.AddPeer(stopped);
+  }
+  for (int round = 0; round < 20; ++round) {
+    sender.SendSequence(2, 1);
+    sender.SendSequence(1, 1);
+    EXPECT_EQ(receiver.TakeSequences(1), MakeSequence(1));
+  }
+  EXPECT_EQ(sender.link->GetCounters().link_send_errors, 0);
+}
+
+TEST_F(UdpLinkTest, AnotherWireVersionIsNamedOnce) {
+  const int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+  const SocketAddress address = receiver.link->GetBoundAddress();
+  const std::array<uint8_t, 64> datagram{0x10, 3};
+  for (int index = 0; index < 2; ++index)
+    sendto(descriptor, datagram.data(), datagram.size(), 0, address.GetSockaddr(),
+           address.GetSize());
+  close(descriptor);
+  EXPECT_TRUE(receiver.PollUntil(
+      [&] { return receiver.link->GetCounters().link_version_mismatches == 2; }));
+  EXPECT_THAT(receiver.GetWarnings("version 1, but this node uses version 2"),
+              ElementsAre(HasSubstr("host 3")));
+}
+
+TEST_F(UdpLinkTest, Ipv6CarriesFullDatagramsAndTheConfiguredDscp) {
+  const SocketAddress loopback(in6addr_loopback, 0);
+  if (!OpenLink({.boot_id = 1, .bind_address = loopback, .peers = sender.peers}))
+    GTEST_SKIP() << "the machine has no IPv6 loopback address";
+  TestHost first(2, {.bind_address = loopback, .dscp_map = {{46}}});
+  TestHost second(3, {.bind_address = loopback});
+  first.AddPeer(second);
+  second.on_datagram = [&](const ReceivedDatagram& datagram) {
+    EXPECT_EQ(datagram.dscp, 46);
+    EXPECT_EQ(datagram.source, first.link->GetBoundAddress());
+  };
+  for (uint32_t sequence = 0; sequence < 20; ++sequence) first.Commit({3}, sequence);
+  first.link->Flush(Clock::now());
+  EXPECT_EQ(second.TakeSequences(20), MakeSequence(20));
+}
+
+TEST_F(UdpLinkTest, NameThatResolvesLaterGetsItsAddress) {
+  TestHost named(2);
+  const Endpoint endpoint{"localhost", named.link->GetBoundAddress().GetPort()};
+  sender.peers.resolver =
+      std::make_shared<NameResolver>(std::map<HostId, Endpoint>{{2, endpoint}}, AF_INET, nullptr);
+  sender.link->SetPeers(sender.peers);
+  sender.peers.resolver->WaitUntilIdle(std::chrono::seconds(30));
+  sender.Poll();
+  sender.SendSequence(2, 1);
+  EXPECT_EQ(named.TakeSequences(1), MakeSequence(1));
 }
 
 TEST_F(UdpLinkTest, PeerWithoutAnAddressIsCounted) {

@@ -9,6 +9,7 @@ constexpr Duration kChallengeInterval = 5ms;
 // A slower Pong waited behind other handshakes, for seconds if thousands of hosts start together.
 // Few samples follow, so it would stay in the estimate; see journal/separate-machines.md.
 constexpr Duration kMaxHandshakeRtt = 10ms;
+constexpr int kPingsBeforeAddressRefresh = 3;
 constexpr size_t kMaxHeldDatagramCount = 1024;
 constexpr Duration kDuplicateReportInterval = 10s;
 
@@ -118,6 +119,11 @@ std::optional<Peers::HeldDatagram> Peers::TakeAcceptedDatagram() {
 
 PingFrame Peers::MakePing(HostId peer) {
   Peer& entry = GetPeer(peer);
+  if (entry.unanswered_ping_count < kPingsBeforeAddressRefresh) {
+    ++entry.unanswered_ping_count;
+  } else {
+    services_.environment.RefreshAddress(peer);
+  }
   if (entry.nonce == 0) entry.nonce = services_.random();
   return {.nonce = entry.nonce, .sent_time = services_.now};
 }
@@ -164,6 +170,7 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_new_incarnation) AdoptIncarnation(origin, frame);
   entry.state =
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
+  entry.unanswered_ping_count = 0;
   if (frame.is_host_duplicated) ReportDuplicateHost(services_.options.host);
   if (frame.ping) HandlePing(origin, *frame.ping);
   if (is_new_incarnation) on_incarnation_(origin.peer, has_restarted);

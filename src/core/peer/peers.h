@@ -85,6 +85,7 @@ class Peers final : private HandshakePacer::Delegate {
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
     Time last_probe_time = Time::min();
+    uint8_t unanswered_ping_count = 0;
     HandshakeState state = HandshakeState::kUnverified;
     bool has_answered_other_incarnation = false;
   };
