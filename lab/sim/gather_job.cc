@@ -56,6 +56,7 @@ void SimulatedGatherJob::Gather(GatherOptions& options, Bytes payload, ResultCal
 }
 
 void SimulatedGatherJob::HandleCall(const ServiceCall& call) {
+  ++call_count_;
   const auto plan = PlanReply(trace_, options_, host_id_, call.coflow_id, call.shard_index,
                               call.payload->GetResidentBytes());
   if (!plan) return FailCall(call.call_id, plan.error());

@@ -21,6 +21,7 @@ class SimulatedGatherJob final : private GatherClient {
   // The job's process has died: its timers do nothing from now on.
   void Stop() { is_stopped_ = true; }
   [[nodiscard]] bool IsIdle() const { return is_stopped_ || caller_.IsIdle(); }
+  [[nodiscard]] uint64_t GetCallCount() const { return call_count_; }
 
  private:
   struct Call {
@@ -46,6 +47,7 @@ class SimulatedGatherJob final : private GatherClient {
   const ReplayOptions& options_;
   GatherCaller caller_;
   bool is_stopped_ = false;
+  uint64_t call_count_ = 0;
 
   // Of a serial handler.
   bool is_handler_running_ = false;

@@ -47,6 +47,7 @@ ShardTotals ShardedReplay::SumCounters() {
   for (Shard& shard : shards_) {
     const FabricCounters& fabric = shard.cluster.GetFabric().GetCounters();
     totals.event_count += shard.cluster.GetQueue().GetEventCount();
+    totals.handler_call_count += shard.job.CountHandlerCalls();
     totals.fabric.data_datagrams += fabric.data_datagrams;
     totals.fabric.control_datagrams += fabric.control_datagrams;
     totals.fabric.port_drops += fabric.port_drops;

@@ -10,6 +10,7 @@ namespace coflow {
 
 struct ShardTotals {
   uint64_t event_count = 0;
+  uint64_t handler_call_count = 0;
   FabricCounters fabric;
   NodeMetrics metrics;
   Duration busiest_cpu_time{};

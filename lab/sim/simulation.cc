@@ -90,6 +90,8 @@ void AddSimulatorKeys(const SimulationOptions& options, const ShardTotals& total
   json["policy"] = options.policy_name;
   json["simulated_s"] = ToSeconds(end_time.time_since_epoch());
   json["busiest_cpu_s"] = ToSeconds(totals.busiest_cpu_time);
+  json["handler_calls_per_flow"] =
+      static_cast<double>(totals.handler_call_count) / json["flows"].get<double>();
   json["event_count"] = totals.event_count;
 #define COFLOW_ADD_COUNTER(name, help) json["counters"][#name] = totals.metrics.name;
   COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)

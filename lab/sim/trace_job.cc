@@ -42,6 +42,12 @@ bool TraceJob::IsIdle() const {
          std::ranges::all_of(gather_jobs_, [](const auto& entry) { return entry.second.IsIdle(); });
 }
 
+uint64_t TraceJob::CountHandlerCalls() const {
+  uint64_t count = 0;
+  for (const auto& [host, job] : gather_jobs_) count += job.GetCallCount();
+  return count;
+}
+
 void TraceJob::StartGatherJob(HostId host) {
   if (!options_.job.uses_gathers) return;
   gather_jobs_.emplace(std::piecewise_construct, std::tuple(host),
