@@ -15,7 +15,15 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxKeyFileBytes = 64 << 10;
+constexpr size_t kMaxRetiredKeyCount = 256;
 constexpr char kFormatLine[] = "coflow-keys 1";
+
+uint64_t ComputeKeyFingerprint(const ClusterKey& key) {
+  std::array<uint64_t, crypto_kdf_BYTES_MIN / sizeof(uint64_t)> words{};
+  crypto_kdf_derive_from_key(reinterpret_cast<unsigned char*>(words.data()), sizeof words, 0,
+                             "cfkeyfpr", key.secret.data());
+  return words[0];
+}
 
 ClusterKey GenerateKey(uint8_t id) {
   ClusterKey key{.id = id};
@@ -33,6 +41,9 @@ std::string FormatKeyring(const Keyring& keyring) {
   for (const ClusterKey& key : keyring.keys) {
     text += fmt::format("{} {:02x}{}\n", key.id, fmt::join(key.secret, ""),
                         key.id == keyring.active_id ? " active" : "");
+  }
+  for (const uint64_t fingerprint : keyring.retired_fingerprints) {
+    text += fmt::format("retired {:016x}\n", fingerprint);
   }
   return text;
 }
@@ -56,6 +67,11 @@ Result<Keyring> ParseKeyring(absl::string_view text, const std::filesystem::path
     }
     const std::vector<std::string> words =
         absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    if (words[0] == "retired") {
+      uint64_t& fingerprint = keyring.retired_fingerprints.emplace_back();
+      if (words.size() == 2 && absl::SimpleHexAtoi(words[1], &fingerprint)) continue;
+      return fail("expected \"retired\" and 16 hexadecimal digits");
+    }
     const bool is_active = words.size() == 3 && absl::AsciiStrToLower(words[2]) == "active";
     int id = 0;
     ClusterKey key;
@@ -114,8 +130,18 @@ Result<> RemoveKey(Keyring& keyring, int id) {
                      id);
   }
   return RequireKey(keyring, id).map([&] {
+    std::vector<uint64_t>& retired = keyring.retired_fingerprints;
+    // The first one stays, because messages name the cluster by it.
+    if (retired.size() >= kMaxRetiredKeyCount) retired.erase(retired.begin() + 1);
+    retired.push_back(ComputeKeyFingerprint(*keyring.FindKey(id)));
     std::erase_if(keyring.keys, [&](const ClusterKey& key) { return key.id == id; });
   });
+}
+
+std::vector<uint64_t> ListKeyFingerprints(const Keyring& keyring) {
+  std::vector<uint64_t> fingerprints = keyring.retired_fingerprints;
+  std::ranges::transform(keyring.keys, std::back_inserter(fingerprints), ComputeKeyFingerprint);
+  return fingerprints;
 }
 
 Result<Keyring> LoadKeyFile(const std::filesystem::path& path) {

@@ -17,6 +17,9 @@ Result<> ActivateKey(Keyring& keyring, int id);
 // Refuses the active key.
 Result<> RemoveKey(Keyring& keyring, int id);
 
+// One-way hashes of the retired keys and then of the current ones.
+std::vector<uint64_t> ListKeyFingerprints(const Keyring& keyring);
+
 // Refuses a file that its group can write, or that other users can read or write.
 Result<Keyring> LoadKeyFile(const std::filesystem::path& path);
 // Writes a new file with mode 0600. Fails with kConflict if `path` exists.

@@ -4,7 +4,7 @@ find_package(CLI11 REQUIRED)
 if(NOT COFLOW_SANITIZER AND NOT COFLOW_BUILD_FUZZERS)
   find_library(TCMALLOC_LIBRARY libtcmalloc_minimal.a REQUIRED)
   set(allocator ${TCMALLOC_LIBRARY})
-  set_source_files_properties(heap.cc PROPERTIES COMPILE_DEFINITIONS COFLOW_USES_TCMALLOC)
+  set_source_files_properties(heap.cc startup_monitor.cc PROPERTIES COMPILE_DEFINITIONS COFLOW_USES_TCMALLOC)
 endif()
 
 add_executable(coflowd main.cc heap.cc)

@@ -2,7 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/descriptor_limit.h"
 #include "daemon/heap.h"
+#include "daemon/startup_monitor.h"
 #include "runtime/daemon.h"
 #include "runtime/log.h"
 
@@ -40,11 +42,16 @@ int RunDaemon(int argc, char** argv) {
   }
 
   umask(022);  // Other users must reach the socket; private files have explicit modes.
+  coflow::ReserveDescriptorTable(coflow::RaiseDescriptorLimit());
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
   // The daemon unlocks its data directory and closes its sockets before the last line is logged.
   const auto result = [&] {
     coflow::Daemon daemon(std::move(options));
-    return daemon.Start().and_then([&] { return daemon.Run(); });
+    std::optional<coflow::StartupMonitor> startup_monitor(std::in_place);
+    return daemon.Start().and_then([&] {
+      startup_monitor.reset();
+      return daemon.Run();
+    });
   }();
   if (result) {
     coflow::LogEvent(spdlog::level::info, "stopped", "the log is durable");

@@ -19,6 +19,9 @@ struct ClusterKey {
 struct Keyring {
   std::vector<ClusterKey> keys;
   uint8_t active_id = 0;
+  // Of the keys that were removed, oldest first. They let a host that was down for a whole rotation
+  // recognize its data directory; see store/directory_identity.h.
+  std::vector<uint64_t> retired_fingerprints;
 
   bool operator==(const Keyring&) const = default;
 

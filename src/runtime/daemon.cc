@@ -74,8 +74,9 @@ Result<> Daemon::LoadHost() {
 }
 
 Result<> Daemon::OpenStorage() {
-  auto file_system = OpenPosixFileSystem(options_.data_directory);
+  auto file_system = OpenDataDirectory(options_.data_directory, config_, host_);
   if (!file_system) return tl::unexpected(file_system.error());
+  file_system_ = *file_system;
   if (config_.shaping.enabled) {
     disk_faults_ = std::make_shared<DiskFaults>();
     file_system = InjectDiskFaults(std::move(*file_system), disk_faults_);
@@ -84,7 +85,8 @@ Result<> Daemon::OpenStorage() {
   const auto seed = GenerateBootId();
   if (!seed) return tl::unexpected(seed.error());
   executor_.emplace([this] { tasks_.Wake(); });
-  auto store = OpenStore(*file_system, *executor_, {.seed = *seed});
+  auto store = OpenStore(*file_system, *executor_,
+                         {.recovery_thread_count = kRecoveryThreadCount, .seed = *seed});
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
   if (options_.stamp_log.empty()) return {};
@@ -172,6 +174,7 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {
     executor_->RunCompletions();
+    store_health_.LogChanges(*store_);
     tasks_.RunTasks();
   }
   if (HasToken(events, kSignalToken)) HandleSignals();

@@ -11,6 +11,7 @@
 #include "core/node.h"
 #include "doctor/prober.h"
 #include "runtime/client_server.h"
+#include "runtime/data_directory.h"
 #include "runtime/disk_faults.h"
 #include "runtime/metrics.h"
 #include "runtime/payload_loader.h"
@@ -115,7 +116,9 @@ class Daemon final : private Environment, private RequestHandler {
   PayloadLoader payload_loader_{tasks_};
   std::shared_ptr<DiskFaults> disk_faults_;  // Null unless the link is shaped.
   std::optional<ThreadedExecutor> executor_;
+  std::shared_ptr<FileSystem> file_system_;
   std::unique_ptr<DiskStore> store_;
+  StoreHealthLogger store_health_;
   std::unique_ptr<Link> link_;
   Prober prober_;
   std::unique_ptr<StampLogWriter> stamp_log_;

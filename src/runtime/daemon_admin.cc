@@ -91,7 +91,7 @@ Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
 }
 
 nlohmann::json Daemon::GetInfo() const {
-  const auto write_error = store_->GetWriteError();
+  const auto write_error = DescribeStoreProblem(*store_);
   nlohmann::json info{
       {"version", COFLOWD_VERSION},
       {"host_name", host_.name},
@@ -107,7 +107,7 @@ nlohmann::json Daemon::GetInfo() const {
       {"is_shaped", config_.shaping.enabled},
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
       {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},
-      {"write_error", write_error ? nlohmann::json(write_error->message) : nlohmann::json()}};
+      {"write_error", write_error ? nlohmann::json(*write_error) : nlohmann::json()}};
   for (const Metric& metric : CollectMetrics()) info[metric.section][metric.name] = metric.value;
   return info;
 }
@@ -115,7 +115,7 @@ nlohmann::json Daemon::GetInfo() const {
 std::vector<Metric> Daemon::CollectMetrics() const {
   return ListMetrics(node_->GetMetrics(), link_->GetCounters(), store_->GetMetrics(),
                      {clients_->GetConnectionCount(), wakeup_count_, is_draining_,
-                      store_->GetWriteError().has_value()});
+                      DescribeStoreProblem(*store_).has_value()});
 }
 
 Result<> Daemon::StartMetrics() {

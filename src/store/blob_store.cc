@@ -106,7 +106,10 @@ std::unique_ptr<BlobWriter> BlobStore::OpenBlob(Group group, uint64_t name, uint
                                                 uint64_t resume_offset) {
   Blob& blob = groups_[group][name];
   if (const StreamRef previous = blob.stream.lock()) StopStream(*previous);
-  if (const auto reader_file = std::exchange(blob.reader_file, {}).lock()) reader_file->Detach();
+  if (const auto reader_file = std::exchange(blob.reader_file, {}); !reader_file.expired()) {
+    executor_.Submit(IoLane::kBlob, {.work = [reader_file] { SharedFile::Detach(reader_file); },
+                                     .completion = [] {}});
+  }
   auto stream = std::make_shared<Stream>();
   stream->id = {group, name};
   stream->size = size;
@@ -148,11 +151,12 @@ void BlobStore::FinishDrop(Group group, LogSequence sequence) {
   const auto dropped = pending_drops_.extract({group, sequence});
   if (!dropped) return;
   for (const auto& [name, blob] : dropped.mapped()) {
-    if (const auto reader_file = blob.reader_file.lock()) reader_file->Detach();
     // A file that cannot be removed now is removed at the next start.
     executor_.Submit(IoLane::kBlob,
                      {.work =
-                          [file_system = file_system_, file_name = FormatBlobName({group, name})] {
+                          [file_system = file_system_, file_name = FormatBlobName({group, name}),
+                           reader_file = blob.reader_file] {
+                            SharedFile::Detach(reader_file);
                             std::ignore = file_system->Remove(file_name);
                           },
                       .completion = [this, size = blob.file_size] { disk_bytes_ -= size; }});

@@ -47,9 +47,11 @@ class LogAndBlobStore final : public DiskStore {
   [[nodiscard]] uint64_t GetBlobVersion() const override { return blobs_.GetVersion(); }
 
   [[nodiscard]] std::optional<Error> GetWriteError() const override {
-    return log_.GetWriteError() ? log_.GetWriteError() : blobs_.GetWriteError();
+    const std::optional<Error> log_error = log_.GetWriteError();
+    return log_error ? log_error : blobs_.GetWriteError();
   }
   [[nodiscard]] uint64_t GetUnsyncedBytes() const override { return log_.GetUnsyncedBytes(); }
+  [[nodiscard]] Duration GetStallTime() const override { return log_.GetStallTime(); }
   [[nodiscard]] StoreMetrics GetMetrics() const override {
     StoreMetrics metrics = log_.GetMetrics();
     blobs_.AddMetrics(metrics);

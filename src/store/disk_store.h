@@ -17,6 +17,13 @@ struct StoreOptions {
   uint64_t min_direct_segment_bytes = uint64_t{16} << 20;
   // Writes start without a RequestSync after this delay.
   Duration flush_delay = std::chrono::milliseconds(500);
+  // A log write that takes this long is reported as a write error, until it finishes.
+  Duration write_timeout = std::chrono::seconds(30);
+  // A start verifies the payloads of about this much of the newest log. Older payloads are verified
+  // when they are read, so the start time does not grow with their size.
+  uint64_t verified_recovery_bytes = uint64_t{256} << 20;
+  // A start scans this many segments at once, each on a thread. With 0 it starts no thread.
+  size_t recovery_thread_count = 0;
   // Random at each start (the boot id will do). It seeds the checksums of new segments, so that
   // stale or user-supplied bytes never parse as log frames.
   uint64_t seed = 0;
@@ -40,6 +47,8 @@ struct StoreMetrics {
 class DiskStore : public Store {
  public:
   [[nodiscard]] virtual StoreMetrics GetMetrics() const = 0;
+  // How long the current log write has been running, rounded down to a multiple of `flush_delay`.
+  [[nodiscard]] virtual Duration GetStallTime() const = 0;
 };
 
 // Recovers the directory, blocking. A torn tail is discarded; corruption of synced data fails with

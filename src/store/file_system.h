@@ -14,7 +14,7 @@ namespace coflow {
 class File {
  public:
   virtual ~File() = default;
-  // Fills `destination`; fails with kDataLoss at the end of the file.
+  // Fills `destination`; fails with kDataLoss at the end of the file or on an I/O error.
   virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
   // Writes the concatenation of `parts`. A failure may have written any prefix.
   virtual Result<> Write(uint64_t offset, std::span<const Bytes> parts) = 0;
@@ -68,7 +68,8 @@ class FileSystem {
 };
 
 // Creates `directory` (mode 0700) if it is missing, and locks it while the result lives. Fails with
-// kUnavailable if another process holds the lock. Thread-safe.
+// kUnavailable if another process holds the lock. Writes and syncs fail with kDataLoss once another
+// process has removed or truncated their file; see DirectoryMonitor. Thread-safe.
 Result<std::shared_ptr<FileSystem>> OpenPosixFileSystem(const std::string& directory);
 
 }  // namespace coflow

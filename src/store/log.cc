@@ -24,6 +24,21 @@ uint64_t Log::WriteTask::GetEnd() const {
   return frame.offset + (frame.entries.empty() ? 0 : frame.header.GetFrameSize());
 }
 
+// Copying an old backup over the segment changes neither its inode nor its size. A recovery would
+// stop at the end of the backup, and never reach the frames that are written afterwards.
+Result<> Log::WriteTask::VerifyPreviousFrame() const {
+  if (!previous_frame_offset) return {};
+  const uint64_t offset = *previous_frame_offset;
+  const auto headers =
+      FindFrameHeaders(*file, frame.header.salt, offset, offset + kFrameHeaderBytes);
+  COFLOW_STORE_TRY(headers);
+  if (!headers->empty()) return {};
+  return MakeError(
+      ErrorCode::kDataLoss,
+      "{} was overwritten at offset {}, so a restart would not find new data. Restart the daemon",
+      FormatSegmentName(segment_index), offset);
+}
+
 Result<> Log::WriteTask::Write() {
   if (sealed_file)
     COFLOW_STORE_TRY(std::exchange(sealed_file, nullptr)->Truncate(sealed_file_size));
@@ -45,6 +60,8 @@ Result<> Log::WriteTask::Write() {
 }
 
 void Log::WriteTask::Run() {
+  result = VerifyPreviousFrame();
+  if (!result) return;
   result = Write();
   if (!result && new_file_size > old_file_size) std::ignore = file->Truncate(old_file_size);
 }
@@ -92,6 +109,21 @@ LogSequence Log::Drop(Group group) {
 void Log::RequestSync() {
   requested_sequence_ = appended_sequence_;
   StartNextWrite();
+}
+
+Duration Log::GetStallTime() const {
+  const bool has_whole_tick = is_writing_ && tick_ > write_start_tick_;
+  return has_whole_tick ? static_cast<int64_t>(tick_ - write_start_tick_ - 1) * options_.flush_delay
+                        : Duration::zero();
+}
+
+std::optional<Error> Log::GetWriteError() const {
+  if (write_error_ || GetStallTime() < options_.write_timeout) return write_error_;
+  return MakeError(ErrorCode::kUnavailable,
+                   "a write to {} has not finished after {} s: the disk is stalled",
+                   file_system_->GetPath(FormatSegmentName(active_.index)),
+                   options_.write_timeout / std::chrono::seconds(1))
+      .value();
 }
 
 StoreMetrics Log::GetMetrics() const {
@@ -168,6 +200,9 @@ std::shared_ptr<Log::WriteTask> Log::BeginFrame() {
   const Segment& segment = GetActiveSegment();
   auto task = std::make_shared<WriteTask>();
   task->file = active_.file;
+  task->segment_index = active_.index;
+  // Without the page cache, the check would add a read from the device to every write.
+  if (!active_.is_direct) task->previous_frame_offset = last_synced_frame_offset_;
   task->old_file_size = segment.file_size;
   task->frame.offset = write_offset_;
   task->frame.header = {active_.salt, frame_number_ + 1, segment.end};
@@ -211,6 +246,7 @@ void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
   }
   task->new_file_size = std::max(task->old_file_size, write_offset_ + GetReserveBytes());
   is_writing_ = true;
+  write_start_tick_ = tick_;
   executor_.Submit(IoLane::kLog, {.work = [task] { task->Run(); },
                                   .completion = [this, task] { FinishWrite(*task); },
                                   .byte_count = task->GetEnd() - task->frame.offset,
@@ -227,6 +263,8 @@ void Log::FinishWrite(const WriteTask& task) {
     if (!task.keeps_error) write_error_.reset();
     if (task.keeps_error && !task.is_reclaiming)
       retry_frame_bytes_ = std::min(kMaxFrameBytes, 2 * task.frame.header.GetFrameSize());
+    if (task.should_sync && !task.frame.entries.empty())
+      last_synced_frame_offset_ = task.frame.offset;
     if (task.should_sync) CommitUnsynced();
     is_reclaim_due_ |= task.keeps_error;
     is_retry_due_ |= task.keeps_error;

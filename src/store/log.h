@@ -27,11 +27,12 @@ class Log {
   void RequestSync();
   [[nodiscard]] LogSequence GetAppendedSequence() const { return appended_sequence_; }
   [[nodiscard]] LogSequence GetDurableSequence() const { return durable_sequence_; }
-  [[nodiscard]] const std::optional<Error>& GetWriteError() const { return write_error_; }
+  [[nodiscard]] std::optional<Error> GetWriteError() const;
   [[nodiscard]] uint64_t GetUnsyncedBytes() const { return queued_bytes_ + written_bytes_; }
 
   [[nodiscard]] const LogIndex& GetIndex() const { return index_; }
   [[nodiscard]] StoreMetrics GetMetrics() const;
+  [[nodiscard]] Duration GetStallTime() const;
 
  private:
   // An Append, or a Drop if `record` is null.
@@ -55,7 +56,9 @@ class Log {
 
   struct WriteTask {
     FileRef file;
-    OutputFrame frame;  // Not written if it has no entries.
+    OutputFrame frame;                              // Not written if it has no entries.
+    std::optional<uint64_t> previous_frame_offset;  // If set, that frame is verified first.
+    uint64_t segment_index = 0;
     uint64_t old_file_size = 0;
     uint64_t new_file_size = 0;
     FileRef sealed_file;  // If not null, it is truncated first.
@@ -67,6 +70,7 @@ class Log {
     Result<> result;
 
     [[nodiscard]] uint64_t GetEnd() const;
+    [[nodiscard]] Result<> VerifyPreviousFrame() const;
     Result<> Write();
     void Run();
   };
@@ -127,6 +131,7 @@ class Log {
   uint64_t write_offset_;
   uint64_t frame_number_;
   uint64_t segment_sync_count_ = 0;
+  std::optional<uint64_t> last_synced_frame_offset_;  // In the active segment.
 
   std::deque<Change> queue_;
   Unsynced unsynced_;
@@ -147,6 +152,7 @@ class Log {
   bool is_maintenance_due_ = false;
   bool is_tick_scheduled_ = false;
   uint64_t tick_ = 0;
+  uint64_t write_start_tick_ = 0;
   uint64_t last_commit_tick_ = 0;
   uint64_t direct_resume_tick_ = 0;
   uint64_t tick_bytes_ = 0;       // Appended since the last tick.

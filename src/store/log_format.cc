@@ -100,13 +100,17 @@ class GatherWriter {
   std::deque<uint64_t> checksums_;
 };
 
-// Checks that the entries' payloads exactly fill [offset, end) and are intact.
+// Checks that the entries' payloads exactly fill [offset, end) and, with kVerify, are intact.
 Result<bool> VerifyPayloads(const File& file, const InputFrame& frame, uint64_t offset,
-                            uint64_t end) {
+                            uint64_t end, PayloadCheck payload_check) {
   std::vector<std::byte> buffer;
   for (const Entry& entry : frame.entries) {
     if (entry.type != EntryType::kPayloadRecord) continue;
     if (entry.size > end - offset || ComputeStoredSize(entry.size) > end - offset) return false;
+    if (payload_check == PayloadCheck::kSkip) {
+      offset += ComputeStoredSize(entry.size);
+      continue;
+    }
     for (uint64_t remaining = entry.size; remaining > 0;) {
       const uint64_t size = std::min(kBlockBytes, remaining);
       const auto status = ReadBlock(file, frame.header.GetBlockSeed(), offset, size, buffer);
@@ -208,7 +212,7 @@ Result<> WriteSyncMarker(File& file, uint64_t offset, uint64_t salt, uint64_t nu
 }
 
 Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uint64_t offset,
-                                            uint64_t limit) {
+                                            uint64_t limit, PayloadCheck payload_check) {
   if (limit < offset + kFrameHeaderBytes) return std::nullopt;
   InputFrame frame;
   const FrameHeader& header = frame.header;
@@ -227,7 +231,8 @@ Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uin
   while (decoder.GetRemainingSize() > 0) decoder(frame.entries.emplace_back());
   if (!decoder.IsValid()) return std::nullopt;
   const uint64_t end = offset + header.GetFrameSize();
-  const Result<bool> is_intact = VerifyPayloads(file, frame, end - header.payload_bytes, end);
+  const Result<bool> is_intact =
+      VerifyPayloads(file, frame, end - header.payload_bytes, end, payload_check);
   COFLOW_STORE_TRY(is_intact);
   if (!*is_intact) return std::nullopt;
   return frame;

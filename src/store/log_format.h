@@ -87,9 +87,11 @@ Result<> WriteFrame(File& file, const OutputFrame& frame);
 // Records that the segment is durable up to `offset`. The next frame may overwrite the marker.
 Result<> WriteSyncMarker(File& file, uint64_t offset, uint64_t salt, uint64_t number);
 
-// Verifies the frame at `offset`, payloads included. Empty if it is invalid or crosses `limit`.
+enum class PayloadCheck : uint8_t { kVerify, kSkip };
+// Verifies the frame at `offset`. Empty if it is invalid or crosses `limit`.
 Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uint64_t offset,
-                                            uint64_t limit);
+                                            uint64_t limit,
+                                            PayloadCheck payload_check = PayloadCheck::kVerify);
 // Every valid frame header in [begin, end), whatever precedes it.
 Result<std::vector<FrameHeader>> FindFrameHeaders(const File& file, uint64_t salt, uint64_t begin,
                                                   uint64_t end);

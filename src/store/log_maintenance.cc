@@ -51,8 +51,8 @@ void Log::HandleTick() {
   SelectVictims();
   is_maintenance_due_ = is_retry_due_ = is_reclaim_due_ = true;
   RequestSync();
-  if (write_error_ || tick_ <= last_commit_tick_ + kMinVictimAge || NeedsRotation() ||
-      GetTargetCapacity() > options_.min_segment_bytes) {
+  if (write_error_ || is_writing_ || tick_ <= last_commit_tick_ + kMinVictimAge ||
+      NeedsRotation() || GetTargetCapacity() > options_.min_segment_bytes) {
     ScheduleTick();
   }
 }
@@ -97,6 +97,7 @@ void Log::RotateSegment() {
       active_.file_size};
   write_offset_ = kSegmentHeaderBytes;
   segment_sync_count_ = 0;
+  last_synced_frame_offset_.reset();
   SelectVictims();
 }
 
@@ -161,9 +162,8 @@ void Log::RetireSegment(uint64_t segment_index) {
   const FileInfo file{FormatSegmentName(segment_index), segment.file_size};
   // Payloads of dropped records may still refer to the file.
   const bool is_referenced = segment.file.use_count() > 1;
-  if (is_referenced) segment.file->Detach();
   if (is_referenced || (!write_error_ && file.size > kOversizeFactor * GetTargetCapacity())) {
-    pool_.RemoveFile(file);
+    pool_.RemoveFile(file, segment.file);
   } else {
     pool_.RecycleFile(file);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
+#include <future>
 
 #include "store/try.h"
 
@@ -10,27 +12,31 @@ namespace {
 
 constexpr uint64_t kFirstSegmentIndex = 1;
 
+struct ScannedFrame {
+  InputFrame frame;
+  uint64_t payload_offset = 0;
+};
+
 struct ScanResult {
+  std::vector<ScannedFrame> frames;    // The valid ones.
   uint64_t end = kSegmentHeaderBytes;  // Of the valid frames.
   uint64_t synced_offset = kSegmentHeaderBytes;
   uint64_t last_frame_number = 0;
 };
 
-// Takes a frame and the offset of its first payload.
-using FrameVisitor = std::function<void(const InputFrame&, uint64_t)>;
-
 Result<ScanResult> ScanFrames(const WritableSegment& segment, uint64_t limit,
-                              const FrameVisitor& visitor) {
+                              PayloadCheck payload_check) {
   ScanResult scan;
   while (true) {
-    const auto frame = ReadFrame(*segment.file, segment.salt, scan.end, limit);
+    auto frame = ReadFrame(*segment.file, segment.salt, scan.end, limit, payload_check);
     COFLOW_STORE_TRY(frame);
-    const std::optional<InputFrame>& input = *frame;
+    std::optional<InputFrame>& input = *frame;
     if (!input || input->header.number <= scan.last_frame_number) return scan;
-    scan.end += input->header.GetFrameSize();
-    scan.synced_offset = input->header.synced_offset;
-    scan.last_frame_number = input->header.number;
-    visitor(*input, scan.end - input->header.payload_bytes);
+    const FrameHeader header = input->header;
+    scan.end += header.GetFrameSize();
+    scan.synced_offset = header.synced_offset;
+    scan.last_frame_number = header.number;
+    scan.frames.push_back({std::move(*input), scan.end - header.payload_bytes});
   }
 }
 
@@ -52,7 +58,7 @@ class Recovery {
     const uint64_t active_index = log_.active_segment.index;
     segment_ends_.erase(segment_ends_.lower_bound(active_index), segment_ends_.end());
     segment_ends_[active_index] = scan->end;
-    for (const auto& [index, end] : segment_ends_) COFLOW_STORE_TRY(LoadSegment(index, end));
+    COFLOW_STORE_TRY(LoadSegments());
 
     COFLOW_STORE_TRY(SyncTail(*scan));
     // A crash may have interrupted CreateSegment between the rename and this sync.
@@ -99,14 +105,14 @@ class Recovery {
     for (uint64_t index = file_sizes_.rbegin()->first;; --index) {
       const Result<WritableSegment> segment = OpenSegment(index);
       COFLOW_STORE_TRY(segment);
-      Result<ScanResult> scan =
-          ScanFrames(*segment, segment->file_size, [&](const InputFrame& frame, uint64_t) {
-            for (const Entry& entry : frame.entries) {
-              if (entry.type == EntryType::kSealedSegment) segment_ends_[entry.number] = entry.size;
-              if (entry.type == EntryType::kRetiredSegment) segment_ends_.erase(entry.number);
-            }
-          });
+      Result<ScanResult> scan = ScanFrames(*segment, segment->file_size, PayloadCheck::kVerify);
       COFLOW_STORE_TRY(scan);
+      for (const ScannedFrame& scanned : scan->frames) {
+        for (const Entry& entry : scanned.frame.entries) {
+          if (entry.type == EntryType::kSealedSegment) segment_ends_[entry.number] = entry.size;
+          if (entry.type == EntryType::kRetiredSegment) segment_ends_.erase(entry.number);
+        }
+      }
       log_.last_frame_number = scan->last_frame_number;
       COFLOW_STORE_TRY(CheckTail(*segment, scan->end));
       if (scan->end == kSegmentHeaderBytes && index > kFirstSegmentIndex) continue;
@@ -136,14 +142,37 @@ class Recovery {
         segment.file_size, end};
   }
 
-  Result<> LoadSegment(uint64_t index, uint64_t end) {
-    const Result<WritableSegment> segment = OpenSegment(index);
-    COFLOW_STORE_TRY(segment);
-    AddSegment(*segment, end);
-    const Result<ScanResult> scan = ScanFrames(
-        *segment, std::min(end, segment->file_size),
-        [&](const InputFrame& frame, uint64_t offset) { ApplyFrame(frame, index, offset); });
+  // Each read of a scan depends on the previous one, so a single scan cannot keep a device busy.
+  // The scans run ahead, and their results are applied in the order of the log.
+  Result<> LoadSegments() {
+    const auto policy =
+        options_.recovery_thread_count > 0 ? std::launch::async : std::launch::deferred;
+    uint64_t newer_bytes = 0;
+    for (const auto& [index, end] : segment_ends_) newer_bytes += end;
+    std::deque<std::future<Result<ScanResult>>> scans;
+    auto next = segment_ends_.begin();
+    for (const auto& [index, end] : segment_ends_) {
+      for (; next != segment_ends_.end() && scans.size() <= options_.recovery_thread_count;
+           ++next) {
+        const Result<WritableSegment> segment = OpenSegment(next->first);
+        COFLOW_STORE_TRY(segment);
+        AddSegment(*segment, next->second);
+        newer_bytes -= next->second;
+        const bool is_recent = newer_bytes < options_.verified_recovery_bytes;
+        scans.push_back(std::async(policy, ScanFrames, *segment,
+                                   std::min(next->second, segment->file_size),
+                                   is_recent ? PayloadCheck::kVerify : PayloadCheck::kSkip));
+      }
+      COFLOW_STORE_TRY(ApplyScan(index, end, scans.front().get()));
+      scans.pop_front();
+    }
+    return {};
+  }
+
+  Result<> ApplyScan(uint64_t index, uint64_t end, const Result<ScanResult>& scan) {
     COFLOW_STORE_TRY(scan);
+    for (const auto& [frame, payload_offset] : scan->frames)
+      ApplyFrame(frame, index, payload_offset);
     if (scan->end == end) return {};
     return MakeCorruptionError(GetPath(index), scan->end,
                                fmt::format("invalid frame in data synced up to offset {}", end));

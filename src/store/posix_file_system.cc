@@ -1,5 +1,8 @@
+#include <dirent.h>
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -8,6 +11,8 @@
 #include <climits>
 #include <filesystem>
 
+#include "base/background.h"
+#include "store/directory_monitor.h"
 #include "store/file_system.h"
 #include "store/try.h"
 
@@ -26,10 +31,24 @@ tl::unexpected<Error> MakeSystemError(const char* operation, const std::string& 
 
 class PosixFile final : public File {
  public:
-  PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(int descriptor, std::string name, std::string path,
+            std::shared_ptr<DirectoryMonitor> monitor)
+      : descriptor_(descriptor),
+        name_(std::move(name)),
+        path_(std::move(path)),
+        monitor_(std::move(monitor)) {}
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
-  ~PosixFile() override { close(descriptor_); }
+  // The event loop can hold the last reference, and closing a removed file frees all its blocks.
+  ~PosixFile() override {
+    struct statx status {};
+    if (statx(descriptor_, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) == 0 &&
+        status.stx_nlink > 0) {
+      close(descriptor_);
+    } else {
+      RunInBackground(kReleaseQueue, [descriptor = descriptor_] { close(descriptor); });
+    }
+  }
 
   Result<> Read(uint64_t offset, MutableBytes destination) const override {
     const uint64_t end = offset + destination.size();
@@ -37,7 +56,10 @@ class PosixFile final : public File {
       const ssize_t count =
           pread(descriptor_, destination.last(end - offset).data(), end - offset, offset);
       if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return MakeSystemError("read", path_);
+      if (count < 0) {
+        return MakeError(ErrorCode::kDataLoss, "{}",
+                         MakeSystemError("read", path_).value().message);
+      }
       if (count == 0) {
         return MakeError(ErrorCode::kDataLoss, "expected {} bytes, {} has {}", end, path_,
                          GetSize().value_or(0));
@@ -48,6 +70,7 @@ class PosixFile final : public File {
   }
 
   Result<> Write(uint64_t offset, std::span<const Bytes> parts) override {
+    COFLOW_STORE_TRY(CheckSize());
     std::vector<iovec> vectors;
     vectors.reserve(parts.size());
     for (const Bytes part : parts) {
@@ -59,6 +82,7 @@ class PosixFile final : public File {
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return MakeSystemError("write", path_);
       offset += count;
+      monitor_->RaiseExpectedSize(name_, offset);
       for (size_t remaining = count; remaining > 0;) {
         iovec& first = rest.front();
         const size_t step = std::min(remaining, first.iov_len);
@@ -84,18 +108,20 @@ class PosixFile final : public File {
 
   Result<> Sync() override {
     if (fdatasync(descriptor_) != 0) return MakeSystemError("sync", path_);
-    return {};
+    return monitor_->CheckPaths(name_);
   }
 
   Result<> Truncate(uint64_t size) override {
+    COFLOW_STORE_TRY(CheckSize());
+    monitor_->LowerExpectedSize(name_, size);
     if (ftruncate(descriptor_, size) != 0) return MakeSystemError("truncate", path_);
     return {};
   }
 
   [[nodiscard]] Result<uint64_t> GetSize() const override {
-    struct stat status {};
-    if (fstat(descriptor_, &status) != 0) return MakeSystemError("stat", path_);
-    return status.st_size;
+    const off_t size = lseek(descriptor_, 0, SEEK_END);
+    if (size < 0) return MakeSystemError("get the size of", path_);
+    return size;
   }
 
   // Without a WAIT flag this does not consume a write-back error, so Sync still reports it.
@@ -114,19 +140,37 @@ class PosixFile final : public File {
   [[nodiscard]] int GetDescriptor() const override { return descriptor_; }
 
  private:
+  [[nodiscard]] Result<> CheckSize() const {
+    return GetSize().and_then([&](uint64_t size) { return monitor_->CheckSize(name_, size); });
+  }
+
   int descriptor_;
+  std::string name_;
   std::string path_;
+  std::shared_ptr<DirectoryMonitor> monitor_;
 };
 
-Result<FileRef> OpenPath(const std::string& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
-  if (descriptor < 0) return MakeSystemError("open", path);
-  return std::make_shared<PosixFile>(descriptor, path);
+using DirectoryHandle = std::shared_ptr<DIR>;
+
+Result<DirectoryHandle> OpenDirectory(const std::string& path) {
+  DIR* directory = opendir(path.c_str());
+  if (directory == nullptr) return MakeSystemError("open", path);
+  return DirectoryHandle(directory, closedir);
 }
 
-Result<> SyncMetadata(const File& file, const std::string& path) {
-  if (fsync(file.GetDescriptor()) != 0) return MakeSystemError("sync", path);
+Result<> SyncMetadata(const DirectoryHandle& directory, const std::string& path) {
+  if (fsync(dirfd(directory.get())) != 0) return MakeSystemError("sync", path);
   return {};
+}
+
+// On btrfs an overwrite needs free space, so the log's reserve would be useless on a full disk.
+// Files that are created in a directory with this flag are overwritten in place. Other file systems
+// refuse the flag, and do not need it. See journal/full-disk.md.
+void DisableCopyOnWrite(int directory) {
+  int flags = 0;
+  if (ioctl(directory, FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(directory, FS_IOC_SETFLAGS, &flags);
 }
 
 // Creates `path` and its missing ancestors, durably.
@@ -135,20 +179,29 @@ Result<> CreateDirectory(const std::filesystem::path& path) {
   if (errno != ENOENT) return MakeSystemError("access", path);
   COFLOW_STORE_TRY(CreateDirectory(path.parent_path()));
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return MakeSystemError("create", path);
-  return OpenPath(path.parent_path(), O_RDONLY | O_DIRECTORY).and_then([&](const FileRef& parent) {
-    return SyncMetadata(*parent, path.parent_path());
+  return OpenDirectory(path.parent_path()).and_then([&](const DirectoryHandle& parent) {
+    return SyncMetadata(parent, path.parent_path());
   });
 }
 
+// Names are resolved in the locked directory, never in another one that has taken over its path.
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(std::string path, FileRef directory)
+  PosixFileSystem(std::string path, DirectoryHandle directory)
       : path_(std::move(path)), directory_(std::move(directory)) {}
 
   Result<FileRef> Open(const std::string& name, OpenMode mode) override {
     const int access_flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR;
-    return OpenPath(GetPath(name),
-                    access_flags | O_NOFOLLOW | (mode == OpenMode::kCreate ? O_CREAT : 0));
+    const int descriptor = openat(
+        GetDirectoryDescriptor(), name.c_str(),
+        access_flags | O_CLOEXEC | O_NOFOLLOW | (mode == OpenMode::kCreate ? O_CREAT : 0), 0600);
+    if (descriptor < 0) {
+      const int error_number = errno;
+      return MakeSystemError("open", GetPath(name), error_number);
+    }
+    if (mode == OpenMode::kCreate) monitor_->ForgetFile(name);
+    if (mode != OpenMode::kRead) monitor_->AddFileIfUnknown(name, descriptor);
+    return std::make_shared<PosixFile>(descriptor, name, GetPath(name), monitor_);
   }
 
   Result<std::vector<FileInfo>> ListFiles() override {
@@ -171,25 +224,35 @@ class PosixFileSystem final : public FileSystem {
 
   Result<> Rename(const std::string& from, const std::string& to) override {
     const std::string source = GetPath(from);
-    if (rename(source.c_str(), GetPath(to).c_str()) != 0) return MakeSystemError("rename", source);
+    const int directory = GetDirectoryDescriptor();
+    for (const std::string& name : {from, to}) monitor_->ForgetFile(name);
+    if (renameat(directory, from.c_str(), directory, to.c_str()) != 0) {
+      return MakeSystemError("rename", source);
+    }
     return {};
   }
 
   Result<> Remove(const std::string& name) override {
     const std::string path = GetPath(name);
-    if (unlink(path.c_str()) != 0 && errno != ENOENT) return MakeSystemError("remove", path);
+    monitor_->ForgetFile(name);
+    if (unlinkat(GetDirectoryDescriptor(), name.c_str(), 0) != 0 && errno != ENOENT) {
+      return MakeSystemError("remove", path);
+    }
     return {};
   }
 
-  Result<> SyncDirectory() override { return SyncMetadata(*directory_, path_); }
+  Result<> SyncDirectory() override { return SyncMetadata(directory_, path_); }
 
   [[nodiscard]] std::string GetPath(const std::string& name) const override {
     return path_ + "/" + name;
   }
 
  private:
+  [[nodiscard]] int GetDirectoryDescriptor() const { return dirfd(directory_.get()); }
+
   std::string path_;
-  FileRef directory_;  // Holds the lock.
+  DirectoryHandle directory_;  // Holds the lock.
+  std::shared_ptr<DirectoryMonitor> monitor_ = std::make_shared<DirectoryMonitor>(path_);
 };
 
 }  // namespace
@@ -199,14 +262,15 @@ Result<std::shared_ptr<FileSystem>> OpenPosixFileSystem(const std::string& direc
   const std::filesystem::path path = std::filesystem::absolute(directory, error);
   if (error) return MakeSystemError("resolve data directory", directory, error.value());
   COFLOW_STORE_TRY(CreateDirectory(path));
-  const Result<FileRef> file = OpenPath(path, O_RDONLY | O_DIRECTORY);
-  COFLOW_STORE_TRY(file);
-  if (flock((*file)->GetDescriptor(), LOCK_EX | LOCK_NB) != 0) {
+  const Result<DirectoryHandle> handle = OpenDirectory(path);
+  COFLOW_STORE_TRY(handle);
+  if (flock(dirfd(handle->get()), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return MakeSystemError("lock", path);
     return MakeError(ErrorCode::kUnavailable, "data directory {} is locked by another process",
                      path.string());
   }
-  return std::make_shared<PosixFileSystem>(path, *file);
+  DisableCopyOnWrite(dirfd(handle->get()));
+  return std::make_shared<PosixFileSystem>(path, *handle);
 }
 
 }  // namespace coflow

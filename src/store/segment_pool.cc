@@ -65,7 +65,7 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
   COFLOW_STORE_TRY(file_system.Rename(source, name));
   COFLOW_STORE_TRY(file_system.SyncDirectory());
   return file_system.Open(name, OpenMode::kReadWrite).map([&](const FileRef& renamed) {
-    return WritableSegment{request.index, salt, capacity, size, wrap(renamed)};
+    return WritableSegment{request.index, salt, capacity, size, wrap(renamed), request.is_direct};
   });
 }
 
@@ -121,10 +121,13 @@ void SegmentPool::RecycleFile(FileInfo file) {
 }
 
 // A file that cannot be removed now is removed at the next start.
-void SegmentPool::RemoveFile(const FileInfo& file) {
+void SegmentPool::RemoveFile(const FileInfo& file, const std::weak_ptr<SharedFile>& reader_file) {
   in_flight_bytes_ += file.size;
-  executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_,
-                                            file] { std::ignore = file_system->Remove(file.name); },
+  executor_.Submit(IoLane::kBlob, {.work =
+                                       [file_system = file_system_, file, reader_file] {
+                                         SharedFile::Detach(reader_file);
+                                         std::ignore = file_system->Remove(file.name);
+                                       },
                                    .completion =
                                        [this, size = file.size] {
                                          in_flight_bytes_ -= size;

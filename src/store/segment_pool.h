@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "store/disk_store.h"
+#include "store/shared_file.h"
 
 namespace coflow {
 
@@ -22,6 +23,7 @@ struct WritableSegment {
   uint64_t capacity = 0;  // The intended size. The log may exceed it.
   uint64_t file_size = 0;
   FileRef file;
+  bool is_direct = false;  // Its writes bypass the page cache.
 };
 
 struct SegmentRequest {
@@ -61,7 +63,8 @@ class SegmentPool {
   WritableSegment TakeSegment();
 
   void RecycleFile(FileInfo file);
-  void RemoveFile(const FileInfo& file);
+  // Payloads that still refer to `reader_file` stay readable.
+  void RemoveFile(const FileInfo& file, const std::weak_ptr<SharedFile>& reader_file = {});
   // Keeps one while a segment is in preparation.
   void RemoveSparesAbove(uint64_t size);
   [[nodiscard]] uint64_t GetDiskBytes() const;

@@ -27,11 +27,14 @@ class SharedFile {
     return pinned_file_.value_or(file);
   }
 
-  // Call before the name is removed or reused: later reads get this file or an error.
-  void Detach() {
-    Result<FileRef> file = Pin();
-    const std::lock_guard lock(mutex_);
-    if (!pinned_file_) pinned_file_ = std::move(file);
+  // Call before the name is removed or reused: later reads get this file or an error. It does
+  // nothing if the file has no readers left. Blocking.
+  static void Detach(const std::weak_ptr<SharedFile>& reader_file) {
+    const std::shared_ptr<SharedFile> self = reader_file.lock();
+    if (!self) return;
+    Result<FileRef> file = self->Pin();
+    const std::lock_guard lock(self->mutex_);
+    if (!self->pinned_file_) self->pinned_file_ = std::move(file);
   }
 
   // The calls of Open since the last call of this: about one for each read.

@@ -1,0 +1,58 @@
+#include "runtime/data_directory.h"
+
+#include <fmt/format.h>
+
+#include "config/key_file.h"
+#include "runtime/log.h"
+#include "store/directory_identity.h"
+
+namespace coflow {
+namespace {
+
+constexpr std::chrono::seconds kReportedStallTime{2};
+
+DirectoryIdentity BuildDirectoryIdentity(const HostConfig& host, const Keyring& keyring) {
+  return {host.id, host.name, ListKeyFingerprints(keyring)};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<FileSystem>> OpenDataDirectory(const std::string& path,
+                                                      const ClusterConfig& config,
+                                                      const HostConfig& host) {
+  const Result<Keyring> keyring = LoadKeyFile(config.GetKeyFilePath());
+  if (!keyring) return tl::unexpected(keyring.error());
+  return OpenPosixFileSystem(path).and_then([&](const std::shared_ptr<FileSystem>& file_system) {
+    return CheckDirectoryIdentity(*file_system, BuildDirectoryIdentity(host, *keyring)).map([&] {
+      RecordDirectoryOwner(*file_system, host, *keyring);
+      return file_system;
+    });
+  });
+}
+
+void RecordDirectoryOwner(FileSystem& file_system, const HostConfig& host, const Keyring& keyring) {
+  const Result<> saved = SaveDirectoryIdentity(file_system, BuildDirectoryIdentity(host, keyring));
+  if (saved) return;
+  LogEvent(spdlog::level::warn, "store",
+           "cannot record the data directory's host and cluster: " + saved.error().message);
+}
+
+void StoreHealthLogger::LogChanges(const DiskStore& store) {
+  std::string problem = DescribeStoreProblem(store).value_or("");
+  if (problem == logged_problem_) return;
+  if (problem.empty()) {
+    LogEvent(spdlog::level::warn, "store_recovered", "writes succeed again");
+  } else {
+    LogEvent(spdlog::level::err, "store_failing", problem);
+  }
+  logged_problem_ = std::move(problem);
+}
+
+std::optional<std::string> DescribeStoreProblem(const DiskStore& store) {
+  if (const std::optional<Error> error = store.GetWriteError()) return error->message;
+  if (store.GetStallTime() < kReportedStallTime) return std::nullopt;
+  return fmt::format("a write to the log has not finished after {} s: the disk is stalled",
+                     kReportedStallTime.count());
+}
+
+}  // namespace coflow
