@@ -194,6 +194,10 @@ Result<bool> Daemon::ApplyCluster(LoadedCluster loaded) {
   }
   auto membership = std::make_shared<Membership>(*BuildMembership(loaded.config));
   membership->link_mbps[host_.id] = host_.link_mbps;
+  executor_->Submit(IoLane::kBlob,
+                    {[file_system = file_system_, owner = host_, keyring = loaded.peers.keyring] {
+                      RecordDirectoryOwner(*file_system, owner, keyring);
+                    }});
   prober_.SetPeers(loaded.peers);
   link_->SetPeers(std::move(loaded.peers));
   now_ = Clock::now();
