@@ -61,6 +61,10 @@ class SimCommand final : public Command {
       const bool is_general = option->check_lname("json") || option->check_lname("help");
       if (option != campaign && !is_general) campaign->excludes(option);
     }
+    app.add_option("--fault-mix", fault_mix_name_, "The faults of the campaign's scenarios")
+        ->check(CLI::IsMember(fault_mixes_))
+        ->capture_default_str()
+        ->needs(campaign);
     app.add_option("--threads", thread_count_,
                    "Default: one for each core, and at most 8 without --campaign")
         ->check(CLI::Range(1, 1024));
@@ -108,22 +112,25 @@ class SimCommand final : public Command {
                        "--campaign must be FIRST:COUNT with a positive COUNT, got \"{}\"",
                        campaign_seeds_);
     }
-    if (is_verbose_) RunSeed(first_seed, &std::cerr);
+    const FaultMix fault_mix = fault_mixes_.at(fault_mix_name_);
+    if (is_verbose_) RunScenario(GenerateScenario(first_seed, fault_mix), &std::cerr);
 
     SeedReport total;
     std::vector<uint64_t> failed_seeds;
     ProgressDisplay progress(output);
     RunCampaign(
-        first_seed, seed_count, thread_count_.value_or(core_count_), [&](const SeedReport& report) {
+        first_seed, seed_count, thread_count_.value_or(core_count_),
+        [&](const SeedReport& report) {
           total.Merge(report);
           progress.Update(static_cast<double>(report.seed - first_seed) / seed_count, "seeds");
           if (report.violations.CountAll() == 0) return;
           failed_seeds.push_back(report.seed);
           progress.Clear();
-          output.PrintNotice(
-              fmt::format("seed {0}: {1}\n  replay: coflow sim --campaign {0}:1 --verbose",
-                          report.seed, fmt::join(report.violations.examples, "\n  ")));
-        });
+          output.PrintNotice(fmt::format(
+              "seed {0}: {1}\n  replay: coflow sim --campaign {0}:1 --fault-mix {2} --verbose",
+              report.seed, fmt::join(report.violations.examples, "\n  "), fault_mix_name_));
+        },
+        fault_mix);
     progress.Clear();
     const double convergence_ms = total.convergence_max / std::chrono::microseconds(1) / 1e3;
     output.PrintResult(
@@ -151,6 +158,10 @@ class SimCommand final : public Command {
   std::string faults_ = "none";
   std::vector<std::string> settings_;
   std::string campaign_seeds_;
+  std::map<std::string, FaultMix> fault_mixes_{{"standard", FaultMix::kStandard},
+                                               {"power-loss", FaultMix::kPowerLoss},
+                                               {"many-disks", FaultMix::kManyDisks}};
+  std::string fault_mix_name_ = "standard";
   std::optional<unsigned> thread_count_;
   unsigned core_count_ = std::max(1U, std::thread::hardware_concurrency());
   bool is_verbose_ = false;

@@ -1,8 +1,10 @@
 #include "sim/campaign.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -20,6 +22,22 @@ using namespace std::chrono_literals;
 // Most replayed datagrams arrive within this time. The others can arrive as late as the audit.
 constexpr Duration kMaxReplayDelay = 5s;
 constexpr double kLateReplayShare = 0.25;
+
+// A broken invariant aborts the whole campaign, so the signal handler names the thread's seed.
+thread_local std::string abort_message;
+
+void WriteAbortMessage(int /*signal_number*/) {
+  std::ignore = write(STDERR_FILENO, abort_message.data(), abort_message.size());
+}
+
+// Beyond the fault model these checks no longer apply. All the others still do.
+void RemoveLossViolations(Violations& violations) {
+  for (const std::string check : {"P1/lost-data", "P1/read-after-release", "leak"}) {
+    violations.counts.erase(check);
+    std::erase_if(violations.examples,
+                  [&](const std::string& example) { return example.starts_with(check); });
+  }
+}
 
 class SeedRun final : private EventSink {
  public:
@@ -78,6 +96,7 @@ class SeedRun final : private EventSink {
     for (const std::string& error : injector_.GetStartErrors()) {
       report.violations.Add("progress", error);
     }
+    if (scenario_.fault_mix == FaultMix::kManyDisks) RemoveLossViolations(report.violations);
     const FabricCounters& counters = cluster_.GetFabric().GetCounters();
     report.datagram_count = counters.data_datagrams + counters.control_datagrams;
     return report;
@@ -248,19 +267,17 @@ SeedReport RunScenario(Scenario scenario, std::ostream* log) {
   return std::make_unique<SeedRun>(std::move(scenario), log)->Run();
 }
 
-SeedReport RunSeed(uint64_t seed, std::ostream* log) {
-  return RunScenario(GenerateScenario(seed), log);
-}
-
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,
-                 const std::function<void(const SeedReport&)>& handle_report) {
+                 const std::function<void(const SeedReport&)>& handle_report, FaultMix fault_mix) {
+  std::signal(SIGABRT, WriteAbortMessage);
   std::atomic<uint64_t> next_index = 0;
   std::mutex mutex;
   uint64_t next_reported_index = 0;
   std::map<uint64_t, SeedReport> waiting_reports;
   auto run_seeds = [&] {
     for (uint64_t index = next_index++; index < seed_count; index = next_index++) {
-      SeedReport report = RunSeed(first_seed + index);
+      abort_message = fmt::format("seed {}: aborted\n", first_seed + index);
+      SeedReport report = RunScenario(GenerateScenario(first_seed + index, fault_mix));
       const std::lock_guard lock(mutex);
       waiting_reports.emplace(index, std::move(report));
       while (auto entry = waiting_reports.extract(next_reported_index)) {

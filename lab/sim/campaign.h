@@ -24,11 +24,10 @@ struct SeedReport {
 
 // `log`, if not null, gets the faults, requests, replies and frames.
 SeedReport RunScenario(Scenario scenario, std::ostream* log = nullptr);
-// Runs GenerateScenario(seed).
-SeedReport RunSeed(uint64_t seed, std::ostream* log = nullptr);
 
 // Runs the seeds on `thread_count` threads. `handle_report` is called for each, in seed order.
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,
-                 const std::function<void(const SeedReport&)>& handle_report);
+                 const std::function<void(const SeedReport&)>& handle_report,
+                 FaultMix fault_mix = FaultMix::kStandard);
 
 }  // namespace coflow

@@ -355,8 +355,53 @@ class ScenarioGenerator {
   Scenario scenario_;
 };
 
+void ReplaceFaultsWithPowerLosses(Scenario& scenario, Sampler& sampler) {
+  scenario.cluster.disk.sync_latency = 10ms;
+  scenario.faults.clear();
+  for (Duration period{}; period < kArrivalPeriod; period += 300ms) {
+    const Duration start = period + 1ms * sampler.DrawIndex(250);
+    for (size_t host = 0; host < scenario.cluster.host_count; ++host) {
+      const Duration duration = 1ms * (1 + sampler.DrawIndex(40));
+      scenario.faults.push_back(
+          {FaultKind::kPowerLoss, start, duration, {static_cast<HostId>(host)}});
+    }
+  }
+  scenario.last_heal = kArrivalPeriod;
+  const auto delay_recovery = [](auto& script) {
+    if (script.must_complete) script.start = std::max(script.start, kArrivalPeriod + kRecoveryTime);
+  };
+  std::ranges::for_each(scenario.scripted_coflows, delay_recovery);
+  std::ranges::for_each(scenario.gathers, delay_recovery);
+}
+
+// Each crash, pause or disk fault becomes a disk loss. Half of the hosts also lose their disks
+// together, just before the audit.
+void AddDiskLosses(Scenario& scenario, Sampler& sampler) {
+  using enum FaultKind;
+  for (Fault& fault : scenario.faults) {
+    if (fault.kind <= kPause || fault.kind == kSlowDisk || fault.kind == kFullDisk) {
+      fault.kind = sampler.DrawIndex(2) == 0 ? kEmptyDisk : kOldDisk;
+    }
+  }
+  const Duration end = scenario.audit_time - 1us;
+  for (size_t host = 0; host < scenario.cluster.host_count; ++host) {
+    if (sampler.DrawIndex(2) == 0) continue;
+    const FaultKind kind = sampler.DrawIndex(2) == 0 ? kEmptyDisk : kOldDisk;
+    const Duration start =
+        kind == kOldDisk ? Duration(sampler.DrawIndex(kArrivalPeriod.count())) : end - 1us;
+    scenario.faults.push_back({kind, start, end - start, {static_cast<HostId>(host)}});
+  }
+}
+
 }  // namespace
 
-Scenario GenerateScenario(uint64_t seed) { return ScenarioGenerator(seed).Generate(); }
+Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix) {
+  Scenario scenario = ScenarioGenerator(seed).Generate();
+  scenario.fault_mix = fault_mix;
+  Sampler sampler(seed);
+  if (fault_mix == FaultMix::kPowerLoss) ReplaceFaultsWithPowerLosses(scenario, sampler);
+  if (fault_mix == FaultMix::kManyDisks) AddDiskLosses(scenario, sampler);
+  return scenario;
+}
 
 }  // namespace coflow

@@ -41,6 +41,16 @@ struct Drain {
   Duration end{};
 };
 
+enum class FaultMix : uint8_t {
+  kStandard,  // Every kind of fault, within the fault model.
+  // Disks are slow, and all hosts lose power at once, again and again. No copy in memory survives,
+  // so only what was synced in time does.
+  kPowerLoss,
+  // Beyond the fault model: several hosts lose their disks at once. Requests may then fail, and
+  // releases may be forgotten, but no job may get wrong bytes.
+  kManyDisks,
+};
+
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,
 // hosts lose their disks one by one. Last comes the audit, in which every receiver reads again.
 struct Scenario {
@@ -51,6 +61,7 @@ struct Scenario {
   Trace trace;
   std::vector<ScriptedCoflow> scripted_coflows;
   std::vector<ScriptedGather> gathers;
+  FaultMix fault_mix = FaultMix::kStandard;
   std::vector<Fault> faults;
   std::vector<Drain> drains;
   Duration last_heal{};  // Of the first phase.
@@ -60,6 +71,6 @@ struct Scenario {
   double replay_share = 0;
 };
 
-Scenario GenerateScenario(uint64_t seed);
+Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix = FaultMix::kStandard);
 
 }  // namespace coflow

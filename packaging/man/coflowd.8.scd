@@ -29,7 +29,7 @@ coflow, and keep received flows on disk until the job releases them.
 	The least severe level that is logged.
 
 *--stamp-log* _file_
-	For fault tests: append each priority change to _file_.
+	For fault tests: log the switch queue of each coflow's payload to _file_.
 
 *--help*, *--version*
 	Print the usage or the version, and exit.

@@ -2,16 +2,22 @@
 
 #include <sstream>
 
-#include "promises/power_loss_scenario.h"
 #include "sim/campaign.h"
 
 namespace coflow {
 namespace {
 
+TEST(ManyDisksTest, NoJobGetsWrongBytesBeyondTheFaultModel) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    const SeedReport report = RunScenario(GenerateScenario(seed, FaultMix::kManyDisks));
+    EXPECT_THAT(report.violations.counts, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(PowerLossTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
   uint64_t complete_count = 0;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
-    const SeedReport report = RunScenario(GeneratePowerLossScenario(seed));
+    const SeedReport report = RunScenario(GenerateScenario(seed, FaultMix::kPowerLoss));
     EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
     complete_count += report.complete_count;
   }

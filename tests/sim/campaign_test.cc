@@ -27,8 +27,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range<uint64_t>(1, 300, k
 TEST(CampaignReplayTest, ASeedRepeatsEveryFrame) {
   std::ostringstream first_log;
   std::ostringstream second_log;
-  RunSeed(1, &first_log);
-  RunSeed(1, &second_log);
+  RunScenario(GenerateScenario(1), &first_log);
+  RunScenario(GenerateScenario(1), &second_log);
   EXPECT_NE(first_log.str().find("OfferFrame"), std::string::npos);
   EXPECT_TRUE(first_log.str() == second_log.str());
 }
