@@ -37,7 +37,7 @@ class Cluster:
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         self.daemons: list[subprocess.Popen[bytes]] = []
         self.next_coflow_id = 0
-        self.run_cli("key", "create", str(self.directory / "cluster.key"))
+        self.run_cli("key", "generate", str(self.directory / "cluster.key"))
 
     def run_cli(self, *arguments: str) -> str:
         command = [self.bin_directory / "coflow", *arguments]
