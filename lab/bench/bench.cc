@@ -269,6 +269,7 @@ class BenchRun {
         .seed = options_.workload.seed,
         .origin = origin_,
         .expect_faults = options_.inject_faults || options_.expect_faults,
+        .audit_delay = options_.inject_faults ? kAuditDelay : Duration{},
         .job = options_.workload.job,
         .first_open_time = may_have_lost_specs ? Clock::now() - origin_ : Duration{}};
     if (!exchange_) return pool_->Start(replay_options, {}, {}, nullptr);

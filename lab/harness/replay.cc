@@ -208,10 +208,19 @@ void Replay::FinishRequest(Time time, const Task& task) {
   const auto flows = trace_.GetFlows(task.coflow);
   const bool reads_next = task.action == Action::kOpen &&
                           std::ranges::find(flows, task.host, &TraceFlow::receiver) != flows.end();
-  if (reads_next || task.action == Action::kRead) {
-    const Task next{.action = reads_next ? Action::kRead : Action::kRelease,
-                    .host = task.host,
-                    .coflow = task.coflow};
+  const bool is_audited = options_.audit_delay > Duration::zero() &&
+                          HashValues(~options_.seed, task.coflow, task.host) % 8 == 0;
+  Task next{.action = Action::kRead,
+            .read_count = task.read_count,
+            .host = task.host,
+            .coflow = task.coflow};
+  if (task.action == Action::kRead) ++next.read_count;
+  if (reads_next) {
+    Schedule(time + DrawDelay(next), next);
+  } else if (is_audited && (next.read_count == 1 || task.action == Action::kRelease)) {
+    Schedule(time + options_.audit_delay, next);
+  } else if (task.action == Action::kRead && next.read_count <= 2) {
+    next.action = Action::kRelease;
     Schedule(time + DrawDelay(next), next);
   }
   FinishTask(task.coflow);
@@ -252,7 +261,7 @@ void Replay::HandleResult(Time time, uint64_t request_id, const Result<>& result
       task);
   if (!result) event.error = result.error().code;
   sink_.Record(event);
-  FinishTask(task.coflow);
+  FinishRequest(time, task);
 }
 
 void Replay::HandleRead(Time time, uint64_t request_id, const Result<ReadSummary>& summary) {
@@ -269,9 +278,10 @@ void Replay::HandleRead(Time time, uint64_t request_id, const Result<ReadSummary
   } else {
     event.error = summary.error().code;
   }
-  // Copies may be on a host that is still unreachable. kDataLoss says that none is left.
+  event.SetFlagIf(kRereadFlag, task.read_count > 0);
+  // The status or the copies may be on hosts that are still unreachable.
   const bool is_inconclusive =
-      summary ? !summary->status && !summary->has_all_flows : event.error != ErrorCode::kDataLoss;
+      event.error && event.error != ErrorCode::kDataLoss && event.error != ErrorCode::kNotFound;
   if (is_inconclusive && options_.expect_faults && ++task.attempt < kMaxReadAttemptCount) {
     Schedule(time + kReadRetryInterval, task);
     FinishTask(task.coflow);

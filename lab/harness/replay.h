@@ -43,6 +43,8 @@ class ReplayClient {
   virtual void Read(const ReplayRequest& request, const CoflowSpec& spec) = 0;
 };
 
+inline constexpr Duration kAuditDelay = std::chrono::seconds(8);
+
 struct ReplayOptions {
   uint64_t seed = 1;
   Time origin;                    // Run time 0, on the clock of ReplayClient::GetTime.
@@ -51,6 +53,9 @@ struct ReplayOptions {
   // of the releases by up to `max_delay`, so that acknowledged data must outlive crashes.
   bool expect_faults = false;
   Duration max_delay = std::chrono::seconds(2);
+  // If positive, one receiver in eight keeps its flows for this long and reads them again, which
+  // needs lost copies to be rebuilt. As long after its release, it checks that a read fails.
+  Duration audit_delay{};
   JobOptions job;
   // Coflows that start before this run time are not opened. A process whose specs are lost may
   // have opened them, and a second spec would be another coflow with the same index.
@@ -106,6 +111,7 @@ class Replay {
     Action action = Action::kOpen;
     bool is_retry = false;
     uint8_t attempt = 0;
+    uint8_t read_count = 0;  // The reads of this host and coflow that have finished.
     HostId host = 0;
     CoflowIndex coflow = 0;
     uint32_t flow = 0;

@@ -123,10 +123,12 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
   }
 
   const uint64_t seed = options.workload.seed;
-  ShardedReplay replay(
-      *cluster_options, trace,
-      {.seed = seed, .expect_faults = options.has_random_faults, .job = options.workload.job},
-      sinks, history ? 1 : options.thread_count);
+  ShardedReplay replay(*cluster_options, trace,
+                       {.seed = seed,
+                        .expect_faults = options.has_random_faults,
+                        .audit_delay = options.has_random_faults ? kAuditDelay : Duration{},
+                        .job = options.workload.job},
+                       sinks, history ? 1 : options.thread_count);
   for (size_t index = 0; index < *shard_count; ++index) {
     ApplyNetworkConditions(options.conditions, replay.GetShard(index).cluster);
   }
