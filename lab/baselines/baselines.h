@@ -16,6 +16,11 @@ struct BaselineContext {
   std::function<void(HostId source, HostId destination, size_t size)> charge_control_datagram;
 };
 
+enum class FlowOrder : uint8_t {
+  kShortestFirst,  // By the flow's remaining bytes.
+  kRoundRobin,     // One datagram of each flow in turn.
+};
+
 // Per-flow scheduling that ignores coflows, until their deadline.
 std::unique_ptr<Policy> CreatePerFlowPolicy(FlowOrder flow_order);
 // Earliest deadline first; drops a coflow once it cannot finish alone on one of its ports.

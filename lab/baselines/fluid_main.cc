@@ -104,7 +104,6 @@ class FluidModel {
         [](const auto& left, const auto& right) { return left.priority < right.priority; });
     std::vector<Duration> capacities(port_jobs_.size(), step);
     for (FluidCoflow& coflow : coflows_) {
-      if (coflow.priority.first == Lane::kBlocked) break;
       // The first pass serves flows in proportion to their work, so that they finish together.
       Duration bottleneck = step;
       for (const auto& [port, works] : coflow.port_works) {

@@ -18,7 +18,14 @@ class PerFlowPolicy final : public Policy {
     return plan;
   }
 
-  [[nodiscard]] FlowOrder GetFlowOrder() const override { return flow_order_; }
+  // All jobs have the same order, so the flows of different coflows compete by this rank.
+  [[nodiscard]] int64_t RankFlow(const FlowTurn& turn) const override {
+    return flow_order_ == FlowOrder::kRoundRobin ? turn.sequence
+                                                 : static_cast<int64_t>(turn.remaining_size);
+  }
+  [[nodiscard]] uint32_t GetMaxTurnDatagrams() const override {
+    return flow_order_ == FlowOrder::kRoundRobin ? 1 : UINT32_MAX;
+  }
 
  private:
   FlowOrder flow_order_;

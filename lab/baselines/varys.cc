@@ -1,7 +1,7 @@
 // Varys in deadline mode (Chowdhury, Zhong and Stoica, SIGCOMM 2014): a coflow is admitted on
 // arrival if every port can reserve the rate that finishes it at its deadline, and is never
 // preempted. The transport has no per-flow rates, so admitted coflows run in deadline order, which
-// leaves no capacity idle.
+// leaves no capacity idle. Rejected coflows get the leftover bandwidth, and count if they finish.
 #include <algorithm>
 
 #include "baselines/global_view.h"
@@ -15,7 +15,7 @@ class VarysPolicy final : public Policy {
 
   PortPlan PlanPort(HostId host, PortSide side, Time now, std::span<PortJob> jobs) override {
     const std::vector<GlobalCoflow*> arrivals = view_.RecordPort(host, side, now, jobs);
-    for (GlobalCoflow* coflow : arrivals) coflow->lane = Lane::kBlocked;
+    for (GlobalCoflow* coflow : arrivals) coflow->lane = Lane::kDemoted;
     for (GlobalCoflow* coflow : arrivals) {
       if (CanReserve(*coflow)) coflow->lane = Lane::kDeadline;
       coflow->order = coflow->deadline.time_since_epoch().count();
@@ -23,7 +23,7 @@ class VarysPolicy final : public Policy {
     const PortPlan plan = view_.ApplyDecisions(now, jobs);
     for (PortJob& job : jobs) {
       job.propose_admission = job.lane == Lane::kDeadline;
-      job.propose_demotion = job.lane == Lane::kBlocked && job.status == Status::kPending;
+      job.propose_demotion = job.lane == Lane::kDemoted && job.status == Status::kPending;
     }
     return plan;
   }

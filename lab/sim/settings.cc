@@ -27,7 +27,6 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       COFLOW_SETTING(transport, spread_timeout_share),
       COFLOW_SETTING(transport, window_buffer_share),
       COFLOW_SETTING(transport, overcommit_flow_count),
-      COFLOW_SETTING(transport, sampled_flow_count),
       {"bulk_queue_delay_us", &transport.bulk_queue_delay, 10, 1e6},
       {"shared_queue_delay_us", &transport.shared_queue_delay, 10, 1e6},
       COFLOW_SETTING(policy, admission_remaining_share),

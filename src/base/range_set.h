@@ -34,10 +34,14 @@ class RangeSet {
     return range.end - range.begin - covered;
   }
 
-  // Removes and returns up to `limit` values from the start of the first range.
+  // Up to `limit` values from the start of the first range.
+  [[nodiscard]] Range PeekFront(uint64_t limit) const {
+    return {ranges_.front().begin, std::min(ranges_.front().end, ranges_.front().begin + limit)};
+  }
+  // Removes and returns those values.
   Range TakeFront(uint64_t limit) {
     Range& front = ranges_.front();
-    const Range taken{front.begin, std::min(front.end, front.begin + limit)};
+    const Range taken = PeekFront(limit);
     front.begin = taken.end;
     if (front.begin == front.end) ranges_.erase(ranges_.begin());
     return taken;

@@ -40,31 +40,6 @@ Duration Context::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receive
   return std::clamp(delay, timeout / 8, timeout * 2 / 5);
 }
 
-bool Context::UsesPulls(const CoflowSpec& spec, HostId receiver) const {
-  // Below this share of the timeout, the Offers of a whole coflow do not matter at the port.
-  constexpr double kMinOfferShare = 0.002;
-  return spec.has_fixed_senders && !IsBulk(spec) && policy.GetFlowOrder() == FlowOrder::kByCoflow &&
-         spec.max_fan_in > 2 * options.transport.sampled_flow_count &&
-         ComputeWireTime(spec.max_fan_in * kControlDatagramBytes, GetLinkMbps(receiver)) >
-             std::max<Duration>(Scale(spec.timeout, kMinOfferShare), 200us);
-}
-
-CongestionControl::Mode Context::GetCongestionMode(Lane lane) const {
-  constexpr Duration kDeadlineFlowMemory = 1s;
-  return lane != Lane::kProtected && now < deadline_flow_time_ + kDeadlineFlowMemory
-             ? CongestionControl::Mode::kYielding
-             : CongestionControl::Mode::kThroughput;
-}
-
-void Context::HandlePong(const PongFrame& frame) {
-  CongestionControl* control = congestion_table.Find(frame);
-  if (control == nullptr) return;
-  control->HandlePong(frame);
-  (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
-                                            : metrics.egress_window_bytes) =
-      control->GetWindowSize(GetCongestionMode(Lane::kBulk));
-}
-
 void Context::WaitUntilDurable(bool force_sync, std::function<void()> callback) {
   if (force_sync) {
     sync_timer_.Stop();

@@ -6,7 +6,6 @@
 
 #include "core/peer/peer_clock.h"
 #include "core/peer/rtt_estimator.h"
-#include "core/port/congestion_control.h"
 #include "sched/policy.h"
 #include "wire/records.h"
 #include "wire/tagged.h"
@@ -16,8 +15,6 @@ namespace coflow {
 // The longest that a frame off the critical path waits for a datagram to share.
 inline constexpr Duration kLazyDelay = 20ms;
 inline constexpr Duration kMaxSharingDelay = 100ms;
-// Only a flow up to this size waits to be pulled; for a larger one, an Offer costs little.
-inline constexpr uint64_t kMaxPulledFlowBytes = 5600;
 // A delay for Transmitter::Post that only subjects the frame to pacing.
 inline constexpr Duration kPacedDelay = 1ns;
 
@@ -42,22 +39,9 @@ class Context : public NodeServices {
   // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
   // to replace it.
   [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;
-  // Whether small flows to `receiver` wait for it to pull them, rather than announce themselves.
-  [[nodiscard]] bool UsesPulls(const CoflowSpec& spec, HostId receiver) const;
   [[nodiscard]] bool IsCurrentLead(const CoflowSpec& spec) const {
     return spec.lead == options.host && spec.lead_boot_id == options.boot_id;
   }
-  // Call for each flow that this host sends or receives.
-  void NoteFlow(const CoflowSpec& spec) {
-    if (!IsBulk(spec)) deadline_flow_time_ = now;
-  }
-  // Whether the coflow's bytes to or from `peer` count against a congestion window.
-  [[nodiscard]] bool UsesCongestionControl(const CoflowSpec& spec, HostId peer) const {
-    return IsBulk(spec) && peer != options.host && policy.GetFlowOrder() == FlowOrder::kByCoflow;
-  }
-  // For the bytes of a bulk coflow in `lane`.
-  [[nodiscard]] CongestionControl::Mode GetCongestionMode(Lane lane) const;
-  void HandlePong(const PongFrame& frame);
 
   template <typename Message>
   PayloadRef AppendRecord(Group group, const Message& record, PayloadRef payload = nullptr) {
@@ -79,7 +63,6 @@ class Context : public NodeServices {
   Store& store;
   Policy& policy;
   RttEstimator rtt;
-  CongestionTable congestion_table;
   Duration sync_latency = 300us;
   bool is_draining = false;
 
@@ -94,7 +77,6 @@ class Context : public NodeServices {
 
   std::deque<DurableWaiter> durable_waiters_;
   Duration min_sync_latency_ = 1s;
-  Time deadline_flow_time_ = Time::min();
   Timer sync_timer_;
   std::vector<std::byte> record_buffer_;
 };

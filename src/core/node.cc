@@ -29,12 +29,13 @@ struct Node::Impl final : Environment {
         transmitter(context, context.rtt),
         peers(context, transmitter,
               [this](HostId peer, bool has_restarted) { HandleIncarnation(peer, has_restarted); }),
+        ports(context, transmitter, peers, policy),
         lead(context, transmitter, peers),
         witness(context, transmitter),
         follower(context, transmitter, peers,
                  [this](CoflowKey key) { return lead.GetLateFlows(key); }),
-        sender(context, transmitter, peers, follower, std::bind_front(&Lead::PrepareOffer, &lead)),
-        receiver(context, transmitter, peers, follower,
+        sender(context, ports, follower, std::bind_front(&Lead::PrepareOffer, &lead)),
+        receiver(context, ports, follower,
                  [this](const CoflowSpec& spec) { replicator.HandleInboundCoflow(spec); }),
         replicator(
             context, peers,
@@ -119,14 +120,12 @@ struct Node::Impl final : Environment {
         [&](const PingFrame& frame) { peers.HandlePing(origin, frame); },
         [&](const PongFrame& frame) {
           peers.HandlePong(origin, frame);
-          context.HandlePong(frame);
+          ports.HandlePong(frame);
         },
         [&](const OfferFrame& frame) { receiver.HandleOffer(peer, frame); },
         [&](const DataFrame& frame) { receiver.HandleData(peer, frame); },
         [&](const GrantFrame& frame) { sender.HandleGrant(peer, frame); },
         [&](const ReceiptFrame& frame) { sender.HandleReceipt(peer, frame); },
-        [&](const SolicitFrame& frame) { sender.HandleSolicit(peer, frame); },
-        [&](const PullFrame& frame) { sender.HandlePull(peer, frame); },
         [&](const WithdrawFrame& frame) { receiver.HandleWithdraw(peer, frame); },
         [&](const DemoteFrame& frame) {
           if (frame.is_acknowledgement) {
@@ -284,8 +283,11 @@ struct Node::Impl final : Environment {
       DeliverLocally();
       follower.NotifyClients();
       receiver.Poll();
+      ports.GetIngress().Poll();
+      receiver.HandleProposals();
       transmitter.FlushPosted();
-      sender.Poll();
+      ports.GetEgress().Poll();
+      sender.HandleEvents();
       has_work = replicator.Poll();
       has_work |= DeliverLocally();
       has_work |= context.RunDurableCallbacks() || receiver.HasAnswers() ||
@@ -300,6 +302,7 @@ struct Node::Impl final : Environment {
   Context context;
   Transmitter transmitter;
   Peers peers;
+  Ports ports;
   Lead lead;
   Witness witness;
   Follower follower;
@@ -325,7 +328,7 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
     ++context.metrics.malformed_datagrams;
     return;
   }
-  impl_->receiver.NoteDatagram(plaintext.size());
+  impl_->ports.GetIngress().NoteDatagram(plaintext.size());
   if (impl_->peers.AcceptDatagram(origin, plaintext)) return impl_->HandleFrames(origin, plaintext);
   while (const auto held = impl_->peers.TakeAcceptedDatagram()) {
     impl_->HandleFrames(held->origin, held->plaintext);
@@ -368,7 +371,7 @@ NodeMetrics Node::GetMetrics() const {
   metrics.running_lead_coflows = impl_->lead.CountRunningCoflows();
   metrics.inbound_coflows = impl_->receiver.GetCoflowCount();
   metrics.outbound_coflows = impl_->sender.GetCoflowCount();
-  metrics.granted_bytes = impl_->receiver.GetGrantedSize();
+  metrics.granted_bytes = impl_->ports.GetIngress().GetChargedSize();
   metrics.unreachable_peers = impl_->peers.GetRetryLimiter().CountUnreachablePeers();
   metrics.rtt_ns = impl_->context.rtt.GetSmoothed().count();
   metrics.sync_latency_ns = impl_->context.sync_latency.count();

@@ -15,7 +15,6 @@ enum class Lane : uint8_t {
   kDemoted,    // Demoted, and can still finish in time.
   kBulk,       // On schedule.
   kScavenger,  // Cannot finish in time; its flows still count as partial results.
-  kBlocked,    // Not served.
 };
 
 // One coflow's work at one port. Work is port time.
@@ -51,10 +50,11 @@ struct PortPlan {
   bool is_expiry_lazy = false;  // The expiry is not worth a wake-up of its own.
 };
 
-enum class FlowOrder : uint8_t {
-  kByCoflow,       // By (lane, order), and round-robin within a coflow.
-  kShortestFirst,  // By lane, then by the flow's remaining bytes.
-  kRoundRobin,     // By lane, then equally among flows.
+// A flow that waits for its next turn at a port.
+struct FlowTurn {
+  uint64_t remaining_size = 0;  // Zero if it is not yet known.
+  int64_t sequence = 0;         // Increases with each turn at the port; zero for an unknown size.
+  int64_t default_rank = 0;     // The transport's choice, which is round-robin within a coflow.
 };
 
 class Policy {
@@ -63,7 +63,10 @@ class Policy {
   // Fills in the outputs of `jobs`, which are sorted by deadline. Called on change, at a bounded
   // rate, for each port that has work.
   virtual PortPlan PlanPort(HostId host, PortSide side, Time now, std::span<PortJob> jobs) = 0;
-  [[nodiscard]] virtual FlowOrder GetFlowOrder() const { return FlowOrder::kByCoflow; }
+  // Among the flows of jobs with the same lane and order, the one of the lowest rank is served.
+  [[nodiscard]] virtual int64_t RankFlow(const FlowTurn& turn) const { return turn.default_rank; }
+  // The most datagrams in one turn of a flow. The transport has limits of its own.
+  [[nodiscard]] virtual uint32_t GetMaxTurnDatagrams() const { return UINT32_MAX; }
 };
 
 struct PolicyOptions {

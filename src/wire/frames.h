@@ -5,23 +5,13 @@
 
 #include <variant>
 
-#include "base/range_set.h"
-#include "sched/policy.h"
 #include "wire/outcome.h"
 #include "wire/peer_frames.h"
+#include "wire/transfer_frames.h"
 
 namespace coflow {
 
 inline constexpr size_t kMaxFlowsPerFrame = 32;
-
-template <typename Codec>
-void SerializeTail(Codec& codec, Bytes& tail) {
-  if constexpr (Codec::kIsDecoder) {
-    tail = codec.GetRaw(codec.GetRemainingSize());
-  } else {
-    codec.PutRaw(tail);
-  }
-}
 
 // What a sender repeats for a receiver that may not know the coflow.
 struct OfferDetail {
@@ -46,7 +36,6 @@ struct OfferFrame {
   bool is_demoted = false;
   bool is_poll = false;     // The offer was acknowledged before.
   bool was_stored = false;  // A receiver has confirmed that it stored this attempt.
-  bool is_pulled = false;   // The receiver tracks the flow, so the offer needs no acknowledgement.
   // The sender has known only one incarnation of the receiver since it got the flow, so no earlier
   // one can have accepted it from this sender.
   bool is_fresh = false;
@@ -56,44 +45,13 @@ struct OfferFrame {
   template <typename Codec>
   void Serialize(Codec& codec) {
     bool has_detail = detail.has_value();
-    SerializeFlags(codec, is_demoted, is_poll, was_stored, has_detail, is_pulled, is_fresh);
+    SerializeFlags(codec, is_demoted, is_poll, was_stored, has_detail, is_fresh);
     codec(Fixed64{key}, flow_id, size, Fixed64{checksum}, unscheduled_size);
     if (has_detail) codec(detail ? *detail : detail.emplace());
     SerializeTail(codec, payload);
     codec.Require(size <= kMaxFlowBytes && unscheduled_size <= size &&
                   payload.size() <= unscheduled_size &&
                   (!detail || ComputeKey(detail->spec) == key));
-  }
-};
-
-struct DataFrame {
-  CoflowKey key = 0;
-  FlowId flow_id = 0;
-  uint64_t offset = 0;
-  bool is_demoted = false;
-  Bytes payload;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(is_demoted, Fixed64{key}, flow_id, offset);
-    SerializeTail(codec, payload);
-    codec.Require(offset <= kMaxFlowBytes);
-  }
-};
-
-// Receiver to sender: send these bytes, for the first time or again. Acknowledges the Offer.
-struct GrantFrame {
-  CoflowKey key = 0;
-  FlowId flow_id = 0;
-  Range range;
-  Lane lane = Lane::kDeadline;
-  Outcome outcome;
-  Duration time_left{};
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(Fixed64{key}, flow_id, range.begin, range.end, lane, outcome, time_left);
-    codec.Require(range.begin <= range.end && lane < Lane::kBlocked);
   }
 };
 
@@ -148,33 +106,6 @@ struct DemoteFrame {
   void Serialize(Codec& codec) {
     codec(Fixed64{key});
     SerializeFlags(codec, is_acknowledgement, is_orphaned);
-  }
-};
-
-// Receiver to sender: the flow's Offer is overdue, or names a coflow that the receiver does not
-// know.
-struct SolicitFrame {
-  CoflowKey key = 0;
-  FlowId flow_id = 0;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(Fixed64{key}, flow_id);
-  }
-};
-
-// Receiver to sender: send this small flow now, whole. With a failed outcome: never mind it.
-struct PullFrame {
-  CoflowKey key = 0;
-  FlowId flow_id = 0;
-  Lane lane = Lane::kDeadline;
-  Outcome outcome;
-  Duration time_left{};
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(Fixed64{key}, flow_id, lane, outcome, time_left);
-    codec.Require(lane < Lane::kBlocked);
   }
 };
 
@@ -304,7 +235,6 @@ struct ReleaseCheckFrame {
 // The order is the wire format: append only.
 using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, ReceiptFrame,
                            WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame, VerdictFrame,
-                           WitnessRequestFrame, WitnessReplyFrame, SolicitFrame, PullFrame,
-                           ReleaseCheckFrame>;
+                           WitnessRequestFrame, WitnessReplyFrame, ReleaseCheckFrame>;
 
 }  // namespace coflow

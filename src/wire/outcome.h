@@ -27,6 +27,10 @@ struct Outcome {
   // Without its lead a coflow cannot complete, and a demotion may have been forgotten with it.
   [[nodiscard]] bool HasLowPriority() const { return IsDemoted() || is_orphaned; }
   [[nodiscard]] bool IsSuccess() const { return ending == Status::kComplete || finished_late; }
+  // The status by which the ports schedule the coflow.
+  [[nodiscard]] Status GetDemandStatus() const {
+    return is_orphaned && !HasEnded() ? Status::kMissed : GetStatus();
+  }
   [[nodiscard]] StatusUpdate ToUpdate() const {
     return {.status = GetStatus(), .finished_late = finished_late, .miss_reason = miss_reason};
   }

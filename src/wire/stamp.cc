@@ -1,5 +1,6 @@
 #include "wire/stamp.h"
 
+#include "base/queues.h"
 #include "wire/frames.h"
 #include "wire/tagged.h"
 
@@ -13,7 +14,7 @@ template <typename Message>
 std::optional<Stamp> DecodeStamp(const Message& frame, HostId /*destination*/, uint8_t queue) {
   if constexpr (std::is_same_v<Message, DataFrame> || std::is_same_v<Message, OfferFrame>) {
     if (frame.payload.empty()) return std::nullopt;
-    const bool is_demoted = queue == 0 || queue == 2;
+    const bool is_demoted = queue == kDemotedQueue;
     return Stamp{is_demoted ? StampKind::kDemoted : StampKind::kNormal, frame.key, queue};
   }
   return std::nullopt;

@@ -71,7 +71,8 @@ class BaselinesTest : public testing::Test {
 TEST_F(BaselinesTest, PerFlowPoliciesServeAnInfeasibleCoflowUntilItsDeadline) {
   AddCoflow(10ms, {1}, 0, 50ms);
   const auto policy = CreatePerFlowPolicy(FlowOrder::kShortestFirst);
-  EXPECT_EQ(policy->GetFlowOrder(), FlowOrder::kShortestFirst);
+  EXPECT_LT(policy->RankFlow({.remaining_size = 10, .sequence = 2}),
+            policy->RankFlow({.remaining_size = 20, .sequence = 1}));
   EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 9ms), ElementsAre(kDeadline));
   EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 10ms), ElementsAre(kScavenger));
 }
@@ -122,8 +123,8 @@ TEST_F(BaselinesTest, VarysRejectsWhenReservedRatesExceedAPort) {
   AddCoflow(100ms, {2}, 0, 50ms);
   AddCoflow(200ms, {3}, 0, 60ms);
   const auto policy = CreateVarysPolicy(context_);
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress), ElementsAre(kDeadline, kBlocked, kDeadline));
-  EXPECT_THAT(PlanLanes(*policy, 2, kEgress), ElementsAre(kBlocked));
+  EXPECT_THAT(PlanLanes(*policy, 0, kIngress), ElementsAre(kDeadline, kDemoted, kDeadline));
+  EXPECT_THAT(PlanLanes(*policy, 2, kEgress), ElementsAre(kDemoted));
 }
 
 TEST_F(BaselinesTest, VarysDoesNotGrowTheReservationOfADelayedCoflow) {

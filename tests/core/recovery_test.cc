@@ -22,27 +22,10 @@ TYPED_TEST(LostFrameTest, CoflowStillCompletes) {
   EXPECT_EQ(this->dropped_count, 2);
 }
 
-class PullTest : public ScenarioTest {
- protected:
-  void SetUp() override { Start({.host_count = 101}); }
-  const CoflowOptions options{
-      .timeout = 200ms, .flows = MakeFanIn(0, 1, 100), .has_fixed_senders = true};
-};
-
-TEST_F(PullTest, MostSmallFlowsTakeOneDatagram) {
-  ExpectOnTime(Launch(0, options, 1000));
-  // About 16 sampled flows take two; without pulls, all 100 would.
-  EXPECT_LE(GetHost(0).GetMetrics().datagrams_received, 120U);
-}
-
-TEST_F(PullTest, LostPullsAreSolicited) {
-  DropFrames<PullFrame>(5);
-  ExpectOnTime(Launch(0, options, 1000));
-  EXPECT_EQ(dropped_count, 5);
-}
-
-TEST_F(PullTest, SendLongAfterThePullIsNotDeferred) {
-  Coflow coflow = Create(0, options);
+TEST_F(ScenarioTest, FixedSendersMaySendLongAfterTheOpen) {
+  Start({.host_count = 101});
+  Coflow coflow =
+      Create(0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100), .has_fixed_senders = true});
   Open(coflow);
   for (const ExpectedFlow& flow : coflow.flows) {
     if (flow.id % 10 == 0) cluster->RunFor(15ms);
@@ -50,13 +33,6 @@ TEST_F(PullTest, SendLongAfterThePullIsNotDeferred) {
   }
   ExpectOnTime(coflow);
   EXPECT_EQ(cluster->GetFabric().GetCounters().port_drops, 0U);
-}
-
-TEST_F(PullTest, UnpulledSendersLearnOfAMiss) {
-  const Coflow coflow = Launch(0, options, 5000);
-  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
-  for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), ErrorCode::kMissed);
-  EXPECT_LT(cluster->GetTime(), coflow.deadline);
 }
 
 TEST_F(RecoveryTest, DelayedHandshakesDoNotDemoteLaterCoflows) {

@@ -12,7 +12,6 @@ nlohmann::ordered_json SimulateOverload(const std::string& workload, Duration da
   options.workload.name = workload;
   options.workload.host_count = 128;
   options.workload.duration_s = 2;
-  options.workload.job.has_fixed_senders = true;
   options.cluster.datagram_cpu_time = datagram_cpu_time;
   return RunSimulation(options, LoadWorkload(options.workload).value()).value().json;
 }

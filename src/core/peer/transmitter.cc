@@ -80,7 +80,7 @@ void Transmitter::FlushPosted() {
   for (const HostId peer : due_peers_) FlushOutbox(peer, kControlQueue);
   due_peers_.clear();
   for (; !lazy_peers_.empty() && CheckLinkRoom(); lazy_peers_.pop_front()) {
-    FlushOutbox(lazy_peers_.front(), kUnscheduledQueue);
+    FlushOutbox(lazy_peers_.front(), kControlQueue);
   }
 }
 
@@ -115,7 +115,7 @@ void Transmitter::SendControl(const DatagramHeader& header, Bytes frames) {
 
 void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload) {
   // Posted frames do not ride in the background queues, which can starve.
-  const auto found = queue >= kDeadlineQueue ? outboxes_.find(peer) : outboxes_.end();
+  const auto found = queue >= kQueryQueue ? outboxes_.find(peer) : outboxes_.end();
   Bytes posted;
   if (found != outboxes_.end()) {
     const Outbox& outbox = *found->second;

@@ -6,15 +6,12 @@
 
 #include <deque>
 
+#include "base/queues.h"
 #include "core/peer/rtt_estimator.h"
 #include "wire/frames.h"
 #include "wire/tagged.h"
 
 namespace coflow {
-
-inline constexpr uint8_t kControlQueue = 7;
-inline constexpr uint8_t kUnscheduledQueue = 6;
-inline constexpr uint8_t kDeadlineQueue = 4;
 
 class Transmitter {
  public:
@@ -47,6 +44,8 @@ class Transmitter {
   void SendWithPayload(HostId peer, uint8_t queue, const Message& frame, Bytes payload) {
     SendPayloadBytes(peer, queue, EncodeFrame(frame), payload);
   }
+  // The same for a frame that is already encoded.
+  void SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload);
 
   // Valid until the next call of any method.
   template <typename Message>
@@ -97,7 +96,6 @@ class Transmitter {
   [[nodiscard]] Duration GetBurstTime() const;
   void FlushOutbox(HostId peer, uint8_t queue);
   void SendControl(const DatagramHeader& header, Bytes frames);
-  void SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Bytes payload);
   MutableBytes Reserve(HostId peer);
   void Commit(const DatagramHeader& header, size_t size);
 

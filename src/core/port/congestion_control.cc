@@ -25,6 +25,8 @@ constexpr Duration kCongestionMemory = std::chrono::milliseconds(500);
 constexpr Duration kMaxUnusedWindowTime = std::chrono::milliseconds(2);
 // A delay that outlasts the minimum window by this time is not this coflow's queue.
 constexpr Duration kBaseRttLifetime = std::chrono::seconds(2);
+// Bulk yields for this long after the last flow of a query.
+constexpr Duration kQueryMemory = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -55,6 +57,11 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
 }
 
 CongestionControl::~CongestionControl() { table_.controls.erase(id_); }
+
+CongestionControl::Mode CongestionControl::GetMode(Lane lane) const {
+  return lane != Lane::kProtected && now_ < table_.query_time + kQueryMemory ? Mode::kYielding
+                                                                             : Mode::kThroughput;
+}
 
 bool CongestionControl::CheckRoom(Mode mode) {
   Window& window = windows_[static_cast<size_t>(mode)];

@@ -30,6 +30,7 @@ struct CongestionTable {
   uint64_t next_id = 0;
   // The latest of any control. A new one would mistake the queue of earlier coflows for the path.
   Duration base_rtt = Duration::max();
+  Time query_time = Time::min();  // When this host last sent or received a flow of a query.
 };
 
 class CongestionControl {
@@ -55,6 +56,8 @@ class CongestionControl {
   // Requires that the table found this control for `frame`.
   void HandlePong(const PongFrame& frame);
 
+  // The mode for bytes in `lane`.
+  [[nodiscard]] Mode GetMode(Lane lane) const;
   [[nodiscard]] PortSide GetSide() const { return side_; }
   // The window in use has shrunk recently.
   [[nodiscard]] bool IsCongested() const;

@@ -44,7 +44,7 @@ void FlowWriter::Advance(InboundFlow& flow) {
   if (flow.is_stored) return;
   const bool is_accepting = flow.coflow.IsAccepting();
   if (flow.size > kMaxLoggedFlowBytes) {
-    while (PayloadRef chunk = is_accepting ? flow.reassembly.TakeChunk() : nullptr) {
+    while (PayloadRef chunk = is_accepting ? flow.transfer.TakeChunk() : nullptr) {
       if (!flow.blob) {
         LogFlow(flow, 0, nullptr);
         OpenBlob(flow, 0);
@@ -55,7 +55,7 @@ void FlowWriter::Advance(InboundFlow& flow) {
     return;
   }
   if (!flow.IsReceived() || !is_accepting) return;
-  PayloadRef payload = flow.size == 0 ? MemoryPayload::Allocate(0) : flow.reassembly.TakeChunk();
+  PayloadRef payload = flow.size == 0 ? MemoryPayload::Allocate(0) : flow.transfer.TakeChunk();
   if (CanBatch(flow)) return StoreInBatch(flow, payload->GetResidentBytes());
   if (!Verify(flow, payload->GetResidentBytes())) return;
   flow.payload = LogFlow(flow, flow.size, std::move(payload));
@@ -97,7 +97,8 @@ void FlowWriter::StoreInBatch(InboundFlow& flow, Bytes bytes) {
     // The other flows are assumed to resemble the announced ones; wire bytes add a margin.
     const size_t flow_count =
         std::min(coflow.list.size() - coflow.stored.flow_count, kMaxBatchFlowCount);
-    const uint64_t expected_size = coflow.total_wire_bytes / coflow.flows.size() * flow_count;
+    const uint64_t expected_size =
+        coflow.GetAnnouncedWork().wire_bytes / coflow.flows.size() * flow_count;
     coflow.open_buffer =
         MemoryPayload::Allocate(std::clamp(expected_size, flow.size, kMaxBatchBytes));
     allocated_bytes_ += coflow.open_buffer->GetSize();
@@ -128,8 +129,8 @@ void FlowWriter::DiscardBatch(InboundCoflow& coflow) {
 
 void FlowWriter::Restore(InboundFlow& flow, uint64_t durable_size, PayloadRef payload,
                          bool trust_blob) {
-  flow.reassembly.Reset(durable_size);
-  flow.logged_size = flow.granted_size = durable_size;
+  flow.transfer.Reset(durable_size);
+  flow.logged_size = durable_size;
   if (flow.size <= kMaxLoggedFlowBytes) {
     flow.payload = payload ? std::move(payload) : MemoryPayload::Allocate(0);
     MarkStored(flow);
@@ -161,8 +162,7 @@ void FlowWriter::Abandon(InboundFlow& flow) {
     flow.blob.reset();
     std::erase(blob_flows_, &flow);
   }
-  flow.reassembly.Reset(0);
-  flow.granted_size = 0;
+  flow.transfer.Reset(0);
 }
 
 void FlowWriter::Reset(InboundFlow& flow, bool is_checksum_failure) {

@@ -4,32 +4,22 @@
 
 #include <absl/container/btree_set.h>
 
-#include "core/port/port_planner.h"
 #include "core/retention/flow_table.h"
 #include "core/status/follower.h"
-#include "core/transfer/reassembly.h"
+#include "core/transfer/inbound_transfer.h"
 
 namespace coflow {
 
 class Receiver;
 struct InboundCoflow;
 
-// Awaited bytes that count against one of the receiver's two windows.
-struct WindowCharge {
-  uint64_t size = 0;
-  bool is_background = false;
-};
-
 // The first cache line has all that receipts and reads need.
 struct alignas(64) InboundFlow {
   static constexpr uint32_t kNoBatch = ~uint32_t{0};
 
-  InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow_size);
+  InboundFlow(InboundCoflow& owner, FlowId flow_id, uint64_t flow_size);
 
-  [[nodiscard]] uint64_t GetOutstandingSize() const {
-    return granted_size - reassembly.GetReceivedSize();
-  }
-  [[nodiscard]] bool IsReceived() const { return reassembly.GetReceivedSize() == size; }
+  [[nodiscard]] bool IsReceived() const { return transfer.IsReceived(); }
 
   InboundCoflow& coflow;
   const uint64_t size;
@@ -41,12 +31,6 @@ struct alignas(64) InboundFlow {
   bool is_replacement = false;  // Of another attempt.
   bool is_new_attempt = false;  // Its first Offer to this incarnation was not a poll.
   bool is_fresh = false;        // Every Offer of the attempt had is_fresh.
-  bool is_queued = false;
-  bool is_stalled = false;
-  bool was_granted = false;
-  bool is_probed = false;  // Overdue bytes were requested, and no data has arrived since.
-  bool has_answered_probe = false;
-  bool needs_resend = false;  // The gaps in resend_range are granted again.
   bool needs_receipt = false;
   bool needs_acknowledgement = false;  // The sender repeats its Offer unless a frame comes soon.
   bool is_stored = false;
@@ -57,27 +41,13 @@ struct alignas(64) InboundFlow {
   uint32_t batch_offset = 0;
   BootId sender_boot_id = 0;  // The incarnation of `sender` that offered the flow.
 
-  Reassembly reassembly;
+  InboundTransfer transfer;
   std::unique_ptr<BlobWriter> blob;
   uint64_t logged_size = 0;  // The blob's prefix that the log records as durable.
   PayloadRef payload;        // Set once verified, unless it is a blob or in a batch.
-
-  uint64_t granted_size = 0;
-  Range resend_range;
-  WindowCharge charge;
-  uint64_t refill_size = 0;  // The flow gets more grants at this many outstanding bytes.
-  uint64_t remaining_wire_bytes = 0;
-  Time data_time;     // Of the last data, or of a grant when none was outstanding.
-  Time advance_time;  // The same for the contiguous prefix.
-  struct RttSample {
-    uint64_t offset;
-    Time time;
-  };
-  std::optional<RttSample> sample;  // A grant whose first byte is awaited.
-  Retry retry;
 };
 
-struct InboundCoflow : PlannedCoflow {
+struct InboundCoflow : InboundGroup {
   InboundCoflow(Receiver& receiver, CoflowKey coflow_key);
 
   struct Waiter {
@@ -118,23 +88,7 @@ struct InboundCoflow : PlannedCoflow {
   bool is_sent_by_lead = false;
 
   FlowTable<InboundFlow> flows;
-  std::deque<InboundFlow*> grant_queue;
-  uint32_t unreceived_count = 0;
   uint32_t released_count = 0;
-  uint64_t total_wire_bytes = 0;
-  double squared_wire_bytes = 0;
-  uint64_t remaining_wire_bytes = 0;
-
-  // Of the flows that are small enough to be pulled.
-  uint32_t small_count = 0;
-  uint64_t small_wire_bytes = 0;
-  size_t pull_index = 0;      // The flows before this one in `list` were pulled or have announced.
-  uint32_t pulled_count = 0;  // Pulled and awaited.
-  WindowCharge pull_charge;   // Their estimated size.
-  Time pull_time;             // Of the last pull or answer.
-  bool has_pull_answer = false;
-  bool is_pull_paused = true;  // Until an Offer shows that the senders have their bytes.
-  Timer pull_timer;
 
   // Verified small flows share log records. The open batch is not yet appended.
   std::vector<PayloadRef> batches;

@@ -1,6 +1,7 @@
 #include "core/retention/receiver.h"
 
 #include "base/error.h"
+#include "core/status/notice_time.h"
 
 namespace coflow {
 namespace {
@@ -55,16 +56,12 @@ bool IsListed(const InboundCoflow& coflow, FlowId flow_id) {
 
 }  // namespace
 
-InboundFlow::InboundFlow(Receiver& receiver, InboundCoflow& owner, uint64_t flow_size)
-    : coflow(owner),
-      size(flow_size),
-      reassembly(flow_size, receiver.buffered_bytes_),
-      retry(receiver.peers_, [this, &receiver] { receiver.ingress_.HandleFlowTimeout(*this); }) {}
+InboundFlow::InboundFlow(InboundCoflow& owner, FlowId flow_id, uint64_t flow_size)
+    : coflow(owner), size(flow_size), transfer(owner, flow_id, flow_size) {}
 
 InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
-    : key(coflow_key),
-      pull_timer(receiver.context_.timers,
-                 [this, &receiver] { receiver.ingress_.HandlePullTimeout(*this); }),
+    : InboundGroup(receiver.ports_, coflow_key, receiver.buffers_, receiver.proposals_),
+      key(coflow_key),
       progress_time(receiver.context_.now),
       solicitation_timer(receiver.context_.timers,
                          [this, &receiver] { receiver.SolicitOffers(*this); }),
@@ -77,19 +74,20 @@ InboundCoflow::InboundCoflow(Receiver& receiver, CoflowKey coflow_key)
       release_check_timer(receiver.context_.timers,
                           [this, &receiver] { receiver.SendReleaseChecks(*this); }) {}
 
-Receiver::Receiver(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
+Receiver::Receiver(Context& context, Ports& ports, Follower& follower,
                    std::function<void(const CoflowSpec&)> on_coflow)
     : context_(context),
-      transmitter_(transmitter),
-      peers_(peers),
+      transmitter_(ports.GetTransmitter()),
+      peers_(ports.GetPeers()),
       follower_(follower),
       on_coflow_(std::move(on_coflow)),
-      ingress_(context, transmitter, follower),
-      writer_(context, buffered_bytes_,
+      ports_(ports),
+      buffers_{.quota_bytes = context.options.memory_quota_bytes},
+      writer_(context, buffers_.allocated_bytes,
               {.on_stored = [this](InboundFlow& flow) { HandleStored(flow); },
                .on_reset = [this](InboundFlow& flow) { HandleReset(flow); }}),
       tombstones_(context),
-      demotions_(context, transmitter, peers) {}
+      demotions_(context, transmitter_, peers_) {}
 
 InboundCoflow* Receiver::FindCoflow(CoflowKey key) {
   const auto found = coflows_.find(key);
@@ -161,7 +159,6 @@ void Receiver::Refuse(InboundCoflow& coflow, const Error& cause) {
 void Receiver::SetSpec(InboundCoflow& coflow, const CoflowSpec& spec) {
   if (coflow.view != nullptr) return;
   coflow.view = &follower_.Acquire(spec, coflow.key);
-  coflow.lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
   UpdateExpiry(coflow);
   for (auto& [id, flow] : coflow.flows)
     QueueReceipt(*flow, context_.GetAcknowledgementDelay(spec, context_.options.host) / 4);
@@ -215,18 +212,18 @@ void Receiver::AcceptList(InboundCoflow& coflow) {
   }
   for (const auto& [id, flow] : coflow.flows) writer_.Advance(*flow);
   if (coflow.flows.size() >= coflow.list.size()) coflow.solicitation_timer.Stop();
-  ingress_.UpdateCoflow(coflow);
+  UpdateDemand(coflow);
   CheckCompletion(coflow);
 }
 
 InboundFlow& Receiver::CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size,
                                   uint64_t checksum) {
-  InboundFlow& flow = coflow.flows.Emplace(flow_id, *this, coflow, size);
+  InboundFlow& flow = coflow.flows.Emplace(flow_id, coflow, flow_id, size);
   flow.id = flow_id;
   flow.checksum = checksum;
   ++flow_count_;
   context_.metrics.stored_bytes += size;
-  ingress_.AddFlow(flow);
+  UpdateDemand(coflow);
   coflow.offer_time = context_.now;
   if (coflow.has_list && coflow.flows.size() >= coflow.list.size()) {
     coflow.solicitation_timer.Stop();
@@ -241,7 +238,6 @@ void Receiver::RemoveFlow(InboundFlow& flow) {
   writer_.FlushBatch(coflow);
   if (coflow.is_logged) context_.AppendRecord(coflow.GetGroup(), RemovalRecord{flow.id});
   writer_.Abandon(flow);
-  ingress_.RemoveFlow(flow);
   if (flow.is_stored) {
     --coflow.stored.flow_count;
     coflow.stored.digest -= ComputeFingerprint(flow.id, flow.checksum);
@@ -250,6 +246,7 @@ void Receiver::RemoveFlow(InboundFlow& flow) {
   --flow_count_;
   context_.metrics.stored_bytes -= flow.size;
   coflow.flows.Erase(flow.id);
+  UpdateDemand(coflow);
 }
 
 InboundFlow* Receiver::AcceptAttempt(InboundCoflow& coflow, HostId peer, const OfferFrame& frame) {
@@ -329,8 +326,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   flow->was_stored_before |= frame.was_stored;
   flow->is_fresh &= frame.is_fresh;
   if (flow->is_offered && flow->sender != peer) coflow->extra_senders.insert({flow->sender, peer});
-  if (!frame.was_stored && flow->reassembly.GetReceivedSize() > 0)
-    coflow->extra_senders.insert(peer);
+  if (!frame.was_stored && flow->transfer.GetReceivedSize() > 0) coflow->extra_senders.insert(peer);
   // An identical attempt on another host takes over, but a poll only from a sender that is gone.
   const bool is_new_sender = flow->sender != peer && !flow->IsReceived() &&
                              (!frame.is_poll || peers_.IsUnreachable(flow->sender));
@@ -340,7 +336,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     flow->is_offered = true;
     flow->checksum_failure_count = 0;
     coflow->progress_time = context_.now;
-    ingress_.RestartFlow(*flow, frame.size <= kMaxLoggedFlowBytes ? frame.unscheduled_size : 0);
+    flow->transfer.Start(peer, frame.size <= kMaxLoggedFlowBytes ? frame.unscheduled_size : 0);
   }
   if (flow->sender == peer) AcceptBytes(*flow, 0, frame.payload);
   if (flow->size == 0) writer_.Advance(*flow);
@@ -349,14 +345,13 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
     demotions_.Acknowledge(frame.key, peer);
     SendDemotion(*coflow, peer);
   }
-  if (flow->sender != peer || frame.detail ||
-      (coflow->outcome.HasLowPriority() && !frame.is_pulled)) {
+  if (flow->sender != peer || frame.detail || coflow->outcome.HasLowPriority()) {
     const HostId sender = std::exchange(flow->sender, peer);
     const bool needs_receipt = flow->needs_receipt;
     PostReceipt(*flow);
     flow->sender = sender;
     if (sender != peer) flow->needs_receipt = needs_receipt;
-  } else if (!frame.is_pulled) {
+  } else {
     flow->needs_acknowledgement = true;
     QueueReceipt(*flow, GetAcknowledgementHold(*coflow));
   }
@@ -367,7 +362,8 @@ void Receiver::HandleData(HostId peer, const DataFrame& frame) {
   if (flow == nullptr) {
     // This sender has missed the end of the coflow, and would learn of it only at its next poll.
     const Tombstones::Entry* tombstone = tombstones_.Find(frame.key);
-    if (tombstone != nullptr && tombstone->outcome.HasLowPriority() && !frame.is_demoted) {
+    if (tombstone != nullptr && tombstone->outcome.HasLowPriority() &&
+        !HasDemotedPriority(frame.status)) {
       demotions_.SendOnce(frame.key, peer, tombstone->outcome);
     }
     return;
@@ -377,34 +373,23 @@ void Receiver::HandleData(HostId peer, const DataFrame& frame) {
   if (!flow->is_offered) return PostReceipt(*flow);
   InboundCoflow& coflow = flow->coflow;
   if (coflow.view != nullptr && coflow.outcome.IsFailure(coflow.view->spec)) return;
-  if (frame.is_demoted && coflow.view != nullptr && !coflow.outcome.IsDemoted()) {
+  if (frame.status == Status::kDemoted && coflow.view != nullptr && !coflow.outcome.IsDemoted()) {
     follower_.MergeOutcome(*coflow.view, {.decision = Status::kDemoted});
   }
   AcceptBytes(*flow, frame.offset, frame.payload);
 }
 
 void Receiver::AcceptBytes(InboundFlow& flow, uint64_t offset, Bytes bytes) {
-  if (offset + bytes.size() > flow.granted_size || flow.IsReceived()) return;
-  // Unscheduled bytes are the only ones that Poll's checks do not cover.
-  const bool is_full = buffered_bytes_ > 2 * context_.options.memory_quota_bytes ||
-                       context_.store.GetUnsyncedBytes() > 2 * kMaxUnsyncedLogBytes;
-  if (is_full && !flow.reassembly.HasBuffers() && flow.charge.size == 0) {
-    // They are granted in their turn; a probe's answer would be dropped again.
-    if (!flow.needs_resend) ingress_.RestartFlow(flow, 0);
-    return;
-  }
-  const uint64_t prefix_size = flow.reassembly.GetRanges().GetPrefixLength();
-  // A flow that arrives in one piece needs no reassembly buffer.
-  const bool is_direct = bytes.size() == flow.size && flow.reassembly.GetReceivedSize() == 0 &&
-                         FlowWriter::CanBatch(flow);
-  if (is_direct) flow.reassembly.Reset(flow.size);
-  const uint64_t new_size =
-      is_direct ? flow.size : flow.reassembly.Insert(offset, bytes, flow.granted_size);
-  if (new_size == 0) return;
-  context_.metrics.payload_bytes_received += new_size;
+  if (flow.IsReceived()) return;
   flow.coflow.progress_time = context_.now;
-  ingress_.NoteData(flow, new_size, offset <= prefix_size);
-  if (is_direct) return writer_.StoreInBatch(flow, bytes);
+  // A flow that arrives in one piece needs no reassembly buffer.
+  if (offset == 0 && bytes.size() == flow.size && !flow.transfer.WasGranted() &&
+      FlowWriter::CanBatch(flow)) {
+    flow.transfer.Reset(flow.size);
+    context_.metrics.payload_bytes_received += flow.size;
+    return writer_.StoreInBatch(flow, bytes);
+  }
+  if (flow.transfer.AcceptData(offset, bytes) == 0) return;
   writer_.Advance(flow);
 }
 
@@ -412,7 +397,7 @@ void Receiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {
   InboundFlow* flow = FindFlow(FindCoflow(frame.key), frame.flow_id);
   if (flow == nullptr || flow->sender != peer || !flow->is_offered || flow->IsReceived()) return;
   flow->is_offered = false;
-  ingress_.RestartFlow(*flow, 0);
+  flow->transfer.Detach();
   // In case the frame was a stale one.
   PostReceipt(*flow);
 }
@@ -422,7 +407,7 @@ void Receiver::HandleRestart(HostId peer) {
     for (auto& [id, flow] : coflow.flows) {
       if (flow->sender != peer || flow->IsReceived()) continue;
       flow->is_offered = false;
-      ingress_.RestartFlow(*flow, 0);
+      flow->transfer.Detach();
     }
   }
 }
@@ -434,7 +419,7 @@ void Receiver::HandleReset(InboundFlow& flow) {
   } else if (!flow.is_offered) {
     PostReceipt(flow);
   }
-  ingress_.RestartFlow(flow, 0);
+  if (flow.is_offered) flow.transfer.Start(flow.sender, 0);
 }
 
 void Receiver::HandleStored(InboundFlow& flow) {
@@ -451,7 +436,7 @@ void Receiver::CheckCompletion(InboundCoflow& coflow) {
     view.state.needs_list = false;
     if (coflow.is_logged) writer_.LogCoflow(coflow);
     if (coflow.outcome.IsSuccess()) QueueAllReceipts(coflow, kLazyDelay);
-    ingress_.UpdateCoflow(coflow);
+    UpdateDemand(coflow);
     UpdateExpiry(coflow);
     answerable_keys_.push_back(coflow.key);
     return;
@@ -480,7 +465,7 @@ void Receiver::ApplyView(CoflowKey key) {
   InboundCoflow* coflow = FindCoflow(key);
   if (coflow == nullptr || coflow->view == nullptr) return;
   ApplyOutcome(*coflow);
-  ingress_.UpdateCoflow(*coflow);
+  UpdateDemand(*coflow);
 }
 
 void Receiver::ApplyOutcome(InboundCoflow& coflow) {
@@ -507,7 +492,7 @@ void Receiver::ApplyOutcome(InboundCoflow& coflow) {
   if (!coflow.IsWhole()) {
     coflow.progress_time = context_.now;
     for (auto& [id, flow] : coflow.flows) writer_.Advance(*flow);
-    ingress_.UpdateCoflow(coflow);
+    UpdateDemand(coflow);
   }
   CheckCompletion(coflow);
 }
@@ -523,7 +508,7 @@ void Receiver::RemoveFreshFlows(InboundCoflow& coflow) {
 }
 
 void Receiver::ApplyFailure(InboundCoflow& coflow) {
-  ingress_.UpdateCoflow(coflow);
+  UpdateDemand(coflow);
   for (auto& [id, flow] : coflow.flows) {
     if (!flow->is_stored) writer_.Abandon(*flow);
   }
@@ -531,7 +516,6 @@ void Receiver::ApplyFailure(InboundCoflow& coflow) {
   if (coflow.is_logged) writer_.LogCoflow(coflow);
   CoflowView& view = *coflow.view;
   if (!coflow.has_list || view.state.synced) return;
-  ingress_.DismissUnpulledFlows(coflow);
   std::vector<FlowId> late_flows;
   for (const ListedFlow& listed : coflow.list) {
     const InboundFlow* flow = FindFlow(&coflow, listed.id);
@@ -555,9 +539,32 @@ void Receiver::Poll() {
     if (coflow->HasUnlistedFlows()) RemoveUnlistedFlows(*coflow);
     AnswerWaiters(*coflow);
   }
-  if (context_.store.GetUnsyncedBytes() < kMaxUnsyncedLogBytes) {
-    ingress_.Poll(static_cast<double>(buffered_bytes_) / context_.options.memory_quota_bytes,
-                  writer_.CanWriteBlobs());
+  buffers_.is_paused = context_.store.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes;
+  buffers_.is_streaming_paused = !writer_.CanWriteBlobs();
+}
+
+void Receiver::UpdateDemand(InboundCoflow& coflow) {
+  if (!coflow.IsAccepting()) return coflow.Unschedule();
+  const CoflowView& view = *coflow.view;
+  coflow.SetUnannouncedCount(coflow.list.size() -
+                             std::min(coflow.list.size(), coflow.flows.size()));
+  coflow.Schedule(view.spec,
+                  {.deadline = view.deadline,
+                   .completion_delay = context_.GetCompletionDelay(view.spec),
+                   .decision_deadline = GetLastProposalTime(context_, view.spec, view.deadline),
+                   .status = coflow.outcome.GetDemandStatus()});
+}
+
+void Receiver::HandleProposals() {
+  for (Proposal& proposal : std::exchange(proposals_, {})) {
+    InboundCoflow& coflow = *FindCoflow(proposal.key);
+    CoflowView& view = *coflow.view;
+    if (proposal.status == Status::kDemoted) {
+      if (!view.state.proposal) follower_.ProposeDemotion(view, std::move(proposal.cause));
+    } else if (!coflow.is_sent_by_lead || IsBulk(view.spec)) {
+      view.state.is_ingress_ready = true;
+      follower_.Publish(view, Follower::Delivery::kLazy);
+    }
   }
 }
 

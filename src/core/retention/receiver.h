@@ -5,7 +5,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "core/port/ingress.h"
+#include "core/port/ports.h"
 #include "core/retention/flow_writer.h"
 #include "core/retention/tombstones.h"
 #include "core/status/demotion_relay.h"
@@ -15,10 +15,9 @@ namespace coflow {
 class Receiver {
  public:
   // `on_coflow` runs when a coflow's spec first becomes known.
-  Receiver(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
+  Receiver(Context& context, Ports& ports, Follower& follower,
            std::function<void(const CoflowSpec&)> on_coflow);
 
-  void NoteDatagram(size_t plaintext_size) { ingress_.NoteDatagram(plaintext_size); }
   void HandleOffer(HostId peer, const OfferFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
@@ -30,6 +29,7 @@ class Receiver {
   void HandleRestart(HostId peer);
   void ApplyView(CoflowKey key);
   void Poll();
+  void HandleProposals();
   [[nodiscard]] bool HasAnswers() const { return !answerable_keys_.empty(); }
 
   void HandleRead(RequestHandle handle, ReadRequest request);
@@ -61,7 +61,6 @@ class Receiver {
   [[nodiscard]] std::optional<Error> GetRefusal() const;
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
-  [[nodiscard]] uint64_t GetGrantedSize() const { return ingress_.GetChargedSize(); }
 
  private:
   friend struct InboundFlow;
@@ -83,6 +82,7 @@ class Receiver {
                                          bool is_acknowledgement) const;
   // How long an acknowledgement waits in its coflow, where a Grant or the outcome can replace it.
   [[nodiscard]] Duration GetAcknowledgementHold(const InboundCoflow& coflow) const;
+  void UpdateDemand(InboundCoflow& coflow);
   void AcceptList(InboundCoflow& coflow);
   void Refuse(InboundCoflow& coflow, const Error& cause);
   InboundFlow& CreateFlow(InboundCoflow& coflow, FlowId flow_id, uint64_t size, uint64_t checksum);
@@ -130,8 +130,9 @@ class Receiver {
   Follower& follower_;
   std::function<void(const CoflowSpec&)> on_coflow_;
   std::function<bool(const OfferFrame&)> has_local_rival_ = [](const OfferFrame&) { return false; };
-  uint64_t buffered_bytes_ = 0;  // Reassembly buffers and open batches.
-  Ingress ingress_;
+  Ports& ports_;
+  ReceiveBuffers buffers_;  // Reassembly buffers and open batches.
+  std::vector<Proposal> proposals_;
   FlowWriter writer_;
   Tombstones tombstones_;
   DemotionRelay demotions_;

@@ -277,17 +277,13 @@ void Receiver::FreeCoflow(InboundCoflow& coflow) {
     coflow.view->state.needs_list = false;
     follower_.Release(*coflow.view);
   }
-  coflow.grant_queue.clear();
   for (auto& [id, flow] : coflow.flows) {
-    flow->is_queued = false;
     writer_.Abandon(*flow);
-    ingress_.RemoveFlow(*flow);
     context_.metrics.stored_bytes -= flow->size;
   }
   flow_count_ -= coflow.flows.size();
   writer_.DiscardBatch(coflow);
   if (coflow.is_logged) context_.store.Drop(coflow.GetGroup());
-  ingress_.RemoveCoflow(coflow);
   coflows_.erase(CoflowKey{coflow.key});
 }
 
@@ -334,7 +330,6 @@ void Receiver::FinishRestore() {
       // Clients verify what they read, so an acknowledged blob need not be read back now.
       writer_.Restore(flow, flow_record.durable_size, std::move(entry.second),
                       /*trust_blob=*/record.outcome.IsFinal(record.spec));
-      ingress_.RestartFlow(flow, 0);
       if (!flow.IsReceived()) QueueReceipt(flow, kLazyDelay);
     }
     for (const FlowId id : restored.released_ids) {
@@ -364,7 +359,7 @@ void Receiver::Describe(const std::function<CoflowReport*(const CoflowSpec&)>& g
     report->verified_flow_count = coflow.stored.flow_count;
     for (const auto& [id, flow] : coflow.flows) {
       report->announced_bytes += flow->size;
-      report->received_bytes += flow->reassembly.GetReceivedSize();
+      report->received_bytes += flow->transfer.GetReceivedSize();
     }
   }
 }

@@ -1,4 +1,3 @@
-#include <absl/container/flat_hash_set.h>
 
 #include "core/retention/receiver.h"
 
@@ -25,18 +24,18 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
       coflow.list.size() - std::min(coflow.list.size(), coflow.flows.size());
   if (coflow.view == nullptr && !coflow.flows.empty()) {
     const InboundFlow& flow = *coflow.flows.begin()->second;
-    transmitter_.Post(flow.sender, SolicitFrame{coflow.key, flow.id});
+    transmitter_.Post(flow.sender, GrantFrame{coflow.key, flow.id});
   } else if (!coflow.has_list && !coflow.flows.empty()) {
     // The list was lost, or the lead refused the coflow and sends none.
     return RequestList(coflow);
-  } else if (ingress_.HasUnpulledFlows(coflow) || !coflow.has_list || coflow.outcome.HasEnded() ||
-             missing_count == 0 || missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
+  } else if (!coflow.has_list || coflow.outcome.HasEnded() || missing_count == 0 ||
+             missing_count > kMinSolicitedFlows + coflow.list.size() / 4) {
     // With that many absent, the senders are still computing.
     return;
   }
   for (const ListedFlow& listed : coflow.list) {
     if (listed.sender != kUnknownHost && !coflow.flows.contains(listed.id)) {
-      transmitter_.Post(listed.sender, SolicitFrame{coflow.key, listed.id}, kPacedDelay);
+      transmitter_.Post(listed.sender, GrantFrame{coflow.key, listed.id}, kPacedDelay);
     }
   }
   if (coflow.solicitation_count < kMaxSolicitations) {
@@ -48,18 +47,8 @@ void Receiver::SolicitOffers(InboundCoflow& coflow) {
 // Their offers may be lost at a congested port, or with this host's disk.
 void Receiver::DemoteSilentSenders(InboundCoflow& coflow) {
   if (coflow.outcome.IsFinal(coflow.view->spec)) return;
-  // A sender that only waits for a pull has stamped nothing, and the pull carries the priority.
-  const bool is_sole_puller =
-      ingress_.HasUnpulledFlows(coflow) && coflow.list.size() == coflow.view->spec.flow_count;
-  absl::flat_hash_set<HostId> started_senders;
-  if (is_sole_puller) {
-    for (const auto& [id, flow] : coflow.flows) started_senders.insert(flow->sender);
-  }
-  for (size_t index = 0; index < coflow.list.size(); ++index) {
-    const auto [id, sender] = coflow.list[index];
-    const bool is_waiting =
-        is_sole_puller && index >= coflow.pull_index && !started_senders.contains(sender);
-    if (sender != kUnknownHost && !is_waiting && !coflow.flows.contains(id)) {
+  for (const auto [id, sender] : coflow.list) {
+    if (sender != kUnknownHost && !coflow.flows.contains(id)) {
       SendDemotion(coflow, sender);
     }
   }
@@ -145,6 +134,12 @@ void Receiver::FlushReceipts(InboundCoflow& coflow) {
   for (const FlowId id : std::exchange(coflow.unsent_receipts, {})) {
     InboundFlow* flow = FindFlow(&coflow, id);
     if (flow == nullptr || !flow->needs_receipt) continue;
+    // A grant has acknowledged the Offer.
+    if (flow->needs_acknowledgement && flow->transfer.WasGranted()) {
+      flow->needs_acknowledgement = false;
+      flow->needs_receipt = !coflow.IsRunning();
+      if (!flow->needs_receipt) continue;
+    }
     const bool is_awaited = flow->needs_acknowledgement || !coflow.outcome.IsSuccess();
     PostReceipt(*flow, /*is_released=*/false, GetReceiptDelay(coflow, is_awaited));
   }

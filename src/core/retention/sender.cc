@@ -1,6 +1,8 @@
 #include "core/retention/sender.h"
 
 #include "base/error.h"
+#include "core/status/notice_time.h"
+#include "core/transfer/unscheduled_grant.h"
 
 namespace coflow {
 namespace {
@@ -8,9 +10,6 @@ namespace {
 constexpr Duration kFirstPollInterval = 1s;
 // Spreads the polls of all the senders of a coflow whose outcome is overdue.
 constexpr Duration kPollJitter = 40ms;
-// A timer costs a wake-up, which takes about this long. A host whose timers are late spreads its
-// Offers by that much without one.
-constexpr Duration kMinSpreadingDelay = 30us;
 // Above the memory quota a copy is spilled at its first poll, which most never reach. Above these
 // multiples of the quota it is spilled at once, or refused.
 constexpr uint64_t kSpillQuotaMultiple = 8;
@@ -39,6 +38,21 @@ Error MakeFlowError(const OutboundFlow& flow, ErrorCode code, std::string_view c
   return MakeFlowError(flow.coflow.spec, flow.id, flow.receiver, code, cause);
 }
 
+OfferFrame MakeOffer(const OutboundFlow& flow, uint64_t unscheduled_size, bool is_repeated) {
+  const OutboundCoflow& coflow = flow.coflow;
+  OfferFrame frame{.key = coflow.key,
+                   .flow_id = flow.id,
+                   .size = flow.size,
+                   .checksum = flow.checksum,
+                   .unscheduled_size = unscheduled_size,
+                   .is_demoted = coflow.outcome.IsDemoted(),
+                   .is_poll = flow.is_acknowledged,
+                   .was_stored = flow.was_stored,
+                   .is_fresh = flow.is_fresh};
+  if (is_repeated) frame.detail = {coflow.spec, coflow.outcome.ToEvidence(), flow.manifest};
+  return frame;
+}
+
 }  // namespace
 
 Error MakeConflictError(const CoflowSpec& spec, FlowId flow_id, HostId receiver) {
@@ -46,29 +60,35 @@ Error MakeConflictError(const CoflowSpec& spec, FlowId flow_id, HostId receiver)
                        "an attempt with other bytes was accepted");
 }
 
-OutboundFlow::OutboundFlow(Sender& sender, OutboundCoflow& owner)
-    : coflow(owner), retry(sender.peers_, [this, &sender] { sender.HandleFlowTimeout(*this); }) {}
+OutboundFlow::OutboundFlow(Sender& sender, OutboundCoflow& owner, const SendRequest& request)
+    : OutboundTransfer(owner, request.flow_id, request.receiver, request.payload),
+      coflow(owner),
+      retry(sender.peers_, [this, &sender] { sender.HandleFlowTimeout(*this); }) {}
 
 OutboundCoflow::OutboundCoflow(Sender& sender, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
-    : spec(coflow_spec),
+    : OutboundGroup(sender.ports_, coflow_key, sender.events_),
+      owner(sender),
+      spec(coflow_spec),
       key(coflow_key),
       deadline(sender.peers_.BoundDeadline(coflow_spec)),
       retention_end(sender.context_.now + spec.timeout + sender.context_.options.copy_retention),
       deadline_timer(sender.context_.timers, [this, &sender] { sender.HandleDeadline(*this); }),
-      expiry_timer(sender.context_.timers, [this, &sender] { sender.HandleExpiry(*this); }) {
-  lane = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
-  order = deadline.time_since_epoch().count();
+      expiry_timer(sender.context_.timers, [this, &sender] { sender.HandleExpiry(*this); }) {}
+
+Bytes OutboundCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) {
+  auto& flow = static_cast<OutboundFlow&>(transfer);
+  const bool is_repeated = std::exchange(flow.is_offered, true);
+  if (!is_repeated) owner.HandleFirstOffer(flow);
+  return owner.transmitter_.EncodeFrame(MakeOffer(flow, granted_size, is_repeated));
 }
 
-Sender::Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
-               LeadOfferCallback on_lead_offer)
+Sender::Sender(Context& context, Ports& ports, Follower& follower, LeadOfferCallback on_lead_offer)
     : context_(context),
-      transmitter_(transmitter),
-      peers_(peers),
+      transmitter_(ports.GetTransmitter()),
+      peers_(ports.GetPeers()),
       follower_(follower),
       on_lead_offer_(std::move(on_lead_offer)),
-      egress_(context, transmitter, follower, std::bind_front(&Sender::HandleSourceFailure, this),
-              std::bind_front(&Sender::HandleFirstOffer, this)) {}
+      ports_(ports) {}
 
 OutboundFlow* Sender::FindFlow(CoflowKey key, FlowId flow_id, HostId receiver) {
   const auto coflow = coflows_.find(key);
@@ -80,13 +100,11 @@ OutboundFlow* Sender::FindFlow(CoflowKey key, FlowId flow_id, HostId receiver) {
 OutboundFlow& Sender::CreateFlow(const SendRequest& request, CoflowKey key) {
   OutboundCoflow& coflow = coflows_.try_emplace(key, *this, request.spec, key).first->second;
   auto& flow = coflow.flows[{request.flow_id, request.receiver}];
-  flow = std::make_unique<OutboundFlow>(*this, coflow);
+  flow = std::make_unique<OutboundFlow>(*this, coflow, request);
   flow->id = request.flow_id;
   flow->receiver = request.receiver;
   flow->size = request.payload->GetSize();
   flow->checksum = request.checksum;
-  flow->payload = request.payload;
-  flow->is_finished = true;
   flow->is_fresh =
       request.receiver == context_.options.host || peers_.GetBootId(request.receiver) != 0;
   flow->is_in_memory = !request.payload->IsOnDisk();
@@ -140,23 +158,57 @@ void Sender::HandleSend(RequestHandle handle, const SendRequest& request) {
   }
   CheckLeadRestart(coflow);
   StartFlow(flow);
-  const uint64_t fingerprint = ComputeFingerprint(flow.id, key);
-  flow.is_deferred = egress_.CanDefer(flow) && !early_pulls_[0].contains(fingerprint) &&
-                     !early_pulls_[1].contains(fingerprint);
-  if (flow.is_deferred) {
-    flow.retry.AwaitAnswer(flow.receiver,
-                           GetOverdueTime(flow) - context_.now + context_.AddJitter(kPollJitter),
-                           Urgency::kBackground);
-  } else if (const Duration delay = egress_.GetSpreadingDelay(flow);
-             delay > kMinSpreadingDelay + 2 * context_.timer_lateness) {
-    flow.retry.Start(flow.receiver, delay, Urgency::kUrgent);
-  } else {
-    egress_.Enqueue(flow);
+  flow.Announce(ComputeUnscheduledGrant(ports_, coflow, flow));
+}
+
+void Sender::UpdateDemand(OutboundCoflow& coflow) {
+  // Only then does the lead's decision depend on the egress port's agreement.
+  const bool is_sole_sender =
+      coflow.view != nullptr && coflow.flows.size() == coflow.spec.flow_count;
+  coflow.Schedule(
+      coflow.spec,
+      {.deadline = coflow.deadline,
+       .completion_delay = context_.GetCompletionDelay(coflow.spec) + context_.rtt.GetBase() / 2,
+       .decision_deadline =
+           is_sole_sender ? GetLastProposalTime(context_, coflow.spec, coflow.deadline) : kNever,
+       .status = coflow.outcome.GetDemandStatus()});
+}
+
+void Sender::HandleEvents() {
+  for (Proposal& proposal : std::exchange(events_.proposals, {})) {
+    OutboundCoflow& coflow = coflows_.at(proposal.key);
+    if (proposal.status == Status::kDemoted) {
+      // The lead has decided by the notice, so a later proposal is only load.
+      if (context_.now >= GetNoticeTime(context_, coflow.spec, coflow.deadline)) continue;
+      if (coflow.view == nullptr) coflow.view = &follower_.Acquire(coflow.spec, coflow.key);
+      if (!coflow.view->state.proposal)
+        follower_.ProposeDemotion(*coflow.view, std::move(proposal.cause));
+    } else if (coflow.GetTerms().decision_deadline != kNever) {
+      coflow.view->state.is_egress_ready = true;
+      follower_.Publish(*coflow.view, Follower::Delivery::kLazy);
+    }
+  }
+  for (const auto& [key, flow_id, receiver, error] : std::exchange(events_.source_failures, {})) {
+    OutboundFlow& flow = *FindFlow(key, flow_id, receiver);
+    transmitter_.Post(receiver, WithdrawFrame{key, flow_id});
+    RemoveFlow(flow, MakeFlowError(flow, error.code, error.message));
   }
 }
 
+void Sender::RepeatOffer(OutboundFlow& flow, bool with_payload) {
+  ++context_.metrics.offers_retransmitted;
+  if (!with_payload || flow.is_acknowledged) {
+    return transmitter_.SendWithPayload(flow.receiver, kControlQueue, MakeOffer(flow, 0, true), {});
+  }
+  // One datagram tests the path without risking an incast.
+  constexpr size_t kMaxOfferBytes = 150;
+  flow.Announce(
+      {std::min<uint64_t>(ComputeUnscheduledGrant(ports_, flow.coflow, flow).size,
+                          transmitter_.GetMaxPlaintextSize(flow.receiver) - kMaxOfferBytes)});
+}
+
 void Sender::StartFlow(OutboundFlow& flow) {
-  egress_.AddFlow(flow);
+  UpdateDemand(flow.coflow);
   OutboundCoflow& coflow = flow.coflow;
   if (!coflow.spec.finish_late) coflow.deadline_timer.SetLazily(coflow.deadline);
 }
@@ -182,6 +234,7 @@ void Sender::HandleBackup(RequestHandle handle, const SendRequest& request, Boot
     return;
   }
   flow = &CreateFlow(request, key);
+  flow->Stop();
   flow->backup_handle = handle;
   flow->is_fresh = origin_boot_id == peers_.GetBootId(request.receiver);
   flow->is_offered = flow->is_acknowledged = true;
@@ -195,6 +248,7 @@ void Sender::Restore(const CopyRecord& record, PayloadRef payload) {
       {record.spec, record.flow_id, record.receiver, record.checksum, std::move(payload)}, key);
   if (std::exchange(flow.is_in_memory, false)) context_.metrics.copy_memory_bytes -= flow.size;
   flow.is_logged = flow.is_offered = flow.is_acknowledged = true;
+  flow.Stop();
   flow.is_fresh = false;
   flow.was_stored = record.was_stored;
   flow.manifest = record.manifest;
@@ -205,11 +259,11 @@ void Sender::Restore(const CopyRecord& record, PayloadRef payload) {
 void Sender::Spill(OutboundFlow& flow) {
   if (!flow.is_in_memory || flow.backup_handle || context_.store.GetWriteError()) return;
   const OutboundCoflow& coflow = flow.coflow;
-  flow.payload =
+  flow.SetPayload(
       context_.AppendRecord(GetCopyGroup(flow),
                             CopyRecord{coflow.spec, flow.id, flow.receiver, flow.checksum,
                                        flow.was_stored, coflow.outcome.ToEvidence(), flow.manifest},
-                            flow.payload);
+                            flow.GetPayload()));
   flow.is_in_memory = false;
   flow.is_logged = true;
   context_.metrics.copy_memory_bytes -= flow.size;
@@ -235,7 +289,7 @@ void Sender::RemoveFlow(OutboundFlow& flow, const NodeReply& reply, bool is_obso
   }
   AnswerRequests(flow, reply);
   if (flow.backup_handle) context_.environment.SendReply(*flow.backup_handle, reply);
-  egress_.FinishFlow(flow);
+  flow.Stop();
   if (flow.is_logged) context_.store.Drop(GetCopyGroup(flow));
   if (flow.is_in_memory) context_.metrics.copy_memory_bytes -= flow.size;
   --flow_count_;
@@ -252,7 +306,7 @@ bool Sender::MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline
     if (coflow.outcome.IsSuccess() && !was_success) StopFlows(coflow);
     coflow.deadline = std::min(coflow.deadline, deadline);
     if (coflow.deadline_timer.IsSet()) coflow.deadline_timer.SetLazily(coflow.deadline);
-    egress_.NoteChange();
+    UpdateDemand(coflow);
     if (CoflowView* view = follower_.Find(coflow.key)) {
       follower_.MergeOutcome(*view, coflow.outcome.ToEvidence());
     }
@@ -291,11 +345,7 @@ void Sender::ApplyView(CoflowKey key) {
 void Sender::HandleFirstOffer(OutboundFlow& flow) {
   const OutboundCoflow& coflow = flow.coflow;
   if (coflow.spec.lead == context_.options.host) on_lead_offer_(coflow.key, flow.receiver);
-  // A receiver that pulled the flow asks again if it does not arrive.
-  const Duration delay = flow.is_pulled
-                             ? std::max(coflow.deadline - context_.now, Duration::zero()) +
-                                   context_.GetOutcomeDelay(coflow.spec, flow.receiver)
-                             : context_.GetAcknowledgementDelay(coflow.spec, flow.receiver);
+  const Duration delay = context_.GetAcknowledgementDelay(coflow.spec, flow.receiver);
   flow.retry.AwaitAnswer(flow.receiver, delay + 2 * context_.GetRetransmissionTimeout(),
                          GetUrgency(coflow.spec, coflow.deadline));
 }
@@ -320,7 +370,7 @@ void Sender::SchedulePoll(OutboundFlow& flow) {
   }
   // A flow that waits for grants must find a restarted receiver soon after a partition heals.
   flow.retry.AwaitAnswer(flow.receiver, delay,
-                         flow.is_finished ? Urgency::kBackground : Urgency{overdue_time});
+                         flow.IsFinished() ? Urgency::kBackground : Urgency{overdue_time});
 }
 
 void Sender::Reoffer(OutboundFlow& flow) {
@@ -332,8 +382,6 @@ void Sender::Reoffer(OutboundFlow& flow) {
     flow.retry.Start(flow.receiver, Duration(context_.random() % span.count()), Urgency::kUrgent);
   } else if (flow.is_offered) {
     flow.retry.Start(flow.receiver, context_.AddJitter(4ms), Urgency::kUrgent);
-  } else if (std::exchange(flow.is_deferred, false) && !flow.queue_key) {
-    flow.retry.Start(flow.receiver, egress_.GetSpreadingDelay(flow), Urgency::kUrgent);
   }
 }
 
@@ -343,17 +391,12 @@ void Sender::NoteLostOffer(OutboundFlow& flow) {
   constexpr uint64_t kMaxSmallOfferBytes = 350;
   constexpr uint8_t kLossesBeforeProbing = 3;
   flow.offer_loss_count += flow.offer_loss_count < kLossesBeforeProbing;
-  if (flow.offer_loss_count == kLossesBeforeProbing && flow.sent_size > kMaxSmallOfferBytes) {
+  if (flow.offer_loss_count == kLossesBeforeProbing && flow.GetSentSize() > kMaxSmallOfferBytes) {
     peers_.CheckPathMtu(flow.receiver);
   }
 }
 
 void Sender::HandleFlowTimeout(OutboundFlow& flow) {
-  if (!flow.is_offered) {
-    flow.retry.Stop();
-    egress_.Enqueue(flow);
-    return;
-  }
   if (flow.is_acknowledged && flow.retry.GetAttemptCount() == 1) {
     flow.poll_interval =
         std::min<Duration>(2 * std::max(flow.poll_interval, kFirstPollInterval), 1h);
@@ -366,9 +409,9 @@ void Sender::HandleFlowTimeout(OutboundFlow& flow) {
   // Past the deadline an Offer only asks for the outcome. Repeated urgently and with its payload,
   // it would keep an overloaded receiver overloaded.
   const bool is_late = context_.now > flow.coflow.deadline && !flow.coflow.spec.finish_late;
-  if (is_late && flow.is_finished) flow.retry.SetUrgency(Urgency::kBackground);
+  if (is_late && flow.IsFinished()) flow.retry.SetUrgency(Urgency::kBackground);
   if (!flow.is_acknowledged && !is_late) NoteLostOffer(flow);
-  egress_.RepeatOffer(flow, /*with_payload=*/!is_late);
+  RepeatOffer(flow, /*with_payload=*/!is_late);
 }
 
 void Sender::HandleDeadline(OutboundCoflow& coflow) {
@@ -376,10 +419,10 @@ void Sender::HandleDeadline(OutboundCoflow& coflow) {
 }
 
 void Sender::StopFlows(OutboundCoflow& coflow) {
-  if (coflow.unfinished_count == 0) return;
+  if (coflow.GetUnfinishedCount() == 0) return;
   for (auto& [key, flow] : coflow.flows) {
-    if (flow->is_finished) continue;
-    egress_.FinishFlow(*flow);
+    if (flow->IsFinished()) continue;
+    flow->Stop();
     flow->is_offered = true;
     if (coflow.outcome.IsSuccess()) {
       Reoffer(*flow);
@@ -410,28 +453,28 @@ void Sender::HandleExpiry(OutboundCoflow& coflow) {
   }
 }
 
-void Sender::HandleSourceFailure(OutboundFlow& flow, const Error& error) {
-  transmitter_.Post(flow.receiver, WithdrawFrame{flow.coflow.key, flow.id});
-  RemoveFlow(flow, MakeFlowError(flow, error.code, error.message));
-}
-
 void Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
   OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
+  if (frame.RequestsAnnouncement()) {
+    if (flow == nullptr || !flow->is_offered || flow->is_acknowledged) return;
+    NoteLostOffer(*flow);
+    return RepeatOffer(*flow, /*with_payload=*/true);
+  }
   if (flow == nullptr) {
     transmitter_.Post(peer, WithdrawFrame{frame.key, frame.flow_id});
     return;
   }
+  const Outcome outcome{
+      .decision = IsTerminal(frame.status) ? Status::kPending : frame.status,
+      .ending = frame.status == Status::kComplete ? frame.status : Status::kPending,
+      .is_orphaned = frame.status == Status::kMissed && !flow->coflow.spec.finish_late};
   if (!flow->is_offered || frame.range.end > flow->size ||
-      !MergeAnswer(peer, flow->coflow, frame.outcome, frame.time_left)) {
+      !MergeAnswer(peer, flow->coflow, outcome, frame.time_left)) {
     return;
   }
   // The Grant was delayed, so it can predate a demotion.
   if (IsExpired(flow->coflow)) return;
-  if (frame.range.begin < flow->sent_size && flow->last_resend_offset == frame.range.begin) {
-    peers_.CheckPathMtu(peer);
-  }
-  if (frame.range.begin < flow->sent_size) flow->last_resend_offset = frame.range.begin;
-  const bool is_revived = flow->is_finished && flow->sent_size < flow->size;
+  const bool is_revived = flow->IsFinished() && flow->GetSentSize() < flow->size;
   if (is_revived) StartFlow(*flow);
   if (!flow->awaits_receipt) Acknowledge(*flow);
   // If the Grant is a stale one, the receiver would not tell this host of a change of priority.
@@ -439,9 +482,7 @@ void Sender::HandleGrant(HostId peer, const GrantFrame& frame) {
     flow->awaits_receipt = true;
     Reoffer(*flow);
   }
-  flow->granted_lane = frame.lane;
-  flow->pending.Add(frame.range);
-  egress_.Enqueue(*flow);
+  flow->HandleGrant(frame);
 }
 
 void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
@@ -470,7 +511,7 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
       [[fallthrough]];
     case FlowVerdict::kStored:
       flow->was_stored = flow->is_offered = true;
-      egress_.FinishFlow(*flow);
+      flow->Stop();
       break;
     case FlowVerdict::kAccepted:
       break;
@@ -486,32 +527,6 @@ void Sender::HandleReceipt(HostId peer, const ReceiptFrame& frame) {
     AnswerRequests(*flow, MakeUnknownOutcomeError(flow->coflow.spec));
   }
   if (flow->is_offered) Acknowledge(*flow);
-}
-
-void Sender::HandlePull(HostId peer, const PullFrame& frame) {
-  OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
-  if (flow == nullptr) {
-    if (context_.now > early_pull_time_ + kBulkTimeout ||
-        early_pulls_[0].size() >= context_.options.max_coflow_count) {
-      early_pulls_[1] = std::exchange(early_pulls_[0], {});
-      early_pull_time_ = context_.now;
-    }
-    early_pulls_[0].insert(ComputeFingerprint(frame.flow_id, frame.key));
-    return;
-  }
-  if (!MergeAnswer(peer, flow->coflow, frame.outcome, frame.time_left) || flow->is_offered) return;
-  flow->is_pulled = flow->size <= kMaxPulledFlowBytes;
-  flow->granted_lane = frame.lane;
-  flow->retry.Stop();
-  egress_.Enqueue(*flow);
-}
-
-void Sender::HandleSolicit(HostId peer, const SolicitFrame& frame) {
-  OutboundFlow* flow = FindFlow(frame.key, frame.flow_id, peer);
-  if (flow != nullptr && flow->is_deferred) Reoffer(*flow);
-  if (flow == nullptr || !flow->is_offered || flow->is_acknowledged) return;
-  NoteLostOffer(*flow);
-  egress_.RepeatOffer(*flow, /*with_payload=*/true);
 }
 
 void Sender::HandleDemote(HostId peer, const DemoteFrame& frame) {
@@ -563,7 +578,7 @@ void Sender::Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get
     report->outbound_flow_count = coflow.flows.size();
     for (const auto& [flow_key, flow] : coflow.flows) {
       report->outbound_bytes += flow->size;
-      report->sent_bytes += flow->was_stored ? flow->size : flow->sent_size;
+      report->sent_bytes += flow->was_stored ? flow->size : flow->GetSentSize();
     }
   }
 }

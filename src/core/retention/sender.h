@@ -4,9 +4,7 @@
 // Receipt once.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include "core/port/egress.h"
+#include "core/retention/outbound.h"
 
 namespace coflow {
 
@@ -17,8 +15,7 @@ class Sender {
   using LeadOfferCallback = std::function<void(CoflowKey, HostId receiver)>;
 
   // `on_lead_offer` runs before the first Offer of each flow of a coflow that this host leads.
-  Sender(Context& context, Transmitter& transmitter, Peers& peers, Follower& follower,
-         LeadOfferCallback on_lead_offer);
+  Sender(Context& context, Ports& ports, Follower& follower, LeadOfferCallback on_lead_offer);
 
   void HandleSend(RequestHandle handle, const SendRequest& request);
   // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
@@ -29,8 +26,6 @@ class Sender {
   [[nodiscard]] bool HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum);
   void HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
-  void HandlePull(HostId peer, const PullFrame& frame);
-  void HandleSolicit(HostId peer, const SolicitFrame& frame);
   void HandleDemote(HostId peer, const DemoteFrame& frame);
   void HandleReleaseCheck(HostId peer, ReleaseCheckFrame frame);
   void HandleDisconnect(ClientId client);
@@ -38,7 +33,7 @@ class Sender {
   void ApplyView(CoflowKey key);
   void Restore(const CopyRecord& record, PayloadRef payload);
   void SpillAll();
-  void Poll() { egress_.Poll(); }
+  void HandleEvents();
 
   void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
@@ -63,6 +58,8 @@ class Sender {
   // The same, for the fields of a frame from receiver `peer`.
   bool MergeAnswer(HostId peer, OutboundCoflow& coflow, Outcome outcome, Duration time_left);
   void CheckLeadRestart(OutboundCoflow& coflow);
+  void UpdateDemand(OutboundCoflow& coflow);
+  void RepeatOffer(OutboundFlow& flow, bool with_payload);
   void HandleFirstOffer(OutboundFlow& flow);
   void Acknowledge(OutboundFlow& flow);
   // The time by which the outcome should have arrived.
@@ -73,7 +70,6 @@ class Sender {
   void HandleFlowTimeout(OutboundFlow& flow);
   void HandleDeadline(OutboundCoflow& coflow);
   void HandleExpiry(OutboundCoflow& coflow);
-  void HandleSourceFailure(OutboundFlow& flow, const Error& error);
   void Spill(OutboundFlow& flow);
 
   Context& context_;
@@ -81,13 +77,10 @@ class Sender {
   Peers& peers_;
   Follower& follower_;
   LeadOfferCallback on_lead_offer_;
-  Egress egress_;
+  Ports& ports_;
+  OutboundEvents events_;
   std::unordered_map<CoflowKey, OutboundCoflow> coflows_;
   size_t flow_count_ = 0;
-  // Fingerprints of flows that were pulled before their Send. The newer set replaces the older once
-  // it is as old as the longest timeout that uses pulls.
-  std::array<absl::flat_hash_set<uint64_t>, 2> early_pulls_;
-  Time early_pull_time_;
   // A Bloom filter of the coflows of which this incarnation dropped a flow that was not obsolete.
   // Empty until the first one. A false positive only withholds the proof of a release.
   std::vector<bool> dropped_keys_;

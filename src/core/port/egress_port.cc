@@ -1,0 +1,63 @@
+#include "core/port/egress_port.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kTypicalControlFrameBytes = 30;
+
+}  // namespace
+
+EgressDemand::EgressDemand(EgressPort& port, CoflowKey key, std::vector<Proposal>& proposals)
+    : Demand(port.GetPlanner(), key, proposals), port_(port), sequence_(port.demand_count_++) {}
+
+EgressDemand::~EgressDemand() { SetNextTurn(std::nullopt); }
+
+void EgressDemand::SetNextTurn(std::optional<EgressTurn> turn) {
+  std::optional<QueueKey> key;
+  if (turn) key.emplace(turn->lane, turn->lane ? GetOrder() : 0, turn->rank, sequence_);
+  if (key == queue_key_) return;
+  if (queue_key_) port_.queue_.erase(*queue_key_);
+  queue_key_ = key;
+  if (key) port_.queue_.emplace(*key, this);
+}
+
+EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
+                       CongestionTable& congestion_table)
+    : services_(services),
+      transmitter_(transmitter),
+      congestion_table_(congestion_table),
+      planner_(services, policy, congestion_table, PortSide::kEgress) {}
+
+std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
+  EgressDemand* unprotected_demand = nullptr;
+  for (const auto& [key, demand] : queue_) {
+    const std::optional<Lane> lane = std::get<0>(key);
+    if (!lane) return {demand, demand->GetLane()};
+    if (unprotected_demand != nullptr && *lane >= Lane::kBulk) break;
+    if (*lane == Lane::kProtected && !planner_.CheckProtectedShare()) {
+      // Beyond its share, protected bulk is ordinary bulk.
+      if (unprotected_demand == nullptr && demand->CanSendNext(Lane::kBulk)) {
+        unprotected_demand = demand;
+      }
+    } else if (demand->CanSendNext(*lane)) {
+      return {demand, *lane};
+    }
+  }
+  return {unprotected_demand, Lane::kBulk};
+}
+
+void EgressPort::Poll() {
+  const uint64_t control_count = services_.metrics.control_datagrams_sent;
+  planner_.NoteOverhead(
+      GetPortTime(PortWork{kDatagramOverheadBytes + kTypicalControlFrameBytes, 1} *
+                  (control_count - std::exchange(control_datagram_count_, control_count))));
+  planner_.PlanIfDue(1);
+  while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
+    const auto [demand, lane] = SelectDemand();
+    if (demand == nullptr) return;
+    demand->SendNext(lane);
+    planner_.NoteProgress();
+  }
+}
+
+}  // namespace coflow

@@ -1,0 +1,85 @@
+// Schedules the port through which this host sends: plans it, and lets demands send in the order of
+// the plan, paced so that the queue below the scheduler stays short.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <tuple>
+
+#include "core/port/port_planner.h"
+
+namespace coflow {
+
+class EgressPort;
+
+// The next turn of a demand that has something to send.
+struct EgressTurn {
+  // Absent for an announcement that precedes all payload, because its receiver needs the size.
+  std::optional<Lane> lane;
+  int64_t rank = 0;  // See Policy::RankFlow.
+};
+
+class EgressDemand : public Demand {
+ public:
+  EgressDemand(EgressPort& port, CoflowKey key, std::vector<Proposal>& proposals);
+  ~EgressDemand() override;
+
+  // False while the demand's congestion window for `lane` is full.
+  virtual bool CanSendNext(Lane lane) = 0;
+  // Sends a burst of datagrams. It must not destroy a demand.
+  virtual void SendNext(Lane lane) = 0;
+
+ protected:
+  // Puts the demand in the port's queue, or takes it out if `turn` is absent.
+  void SetNextTurn(std::optional<EgressTurn> turn);
+
+ private:
+  friend class EgressPort;
+  // The lane, the order and the rank, and a number that makes the key unique.
+  using QueueKey = std::tuple<std::optional<Lane>, int64_t, int64_t, int64_t>;
+
+  EgressPort& port_;
+  const int64_t sequence_;
+  std::optional<QueueKey> queue_key_;
+};
+
+class EgressPort {
+ public:
+  EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
+             CongestionTable& congestion_table);
+
+  // Plans if that is due, and serves demands while the link has room.
+  void Poll();
+
+  // Sends a flow of a query that fits in one datagram with its announcement `frame`, if nothing
+  // else waits for the port. That needs no demand, plan or timer. Otherwise returns false.
+  template <typename Message>
+  bool TrySendQueryDatagram(HostId receiver, Status status, const Message& frame, Bytes payload) {
+    if (!queue_.empty() || !transmitter_.CheckLinkRoom()) return false;
+    transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status, Lane::kDeadline),
+                                 frame, payload);
+    services_.metrics.payload_bytes_sent += payload.size();
+    congestion_table_.query_time = services_.now;
+    return true;
+  }
+
+  [[nodiscard]] Duration GetPortTime(PortWork work) const { return planner_.GetPortTime(work); }
+  [[nodiscard]] bool HasQueuedDemands() const { return !queue_.empty(); }
+  PortPlanner& GetPlanner() { return planner_; }
+
+ private:
+  friend class EgressDemand;
+
+  // The demand to serve next, or null, and its lane.
+  std::pair<EgressDemand*, Lane> SelectDemand();
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  CongestionTable& congestion_table_;
+  PortPlanner planner_;
+  absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;
+  int64_t demand_count_ = 0;
+  uint64_t control_datagram_count_ = 0;  // Sent as of the last Poll.
+};
+
+}  // namespace coflow

@@ -1,0 +1,264 @@
+#include "core/port/ingress_port.h"
+
+namespace coflow {
+namespace {
+
+// The pacer's standing queue delays a more urgent coflow, so it is as short as the wake-ups allow,
+// but long enough for grants of several datagrams.
+constexpr uint64_t kMinQueueDatagrams = 12;
+constexpr Duration kMaxQueueTime = 4ms;
+// Below this share of the port, bursts beyond the configured port buffer are tried.
+constexpr double kMinUsableShare = 0.85;
+// Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
+constexpr Duration kForegroundMemory = 100ms;
+
+}  // namespace
+
+IngressDemand::IngressDemand(IngressPort& port, CoflowKey key, std::vector<Proposal>& proposals)
+    : Demand(port.GetPlanner(), key, proposals) {}
+
+IngressPort::IngressPort(NodeServices& services, RttEstimator& rtt, Policy& policy,
+                         CongestionTable& congestion_table)
+    : services_(services),
+      rtt_(rtt),
+      planner_(services, policy, congestion_table, PortSide::kIngress),
+      pacer_timer_(services.timers, [] {}),
+      limits_(ComputeLimits()) {}
+
+// The port time of `wire_bytes` in full datagrams.
+Duration IngressPort::GetByteTime(uint64_t wire_bytes) const {
+  return GetPortTime({wire_bytes, wire_bytes / services_.options.mtu});
+}
+
+Duration IngressPort::GetPayloadTime(uint64_t size) const {
+  return GetPortTime(ComputePayloadWork(services_, size));
+}
+
+bool IngressPort::HasRecentForeground() const {
+  return services_.now < foreground_time_ + kForegroundMemory;
+}
+
+Duration IngressPort::ComputePlannedTime() const {
+  PortWork work;
+  for (const Demand* demand : planner_.GetDemands()) {
+    if (demand->GetLane() == Lane::kDeadline) work += demand->MeasureSize().remaining;
+  }
+  return GetPortTime(work);
+}
+
+IngressPort::Limits IngressPort::ComputeLimits() const {
+  const NodeOptions& options = services_.options;
+  constexpr uint64_t kReferenceBytes = 1 << 20;
+  const auto get_bytes = [rate = kReferenceBytes /
+                                 static_cast<double>(GetByteTime(kReferenceBytes).count())](
+                             Duration time) { return static_cast<uint64_t>(time.count() * rate); };
+  const uint64_t minimum = 2 * (options.mtu + kFramingBytes);
+  const uint64_t buffer_size = std::min(options.port_buffer_bytes, options.socket_buffer_bytes);
+  const uint64_t excess_size =
+      std::max(minimum, static_cast<uint64_t>(buffer_size * options.transport.window_buffer_share));
+  // Everything granted can end up in the socket while the daemon is descheduled.
+  const uint64_t socket_size = std::max(minimum, options.socket_buffer_bytes * 3 / 4);
+  const uint64_t wake_up_size = get_bytes(std::min(services_.GetWakeUpAllowance(), kMaxQueueTime));
+  const bool is_shared = HasRecentForeground();
+  if (const std::vector<Demand*>& demands = planner_.GetDemands(); demands.size() == 1) {
+    // One sender cannot outrun this port, so only the socket bounds its window.
+    const auto& demand = static_cast<const IngressDemand&>(*demands.front());
+    const std::optional<HostId> sender = demand.GetSoleSender();
+    if (sender && !(is_shared && IsBackground(demand.GetLane())) &&
+        services_.GetLinkMbps(*sender) <= services_.GetLinkMbps(options.host)) {
+      const uint64_t size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
+      const uint64_t window_size =
+          std::min(socket_size, size + get_bytes(GetRtt().GetUpperBound()));
+      return {size, window_size, window_size, window_size};
+    }
+  }
+  const uint64_t path_size = get_bytes(GetRtt().GetBase());
+  const auto max_burst_size = static_cast<uint64_t>(excess_size * burst_limit_.GetFactor());
+  const uint64_t burst_size = std::clamp(wake_up_size, excess_size, max_burst_size);
+  const uint64_t window_size = std::min(path_size + burst_size, socket_size);
+  const uint64_t queue_size =
+      std::min(std::max<uint64_t>(wake_up_size, kMinQueueDatagrams * options.mtu), burst_size);
+  return {.queue_size = queue_size,
+          .flow_size = std::min(path_size + queue_size, window_size),
+          .window_size = window_size,
+          .background_window_size =
+              is_shared ? std::max({minimum, buffer_size / 3, window_size / 3}) : window_size,
+          .is_burst_limited = wake_up_size > max_burst_size};
+}
+
+Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
+  const Duration timeout = std::max(2 * GetRtt().GetBase(), GetRtt().GetSmoothed()) +
+                           GetByteTime(limits_.queue_size * 3 / 2);
+  return charge.is_background ? 2 * timeout : timeout;
+}
+
+void IngressPort::NoteDatagram(size_t plaintext_size) {
+  const Duration time = GetPortTime({plaintext_size + kDatagramOverheadBytes, 1});
+  unscheduled_time_ += time;
+  arrival_clock_ += time;
+}
+
+void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size,
+                              bool was_granted) {
+  const uint64_t charged_size = std::min(size, charge.size);
+  Uncharge(charge, charged_size);
+  planner_.NoteProgress();
+  if (sender == services_.options.host) return;
+  unscheduled_time_ -= GetPayloadTime(charged_size);
+  // Granted bytes that come late delay the pacer, but they are part of the plan.
+  if (was_granted && size > charged_size) {
+    planner_.NoteOverhead(-GetPayloadTime(size - charged_size));
+  }
+}
+
+// A bulk flow always has bytes outstanding, so a port with nothing else samples it all the same.
+bool IngressPort::CanSampleRtt(Lane lane) const {
+  return GetBacklog() <= GetRtt().GetBase() / 4 && !(IsBackground(lane) && HasRecentForeground());
+}
+
+void IngressPort::AddRttSample(Duration sample, bool is_bulk) {
+  if (!is_bulk) return rtt_.AddSample(sample);
+  if (HasRecentForeground()) return;
+  if (!bulk_rtt_) bulk_rtt_ = rtt_;
+  bulk_rtt_->AddSample(sample);
+}
+
+void IngressPort::UpdatePacer() {
+  const Time now = services_.now;
+  meter_.Advance(now, port_idle_time_);
+  const Duration unscheduled_time = std::exchange(unscheduled_time_, {});
+  planner_.NoteOverhead(unscheduled_time);
+  const Time latest_time = now + GetByteTime(services_.options.port_buffer_bytes);
+  // One datagram may be in transmission, so only a longer gap shows that the port was idle.
+  const Duration idle_time =
+      std::max(now - GetByteTime(services_.options.mtu + kFramingBytes) - arrival_clock_, {});
+  arrival_clock_ = std::min(arrival_clock_ + idle_time, latest_time);
+  if (GetChargedSize() == 0 && reserved_work_.wire_bytes == 0) return;
+  // Unscheduled bytes delayed the granted bytes queued at the port. An idle port means that granted
+  // bytes wait at busy senders; they count as unscheduled when they arrive. On a path that
+  // holds about as much as the port buffer, grants in their place could overflow it. Reserved
+  // bytes are not charged again, so their time is never refunded.
+  const bool is_short_path = now + 2 * GetRtt().GetBase() < latest_time;
+  const Duration refund =
+      is_short_path && reserved_work_.wire_bytes == 0 ? idle_time : Duration::zero();
+  port_idle_time_ = std::clamp(port_idle_time_ + unscheduled_time - refund, now,
+                               std::max(latest_time, port_idle_time_));
+}
+
+void IngressPort::Poll() {
+  UpdatePacer();
+  planner_.PlanIfDue(meter_.GetUsableShare());
+  pacer_timer_.Stop();
+  if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
+  limits_ = ComputeLimits();
+  burst_limit_.Advance(services_.now,
+                       limits_.is_burst_limited && meter_.GetUsableShare() < kMinUsableShare);
+  for (const Lane lane :
+       {Lane::kProtected, Lane::kDeadline, Lane::kDemoted, Lane::kBulk, Lane::kScavenger}) {
+    if (!ServeLane(lane)) return;
+  }
+}
+
+bool IngressPort::ServeLane(Lane lane) {
+  for (std::span<Demand* const> rest = planner_.GetDemands(); !rest.empty();) {
+    const Demand& first = *rest.front();
+    size_t count = 1;
+    while (count < rest.size() && rest[count]->GetLane() == first.GetLane() &&
+           rest[count]->GetOrder() == first.GetOrder()) {
+      ++count;
+    }
+    // Beyond its share, protected bulk is ordinary bulk.
+    const bool is_in_lane =
+        first.GetLane() == lane || (first.GetLane() == Lane::kProtected && lane == Lane::kBulk);
+    if (is_in_lane && !ServeDemands(rest.first(count), lane)) return false;
+    rest = rest.subspan(count);
+  }
+  return true;
+}
+
+bool IngressPort::ServeDemands(std::span<Demand* const> demands, Lane lane) {
+  while (true) {
+    IngressDemand* next = nullptr;
+    int64_t next_rank = 0;
+    for (Demand* demand : demands) {
+      auto* candidate = static_cast<IngressDemand*>(demand);
+      const std::optional<int64_t> rank = candidate->GetNextRank(lane);
+      if (rank && (next == nullptr || *rank < next_rank)) {
+        next = candidate;
+        next_rank = *rank;
+      }
+    }
+    if (next == nullptr || (lane == Lane::kProtected && !planner_.CheckProtectedShare())) {
+      return true;
+    }
+    if (!next->GrantNext(lane)) return false;
+  }
+}
+
+void IngressPort::Uncharge(WindowCharge& charge, uint64_t size) {
+  charge.size -= size;
+  (charge.is_background ? background_size_ : foreground_size_) -= size;
+}
+
+bool IngressPort::CheckPacerRoom(Duration time, Lane lane) {
+  const Duration short_queue_time = GetByteTime(limits_.queue_size * 3 / 4);
+  const Time grant_time = port_idle_time_ + time -
+                          (IsBackground(lane) ? short_queue_time : GetByteTime(limits_.queue_size));
+  if (std::min(grant_time, port_idle_time_) <= services_.now) return true;
+  if (!IsBackground(lane)) meter_.NoteBacklog();
+  // Waking for a quarter of the queue at a time lets grants share wake-ups.
+  pacer_timer_.Set(
+      std::max(std::min(grant_time, port_idle_time_), port_idle_time_ - short_queue_time));
+  return false;
+}
+
+void IngressPort::ChargePacer(Duration time, Lane lane) {
+  port_idle_time_ = std::max(port_idle_time_, services_.now) + time;
+  if (lane == Lane::kProtected) planner_.ChargeProtectedShare(time);
+  if (IsBackground(lane)) return;
+  foreground_time_ = services_.now;
+  bulk_rtt_.reset();
+}
+
+bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, Lane lane) {
+  const bool is_background = IsBackground(lane);
+  const uint64_t used_size =
+      foreground_size_ +
+      (is_background ? background_size_ : std::min(background_size_, limits_.window_size / 3));
+  if (used_size > 0 && used_size + size > limits_.GetWindowSize(lane)) {
+    if (!is_background) meter_.NoteBacklog();
+    return false;
+  }
+  const Duration time = GetPayloadTime(size);
+  if (!CheckPacerRoom(time, lane)) return false;
+  ChargePacer(time, lane);
+  const uint64_t charged_size = charge.size + size;
+  Uncharge(charge);
+  charge = {charged_size, is_background};
+  (is_background ? background_size_ : foreground_size_) += charged_size;
+  return true;
+}
+
+std::optional<Duration> IngressPort::TryReserve(PortWork work, Lane lane) {
+  const Duration time = GetPortTime(work);
+  if (!CheckPacerRoom(time, lane)) return std::nullopt;
+  const Duration offset = GetBacklog();
+  ChargePacer(time, lane);
+  reserved_work_ += work;
+  return offset;
+}
+
+Duration IngressPort::Reserve(PortWork work) {
+  const Duration offset = GetBacklog();
+  ChargePacer(GetPortTime(work), Lane::kDeadline);
+  reserved_work_ += work;
+  return offset;
+}
+
+void IngressPort::ReleaseReservation(PortWork work, bool has_arrived) {
+  reserved_work_ -= work;
+  if (has_arrived) unscheduled_time_ -= GetPortTime(work);
+  planner_.NoteProgress();
+}
+
+}  // namespace coflow

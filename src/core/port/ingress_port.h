@@ -1,0 +1,136 @@
+// Schedules the port through which this host receives: plans it, and lets demands grant bytes in
+// the order of the plan.
+//
+// Two limits apply. A pacer releases grants at the port's rate, less what arrives without a grant
+// and plus the time for which busy senders leave the port idle, which keeps the switch queue short.
+// A window bounds granted bytes by the bandwidth-delay product plus part of the port buffer, in
+// case delayed senders respond together. A sender that does not respond in time gives its share of
+// the window to the next one.
+#pragma once
+
+#include "core/port/burst_limit.h"
+#include "core/port/port_meter.h"
+#include "core/port/port_planner.h"
+
+namespace coflow {
+
+class IngressPort;
+
+class IngressDemand : public Demand {
+ public:
+  IngressDemand(IngressPort& port, CoflowKey key, std::vector<Proposal>& proposals);
+
+  // The rank of the demand's next grant (see Policy::RankFlow), if it can grant in `lane` now.
+  virtual std::optional<int64_t> GetNextRank(Lane lane) = 0;
+  // Makes that grant, or returns false if the port has no room for it. It must not schedule,
+  // unschedule or destroy a demand.
+  virtual bool GrantNext(Lane lane) = 0;
+  // The sender, if the demand has exactly one flow.
+  [[nodiscard]] virtual std::optional<HostId> GetSoleSender() const = 0;
+};
+
+// Awaited bytes that count against one of the port's two windows.
+struct WindowCharge {
+  uint64_t size = 0;
+  bool is_background = false;
+};
+
+class IngressPort {
+ public:
+  // All in bytes.
+  struct Limits {
+    [[nodiscard]] uint64_t GetWindowSize(Lane lane) const {
+      return IsBackground(lane) ? background_window_size : window_size;
+    }
+
+    uint64_t queue_size;  // The most that the pacer lets queue at the port.
+    uint64_t flow_size;   // The most that one flow may have outstanding.
+    uint64_t window_size;
+    uint64_t background_window_size;
+    bool is_burst_limited;  // `queue_size` does not cover the time until the next Poll.
+  };
+
+  IngressPort(NodeServices& services, RttEstimator& rtt, Policy& policy,
+              CongestionTable& congestion_table);
+
+  // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
+  // unless NoteArrival or ReleaseReservation follows.
+  void NoteDatagram(size_t plaintext_size);
+  // Plans if that is due, and serves demands while the pacer and the window have room.
+  void Poll();
+
+  // Charges a grant of `size` bytes to the pacer and the window. Returns false if either has no
+  // room; a later Poll then serves the demand again. Only for use in GrantNext.
+  bool TryCharge(WindowCharge& charge, uint64_t size, Lane lane);
+  // Call after each grant. Resends show that the bursts of grants are too large.
+  void NoteGrant(uint64_t size, bool is_resend) { burst_limit_.NoteGrant(size, is_resend); }
+  // `size` new bytes arrived from `sender`. Those beyond `charge` are late if `was_granted`.
+  void NoteArrival(WindowCharge& charge, HostId sender, uint64_t size, bool was_granted);
+  // The charged bytes are no longer expected soon.
+  void Uncharge(WindowCharge& charge) { Uncharge(charge, charge.size); }
+
+  // A reservation is port time for flows whose size and time of arrival are estimates. It counts
+  // against the pacer but not against the window. These return its offset: how long the port is
+  // busy with earlier grants. TryReserve is the counterpart of TryCharge. Reserve takes the time
+  // out of turn, can be called at any time, and delays every later grant.
+  std::optional<Duration> TryReserve(PortWork work, Lane lane);
+  Duration Reserve(PortWork work);
+  // Ends part of a reservation. If `has_arrived`, the real size of the datagrams replaces it.
+  void ReleaseReservation(PortWork work, bool has_arrived);
+
+  // Whether the time from a grant in `lane` to its bytes would now measure the path and no queue.
+  [[nodiscard]] bool CanSampleRtt(Lane lane) const;
+  void AddRttSample(Duration sample, bool is_bulk);
+
+  [[nodiscard]] Duration GetPortTime(PortWork work) const { return planner_.GetPortTime(work); }
+  // The port time of everything that is granted or reserved and has not yet had its time.
+  [[nodiscard]] Duration GetBacklog() const {
+    return std::max(port_idle_time_ - services_.now, Duration::zero());
+  }
+  // The port time that the planned demands in the deadline lane still need.
+  [[nodiscard]] Duration ComputePlannedTime() const;
+  // As of the last Poll that served demands.
+  [[nodiscard]] const Limits& GetLimits() const { return limits_; }
+  // After this time without data, the sender of the bytes in `charge` counts as stalled.
+  [[nodiscard]] Duration GetStallTimeout(const WindowCharge& charge) const;
+  [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : rtt_; }
+  [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
+  [[nodiscard]] PortWork GetReservedWork() const { return reserved_work_; }
+  PortPlanner& GetPlanner() { return planner_; }
+
+ private:
+  [[nodiscard]] Duration GetByteTime(uint64_t wire_bytes) const;
+  [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
+  [[nodiscard]] bool HasRecentForeground() const;
+  [[nodiscard]] Limits ComputeLimits() const;
+  void UpdatePacer();
+  // Returns false, and schedules a Poll, unless the pacer has room for `time`.
+  bool CheckPacerRoom(Duration time, Lane lane);
+  void ChargePacer(Duration time, Lane lane);
+  void Uncharge(WindowCharge& charge, uint64_t size);
+  // These return false once the pacer or the window has no room. `demands` have equal orders.
+  bool ServeLane(Lane lane);
+  bool ServeDemands(std::span<Demand* const> demands, Lane lane);
+
+  NodeServices& services_;
+  RttEstimator& rtt_;
+  PortPlanner planner_;
+  PortMeter meter_;
+  BurstLimit burst_limit_;
+  // While the port has only bulk coflows. Their samples include their own queues, so they must not
+  // reach the estimate by which deadlines are planned.
+  std::optional<RttEstimator> bulk_rtt_;
+  Timer pacer_timer_;
+  Time port_idle_time_;  // When the port will have passed all that was granted or has arrived.
+  // Advances by the port time of each arrival, and so falls behind the clock while the port is
+  // idle.
+  Time arrival_clock_;
+  Time foreground_time_ = Time::min();
+  uint64_t foreground_size_ = 0;
+  uint64_t background_size_ = 0;
+  PortWork reserved_work_;
+  Duration unscheduled_time_{};  // Arrived since the last Poll, beyond the charged grants.
+  Limits limits_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,42 @@
+// The two ports of a host. A node has one Ports object, which gathers and stored coflows share.
+//
+// In each Poll, the node calls ingress.Poll(), flushes the posted grants, calls egress.Poll(), and
+// then lets the owners of demands handle their events.
+#pragma once
+
+#include "core/peer/peers.h"
+#include "core/port/egress_port.h"
+#include "core/port/ingress_port.h"
+
+namespace coflow {
+
+class Ports {
+ public:
+  Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Policy& policy);
+
+  // Call for every Pong. Congestion control measures the network's queues with Pings.
+  void HandlePong(const PongFrame& frame);
+
+  IngressPort& GetIngress() { return ingress_; }
+  EgressPort& GetEgress() { return egress_; }
+  // A number that is larger than any returned before, and positive. See FlowTurn.
+  int64_t TakeSequence() { return ++sequence_; }
+
+  // The layers above the ports, for the flows that use them.
+  [[nodiscard]] NodeServices& GetServices() const { return services_; }
+  [[nodiscard]] Transmitter& GetTransmitter() const { return transmitter_; }
+  [[nodiscard]] Peers& GetPeers() const { return peers_; }
+  [[nodiscard]] const Policy& GetPolicy() const { return policy_; }
+
+ private:
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  Policy& policy_;
+  CongestionTable congestion_table_;
+  IngressPort ingress_;
+  EgressPort egress_;
+  int64_t sequence_ = 0;
+};
+
+}  // namespace coflow

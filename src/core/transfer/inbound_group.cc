@@ -1,0 +1,152 @@
+#include "core/transfer/inbound_group.h"
+
+#include <cmath>
+
+#include "core/transfer/inbound_transfer.h"
+
+namespace coflow {
+namespace {
+
+// Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
+constexpr double kEstimateMargin = 0.5;
+constexpr size_t kMinEstimateSamples = 10;
+// The first bytes of waiting coflows can fill the quota, and must not block the one being served.
+// So only background lanes stop at the quota, and others at this multiple of it.
+constexpr uint64_t kMaxQuotaMultiple = 3;
+constexpr uint32_t kShuffleFlowCount = 64;
+// Smaller grants would cost more CPU time than they gain.
+constexpr uint64_t kMinShuffleDatagrams = 8;
+// A flow with 6% more bytes left than the mean may have twice its share outstanding.
+constexpr double kLagGain = 16;
+constexpr double kMaxLagFactor = 3;
+
+}  // namespace
+
+InboundGroup::InboundGroup(Ports& ports, CoflowKey key, ReceiveBuffers& buffers,
+                           std::vector<Proposal>& proposals)
+    : IngressDemand(ports.GetIngress(), key, proposals), ports_(ports), buffers_(buffers) {}
+
+void InboundGroup::SetUnannouncedCount(uint32_t count) {
+  if (std::exchange(unannounced_count_, count) != count) UpdateHasWork();
+}
+
+void InboundGroup::AddWholeFlow(uint64_t size) {
+  AddAnnouncedFlow(size);
+  ports_.GetServices().metrics.payload_bytes_received += size;
+}
+
+void InboundGroup::AddAnnouncedFlow(uint64_t size) {
+  const PortWork work = ComputePayloadWork(ports_.GetServices(), size);
+  ++announced_count_;
+  announced_work_ += work;
+  squared_wire_bytes_ += static_cast<double>(work.wire_bytes) * work.wire_bytes;
+}
+
+void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
+  const PortWork work = ComputePayloadWork(ports_.GetServices(), size);
+  --announced_count_;
+  announced_work_ -= work;
+  squared_wire_bytes_ -= static_cast<double>(work.wire_bytes) * work.wire_bytes;
+}
+
+PortWork InboundGroup::EstimateUnannouncedWork() const {
+  const PortWork minimum = PortWork{kDatagramOverheadBytes, 1} * unannounced_count_;
+  if (announced_count_ < kMinEstimateSamples) return minimum;
+  const double mean = static_cast<double>(announced_work_.wire_bytes) / announced_count_;
+  const double variance = std::max(0.0, squared_wire_bytes_ / announced_count_ - mean * mean);
+  const double relative_error =
+      std::sqrt(variance / (announced_count_ - 1) + variance / unannounced_count_) /
+      std::max(mean, 1.0);
+  const double factor =
+      std::max(0.0, 1 - kEstimateMargin * relative_error) * unannounced_count_ / announced_count_;
+  return {std::max<uint64_t>(minimum.wire_bytes, announced_work_.wire_bytes * factor),
+          std::max<uint64_t>(minimum.datagram_count, announced_work_.datagram_count * factor)};
+}
+
+DemandSize InboundGroup::MeasureSize() const {
+  const PortWork estimated = unannounced_count_ > 0 ? EstimateUnannouncedWork() : PortWork{};
+  return {.flow_count = announced_count_ + unannounced_count_,
+          .total = announced_work_ + estimated,
+          .remaining = remaining_work_ + estimated,
+          .estimated = estimated,
+          .has_silent_peers = probed_count_ > 0 || HasSilentSenders()};
+}
+
+std::optional<HostId> InboundGroup::GetSoleSender() const {
+  if (announced_count_ != 1 || unannounced_count_ > 0) return std::nullopt;
+  return last_sender_;
+}
+
+// Enough flows to cover the path and a busy sender. A restart loses the unsynced bytes of all of
+// them, which a slow port takes long to receive again. See journal/bulk-after-faults.md.
+size_t InboundGroup::GetBulkWorkingSetSize() const {
+  constexpr Duration kSenderDelay = 400us;
+  constexpr PortWork kWorkPerFlow{6000, 1};
+  const IngressPort& port = ports_.GetIngress();
+  return std::clamp<size_t>(
+      (port.GetRtt().GetBase() + kSenderDelay) / port.GetPortTime(kWorkPerFlow), 3, 16);
+}
+
+// Flows advance together, so that the port never depends on a few senders. Bulk flows do so in
+// sets, which bounds the buffers and what a restart loses.
+const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
+  const uint64_t max_bytes =
+      buffers_.quota_bytes * (IsBackground(GetLane()) ? 1 : kMaxQuotaMultiple);
+  if (unstarted_queue_.empty() || buffers_.allocated_bytes >= max_bytes) return started_queue_;
+  const bool starts_flow =
+      started_queue_.empty() ||
+      (IsBulk(GetSpec()) ? started_queue_.size() <= GetBulkWorkingSetSize()
+                         : unstarted_queue_.begin()->first < started_queue_.begin()->first);
+  return starts_flow ? unstarted_queue_ : started_queue_;
+}
+
+std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(Lane lane) {
+  std::optional<std::pair<int64_t, InboundTransfer*>> next;
+  if (buffers_.is_paused) return next;
+  if (const TransferQueue& queue = SelectQueue(); !queue.empty()) {
+    const auto& [key, transfer] = *queue.begin();
+    CongestionControl* congestion = FindCongestionControl(transfer->GetSender());
+    if (!(buffers_.is_streaming_paused && transfer->GetSize() > kMaxLoggedFlowBytes) &&
+        (congestion == nullptr || congestion->CheckRoom(congestion->GetMode(lane)))) {
+      next.emplace(key.first, transfer);
+    }
+  }
+  if (unannounced_count_ > 0 && CanGrantUnannounced(lane)) {
+    const int64_t rank = ports_.GetPolicy().RankFlow({.default_rank = INT64_MAX});
+    if (!next || rank < next->first) next.emplace(rank, nullptr);
+  }
+  return next;
+}
+
+std::optional<int64_t> InboundGroup::GetNextRank(Lane lane) {
+  const auto next = SelectNext(lane);
+  return next ? std::optional(next->first) : std::nullopt;
+}
+
+bool InboundGroup::GrantNext(Lane lane) {
+  InboundTransfer* transfer = SelectNext(lane)->second;
+  return transfer != nullptr ? transfer->Grant(lane) : GrantUnannounced(lane);
+}
+
+uint64_t InboundGroup::ComputeFlowLimit(PortWork remaining_work, Lane lane) const {
+  const NodeOptions& options = ports_.GetServices().options;
+  const IngressPort::Limits& limits = ports_.GetIngress().GetLimits();
+  const uint64_t window_size = limits.GetWindowSize(lane);
+  const auto divide = [&](uint64_t size, uint32_t max_flow_count) {
+    return std::min(limits.flow_size, size / std::clamp(unreceived_count_, 1U, max_flow_count));
+  };
+  if (!IsBulk(GetSpec())) return divide(window_size, options.transport.overcommit_flow_count);
+  const uint64_t bulk_limit = divide(window_size, 2);
+  if (!HasSeveralReceivers(GetSpec())) return bulk_limit;
+  // The senders also serve other receivers. With little more than its share of the path, a flow
+  // whose sender is busy leaves the next grants to other flows. See journal/shuffle-grants.md.
+  const uint64_t share = divide(std::min(window_size, limits.flow_size * 3 / 2), kShuffleFlowCount);
+  // But the shuffle ends with its last flow, so one that lags gets enough for a slow sender.
+  const double lag = static_cast<double>(remaining_work.wire_bytes) * unreceived_count_ /
+                         std::max<uint64_t>(remaining_work_.wire_bytes, 1) -
+                     1;
+  return std::min<uint64_t>(bulk_limit, std::max(share, kMinShuffleDatagrams * options.mtu) *
+                                            std::clamp(1 + kLagGain * lag, 1.0, kMaxLagFactor));
+}
+
+}  // namespace coflow

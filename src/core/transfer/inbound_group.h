@@ -1,0 +1,89 @@
+// The flows of one coflow that this host receives. To the ingress port they are one demand; the
+// group sums their work, and chooses the flow for each of the demand's turns.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/port/ports.h"
+
+namespace coflow {
+
+class InboundTransfer;
+
+// Where the received bytes of some groups wait for their consumer. The owner of the groups keeps it
+// up to date, and the groups grant less when it fills.
+struct ReceiveBuffers {
+  uint64_t allocated_bytes = 0;  // Transfers add their buffers; the owner may add its own.
+  uint64_t quota_bytes = UINT64_MAX / 4;
+  bool is_paused = false;  // The consumer is behind, so nothing is granted.
+  // The same, for the flows above kMaxLoggedFlowBytes only, which leave in several chunks.
+  bool is_streaming_paused = false;
+};
+
+// A flow is *unannounced* until its first datagram tells its size. After that it is either an
+// InboundTransfer, or was received whole. The group must outlive its transfers. It can exist before
+// the spec is known, and grants only while it is scheduled (see Demand::Schedule).
+class InboundGroup : public IngressDemand {
+ public:
+  InboundGroup(Ports& ports, CoflowKey key, ReceiveBuffers& buffers,
+               std::vector<Proposal>& proposals);
+
+  // Sets the number of flows that are expected and not yet announced.
+  void SetUnannouncedCount(uint32_t count);
+  // Counts a flow that arrived whole with its announcement, and so needs no transfer.
+  void AddWholeFlow(uint64_t size);
+
+  [[nodiscard]] uint32_t GetAnnouncedCount() const { return announced_count_; }
+  [[nodiscard]] uint32_t GetUnannouncedCount() const { return unannounced_count_; }
+  // The announced flows that lack bytes.
+  [[nodiscard]] uint32_t GetUnreceivedCount() const { return unreceived_count_; }
+  // Of all announced flows, received or not.
+  [[nodiscard]] PortWork GetAnnouncedWork() const { return announced_work_; }
+  [[nodiscard]] DemandSize MeasureSize() const final;
+
+ protected:
+  // The work of all unannounced flows. By default they are assumed to resemble the announced ones.
+  [[nodiscard]] virtual PortWork EstimateUnannouncedWork() const;
+  // Whether an announcement is overdue. By default, any that is absent is.
+  [[nodiscard]] virtual bool HasSilentSenders() const { return unannounced_count_ > 0; }
+  // An owner that grants unannounced flows with frames of its own overrides these two. While the
+  // first returns true, the port calls the second in the demand's turn, after its transfers. That
+  // reserves port time with IngressPort::TryReserve, and returns false if it gets none.
+  [[nodiscard]] virtual bool CanGrantUnannounced(Lane /*lane*/) const { return false; }
+  virtual bool GrantUnannounced(Lane /*lane*/) { return false; }
+
+ private:
+  friend class InboundTransfer;
+  // By rank, and then by a number that makes the key unique.
+  using TransferQueue = absl::btree_map<std::pair<int64_t, int64_t>, InboundTransfer*>;
+
+  std::optional<int64_t> GetNextRank(Lane lane) final;
+  bool GrantNext(Lane lane) final;
+  [[nodiscard]] std::optional<HostId> GetSoleSender() const final;
+
+  // The rank of the next grant, and its transfer; null for the unannounced flows.
+  std::optional<std::pair<int64_t, InboundTransfer*>> SelectNext(Lane lane);
+  [[nodiscard]] const TransferQueue& SelectQueue() const;
+  [[nodiscard]] size_t GetBulkWorkingSetSize() const;
+  // The most bytes that a flow with `remaining_work` may have outstanding.
+  [[nodiscard]] uint64_t ComputeFlowLimit(PortWork remaining_work, Lane lane) const;
+  void AddAnnouncedFlow(uint64_t size);
+  void RemoveAnnouncedFlow(uint64_t size);
+  void UpdateHasWork() { SetHasWork(unreceived_count_ > 0 || unannounced_count_ > 0); }
+
+  Ports& ports_;
+  ReceiveBuffers& buffers_;
+  // The transfers that can take a grant: those that hold a buffer, and those that would need one.
+  TransferQueue started_queue_;
+  TransferQueue unstarted_queue_;
+  uint32_t announced_count_ = 0;
+  uint32_t unannounced_count_ = 0;
+  uint32_t unreceived_count_ = 0;
+  uint32_t probed_count_ = 0;
+  HostId last_sender_ = kUnknownHost;
+  PortWork announced_work_;
+  PortWork remaining_work_;
+  double squared_wire_bytes_ = 0;  // Summed over the announced flows.
+};
+
+}  // namespace coflow

@@ -1,0 +1,275 @@
+#include "core/transfer/inbound_transfer.h"
+
+#include "base/check.h"
+
+namespace coflow {
+namespace {
+
+// Bounds the reassembly buffers behind a hole.
+constexpr uint64_t kMaxSpanBytes = 8 << 20;
+constexpr size_t kMaxResendRanges = 32;
+// Above this multiple of the quota, bytes that arrive outside the flow's turn get no buffer.
+constexpr uint64_t kMaxUnscheduledQuotaMultiple = 2;
+
+}  // namespace
+
+InboundTransfer::InboundTransfer(InboundGroup& group, FlowId flow_id, uint64_t size)
+    : group_(group),
+      flow_id_(flow_id),
+      size_(size),
+      reassembly_(size, group.buffers_.allocated_bytes),
+      retry_(group.ports_.GetPeers(), [this] { HandleTimeout(); }) {
+  group_.AddAnnouncedFlow(size);
+  UpdateRemainingWork();
+}
+
+InboundTransfer::~InboundTransfer() {
+  if (IsReceived()) return;
+  Reset(size_);
+  group_.RemoveAnnouncedFlow(size_);
+}
+
+uint64_t InboundTransfer::GetDatagramCapacity() const {
+  return GetDataCapacity(GetServices().GetMaxPlaintextSize(), flow_id_, size_);
+}
+
+void InboundTransfer::UpdateRemainingWork() {
+  const PortWork work = ComputePayloadWork(GetServices(), size_ - GetReceivedSize());
+  const PortWork previous = std::exchange(remaining_work_, work);
+  group_.remaining_work_ += work - previous;
+  if (work.wire_bytes == 0) {
+    SetState(state_, InboundTransferState::kReceived);
+    Dequeue();
+  }
+  if ((work.wire_bytes > 0) == (previous.wire_bytes > 0)) return;
+  group_.unreceived_count_ += work.wire_bytes > 0 ? 1 : -1;
+  if (work.wire_bytes > 0 || group_.unreceived_count_ == 0) group_.UpdateHasWork();
+}
+
+void InboundTransfer::SetProbe(Probe probe) {
+  group_.probed_count_ += int{probe == Probe::kSent} - int{probe_ == Probe::kSent};
+  probe_ = probe;
+}
+
+void InboundTransfer::StopAwaiting() {
+  GetPort().Uncharge(charge_);
+  retry_.Stop();
+  resend_range_.reset();
+  sample_.reset();
+  SetProbe(Probe::kNone);
+}
+
+void InboundTransfer::Detach() {
+  if (IsReceived()) return;
+  StopAwaiting();
+  Dequeue();
+  SetState(state_, InboundTransferState::kDetached);
+}
+
+void InboundTransfer::Reset(uint64_t prefix_size) {
+  SetState(state_, InboundTransferState::kDetached);
+  Detach();
+  reassembly_.Reset(prefix_size);
+  granted_size_ = prefix_size;
+  UpdateRemainingWork();
+}
+
+void InboundTransfer::Start(HostId sender, uint64_t granted_size) {
+  if (IsReceived()) return;
+  Detach();
+  SetState(state_, InboundTransferState::kReceiving);
+  sender_ = group_.last_sender_ = sender;
+  if (GetOutstandingSize() > 0) resend_range_ = {0, granted_size_};
+  granted_size_ = std::max(granted_size_, std::min({granted_size, size_, kMaxSpanBytes}));
+  data_time_ = advance_time_ = GetServices().now;
+  refill_size_ = GetOutstandingSize();
+  Enqueue();
+  if (GetOutstandingSize() > 0) {
+    retry_.Start(sender_, group_.ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
+                 Urgency::kUrgent);
+  }
+}
+
+void InboundTransfer::Enqueue() {
+  const bool can_take_more =
+      granted_size_ < size_ && GetOutstandingSize() <= refill_size_ &&
+      granted_size_ - reassembly_.GetRanges().GetPrefixLength() < kMaxSpanBytes;
+  if (queue_ != nullptr || !(can_take_more || resend_range_)) return;
+  const int64_t sequence = group_.ports_.TakeSequence();
+  // A random first position keeps the receivers of a shuffle from choosing the same senders.
+  const CoflowSpec& spec = group_.GetSpec();
+  const bool is_random =
+      !has_had_turn_ && (!group_.IsScheduled() || IsBulk(spec) || HasSeveralReceivers(spec));
+  const int64_t rank = group_.ports_.GetPolicy().RankFlow(
+      {.remaining_size = size_ - GetReceivedSize(),
+       .sequence = sequence,
+       .default_rank = is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
+  queue_ = granted_size_ == 0 ? &group_.unstarted_queue_ : &group_.started_queue_;
+  queue_key_ = {rank, sequence};
+  queue_->emplace(queue_key_, this);
+}
+
+void InboundTransfer::Dequeue() {
+  if (queue_ != nullptr) std::exchange(queue_, nullptr)->erase(queue_key_);
+}
+
+uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
+  if (state_ == InboundTransferState::kDetached || IsReceived() || bytes.empty() ||
+      offset + bytes.size() > granted_size_) {
+    return 0;
+  }
+  const ReceiveBuffers& buffers = group_.buffers_;
+  const bool is_full = buffers.is_paused ||
+                       buffers.allocated_bytes > kMaxUnscheduledQuotaMultiple * buffers.quota_bytes;
+  if (is_full && !reassembly_.HasBuffers() && !has_had_turn_) {
+    // The bytes are granted in their turn; the response to a probe would be dropped again.
+    if (!resend_range_) Start(sender_, 0);
+    return 0;
+  }
+  const bool has_advanced = offset <= reassembly_.GetRanges().GetPrefixLength();
+  const uint64_t new_size = reassembly_.Insert(offset, bytes, granted_size_);
+  if (new_size == 0) return 0;
+  NodeServices& services = GetServices();
+  services.metrics.payload_bytes_received += new_size;
+  GetPort().NoteArrival(charge_, sender_, new_size, has_had_turn_);
+  if (sample_ && GetReceivedSize() > sample_->offset) {
+    GetPort().AddRttSample(services.now - sample_->time, IsBulk(group_.GetSpec()));
+    sample_.reset();
+  }
+  data_time_ = services.now;
+  if (has_advanced) advance_time_ = services.now;
+  SetState(state_, InboundTransferState::kReceiving);
+  if (probe_ == Probe::kSent) SetProbe(Probe::kAnswered);
+  if (GetOutstandingSize() == 0) {
+    StopAwaiting();
+  } else if (retry_.GetAttemptCount() > 0) {
+    retry_.Start(sender_, GetPort().GetStallTimeout(charge_), Urgency::kUrgent);
+  }
+  UpdateRemainingWork();
+  Enqueue();
+  return new_size;
+}
+
+// The next `max_size` bytes, at most, that are missing in `resend_range_`.
+InboundTransfer::LostRanges InboundTransfer::FindLostRanges(uint64_t max_size) const {
+  LostRanges ranges;
+  for (uint64_t offset = resend_range_->begin; max_size > 0 && ranges.size() < kMaxResendRanges;) {
+    const Range gap = reassembly_.GetRanges().FindGap(offset, resend_range_->end);
+    if (gap.begin == gap.end) break;
+    offset = std::min(gap.end, gap.begin + max_size);
+    max_size -= offset - gap.begin;
+    ranges.push_back({gap.begin, offset});
+  }
+  return ranges;
+}
+
+bool InboundTransfer::Grant(Lane lane) {
+  IngressPort& port = GetPort();
+  const Time now = GetServices().now;
+  const uint64_t capacity = GetDatagramCapacity();
+  const auto round_to_datagrams = [&](uint64_t size) {
+    return std::max(capacity, size / capacity * capacity);
+  };
+  const uint64_t flow_limit =
+      std::max(2 * capacity, group_.ComputeFlowLimit(remaining_work_, lane));
+  const uint64_t quantum = round_to_datagrams(std::min(
+      {flow_limit, port.GetLimits().queue_size / 2, port.GetLimits().GetWindowSize(lane) / 2,
+       group_.ports_.GetPolicy().GetMaxTurnDatagrams() * capacity}));
+  const uint64_t outstanding_size = GetOutstandingSize();
+  const bool is_resend = resend_range_.has_value();
+  const uint64_t new_size =
+      std::min({size_ - granted_size_, quantum,
+                size_ - GetReceivedSize() <= flow_limit
+                    ? flow_limit
+                    : round_to_datagrams(flow_limit - std::min(flow_limit, outstanding_size))});
+  const LostRanges ranges =
+      is_resend ? FindLostRanges(quantum) : LostRanges{{granted_size_, granted_size_ + new_size}};
+  uint64_t size = 0;
+  for (const Range range : ranges) size += range.end - range.begin;
+
+  // A grant that queues at a shuffle's sender does not measure the path.
+  const bool is_rtt_sample =
+      !sample_ && !is_resend && sender_ != GetServices().options.host && port.CanSampleRtt(lane) &&
+      (IsBackground(lane) ? IsBulk(group_.GetSpec())
+                          : outstanding_size == 0 || !HasSeveralReceivers(group_.GetSpec()));
+  if (!port.TryCharge(charge_, size, lane)) return false;
+  port.NoteGrant(size, is_resend);
+  Dequeue();
+  has_had_turn_ = true;
+  if (outstanding_size == 0 || is_resend) data_time_ = advance_time_ = now;
+  if (is_rtt_sample) sample_ = {granted_size_, now};
+  if (CongestionControl* congestion = group_.FindCongestionControl(sender_)) {
+    // Bytes after the last one that arrived may only be waiting at their sender.
+    if (size > 0 && ranges.back().end < reassembly_.GetRanges().GetEnd())
+      congestion->NoteLoss(size);
+    if (const auto ping = congestion->AddBytes(congestion->GetMode(lane), size)) {
+      group_.ports_.GetTransmitter().Post(sender_, *ping);
+    }
+  }
+  for (const Range range : ranges) PostGrant(range, lane);
+  if (is_resend) {
+    if (size > 0) resend_range_->begin = ranges.back().end;
+    if (FindLostRanges(1).empty()) resend_range_.reset();
+    SetProbe(Probe::kSent);
+  } else {
+    granted_size_ += size;
+  }
+  refill_size_ = flow_limit - std::min(quantum, flow_limit / 2);
+  if (!retry_.IsRunning()) retry_.Start(sender_, port.GetStallTimeout(charge_), Urgency::kUrgent);
+  Enqueue();
+  return true;
+}
+
+void InboundTransfer::PostGrant(Range range, Lane lane) {
+  const DemandTerms& terms = group_.GetTerms();
+  ++GetServices().metrics.grants_sent;
+  group_.ports_.GetTransmitter().Post(
+      sender_, GrantFrame{group_.GetKey(), flow_id_, range, lane, terms.status,
+                          terms.deadline - GetServices().now});
+}
+
+void InboundTransfer::HandleTimeout() {
+  const Time now = GetServices().now;
+  const CoflowSpec& spec = group_.GetSpec();
+  const Duration stall_timeout = GetPort().GetStallTimeout(charge_);
+  // A low queue can hold bytes for long without losing them, and so can a sender that has many
+  // receivers and decides their order itself.
+  const bool may_be_queued =
+      IsBackground(group_.GetLane()) || (spec.max_fan_in <= 1 && HasSeveralReceivers(spec));
+  // But bytes that later ones have overtaken are in no queue.
+  const bool is_overtaken = IsBulk(spec) && data_time_ > advance_time_ && probe_ != Probe::kSent;
+  const Duration response_timeout =
+      group_.ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
+  const Time stall_time = data_time_ + stall_timeout;
+  const Time loss_time =
+      advance_time_ + (is_overtaken ? stall_timeout / 2 : stall_timeout + response_timeout);
+  if (now >= stall_time && state_ == InboundTransferState::kReceiving) {
+    SetState(state_, InboundTransferState::kStalled);
+    GetPort().Uncharge(charge_);
+    Dequeue();
+    sample_.reset();
+  }
+  const bool is_stalled = state_ == InboundTransferState::kStalled;
+  if (now < loss_time) {
+    if (is_stalled) return retry_.AwaitAnswer(sender_, loss_time - now, Urgency::kUrgent);
+    return retry_.Start(sender_, std::min(stall_time, loss_time) - now, Urgency::kUrgent);
+  }
+  if (group_.IsScheduled()) ++GetServices().metrics.resend_requests_sent;
+  if (data_time_ > advance_time_ || probe_ == Probe::kAnswered || !group_.IsScheduled()) {
+    // Later bytes arrived, so the missing ones are lost: they are granted again in their turn.
+    // No timer runs until then, so a charge that stayed could block the window forever.
+    StopAwaiting();
+    // While data still arrives, the bytes after the last one are in flight.
+    resend_range_ = {0, is_stalled ? granted_size_ : reassembly_.GetRanges().GetEnd()};
+    SetState(state_, InboundTransferState::kReceiving);
+    return Enqueue();
+  }
+  // The sender may only be busy or cut off: one datagram tests that without risking an incast.
+  const Range gap = reassembly_.GetRanges().FindGap(0, granted_size_);
+  SetProbe(Probe::kSent);
+  // A bulk coflow can be starved for minutes.
+  if (now > data_time_ + kBulkTimeout) retry_.SetUrgency(Urgency::kBackground);
+  PostGrant({gap.begin, std::min(gap.end, gap.begin + GetDatagramCapacity())}, group_.GetLane());
+}
+
+}  // namespace coflow

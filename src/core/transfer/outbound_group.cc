@@ -1,0 +1,36 @@
+#include "core/transfer/outbound_group.h"
+
+#include "core/transfer/outbound_transfer.h"
+
+namespace coflow {
+
+OutboundGroup::OutboundGroup(Ports& ports, CoflowKey key, OutboundEvents& events)
+    : EgressDemand(ports.GetEgress(), key, events.proposals), ports_(ports), events_(events) {}
+
+DemandSize OutboundGroup::MeasureSize() const {
+  return {.flow_count = flow_count_,
+          .total = total_work_,
+          .remaining = remaining_work_,
+          .has_silent_peers = queue_.empty()};
+}
+
+void OutboundGroup::UpdateNextTurn() {
+  if (queue_.empty() || !IsScheduled()) return SetNextTurn(std::nullopt);
+  auto [lane, rank, sequence] = queue_.begin()->first;
+  // Either port can protect a bulk coflow, and either can push a coflow back.
+  if (lane && !(lane == Lane::kProtected && GetLane() == Lane::kBulk)) {
+    lane = GetLane() == Lane::kProtected ? Lane::kProtected : std::max(*lane, GetLane());
+  }
+  SetNextTurn(EgressTurn{lane, rank});
+}
+
+bool OutboundGroup::CanSendNext(Lane lane) {
+  const OutboundTransfer& transfer = *queue_.begin()->second;
+  CongestionControl* congestion =
+      transfer.needs_announcement_ ? nullptr : FindCongestionControl(transfer.GetReceiver());
+  return congestion == nullptr || congestion->CheckRoom(congestion->GetMode(lane));
+}
+
+void OutboundGroup::SendNext(Lane lane) { queue_.begin()->second->Send(lane); }
+
+}  // namespace coflow
