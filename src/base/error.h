@@ -6,6 +6,10 @@
 
 namespace coflow {
 
+constexpr bool IsValid(ErrorCode code) {
+  return code >= ErrorCode::kInvalidArgument && code <= ErrorCode::kInternal;
+}
+
 template <typename... Args>
 tl::unexpected<Error> MakeError(ErrorCode code, fmt::format_string<Args...> format,
                                 Args&&... args) {

@@ -8,16 +8,19 @@ Result<BlockingChannel> BlockingChannel::Connect(const std::filesystem::path& so
                                                  Duration timeout) {
   auto socket = ipc::ConnectSocket(socket_path, timeout);
   if (!socket) return tl::unexpected(socket.error());
-  BlockingChannel channel{std::move(*socket)};
+  return Handshake(std::move(*socket), timeout).map_error([&](const Error& error) {
+    return MakeError(error.code, "cannot connect to coflowd at {}: {}", socket_path.string(), error.message).value();
+  });
+}
+
+Result<BlockingChannel> BlockingChannel::Handshake(ipc::Descriptor socket, Duration timeout) {
+  BlockingChannel channel{std::move(socket)};
   ipc::WriteClientHello(channel.writer);
-  const auto greeted = channel.Exchange(timeout, [&](ipc::Frame& frame) {
+  const auto exchanged = channel.Exchange(timeout, [&](ipc::Frame& frame) {
     return ipc::DecodeDaemonHello(frame).map(
         [&](const LeadIdentity& received) { channel.identity = received; });
   });
-  if (!greeted) {
-    return MakeError(greeted.error().code, "cannot connect to coflowd at {}: {}",
-                     socket_path.string(), greeted.error().message);
-  }
+  if (!exchanged) return tl::unexpected(exchanged.error());
   return channel;
 }
 

@@ -9,6 +9,8 @@ struct BlockingChannel {
   // Connects and exchanges hellos.
   static Result<BlockingChannel> Connect(const std::filesystem::path& socket_path,
                                          Duration timeout);
+  // Exchanges hellos on a connected socket.
+  static Result<BlockingChannel> Handshake(ipc::Descriptor socket, Duration timeout);
 
   // Flushes `writer`, then reads until `handler` has had a frame.
   Result<> Exchange(Duration timeout, ipc::FrameReader::Handler handler);

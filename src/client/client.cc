@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/admin_client.h"
-#include "client/connection.h"
+#include "client/client_impl.h"
 #include "client/flow_source.h"
 
 namespace coflow {
@@ -46,63 +46,52 @@ ReplyHandler MakeHandler(Callback<T> callback) {
   };
 }
 
-// Calls `start` with a callback that must run exactly once, and returns its result.
-template <typename T, typename Start>
-std::future<Result<T>> StartFuture(Start start) {
-  auto promise = std::make_shared<std::promise<Result<T>>>();
-  auto future = promise->get_future();
-  start(Callback<T>([promise](Result<T> result) { promise->set_value(std::move(result)); }));
-  return future;
-}
-
-template <typename T, typename Start>
-Result<T> WaitForResult(Start start) {
-  if (EventDispatcher::IsInCallback()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "a callback must not call a blocking method; use the asynchronous one");
-  }
-  return StartFuture<T>(std::move(start)).get();
-}
-
 }  // namespace
 
-struct Client::Impl {
-  template <typename T>
-  void Submit(ClientRequest&& request, Callback<T> callback) {
-    connection->Submit(std::move(request), MakeHandler(std::move(callback)));
-  }
-  template <typename T>
-  Result<T> Call(ClientRequest&& request) {
-    return WaitForResult<T>(
-        [&](Callback<T> callback) { Submit(std::move(request), std::move(callback)); });
-  }
+template <typename T>
+void Client::Impl::Submit(ClientRequest&& request, Callback<T> callback) {
+  connection->Submit(std::move(request), MakeHandler(std::move(callback)));
+}
 
-  std::shared_ptr<EventLoop> event_loop;
-  std::shared_ptr<DaemonConnection> connection;
-};
-
-Result<std::unique_ptr<Client>> Client::Connect(const std::filesystem::path& socket_path,
-                                                const ClientOptions& options) {
+Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::path& socket_path, const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
   if (options.reconnect_timeout < Duration::zero() || options.reconnect_timeout > kMaxTimeout) {
     return MakeError(ErrorCode::kInvalidArgument, "reconnect_timeout must be 0 to 24 h, got {} ns",
                      options.reconnect_timeout.count());
   }
+  auto connection = DaemonConnection::Open(socket_path, options.event_loop->GetDispatcher(), options, local_node);
+  if (!connection) return tl::unexpected(connection.error());
+  auto impl = std::make_unique<Impl>();
+  impl->event_loop = options.event_loop;
+  impl->local_node = std::move(local_node);
+  impl->connection = std::move(*connection);
+  return std::unique_ptr<Client>(new Client(std::move(impl)));
+}
+
+Result<std::unique_ptr<Client>> Client::Connect(const std::filesystem::path& socket_path,
+                                                const ClientOptions& options) {
   auto event_loop = options.event_loop ? options.event_loop : CreateEventLoop();
   if (!event_loop) return tl::unexpected(event_loop.error());
-  auto connection = DaemonConnection::Open(ipc::ResolveSocketPath(socket_path),
-                                           (*event_loop)->GetDispatcher(), options);
-  if (!connection) return tl::unexpected(connection.error());
-  return std::unique_ptr<Client>(
-      new Client(std::make_unique<Impl>(Impl{std::move(*event_loop), std::move(*connection)})));
+  ClientOptions effective_options = options;
+  effective_options.event_loop = std::move(*event_loop);
+  return Impl::Connect(ipc::ResolveSocketPath(socket_path), effective_options, nullptr);
 }
 
 Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-Client::~Client() { impl_->connection->Close(); }
+Client::~Client() {
+  impl_->connection->Close();  // It ends the calls in which a handler may be blocked.
+  impl_->StopServices(std::nullopt);
+  if (impl_->local_node) impl_->local_node->Stop();
+}
+
+void Client::RunAt(Time time, std::function<void()> callback) {
+  if (callback) impl_->connection->RunAt(time, std::move(callback));
+}
 
 HostId Client::GetHostId() const { return impl_->connection->GetHostId(); }
 
 Result<std::vector<HostInfo>> Client::ListHosts() {
+  if (impl_->local_node) return impl_->local_node->ListHosts();
   auto admin = AdminClient::Connect(impl_->connection->GetSocketPath());
   if (!admin) return tl::unexpected(admin.error());
   const auto text = admin->Execute(AdminCommand::kListHosts);

@@ -17,6 +17,8 @@ constexpr Duration kCapacityPollInterval = std::chrono::microseconds(200);
 constexpr size_t kRetainedWriterBytes = 4 << 20;
 // Callbacks' requests are written together, up to this size.
 constexpr uint64_t kBatchBytes = 128 << 10;
+// The loop's thread must have a watch or a gather this long before a standby would give the notice.
+constexpr Duration kMinAcceptMargin = std::chrono::milliseconds(1);
 
 Error MakeClosedError() { return {ErrorCode::kUnavailable, "the client was destroyed"}; }
 
@@ -28,7 +30,9 @@ uint64_t EstimateBufferedBytes(const ClientRequest& request) {
                             [](const auto& alternative) -> uint64_t {
                               if constexpr (requires { alternative.flows; }) {
                                 return kBytesPerFlow * alternative.flows.size();
-                              } else if constexpr (requires { alternative.flow_ids; }) {
+} else if constexpr (requires { alternative.shards; }) {
+return kBytesPerFlow * alternative.shards.size();
+} else if constexpr (requires { alternative.flow_ids; }) {
                                 return kBytesPerFlow * alternative.flow_ids.size();
                               } else if constexpr (requires { alternative.payload; }) {
                                 const uint64_t size = alternative.payload->GetSize();
@@ -39,15 +43,25 @@ uint64_t EstimateBufferedBytes(const ClientRequest& request) {
                             request);
 }
 
+// The node has verified the replies. This check covers their way from it to the client.
+void VerifyResults(GatherProgress& progress) {
+  for (ShardResult& shard : progress.results) {
+    if (!shard.result || ComputeChecksum((*shard.result)->GetResidentBytes()) == shard.checksum) continue;
+    shard.result = MakeError(ErrorCode::kDataLoss, "the reply of shard {} does not match its checksum {:016x}", shard.shard_index, shard.checksum);
+  }
+}
+
 }  // namespace
 
 Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
     const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
-    const ClientOptions& options) {
-  auto channel = BlockingChannel::Connect(socket_path, kConnectTimeout);
+    const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
+  auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options, std::move(local_node));
+  const auto exchange_hellos = [](ipc::Descriptor socket) { return BlockingChannel::Handshake(std::move(socket), kConnectTimeout); };
+  auto channel = connection->local_node_ ? connection->ConnectSocket().and_then(exchange_hellos) : BlockingChannel::Connect(socket_path, kConnectTimeout);
   if (!channel) return tl::unexpected(channel.error());
-  auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
-                                                       channel->identity.host);
+  connection->host_ = channel->identity.host;
+  connection->session_.SetHost(connection->host_);
   connection->socket_ = std::make_shared<ipc::Descriptor>(std::move(channel->socket));
   connection->ResetWriter();
   connection->HandleConnect(channel->identity);
@@ -59,14 +73,14 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
 
 DaemonConnection::DaemonConnection(std::filesystem::path socket_path,
                                    std::shared_ptr<EventDispatcher> dispatcher,
-                                   const ClientOptions& options, HostId host)
+                                   const ClientOptions& options, std::shared_ptr<LocalNode> local_node)
     : socket_path_(std::move(socket_path)),
       dispatcher_(std::move(dispatcher)),
-      host_(host),
+      local_node_(std::move(local_node)),
       reconnect_timeout_(options.reconnect_timeout),
       max_request_count_(options.max_request_count),
       max_queued_bytes_(options.max_queued_bytes),
-      session_({host, options.reconnect_timeout}, *this) {}
+      session_({.reconnect_timeout = options.reconnect_timeout}, *this) {}
 
 void DaemonConnection::Close() {
   if (dispatcher_->IsCurrentThread()) return CloseOnLoop();
@@ -89,6 +103,7 @@ void DaemonConnection::CloseOnLoop() {
   session_.FailRequests(MakeClosedError());
   DetachSocket();
   DeliverReplies();
+  scheduled_callbacks_.clear();
 }
 
 Result<LeadIdentity> DaemonConnection::GetIdentity() const {
@@ -96,41 +111,83 @@ Result<LeadIdentity> DaemonConnection::GetIdentity() const {
   return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
 }
 
-void DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
+uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
+  const uint64_t request_id = ++last_request_id_;
   auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
-  if (!accepted) return Reject(std::move(handler), std::move(accepted.error()));
-  const bool is_watch = IsWatch(request);
-  const Time now = Clock::now();
-  StandbyNotifier::Timer standby_timer;
-  if (is_watch) {
-    const CoflowSpec& spec = *FindSpec(request);
-    const bool is_lead = spec.lead == host_ && spec.lead_boot_id == boot_id_;
-    const auto deadline =
-        is_lead ? std::optional(ComputeLatestDeadline(now, spec, true)) : std::nullopt;
-    standby_timer = dispatcher_->GetNotifier().WrapHandler(now, spec.timeout, deadline, handler);
-  }
-  const bool has_writer = TryAcquireWriter();
-  const bool is_direct = has_writer && is_connected_ && backlog_bytes_ == 0;
-  const uint64_t wire_id = is_direct ? ++last_wire_id_ : 0;
-  if (is_direct) {
-    ipc::WriteRequest(writer_, wire_id, request);
+  if (accepted) {
+    Transmit(request_id, std::move(request), std::move(handler));
   } else {
-    backlog_bytes_ += EstimateBufferedBytes(request);
+    Reject(std::move(handler), std::move(accepted.error()));
   }
-  submissions_.Push({now, std::move(request), std::move(handler), wire_id});
+  return request_id;
+}
+
+std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now, const ClientRequest& request, ReplyHandler& handler) {
+  StandbyNotifier& notifier = dispatcher_->GetNotifier();
+  if (const auto* gather = std::get_if<GatherRequest>(&request)) {
+    return notifier.WrapHandler(now, gather->timeout, gather->deadline, handler);
+  }
+  if (!IsWatch(request)) return std::nullopt;
+  const CoflowSpec& spec = *FindSpec(request);
+  const bool is_lead = spec.lead == host_ && spec.lead_boot_id == boot_id_;
+  const auto deadline =
+      is_lead ? std::optional(ComputeLatestDeadline(now, spec, true)) : std::nullopt;
+  return notifier.WrapHandler(now, spec.timeout, deadline, handler);
+}
+
+void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_timer) {
+  dispatcher_->GetNotifier().StartTimer(standby_timer);
+  // The loop's thread accepts the submission when its timer expires, if no reply comes first.
+  if (timer_time_.load() < standby_timer.time - kMinAcceptMargin && is_connected_) return;
+  dispatcher_->Dispatch([self = shared_from_this()] {
+    self->AcceptSubmissions();
+    self->UpdateTimer();
+    if (self->session_.HasDeliveries() || self->is_write_needed_) self->PostDelivery();
+  });
+}
+
+void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler) {
+  const Time now = Clock::now();
+  const auto standby_timer = PrepareNotice(now, request, handler);
+  const bool is_local = local_node_ && IsGatherMessage(request);
+  const bool has_writer = !is_local && TryAcquireWriter();
+  // The session decides whether the node needs a StopRequest.
+  const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
+                         !std::holds_alternative<StopRequest>(request);
+  if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
+  if (is_direct && has_writer) ipc::WriteRequest(writer_, request_id, request);
+  if (is_direct && is_local) {
+    if (handler) submissions_.Push({now, request, std::move(handler), request_id, true});
+    local_node_->Enqueue(request_id, std::move(request));
+  } else if (handler || !is_direct) {
+    submissions_.Push({now, std::move(request), std::move(handler), request_id, is_direct});
+  }
   // The at_risk timers start before the write, which wakes the daemon and can preempt this thread.
-  if (is_watch) {
-    dispatcher_->GetNotifier().StartTimer(standby_timer);
-    PostDelivery();
-  } else if (!is_direct) {
-    ScheduleDelivery();
-  }
-  if (is_direct && !is_write_blocked_) {
+  if (standby_timer) StartNoticeTimers(*standby_timer);
+  if (!is_direct) ScheduleDelivery();
+  if (is_direct && is_local) local_node_->Flush();
+  if (is_direct && has_writer && !is_write_blocked_) {
     if (!dispatcher_->IsCurrentThread() || writer_.GetQueuedBytes() >= kBatchBytes) FlushWriter();
     if (writer_.GetQueuedBytes() > 0) is_write_needed_ = true;
   }
   if (has_writer) ReleaseWriter();
   if (!EventDispatcher::IsInCallback()) disposer_.FreeRequests();
+}
+
+void DaemonConnection::RunAt(Time time, std::function<void()> callback) {
+  dispatcher_->Dispatch([self = shared_from_this(), time, callback = std::move(callback)]() mutable {
+    if (self->is_closed_) return;
+    self->scheduled_callbacks_.emplace(time, std::move(callback));
+    self->UpdateTimer();
+  });
+}
+
+void DaemonConnection::RunDueCallbacks(Time now) {
+  while (!scheduled_callbacks_.empty() && scheduled_callbacks_.begin()->first <= now) {
+    const StandbyNotifier::CallbackLock lock(dispatcher_->GetNotifier());
+    if (dispatcher_->GetNotifier().IsCallbackSuspended()) return;
+    scheduled_callbacks_.extract(scheduled_callbacks_.begin()).mapped()();
+  }
 }
 
 void DaemonConnection::Reject(ReplyHandler handler, Error error) {
@@ -144,7 +201,7 @@ Result<> DaemonConnection::ReserveCapacity(const ClientRequest& request) {
     const uint64_t queued_bytes = backlog_bytes_ + buffered_bytes_;
     if (queued_bytes <= max_queued_bytes_) break;
     end = std::min(end, Clock::now() + reconnect_timeout_);
-    if (EventDispatcher::IsInCallback() || Clock::now() >= end) {
+    if (EventDispatcher::IsInCallback() || IsGatherMessage(request) || Clock::now() >= end) {
       return MakeError(ErrorCode::kResourceExhausted,
                        "coflowd has not read {} bytes of requests; max_queued_bytes is {}",
                        queued_bytes, max_queued_bytes_);
@@ -184,26 +241,33 @@ void DaemonConnection::PostDelivery() {
 void DaemonConnection::AcceptSubmissions() {
   session_.SetTimerLateness(dispatcher_->GetNotifier().GetTimerLateness());
   submissions_.Drain([this](Submission& submission) {
-    auto& [time, request, handler, wire_id] = submission;
+    auto& [time, request, handler, request_id, was_sent] = submission;
+    if (is_closed_ && !handler) return;
     if (!request || is_closed_) {
       return session_.Reject(std::move(handler), request ? MakeClosedError() : request.error());
     }
-    const uint64_t estimated_bytes = wire_id == 0 ? EstimateBufferedBytes(*request) : 0;
-    ++accepted_count_;
-    submitted_wire_id_ = wire_id;
-    session_.Submit(time, std::move(*request), std::move(handler));
-    submitted_wire_id_ = 0;
+    const uint64_t estimated_bytes = was_sent ? 0 : EstimateBufferedBytes(*request);
+    if (handler) ++accepted_count_;
+    was_submission_sent_ = was_sent;
+    if (std::holds_alternative<StopRequest>(*request)) {
+      session_.Stop(time, request_id);
+    } else {
+      session_.Submit(time, request_id, std::move(*request), std::move(handler));
+    }
+    was_submission_sent_ = false;
     backlog_bytes_ -= estimated_bytes;
   });
 }
 
 void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& request) {
-  if (submitted_wire_id_ != 0) {
-    request_ids_by_wire_id_[submitted_wire_id_] = request_id;
-    return;
+  if (was_submission_sent_) return;
+  const bool is_gather_message = IsGatherMessage(request);
+  if (is_gather_message && local_node_) {
+    local_node_->Enqueue(request_id, request);
+    return local_node_->Flush();
   }
   const uint64_t estimated_bytes = EstimateBufferedBytes(request);
-  unwritten_request_ids_.push_back(request_id);
+  unwritten_requests_.push_back({request_id, is_gather_message ? std::optional(request) : std::nullopt});
   unwritten_bytes_ += estimated_bytes;
   backlog_bytes_ += estimated_bytes;
   is_write_needed_ = true;
@@ -214,9 +278,8 @@ void DaemonConnection::WriteBacklog() {
   // A thread that has the writer schedules another attempt when it releases it.
   if (!socket_ || !TryAcquireWriter()) return SetWriteInterest(false);
   is_write_needed_ = false;
-  for (const uint64_t request_id : unwritten_request_ids_) {
-    request_ids_by_wire_id_[++last_wire_id_] = request_id;
-    ipc::WriteRequest(writer_, last_wire_id_, *session_.FindRequest(request_id));
+  for (const auto& [request_id, request] : unwritten_requests_) {
+    ipc::WriteRequest(writer_, request_id, request ? *request : *session_.FindRequest(request_id));
   }
   FlushWriter();
   SetWriteInterest(is_write_blocked_);
@@ -226,7 +289,7 @@ void DaemonConnection::WriteBacklog() {
 }
 
 void DaemonConnection::ClearBacklog() {
-  unwritten_request_ids_.clear();
+  unwritten_requests_.clear();
   backlog_bytes_ -= std::exchange(unwritten_bytes_, 0);
 }
 
@@ -237,14 +300,15 @@ void DaemonConnection::SetWriteInterest(bool is_enabled) {
 
 // A timer that is no longer needed stays set: cancelling it would cost a system call per coflow.
 void DaemonConnection::UpdateTimer() {
-  const Time time = is_closed_ ? kNever : std::min(session_.GetNextTimeout(), reconnect_time_);
-  if (time >= timer_time_ && !is_closed_) return;
-  dispatcher_->SetTimer(this, std::exchange(timer_time_, time), time);
+  const Time callback_time = scheduled_callbacks_.empty() ? kNever : scheduled_callbacks_.begin()->first;
+  const Time time = is_closed_ ? kNever : std::min({session_.GetNextTimeout(), reconnect_time_, callback_time});
+  if (time >= timer_time_.load() && !is_closed_) return;
+  dispatcher_->SetTimer(this, timer_time_.exchange(time), time);
 }
 
 bool DaemonConnection::ResetWriter() {
   if (!TryAcquireWriter()) return false;
-  AcceptSubmissions();  // While disconnected, so that their wire ids are forgotten.
+  AcceptSubmissions();  // While disconnected, so that the session sends them again.
   writer_ = {};
   writer_.SetRetainedCapacity(kRetainedWriterBytes);
   writer_socket_ = socket_;
@@ -270,7 +334,7 @@ void DaemonConnection::DetachSocket() {
   AcceptSubmissions();  // While connected, because the daemon may have read them.
   const Time now = Clock::now();
   session_.HandleDisconnect(now);
-  request_ids_by_wire_id_.clear();
+  request_ids_by_request_id_.clear();
   reads_.clear();  // They are repeated.
   ClearBacklog();
   ResetWriter();
@@ -278,10 +342,17 @@ void DaemonConnection::DetachSocket() {
   reconnect_time_ = now + reconnect_delay_;
 }
 
+Result<ipc::Descriptor> DaemonConnection::ConnectSocket() {
+  if (!local_node_) return ipc::ConnectSocket(socket_path_, Duration::zero());
+  return local_node_->Connect([weak_self = weak_from_this()](std::span<ipc::ReplyMessage> messages) {
+    if (const auto self = weak_self.lock()) self->HandleLocalReplies(messages);
+  });
+}
+
 void DaemonConnection::Reconnect() {
   reconnect_time_ = kNever;
   reader_ = {};
-  auto socket = ipc::ConnectSocket(socket_path_, Duration::zero());
+  auto socket = ConnectSocket();
   if (!socket) return DetachSocket();
   socket_ = std::make_shared<ipc::Descriptor>(std::move(*socket));
   ipc::FrameWriter hello;  // It always fits a new socket.
@@ -294,8 +365,11 @@ void DaemonConnection::HandleTimeout() {
   const auto self = shared_from_this();  // A handler may destroy the client.
   const Time now = Clock::now();
   timer_time_ = kNever;
+  AcceptSubmissions();
   session_.Poll(now);
   if (reconnect_time_ <= now) Reconnect();
+  if (session_.HasDeliveries()) DeliverReplies();  // Notices precede the scheduled callbacks.
+  RunDueCallbacks(now);
   DeliverReplies();
 }
 
@@ -339,17 +413,20 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
     reads_[message->request_id].reply = std::move(*data);
     return {};
   }
+  if (auto* progress = std::get_if<GatherProgress>(&message->reply)) VerifyResults(*progress);
   if (!reads_.empty()) reads_.erase(message->request_id);
   HandleReply(message->request_id, std::move(message->reply));
   return {};
 }
 
-void DaemonConnection::HandleReply(uint64_t wire_id, NodeReply reply) {
+void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
   if (!submissions_.IsEmpty()) AcceptSubmissions();
-  const auto position = request_ids_by_wire_id_.find(wire_id);
-  if (position == request_ids_by_wire_id_.end()) return;
-  session_.HandleReply(Clock::now(), position->second, std::move(reply));
-  if (session_.FindRequest(position->second) == nullptr) request_ids_by_wire_id_.erase(position);
+  session_.HandleReply(Clock::now(), request_id, std::move(reply));
+}
+
+void DaemonConnection::HandleLocalReplies(std::span<ipc::ReplyMessage> messages) {
+  for (auto& [request_id, reply] : messages) HandleReply(request_id, std::move(reply));
+  DeliverReplies();
 }
 
 NodeReply DaemonConnection::IncomingRead::TakeReply(const std::stop_token& stop) {
@@ -362,34 +439,34 @@ NodeReply DaemonConnection::IncomingRead::TakeReply(const std::stop_token& stop)
 
 void DaemonConnection::FinishReads() {
   absl::erase_if(reads_, [this](auto& entry) {
-    auto& [wire_id, read] = entry;
+    auto& [request_id, read] = entry;
     if (!read.reply) return false;
     if (!read.assembler.HasLargeFlows()) {
-      HandleReply(wire_id, read.TakeReply({}));
+      HandleReply(request_id, read.TakeReply({}));
       return true;
     }
     if (verifier_count_ == kMaxVerifierCount) return false;
-    StartVerification(wire_id, std::move(read));
+    StartVerification(request_id, std::move(read));
     return true;
   });
 }
 
 // The pages of a large flow come from the disk, for which this thread must not wait. The verifier
 // is detached for the same reason, so it refers to the connection only weakly.
-void DaemonConnection::StartVerification(uint64_t wire_id, IncomingRead read) try {
-  std::thread([wire_id, read = std::move(read), stop = verifier_stop_.get_token(),
+void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read) try {
+  std::thread([request_id, read = std::move(read), stop = verifier_stop_.get_token(),
                dispatcher = dispatcher_, weak_self = weak_from_this()]() mutable {
-    dispatcher->Post([wire_id, weak_self, reply = read.TakeReply(stop)]() mutable {
+    dispatcher->Post([request_id, weak_self, reply = read.TakeReply(stop)]() mutable {
       const auto self = weak_self.lock();
       if (!self) return;
       --self->verifier_count_;
-      self->HandleReply(wire_id, std::move(reply));
+      self->HandleReply(request_id, std::move(reply));
       self->DeliverReplies();
     });
   }).detach();
   ++verifier_count_;
 } catch (const std::system_error& error) {
-  HandleReply(wire_id, MakeError(ErrorCode::kResourceExhausted,
+  HandleReply(request_id, MakeError(ErrorCode::kResourceExhausted,
                                  "cannot start a thread to verify the flows: {}", error.what())
                            .value());
 }
@@ -409,6 +486,7 @@ bool DaemonConnection::RunNextHandler() {
 
 void DaemonConnection::DeliverReplies() {
   if (!reads_.empty()) FinishReads();
+  if (!unwritten_requests_.empty()) WriteBacklog();
   // A handler that destroys the client reenters this function, which then finishes the batch.
   for (bool is_last_batch = false;;) {
     while (next_delivery_index_ < deliveries_.size()) {

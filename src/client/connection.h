@@ -5,11 +5,14 @@
 // that a standby raises first. A submitting thread leaves its request in an inbox. If it can take
 // the writer, it also writes the request, and the loop's thread sleeps until the reply. See
 // journal/client-without-locks.md.
+//
+// With an embedded node, the messages of gathers bypass the socket; see local_node.h.
 #pragma once
 
 #include "client/blocking_channel.h"
 #include "client/disposer.h"
 #include "client/event_loop.h"
+#include "client/local_node.h"
 #include "client/session.h"
 #include "ipc/flow_stream.h"
 
@@ -21,17 +24,23 @@ class DaemonConnection final : public EventHandler,
  public:
   static Result<std::shared_ptr<DaemonConnection>> Open(const std::filesystem::path& socket_path,
                                                         std::shared_ptr<EventDispatcher> dispatcher,
-                                                        const ClientOptions& options);
+                                                        const ClientOptions& options, std::shared_ptr<LocalNode> local_node = nullptr);
   DaemonConnection(std::filesystem::path socket_path, std::shared_ptr<EventDispatcher> dispatcher,
-                   const ClientOptions& options, HostId host);
+                   const ClientOptions& options, std::shared_ptr<LocalNode> local_node);
 
   // Fails the unfinished requests and runs their handlers before it returns.
   void Close();
 
-  void Submit(ClientRequest request, ReplyHandler handler);
+  // Returns the id of the request.
+  uint64_t Submit(ClientRequest request, ReplyHandler handler);
+  // These two never block. See ClientSession.
+  void Answer(AnswerRequest answer) { Transmit(0, std::move(answer), nullptr); }
+  void Stop(uint64_t request_id) { Transmit(request_id, StopRequest{}, nullptr); }
+  void RunAt(Time time, std::function<void()> callback);
   // Calls `handler` with `error` on the loop's thread.
   void Reject(ReplyHandler handler, Error error);
 
+  [[nodiscard]] EventDispatcher& GetDispatcher() const { return *dispatcher_; }
   [[nodiscard]] HostId GetHostId() const { return host_; }
   [[nodiscard]] const std::filesystem::path& GetSocketPath() const { return socket_path_; }
   // Fails while the daemon is unreachable.
@@ -49,10 +58,20 @@ class DaemonConnection final : public EventHandler,
     Time time;
     Result<ClientRequest> request;
     ReplyHandler handler;
-    uint64_t wire_id = 0;  // 0 if the loop's thread must write the request.
+    uint64_t request_id = 0;
+    bool was_sent = false;  // False if the loop's thread must send the request.
+  };
+
+  struct UnwrittenRequest {
+    uint64_t request_id = 0;
+    std::optional<ClientRequest> request;  // Absent if the session keeps it.
   };
 
   // These run on any thread.
+  Result<ipc::Descriptor> ConnectSocket();
+  void Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler);
+  std::optional<StandbyNotifier::Timer> PrepareNotice(Time now, const ClientRequest& request, ReplyHandler& handler);
+  void StartNoticeTimers(const StandbyNotifier::Timer& standby_timer);
   Result<> ReserveCapacity(const ClientRequest& request);
   [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
   void ReleaseWriter();
@@ -71,9 +90,11 @@ class DaemonConnection final : public EventHandler,
   Result<> HandleFrame(ipc::Frame& frame);
   Result<> HandleHello(const ipc::Frame& frame);
   void HandleConnect(const LeadIdentity& identity);
-  void HandleReply(uint64_t wire_id, NodeReply reply);
+  void HandleReply(uint64_t request_id, NodeReply reply);
+  void HandleLocalReplies(std::span<ipc::ReplyMessage> messages);
+  void RunDueCallbacks(Time now);
   void FinishReads();
-  void StartVerification(uint64_t wire_id, IncomingRead read);
+  void StartVerification(uint64_t request_id, IncomingRead read);
   void DeliverReplies();
   // Fails if the handler must wait for a suspended callback.
   bool RunNextHandler();
@@ -87,7 +108,8 @@ class DaemonConnection final : public EventHandler,
 
   const std::filesystem::path socket_path_;
   const std::shared_ptr<EventDispatcher> dispatcher_;
-  const HostId host_;
+  const std::shared_ptr<LocalNode> local_node_;  // Null for a client of coflowd.
+  HostId host_ = kUnknownHost;  // Constant after Open.
   const Duration reconnect_timeout_;
   const uint32_t max_request_count_;
   const uint64_t max_queued_bytes_;
@@ -98,6 +120,7 @@ class DaemonConnection final : public EventHandler,
   std::atomic<bool> is_connected_ = false;
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;
+  std::atomic<uint64_t> last_request_id_ = 0;
   std::atomic<uint64_t> request_count_ = 0;
   // The estimated size of the requests that the loop's thread must write. No later one may pass.
   std::atomic<uint64_t> backlog_bytes_ = 0;
@@ -105,30 +128,29 @@ class DaemonConnection final : public EventHandler,
   std::atomic<bool> is_writer_taken_ = false;
   std::atomic<bool> is_write_needed_ = false;  // From the loop's thread.
   std::atomic<bool> is_delivery_scheduled_ = false;
+  std::atomic<Time> timer_time_ = kNever;  // Written only by the loop's thread.
 
   // Used only by the thread that has the writer.
   ipc::FrameWriter writer_;
   std::shared_ptr<ipc::Descriptor> writer_socket_;
-  uint64_t last_wire_id_ = 0;  // The daemon requires ids that increase in the order of writing.
   bool is_write_blocked_ = false;
 
   // Used only by the loop's thread.
   ClientSession session_;
   std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
   ipc::FrameReader reader_;
-  absl::flat_hash_map<uint64_t, uint64_t> request_ids_by_wire_id_;
-  absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By wire id.
+  absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By request id.
   size_t verifier_count_ = 0;
   std::stop_source verifier_stop_;
-  uint64_t submitted_wire_id_ = 0;  // Set during ClientSession::Submit.
-  std::vector<uint64_t> unwritten_request_ids_;
+  bool was_submission_sent_ = false;  // Set during ClientSession::Submit.
+  std::vector<UnwrittenRequest> unwritten_requests_;
+  absl::btree_multimap<Time, std::function<void()>> scheduled_callbacks_;
   uint64_t unwritten_bytes_ = 0;
   uint64_t accepted_count_ = 0;  // The part of request_count_ that has left submissions_.
   std::vector<Delivery> deliveries_;
   size_t next_delivery_index_ = 0;
   bool has_write_interest_ = false;
   bool is_closed_ = false;
-  Time timer_time_ = kNever;
   Time reconnect_time_ = kNever;
   Duration reconnect_delay_{};
 };

@@ -5,18 +5,27 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
-#include <csignal>
-
+#include "client/signal_mask.h"
 #include "coflow/client.h"
 
 namespace coflow {
 namespace {
 
 thread_local const EventDispatcher* current_dispatcher = nullptr;
+// Set while this thread runs a blocking task.
+thread_local const EventDispatcher* released_dispatcher = nullptr;
+thread_local LoopHandoff::Token release_token;
+
+// Marks the epoll tokens of the loop's own descriptors, whose other bits are the descriptor.
+constexpr uint64_t kLoopTokenFlag = uint64_t{1} << 63;
 
 bool ControlEpoll(int epoll, int operation, int descriptor, uint32_t events) {
-  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  epoll_event event{.events = events, .data = {.u64 = kLoopTokenFlag | descriptor}};
   return epoll_ctl(epoll, operation, descriptor, &event) == 0;
+}
+
+tl::unexpected<Error> MakeThreadError(const std::system_error& error) {
+  return MakeError(ErrorCode::kResourceExhausted, "cannot start a thread: {}", error.what());
 }
 
 }  // namespace
@@ -33,30 +42,58 @@ Result<std::shared_ptr<EventDispatcher>> EventDispatcher::Create() {
       return ipc::MakeSystemError(errno, "cannot create an event loop");
     }
   }
-  return dispatcher;
+  return dispatcher->handoff_.Open(dispatcher->epoll_.Get()).map([&] { return dispatcher; });
 }
 
-void EventDispatcher::Run() {
-  current_dispatcher = this;
-  std::array<epoll_event, 128> events;
-  bool has_tasks = false;
-  while (!is_stopping_ || has_tasks) {
-    const int event_count =
-        epoll_wait(epoll_.Get(), events.data(), events.size(), has_tasks ? 0 : -1);
-    for (int index = 0; index < event_count; ++index) {
-      RunTimers();  // Neither a backlog after a stall nor a long batch may delay at_risk.
-      const auto position = handlers_.find(events[index].data.fd);
-      if (position == handlers_.end()) continue;
-      const std::shared_ptr<EventHandler> handler = position->second;
-      handler->HandleSocketEvents(events[index].events);
-    }
-    RunTimers();
+void EventDispatcher::Run(bool is_spare) {
+  for (bool has_loop = !is_spare; has_loop || handoff_.Acquire();) {
+    current_dispatcher = this;
+    const bool has_tasks = !tasks_.IsEmpty() || !blocking_tasks_.empty();
+    if (is_stopping_ && !has_tasks) return handoff_.Stop();
+    HandleEvents(!has_tasks);
     tasks_.Drain([this](const std::function<void()>& task) {
       task();
       RunTimers();
     });
-    has_tasks = !tasks_.IsEmpty();
+    has_loop = blocking_tasks_.empty() || RunBlockingTask();
   }
+}
+
+void EventDispatcher::HandleEvents(bool should_wait) {
+  std::array<epoll_event, 128> events;
+  const int event_count =
+      epoll_wait(epoll_.Get(), events.data(), events.size(), should_wait ? -1 : 0);
+  size_t node_event_count = 0;
+  for (int index = 0; index < event_count; ++index) {
+    const epoll_event event = events[index];
+    if (event.data.u64 < kLoopTokenFlag) {
+      events[node_event_count++] = event;
+      continue;
+    }
+    RunTimers();  // Neither a backlog after a stall nor a long batch may delay at_risk.
+    const auto position = handlers_.find(static_cast<int>(event.data.u64 - kLoopTokenFlag));
+    if (position == handlers_.end()) continue;
+    const std::shared_ptr<EventHandler> handler = position->second;
+    handler->HandleSocketEvents(event.events);
+  }
+  RunTimers();
+  if (node_event_count > 0 && node_event_receiver_) {
+    node_event_receiver_(std::span(events).first(node_event_count));
+  }
+}
+
+bool EventDispatcher::RunBlockingTask() {
+  std::shared_ptr<BlockingTask> task = std::move(blocking_tasks_.front());
+  blocking_tasks_.pop_front();
+  // A spare thread sees only events, so the work that remains needs one.
+  if (!tasks_.IsEmpty() || !blocking_tasks_.empty() || is_stopping_) {
+    ipc::SignalEvent(wake_event_.Get());
+  }
+  released_dispatcher = std::exchange(current_dispatcher, nullptr);
+  release_token = handoff_.Release();
+  std::exchange(task, nullptr)->Run();
+  released_dispatcher = nullptr;
+  return handoff_.TryReclaim(release_token);
 }
 
 void EventDispatcher::Stop() {
@@ -67,6 +104,16 @@ void EventDispatcher::Stop() {
 void EventDispatcher::Post(std::function<void()> task) {
   tasks_.Push(std::move(task));
   if (!IsCurrentThread()) ipc::SignalEvent(wake_event_.Get());
+}
+
+void EventDispatcher::Dispatch(std::function<void()> task) {
+  if (released_dispatcher != this || !handoff_.TryRunWithLoop(release_token, task)) {
+    Post(std::move(task));
+  }
+}
+
+void EventDispatcher::StartBlockingTask(std::shared_ptr<BlockingTask> task) {
+  blocking_tasks_.push_back(std::move(task));
 }
 
 void EventDispatcher::SetTimer(EventHandler* handler, Time old_time, Time time) {
@@ -119,14 +166,31 @@ bool EventDispatcher::IsInCallback() {
   return current_dispatcher != nullptr || StandbyNotifier::IsInCallback();
 }
 
+bool EventDispatcher::IsInBlockingTask() { return released_dispatcher != nullptr; }
+
 EventLoop::EventLoop(std::shared_ptr<EventDispatcher> dispatcher)
     : dispatcher_(std::move(dispatcher)) {}
 
-void EventLoop::StartThreads() {
-  threads_.emplace_back([dispatcher = dispatcher_] {
+void EventLoop::StartLoopThread(bool is_spare) {
+  threads_.emplace_back([dispatcher = dispatcher_, is_spare] {
     pthread_setname_np(pthread_self(), "coflow-client");
-    dispatcher->Run();
+    dispatcher->Run(is_spare);
   });
+}
+
+Result<ThreadReservation> EventLoop::ReserveThreads(size_t count) try {
+  const std::lock_guard lock(threads_mutex_);
+  const ScopedSignalBlock signal_block;
+  const size_t reserved_count = reservation_token_.use_count() - 1;
+  for (; spare_count_ < reserved_count + count; ++spare_count_) StartLoopThread(true);
+  return std::make_shared<std::vector<ThreadReservation>>(count, reservation_token_);
+} catch (const std::system_error& error) {
+  return MakeThreadError(error);
+}
+
+void EventLoop::StartThreads() {
+  const ScopedSignalBlock signal_block;
+  StartLoopThread(false);
   for (size_t index = 0; index < dispatcher_->GetNotifier().GetStandbyCount(); ++index) {
     threads_.emplace_back([dispatcher = dispatcher_, index] {
       pthread_setname_np(pthread_self(), "coflow-standby");
@@ -139,28 +203,18 @@ EventLoop::~EventLoop() {
   dispatcher_->Stop();
   dispatcher_->GetNotifier().Stop();
   const bool is_own_thread =
-      dispatcher_->IsCurrentThread() || dispatcher_->GetNotifier().IsCurrentThread();
+std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
   for (std::thread& thread : threads_) is_own_thread ? thread.detach() : thread.join();
 }
 
-Result<std::shared_ptr<EventLoop>> CreateEventLoop() {
+Result<std::shared_ptr<EventLoop>> CreateEventLoop() try {
   auto dispatcher = EventDispatcher::Create();
   if (!dispatcher) return tl::unexpected(dispatcher.error());
-  // The threads inherit the mask, and so never take the application's asynchronous signals.
-  sigset_t blocked_signals;
-  sigset_t previous_signals;
-  sigfillset(&blocked_signals);
-  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked_signals, number);
-  pthread_sigmask(SIG_BLOCK, &blocked_signals, &previous_signals);
-  Result<std::shared_ptr<EventLoop>> loop;
-  try {
-    loop = std::make_shared<EventLoop>(std::move(*dispatcher));
-    (*loop)->StartThreads();
-  } catch (const std::system_error& error) {
-    loop = MakeError(ErrorCode::kResourceExhausted, "cannot start a thread: {}", error.what());
-  }
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  auto loop = std::make_shared<EventLoop>(std::move(*dispatcher));
+  loop->StartThreads();
   return loop;
+} catch (const std::system_error& error) {
+  return MakeThreadError(error);
 }
 
 }  // namespace coflow

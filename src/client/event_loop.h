@@ -1,8 +1,12 @@
 // The I/O thread of one or more clients, and its standby threads.
+//
+// One thread at a time is the loop's thread. A loop that runs blocking tasks has spare threads, and
+// the role can then pass between them; see loop_handoff.h.
 #pragma once
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <functional>
 #include <thread>
@@ -10,6 +14,7 @@
 #include "base/payload.h"
 #include "base/units.h"
 #include "client/inbox.h"
+#include "client/loop_handoff.h"
 #include "client/standby_notifier.h"
 #include "ipc/descriptor.h"
 
@@ -23,32 +28,55 @@ class EventHandler {
   virtual void HandleTimeout() = 0;
 };
 
-// Only Stop, Post, IsCurrentThread and GetNotifier may be called from other threads than the
-// loop's.
+// Work that may block. While it runs, its thread is not the loop's thread.
+class BlockingTask {
+ public:
+  virtual ~BlockingTask() = default;
+  virtual void Run() = 0;
+};
+
+// Only Stop, Post, Dispatch, IsCurrentThread, GetEpollDescriptor and GetNotifier may be called from
+// other threads than the loop's.
 class EventDispatcher {
  public:
   static Result<std::shared_ptr<EventDispatcher>> Create();
 
-  // Returns after Stop, once the posted tasks have run.
-  void Run();
+  using EventReceiver = std::function<void(std::span<const epoll_event>)>;
+
+  // Each thread of the loop calls it, and all but one as a spare. It returns after Stop, once the
+  // posted tasks have run.
+  void Run(bool is_spare);
   void Stop();
 
   // Runs `task` on the loop's thread, after the current batch of events.
   void Post(std::function<void()> task);
+  // Like Post, but a blocking task that has not lost the loop runs `task` at once, which saves a
+  // wake-up. `task` must not call the application's code.
+  void Dispatch(std::function<void()> task);
+  // Runs `task` after the posted tasks. The caller must have reserved a thread for it.
+  void StartBlockingTask(std::shared_ptr<BlockingTask> task);
   // Calls HandleTimeout at `time`. It replaces the timer of `handler` at `old_time`, if any.
   void SetTimer(EventHandler* handler, Time old_time, Time time);
 
   Result<> AddSocket(int socket, std::shared_ptr<EventHandler> handler);
   void RemoveSocket(int socket);
   void SetWriteInterest(int socket, bool is_enabled);
+  // An embedded node adds its own descriptors to the loop's epoll set, with tokens below 2^63.
+  // `receiver` gets their events.
+  [[nodiscard]] int GetEpollDescriptor() const { return epoll_.Get(); }
+  void SetNodeEventReceiver(EventReceiver receiver) { node_event_receiver_ = std::move(receiver); }
 
   [[nodiscard]] bool IsCurrentThread() const;
   static bool IsInCallback();
+  static bool IsInBlockingTask();
   StandbyNotifier& GetNotifier() { return notifier_; }
   // A receive buffer for the loop's thread.
   MutableBytes GetScratchBuffer() { return scratch_.GetMutableBytes(); }
 
  private:
+  void HandleEvents(bool should_wait);
+  // Returns whether this thread still has the loop.
+  bool RunBlockingTask();
   void RunTimers();
   void ArmTimer(Time time);
 
@@ -58,11 +86,17 @@ class EventDispatcher {
   MemoryPayload scratch_{256 << 10};
   absl::flat_hash_map<int, std::shared_ptr<EventHandler>> handlers_;
   Inbox<std::function<void()>> tasks_;
+  std::deque<std::shared_ptr<BlockingTask>> blocking_tasks_;
+  EventReceiver node_event_receiver_;
+  LoopHandoff handoff_;
   bool is_stopping_ = false;
   StandbyNotifier notifier_;
   Time armed_time_ = kNever;
   absl::btree_set<std::pair<Time, EventHandler*>> timers_;
 };
+
+// Keeps threads reserved while it lives.
+using ThreadReservation = std::shared_ptr<const void>;
 
 class EventLoop {
  public:
@@ -73,14 +107,22 @@ class EventLoop {
 
   // Throws std::system_error.
   void StartThreads();
+  // Lets `count` more blocking tasks run at once. Thread-safe.
+  Result<ThreadReservation> ReserveThreads(size_t count);
   [[nodiscard]] const std::shared_ptr<EventDispatcher>& GetDispatcher() const {
     return dispatcher_;
   }
 
  private:
+  void StartLoopThread(bool is_spare);
+
   // The threads share it, so that a callback may destroy the EventLoop.
   std::shared_ptr<EventDispatcher> dispatcher_;
+  std::mutex threads_mutex_;
   std::vector<std::thread> threads_;
+  size_t spare_count_ = 0;
+  // A reservation holds one reference for each of its threads.
+  ThreadReservation reservation_token_ = std::make_shared<char>();
 };
 
 }  // namespace coflow

@@ -55,6 +55,8 @@ class ClientSession {
     deliveries_.push_back({std::move(handler), std::move(error)});
   }
 
+  // For a driver that learns SessionOptions::host from its node.
+  void SetHost(HostId host) { options_.host = host; }
   // Call before each HandleConnect. The rank of another incarnation's spec can be on the clock
   // from before a reboot, so a watcher of that spec gets at_risk at once.
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }

@@ -154,6 +154,8 @@ void StandbyNotifier::StartTimer(const Timer& timer) {
 }
 
 void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeReply reply) {
+  // The handler of a gather ignores a notice that it does not need.
+  if (std::holds_alternative<GatherProgress>(reply)) return watcher->handler(std::move(reply));
   const auto* update = std::get_if<StatusUpdate>(&reply);
   if (update == nullptr || update->at_risk || update->status >= Status::kDemoted) {
     watcher->notice_time = kNever;
@@ -175,6 +177,12 @@ void StandbyNotifier::DeliverDueNotices() {
   while (!due_watchers_.IsEmpty()) {
     const std::unique_lock lock(callback_mutex_, std::try_to_lock);
     if (!lock || is_callback_suspended_) return;
+    RunDueNotices();
+  }
+}
+
+void StandbyNotifier::RunDueNotices() {
+  while (!due_watchers_.IsEmpty() && !is_callback_suspended_) {
     due_watchers_.Drain([](const std::weak_ptr<Watcher>& reference) {
       const auto watcher = reference.lock();
       if (!watcher || watcher->notice_time > Clock::now()) return;

@@ -56,6 +56,8 @@ class StandbyNotifier {
 
   // A callback on a standby calls it to run `wait`, which needs callbacks on the I/O thread.
   void SuspendCallback(const std::function<void()>& wait);
+  // Delivers the notices that the standbys have left to the holder of the CallbackLock.
+  void RunDueNotices();
   // Needs a CallbackLock.
   [[nodiscard]] bool IsCallbackSuspended() const { return is_callback_suspended_; }
 

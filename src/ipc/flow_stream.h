@@ -20,6 +20,7 @@ class FlowStreamWriter {
   bool WriteNext(FrameWriter& writer);
   // True if an unwritten flow is not in memory now, or if there are too many to check quickly.
   [[nodiscard]] bool MayNeedDisk() const;
+  [[nodiscard]] uint64_t GetRequestId() const { return request_id_; }
   [[nodiscard]] size_t GetFlowCount() const {
     return data_.flows.size() + data_.missing_flows.size();
   }

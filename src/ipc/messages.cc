@@ -1,11 +1,15 @@
 #include "ipc/messages.h"
 
+#include "ipc/gather_codec.h"
 #include "ipc/payloads.h"
 
 namespace coflow::ipc {
 namespace {
 
 constexpr size_t kMaxAdminRequestBytes = 1 << 20;
+// A GatherProgress is divided into frames of about this size. The client can then handle the first
+// results while the others are in transit, and a result that it keeps pins little other memory.
+constexpr size_t kProgressFrameBytes = 64 << 10;
 
 template <typename Codec>
 void SerializeBody(Codec& codec, OpenRequest& request) {
@@ -36,12 +40,6 @@ void SerializeBody(Codec& codec, ReleaseRequest& request) {
 template <typename Codec>
 void SerializeBody(Codec& codec, ListRequest& request) {
   codec(request.id);
-}
-
-template <typename Codec>
-void SerializeBody(Codec& codec, Error& error) {
-  codec(error.code, error.message);
-  codec.Require(error.code >= ErrorCode::kInvalidArgument && error.code <= ErrorCode::kInternal);
 }
 
 template <typename Codec>
@@ -79,24 +77,18 @@ void SerializeBody(Codec& codec, ReportList& list) {
   }
 }
 
-// The messages of gathers do not cross the socket yet.
-template <typename Codec, typename Message>
-void SerializeBody(Codec& codec, Message& /*message*/) {
-  codec.Require(false);
-}
-
 // An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion.
 static_assert(std::variant_size_v<ClientRequest> == 12 && std::variant_size_v<NodeReply> == 8);
 
 template <typename Variant>
-void EncodeVariant(Encoder& encoder, const Variant& value) {
+void EncodeVariant(FrameEncoder& encoder, const Variant& value) {
   encoder(value.index());
   std::visit([&](auto& alternative) { SerializeBody(encoder, alternative); },
              const_cast<Variant&>(value));  // An Encoder only reads.
 }
 
 template <typename Variant, size_t kIndex = 0>
-void DecodeAlternative(Decoder& decoder, uint64_t index, Variant& value) {
+void DecodeAlternative(FrameDecoder& decoder, uint64_t index, Variant& value) {
   if constexpr (kIndex == std::variant_size_v<Variant>) {
     decoder.Require(false);
   } else if (index == kIndex) {
@@ -107,7 +99,7 @@ void DecodeAlternative(Decoder& decoder, uint64_t index, Variant& value) {
 }
 
 template <typename Variant>
-void DecodeVariant(Decoder& decoder, Variant& value) {
+void DecodeVariant(FrameDecoder& decoder, Variant& value) {
   uint64_t index = 0;
   decoder(index);
   DecodeAlternative(decoder, index, value);
@@ -178,7 +170,9 @@ Result<> ValidateRequest(const ClientRequest& request) {
   return std::visit(
       [](const auto& body) {
         Result<> valid;
-        if constexpr (requires { body.flows; }) {
+        if constexpr (requires { Validate(body); }) {
+          valid = Validate(body);
+        } else if constexpr (requires { body.flows; }) {
           valid = ValidateLimit("the size of flows", body.flows.size(), kMaxFlowCount);
         } else if constexpr (requires { body.flow_ids; }) {
           valid = ValidateLimit("the size of flow_ids", body.flow_ids.size(), kMaxFlowCount);
@@ -196,9 +190,9 @@ Result<> ValidateRequest(const ClientRequest& request) {
 void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest& request) {
   const auto* send = std::get_if<SendRequest>(&request);
   const auto region = send != nullptr ? send->payload->GetFileRegion() : std::nullopt;
-  Encoder encoder = region
+  FrameEncoder encoder{region
                         ? writer.BeginFrame(FrameType::kRequest, region->descriptor, send->payload)
-                        : writer.BeginFrame(FrameType::kRequest);
+                        : writer.BeginFrame(FrameType::kRequest), writer};
   encoder(request_id);
   EncodeVariant(encoder, request);
   if (send != nullptr) encoder(send->payload->GetSize());
@@ -211,7 +205,7 @@ void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest&
 Result<RequestMessage> DecodeRequest(Frame& frame,
                                      const std::shared_ptr<const void>& descriptor_token,
                                      uid_t uid) {
-  Decoder decoder(frame.body);
+  FrameDecoder decoder(frame);
   RequestMessage message;
   decoder(message.request_id);
   DecodeVariant(decoder, *message.request);
@@ -237,7 +231,7 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
     send->payload = std::move(*payload);
   } else if (send != nullptr) {
     send->payload =
-        frame.owner ? BorrowBytes(inline_bytes, frame.owner) : MemoryPayload::Copy(inline_bytes);
+        decoder.RetainBytes(inline_bytes);
   }
   if (auto valid = ValidateRequest(*message.request); !valid) {
     message.request = tl::unexpected(valid.error());
@@ -245,8 +239,25 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
   return message;
 }
 
+void WriteProgress(FrameWriter& writer, uint64_t request_id, GatherProgress progress) {
+  std::vector<ShardResult>& results = progress.results;
+  auto first = results.begin();
+  size_t frame_size = 0;
+  for (auto shard = first; shard != results.end(); ++shard) {
+    if (frame_size >= kProgressFrameBytes) {
+      WriteReply(writer, request_id,
+                 GatherProgress{{std::move_iterator(first), std::move_iterator(shard)}});
+      first = shard;
+      frame_size = 0;
+    }
+    frame_size += shard->result ? (*shard->result)->GetSize() : shard->result.error().message.size();
+  }
+  results.erase(results.begin(), first);
+  WriteReply(writer, request_id, std::move(progress));
+}
+
 void WriteReply(FrameWriter& writer, uint64_t request_id, const NodeReply& reply) {
-  Encoder encoder = writer.BeginFrame(FrameType::kReply);
+  FrameEncoder encoder{writer.BeginFrame(FrameType::kReply), writer};
   encoder(request_id);
   EncodeVariant(encoder, reply);
   const size_t size = writer.GetBodySize();
@@ -259,7 +270,7 @@ void WriteReply(FrameWriter& writer, uint64_t request_id, const NodeReply& reply
 }
 
 Result<ReplyMessage> DecodeReply(const Frame& frame) {
-  Decoder decoder(frame.body);
+  FrameDecoder decoder(frame);
   ReplyMessage message;
   decoder(message.request_id);
   DecodeVariant(decoder, message.reply);

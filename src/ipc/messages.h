@@ -35,6 +35,8 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
 // Omits the flows of a FlowData, which precede it; see flow_stream.h. A reply that exceeds the
 // frame limit is replaced by an error.
 void WriteReply(FrameWriter& writer, uint64_t request_id, const NodeReply& reply);
+// Writes as many replies as the size of the results requires. The last one has the update.
+void WriteProgress(FrameWriter& writer, uint64_t request_id, GatherProgress progress);
 
 struct ReplyMessage {
   uint64_t request_id = 0;

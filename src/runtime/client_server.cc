@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "client/session.h"
 #include "runtime/log.h"
 
 namespace coflow {
@@ -13,13 +14,6 @@ constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 // Later replies wait for a job, so it is short. The event loop writes one batch in an iteration.
 constexpr int kJobBatchCount = 4;
 constexpr size_t kMaxStreamFlowCount = size_t{4} * kMaxFlowCount;
-
-// The spec of a request that is answered with a series of updates.
-const CoflowSpec* FindWatchedSpec(const ClientRequest& request) {
-  if (const auto* watch = std::get_if<WatchRequest>(&request)) return &watch->spec;
-  const auto* open = std::get_if<OpenRequest>(&request);
-  return open != nullptr && open->watch ? &open->spec : nullptr;
-}
 
 void LogClientWarning(std::string_view message) {
   LogEvent(spdlog::level::warn, "client", message);
@@ -32,7 +26,7 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
     : options_(options),
       listener_(std::move(listener)),
       epoll_descriptor_(epoll_descriptor),
-      handler_(handler) {}
+      handler_(handler), accept_resume_time_(listener_ ? Time() : kNever) {}
 
 void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
   if (token == kFirstToken) return AcceptConnections();
@@ -112,7 +106,7 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   if (frame.type == ipc::FrameType::kAdminRequest) {
     const auto message = ipc::DecodeAdminMessage(frame, frame.type);
     if (!message) return tl::unexpected(message.error());
-    return StartRequest(connection, message->request_id).map([&](bool is_accepted) {
+    return StartRequest(connection, message->request_id, RequestKind::kSingleReply).map([&](bool is_accepted) {
       if (!is_accepted) return;
       handler_.HandleAdminRequest({connection.id, message->request_id}, connection.uid,
                                   message->command, message->json);
@@ -126,23 +120,47 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
       ipc::DecodeRequest(frame, has_capacity ? descriptor_token_ : kNoToken, connection.uid);
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
-  return StartRequest(connection, handle.request_id).map([&](bool is_accepted) {
-    if (!is_accepted) return;
-    if (!message->request) return SendReply(handle, std::move(message->request.error()));
-    if (const CoflowSpec* spec = FindWatchedSpec(*message->request)) {
-      connection.finish_late_by_watch[handle.request_id] = spec->finish_late;
+  Result<ClientRequest>& request = message->request;
+  if (request && (std::holds_alternative<AnswerRequest>(*request) || std::holds_alternative<StopRequest>(*request))) {
+    // These have no reply. A StopRequest finishes the gather or the service that it names.
+    if (std::holds_alternative<StopRequest>(*request)) {
+      const auto stopped = connection.requests.find(handle.request_id);
+      if (stopped == connection.requests.end() || stopped->second < RequestKind::kGather) return {};
+      FinishRequest(connection, handle.request_id);
     }
-    handler_.HandleRequest(handle, connection.uid, std::move(*message->request));
+    handler_.HandleRequest(handle, connection.uid, std::move(*request));
+    return {};
+  }
+  const RequestKind kind = request ? GetRequestKind(*request) : RequestKind::kSingleReply;
+  return StartRequest(connection, handle.request_id, kind).map([&](bool is_accepted) {
+    if (!is_accepted) return;
+    if (!request) return SendReply(handle, std::move(request.error()));
+    handler_.HandleRequest(handle, connection.uid, std::move(*request));
   });
 }
 
-Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request_id) {
-  if (request_id <= connection.last_request_id) {
-    return MakeError(ErrorCode::kInvalidArgument, "request_id must exceed {}, got {}",
-                     connection.last_request_id, request_id);
+ClientServer::RequestKind ClientServer::GetRequestKind(const ClientRequest& request) {
+  if (std::holds_alternative<GatherRequest>(request)) return RequestKind::kGather;
+  if (std::holds_alternative<ServeRequest>(request)) return RequestKind::kService;
+  if (!IsWatch(request)) return RequestKind::kSingleReply;
+  return FindSpec(request)->finish_late ? RequestKind::kLateWatch : RequestKind::kWatch;
+}
+
+bool ClientServer::IsLastReply(RequestKind kind, const NodeReply& reply) {
+  if (kind == RequestKind::kSingleReply || std::holds_alternative<Error>(reply)) return true;
+  if (const auto* progress = std::get_if<GatherProgress>(&reply)) {
+    return progress->update && IsTerminal(progress->update->status);
   }
-  connection.last_request_id = request_id;
-  ++connection.request_count;
+  if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
+    return IsFinalUpdate({.finish_late = kind == RequestKind::kLateWatch}, *update);
+  }
+  return kind != RequestKind::kService;
+}
+
+Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request_id, RequestKind kind) {
+  if (request_id == 0 || !connection.requests.emplace(request_id, kind).second) {
+    return MakeError(ErrorCode::kInvalidArgument, "request_id must be nonzero and not in use, got {}", request_id);
+  }
   if (++connection.usage->request_count <= options_.max_request_count) return true;
   SendReply({connection.id, request_id},
             MakeError(ErrorCode::kResourceExhausted, "uid {} has {} unanswered requests, the limit",
@@ -151,33 +169,33 @@ Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request
   return false;
 }
 
-void ClientServer::FinishRequest(Connection& connection) {
-  if (connection.request_count == 0) return;
-  --connection.request_count;
-  --connection.usage->request_count;
+void ClientServer::FinishRequest(Connection& connection, uint64_t request_id) {
+  connection.usage->request_count -= connection.requests.erase(request_id);
 }
 
 void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   Connection* connection = FindConnection(handle.client);
   if (connection == nullptr || connection->has_failed) return;
+  const auto request = connection->requests.find(handle.request_id);
+  if (request == connection->requests.end()) return;
   MarkDirty(*connection);
   if (auto* data = std::get_if<FlowData>(&reply)) {
     return StartStream(*connection, handle.request_id, std::move(*data));
   }
-  ipc::WriteReply(connection->output.writer, handle.request_id, reply);
+  const bool is_last_reply = IsLastReply(request->second, reply);
+  if (auto* progress = std::get_if<GatherProgress>(&reply)) {
+    ipc::WriteProgress(connection->output.writer, handle.request_id, std::move(*progress));
+  } else {
+    ipc::WriteReply(connection->output.writer, handle.request_id, reply);
+  }
   if (connection->output.writer.GetQueuedBytes() > options_.disconnect_bytes) {
     LogClientWarning(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
                                  connection->uid, connection->output.writer.GetQueuedBytes()));
     connection->has_failed = true;
   }
 
-  const auto watch = connection->finish_late_by_watch.find(handle.request_id);
-  if (watch == connection->finish_late_by_watch.end()) return FinishRequest(*connection);
+  if (is_last_reply) FinishRequest(*connection, handle.request_id);
   const auto* update = std::get_if<StatusUpdate>(&reply);
-  if (update == nullptr || IsFinalUpdate({.finish_late = watch->second}, *update)) {
-    connection->finish_late_by_watch.erase(watch);
-    FinishRequest(*connection);
-  }
   // A notice that is due before the deadline does not wait for the rest of the iteration, in which
   // a lead sends the outcome to hundreds of peers.
   if (update != nullptr && update->status >= Status::kDemoted && !connection->job &&
@@ -192,7 +210,7 @@ void ClientServer::SendAdminReply(RequestHandle handle, Result<std::string> resu
   if (connection == nullptr) return;
   ipc::WriteAdminMessage(connection->output.writer, ipc::FrameType::kAdminReply,
                          {handle.request_id, {}, std::move(*result_json)});
-  FinishRequest(*connection);
+  FinishRequest(*connection, handle.request_id);
   MarkDirty(*connection);
 }
 
@@ -213,7 +231,7 @@ void ClientServer::RecordProgress(Connection& connection, const ClientOutput::Pr
   if (progress.streamed_bytes > 0) read_load_.Record(Clock::now(), 0, progress.streamed_bytes);
   for (const ipc::FlowStreamWriter& stream : progress.ended_streams) {
     connection.stream_flow_count -= stream.GetFlowCount();
-    FinishRequest(connection);
+    FinishRequest(connection, stream.GetRequestId());
   }
 }
 
@@ -285,7 +303,7 @@ void ClientServer::MarkDirty(Connection& connection) {
 void ClientServer::CloseConnection(ClientId client) {
   const auto node = connections_.extract(client);
   const Connection& connection = *node.mapped();
-  connection.usage->request_count -= connection.request_count;
+  connection.usage->request_count -= connection.requests.size();
   if (--connection.usage->connection_count == 0) usage_by_uid_.erase(connection.uid);
   handler_.HandleDisconnect(client);
 }

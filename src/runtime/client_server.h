@@ -44,9 +44,12 @@ class ClientServer {
   // Its epoll tokens are kFirstToken and above.
   static constexpr uint64_t kFirstToken = 16;
 
+  // `listener` may be null.
   ClientServer(const ClientServerOptions& options, std::unique_ptr<Listener> listener,
                int epoll_descriptor, RequestHandler& handler);
 
+  // Serves a connected, nonblocking socket.
+  void AddConnection(ipc::Descriptor socket);
   // Does a bounded amount of work.
   void HandleEvent(uint64_t token, uint32_t epoll_events);
   // These two never call the handler, and ignore a client that is gone.
@@ -58,6 +61,8 @@ class ClientServer {
   [[nodiscard]] size_t GetConnectionCount() const { return connections_.size(); }
 
  private:
+  // Determines which reply finishes a request.
+  enum class RequestKind : uint8_t { kSingleReply, kWatch, kLateWatch, kGather, kService };
   struct UserUsage {
     size_t connection_count = 0;
     size_t request_count = 0;
@@ -80,9 +85,7 @@ class ClientServer {
     // A job's completion can outlive the connection and the server.
     std::shared_ptr<const void> lifetime = std::make_shared<char>();
     size_t stream_flow_count = 0;
-    absl::flat_hash_map<uint64_t, bool> finish_late_by_watch;
-    size_t request_count = 0;
-    uint64_t last_request_id = 0;
+    absl::flat_hash_map<uint64_t, RequestKind> requests;  // The unfinished ones, by id.
     uint32_t epoll_events = 0;
     bool needs_executor = false;  // Until its streams have ended.
     bool has_hello = false;
@@ -91,11 +94,12 @@ class ClientServer {
   };
 
   void AcceptConnections();
-  void AddConnection(ipc::Descriptor socket);
   Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
   // Returns false, after replying, if the user has too many requests.
-  Result<bool> StartRequest(Connection& connection, uint64_t request_id);
-  static void FinishRequest(Connection& connection);
+  Result<bool> StartRequest(Connection& connection, uint64_t request_id, RequestKind kind);
+  static void FinishRequest(Connection& connection, uint64_t request_id);
+  static RequestKind GetRequestKind(const ClientRequest& request);
+  static bool IsLastReply(RequestKind kind, const NodeReply& reply);
   void StartStream(Connection& connection, uint64_t request_id, FlowData data);
   void WriteOutput(Connection& connection);
   void StartOutputJob(Connection& connection);

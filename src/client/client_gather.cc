@@ -1,0 +1,179 @@
+// The methods of Client for gathers and services.
+#include "client/buffer.h"
+#include "client/client_impl.h"
+#include "client/service.h"
+
+namespace coflow {
+namespace {
+
+// A nested gather leaves a tenth of its parent's remaining time for the parent's own reply.
+constexpr int kParentReserveDivisor = 10;
+
+// Runs the callbacks of one gather. They can run well after the session has decided, because the
+// thread was descheduled or earlier callbacks were slow. So the observer has a view of its own, and
+// reads the clock just before it reports an update.
+class GatherObserver {
+ public:
+  GatherObserver(const GatherRequest& request, StandbyNotifier& notifier, ReplyCallback on_reply,
+                 Callback<GatherUpdate> on_update)
+      : view_(request),
+        notifier_(notifier),
+        on_reply_(std::move(on_reply)),
+        on_update_(std::move(on_update)) {}
+
+  // Any thread may set the flag, to stop the results that the session has already accepted.
+  [[nodiscard]] std::shared_ptr<std::atomic<bool>> GetCancelFlag() const { return is_cancelled_; }
+
+  void operator()(NodeReply reply) {
+    if (HasEnded()) return;
+    if (auto* progress = std::get_if<GatherProgress>(&reply)) return HandleProgress(*progress);
+    auto* error = std::get_if<Error>(&reply);
+    // The only other reply is the at_risk of a standby thread.
+    if (error == nullptr) return Report(view_.RaiseNotice(Clock::now()));
+    has_failed_ = true;
+    if (on_update_) on_update_(tl::unexpected(std::move(*error)));
+  }
+
+ private:
+  [[nodiscard]] bool HasEnded() const { return has_failed_ || view_.HasEnded(); }
+
+  // A callback that destroys the client ends the gather in the middle of this function.
+  void HandleProgress(GatherProgress& progress) {
+    for (ShardResult& shard : progress.results) {
+      if (HasEnded() || *is_cancelled_) break;
+      if (!view_.AcceptResult(shard) || !on_reply_) continue;
+      Reply reply{.shard_index = shard.shard_index, .host = shard.host};
+      if (shard.result) {
+        reply.payload = BufferConverter::MakeBuffer(std::move(*shard.result));
+      } else {
+        reply.error = std::move(shard.result.error());
+      }
+      on_reply_(std::move(reply));
+      notifier_.RunDueNotices();  // A long batch must not delay any coflow's notice.
+    }
+    if (HasEnded()) return;
+    if (*is_cancelled_) {
+      progress.update = {.status = Status::kMissed, .miss_reason = MissReason::kCancelled};
+    }
+    if (progress.update) Report(view_.ApplyUpdate(Clock::now(), *progress.update));
+  }
+
+  void Report(std::optional<GatherUpdate> update) const {
+    if (update && on_update_) on_update_(std::move(*update));
+  }
+
+  GatherView view_;
+  StandbyNotifier& notifier_;
+  ReplyCallback on_reply_;
+  Callback<GatherUpdate> on_update_;
+  std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+  bool has_failed_ = false;
+};
+
+Duration ComputeGatherTimeout(const GatherOptions& options, Time now) {
+  if (options.parent == nullptr) return options.timeout;
+  const Duration time_left = options.parent->GetDeadline() - now;
+  // The gather of a parent without any time left misses; it is not refused.
+  const Duration limit = std::max(time_left - time_left / kParentReserveDivisor, Duration(1));
+  return options.timeout == Duration::zero() ? limit : std::min(options.timeout, limit);
+}
+
+GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
+  const Duration timeout = ComputeGatherTimeout(options, now);
+  // An invalid timeout is refused later, and must not overflow here.
+  GatherRequest request{.service = options.service,
+                        .service_owner_uid = options.service_owner_uid,
+                        .id = options.id,
+                        .deadline = now + std::clamp(timeout, Duration::zero(), kMaxGatherTimeout),
+                        .timeout = timeout,
+                        .weight = options.weight,
+                        .min_reply_count = options.min_reply_count};
+  request.shards.reserve(options.shards.size());
+  for (const std::vector<HostId>& replicas : options.shards) {
+    request.shards.emplace_back(replicas.begin(), replicas.end());
+  }
+  const std::span buffers = options.shard_requests.empty() ? std::span(&options.request, 1)
+                                                           : std::span(options.shard_requests);
+  std::ranges::transform(buffers, std::back_inserter(request.requests), BufferConverter::GetPayload);
+  return request;
+}
+
+}  // namespace
+
+Result<GatherUpdate> Client::Gather(const GatherOptions& options, ReplyCallback on_reply) {
+  return WaitForResult<GatherUpdate>([&](Callback<GatherUpdate> callback) {
+    GatherAsync(options, std::move(on_reply),
+                [callback = std::move(callback)](Result<GatherUpdate> update) {
+                  if (!update || IsTerminal(update->status)) callback(std::move(update));
+                });
+  });
+}
+
+GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_reply,
+                                 Callback<GatherUpdate> on_update) {
+  // A callback may destroy the client before this function returns.
+  const std::shared_ptr<DaemonConnection> connection = impl_->connection;
+  GatherRequest request = BuildGatherRequest(options, Clock::now());
+  GatherObserver observer(request, connection->GetDispatcher().GetNotifier(), std::move(on_reply),
+                          std::move(on_update));
+  if (!options.shard_requests.empty() && !options.request.GetBytes().empty()) {
+    connection->Reject(std::move(observer),
+                       MakeError(ErrorCode::kInvalidArgument,
+                                 "request must be empty if shard_requests is not, got {} bytes",
+                                 options.request.GetBytes().size())
+                           .value());
+    return {};
+  }
+  auto is_cancelled = observer.GetCancelFlag();
+  const uint64_t request_id = connection->Submit(std::move(request), std::move(observer));
+  const auto cancel = [weak_connection = std::weak_ptr(connection), request_id,
+                       is_cancelled = std::move(is_cancelled)] {
+    if (is_cancelled->exchange(true)) return;
+    if (const auto owner = weak_connection.lock()) owner->Stop(request_id);
+  };
+  if (options.parent != nullptr) options.parent->AddCancelCallback(cancel);
+  return GatherHandle(cancel);
+}
+
+Result<> Client::Serve(std::string service, ServiceHandler handler, ServeOptions options) {
+  return WaitForResult<void>([&](Callback<> callback) {
+    ServeAsync(std::move(service), std::move(handler), std::move(options), std::move(callback));
+  });
+}
+
+void Client::ServeAsync(std::string service, ServiceHandler handler, ServeOptions options,
+                        Callback<> on_result) {
+  const uint32_t thread_count = options.thread_count;
+  ServeRequest request{service, std::move(options)};
+  auto threads = Validate(request).and_then([&]() -> Result<ThreadReservation> {
+    if (!handler) return MakeError(ErrorCode::kInvalidArgument, "handler must not be null");
+    return impl_->event_loop->ReserveThreads(thread_count);
+  });
+  const auto state = std::make_shared<Service>(impl_->connection, std::move(handler), thread_count,
+                                               threads.value_or(nullptr), std::move(on_result));
+  ReplyHandler on_reply = std::bind_front(&Service::HandleReply, state);
+  if (!threads) return impl_->connection->Reject(std::move(on_reply), std::move(threads.error()));
+  const std::lock_guard lock(impl_->services_mutex);
+  std::erase_if(impl_->services, [](const auto& entry) { return entry.second.service->IsStopped(); });
+  const uint64_t request_id = impl_->connection->Submit(std::move(request), std::move(on_reply));
+  impl_->services.emplace(std::move(service), Impl::Registration{state, request_id});
+}
+
+void Client::StopServing(std::string_view service) { impl_->StopServices(service); }
+
+void Client::Impl::StopServices(std::optional<std::string_view> name) {
+  std::vector<std::shared_ptr<Service>> stopped_services;
+  {
+    const std::lock_guard lock(services_mutex);
+    auto [entry, end] = name ? services.equal_range(*name) : std::pair(services.begin(), services.end());
+    for (; entry != end; entry = services.erase(entry)) {
+      connection->Stop(entry->second.request_id);
+      stopped_services.push_back(std::move(entry->second.service));
+    }
+  }
+  for (const auto& service : stopped_services) service->Stop();
+  if (EventDispatcher::IsInCallback() || EventDispatcher::IsInBlockingTask()) return;
+  for (const auto& service : stopped_services) service->WaitForHandlers();
+}
+
+}  // namespace coflow

@@ -1,0 +1,120 @@
+// The encoding of the messages of base/gather_requests.h. Their payloads travel inside the frame.
+#pragma once
+
+#include "base/gather_requests.h"
+#include "ipc/framing.h"
+#include "ipc/payloads.h"
+
+namespace coflow::ipc {
+
+// Encodes the body of `writer`'s current frame.
+struct FrameEncoder : Encoder {
+  // `payload` must be resident, so that appending it cannot fail.
+  void SerializePayload(const PayloadRef& payload) {
+    (*this)(payload->GetSize());
+    writer.AppendPayload(payload, 0, payload->GetSize());
+  }
+
+  FrameWriter& writer;
+};
+
+struct FrameDecoder : Decoder {
+  explicit FrameDecoder(const Frame& input) : Decoder(input.body), frame(input) {}
+
+  // Returns a payload that outlives the frame. `bytes` are part of the frame's body.
+  [[nodiscard]] PayloadRef RetainBytes(Bytes bytes) const {
+    return frame.owner ? BorrowBytes(bytes, frame.owner) : MemoryPayload::Copy(bytes);
+  }
+  void SerializePayload(PayloadRef& payload) {
+    Bytes bytes;
+    (*this)(bytes);
+    payload = RetainBytes(bytes);
+  }
+
+  const Frame& frame;
+};
+
+// A count of at most `max_count`, then each element.
+template <typename Codec, typename List, typename SerializeElement>
+void SerializeList(Codec& codec, List& list, size_t max_count, SerializeElement serialize_element) {
+  uint64_t count = list.size();
+  codec(count);
+  codec.Require(count <= max_count);
+  if constexpr (Codec::kIsDecoder) {
+    while (list.size() < count && codec.IsValid()) serialize_element(list.emplace_back());
+  } else {
+    for (auto& element : list) serialize_element(element);
+  }
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, Error& error) {
+  codec(error.code, error.message);
+  codec.Require(IsValid(error.code));
+}
+
+template <typename Codec>
+void SerializeResult(Codec& codec, uint64_t& checksum, Result<PayloadRef>& result) {
+  bool has_payload = result.has_value();
+  codec(has_payload);
+  if (has_payload) {
+    codec(Fixed64{checksum});
+    return codec.SerializePayload(*result);
+  }
+  if constexpr (Codec::kIsDecoder) result = tl::unexpected(Error{});
+  SerializeBody(codec, result.error());
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, GatherRequest& request) {
+  codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
+        request.weight, request.min_reply_count);
+  SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
+    SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
+  });
+  SerializeList(codec, request.requests, kMaxShardCount,
+                [&](PayloadRef& payload) { codec.SerializePayload(payload); });
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ServeRequest& request) {
+  ServeOptions& options = request.options;
+  codec(request.service, options.allowed_uids, options.allow_all_users, options.thread_count);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, AnswerRequest& request) {
+  codec(Fixed64{request.call_id}, request.start_time);
+  SerializeResult(codec, request.checksum, request.result);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& /*codec*/, StopRequest& /*request*/) {}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, GatherProgress& progress) {
+  SerializeList(codec, progress.results, kMaxShardCount, [&](ShardResult& shard) {
+    codec(shard.shard_index, shard.host);
+    SerializeResult(codec, shard.checksum, shard.result);
+  });
+  bool has_update = progress.update.has_value();
+  codec(has_update);
+  if (!has_update) return;
+  GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
+  codec(update.status, update.miss_reason);
+  codec.Require(update.status <= Status::kMissed);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, ServiceCall& call) {
+  codec(Fixed64{call.call_id}, call.coflow_id, call.shard_index, call.caller_uid, call.caller_host,
+        call.deadline);
+  codec.SerializePayload(call.payload);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, CallCancelled& cancelled) {
+  codec(Fixed64{cancelled.call_id});
+}
+
+}  // namespace coflow::ipc
