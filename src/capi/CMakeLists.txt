@@ -10,5 +10,5 @@ target_compile_definitions(coflow_shared PRIVATE COFLOW_VERSION="${PROJECT_VERSI
 target_compile_features(coflow_shared INTERFACE cxx_std_20)
 target_include_directories(coflow_shared PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(coflow_shared PRIVATE coflow_client)
+target_link_libraries(coflow_shared PRIVATE coflow_runtime)
 target_link_options(coflow_shared PRIVATE LINKER:--version-script=${exports} LINKER:--gc-sections)

@@ -9,7 +9,9 @@ Result<BlockingChannel> BlockingChannel::Connect(const std::filesystem::path& so
   auto socket = ipc::ConnectSocket(socket_path, timeout);
   if (!socket) return tl::unexpected(socket.error());
   return Handshake(std::move(*socket), timeout).map_error([&](const Error& error) {
-    return MakeError(error.code, "cannot connect to coflowd at {}: {}", socket_path.string(), error.message).value();
+    return MakeError(error.code, "cannot connect to coflowd at {}: {}", socket_path.string(),
+                     error.message)
+        .value();
   });
 }
 

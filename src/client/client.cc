@@ -53,12 +53,15 @@ void Client::Impl::Submit(ClientRequest&& request, Callback<T> callback) {
   connection->Submit(std::move(request), MakeHandler(std::move(callback)));
 }
 
-Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::path& socket_path, const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
+Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::path& socket_path,
+                                                      const ClientOptions& options,
+                                                      std::shared_ptr<LocalNode> local_node) {
   if (options.reconnect_timeout < Duration::zero() || options.reconnect_timeout > kMaxTimeout) {
     return MakeError(ErrorCode::kInvalidArgument, "reconnect_timeout must be 0 to 24 h, got {} ns",
                      options.reconnect_timeout.count());
   }
-  auto connection = DaemonConnection::Open(socket_path, options.event_loop->GetDispatcher(), options, local_node);
+  auto connection =
+      DaemonConnection::Open(socket_path, options.event_loop->GetDispatcher(), options, local_node);
   if (!connection) return tl::unexpected(connection.error());
   auto impl = std::make_unique<Impl>();
   impl->event_loop = options.event_loop;

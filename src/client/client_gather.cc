@@ -94,7 +94,8 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
   }
   const std::span buffers = options.shard_requests.empty() ? std::span(&options.request, 1)
                                                            : std::span(options.shard_requests);
-  std::ranges::transform(buffers, std::back_inserter(request.requests), BufferConverter::GetPayload);
+  std::ranges::transform(buffers, std::back_inserter(request.requests),
+                         BufferConverter::GetPayload);
   return request;
 }
 
@@ -154,7 +155,8 @@ void Client::ServeAsync(std::string service, ServiceHandler handler, ServeOption
   ReplyHandler on_reply = std::bind_front(&Service::HandleReply, state);
   if (!threads) return impl_->connection->Reject(std::move(on_reply), std::move(threads.error()));
   const std::lock_guard lock(impl_->services_mutex);
-  std::erase_if(impl_->services, [](const auto& entry) { return entry.second.service->IsStopped(); });
+  std::erase_if(impl_->services,
+                [](const auto& entry) { return entry.second.service->IsStopped(); });
   const uint64_t request_id = impl_->connection->Submit(std::move(request), std::move(on_reply));
   impl_->services.emplace(std::move(service), Impl::Registration{state, request_id});
 }
@@ -165,7 +167,8 @@ void Client::Impl::StopServices(std::optional<std::string_view> name) {
   std::vector<std::shared_ptr<Service>> stopped_services;
   {
     const std::lock_guard lock(services_mutex);
-    auto [entry, end] = name ? services.equal_range(*name) : std::pair(services.begin(), services.end());
+    auto [entry, end] =
+        name ? services.equal_range(*name) : std::pair(services.begin(), services.end());
     for (; entry != end; entry = services.erase(entry)) {
       connection->Stop(entry->second.request_id);
       stopped_services.push_back(std::move(entry->second.service));

@@ -30,9 +30,9 @@ uint64_t EstimateBufferedBytes(const ClientRequest& request) {
                             [](const auto& alternative) -> uint64_t {
                               if constexpr (requires { alternative.flows; }) {
                                 return kBytesPerFlow * alternative.flows.size();
-} else if constexpr (requires { alternative.shards; }) {
-return kBytesPerFlow * alternative.shards.size();
-} else if constexpr (requires { alternative.flow_ids; }) {
+                              } else if constexpr (requires { alternative.shards; }) {
+                                return kBytesPerFlow * alternative.shards.size();
+                              } else if constexpr (requires { alternative.flow_ids; }) {
                                 return kBytesPerFlow * alternative.flow_ids.size();
                               } else if constexpr (requires { alternative.payload; }) {
                                 const uint64_t size = alternative.payload->GetSize();
@@ -46,8 +46,11 @@ return kBytesPerFlow * alternative.shards.size();
 // The node has verified the replies. This check covers their way from it to the client.
 void VerifyResults(GatherProgress& progress) {
   for (ShardResult& shard : progress.results) {
-    if (!shard.result || ComputeChecksum((*shard.result)->GetResidentBytes()) == shard.checksum) continue;
-    shard.result = MakeError(ErrorCode::kDataLoss, "the reply of shard {} does not match its checksum {:016x}", shard.shard_index, shard.checksum);
+    if (!shard.result || ComputeChecksum((*shard.result)->GetResidentBytes()) == shard.checksum)
+      continue;
+    shard.result =
+        MakeError(ErrorCode::kDataLoss, "the reply of shard {} does not match its checksum {:016x}",
+                  shard.shard_index, shard.checksum);
   }
 }
 
@@ -56,9 +59,13 @@ void VerifyResults(GatherProgress& progress) {
 Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
     const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
     const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
-  auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options, std::move(local_node));
-  const auto exchange_hellos = [](ipc::Descriptor socket) { return BlockingChannel::Handshake(std::move(socket), kConnectTimeout); };
-  auto channel = connection->local_node_ ? connection->ConnectSocket().and_then(exchange_hellos) : BlockingChannel::Connect(socket_path, kConnectTimeout);
+  auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
+                                                       std::move(local_node));
+  const auto exchange_hellos = [](ipc::Descriptor socket) {
+    return BlockingChannel::Handshake(std::move(socket), kConnectTimeout);
+  };
+  auto channel = connection->local_node_ ? connection->ConnectSocket().and_then(exchange_hellos)
+                                         : BlockingChannel::Connect(socket_path, kConnectTimeout);
   if (!channel) return tl::unexpected(channel.error());
   connection->host_ = channel->identity.host;
   connection->session_.SetHost(connection->host_);
@@ -73,7 +80,8 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
 
 DaemonConnection::DaemonConnection(std::filesystem::path socket_path,
                                    std::shared_ptr<EventDispatcher> dispatcher,
-                                   const ClientOptions& options, std::shared_ptr<LocalNode> local_node)
+                                   const ClientOptions& options,
+                                   std::shared_ptr<LocalNode> local_node)
     : socket_path_(std::move(socket_path)),
       dispatcher_(std::move(dispatcher)),
       local_node_(std::move(local_node)),
@@ -122,7 +130,9 @@ uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
   return request_id;
 }
 
-std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now, const ClientRequest& request, ReplyHandler& handler) {
+std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
+                                                                      const ClientRequest& request,
+                                                                      ReplyHandler& handler) {
   StandbyNotifier& notifier = dispatcher_->GetNotifier();
   if (const auto* gather = std::get_if<GatherRequest>(&request)) {
     return notifier.WrapHandler(now, gather->timeout, gather->deadline, handler);
@@ -175,18 +185,19 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
 }
 
 void DaemonConnection::RunAt(Time time, std::function<void()> callback) {
-  dispatcher_->Dispatch([self = shared_from_this(), time, callback = std::move(callback)]() mutable {
-    if (self->is_closed_) return;
-    self->scheduled_callbacks_.emplace(time, std::move(callback));
-    self->UpdateTimer();
-  });
+  dispatcher_->Dispatch(
+      [self = shared_from_this(), time, callback = std::move(callback)]() mutable {
+        if (self->is_closed_) return;
+        self->scheduled_callbacks_.emplace(time, std::move(callback));
+        self->UpdateTimer();
+      });
 }
 
-void DaemonConnection::RunDueCallbacks(Time now) {
+void DaemonConnection::EnqueueDueCallbacks(Time now) {
   while (!scheduled_callbacks_.empty() && scheduled_callbacks_.begin()->first <= now) {
-    const StandbyNotifier::CallbackLock lock(dispatcher_->GetNotifier());
-    if (dispatcher_->GetNotifier().IsCallbackSuspended()) return;
-    scheduled_callbacks_.extract(scheduled_callbacks_.begin()).mapped()();
+    auto entry = scheduled_callbacks_.extract(scheduled_callbacks_.begin());
+    session_.EnqueueDelivery(
+        [callback = std::move(entry.mapped())](const NodeReply& /*done*/) { callback(); }, Done{});
   }
 }
 
@@ -244,7 +255,8 @@ void DaemonConnection::AcceptSubmissions() {
     auto& [time, request, handler, request_id, was_sent] = submission;
     if (is_closed_ && !handler) return;
     if (!request || is_closed_) {
-      return session_.Reject(std::move(handler), request ? MakeClosedError() : request.error());
+      return session_.EnqueueDelivery(std::move(handler),
+                                      request ? MakeClosedError() : request.error());
     }
     const uint64_t estimated_bytes = was_sent ? 0 : EstimateBufferedBytes(*request);
     if (handler) ++accepted_count_;
@@ -267,7 +279,8 @@ void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& req
     return local_node_->Flush();
   }
   const uint64_t estimated_bytes = EstimateBufferedBytes(request);
-  unwritten_requests_.push_back({request_id, is_gather_message ? std::optional(request) : std::nullopt});
+  unwritten_requests_.push_back(
+      {request_id, is_gather_message ? std::optional(request) : std::nullopt});
   unwritten_bytes_ += estimated_bytes;
   backlog_bytes_ += estimated_bytes;
   is_write_needed_ = true;
@@ -300,8 +313,10 @@ void DaemonConnection::SetWriteInterest(bool is_enabled) {
 
 // A timer that is no longer needed stays set: cancelling it would cost a system call per coflow.
 void DaemonConnection::UpdateTimer() {
-  const Time callback_time = scheduled_callbacks_.empty() ? kNever : scheduled_callbacks_.begin()->first;
-  const Time time = is_closed_ ? kNever : std::min({session_.GetNextTimeout(), reconnect_time_, callback_time});
+  const Time callback_time =
+      scheduled_callbacks_.empty() ? kNever : scheduled_callbacks_.begin()->first;
+  const Time time =
+      is_closed_ ? kNever : std::min({session_.GetNextTimeout(), reconnect_time_, callback_time});
   if (time >= timer_time_.load() && !is_closed_) return;
   dispatcher_->SetTimer(this, timer_time_.exchange(time), time);
 }
@@ -334,7 +349,6 @@ void DaemonConnection::DetachSocket() {
   AcceptSubmissions();  // While connected, because the daemon may have read them.
   const Time now = Clock::now();
   session_.HandleDisconnect(now);
-  request_ids_by_request_id_.clear();
   reads_.clear();  // They are repeated.
   ClearBacklog();
   ResetWriter();
@@ -344,9 +358,10 @@ void DaemonConnection::DetachSocket() {
 
 Result<ipc::Descriptor> DaemonConnection::ConnectSocket() {
   if (!local_node_) return ipc::ConnectSocket(socket_path_, Duration::zero());
-  return local_node_->Connect([weak_self = weak_from_this()](std::span<ipc::ReplyMessage> messages) {
-    if (const auto self = weak_self.lock()) self->HandleLocalReplies(messages);
-  });
+  return local_node_->Connect(
+      [weak_self = weak_from_this()](std::span<ipc::ReplyMessage> messages) {
+        if (const auto self = weak_self.lock()) self->HandleLocalReplies(messages);
+      });
 }
 
 void DaemonConnection::Reconnect() {
@@ -368,8 +383,7 @@ void DaemonConnection::HandleTimeout() {
   AcceptSubmissions();
   session_.Poll(now);
   if (reconnect_time_ <= now) Reconnect();
-  if (session_.HasDeliveries()) DeliverReplies();  // Notices precede the scheduled callbacks.
-  RunDueCallbacks(now);
+  EnqueueDueCallbacks(now);
   DeliverReplies();
 }
 
@@ -467,8 +481,8 @@ void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read)
   ++verifier_count_;
 } catch (const std::system_error& error) {
   HandleReply(request_id, MakeError(ErrorCode::kResourceExhausted,
-                                 "cannot start a thread to verify the flows: {}", error.what())
-                           .value());
+                                    "cannot start a thread to verify the flows: {}", error.what())
+                              .value());
 }
 
 bool DaemonConnection::RunNextHandler() {

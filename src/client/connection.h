@@ -22,9 +22,9 @@ class DaemonConnection final : public EventHandler,
                                private SessionTransport,
                                public std::enable_shared_from_this<DaemonConnection> {
  public:
-  static Result<std::shared_ptr<DaemonConnection>> Open(const std::filesystem::path& socket_path,
-                                                        std::shared_ptr<EventDispatcher> dispatcher,
-                                                        const ClientOptions& options, std::shared_ptr<LocalNode> local_node = nullptr);
+  static Result<std::shared_ptr<DaemonConnection>> Open(
+      const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
+      const ClientOptions& options, std::shared_ptr<LocalNode> local_node = nullptr);
   DaemonConnection(std::filesystem::path socket_path, std::shared_ptr<EventDispatcher> dispatcher,
                    const ClientOptions& options, std::shared_ptr<LocalNode> local_node);
 
@@ -70,7 +70,8 @@ class DaemonConnection final : public EventHandler,
   // These run on any thread.
   Result<ipc::Descriptor> ConnectSocket();
   void Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler);
-  std::optional<StandbyNotifier::Timer> PrepareNotice(Time now, const ClientRequest& request, ReplyHandler& handler);
+  std::optional<StandbyNotifier::Timer> PrepareNotice(Time now, const ClientRequest& request,
+                                                      ReplyHandler& handler);
   void StartNoticeTimers(const StandbyNotifier::Timer& standby_timer);
   Result<> ReserveCapacity(const ClientRequest& request);
   [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
@@ -92,7 +93,7 @@ class DaemonConnection final : public EventHandler,
   void HandleConnect(const LeadIdentity& identity);
   void HandleReply(uint64_t request_id, NodeReply reply);
   void HandleLocalReplies(std::span<ipc::ReplyMessage> messages);
-  void RunDueCallbacks(Time now);
+  void EnqueueDueCallbacks(Time now);
   void FinishReads();
   void StartVerification(uint64_t request_id, IncomingRead read);
   void DeliverReplies();
@@ -109,7 +110,7 @@ class DaemonConnection final : public EventHandler,
   const std::filesystem::path socket_path_;
   const std::shared_ptr<EventDispatcher> dispatcher_;
   const std::shared_ptr<LocalNode> local_node_;  // Null for a client of coflowd.
-  HostId host_ = kUnknownHost;  // Constant after Open.
+  HostId host_ = kUnknownHost;                   // Constant after Open.
   const Duration reconnect_timeout_;
   const uint32_t max_request_count_;
   const uint64_t max_queued_bytes_;

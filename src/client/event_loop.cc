@@ -5,7 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
-#include "client/signal_mask.h"
+#include "base/signal_mask.h"
 #include "coflow/client.h"
 
 namespace coflow {
@@ -203,7 +203,7 @@ EventLoop::~EventLoop() {
   dispatcher_->Stop();
   dispatcher_->GetNotifier().Stop();
   const bool is_own_thread =
-std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
+      std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
   for (std::thread& thread : threads_) is_own_thread ? thread.detach() : thread.join();
 }
 

@@ -126,7 +126,8 @@ void Service::RunHandler(const std::shared_ptr<Request::State>& call) try {
     handler_(Request(call));
   }
 } catch (const std::exception& error) {
-  Answer(*call, MakeError(ErrorCode::kInternal, "the handler threw an exception: {}", error.what()));
+  Answer(*call,
+         MakeError(ErrorCode::kInternal, "the handler threw an exception: {}", error.what()));
 }
 
 void Service::Answer(Request::State& call, Result<PayloadRef> result) {

@@ -49,7 +49,7 @@ class Service final : public BlockingTask, public std::enable_shared_from_this<S
 
   // No thread runs or destroys the application's code while it holds the mutex.
   std::mutex mutex_;
-  ServiceHandler handler_;  // Constant while `runner_count_` is nonzero.
+  ServiceHandler handler_;     // Constant while `runner_count_` is nonzero.
   ThreadReservation threads_;  // Null once the handler has been destroyed.
   std::condition_variable handler_destroyed_;
   std::atomic<bool> is_stopped_ = false;

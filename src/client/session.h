@@ -50,9 +50,9 @@ class ClientSession {
   // Cancels a gather or unregisters a service. Ignores any other `request_id`.
   void Stop(Time now, uint64_t request_id) { gathers_.Stop(now, request_id); }
 
-  // Queues the failure of a request that was never submitted.
-  void Reject(ReplyHandler handler, Error error) {
-    deliveries_.push_back({std::move(handler), std::move(error)});
+  // Queues a call of `handler`, such as the failure of a request that was never submitted.
+  void EnqueueDelivery(ReplyHandler handler, NodeReply reply) {
+    deliveries_.push_back({std::move(handler), std::move(reply)});
   }
 
   // For a driver that learns SessionOptions::host from its node.

@@ -7,7 +7,7 @@ if(NOT COFLOW_SANITIZER AND NOT COFLOW_BUILD_FUZZERS)
   set_source_files_properties(heap.cc PROPERTIES COMPILE_DEFINITIONS COFLOW_USES_TCMALLOC)
 endif()
 
-add_executable(coflowd main.cc heap.cc startup_monitor.cc)
+add_executable(coflowd main.cc main_loop.cc heap.cc startup_monitor.cc)
 target_link_libraries(coflowd PRIVATE coflow_runtime CLI11::CLI11 ${allocator})
 target_link_options(coflowd PRIVATE LINKER:--as-needed)
 set_target_properties(coflowd PROPERTIES COFLOW_USES_LTO ON)

@@ -4,8 +4,7 @@
 
 #include "base/descriptor_limit.h"
 #include "daemon/heap.h"
-#include "daemon/startup_monitor.h"
-#include "runtime/daemon.h"
+#include "daemon/main_loop.h"
 #include "runtime/log.h"
 
 namespace {
@@ -45,14 +44,7 @@ int RunDaemon(int argc, char** argv) {
   coflow::ReserveDescriptorTable(coflow::RaiseDescriptorLimit());
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
   // The daemon unlocks its data directory and closes its sockets before the last line is logged.
-  const auto result = [&] {
-    coflow::Daemon daemon(std::move(options));
-    std::optional<coflow::StartupMonitor> startup_monitor(std::in_place);
-    return daemon.Start().and_then([&] {
-      startup_monitor.reset();
-      return daemon.Run();
-    });
-  }();
+  const auto result = coflow::RunMainLoop(std::move(options));
   if (result) {
     coflow::LogEvent(spdlog::level::info, "stopped", "the log is durable");
     return EXIT_SUCCESS;

@@ -190,9 +190,10 @@ Result<> ValidateRequest(const ClientRequest& request) {
 void WriteRequest(FrameWriter& writer, uint64_t request_id, const ClientRequest& request) {
   const auto* send = std::get_if<SendRequest>(&request);
   const auto region = send != nullptr ? send->payload->GetFileRegion() : std::nullopt;
-  FrameEncoder encoder{region
-                        ? writer.BeginFrame(FrameType::kRequest, region->descriptor, send->payload)
-                        : writer.BeginFrame(FrameType::kRequest), writer};
+  FrameEncoder encoder{
+      region ? writer.BeginFrame(FrameType::kRequest, region->descriptor, send->payload)
+             : writer.BeginFrame(FrameType::kRequest),
+      writer};
   encoder(request_id);
   EncodeVariant(encoder, request);
   if (send != nullptr) encoder(send->payload->GetSize());
@@ -230,8 +231,7 @@ Result<RequestMessage> DecodeRequest(Frame& frame,
     }
     send->payload = std::move(*payload);
   } else if (send != nullptr) {
-    send->payload =
-        decoder.RetainBytes(inline_bytes);
+    send->payload = decoder.RetainBytes(inline_bytes);
   }
   if (auto valid = ValidateRequest(*message.request); !valid) {
     message.request = tl::unexpected(valid.error());
@@ -250,7 +250,8 @@ void WriteProgress(FrameWriter& writer, uint64_t request_id, GatherProgress prog
       first = shard;
       frame_size = 0;
     }
-    frame_size += shard->result ? (*shard->result)->GetSize() : shard->result.error().message.size();
+    frame_size +=
+        shard->result ? (*shard->result)->GetSize() : shard->result.error().message.size();
   }
   results.erase(results.begin(), first);
   WriteReply(writer, request_id, std::move(progress));

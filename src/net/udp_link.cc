@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/signal_mask.h"
 
 namespace coflow {
 namespace {
@@ -57,6 +58,7 @@ void UdpLink::SetSocketWatched(bool is_watched) {
 template <typename Thread, typename... Args>
 void UdpLink::StartThread(std::optional<Thread>& thread, Args&&... args) {
   try {
+    const ScopedSignalBlock signal_block;  // In an embedded node, any thread can get here.
     thread.emplace(std::forward<Args>(args)...);
   } catch (const std::system_error& error) {
     io_thread_count_ = 0;

@@ -26,7 +26,8 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
     : options_(options),
       listener_(std::move(listener)),
       epoll_descriptor_(epoll_descriptor),
-      handler_(handler), accept_resume_time_(listener_ ? Time() : kNever) {}
+      handler_(handler),
+      accept_resume_time_(listener_ ? Time() : kNever) {}
 
 void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
   if (token == kFirstToken) return AcceptConnections();
@@ -106,11 +107,12 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   if (frame.type == ipc::FrameType::kAdminRequest) {
     const auto message = ipc::DecodeAdminMessage(frame, frame.type);
     if (!message) return tl::unexpected(message.error());
-    return StartRequest(connection, message->request_id, RequestKind::kSingleReply).map([&](bool is_accepted) {
-      if (!is_accepted) return;
-      handler_.HandleAdminRequest({connection.id, message->request_id}, connection.uid,
-                                  message->command, message->json);
-    });
+    return StartRequest(connection, message->request_id, RequestKind::kSingleReply)
+        .map([&](bool is_accepted) {
+          if (!is_accepted) return;
+          handler_.HandleAdminRequest({connection.id, message->request_id}, connection.uid,
+                                      message->command, message->json);
+        });
   }
 
   static const std::shared_ptr<const void> kNoToken;
@@ -121,7 +123,8 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
   Result<ClientRequest>& request = message->request;
-  if (request && (std::holds_alternative<AnswerRequest>(*request) || std::holds_alternative<StopRequest>(*request))) {
+  if (request && (std::holds_alternative<AnswerRequest>(*request) ||
+                  std::holds_alternative<StopRequest>(*request))) {
     // These have no reply. A StopRequest finishes the gather or the service that it names.
     if (std::holds_alternative<StopRequest>(*request)) {
       const auto stopped = connection.requests.find(handle.request_id);
@@ -157,9 +160,11 @@ bool ClientServer::IsLastReply(RequestKind kind, const NodeReply& reply) {
   return kind != RequestKind::kService;
 }
 
-Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request_id, RequestKind kind) {
+Result<bool> ClientServer::StartRequest(Connection& connection, uint64_t request_id,
+                                        RequestKind kind) {
   if (request_id == 0 || !connection.requests.emplace(request_id, kind).second) {
-    return MakeError(ErrorCode::kInvalidArgument, "request_id must be nonzero and not in use, got {}", request_id);
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "request_id must be nonzero and not in use, got {}", request_id);
   }
   if (++connection.usage->request_count <= options_.max_request_count) return true;
   SendReply({connection.id, request_id},

@@ -1,5 +1,6 @@
-// One event loop that drives the protocol core with the link, the store and the local clients.
-// See journal/threading.md.
+// One host's node with its I/O: it drives the protocol core with the link, the store and the local
+// clients. The event loop belongs to a driver, which is coflowd (daemon/main_loop.cc) or a job's
+// client (embedded_node.cc). Any one thread may use it at a time. See journal/threading.md.
 #pragma once
 
 #include <sys/epoll.h>
@@ -11,6 +12,7 @@
 #include "core/node.h"
 #include "doctor/prober.h"
 #include "runtime/client_server.h"
+#include "runtime/daemon_options.h"
 #include "runtime/data_directory.h"
 #include "runtime/disk_faults.h"
 #include "runtime/metrics.h"
@@ -21,30 +23,44 @@
 
 namespace coflow {
 
-struct DaemonOptions {
-  std::filesystem::path cluster_file;
-  std::string host;  // A name or an id.
-  // Empty: the cluster file's.
-  std::string data_directory;
-  std::string socket_path;
-  // Records each priority that this host stamps, as evidence for a checker. Off because the file
-  // grows without bound; turn it on in fault tests. See journal/threading.md.
-  std::string stamp_log;
-};
-
 class Daemon final : private Environment, private RequestHandler {
  public:
-  explicit Daemon(DaemonOptions options) : options_(std::move(options)) {}
+  // An epoll token that is left for the driver's own use.
+  static constexpr uint64_t kDriverToken = 0;
+
+  // The daemon adds its descriptors to `epoll_descriptor`, which must outlive it.
+  Daemon(DaemonOptions options, int epoll_descriptor)
+      : options_(std::move(options)), epoll_descriptor_(epoll_descriptor) {}
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon() override;
 
-  // Recovers the data directory and opens the sockets. Call it before any other thread exists.
+  // Recovers the data directory and opens the sockets.
   Result<> Start();
-  // Serves until SIGTERM or SIGINT, then makes the state durable.
-  Result<> Run();
+  // Handles `events`, which may be empty, and the due timers. Returns the time at which the next
+  // call is due even without an event, or kNever.
+  Time RunIteration(std::span<const epoll_event> events);
+  // Reads the cluster file again, in the background. `requester` gets the result.
+  void RequestReload(std::optional<RequestHandle> requester = std::nullopt);
+  // Disconnects the clients and waits until the state is durable. It fails earlier if
+  // `abort_descriptor` becomes readable. Only the destructor may follow.
+  Result<> ShutDown(int abort_descriptor = -1);
+
+  // These serve the client of an embedded node; see client/local_node.h.
+  void ConnectLocalClient(ipc::Descriptor socket);
+  void HandleLocalRequest(uint64_t request_id, ClientRequest request) {
+    HandleRequest({kLocalClientId, request_id}, local_uid_, std::move(request));
+  }
+  [[nodiscard]] bool HasLocalReplies() const { return !local_replies_.empty(); }
+  // `replies` must be empty.
+  void TakeLocalReplies(std::vector<ipc::ReplyMessage>& replies) { replies.swap(local_replies_); }
+  [[nodiscard]] std::vector<HostInfo> ListHosts() const;
+
+  static bool HasToken(std::span<const epoll_event> events, uint64_t token);
 
  private:
+  static constexpr ClientId kLocalClientId = ClientServer::kFirstToken;
+
   struct LoadedCluster {
     ClusterConfig config;
     LinkPeers peers;
@@ -73,13 +89,10 @@ class Daemon final : private Environment, private RequestHandler {
   Result<> LoadHost();
   Result<> OpenEventSources();
   Result<> OpenStorage();
+  Result<> OpenStampLog();
   Result<> OpenNetwork();
   Result<> OpenClientSocket();
-  Result<std::span<const epoll_event>> WaitForEvents(Time timeout);
-  Time RunIteration(std::span<const epoll_event> events);
   void ServeClients(std::span<const epoll_event> events);
-  void HandleSignals();
-  Result<> ShutDown();
 
   // daemon_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
@@ -90,28 +103,24 @@ class Daemon final : private Environment, private RequestHandler {
   [[nodiscard]] nlohmann::json GetInfo() const;
   [[nodiscard]] std::vector<Metric> CollectMetrics() const;
   Result<> StartMetrics();
-  // `requester` is absent for SIGHUP.
-  void RequestReload(std::optional<RequestHandle> requester);
   void StartReload();
   void FinishReload(Result<LoadedCluster> loaded);
   // Returns whether the file has changes that need a restart.
   Result<bool> ApplyCluster(LoadedCluster loaded);
 
   DaemonOptions options_;
+  int epoll_descriptor_;
   ClusterConfig config_;
   HostConfig host_;
   BootId boot_id_ = 0;
   Time start_time_;
   Time now_;
-  uint64_t descriptor_limit_ = 0;
   uint64_t wakeup_count_ = 0;
   bool is_draining_ = false;
-  int stop_signal_count_ = 0;
-  std::array<epoll_event, 64> events_{};
+  uint32_t local_uid_ = 0;
+  std::vector<ipc::ReplyMessage> local_replies_;
 
   // Members are destroyed in reverse: each after those that use it.
-  ipc::Descriptor epoll_;
-  ipc::Descriptor signals_;
   TaskQueue tasks_;
   PayloadLoader payload_loader_{tasks_};
   std::shared_ptr<DiskFaults> disk_faults_;  // Null unless the link is shaped.

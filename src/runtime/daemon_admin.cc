@@ -44,7 +44,7 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(AdminCommand command,
       return GetInfo();
     case AdminCommand::kListHosts: {
       auto hosts = nlohmann::json::array();
-      for (const HostConfig& host : config_.hosts) {
+      for (const HostInfo& host : ListHosts()) {
         hosts.push_back({{"id", host.id}, {"name", host.name}});
       }
       return nlohmann::json{{"hosts", std::move(hosts)}};
@@ -69,6 +69,12 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(AdminCommand command,
       return MakeError(ErrorCode::kInvalidArgument, "unknown command {}",
                        static_cast<int>(command));
   }
+}
+
+std::vector<HostInfo> Daemon::ListHosts() const {
+  std::vector<HostInfo> hosts;
+  for (const HostConfig& host : config_.hosts) hosts.push_back({host.id, host.name});
+  return hosts;
 }
 
 Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
@@ -194,10 +200,12 @@ Result<bool> Daemon::ApplyCluster(LoadedCluster loaded) {
   }
   auto membership = std::make_shared<Membership>(*BuildMembership(loaded.config));
   membership->link_mbps[host_.id] = host_.link_mbps;
-  executor_->Submit(IoLane::kBlob,
-                    {[file_system = file_system_, owner = host_, keyring = loaded.peers.keyring] {
-                      RecordDirectoryOwner(*file_system, owner, keyring);
-                    }});
+  if (file_system_) {
+    executor_->Submit(IoLane::kBlob,
+                      {[file_system = file_system_, owner = host_, keyring = loaded.peers.keyring] {
+                        RecordDirectoryOwner(*file_system, owner, keyring);
+                      }});
+  }
   prober_.SetPeers(loaded.peers);
   link_->SetPeers(std::move(loaded.peers));
   now_ = Clock::now();

@@ -1,10 +1,8 @@
 #include "runtime/process.h"
 
 #include <sys/random.h>
-#include <sys/signalfd.h>
 #include <sys/socket.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "base/payload.h"
@@ -36,18 +34,6 @@ uint64_t ComputeClockId(BootId boot_id) {
   if (text.empty()) return boot_id;
   text += ReadText("/proc/self/timens_offsets");  // A time namespace shifts the clock.
   return ComputeChecksum(std::as_bytes(std::span(text)));
-}
-
-Result<ipc::Descriptor> OpenSignalDescriptor() {
-  // Writes report these conditions as EPIPE and EFBIG instead.
-  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  ipc::Descriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  if (!descriptor.IsOpen()) return ipc::MakeSystemError(errno, "signalfd");
-  return descriptor;
 }
 
 void NotifyServiceManager(std::string_view state) {

@@ -10,9 +10,6 @@ Result<BootId> GenerateBootId();
 // established, it is `boot_id`, which equals no other.
 uint64_t ComputeClockId(BootId boot_id);
 
-// Blocks SIGHUP, SIGINT and SIGTERM, and returns their signalfd. Call it before starting a thread.
-Result<ipc::Descriptor> OpenSignalDescriptor();
-
 // Sends `state` to the service manager's $NOTIFY_SOCKET, if that is set; see sd_notify(3).
 void NotifyServiceManager(std::string_view state);
 

@@ -173,7 +173,7 @@ void ExpectReply(const NodeReply& reply, const std::string& hex) {
 }
 
 TEST(ReleasedMessagesTest, ClientHandshake) {
-  ExpectStream(ipc::WriteClientHello, "010000000101",
+  ExpectStream(ipc::WriteClientHello, "010000000102",
                [](ipc::Frame& frame, ipc::FrameWriter& writer) {
                  return ipc::DecodeClientHello(frame).map([&] { ipc::WriteClientHello(writer); });
                });
@@ -181,7 +181,7 @@ TEST(ReleasedMessagesTest, ClientHandshake) {
       [](auto& writer) {
         ipc::WriteDaemonHello(writer, {300, kNonce, 1000});
       },
-      "0e0000000101ac02a8ce98a9c2e4889121e807",
+      "0e0000000102ac02a8ce98a9c2e4889121e807",
       [](ipc::Frame& frame, ipc::FrameWriter& writer) {
         return ipc::DecodeDaemonHello(frame).map(
             [&](const LeadIdentity& identity) { ipc::WriteDaemonHello(writer, identity); });

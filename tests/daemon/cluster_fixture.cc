@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/cluster_files.h"
 #include "ipc/descriptor.h"
 
 namespace coflow {
@@ -31,6 +32,31 @@ void ClusterTest::StartCluster(HostId host_count, double link_mbps) {
   }
 }
 
+void ClusterTest::StartEmbeddedCluster(HostId host_count, bool has_storage) {
+  const auto config = BuildTestConfig({.host_count = host_count,
+                                       .link_mbps = 1000,
+                                       .shape_links = false,
+                                       .directory = directory_.GetPath()});
+  WriteClusterFiles(config.value(), directory_.GetPath()).value();
+  for (HostId host = 0; host < host_count; ++host) {
+    auto client = Client::StartEmbedded(GetEmbeddedOptions(host, has_storage));
+    if (!client) throw std::runtime_error(client.error().message);
+    clients_.push_back(std::move(*client));
+  }
+}
+
+EmbeddedOptions ClusterTest::GetEmbeddedOptions(HostId host, bool has_storage) const {
+  const std::string name = fmt::format("host{}", host);
+  return {.cluster_file = directory_.GetPath() / "cluster.toml",
+          .host = name,
+          .data_directory = has_storage ? directory_.GetPath() / name : "",
+          .socket_path = directory_.GetPath() / (name + ".sock")};
+}
+
+std::filesystem::path ClusterTest::GetSocketPath(HostId host) const {
+  return cluster_ ? cluster_->GetSocketPath(host) : GetEmbeddedOptions(host).socket_path;
+}
+
 void ClusterTest::TearDown() {
   if (!cluster_ || !HasFailure()) return;
   for (const HostId host : cluster_->GetHosts()) std::cerr << ReadText(cluster_->GetLogPath(host));
@@ -38,7 +64,7 @@ void ClusterTest::TearDown() {
 
 Result<nlohmann::json> ClusterTest::ExecuteAdmin(HostId host, AdminCommand command,
                                                  const std::string& arguments_json) {
-  return AdminClient::Connect(cluster_->GetSocketPath(host), 60s)
+  return AdminClient::Connect(GetSocketPath(host), 60s)
       .and_then([&](AdminClient admin) { return admin.Execute(command, arguments_json); })
       .map([](const std::string& text) { return nlohmann::json::parse(text); });
 }

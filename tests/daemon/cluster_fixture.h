@@ -34,6 +34,10 @@ class ClusterTest : public testing::Test {
  protected:
   // Links are shaped if `link_mbps` is nonzero.
   void StartCluster(HostId host_count, double link_mbps = 0);
+  // Each host's node runs in this process. `cluster_` stays null.
+  void StartEmbeddedCluster(HostId host_count, bool has_storage = false);
+  [[nodiscard]] EmbeddedOptions GetEmbeddedOptions(HostId host, bool has_storage = false) const;
+  [[nodiscard]] std::filesystem::path GetSocketPath(HostId host) const;
   Client& GetClient(HostId host) { return *clients_.at(host); }
   Result<nlohmann::json> ExecuteAdmin(HostId host, AdminCommand command,
                                       const std::string& arguments_json = "{}");

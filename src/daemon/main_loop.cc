@@ -1,0 +1,95 @@
+#include "daemon/main_loop.h"
+
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "daemon/startup_monitor.h"
+#include "runtime/daemon.h"
+#include "runtime/process.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kTimerSlackNanoseconds = 1000;
+
+// Blocks SIGHUP, SIGINT and SIGTERM, and returns their signalfd.
+Result<ipc::Descriptor> OpenSignalDescriptor() {
+  // Writes report these conditions as EPIPE and EFBIG instead.
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  ipc::Descriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor.IsOpen()) return ipc::MakeSystemError(errno, "signalfd");
+  return descriptor;
+}
+
+Result<std::span<const epoll_event>> WaitForEvents(int epoll, std::span<epoll_event> events,
+                                                   Time timeout) {
+  Duration delay{};
+  if (timeout != kNever) delay = std::max(timeout - Clock::now(), Duration::zero());
+  // The kernel adds a slack of 0.1% of the delay (0.5% if niced), so a long wait ends early.
+  if (delay > std::chrono::milliseconds(50)) delay -= delay / 128;
+  const timespec limit = ipc::MakeTimespec(delay);
+  const int event_count = epoll_pwait2(epoll, events.data(), static_cast<int>(events.size()),
+                                       timeout == kNever ? nullptr : &limit, nullptr);
+  if (event_count < 0 && errno != EINTR) {
+    return ipc::MakeSystemError(errno, "epoll_pwait2 (Linux 5.11 or later)");
+  }
+  return events.first(std::max(event_count, 0));
+}
+
+// Returns true at a signal to stop. A further signal then stays pending.
+bool HandleSignals(int signal_descriptor, Daemon& daemon) {
+  signalfd_siginfo signal{};
+  while (read(signal_descriptor, &signal, sizeof signal) == sizeof signal) {
+    if (signal.ssi_signo != SIGHUP) return true;
+    daemon.RequestReload();
+  }
+  return false;
+}
+
+// From now on, only SIGINT and SIGTERM make `signal_descriptor` readable.
+void IgnoreReloadSignal(int signal_descriptor) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
+  signalfd(signal_descriptor, &signals, 0);
+}
+
+}  // namespace
+
+Result<> RunMainLoop(DaemonOptions options) {
+  std::optional<StartupMonitor> startup_monitor(std::in_place);
+  const auto signals = OpenSignalDescriptor();
+  if (!signals) return tl::unexpected(signals.error());
+  const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event signal_event{.events = EPOLLIN, .data = {.u64 = Daemon::kDriverToken}};
+  if (!epoll.IsOpen() ||
+      epoll_ctl(epoll.Get(), EPOLL_CTL_ADD, signals->Get(), &signal_event) != 0) {
+    return ipc::MakeSystemError(errno, "cannot create the event loop");
+  }
+  Daemon daemon(std::move(options), epoll.Get());
+  if (auto started = daemon.Start(); !started) return started;
+  startup_monitor.reset();
+  prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
+  NotifyServiceManager("READY=1");
+
+  std::array<epoll_event, 64> event_buffer{};
+  for (Time timeout = daemon.RunIteration({});;) {
+    const auto events = WaitForEvents(epoll.Get(), event_buffer, timeout);
+    if (!events) return tl::unexpected(events.error());
+    timeout = daemon.RunIteration(*events);
+    if (Daemon::HasToken(*events, Daemon::kDriverToken) && HandleSignals(signals->Get(), daemon))
+      break;
+  }
+  NotifyServiceManager("STOPPING=1");
+  IgnoreReloadSignal(signals->Get());
+  return daemon.ShutDown(signals->Get());
+}
+
+}  // namespace coflow

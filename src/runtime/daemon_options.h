@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace coflow {
+
+struct DaemonOptions {
+  std::filesystem::path cluster_file;
+  std::string host;  // A name or an id.
+  // Empty: the cluster file's, or none if `is_embedded`.
+  std::string data_directory;
+  std::string socket_path;
+  // Records each priority that this host stamps, as evidence for a checker. Off because the file
+  // grows without bound; turn it on in fault tests. See journal/threading.md.
+  std::string stamp_log;
+  bool is_embedded = false;  // The node shares its process with a job.
+};
+
+}  // namespace coflow

@@ -1,0 +1,203 @@
+// Runs a node inside a job's process, on the event loop of the job's client. A request then wakes
+// one thread, which reads the datagram, runs the handler and sends the reply.
+//
+// One thread at a time holds the node. The loop's thread holds it for an iteration, and never while
+// it runs a callback or a handler. Any other thread that has a request takes the node if it is
+// free and sends the datagrams itself; otherwise it leaves the request for the loop. See
+// journal/embedded-node.md.
+#include "runtime/embedded_node.h"
+
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include "base/signal_mask.h"
+#include "client/client_impl.h"
+#include "runtime/daemon.h"
+#include "runtime/log.h"
+
+namespace coflow {
+namespace {
+
+class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this<EmbeddedNode> {
+ public:
+  explicit EmbeddedNode(std::shared_ptr<EventDispatcher> dispatcher)
+      : dispatcher_(std::move(dispatcher)) {}
+
+  Result<> Start(DaemonOptions options) {
+    const int epoll = dispatcher_->GetEpollDescriptor();
+    epoll_event timer_event{.events = EPOLLIN | EPOLLET, .data = {.u64 = Daemon::kDriverToken}};
+    if (!timer_.IsOpen() || epoll_ctl(epoll, EPOLL_CTL_ADD, timer_.Get(), &timer_event) != 0) {
+      return ipc::MakeSystemError(errno, "cannot create the node's timer");
+    }
+    AttachToLoop();
+    const NodeLock lock(*this);
+    const ScopedSignalBlock signal_block;
+    auto started = daemon_.emplace(std::move(options), epoll).Start();
+    if (!started) daemon_.reset();
+    return started;
+  }
+
+  Result<ipc::Descriptor> Connect(ReplyReceiver receiver) override {
+    std::array<int, 2> sockets{};
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
+      return ipc::MakeSystemError(errno, "socketpair");
+    }
+    ipc::Descriptor client_socket(sockets[0]);
+    ipc::Descriptor node_socket(sockets[1]);
+    ipc::EnlargeSendBuffer(client_socket.Get());
+    const NodeLock lock(*this);
+    if (!receiver_) receiver_ = std::move(receiver);
+    requests_.Drain([](const QueuedRequest& /*obsolete*/) {});
+    if (daemon_) daemon_->ConnectLocalClient(std::move(node_socket));
+    return client_socket;
+  }
+
+  void Enqueue(uint64_t request_id, ClientRequest request) override {
+    requests_.Push({request_id, std::move(request)});
+  }
+
+  void Flush() override {
+    // The requests of a batch of callbacks are handled together.
+    if (EventDispatcher::IsInCallback()) return ScheduleIteration();
+    if (is_held_.exchange(true)) return;  // The holder will see the requests.
+    const NodeLock lock(*this, std::adopt_lock);
+    RunIteration({});
+    if (daemon_ && daemon_->HasLocalReplies()) ScheduleIteration();
+  }
+
+  std::vector<HostInfo> ListHosts() override {
+    const NodeLock lock(*this);
+    return daemon_ ? daemon_->ListHosts() : std::vector<HostInfo>();
+  }
+
+  void Stop() override {
+    const NodeLock lock(*this);
+    if (!daemon_) return;
+    RunIteration({});
+    if (const auto stopped = daemon_->ShutDown(); !stopped) {
+      LogEvent(spdlog::level::err, "failed", stopped.error().message);
+    }
+    daemon_.reset();
+  }
+
+ private:
+  struct QueuedRequest {
+    uint64_t request_id = 0;
+    ClientRequest request;
+  };
+
+  // Holds the node. It is not a std::mutex, because a thread that finds the node held must know
+  // that the holder will see its request, and because the holder itself can call Flush when it
+  // frees a payload whose owner belongs to the application.
+  class NodeLock {
+   public:
+    explicit NodeLock(EmbeddedNode& node) : node_(node) {
+      while (node_.is_held_.exchange(true)) node_.is_held_.wait(true);
+    }
+    NodeLock(EmbeddedNode& node, std::adopt_lock_t /*tag*/) : node_(node) {}
+    NodeLock(const NodeLock&) = delete;
+    NodeLock& operator=(const NodeLock&) = delete;
+    ~NodeLock() {
+      node_.is_held_ = false;
+      node_.is_held_.notify_all();
+      if (!node_.requests_.IsEmpty()) node_.ScheduleIteration();
+    }
+
+   private:
+    EmbeddedNode& node_;
+  };
+
+  // Waits, because the loop would discard an edge-triggered event that preceded the attachment.
+  void AttachToLoop() {
+    const auto attached = std::make_shared<std::promise<void>>();
+    const auto future = attached->get_future();
+    dispatcher_->Post([this, attached] {
+      dispatcher_->SetNodeEventReceiver(
+          [weak_self = weak_from_this()](std::span<const epoll_event> events) {
+            if (const auto self = weak_self.lock()) self->RunOnLoop(events);
+          });
+      attached->set_value();
+    });
+    future.wait();
+  }
+
+  void ScheduleIteration() {
+    if (is_iteration_scheduled_.exchange(true)) return;
+    dispatcher_->Post([weak_self = weak_from_this()] {
+      const auto self = weak_self.lock();
+      if (!self) return;
+      self->is_iteration_scheduled_ = false;
+      self->RunOnLoop({});
+    });
+  }
+
+  void RunOnLoop(std::span<const epoll_event> events) {
+    {
+      const NodeLock lock(*this);
+      RunIteration(events);
+      if (!daemon_ || !daemon_->HasLocalReplies()) return;
+      daemon_->TakeLocalReplies(replies_);
+    }
+    receiver_(replies_);
+    replies_.clear();
+  }
+
+  // Needs a NodeLock.
+  void RunIteration(std::span<const epoll_event> events) {
+    requests_.Drain([this](QueuedRequest& queued) {
+      if (daemon_) daemon_->HandleLocalRequest(queued.request_id, std::move(queued.request));
+    });
+    if (!daemon_) return;
+    if (Daemon::HasToken(events, Daemon::kDriverToken)) timer_time_ = kNever;
+    const Time timeout = daemon_->RunIteration(events);
+    if (std::exchange(timer_time_, timeout) == timeout) return;
+    // A zero value disarms the timer.
+    const Duration time = std::max(timeout.time_since_epoch(), Duration(1));
+    const itimerspec value{.it_value = timeout == kNever ? timespec{} : ipc::MakeTimespec(time)};
+    timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &value, nullptr);
+  }
+
+  const std::shared_ptr<EventDispatcher> dispatcher_;
+  const ipc::Descriptor timer_{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)};
+  Inbox<QueuedRequest> requests_;
+  std::atomic<bool> is_held_ = false;
+  std::atomic<bool> is_iteration_scheduled_ = false;
+  ReplyReceiver receiver_;  // Set once, before the first request.
+
+  // Used only under a NodeLock.
+  std::optional<Daemon> daemon_;  // Absent after Stop.
+  Time timer_time_ = kNever;
+
+  std::vector<ipc::ReplyMessage> replies_;  // Used only by the loop's thread.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> StartEmbeddedClient(DaemonOptions node_options,
+                                                    ClientOptions options) {
+  if (options.event_loop) {
+    return MakeError(ErrorCode::kInvalidArgument, "event_loop must be null for an embedded node");
+  }
+  auto event_loop = CreateEventLoop();
+  if (!event_loop) return tl::unexpected(event_loop.error());
+  options.event_loop = std::move(*event_loop);
+  node_options.is_embedded = true;
+  const auto node = std::make_shared<EmbeddedNode>(options.event_loop->GetDispatcher());
+  auto client = node->Start(std::move(node_options)).and_then([&] {
+    return Client::Impl::Connect({}, options, node);
+  });
+  if (!client) node->Stop();
+  return client;
+}
+
+Result<std::unique_ptr<Client>> Client::StartEmbedded(const EmbeddedOptions& node_options,
+                                                      const ClientOptions& options) {
+  return StartEmbeddedClient({.cluster_file = node_options.cluster_file,
+                              .host = node_options.host,
+                              .data_directory = node_options.data_directory,
+                              .socket_path = node_options.socket_path},
+                             options);
+}
+
+}  // namespace coflow

@@ -1,0 +1,69 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "daemon/cluster_fixture.h"
+
+namespace coflow {
+namespace {
+
+using EmbeddedTest = ClusterTest;
+
+TEST_F(EmbeddedTest, RunsStoredCoflowsAndKeepsThemAcrossARestart) {
+  StartEmbeddedCluster(3, true);
+  RunCoflow(MakeAllToAll(3, 5000));
+  TestCoflow coflow = CreateCoflow({{0, 1, 0, 100}, {1, 2, 0, 3 << 20}});
+  OpenCoflow(coflow);
+  SendFlows(coflow);
+  ExpectComplete(coflow);
+  clients_[0].reset();
+  clients_[0] = Client::StartEmbedded(GetEmbeddedOptions(0, true)).value();
+  ExpectBytes(coflow);
+}
+
+TEST_F(EmbeddedTest, RefusesStoredCoflowsWithoutADataDirectory) {
+  StartEmbeddedCluster(1);
+  const TestCoflow coflow = CreateCoflow({{0, 0, 0, 100}});
+  const auto opened = GetClient(0).Open(coflow.spec, coflow.expected_flows);
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, testing::ContainsRegex("data.directory"));
+}
+
+TEST_F(EmbeddedTest, ServesOtherClientsOnItsSocket) {
+  StartEmbeddedCluster(2);
+  const auto other_client = Client::Connect(GetSocketPath(1)).value();
+  EXPECT_EQ(other_client->GetHostId(), 1);
+  EXPECT_EQ(other_client->ListHosts().value().size(), 2);
+  EXPECT_EQ(GetClient(1).ListHosts().value().at(1).name, "host1");
+  EXPECT_EQ(GetMetric(1, "/pid"), getpid());
+}
+
+TEST_F(EmbeddedTest, ReportsEachBadOption) {
+  StartEmbeddedCluster(1);
+  EmbeddedOptions options = GetEmbeddedOptions(0);
+  EXPECT_FALSE(Client::StartEmbedded(options));  // The host's port is in use.
+  EXPECT_TRUE(HasError(Client::StartEmbedded(options, {.event_loop = CreateEventLoop().value()}),
+                       ErrorCode::kInvalidArgument, "event_loop"));
+  options.host = "absent";
+  EXPECT_THAT(Client::StartEmbedded(options).error().message, testing::HasSubstr("absent"));
+  EXPECT_TRUE(IsOk(Client::Connect(GetSocketPath(0))));
+}
+
+// A signal for the process goes to any thread that does not block it, and this one would be fatal.
+TEST_F(EmbeddedTest, LeavesSignalsToTheApplication) {
+  StartEmbeddedCluster(1, true);
+  sigset_t signals;
+  pthread_sigmask(SIG_SETMASK, nullptr, &signals);
+  EXPECT_FALSE(sigismember(&signals, SIGTERM));
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  kill(getpid(), SIGTERM);
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  EXPECT_EQ(signal_number, SIGTERM);
+}
+
+}  // namespace
+}  // namespace coflow
