@@ -2,7 +2,7 @@
 include(CMakePackageConfigHelpers)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/coflow)
-install(TARGETS coflow coflowd)
+install(TARGETS coflow coflowd coflow-bench-host)
 install(TARGETS coflow_shared EXPORT coflow-targets)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/coflow TYPE INCLUDE)
 install(EXPORT coflow-targets NAMESPACE coflow:: FILE coflow-config.cmake

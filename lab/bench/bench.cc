@@ -4,7 +4,9 @@
 
 #include "base/descriptor_limit.h"
 #include "bench/cpu_placement.h"
+#include "bench/embedded_pool.h"
 #include "bench/fault_injector.h"
+#include "bench/shared_workload.h"
 #include "bench/replay_pool.h"
 #include "bench/spec_exchange.h"
 #include "cluster/cluster_files.h"
@@ -62,13 +64,15 @@ class BenchRun {
   ~BenchRun() {
     StopReplay();
     std::error_code ignored;
-    if (!source_directory_.empty()) fs::remove_all(source_directory_, ignored);
+    for (const fs::path& directory : {source_directory_, channel_directory_}) {
+      if (!directory.empty()) fs::remove_all(directory, ignored);
+    }
   }
 
   Result<MachineRecord> Run() {
     RaiseDescriptorLimit();
     for (const auto step :
-         {&BenchRun::SelectHosts, &BenchRun::OpenRunFiles, &BenchRun::StartDaemons,
+         {&BenchRun::SelectHosts, &BenchRun::OpenRunFiles, &BenchRun::CreateSourceDirectory, &BenchRun::StartDaemons,
           &BenchRun::PrepareReplay, &BenchRun::RunReplay, &BenchRun::Finish}) {
       if (auto done = CheckInterrupt().and_then([&] { return (this->*step)(); }); !done) {
         return tl::unexpected(done.error());
@@ -152,6 +156,39 @@ class BenchRun {
     return {};
   }
 
+  Result<> CreateSourceDirectory() {
+    if (IsDistributed()) return CreatePrivateDirectory(source_directory_ = run_directory_ / "sources");
+    const fs::path& parent = options_.cluster.directory;
+    std::error_code ignored;
+    return (parent.empty() ? Result<>() : CreatePrivateDirectory(parent))
+        .and_then([&] {
+          return CreateTemporaryDirectory(parent.empty() ? fs::temp_directory_path(ignored) : parent);
+        })
+        .map([&](const fs::path& directory) { source_directory_ = directory; });
+  }
+
+  [[nodiscard]] ReplayOptions MakeReplayOptions() const {
+    return {.seed = options_.workload.seed,
+            .expect_faults = options_.inject_faults || options_.expect_faults,
+            .audit_delay = options_.inject_faults ? kAuditDelay : Duration{},
+            .job = options_.workload.job};
+  }
+
+  // Returns the arguments that tell a host's process about this run.
+  Result<std::vector<std::string>> PrepareEmbeddedHosts() {
+    // The other directories may be too long for the path of a socket.
+    const auto directory = CreateTemporaryDirectory("/tmp");
+    if (!directory) return tl::unexpected(directory.error());
+    channel_directory_ = *directory;
+    const fs::path channel_path = channel_directory_ / "hosts.sock";
+    pool_ = &embedded_pool_.emplace(trace_, recorder_, MakeReplayOptions().expect_faults || !options_.conditions.killed_hosts.empty());
+    return WriteSharedWorkload(options_.workload, MakeReplayOptions(), trace_, source_directory_ / kSharedWorkloadName)
+        .and_then([&] { return embedded_pool_->Listen(channel_path); })
+        .map([&]() -> std::vector<std::string> {
+          return {"--sources", source_directory_, "--channel", channel_path};
+        });
+  }
+
   Result<> StartDaemons() {
     if (options_.attach) return {};
     ReportProgress(0, "starting the daemons");
@@ -163,6 +200,12 @@ class BenchRun {
       return PlaceHosts(trace, hosts, ListAllowedCpus());
     };
     cluster_options.log_stamps = true;
+    if (options_.is_embedded) {
+      auto arguments = PrepareEmbeddedHosts();
+      if (!arguments) return tl::unexpected(arguments.error());
+      cluster_options.program_name = "coflow-bench-host";
+      cluster_options.extra_arguments = std::move(*arguments);
+    }
     auto cluster = LocalCluster::Start(cluster_options);
     if (!cluster) return tl::unexpected(cluster.error());
     cluster_ = std::move(*cluster);
@@ -173,17 +216,35 @@ class BenchRun {
 
   Result<> PrepareReplay() {
     ReportProgress(0, "preparing the payloads");
-    std::error_code error;
-    auto directory = IsDistributed()
-                         ? run_directory_ / "sources"
-                         : CreateTemporaryDirectory(cluster_ ? cluster_->GetDirectory()
-                                                             : fs::temp_directory_path(error));
-    if (!directory) return tl::unexpected(directory.error());
-    source_directory_ = *directory;
-    pool_ = std::make_unique<ReplayPool>(trace_, socket_paths_, options_.thread_count, recorder_);
-    return CreatePrivateDirectory(source_directory_).and_then([&] {
-      return pool_->Prepare(options_.workload.seed, source_directory_);
-    });
+    if (embedded_pool_) {
+      embedded_pool_->SetCluster(*cluster_);
+    } else {
+      pool_ = &replay_pool_.emplace(trace_, ReplayPoolOptions{
+          .replay = MakeReplayOptions(),
+          .socket_paths = socket_paths_,
+          .thread_count = options_.thread_count,
+          .source_directory = source_directory_,
+          .record_events = [this](std::span<const Event> events) { recorder_.RecordBatch(events); }});
+    }
+    return pool_->Prepare().and_then([&] { return ApplyNetworkConditions({}); });
+  }
+
+  // Gives every node's shaped link the loss and the path rate that hold at `run_time`.
+  Result<> ApplyNetworkConditions(Duration run_time) {
+    Impairments impairments{.loss = options_.conditions.loss};
+    Duration change_time{};
+    for (const auto& [mbps, time] : options_.conditions.path_rates) {
+      if (time > run_time || time < change_time) continue;
+      change_time = time;
+      impairments.path_mbps = static_cast<uint64_t>(mbps);
+    }
+    if (std::exchange(impairments_, impairments) == impairments) return {};
+    for (const auto& [host, path] : socket_paths_) {
+      const auto applied = CallDaemon(path, AdminCommand::kSetImpairments, EncodeImpairments(impairments));
+      const bool is_killed = cluster_ && cluster_->GetProcessId(host) == 0;
+      if (!applied && !is_killed) return tl::unexpected(applied.error());
+    }
+    return {};
   }
 
   [[nodiscard]] TransportTotals SumTotals() const {
@@ -227,12 +288,13 @@ class BenchRun {
   }
 
   [[nodiscard]] std::vector<Fault> ScheduleFaults() const {
-    if (!options_.inject_faults) return {};
+    if (!options_.inject_faults) return ListKillFaults(options_.conditions, trace_);
     FaultScheduleOptions schedule = options_.faults;
     schedule.seed = options_.workload.seed;
     for (int index = 0; index < kFaultKindCount && options_.faults.kinds.empty(); ++index) {
       const auto kind = static_cast<FaultKind>(index);
       const bool needs_shaping = kind >= FaultKind::kPartition && kind <= FaultKind::kFullDisk;
+      if (kind == FaultKind::kClientRestart && options_.is_embedded) continue;
       if (kind != FaultKind::kPowerLoss && (options_.cluster.shape_links || !needs_shaping)) {
         schedule.kinds.push_back(kind);
       }
@@ -243,8 +305,8 @@ class BenchRun {
   Result<> ApplyFault(const Fault& fault, bool is_begin) {
     const HostId host = fault.hosts.front();
     if (fault.kind == FaultKind::kClientRestart) {
-      if (!is_begin) return pool_->StartClient(host);
-      pool_->StopClient(host);
+      if (!is_begin) return replay_pool_->StartClient(host);
+      replay_pool_->StopClient(host);
       return {};
     }
     if (KillsDaemon(fault.kind) && is_begin != (fault.kind == FaultKind::kOldDisk)) {
@@ -253,7 +315,24 @@ class BenchRun {
       record_.totals = AddTotals(record_.totals, totals);
       CheckDaemon(host);
     }
+    if (fault.kind == FaultKind::kPause && options_.is_embedded) return PauseJob(fault, is_begin);
     return is_begin ? cluster_->BeginFault(fault) : cluster_->HealFault(fault);
+  }
+
+  // Pausing an embedded node stops its whole job too.
+  Result<> PauseJob(const Fault& fault, bool is_begin) {
+    const HostId host = fault.hosts.front();
+    std::unique_lock lock(mutex_);
+    Time& pause_time = pause_times_[host];
+    lock.unlock();
+    if (is_begin) {
+      pause_time = Clock::now();
+      return cluster_->BeginFault(fault);
+    }
+    return cluster_->HealFault(fault).map([&] {
+      const Time now = Clock::now();
+      recorder_.RecordStall(now - origin_, host, now - pause_time);
+    });
   }
 
   void CheckDaemon(HostId host) {
@@ -265,15 +344,11 @@ class BenchRun {
   void StartReplay() {
     RecordAbsence();
     const bool may_have_lost_specs = exchange_ && earlier_events_.empty();
-    const ReplayOptions replay_options{
-        .seed = options_.workload.seed,
-        .origin = origin_,
-        .expect_faults = options_.inject_faults || options_.expect_faults,
-        .audit_delay = options_.inject_faults ? kAuditDelay : Duration{},
-        .job = options_.workload.job,
-        .first_open_time = may_have_lost_specs ? Clock::now() - origin_ : Duration{}};
-    if (!exchange_) return pool_->Start(replay_options, {}, {}, nullptr);
-    pool_->Start(replay_options, earlier_events_, exchange_->GetEarlierSpecs(),
+    if (!exchange_) return pool_->Start({.origin = origin_}, nullptr);
+    pool_->Start({.origin = origin_,
+                  .first_open_time = may_have_lost_specs ? Clock::now() - origin_ : Duration{},
+                  .earlier_events = earlier_events_,
+                  .earlier_specs = exchange_->GetEarlierSpecs()},
                  [this](const CoflowSpec& spec) { exchange_->Publish(spec); });
     exchange_->SetSpecHandler(
         [this](const CoflowSpec& spec, Time start) { pool_->DeliverSpec(spec, start); });
@@ -285,7 +360,9 @@ class BenchRun {
 
   void StopReplay() {
     if (exchange_) exchange_->SetSpecHandler(nullptr);
-    pool_.reset();
+    pool_ = nullptr;
+    replay_pool_.reset();
+    embedded_pool_.reset();
   }
 
   Result<> RunReplay() {
@@ -305,7 +382,7 @@ class BenchRun {
     Time next_sample_time = origin_ + kCpuSampleInterval;
     Time busy_time = Clock::now();
     for (Time now = busy_time; now < timeout || !injector.IsFinished(); now = Clock::now()) {
-      if (auto polled = CheckInterrupt().and_then([&] { return injector.Poll(); }); !polled) {
+      if (auto polled = CheckInterrupt().and_then([&] { return injector.Poll(); }).and_then([&] { return ApplyNetworkConditions(std::max(now - origin_, Duration{})); }); !polled) {
         return polled;
       }
       const bool is_idle = now > origin_ + last_start && injector.IsFinished() && pool_->IsIdle();
@@ -349,24 +426,29 @@ class BenchRun {
   const BenchOptions& options_;
   const Trace& trace_;
   Time origin_;
-  std::mutex mutex_;  // Guards record_.totals and crashes_ while faults run.
+  std::mutex mutex_;  // Guards record_.totals, crashes_ and pause_times_ while faults run.
   MachineRecord record_;
   Violations crashes_;
+  std::map<HostId, Time> pause_times_;
+  Impairments impairments_;
   Recorder recorder_;
   std::map<HostId, fs::path> socket_paths_;
   fs::path run_directory_;
   fs::path source_directory_;
+  fs::path channel_directory_;
   std::vector<Event> earlier_events_;
   ExchangeOptions exchange_options_;
   std::unique_ptr<SpecExchange> exchange_;
   std::unique_ptr<LocalCluster> cluster_;
-  std::unique_ptr<ReplayPool> pool_;
+  std::optional<ReplayPool> replay_pool_;
+  std::optional<EmbeddedPool> embedded_pool_;
+  JobPool* pool_ = nullptr;  // One of those two.
 };
 
 }  // namespace
 
 Result<MachineRecord> RunBench(const BenchOptions& options, const Trace& trace) {
-  return BenchRun(options, trace).Run();
+  return ValidateConditions(options.conditions, trace.host_count).and_then([&] { return BenchRun(options, trace).Run(); });
 }
 
 }  // namespace coflow

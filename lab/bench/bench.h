@@ -5,6 +5,7 @@
 
 #include "bench/machine_record.h"
 #include "cluster/local_cluster.h"
+#include "harness/conditions.h"
 
 namespace coflow {
 
@@ -13,6 +14,8 @@ struct BenchOptions {
   // With a cluster_file, the file's host ids must be 0 to workload.host_count - 1.
   LocalClusterOptions cluster;
   bool attach = false;  // Use running daemons, at the cluster file's socket paths.
+  bool is_embedded = false;  // Each host is one process, which holds its job and its node.
+  RunConditions conditions;
   uint32_t thread_count = 0;
   std::filesystem::path history_path;
   Duration drain_timeout = std::chrono::seconds(60);  // After the last deadline.

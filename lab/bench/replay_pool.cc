@@ -1,20 +1,20 @@
 #include "bench/replay_pool.h"
 
 #include <absl/algorithm/container.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <asio/post.hpp>
-#include <condition_variable>
 
 #include "base/error.h"
 #include "base/units.h"
 #include "bench/cpu_placement.h"
-#include "client/event_loop.h"
+#include "bench/host_job.h"
 
 namespace coflow {
 namespace {
 
-// Replies carry their own timestamps and nothing urgent follows them, so they wake no thread.
+// Replies carry their own timestamps, so those that nothing urgent follows wake no thread.
 constexpr Duration kReplyPollInterval = std::chrono::milliseconds(5);
 // The checksum of a larger flow would delay the flows behind it.
 constexpr uint64_t kMaxInlineSendBytes = 256 << 10;
@@ -23,24 +23,43 @@ constexpr uint64_t kMaxInlineSendBytes = 256 << 10;
 
 class ReplayPool::Shard final : public ReplayClient {
  public:
-  explicit Shard(ReplayPool& pool) : pool_(pool) {}
+  explicit Shard(ReplayPool& pool) : pool_(pool), options_(pool.options_.replay) {}
 
   Result<std::shared_ptr<EventLoop>> GetEventLoop() {
     if (event_loop_) return event_loop_;
     return CreateEventLoop().map([&](const auto& event_loop) { return event_loop_ = event_loop; });
   }
-  // Before Start, or on the shard's thread.
-  void SetClient(HostId host, std::shared_ptr<Client> client) {
-    clients_[host] = std::move(client);
+
+  // Events of the new job count once SetJob has installed it.
+  Result<std::shared_ptr<HostJob>> CreateJob(HostId host) {
+    if (!wake_event_.IsOpen()) return MakeError(ErrorCode::kResourceExhausted, "cannot create an eventfd");
+    auto client = pool_.ConnectClient(host);
+    if (!client) return tl::unexpected(client.error());
+    const auto self = std::make_shared<std::weak_ptr<HostJob>>();
+    auto job = std::make_shared<HostJob>(
+        pool_.trace_, pool_.options_.replay, std::move(*client),
+        [this, self](const Event& event) { PostGatherEvent(*self, event); });
+    *self = job;
+    return (pool_.options_.replay.job.uses_gathers ? job->Serve() : Result<>()).map([&] { return job; });
   }
 
-  void Start(ReplayOptions options, std::span<const Event> earlier_events) {
-    options.local_hosts.assign(pool_.trace_.host_count, false);
-    for (const auto& [host, client] : clients_) options.local_hosts[host] = true;
-    options_ = options;
+  // Before Start, or on the shard's thread.
+  void SetJob(HostId host, std::shared_ptr<HostJob> job) {
+    if (job && replay_) job->GetCaller().Start(options_.origin);
+    jobs_[host] = std::move(job);
+  }
+
+  void Start(const ReplayStart& start) {
+    options_.origin = start.origin;
+    options_.first_open_time = start.first_open_time;
+    options_.local_hosts.assign(pool_.trace_.host_count, false);
+    for (const auto& [host, job] : jobs_) {
+      options_.local_hosts[host] = true;
+      job->GetCaller().Start(start.origin);
+    }
     replay_ = std::make_unique<Replay>(pool_.trace_, options_, *this, events_);
-    for (const Event& event : earlier_events) {
-      if (clients_.contains(event.host)) replay_->RestoreEvent(event);
+    for (const Event& event : start.earlier_events) {
+      if (jobs_.contains(event.host)) replay_->RestoreEvent(event);
     }
     thread_ = std::thread([this] { Run(); });
   }
@@ -53,7 +72,7 @@ class ReplayPool::Shard final : public ReplayClient {
 
   // Returns once no callback can run.
   void Disconnect() {
-    clients_.clear();
+    jobs_.clear();
     event_loop_.reset();
   }
 
@@ -77,7 +96,7 @@ class ReplayPool::Shard final : public ReplayClient {
   Time GetTime() override { return Clock::now(); }
 
   Result<CoflowSpec> CreateSpec(HostId host, const CoflowOptions& options) override {
-    return clients_.at(host)->CreateSpec(options);
+    return jobs_.at(host)->GetClient().CreateSpec(options);
   }
 
   void PublishSpec(CoflowIndex coflow, const CoflowSpec& spec) override {
@@ -87,17 +106,17 @@ class ReplayPool::Shard final : public ReplayClient {
 
   void Open(const ReplayRequest& request, const CoflowSpec& spec,
             std::vector<ExpectedFlow> flows) override {
-    clients_.at(request.host)->OpenAsync(spec, std::move(flows), MakeUpdateCallback(request));
+    jobs_.at(request.host)->GetClient().OpenAsync(spec, std::move(flows), MakeUpdateCallback(request));
   }
 
   void Watch(const ReplayRequest& request, const CoflowSpec& spec) override {
-    clients_.at(request.host)->Watch(spec, MakeUpdateCallback(request));
+    jobs_.at(request.host)->GetClient().Watch(spec, MakeUpdateCallback(request));
   }
 
   void Send(const ReplayRequest& request, const CoflowSpec& spec, FlowId flow_id, HostId receiver,
             FlowContent content) override {
-    const auto send = [=, this, client = clients_.at(request.host)] {
-      client->SendAsync(spec, flow_id,
+    const auto send = [=, this, job = jobs_.at(request.host)] {
+      job->GetClient().SendAsync(spec, flow_id,
                         content.size > kContentPeriod
                             ? pool_.file_sources_.at({request.coflow, flow_id})
                             : FlowSource::Borrow(content.GetChunk(), nullptr),
@@ -109,11 +128,11 @@ class ReplayPool::Shard final : public ReplayClient {
 
   void Release(const ReplayRequest& request, const CoflowSpec& spec) override {
     FlushEvents();  // A later process of this run must not read what this one released.
-    clients_.at(request.host)->ReleaseAsync(spec, {}, MakeResultCallback(request));
+    jobs_.at(request.host)->GetClient().ReleaseAsync(spec, {}, MakeResultCallback(request));
   }
 
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override {
-    clients_.at(request.host)->ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
+    jobs_.at(request.host)->GetClient().ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
       const Time time = Clock::now();
       pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
         const auto summary = result.map([&](const ReadResult& read) {
@@ -126,12 +145,23 @@ class ReplayPool::Shard final : public ReplayClient {
   }
 
  private:
+  // A gather's end wakes the shard's thread, which otherwise sleeps while no stored coflow runs.
+  void PostGatherEvent(const std::weak_ptr<HostJob>& job, const Event& event) {
+    Post(
+        [=, this] {
+          const std::shared_ptr<HostJob>& current_job = jobs_.at(event.host);
+          if (current_job && current_job == job.lock()) events_.Record(event);
+        },
+        /*is_urgent=*/event.kind == EventKind::kGatherResult);
+  }
+
   Callback<StatusUpdate> MakeUpdateCallback(const ReplayRequest& request) {
     return [this, request](Result<StatusUpdate> update) {
       const Time time = Clock::now();
+      const bool precedes_read = update && update->status == Status::kComplete;
       Post([=, this, update = std::move(update)] {
         GetReplay().HandleUpdate(time, request.id, update);
-      });
+      }, /*is_urgent=*/precedes_read);
     };
   }
 
@@ -144,18 +174,13 @@ class ReplayPool::Shard final : public ReplayClient {
 
   void FlushEvents() {
     if (events_.events.empty()) return;
-    pool_.recorder_.RecordBatch(events_.events);
+    pool_.options_.record_events(events_.events);
     events_.events.clear();
   }
 
-  void Wake() {
-    std::unique_lock lock(mutex_);
-    is_urgent_ = true;
-    lock.unlock();
-    wake_.notify_one();
-  }
+  void Wake() { ipc::SignalEvent(wake_event_.Get()); }
 
-  // Returns the time of the replay's next request.
+  // Returns when to call it again.
   Time RunTasks() {
     size_t task_count = 0;
     inbox_.Drain([&](const std::function<void()>& task) {
@@ -163,27 +188,33 @@ class ReplayPool::Shard final : public ReplayClient {
       ++task_count;
     });
     const Time next_time = GetReplay().Poll();
-    is_replay_idle_ = GetReplay().IsIdle();
+    const Time now = Clock::now();
+    const bool awaits_replies = GetReplay().HasLiveCoflows();
+    if (!awaits_replies || now >= next_flush_time_) {
+      FlushEvents();
+      next_flush_time_ = now + kReplyPollInterval;
+    }
+    // Callers do not report that they are idle, so they are polled after the last arrival.
+    const Time last_start = options_.origin + pool_.trace_.GetLastStart();
+    const auto is_idle = [](const auto& entry) {
+      return !entry.second || entry.second->GetCaller().IsIdle();
+    };
+    is_replay_idle_ = now >= last_start && GetReplay().IsIdle() && std::ranges::all_of(jobs_, is_idle);
     unfinished_task_count_ -= task_count;
-    return next_time;
+    if (is_replay_idle_) return next_time;
+    return std::min(next_time, (awaits_replies ? now : std::max(now, last_start)) + kReplyPollInterval);
   }
 
   void Run() {
     pthread_setname_np(pthread_self(), "coflow-replay");
-    for (Time next_flush_time = Clock::now();;) {
+    while (true) {
       std::unique_lock replay_lock(replay_mutex_);
-      const Time next_time = RunTasks();
-      const Time now = Clock::now();
+      const Time wake_time = wake_time_ = RunTasks();
       if (is_stopping_) return FlushEvents();
-      if (now >= next_flush_time) {
-        FlushEvents();
-        next_flush_time = now + kReplyPollInterval;
-      }
-      const Time wake_time = wake_time_ = std::min(next_time, now + kReplyPollInterval);
       replay_lock.unlock();
-      std::unique_lock lock(mutex_);
-      wake_.wait_until(lock, wake_time, [this] { return is_urgent_; });
-      is_urgent_ = false;
+      const timespec timeout = ipc::MakeTimespec(std::max(wake_time - Clock::now(), Duration{}));
+      pollfd request{.fd = wake_event_.Get(), .events = POLLIN};
+      if (ppoll(&request, 1, &timeout, nullptr) > 0) ipc::ClearEvent(wake_event_.Get());
     }
   }
 
@@ -194,28 +225,25 @@ class ReplayPool::Shard final : public ReplayClient {
   EventBuffer events_;
   std::unique_ptr<Replay> replay_;
   Time wake_time_;
+  Time next_flush_time_;
   bool is_stopping_ = false;
 
   std::atomic<bool> is_replay_idle_ = false;
   std::atomic<size_t> unfinished_task_count_ = 0;
   Inbox<std::function<void()>> inbox_;
-
-  std::mutex mutex_;
-  std::condition_variable wake_;
-  bool is_urgent_ = false;
+  ipc::Descriptor wake_event_{eventfd(0, EFD_CLOEXEC)};
 
   std::shared_ptr<EventLoop> event_loop_;
-  absl::flat_hash_map<HostId, std::shared_ptr<Client>> clients_;
+  absl::flat_hash_map<HostId, std::shared_ptr<HostJob>> jobs_;
   std::thread thread_;
 };
 
-ReplayPool::ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::path> socket_paths,
-                       uint32_t thread_count, Recorder& recorder)
+ReplayPool::ReplayPool(const Trace& trace, ReplayPoolOptions options, std::unique_ptr<Client> embedded_client)
     : trace_(trace),
-      socket_paths_(std::move(socket_paths)),
-      recorder_(recorder),
+      options_(std::move(options)),
+      embedded_client_(std::move(embedded_client)),
       host_shards_(trace.host_count),
-      workers_(std::max<size_t>(2, ListAllowedCpus().size() / 4)),
+      workers_(embedded_client_ ? 1 : std::max<size_t>(2, ListAllowedCpus().size() / 4)),
       worker_event_(eventfd(0, EFD_CLOEXEC)),
       forwarder_([this](const std::stop_token& stop) {
         const std::stop_callback wake(stop, [this] { ipc::SignalEvent(worker_event_.Get()); });
@@ -225,9 +253,9 @@ ReplayPool::ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::pat
               [this](std::function<void()>& task) { asio::post(workers_, std::move(task)); });
         }
       }) {
-  if (thread_count == 0) thread_count = std::max<size_t>(1, ListAllowedCpus().size() / 2);
+  const size_t thread_count = options_.thread_count > 0 ? options_.thread_count : std::max<size_t>(1, ListAllowedCpus().size() / 2);
   size_t index = 0;
-  for (const auto& [host, path] : socket_paths_) {
+  for (const auto& [host, path] : options_.socket_paths) {
     if (index < thread_count) shards_.push_back(std::make_unique<Shard>(*this));
     host_shards_[host] = shards_[index++ % thread_count].get();
   }
@@ -240,34 +268,39 @@ ReplayPool::~ReplayPool() {
   for (const auto& shard : shards_) shard->Disconnect();
 }
 
-Result<std::shared_ptr<Client>> ReplayPool::ConnectClient(HostId host) {
+Result<std::unique_ptr<Client>> ReplayPool::ConnectClient(HostId host) {
+  if (embedded_client_) return std::move(embedded_client_);
   const auto event_loop = host_shards_[host]->GetEventLoop();
   if (!event_loop) return tl::unexpected(event_loop.error());
-  auto client = Client::Connect(socket_paths_.at(host), {.event_loop = *event_loop});
+  auto client = Client::Connect(options_.socket_paths.at(host), {.event_loop = *event_loop});
   if (!client) return tl::unexpected(client.error());
   if ((*client)->GetHostId() != host) {
     return MakeError(ErrorCode::kInvalidArgument, "the daemon at {} is host {}; expected host {}",
-                     socket_paths_.at(host).string(), (*client)->GetHostId(), host);
+                     options_.socket_paths.at(host).string(), (*client)->GetHostId(), host);
   }
-  return std::move(*client);
+  return client;
 }
 
-Result<> ReplayPool::Prepare(uint64_t seed, const std::filesystem::path& directory) {
+Result<> ReplayPool::Prepare() {
   if (!worker_event_.IsOpen())
     return MakeError(ErrorCode::kResourceExhausted, "cannot create an eventfd");
-  for (const auto& [host, path] : socket_paths_) {
-    auto client = ConnectClient(host);
-    if (!client) return tl::unexpected(client.error());
-    host_shards_[host]->SetClient(host, std::move(*client));
+  for (const auto& [host, path] : options_.socket_paths) {
+    auto job = host_shards_[host]->CreateJob(host);
+    if (!job) return tl::unexpected(job.error());
+    host_shards_[host]->SetJob(host, std::move(*job));
   }
-  std::ignore = FlowContent{}.GetChunk();  // Generates the pattern now.
+  std::ignore = GetContentPattern();  // Generates it now.
+  return PrepareFileSources();
+}
+
+Result<> ReplayPool::PrepareFileSources() {
   for (CoflowIndex coflow = 0; coflow < trace_.coflows.size(); ++coflow) {
-    if (trace_.coflows[coflow].total_bytes <= kContentPeriod) continue;
+    if (trace_.coflows[coflow].is_gather || trace_.coflows[coflow].total_bytes <= kContentPeriod) continue;
     const auto flows = trace_.GetFlows(coflow);
     for (FlowId id = 0; id < flows.size(); ++id) {
       if (flows[id].bytes <= kContentPeriod || host_shards_[flows[id].sender] == nullptr) continue;
-      const FlowContent content = FlowContent::Select(seed, coflow, id, flows[id].bytes);
-      const auto path = directory / fmt::format("{}-{}", content.phase, content.size);
+      const FlowContent content = FlowContent::Select(options_.replay.seed, coflow, id, flows[id].bytes);
+      const auto path = options_.source_directory / fmt::format("{}-{}", content.phase, content.size);
       std::error_code ignored;
       if (std::filesystem::file_size(path, ignored) != content.size) {
         if (auto written = content.WriteFile(path); !written) return written;
@@ -280,13 +313,12 @@ Result<> ReplayPool::Prepare(uint64_t seed, const std::filesystem::path& directo
   return {};
 }
 
-void ReplayPool::Start(const ReplayOptions& options, std::span<const Event> earlier_events,
-                       std::span<const CoflowSpec> earlier_specs, SpecHandler publish_spec) {
+void ReplayPool::Start(const ReplayStart& start, SpecHandler publish_spec) {
   publish_spec_ = std::move(publish_spec);
-  for (const CoflowSpec& spec : earlier_specs) {
-    PostSpec(spec, options.origin + trace_.coflows[spec.id].start);
+  for (const CoflowSpec& spec : start.earlier_specs) {
+    PostSpec(spec, start.origin + trace_.coflows[spec.id].start);
   }
-  for (const auto& shard : shards_) shard->Start(options, earlier_events);
+  for (const auto& shard : shards_) shard->Start(start);
 }
 
 std::vector<ReplayPool::Shard*> ReplayPool::ListShards(CoflowIndex coflow) const {
@@ -320,17 +352,17 @@ void ReplayPool::StopClient(HostId host) {
   shard->Post(
       [=] {
         shard->GetReplay().StopClient(host, time);
-        shard->SetClient(host, nullptr);
+        shard->SetJob(host, nullptr);
       },
       true);
 }
 
 Result<> ReplayPool::StartClient(HostId host) {
-  return ConnectClient(host).map([&](const std::shared_ptr<Client>& client) {
-    Shard* shard = host_shards_[host];
+  Shard* shard = host_shards_[host];
+  return shard->CreateJob(host).map([&](const std::shared_ptr<HostJob>& job) {
     shard->Post(
         [=] {
-          shard->SetClient(host, client);
+          shard->SetJob(host, job);
           shard->GetReplay().StartClient(host);
         },
         true);

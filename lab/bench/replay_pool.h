@@ -1,54 +1,58 @@
-// Replays the local hosts' part of a trace through the client library. Each thread runs one Replay
-// for a share of the hosts; payloads are prepared and verified on other threads.
+// Replays some hosts' part of a trace through the client library, on threads of this process. Each
+// thread runs one Replay of stored coflows for a share of the hosts, whose payloads are prepared and
+// verified on other threads. Gathers run in the clients' callbacks; see host_job.h.
 #pragma once
 
 #include <asio/thread_pool.hpp>
 #include <map>
 #include <thread>
 
-#include "bench/recorder.h"
+#include "bench/job_pool.h"
 #include "client/inbox.h"
-#include "harness/replay.h"
+#include "ipc/descriptor.h"
 
 namespace coflow {
 
-class ReplayPool {
- public:
-  using SpecHandler = std::function<void(const CoflowSpec&)>;
+struct ReplayPoolOptions {
+  ReplayOptions replay;  // ReplayPool::Start sets its times.
+  // The daemon of each host that has a job here.
+  std::map<HostId, std::filesystem::path> socket_paths;
+  uint32_t thread_count = 0;               // 0: half of the CPUs.
+  std::filesystem::path source_directory;  // Gets a file for each flow above kContentPeriod.
+  // Thread-safe. It returns once the events would survive the death of this process.
+  std::function<void(std::span<const Event>)> record_events;
+};
 
-  // `socket_paths` has an entry for each local host. A `thread_count` of 0 means half of the CPUs.
-  ReplayPool(const Trace& trace, std::map<HostId, std::filesystem::path> socket_paths,
-             uint32_t thread_count, Recorder& recorder);
+class ReplayPool final : public JobPool {
+ public:
+  // With `embedded_client`, the pool has one host, whose job uses that client.
+  ReplayPool(const Trace& trace, ReplayPoolOptions options,
+             std::unique_ptr<Client> embedded_client = nullptr);
   ReplayPool(const ReplayPool&) = delete;
   ReplayPool& operator=(const ReplayPool&) = delete;
-  // Requests that are still unfinished get no reply in the history.
-  ~ReplayPool();
+  ~ReplayPool() override;
 
-  // Connects the clients, and writes the flows above kContentPeriod to files in `directory`.
-  Result<> Prepare(uint64_t seed, const std::filesystem::path& directory);
-  // `earlier_events` and `earlier_specs` are those of an earlier process of this run.
-  // `publish_spec`, if set, gets each spec that a local lead creates, on any thread.
-  void Start(const ReplayOptions& options, std::span<const Event> earlier_events,
-             std::span<const CoflowSpec> earlier_specs, SpecHandler publish_spec);
+  Result<> Prepare() override;
+  void Start(const ReplayStart& start, SpecHandler publish_spec) override;
+  void DeliverSpec(const CoflowSpec& spec, Time start) override;
+  [[nodiscard]] bool IsIdle() const override;
 
-  // These are thread-safe after Start.
-  // DeliverSpec may run the replay, and so call `publish_spec`, on the calling thread.
-  void DeliverSpec(const CoflowSpec& spec, Time start);
+  // Ends the job of a host that has a daemon, and starts a new one. Thread-safe after Start.
   void StopClient(HostId host);
   Result<> StartClient(HostId host);
-  [[nodiscard]] bool IsIdle() const;
 
  private:
   class Shard;
 
-  Result<std::shared_ptr<Client>> ConnectClient(HostId host);
+  Result<std::unique_ptr<Client>> ConnectClient(HostId host);
+  Result<> PrepareFileSources();
   // The shards of the coflow's local senders and receivers.
   [[nodiscard]] std::vector<Shard*> ListShards(CoflowIndex coflow) const;
   void PostSpec(const CoflowSpec& spec, Time start);
 
   const Trace& trace_;
-  const std::map<HostId, std::filesystem::path> socket_paths_;
-  Recorder& recorder_;
+  ReplayPoolOptions options_;
+  std::unique_ptr<Client> embedded_client_;  // Until Prepare.
   SpecHandler publish_spec_;
   std::map<std::pair<CoflowIndex, FlowId>, FlowSource> file_sources_;
   std::vector<std::unique_ptr<Shard>> shards_;

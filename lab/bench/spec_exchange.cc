@@ -260,7 +260,7 @@ void SpecExchange::RequestOverdueSpecs() {
   for (; next_due_coflow_ < trace_.coflows.size(); ++next_due_coflow_) {
     const TraceCoflow& coflow = trace_.coflows[next_due_coflow_];
     if (*origin_ + coflow.start + kRequestInterval > now) break;
-    if (!has_spec_[next_due_coflow_] && !IsExpired(next_due_coflow_, now) &&
+    if (!coflow.is_gather && !has_spec_[next_due_coflow_] && !IsExpired(next_due_coflow_, now) &&
         options_.host_machines[coflow.lead] != options_.machine &&
         absl::c_linear_search(ListMachines(next_due_coflow_), options_.machine)) {
       request_times_[next_due_coflow_] = now;

@@ -161,6 +161,10 @@ struct LocalCluster::Impl {
         options.daemon_path, "--cluster",        options.cluster_file,   "--host",
         hosts.at(host).name, "--data-directory", GetDataDirectory(host), "--socket",
         GetSocketPath(host)};
+    if (!options.program_name.empty()) {
+      arguments.front() = options.daemon_path.parent_path() / options.program_name;
+      std::ranges::copy(options.extra_arguments, std::back_inserter(arguments));
+    }
     if (options.log_stamps) {
       const fs::path stamps = directory / "stamps";
       if (fs::exists(stamps)) {

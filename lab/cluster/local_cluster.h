@@ -26,6 +26,10 @@ struct LocalClusterOptions {
   std::filesystem::path directory;
   std::filesystem::path data_root;    // Holds the data directories. Empty: `directory`.
   std::filesystem::path daemon_path;  // Empty: coflowd beside this program, or in ../../bin.
+  // If not empty, hosts run the program with this name beside daemon_path instead. It must take
+  // coflowd's arguments and `extra_arguments`, and serve the host's socket.
+  std::string program_name;
+  std::vector<std::string> extra_arguments;
   bool log_stamps = false;
   // If set, returns the CPUs of those local hosts that are to be bound; see Spawner::Spawn.
   std::function<std::map<HostId, int>(const std::vector<HostId>& hosts)> place_hosts;

@@ -11,9 +11,12 @@
 namespace coflow {
 namespace {
 
+const std::byte* shared_pattern = nullptr;
+
 // Two periods, so that a window of up to one period is contiguous at any phase.
 const std::byte* GetPattern() {
-  static const std::byte* const pattern = [] {
+  static const std::byte* const pattern = []() -> const std::byte* {
+    if (shared_pattern != nullptr) return shared_pattern;
     auto* bytes = new std::byte[2 * kContentPeriod];
     std::mt19937_64 engine(kContentPeriod);
     for (uint64_t offset = 0; offset < kContentPeriod; offset += sizeof(uint64_t)) {
@@ -87,6 +90,10 @@ ReadSummary VerifyFlows(const Trace& trace, uint64_t seed, CoflowIndex coflow, H
 
 }  // namespace
 
+Bytes GetContentPattern() { return {GetPattern(), 2 * kContentPeriod}; }
+
+void SetContentPattern(Bytes pattern) { shared_pattern = pattern.data(); }
+
 FlowContent FlowContent::Select(uint64_t seed, CoflowIndex coflow, FlowId flow_id, uint64_t size) {
   return {.phase = HashValues(seed, coflow, flow_id) % kContentPeriod, .size = size};
 }
@@ -132,6 +139,13 @@ uint64_t FlowContent::ComputeChecksum() const {
 
 PayloadRef FlowContent::MakePayload(bool is_on_disk) const {
   return std::make_shared<ContentPayload>(*this, is_on_disk);
+}
+
+Buffer FlowContent::MakeBuffer() const {
+  if (size <= kContentPeriod) return Buffer::Borrow(GetChunk(), nullptr);
+  std::vector<std::byte> bytes(size);
+  std::ignore = MakePayload()->Read(0, bytes);
+  return bytes;
 }
 
 Result<> FlowContent::WriteFile(const std::filesystem::path& path) const {

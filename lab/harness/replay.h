@@ -84,6 +84,7 @@ class Replay {
   Time Poll();
   // Whether every coflow has started, and no request is scheduled or unfinished.
   [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] bool HasLiveCoflows() const { return !live_coflows_.empty(); }
 
   // `time` is when the reply reached the job. Replies to a stopped client are ignored.
   void HandleUpdate(Time time, uint64_t request_id, const Result<StatusUpdate>& update);

@@ -53,6 +53,8 @@ struct Trace {
   uint32_t replica_count = 1;        // The hosts that can answer for each shard of a gather.
   std::vector<TraceCoflow> coflows;  // Sorted by start, then label.
   std::vector<TraceFlow> flows;      // Within a coflow: by ready_us, sender, receiver and bytes.
+  // If not empty, it replaces `flows`: memory that several processes share.
+  std::span<const TraceFlow> mapped_flows;
 
   // Appends a coflow of at least one flow. Call Normalize after the last one.
   void AddCoflow(Duration start, Duration timeout, uint32_t weight,
@@ -63,7 +65,7 @@ struct Trace {
   Result<> Repeat(Duration duration);
 
   [[nodiscard]] std::span<const TraceFlow> GetFlows(CoflowIndex index) const {
-    return std::span(flows).subspan(coflows[index].first_flow, coflows[index].flow_count);
+    return (mapped_flows.empty() ? std::span(flows) : mapped_flows).subspan(coflows[index].first_flow, coflows[index].flow_count);
   }
   // The host of replica `index` of a flow from `sender`. Replica 0 is the sender itself.
   [[nodiscard]] HostId GetReplica(HostId sender, uint32_t index) const {
