@@ -6,8 +6,8 @@
 #include "bench/cpu_placement.h"
 #include "bench/embedded_pool.h"
 #include "bench/fault_injector.h"
-#include "bench/shared_workload.h"
 #include "bench/replay_pool.h"
+#include "bench/shared_workload.h"
 #include "bench/spec_exchange.h"
 #include "cluster/cluster_files.h"
 #include "cluster/process.h"
@@ -71,9 +71,9 @@ class BenchRun {
 
   Result<MachineRecord> Run() {
     RaiseDescriptorLimit();
-    for (const auto step :
-         {&BenchRun::SelectHosts, &BenchRun::OpenRunFiles, &BenchRun::CreateSourceDirectory, &BenchRun::StartDaemons,
-          &BenchRun::PrepareReplay, &BenchRun::RunReplay, &BenchRun::Finish}) {
+    for (const auto step : {&BenchRun::SelectHosts, &BenchRun::OpenRunFiles,
+                            &BenchRun::CreateSourceDirectory, &BenchRun::StartDaemons,
+                            &BenchRun::PrepareReplay, &BenchRun::RunReplay, &BenchRun::Finish}) {
       if (auto done = CheckInterrupt().and_then([&] { return (this->*step)(); }); !done) {
         return tl::unexpected(done.error());
       }
@@ -157,12 +157,14 @@ class BenchRun {
   }
 
   Result<> CreateSourceDirectory() {
-    if (IsDistributed()) return CreatePrivateDirectory(source_directory_ = run_directory_ / "sources");
+    if (IsDistributed())
+      return CreatePrivateDirectory(source_directory_ = run_directory_ / "sources");
     const fs::path& parent = options_.cluster.directory;
     std::error_code ignored;
     return (parent.empty() ? Result<>() : CreatePrivateDirectory(parent))
         .and_then([&] {
-          return CreateTemporaryDirectory(parent.empty() ? fs::temp_directory_path(ignored) : parent);
+          return CreateTemporaryDirectory(parent.empty() ? fs::temp_directory_path(ignored)
+                                                         : parent);
         })
         .map([&](const fs::path& directory) { source_directory_ = directory; });
   }
@@ -181,8 +183,11 @@ class BenchRun {
     if (!directory) return tl::unexpected(directory.error());
     channel_directory_ = *directory;
     const fs::path channel_path = channel_directory_ / "hosts.sock";
-    pool_ = &embedded_pool_.emplace(trace_, recorder_, MakeReplayOptions().expect_faults || !options_.conditions.killed_hosts.empty());
-    return WriteSharedWorkload(options_.workload, MakeReplayOptions(), trace_, source_directory_ / kSharedWorkloadName)
+    pool_ = &embedded_pool_.emplace(
+        trace_, recorder_,
+        MakeReplayOptions().expect_faults || !options_.conditions.killed_hosts.empty());
+    return WriteSharedWorkload(options_.workload, MakeReplayOptions(), trace_,
+                               source_directory_ / kSharedWorkloadName)
         .and_then([&] { return embedded_pool_->Listen(channel_path); })
         .map([&]() -> std::vector<std::string> {
           return {"--sources", source_directory_, "--channel", channel_path};
@@ -219,12 +224,14 @@ class BenchRun {
     if (embedded_pool_) {
       embedded_pool_->SetCluster(*cluster_);
     } else {
-      pool_ = &replay_pool_.emplace(trace_, ReplayPoolOptions{
-          .replay = MakeReplayOptions(),
-          .socket_paths = socket_paths_,
-          .thread_count = options_.thread_count,
-          .source_directory = source_directory_,
-          .record_events = [this](std::span<const Event> events) { recorder_.RecordBatch(events); }});
+      pool_ = &replay_pool_.emplace(
+          trace_, ReplayPoolOptions{.replay = MakeReplayOptions(),
+                                    .socket_paths = socket_paths_,
+                                    .thread_count = options_.thread_count,
+                                    .source_directory = source_directory_,
+                                    .record_events = [this](std::span<const Event> events) {
+                                      recorder_.RecordBatch(events);
+                                    }});
     }
     return pool_->Prepare().and_then([&] { return ApplyNetworkConditions({}); });
   }
@@ -240,7 +247,8 @@ class BenchRun {
     }
     if (std::exchange(impairments_, impairments) == impairments) return {};
     for (const auto& [host, path] : socket_paths_) {
-      const auto applied = CallDaemon(path, AdminCommand::kSetImpairments, EncodeImpairments(impairments));
+      const auto applied =
+          CallDaemon(path, AdminCommand::kSetImpairments, EncodeImpairments(impairments));
       const bool is_killed = cluster_ && cluster_->GetProcessId(host) == 0;
       if (!applied && !is_killed) return tl::unexpected(applied.error());
     }
@@ -382,7 +390,10 @@ class BenchRun {
     Time next_sample_time = origin_ + kCpuSampleInterval;
     Time busy_time = Clock::now();
     for (Time now = busy_time; now < timeout || !injector.IsFinished(); now = Clock::now()) {
-      if (auto polled = CheckInterrupt().and_then([&] { return injector.Poll(); }).and_then([&] { return ApplyNetworkConditions(std::max(now - origin_, Duration{})); }); !polled) {
+      if (auto polled = CheckInterrupt().and_then([&] { return injector.Poll(); }).and_then([&] {
+            return ApplyNetworkConditions(std::max(now - origin_, Duration{}));
+          });
+          !polled) {
         return polled;
       }
       const bool is_idle = now > origin_ + last_start && injector.IsFinished() && pool_->IsIdle();
@@ -448,7 +459,9 @@ class BenchRun {
 }  // namespace
 
 Result<MachineRecord> RunBench(const BenchOptions& options, const Trace& trace) {
-  return ValidateConditions(options.conditions, trace.host_count).and_then([&] { return BenchRun(options, trace).Run(); });
+  return ValidateConditions(options.conditions, trace.host_count).and_then([&] {
+    return BenchRun(options, trace).Run();
+  });
 }
 
 }  // namespace coflow

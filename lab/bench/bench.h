@@ -13,7 +13,7 @@ struct BenchOptions {
   WorkloadOptions workload;
   // With a cluster_file, the file's host ids must be 0 to workload.host_count - 1.
   LocalClusterOptions cluster;
-  bool attach = false;  // Use running daemons, at the cluster file's socket paths.
+  bool attach = false;       // Use running daemons, at the cluster file's socket paths.
   bool is_embedded = false;  // Each host is one process, which holds its job and its node.
   RunConditions conditions;
   uint32_t thread_count = 0;

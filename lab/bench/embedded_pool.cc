@@ -58,7 +58,8 @@ void EmbeddedPool::HandleMessage(Host& host, const HostMessage& message) {
   if (message.events.empty()) return;
   recorder_.RecordBatch(message.events);
   host.last_event_time = message.events.back().time;
-  if (expect_restarts_) host.events.insert(host.events.end(), message.events.begin(), message.events.end());
+  if (expect_restarts_)
+    host.events.insert(host.events.end(), message.events.begin(), message.events.end());
 }
 
 // A killed process loses its last events, so its job counts as stopped from the last known one.
@@ -73,7 +74,8 @@ void EmbeddedPool::HandleClose(HostId host_id) {
 // The previous process may have opened a coflow and died before it published the spec. So a process
 // opens only coflows that start after it.
 void EmbeddedPool::SendStart(const Host& host) {
-  host.channel->Send({.start = ReplayStart{*origin_, Clock::now() - *origin_, host.events, host.specs}});
+  host.channel->Send(
+      {.start = ReplayStart{*origin_, Clock::now() - *origin_, host.events, host.specs}});
 }
 
 Result<> EmbeddedPool::Prepare() {

@@ -81,7 +81,8 @@ void HostChannel::SendBlocking(const HostMessage& message) {
     const ssize_t size = send(descriptor, rest.data(), rest.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     if (size >= 0) {
       rest = rest.subspan(size);
-    } else if (errno != EAGAIN || !ipc::WaitForSocket(descriptor, POLLOUT, Clock::now() + kMaxTimeout)) {
+    } else if (errno != EAGAIN ||
+               !ipc::WaitForSocket(descriptor, POLLOUT, Clock::now() + kMaxTimeout)) {
       return;
     }
   }

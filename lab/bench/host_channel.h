@@ -32,8 +32,8 @@ class HostChannel : public std::enable_shared_from_this<HostChannel> {
   void StartReceiving(std::function<void(HostMessage)> on_message, std::function<void()> on_close);
   // Never blocks, even if the peer is paused.
   void Send(const HostMessage& message);
-  // Returns once the message is in the socket. Any one thread at a time may call it, but only if Send
-  // is never used.
+  // Returns once the message is in the socket. Any one thread at a time may call it, but only if
+  // Send is never used.
   void SendBlocking(const HostMessage& message);
 
  private:

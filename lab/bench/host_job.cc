@@ -14,7 +14,8 @@ HostJob::HostJob(const Trace& trace, const ReplayOptions& options, std::unique_p
       client_owner_(std::move(client)) {}
 
 Result<> HostJob::Serve() {
-  return client_.Serve(kReplayService, [this](Request request) { HandleRequest(std::move(request)); });
+  return client_.Serve(kReplayService,
+                       [this](Request request) { HandleRequest(std::move(request)); });
 }
 
 void HostJob::Gather(GatherOptions& options, Bytes request, ResultCallback on_result,

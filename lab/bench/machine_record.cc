@@ -171,7 +171,8 @@ nlohmann::ordered_json BuildBenchResult(const Trace& trace, MachineRecord record
   result["stamps"] = record.stamp_count;
   result["replay_cpu_us_per_flow"] =
       ToSeconds(record.replay_cpu) * 1e6 / std::max<double>(1, trace.CountFlows());
-  result["total_cpu_us_per_flow"] = result["replay_cpu_us_per_flow"].get<double>() + result["cpu_us_per_flow"].get<double>();
+  result["total_cpu_us_per_flow"] =
+      result["replay_cpu_us_per_flow"].get<double>() + result["cpu_us_per_flow"].get<double>();
   result["cpu_busy_share"] = record.cpu_busy_share;
   result["cpu_busy_share_peak"] = record.cpu_busy_share_peak;
   result["clock_error_ms"] = ToMilliseconds(record.clock_error);

@@ -32,7 +32,8 @@ class ReplayPool::Shard final : public ReplayClient {
 
   // Events of the new job count once SetJob has installed it.
   Result<std::shared_ptr<HostJob>> CreateJob(HostId host) {
-    if (!wake_event_.IsOpen()) return MakeError(ErrorCode::kResourceExhausted, "cannot create an eventfd");
+    if (!wake_event_.IsOpen())
+      return MakeError(ErrorCode::kResourceExhausted, "cannot create an eventfd");
     auto client = pool_.ConnectClient(host);
     if (!client) return tl::unexpected(client.error());
     const auto self = std::make_shared<std::weak_ptr<HostJob>>();
@@ -40,7 +41,9 @@ class ReplayPool::Shard final : public ReplayClient {
         pool_.trace_, pool_.options_.replay, std::move(*client),
         [this, self](const Event& event) { PostGatherEvent(*self, event); });
     *self = job;
-    return (pool_.options_.replay.job.uses_gathers ? job->Serve() : Result<>()).map([&] { return job; });
+    return (pool_.options_.replay.job.uses_gathers ? job->Serve() : Result<>()).map([&] {
+      return job;
+    });
   }
 
   // Before Start, or on the shard's thread.
@@ -106,7 +109,9 @@ class ReplayPool::Shard final : public ReplayClient {
 
   void Open(const ReplayRequest& request, const CoflowSpec& spec,
             std::vector<ExpectedFlow> flows) override {
-    jobs_.at(request.host)->GetClient().OpenAsync(spec, std::move(flows), MakeUpdateCallback(request));
+    jobs_.at(request.host)
+        ->GetClient()
+        .OpenAsync(spec, std::move(flows), MakeUpdateCallback(request));
   }
 
   void Watch(const ReplayRequest& request, const CoflowSpec& spec) override {
@@ -117,10 +122,10 @@ class ReplayPool::Shard final : public ReplayClient {
             FlowContent content) override {
     const auto send = [=, this, job = jobs_.at(request.host)] {
       job->GetClient().SendAsync(spec, flow_id,
-                        content.size > kContentPeriod
-                            ? pool_.file_sources_.at({request.coflow, flow_id})
-                            : FlowSource::Borrow(content.GetChunk(), nullptr),
-                        receiver, MakeResultCallback(request));
+                                 content.size > kContentPeriod
+                                     ? pool_.file_sources_.at({request.coflow, flow_id})
+                                     : FlowSource::Borrow(content.GetChunk(), nullptr),
+                                 receiver, MakeResultCallback(request));
     };
     if (content.size <= kMaxInlineSendBytes) return send();
     asio::post(pool_.workers_, send);
@@ -132,16 +137,18 @@ class ReplayPool::Shard final : public ReplayClient {
   }
 
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override {
-    jobs_.at(request.host)->GetClient().ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
-      const Time time = Clock::now();
-      pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
-        const auto summary = result.map([&](const ReadResult& read) {
-          return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
+    jobs_.at(request.host)
+        ->GetClient()
+        .ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
+          const Time time = Clock::now();
+          pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
+            const auto summary = result.map([&](const ReadResult& read) {
+              return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
+            });
+            Post([=, this] { GetReplay().HandleRead(time, request.id, summary); });
+          });
+          ipc::SignalEvent(pool_.worker_event_.Get());
         });
-        Post([=, this] { GetReplay().HandleRead(time, request.id, summary); });
-      });
-      ipc::SignalEvent(pool_.worker_event_.Get());
-    });
   }
 
  private:
@@ -159,9 +166,9 @@ class ReplayPool::Shard final : public ReplayClient {
     return [this, request](Result<StatusUpdate> update) {
       const Time time = Clock::now();
       const bool precedes_read = update && update->status == Status::kComplete;
-      Post([=, this, update = std::move(update)] {
-        GetReplay().HandleUpdate(time, request.id, update);
-      }, /*is_urgent=*/precedes_read);
+      Post([=, this,
+            update = std::move(update)] { GetReplay().HandleUpdate(time, request.id, update); },
+           /*is_urgent=*/precedes_read);
     };
   }
 
@@ -199,10 +206,12 @@ class ReplayPool::Shard final : public ReplayClient {
     const auto is_idle = [](const auto& entry) {
       return !entry.second || entry.second->GetCaller().IsIdle();
     };
-    is_replay_idle_ = now >= last_start && GetReplay().IsIdle() && std::ranges::all_of(jobs_, is_idle);
+    is_replay_idle_ =
+        now >= last_start && GetReplay().IsIdle() && std::ranges::all_of(jobs_, is_idle);
     unfinished_task_count_ -= task_count;
     if (is_replay_idle_) return next_time;
-    return std::min(next_time, (awaits_replies ? now : std::max(now, last_start)) + kReplyPollInterval);
+    return std::min(next_time,
+                    (awaits_replies ? now : std::max(now, last_start)) + kReplyPollInterval);
   }
 
   void Run() {
@@ -238,7 +247,8 @@ class ReplayPool::Shard final : public ReplayClient {
   std::thread thread_;
 };
 
-ReplayPool::ReplayPool(const Trace& trace, ReplayPoolOptions options, std::unique_ptr<Client> embedded_client)
+ReplayPool::ReplayPool(const Trace& trace, ReplayPoolOptions options,
+                       std::unique_ptr<Client> embedded_client)
     : trace_(trace),
       options_(std::move(options)),
       embedded_client_(std::move(embedded_client)),
@@ -253,7 +263,9 @@ ReplayPool::ReplayPool(const Trace& trace, ReplayPoolOptions options, std::uniqu
               [this](std::function<void()>& task) { asio::post(workers_, std::move(task)); });
         }
       }) {
-  const size_t thread_count = options_.thread_count > 0 ? options_.thread_count : std::max<size_t>(1, ListAllowedCpus().size() / 2);
+  const size_t thread_count = options_.thread_count > 0
+                                  ? options_.thread_count
+                                  : std::max<size_t>(1, ListAllowedCpus().size() / 2);
   size_t index = 0;
   for (const auto& [host, path] : options_.socket_paths) {
     if (index < thread_count) shards_.push_back(std::make_unique<Shard>(*this));
@@ -295,12 +307,15 @@ Result<> ReplayPool::Prepare() {
 
 Result<> ReplayPool::PrepareFileSources() {
   for (CoflowIndex coflow = 0; coflow < trace_.coflows.size(); ++coflow) {
-    if (trace_.coflows[coflow].is_gather || trace_.coflows[coflow].total_bytes <= kContentPeriod) continue;
+    if (trace_.coflows[coflow].is_gather || trace_.coflows[coflow].total_bytes <= kContentPeriod)
+      continue;
     const auto flows = trace_.GetFlows(coflow);
     for (FlowId id = 0; id < flows.size(); ++id) {
       if (flows[id].bytes <= kContentPeriod || host_shards_[flows[id].sender] == nullptr) continue;
-      const FlowContent content = FlowContent::Select(options_.replay.seed, coflow, id, flows[id].bytes);
-      const auto path = options_.source_directory / fmt::format("{}-{}", content.phase, content.size);
+      const FlowContent content =
+          FlowContent::Select(options_.replay.seed, coflow, id, flows[id].bytes);
+      const auto path =
+          options_.source_directory / fmt::format("{}-{}", content.phase, content.size);
       std::error_code ignored;
       if (std::filesystem::file_size(path, ignored) != content.size) {
         if (auto written = content.WriteFile(path); !written) return written;

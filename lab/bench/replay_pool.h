@@ -1,6 +1,6 @@
 // Replays some hosts' part of a trace through the client library, on threads of this process. Each
-// thread runs one Replay of stored coflows for a share of the hosts, whose payloads are prepared and
-// verified on other threads. Gathers run in the clients' callbacks; see host_job.h.
+// thread runs one Replay of stored coflows for a share of the hosts, whose payloads are prepared
+// and verified on other threads. Gathers run in the clients' callbacks; see host_job.h.
 #pragma once
 
 #include <asio/thread_pool.hpp>

@@ -41,7 +41,9 @@ std::span<const T> TakeArray(Bytes& input) {
 Result<> WriteSharedWorkload(const WorkloadOptions& workload, const ReplayOptions& options,
                              const Trace& trace, const std::filesystem::path& path) {
   const std::vector<uint8_t> metadata =
-      nlohmann::json::to_cbor({{"workload", workload}, {"expect_faults", options.expect_faults}, {"audit_delay_ns", options.audit_delay.count()}});
+      nlohmann::json::to_cbor({{"workload", workload},
+                               {"expect_faults", options.expect_faults},
+                               {"audit_delay_ns", options.audit_delay.count()}});
   std::ofstream file(path, std::ios::binary);
   WriteArray<TraceCoflow>(file, trace.coflows);
   WriteArray<TraceFlow>(file, trace.flows);
@@ -68,12 +70,14 @@ Result<SharedWorkload> MapSharedWorkload(const std::filesystem::path& path) {
     const auto metadata = nlohmann::json::from_cbor(TakeArray<uint8_t>(input));
     const WorkloadOptions workload = metadata.at("workload");
     SetContentPattern(pattern);
-    return SharedWorkload{
-        {.host_count = workload.host_count,
-         .replica_count = workload.job.replica_count,
-         .coflows = {coflows.begin(), coflows.end()},
-         .mapped_flows = flows},
-        {.seed = workload.seed, .expect_faults = metadata.at("expect_faults"), .audit_delay = Duration(metadata.at("audit_delay_ns").get<int64_t>()), .job = workload.job}};
+    return SharedWorkload{{.host_count = workload.host_count,
+                           .replica_count = workload.job.replica_count,
+                           .coflows = {coflows.begin(), coflows.end()},
+                           .mapped_flows = flows},
+                          {.seed = workload.seed,
+                           .expect_faults = metadata.at("expect_faults"),
+                           .audit_delay = Duration(metadata.at("audit_delay_ns").get<int64_t>()),
+                           .job = workload.job}};
   } catch (const nlohmann::json::exception&) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not a workload of `coflow bench`",
                      path.string());

@@ -1,5 +1,6 @@
 // The process of one host in `coflow bench --embedded`: a node, and the job that replays the host's
-// part of the trace through it. It runs until SIGTERM. EmbeddedPool is the other end of its channel.
+// part of the trace through it. It runs until SIGTERM. EmbeddedPool is the other end of its
+// channel.
 #include <CLI/CLI.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
@@ -45,7 +46,8 @@ class EmbeddedHost {
     HostChannel::Socket socket(context_);
     std::error_code error;
     if (socket.connect(options_.channel_path.string(), error)) {
-      return ipc::MakeSystemError(error.value(), "cannot connect to " + options_.channel_path.string());
+      return ipc::MakeSystemError(error.value(),
+                                  "cannot connect to " + options_.channel_path.string());
     }
     channel_ = std::make_shared<HostChannel>(std::move(socket));
     channel_->StartReceiving([this](const HostMessage& message) { HandleMessage(message); }, [] {});
@@ -109,7 +111,9 @@ int RunEmbeddedHost(int argc, char** argv) {
   app.add_option("--stamp-log", options.node.stamp_log, "As for coflowd");
   CLI11_PARSE(app, argc, argv);
   const auto result = MapSharedWorkload(options.source_directory / kSharedWorkloadName)
-      .and_then([&](const SharedWorkload& workload) { return EmbeddedHost(options, workload).Run(); });
+                          .and_then([&](const SharedWorkload& workload) {
+                            return EmbeddedHost(options, workload).Run();
+                          });
   if (!result) throw std::runtime_error(result.error().message);
   return EXIT_SUCCESS;
 }

@@ -45,7 +45,7 @@ class BenchCommand final : public Command {
     AddWorkloadFlags(app, options_.workload);
     AddJobFlags(app, options_.workload.job);
     auto* embedded = app.add_flag("--embedded", options_.is_embedded,
-                 "Run each host as one process that holds its job and its node");
+                                  "Run each host as one process that holds its job and its node");
     const auto link_flags = AddLinkFlags(app, options_.cluster);
     auto* faults = app.add_option("--faults", fault_mode_,
                                   "none; random; or external: others inject them, so delay some "
@@ -74,7 +74,9 @@ class BenchCommand final : public Command {
     auto* cluster = app.add_option("--cluster", options_.cluster.cluster_file,
                                    "Use the hosts and links of this cluster file");
     for (CLI::Option* flag : link_flags) flag->excludes(cluster);
-    auto* attach = app.add_flag("--attach", options_.attach, "Use running daemons")->needs(cluster)->excludes(embedded);
+    auto* attach = app.add_flag("--attach", options_.attach, "Use running daemons")
+                       ->needs(cluster)
+                       ->excludes(embedded);
     auto* start_at =
         app.add_option("--start-at", options_.start_at,
                        "Unix time of the start, in seconds; the same on every machine");
@@ -83,7 +85,8 @@ class BenchCommand final : public Command {
                         ->needs(cluster, start_at, directory, "--record")
                         ->excludes(history);
     start_at->needs(machine);
-    for (CLI::Option* flag : AddConditionFlags(app, options_.conditions)) flag->excludes(faults, attach, machine);
+    for (CLI::Option* flag : AddConditionFlags(app, options_.conditions))
+      flag->excludes(faults, attach, machine);
     app.add_option("--replay-port", options_.replay_port, "UDP port between the machines' replays")
         ->capture_default_str()
         ->check(CLI::Range(1, 65535))

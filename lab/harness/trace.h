@@ -1,4 +1,4 @@
-// A workload: coflows and their flows, in a canonical order. See docs/benchmarking.md.
+// A workload: coflows and their flows, in a canonical order. See docs/workloads.md.
 #pragma once
 
 #include <filesystem>
@@ -65,7 +65,8 @@ struct Trace {
   Result<> Repeat(Duration duration);
 
   [[nodiscard]] std::span<const TraceFlow> GetFlows(CoflowIndex index) const {
-    return (mapped_flows.empty() ? std::span(flows) : mapped_flows).subspan(coflows[index].first_flow, coflows[index].flow_count);
+    return (mapped_flows.empty() ? std::span(flows) : mapped_flows)
+        .subspan(coflows[index].first_flow, coflows[index].flow_count);
   }
   // The host of replica `index` of a flow from `sender`. Replica 0 is the sender itself.
   [[nodiscard]] HostId GetReplica(HostId sender, uint32_t index) const {

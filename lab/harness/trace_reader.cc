@@ -105,6 +105,12 @@ Result<Header> FindHeader(std::string_view text) {
     }
     start = end + (text.substr(end).starts_with("\r\n") ? 2 : 1);
   }
+  if (best.CountKnownColumns() == 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "1: expected the CSV header {}, or the \"port_count coflow_count\" and line "
+                     "feed of a coflow-benchmark trace",
+                     fmt::join(kColumnNames, ","));
+  }
   for (size_t column = 0; column < kColumnCount; ++column) {
     const auto count = std::ranges::count(best.columns, column);
     if (count == 0) best.omitted_columns |= 1U << column;

@@ -91,7 +91,7 @@ TEST(TraceTest, OtherFormsGiveTheSameTrace) {
 
 TEST(TraceTest, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"", "line 1: the header has no column coflow"},
+      {"", "line 1: expected the CSV header coflow,"},
       {"title\ncoflow,start_us,deadline_us\n", "line 2: the header has no column sender"},
       {"coflow,start_us,deadline_us,sender,receiver,bytes,ready_ms\n", "resembles ready_us"},
       {std::string("c\0o\0", 4), "UTF-16"},

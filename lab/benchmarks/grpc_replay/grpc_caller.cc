@@ -58,7 +58,8 @@ void GrpcCaller::Gather(GatherOptions& options, Bytes request, ResultCallback on
 void GrpcCaller::CallNextReplica(const std::shared_ptr<Query>& query, uint32_t shard_index) {
   Query::Shard& shard = query->shards[shard_index];
   const Duration time_left = query->deadline - Clock::now();
-  if (shard.has_reply || shard.call_count == shard.replicas.size() || time_left <= Duration{}) return;
+  if (shard.has_reply || shard.call_count == shard.replicas.size() || time_left <= Duration{})
+    return;
   struct Call {
     grpc::ClientContext context;
     replay::ShardReply reply;
@@ -68,8 +69,8 @@ void GrpcCaller::CallNextReplica(const std::shared_ptr<Query>& query, uint32_t s
   const auto call = std::make_shared<Call>();
   call->context.set_deadline(std::chrono::system_clock::now() + time_left);
   query->request.set_shard_index(shard_index);
-  call->reader =
-      stubs_[shard.replicas[shard.call_count++]]->AsyncQuery(&call->context, query->request, &queue_);
+  call->reader = stubs_[shard.replicas[shard.call_count++]]->AsyncQuery(&call->context,
+                                                                        query->request, &queue_);
   call->reader->Finish(&call->reply, &call->status, QueueLoop::MakeTag([=, this](bool /*is_ok*/) {
     if (!call->status.ok()) return CallNextReplica(query, shard_index);
     HandleReply(query, shard_index, std::as_bytes(std::span(call->reply.payload())));

@@ -1,9 +1,9 @@
 // A gather over gRPC: one unary call with a deadline for each shard, over persistent channels.
 //
 // gRPC's C++ library does not implement the hedging policy of its service config, so the caller
-// hedges. Once 90% of the shards have replied, it waits a quarter of the time so far, and then calls
-// the next replica of every other shard. It repeats that every 20 ms. A failed call moves to the
-// next replica at once.
+// hedges. Once 90% of the shards have replied, it waits a quarter of the time so far, and then
+// calls the next replica of every other shard. It repeats that every 20 ms. A failed call moves to
+// the next replica at once.
 #pragma once
 
 #include "harness/gather_replay.h"

@@ -26,7 +26,8 @@ struct GrpcReplayOptions {
   std::string record_path;
 
   [[nodiscard]] std::string GetAddress(uint32_t host) const {
-    return fmt::format("{}:{}", machines[host % machines.size()], base_port + host / machines.size());
+    return fmt::format("{}:{}", machines[host % machines.size()],
+                       base_port + host / machines.size());
   }
   [[nodiscard]] std::string GetRecordPath(HostId host) const {
     return fmt::format("{}.{}", record_path, host);
@@ -56,7 +57,8 @@ std::vector<std::shared_ptr<grpc::Channel>> ConnectChannels(const GrpcReplayOpti
   const Time end_time = origin + trace.GetLastDeadline() + std::chrono::seconds(1);
   const ReplayOptions replay_options{.seed = options.workload.seed, .job = options.workload.job};
   grpc::ServerBuilder builder;
-  ConfigureTunedServer(builder, options.GetAddress(host), options.certificate_path, options.key_path);
+  ConfigureTunedServer(builder, options.GetAddress(host), options.certificate_path,
+                       options.key_path);
   GrpcShard shard(trace, replay_options, host, builder);
   std::thread shard_thread([&] { shard.Run(end_time); });
 
@@ -119,7 +121,9 @@ int RunGrpcReplay(int argc, char** argv) {
   GrpcReplayOptions options;
   AddWorkloadFlags(app, options.workload);
   AddJobFlags(app, options.workload.job);
-  app.add_option("--machines", options.machines, "The names of all machines")->delimiter(',')->required();
+  app.add_option("--machines", options.machines, "The names of all machines")
+      ->delimiter(',')
+      ->required();
   app.add_option("--machine", options.machine, "The name of this one")->required();
   app.add_option("--base-port", options.base_port, "First TCP port")->capture_default_str();
   app.add_option("--start-at", options.start_at, "Unix time of the start, in seconds")->required();

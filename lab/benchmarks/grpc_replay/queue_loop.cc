@@ -7,7 +7,8 @@ void QueueLoop::Run(Time end_time) {
   // so that the rounding favours gRPC.
   constexpr Duration kResolution = std::chrono::milliseconds(1);
   for (Time now = Clock::now(); now < end_time; now = Clock::now()) {
-    const Time wake_time = timers_.empty() ? end_time : std::min(end_time, timers_.begin()->first - kResolution);
+    const Time wake_time =
+        timers_.empty() ? end_time : std::min(end_time, timers_.begin()->first - kResolution);
     if (wake_time <= now) {
       timers_.extract(timers_.begin()).mapped()();
       continue;

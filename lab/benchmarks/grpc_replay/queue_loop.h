@@ -19,7 +19,9 @@ class QueueLoop {
     return new std::function<void(bool)>(std::move(callback));
   }
   // Call it on the loop's thread, or before Run.
-  void RunAt(Time time, std::function<void()> callback) { timers_.emplace(time, std::move(callback)); }
+  void RunAt(Time time, std::function<void()> callback) {
+    timers_.emplace(time, std::move(callback));
+  }
   // Returns at `end_time`.
   void Run(Time end_time);
 
