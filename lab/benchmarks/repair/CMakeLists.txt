@@ -1,0 +1,2 @@
+add_executable(repair_time_bench EXCLUDE_FROM_ALL repair_time.cc)
+target_link_libraries(repair_time_bench PRIVATE coflow_sim)
