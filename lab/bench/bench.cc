@@ -11,6 +11,7 @@
 #include "bench/spec_exchange.h"
 #include "cluster/cluster_files.h"
 #include "cluster/process.h"
+#include "core/counters.h"
 #include "harness/random.h"
 
 namespace coflow {
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 using std::chrono::milliseconds;
 
 constexpr Duration kStartDelay = milliseconds(100);
+// Across machines the start is fixed, so the jobs are started this long before it.
+constexpr Duration kDistributedStartMargin = milliseconds(500);
 constexpr Duration kSettleTimeout = std::chrono::seconds(15);
 constexpr Duration kCpuSampleInterval = milliseconds(250);
 // A machine stays this long after all are idle, so that the others learn it too.
@@ -41,10 +44,18 @@ TransportTotals ReadTotals(const fs::path& socket_path) {
   const auto get = [&](const char* pointer) {
     return info->value(nlohmann::json::json_pointer(pointer), uint64_t{0});
   };
-  return {get("/node/data_datagrams_sent"), get("/node/control_datagrams_sent"),
-          get("/link/link_socket_receive_drops") + get("/link/link_socket_send_drops") +
-              get("/link/link_egress_port_drops") + get("/link/link_ingress_port_drops"),
-          Duration(get("/process/cpu_ns"))};
+  TransportTotals totals{
+      get("/node/data_datagrams_sent"), get("/node/control_datagrams_sent"),
+      get("/link/link_socket_receive_drops") + get("/link/link_socket_send_drops") +
+          get("/link/link_egress_port_drops") + get("/link/link_ingress_port_drops"),
+      Duration(get("/process/cpu_ns"))};
+#define COFLOW_READ_NODE_COUNTER(name, help) totals.counters[#name] = get("/node/" #name);
+#define COFLOW_READ_LINK_COUNTER(name, help) totals.counters[#name] = get("/link/" #name);
+  COFLOW_NODE_COUNTERS(COFLOW_READ_NODE_COUNTER)
+  COFLOW_LINK_COUNTERS(COFLOW_READ_LINK_COUNTER)
+#undef COFLOW_READ_NODE_COUNTER
+#undef COFLOW_READ_LINK_COUNTER
+  return totals;
 }
 
 class BenchRun {
@@ -265,7 +276,7 @@ class BenchRun {
   TransportTotals WaitForStart() {
     TransportTotals totals = SumTotals();
     if (IsDistributed()) {
-      while (Clock::now() + kStartDelay < origin_ && CheckInterrupt()) {
+      while (Clock::now() + kDistributedStartMargin < origin_ && CheckInterrupt()) {
         ReportProgress(0, "waiting for the start");
         std::this_thread::sleep_for(kStartDelay / 2);
       }

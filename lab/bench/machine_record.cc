@@ -76,6 +76,7 @@ bool DecodeRecord(Bytes bytes, MachineRecord& record) {
   try {
     const auto json = nlohmann::json::parse(metadata);
     json.at("workload").get_to(record.header.workload);
+    json.at("counters").get_to(record.totals.counters);
     json.at("start_at").get_to(record.start_at);
     json.at("cpu_busy_share").get_to(record.cpu_busy_share);
     json.at("cpu_busy_share_peak").get_to(record.cpu_busy_share_peak);
@@ -114,15 +115,19 @@ Result<> MachineRecord::Merge(const MachineRecord& other) {
 }
 
 TransportTotals AddTotals(const TransportTotals& first, const TransportTotals& second, int sign) {
+  std::map<std::string, uint64_t> counters = first.counters;
+  for (const auto& [name, value] : second.counters) counters[name] += sign * value;
   return {first.data_datagrams + sign * second.data_datagrams,
           first.control_datagrams + sign * second.control_datagrams,
           first.dropped_datagrams + sign * second.dropped_datagrams,
-          first.daemon_cpu.value_or(Duration{}) + sign * second.daemon_cpu.value_or(Duration{})};
+          first.daemon_cpu.value_or(Duration{}) + sign * second.daemon_cpu.value_or(Duration{}),
+          std::move(counters)};
 }
 
 Result<> WriteMachineRecord(const MachineRecord& record, const std::filesystem::path& path) {
   std::string metadata = nlohmann::json{{"workload", record.header.workload},
                                         {"start_at", record.start_at},
+                                        {"counters", record.totals.counters},
                                         {"cpu_busy_share", record.cpu_busy_share},
                                         {"cpu_busy_share_peak", record.cpu_busy_share_peak},
                                         {"violations", record.summary.violations.counts}}
@@ -176,6 +181,7 @@ nlohmann::ordered_json BuildBenchResult(const Trace& trace, MachineRecord record
   result["cpu_busy_share"] = record.cpu_busy_share;
   result["cpu_busy_share_peak"] = record.cpu_busy_share_peak;
   result["clock_error_ms"] = ToMilliseconds(record.clock_error);
+  result["counters"] = record.totals.counters;
   return result;
 }
 

@@ -295,8 +295,8 @@ std::string FormatResult(const Json& result) {
                        count("outcome_unknown"), count("refused"), count("not_opened")));
   add_line("latency", fmt::format("p50 {} ms, p99 {} ms", FormatNumber(result["latency_ms"]["p50"]),
                                   FormatNumber(result["latency_ms"]["p99"])));
-  add_line("transport", fmt::format("{} control datagrams per flow, {}% of datagrams dropped",
-                                    FormatNumber(result["control_datagrams_per_flow"], 1, 2),
+  add_line("transport", fmt::format("{} datagrams per flow, {}% of them dropped",
+                                    FormatNumber(result["datagrams_per_flow"], 1, 2),
                                     FormatNumber(result["drop_share"], 100, 3)));
   if (result.at("faults") != 0) {
     add_line("faults", fmt::format("{}; one priority {} ms after a heal; uninvolved {}% on time",
@@ -304,10 +304,9 @@ std::string FormatResult(const Json& result) {
                                    percent("uninvolved_on_time_share")));
   }
   if (result.contains("cpu_busy_share")) {
-    add_line("machine",
-             fmt::format("{} us of daemon CPU per flow; CPUs {}% busy; p99 send lag {} ms",
-                         count("cpu_us_per_flow"), percent("cpu_busy_share"),
-                         FormatNumber(result["send_lag_ms"]["p99"], 1, 2)));
+    add_line("machine", fmt::format("{} us of CPU per flow; CPUs {}% busy; p99 start lag {} ms",
+                                    count("total_cpu_us_per_flow"), percent("cpu_busy_share"),
+                                    FormatNumber(result["open_lag_ms"]["p99"], 1, 2)));
   }
   add_line("violations", count("violations"));
   for (const Json& example : result.at("violation_examples")) add_line("", example);

@@ -18,6 +18,7 @@ struct TransportTotals {
   uint64_t control_datagrams = 0;
   uint64_t dropped_datagrams = 0;  // At ports and sockets; injected loss excluded.
   std::optional<Duration> daemon_cpu;
+  std::map<std::string, uint64_t> counters;  // Those of the nodes and their links, by name.
 };
 
 // The caller may add keys.
