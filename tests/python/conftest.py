@@ -33,6 +33,7 @@ def find_free_ports(count):
 class Cluster:
     def __init__(self, build_directory, directory, link_mbps, start_process):
         self._daemon_path = build_directory / "bin/coflowd"
+        self.cli_path = build_directory / "bin/coflow"
         self._directory = directory
         self._start_process = start_process
         self._daemons = {}
@@ -50,10 +51,24 @@ class Cluster:
     def get_socket_path(self, host_id):
         return str(self._directory / f"host{host_id}.sock")
 
-    def start_host(self, host_id):
+    def get_data_directory(self, host_id):
+        return self._directory / f"data{host_id}"
+
+    def get_process(self, host_id):
+        return self._daemons[host_id]
+
+    def build_daemon_command(self, host_id, *arguments):
         cluster_file = self._directory / "cluster.toml"
-        command = [self._daemon_path, "--cluster", cluster_file, "--host", str(host_id)]
-        self._daemons[host_id] = self._start_process(command)
+        return [self._daemon_path, "--cluster", cluster_file, "--host", str(host_id), *arguments]
+
+    def run_cli(self, host_id, *arguments):
+        environment = {**os.environ, "COFLOW_SOCKET": self.get_socket_path(host_id)}
+        command = [self.cli_path, *arguments]
+        return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+
+    def start_host(self, host_id, *arguments, prefix=(), **options):
+        command = [*prefix, *self.build_daemon_command(host_id, *arguments)]
+        self._daemons[host_id] = self._start_process(command, **options)
 
         def accepts_clients():
             assert self._daemons[host_id].poll() is None
@@ -62,6 +77,19 @@ class Cluster:
                 return True
 
         wait_until(accepts_clients)
+
+    def stop_host(self, host_id):
+        """Returns the exit status. The second signal ends a wait for a failing disk."""
+        daemon = self._daemons[host_id]
+        daemon.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return daemon.wait(5)
+        daemon.terminate()
+        return daemon.wait(60)
+
+    def restart_host(self, host_id, *arguments, **options):
+        self.stop_host(host_id)
+        self.start_host(host_id, *arguments, **options)
 
     def kill_host(self, host_id):
         self._daemons[host_id].kill()
