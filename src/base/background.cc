@@ -3,13 +3,13 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
 
 #include "base/process_local.h"
+#include "base/signal_mask.h"
 
 namespace coflow {
 namespace {
@@ -27,11 +27,8 @@ class BackgroundThreads {
     if (queue.thread_count == kMaxThreadsPerQueue) return;
     ++queue.thread_count;
     try {
+      const ScopedSignalBlock signal_block;
       std::thread([this, queue_id] {
-        // The process's signals belong to its own threads, and a write must not raise SIGPIPE.
-        sigset_t signals;
-        sigfillset(&signals);
-        pthread_sigmask(SIG_BLOCK, &signals, nullptr);
         pthread_setname_np(pthread_self(), "coflow-blocking");
         RunTasks(queue_id, kThreadIdleTimeout);
       }).detach();

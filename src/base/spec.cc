@@ -99,18 +99,18 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
     const HostId receiver = flow.receiver == kUnknownHost ? lead.host : flow.receiver;
     max_fan_in = std::max(max_fan_in, ++fan_in[receiver]);
   }
-  return CoflowSpec{
-      .id = options.id,
-      .lead = lead.host,
-      .lead_boot_id = lead.boot_id,
-      .owner_uid = lead.owner_uid,
-      .timeout = options.timeout,
-      .rank = static_cast<uint64_t>((now + options.timeout).time_since_epoch().count()),
-      .weight = options.weight,
-      .flow_count = static_cast<uint32_t>(options.flows.size()),
-      .max_fan_in = max_fan_in,
-      .finish_late = options.finish_late,
-      .has_fixed_senders = options.has_fixed_senders};
+  return CoflowSpec{.id = options.id,
+                    .lead = lead.host,
+                    .lead_boot_id = lead.boot_id,
+                    .owner_uid = lead.owner_uid,
+                    .timeout = options.timeout,
+                    .rank = static_cast<uint64_t>(
+                        (now + lead.clock_offset + options.timeout).time_since_epoch().count()),
+                    .weight = options.weight,
+                    .flow_count = static_cast<uint32_t>(options.flows.size()),
+                    .max_fan_in = max_fan_in,
+                    .finish_late = options.finish_late,
+                    .has_fixed_senders = options.has_fixed_senders};
 }
 
 // The checksum is appended so that a mistyped string is an error and not another coflow.

@@ -33,6 +33,7 @@ struct LeadIdentity {
   HostId host = kUnknownHost;
   BootId boot_id = 0;
   uint32_t owner_uid = 0;
+  Duration clock_offset{};  // How far the lead's monotonic clock is ahead of this process's.
 };
 
 Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& lead, Time now);

@@ -60,6 +60,7 @@ Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::pat
     return MakeError(ErrorCode::kInvalidArgument, "reconnect_timeout must be 0 to 24 h, got {} ns",
                      options.reconnect_timeout.count());
   }
+  if (options.event_loop->GetDispatcher()->IsInherited()) return tl::unexpected(MakeForkError());
   auto connection =
       DaemonConnection::Open(socket_path, options.event_loop->GetDispatcher(), options, local_node);
   if (!connection) return tl::unexpected(connection.error());
@@ -82,6 +83,10 @@ Result<std::unique_ptr<Client>> Client::Connect(const std::filesystem::path& soc
 Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 Client::~Client() {
+  if (impl_->connection->GetDispatcher().IsInherited()) {
+    std::ignore = impl_.release();
+    return;
+  }
   impl_->connection->Close();  // It ends the calls in which a handler may be blocked.
   impl_->StopServices(std::nullopt);
   if (impl_->local_node) impl_->local_node->Stop();
@@ -94,6 +99,7 @@ void Client::RunAt(Time time, std::function<void()> callback) {
 HostId Client::GetHostId() const { return impl_->connection->GetHostId(); }
 
 Result<std::vector<HostInfo>> Client::ListHosts() {
+  if (impl_->connection->GetDispatcher().IsInherited()) return tl::unexpected(MakeForkError());
   if (impl_->local_node) return impl_->local_node->ListHosts();
   auto admin = AdminClient::Connect(impl_->connection->GetSocketPath());
   if (!admin) return tl::unexpected(admin.error());

@@ -164,6 +164,7 @@ void Client::ServeAsync(std::string service, ServiceHandler handler, ServeOption
 void Client::StopServing(std::string_view service) { impl_->StopServices(service); }
 
 void Client::Impl::StopServices(std::optional<std::string_view> name) {
+  if (connection->GetDispatcher().IsInherited()) return;
   std::vector<std::shared_ptr<Service>> stopped_services;
   {
     const std::lock_guard lock(services_mutex);

@@ -3,6 +3,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "ipc/time_namespace.h"
+
 namespace coflow {
 namespace {
 
@@ -115,11 +117,16 @@ void DaemonConnection::CloseOnLoop() {
 }
 
 Result<LeadIdentity> DaemonConnection::GetIdentity() const {
-  if (is_connected_) return LeadIdentity{host_, boot_id_, owner_uid_};
+  if (dispatcher_->IsInherited()) return tl::unexpected(MakeForkError());
+  if (is_connected_) return LeadIdentity{host_, boot_id_, owner_uid_, node_clock_offset_};
   return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
 }
 
 uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
+  if (dispatcher_->IsInherited()) {
+    handler(MakeForkError());
+    return 0;
+  }
   const uint64_t request_id = ++last_request_id_;
   auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
   if (accepted) {
@@ -141,7 +148,8 @@ std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
   const CoflowSpec& spec = *FindSpec(request);
   const bool is_lead = spec.lead == host_ && spec.lead_boot_id == boot_id_;
   const auto deadline =
-      is_lead ? std::optional(ComputeLatestDeadline(now, spec, true)) : std::nullopt;
+      is_lead ? std::optional(ComputeLatestDeadline(now, spec, true, node_clock_offset_))
+              : std::nullopt;
   return notifier.WrapHandler(now, spec.timeout, deadline, handler);
 }
 
@@ -157,6 +165,7 @@ void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_t
 }
 
 void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler) {
+  if (dispatcher_->IsInherited()) return;
   const Time now = Clock::now();
   const auto standby_timer = PrepareNotice(now, request, handler);
   const bool is_local = local_node_ && IsGatherMessage(request);
@@ -165,7 +174,7 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
                          !std::holds_alternative<StopRequest>(request);
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
-  if (is_direct && has_writer) ipc::WriteRequest(writer_, request_id, request);
+  if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
     if (handler) submissions_.Push({now, request, std::move(handler), request_id, true});
     local_node_->Enqueue(request_id, std::move(request));
@@ -185,6 +194,7 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
 }
 
 void DaemonConnection::RunAt(Time time, std::function<void()> callback) {
+  if (dispatcher_->IsInherited()) return;
   dispatcher_->Dispatch(
       [self = shared_from_this(), time, callback = std::move(callback)]() mutable {
         if (self->is_closed_) return;
@@ -202,6 +212,7 @@ void DaemonConnection::EnqueueDueCallbacks(Time now) {
 }
 
 void DaemonConnection::Reject(ReplyHandler handler, Error error) {
+  if (dispatcher_->IsInherited()) return handler(MakeForkError());
   submissions_.Push({.request = tl::unexpected(std::move(error)), .handler = std::move(handler)});
   ScheduleDelivery();
 }
@@ -228,6 +239,14 @@ void DaemonConnection::ReleaseWriter() {
   buffered_bytes_ = writer_.GetBufferedBytes();
   is_writer_taken_ = false;
   if (is_write_needed_) ScheduleDelivery();
+}
+
+void DaemonConnection::WriteRequest(uint64_t request_id, const ClientRequest& request) {
+  const Duration offset = node_clock_offset_;
+  if (offset == Duration::zero()) return ipc::WriteRequest(writer_, request_id, request);
+  ClientRequest shifted_request = request;
+  ipc::ShiftTimes(shifted_request, offset);
+  ipc::WriteRequest(writer_, request_id, shifted_request);
 }
 
 void DaemonConnection::FlushWriter() {
@@ -292,10 +311,14 @@ void DaemonConnection::WriteBacklog() {
   if (!socket_ || !TryAcquireWriter()) return SetWriteInterest(false);
   is_write_needed_ = false;
   for (const auto& [request_id, request] : unwritten_requests_) {
-    ipc::WriteRequest(writer_, request_id, request ? *request : *session_.FindRequest(request_id));
+    WriteRequest(request_id, request ? *request : *session_.FindRequest(request_id));
   }
   FlushWriter();
-  SetWriteInterest(is_write_blocked_);
+  SetWriteInterest(is_write_blocked_ && !writer_.IsAtDescriptorLimit());
+  if (writer_.IsAtDescriptorLimit()) {
+    write_retry_time_ = Clock::now() + ipc::kDescriptorRetryDelay;
+    UpdateTimer();
+  }
   buffered_bytes_ = writer_.GetBufferedBytes();  // Before the backlog stops counting these bytes.
   ClearBacklog();
   ReleaseWriter();
@@ -315,8 +338,9 @@ void DaemonConnection::SetWriteInterest(bool is_enabled) {
 void DaemonConnection::UpdateTimer() {
   const Time callback_time =
       scheduled_callbacks_.empty() ? kNever : scheduled_callbacks_.begin()->first;
-  const Time time =
-      is_closed_ ? kNever : std::min({session_.GetNextTimeout(), reconnect_time_, callback_time});
+  const Time time = is_closed_ ? kNever
+                               : std::min({session_.GetNextTimeout(), reconnect_time_,
+                                           write_retry_time_, callback_time});
   if (time >= timer_time_.load() && !is_closed_) return;
   dispatcher_->SetTimer(this, timer_time_.exchange(time), time);
 }
@@ -383,6 +407,10 @@ void DaemonConnection::HandleTimeout() {
   AcceptSubmissions();
   session_.Poll(now);
   if (reconnect_time_ <= now) Reconnect();
+  if (write_retry_time_ <= now) {
+    write_retry_time_ = kNever;
+    WriteBacklog();
+  }
   EnqueueDueCallbacks(now);
   DeliverReplies();
 }
@@ -410,7 +438,9 @@ Result<> DaemonConnection::HandleHello(const ipc::Frame& frame) {
 void DaemonConnection::HandleConnect(const LeadIdentity& identity) {
   boot_id_ = identity.boot_id;
   owner_uid_ = identity.owner_uid;
+  node_clock_offset_ = identity.clock_offset;
   reconnect_delay_ = {};
+  session_.SetNodeClockOffset(identity.clock_offset);
   session_.SetDaemonBootId(identity.boot_id);
   session_.HandleConnect(Clock::now());
   is_connected_ = true;
@@ -423,6 +453,7 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
   }
   auto message = ipc::DecodeReply(frame);
   if (!message) return tl::unexpected(message.error());
+  ipc::ShiftTimes(message->reply, -node_clock_offset_.load());
   if (auto* data = std::get_if<FlowData>(&message->reply)) {
     reads_[message->request_id].reply = std::move(*data);
     return {};

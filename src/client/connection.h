@@ -76,7 +76,8 @@ class DaemonConnection final : public EventHandler,
   Result<> ReserveCapacity(const ClientRequest& request);
   [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
   void ReleaseWriter();
-  void FlushWriter();  // Needs the writer.
+  void WriteRequest(uint64_t request_id, const ClientRequest& request);  // Needs the writer.
+  void FlushWriter();                                                    // Needs the writer.
   void ScheduleDelivery();
   void PostDelivery();
 
@@ -121,6 +122,7 @@ class DaemonConnection final : public EventHandler,
   std::atomic<bool> is_connected_ = false;
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;
+  std::atomic<Duration> node_clock_offset_{};  // See ipc/time_namespace.h.
   std::atomic<uint64_t> last_request_id_ = 0;
   std::atomic<uint64_t> request_count_ = 0;
   // The estimated size of the requests that the loop's thread must write. No later one may pass.
@@ -152,6 +154,7 @@ class DaemonConnection final : public EventHandler,
   size_t next_delivery_index_ = 0;
   bool has_write_interest_ = false;
   bool is_closed_ = false;
+  Time write_retry_time_ = kNever;
   Time reconnect_time_ = kNever;
   Duration reconnect_delay_{};
 };

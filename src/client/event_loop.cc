@@ -179,6 +179,7 @@ void EventLoop::StartLoopThread(bool is_spare) {
 }
 
 Result<ThreadReservation> EventLoop::ReserveThreads(size_t count) try {
+  if (dispatcher_->IsInherited()) return tl::unexpected(MakeForkError());
   const std::lock_guard lock(threads_mutex_);
   const ScopedSignalBlock signal_block;
   const size_t reserved_count = reservation_token_.use_count() - 1;
@@ -210,7 +211,9 @@ EventLoop::~EventLoop() {
 Result<std::shared_ptr<EventLoop>> CreateEventLoop() try {
   auto dispatcher = EventDispatcher::Create();
   if (!dispatcher) return tl::unexpected(dispatcher.error());
-  auto loop = std::make_shared<EventLoop>(std::move(*dispatcher));
+  std::shared_ptr<EventLoop> loop(new EventLoop(std::move(*dispatcher)), [](EventLoop* released) {
+    if (!released->GetDispatcher()->IsInherited()) delete released;
+  });
   loop->StartThreads();
   return loop;
 } catch (const std::system_error& error) {

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/payload.h"
+#include "base/process_local.h"
 #include "base/units.h"
 #include "client/inbox.h"
 #include "client/loop_handoff.h"
@@ -67,6 +68,9 @@ class EventDispatcher {
   void SetNodeEventReceiver(EventReceiver receiver) { node_event_receiver_ = std::move(receiver); }
 
   [[nodiscard]] bool IsCurrentThread() const;
+  // True in a forked child. It has none of the loop's threads, and it shares the loop's descriptors
+  // with its parent, so it must neither use nor destroy the loop. Thread-safe.
+  [[nodiscard]] bool IsInherited() const { return process_ != &GetProcessLocal<ProcessTag>(); }
   static bool IsInCallback();
   static bool IsInBlockingTask();
   StandbyNotifier& GetNotifier() { return notifier_; }
@@ -74,12 +78,15 @@ class EventDispatcher {
   MutableBytes GetScratchBuffer() { return scratch_.GetMutableBytes(); }
 
  private:
+  struct ProcessTag {};
+
   void HandleEvents(bool should_wait);
   // Returns whether this thread still has the loop.
   bool RunBlockingTask();
   void RunTimers();
   void ArmTimer(Time time);
 
+  const ProcessTag* process_ = &GetProcessLocal<ProcessTag>();
   ipc::Descriptor epoll_;
   ipc::Descriptor wake_event_;
   ipc::Descriptor timer_;
@@ -94,6 +101,10 @@ class EventDispatcher {
   Time armed_time_ = kNever;
   absl::btree_set<std::pair<Time, EventHandler*>> timers_;
 };
+
+inline Error MakeForkError() {
+  return {ErrorCode::kUnavailable, "a client cannot be used after fork; connect again"};
+}
 
 // Keeps threads reserved while it lives.
 using ThreadReservation = std::shared_ptr<const void>;

@@ -56,11 +56,12 @@ Time ComputeNoticeTime(Time now, Duration timeout, std::optional<Time> deadline,
                    std::min(2 * lateness.standby, std::max(timeout / 2, kMinStallGuardLimit))});
 }
 
-Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead) {
+Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead,
+                           Duration node_clock_offset) {
   const Time limit = now + std::clamp(spec.timeout, Duration{}, kMaxTimeout);
   const bool is_rank_earlier =
-      spec.rank < static_cast<uint64_t>(limit.time_since_epoch() / Duration(1));
-  return is_lead && is_rank_earlier ? Time(Duration(spec.rank)) : limit;
+      spec.rank < static_cast<uint64_t>((limit + node_clock_offset).time_since_epoch().count());
+  return is_lead && is_rank_earlier ? Time(Duration(spec.rank)) - node_clock_offset : limit;
 }
 
 ClientSession::ClientSession(SessionOptions options, SessionTransport& transport)
@@ -95,7 +96,8 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   const bool is_lead_host = spec != nullptr && spec->lead == options_.host;
   const bool is_lead =
       is_lead_host && (daemon_boot_id_ == 0 || spec->lead_boot_id == daemon_boot_id_);
-  if (spec != nullptr) entry.latest_deadline = ComputeLatestDeadline(now, *spec, is_lead);
+  if (spec != nullptr)
+    entry.latest_deadline = ComputeLatestDeadline(now, *spec, is_lead, node_clock_offset_);
   if (IsWatch(entry.request)) {
     entry.handler = ShareHandler(std::move(entry.handler));
     entry.watch = WatchState{};

@@ -34,8 +34,10 @@ struct TimerLateness {
 // the first update, which starts at `now`.
 Time ComputeNoticeTime(Time now, Duration timeout, std::optional<Time> deadline,
                        TimerLateness lateness);
-// An upper bound on the deadline of `spec`. The rank is on the local clock only if `is_lead`.
-Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead);
+// An upper bound on the deadline of `spec`. The rank is on the local node's clock only if
+// `is_lead`. That clock is `node_clock_offset` ahead of the client's.
+Time ComputeLatestDeadline(Time now, const CoflowSpec& spec, bool is_lead,
+                           Duration node_clock_offset);
 
 class ClientSession {
  public:
@@ -60,6 +62,8 @@ class ClientSession {
   // Call before each HandleConnect. The rank of another incarnation's spec can be on the clock
   // from before a reboot, so a watcher of that spec gets at_risk at once.
   void SetDaemonBootId(BootId boot_id) { daemon_boot_id_ = boot_id; }
+  // See LeadIdentity::clock_offset.
+  void SetNodeClockOffset(Duration offset) { node_clock_offset_ = offset; }
   // Sends every unfinished request, in the order of Submit.
   void HandleConnect(Time now);
   // Raises `at_risk` for every watcher that has had no notice, and ends every gather.
@@ -116,6 +120,7 @@ class ClientSession {
   SessionOptions options_;
   SessionTransport& transport_;
   bool is_connected_ = false;
+  Duration node_clock_offset_{};
   BootId daemon_boot_id_ = 0;
   uint64_t next_request_id_ = 1;
   TimerLateness timer_lateness_;

@@ -57,8 +57,7 @@ class FilePayload final : public Payload {
 
 class SourceFileTable {
  public:
-  // Device, inode, modification time and user. Some FUSE file systems repeat inode numbers.
-  using Key = std::tuple<uint64_t, uint64_t, Duration, uid_t>;
+  using Key = std::tuple<uint64_t, uint64_t, uid_t>;  // Device, inode and user.
 
   SourceFileRef FindOrInsert(const Key& key, const SourceFileRef& file) {
     const std::lock_guard lock(mutex_);
@@ -105,9 +104,8 @@ SourceFileRef MakeSourceFile(SourceFile file) {
 }
 
 SourceFileRef ShareSourceFile(SourceFile file, const FileStatus& status, uid_t uid) {
-  return GetProcessLocal<SourceFileTable>().FindOrInsert(
-      {status.device, status.inode, status.modification_time, uid},
-      MakeSourceFile(std::move(file)));
+  return GetProcessLocal<SourceFileTable>().FindOrInsert({status.device, status.inode, uid},
+                                                         MakeSourceFile(std::move(file)));
 }
 
 PayloadRef MakeFilePayload(SourceFileRef file, uint64_t offset, uint64_t size) {

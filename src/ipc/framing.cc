@@ -134,7 +134,8 @@ Result<> FrameWriter::Flush(int socket) {
     add_vector(std::span(buffer_).subspan(position, end - position));
 
     const ssize_t size = sendmsg(socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (size < 0 && errno == EAGAIN) break;
+    is_at_descriptor_limit_ = size < 0 && errno == ETOOMANYREFS;
+    if (is_at_descriptor_limit_ || (size < 0 && errno == EAGAIN)) break;
     if (size < 0) return MakeSystemError(errno, "cannot write to the client socket");
     if (message.msg_control != nullptr) references_.pop_front();
     Consume(size);

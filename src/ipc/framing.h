@@ -18,6 +18,8 @@ inline constexpr size_t kFrameHeaderBytes = 5;
 inline constexpr size_t kMaxFrameBodyBytes = 32 << 20;
 // A FrameWriter copies a smaller part of a payload.
 inline constexpr size_t kMinReferencedBytes = 2048;
+// See FrameWriter::IsAtDescriptorLimit.
+inline constexpr Duration kDescriptorRetryDelay = std::chrono::milliseconds(1);
 
 enum class FrameType : uint8_t {
   kHello = 1,
@@ -57,6 +59,10 @@ class FrameWriter {
 
   // Writes until the queue is empty or the socket is full.
   Result<> Flush(int socket);
+  // True if the last Flush stopped because this user's processes together have RLIMIT_NOFILE
+  // descriptors in transit. No event reports the end of that, and the socket stays writable, so
+  // call Flush again after kDescriptorRetryDelay.
+  [[nodiscard]] bool IsAtDescriptorLimit() const { return is_at_descriptor_limit_; }
   [[nodiscard]] uint64_t GetQueuedBytes() const {
     return buffer_.size() - sent_size_ + referenced_bytes_;
   }
@@ -82,6 +88,7 @@ class FrameWriter {
   size_t sent_size_ = 0;
   std::deque<Reference> references_;
   uint64_t referenced_bytes_ = 0;
+  bool is_at_descriptor_limit_ = false;
   // The state at BeginFrame.
   size_t frame_position_ = 0;
   size_t frame_reference_count_ = 0;

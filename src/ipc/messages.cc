@@ -2,6 +2,7 @@
 
 #include "ipc/gather_codec.h"
 #include "ipc/payloads.h"
+#include "ipc/time_namespace.h"
 
 namespace coflow::ipc {
 namespace {
@@ -149,8 +150,10 @@ Result<> DecodeClientHello(const Frame& frame) {
 }
 
 void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity) {
+  static const Duration kOwnOffset = ReadTimeNamespaceOffset();
+  auto offset_ns = static_cast<uint64_t>(kOwnOffset.count());
   writer.BeginFrame(FrameType::kHello)(kProtocolVersion, identity.host, identity.boot_id,
-                                       identity.owner_uid);
+                                       identity.owner_uid, Fixed64{offset_ns});
   writer.EndFrame();
 }
 
@@ -162,7 +165,10 @@ Result<LeadIdentity> DecodeDaemonHello(const Frame& frame) {
   Decoder decoder(frame.body);
   if (auto valid = DecodeVersion(decoder); !valid) return tl::unexpected(valid.error());
   LeadIdentity identity;
-  decoder(identity.host, identity.boot_id, identity.owner_uid);
+  uint64_t offset_ns = 0;
+  decoder(identity.host, identity.boot_id, identity.owner_uid, Fixed64{offset_ns});
+  identity.clock_offset =
+      Duration(static_cast<int64_t>(offset_ns - ReadTimeNamespaceOffset().count()));
   return FinishDecoding(frame, FrameType::kHello, decoder).map([&] { return identity; });
 }
 

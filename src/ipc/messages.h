@@ -10,7 +10,8 @@ namespace coflow::ipc {
 
 inline constexpr uint32_t kProtocolVersion = 2;
 
-// Each side's first frame starts with kProtocolVersion. The daemon's adds the caller's identity.
+// Each side's first frame starts with kProtocolVersion. The daemon's adds the caller's identity,
+// and the offset of its time namespace.
 void WriteClientHello(FrameWriter& writer);
 Result<> DecodeClientHello(const Frame& frame);
 void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity);

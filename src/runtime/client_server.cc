@@ -278,13 +278,23 @@ void ClientServer::WriteOutput(Connection& connection) {
   if (queued_bytes <= options_.pause_bytes && connection.stream_flow_count <= kMaxFlowCount) {
     events |= EPOLLIN;
   }
-  if (!connection.job && (queued_bytes > 0 || !output.streams.empty())) events |= EPOLLOUT;
+  if (output.writer.IsAtDescriptorLimit()) {
+    descriptor_limited_clients_.insert(connection.id);
+    write_retry_time_ = std::min(write_retry_time_, Clock::now() + ipc::kDescriptorRetryDelay);
+  } else if (!connection.job && (queued_bytes > 0 || !output.streams.empty())) {
+    events |= EPOLLOUT;
+  }
   if (std::exchange(connection.epoll_events, events) != events) {
     ControlEpoll(EPOLL_CTL_MOD, connection.socket->Get(), connection.id, events);
   }
 }
 
 Time ClientServer::Flush() {
+  if (write_retry_time_ != kNever && write_retry_time_ <= Clock::now()) {
+    write_retry_time_ = kNever;
+    for (const ClientId id : std::exchange(descriptor_limited_clients_, {}))
+      HandleEvent(id, EPOLLOUT);
+  }
   while (!dirty_clients_.empty()) {
     Connection* connection = FindConnection(dirty_clients_.back());
     dirty_clients_.pop_back();
@@ -298,7 +308,7 @@ Time ClientServer::Flush() {
         ControlEpoll(EPOLL_CTL_ADD, listener_->GetDescriptor(), kFirstToken, EPOLLIN);
     accept_resume_time_ = is_watched ? kNever : Clock::now() + kAcceptRetryDelay;
   }
-  return accept_resume_time_;
+  return std::min(accept_resume_time_, write_retry_time_);
 }
 
 void ClientServer::MarkDirty(Connection& connection) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/units.h"
 #include "net/load_meter.h"
@@ -117,6 +118,8 @@ class ClientServer {
   absl::flat_hash_map<ClientId, std::unique_ptr<Connection>> connections_;
   std::unordered_map<uint32_t, UserUsage> usage_by_uid_;
   std::vector<ClientId> dirty_clients_;
+  absl::flat_hash_set<ClientId> descriptor_limited_clients_;  // Written at `write_retry_time_`.
+  Time write_retry_time_ = kNever;
   // Each payload that holds a descriptor or a mapping holds a reference.
   std::shared_ptr<const void> descriptor_token_ = std::make_shared<char>();
   // Bounds what one client adds to an iteration.

@@ -31,12 +31,12 @@ Result<> Log::WriteTask::VerifyPreviousFrame() const {
   const uint64_t offset = *previous_frame_offset;
   const auto headers =
       FindFrameHeaders(*file, frame.header.salt, offset, offset + kFrameHeaderBytes);
-  COFLOW_STORE_TRY(headers);
-  if (!headers->empty()) return {};
-  return MakeError(
-      ErrorCode::kDataLoss,
-      "{} was overwritten at offset {}, so a restart would not find new data. Restart the daemon",
-      FormatSegmentName(segment_index), offset);
+  if (headers && !headers->empty()) return {};
+  return MakeError(ErrorCode::kDataLoss,
+                   "the frame at offset {} of {} is damaged ({}), so a restart would not find new "
+                   "data. Restart the daemon",
+                   offset, FormatSegmentName(segment_index),
+                   headers ? "it was overwritten" : headers.error().message);
 }
 
 Result<> Log::WriteTask::Write() {

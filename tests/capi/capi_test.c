@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #define EXPECT(condition) check_condition((condition), #condition, __LINE__)
@@ -158,6 +159,30 @@ static void test_close_fails_unfinished_send(coflow_client* lead, const char* se
   EXPECT(coflow_finish_send(send) == COFLOW_ERROR_UNAVAILABLE);
 }
 
+static void test_forked_child_gets_errors_and_leaves_parent_connected(coflow_client* lead,
+                                                                      coflow_client* sender) {
+  coflow_spec spec = open_coflow(lead, 40);
+  coflow_send* sends[3];
+  const pid_t child = fork();
+  if (child == 0) {
+    EXPECT_ERROR(coflow_open(lead, spec.text, kFlows, 3), COFLOW_ERROR_UNAVAILABLE, "fork");
+    EXPECT_OK(coflow_send_bytes(sender, spec.text, 7, COFLOW_UNKNOWN_HOST, "child", 5, &sends[0]));
+    EXPECT_ERROR(coflow_finish_send(sends[0]), COFLOW_ERROR_UNAVAILABLE, "fork");
+    EXPECT_ERROR(coflow_create_spec(lead, 41, kTimeoutNs, 1, 0, kFlows, 3, &spec),
+                 COFLOW_ERROR_UNAVAILABLE, "fork");
+    coflow_close_client(sender);
+    coflow_close_client(lead);
+    _exit(0);
+  }
+  int status = -1;
+  EXPECT(waitpid(child, &status, 0) == child && status == 0);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_OK(coflow_send_bytes(sender, spec.text, kFlows[index].id, COFLOW_UNKNOWN_HOST, "x", 1,
+                                &sends[index]));
+  }
+  for (int index = 0; index < 3; ++index) EXPECT_OK(coflow_finish_send(sends[index]));
+}
+
 int main(int argc, char** argv) {
   EXPECT(argc == 3);
   coflow_client* lead;
@@ -169,6 +194,7 @@ int main(int argc, char** argv) {
   test_cancel_fails_sends(lead, sender);
   test_fixed_senders_flag(lead, sender);
   test_finds_hosts(sender);
+  test_forked_child_gets_errors_and_leaves_parent_connected(lead, sender);
   test_rejects_bad_arguments(lead);
   test_close_fails_unfinished_send(lead, argv[2]);
 

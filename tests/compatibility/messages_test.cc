@@ -181,7 +181,7 @@ TEST(ReleasedMessagesTest, ClientHandshake) {
       [](auto& writer) {
         ipc::WriteDaemonHello(writer, {300, kNonce, 1000});
       },
-      "0e0000000102ac02a8ce98a9c2e4889121e807",
+      "160000000102ac02a8ce98a9c2e4889121e8070000000000000000",
       [](ipc::Frame& frame, ipc::FrameWriter& writer) {
         return ipc::DecodeDaemonHello(frame).map(
             [&](const LeadIdentity& identity) { ipc::WriteDaemonHello(writer, identity); });

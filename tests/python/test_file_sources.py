@@ -104,7 +104,14 @@ def test_too_many_descriptors_in_flight_is_backpressure(
     spec = open_coflow(lead, process_count * file_count, timeout=300)
     # These capabilities exempt a process from the limit.
     prefix = ["setpriv", "--bounding-set=-sys_resource,-sys_admin"] if os.geteuid() == 0 else []
-    command = [*prefix, sys.executable, "-c", SEND_FILES_SCRIPT, cluster.get_socket_path(1), str(spec)]
+    command = [
+        *prefix,
+        sys.executable,
+        "-c",
+        SEND_FILES_SCRIPT,
+        cluster.get_socket_path(1),
+        str(spec),
+    ]
     jobs = [
         start_process(
             [*command, cluster_directory, str(index * file_count), str(file_count)],

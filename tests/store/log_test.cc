@@ -86,6 +86,33 @@ TEST_F(LogTest, ReportsACorruptOrMissingSealedSegment) {
   EXPECT_THAT(Restart(), HasSubstr("the file is missing"));
 }
 
+TEST_F(LogTest, VerifiesOldPayloadsOnlyWhenTheyAreRead) {
+  Contents expected;
+  for (uint64_t key = 0; key < 10; ++key) {
+    expected[key] = {MakeText(40'000, key)};
+    Append(key, "", expected[key][0]);
+    ASSERT_TRUE(Sync());
+  }
+  options.verified_recovery_bytes = 100'000;
+  ASSERT_TRUE(disk->CorruptByte(kFirstSegment, 1000));
+  expected[0] = {"unreadable"};
+  EXPECT_TRUE(RecoverFromPowerLoss() == expected);
+  ASSERT_TRUE(disk->CorruptByte(kFirstSegment, kSegmentHeaderBytes + kFrameHeaderBytes));
+  EXPECT_THAT(Restart(), HasSubstr(kFirstSegment + " is corrupt at offset 40"));
+}
+
+TEST_F(LogTest, ReportsAStalledWriteUntilItFinishes) {
+  Append(1, "record");
+  store->RequestSync();
+  for (Duration time{}; time <= options.write_timeout; time += options.flush_delay) {
+    ASSERT_FALSE(store->GetWriteError());
+    executor.FireTimers();
+  }
+  EXPECT_THAT(store->GetWriteError().value_or(Error{}).message, HasSubstr("the disk is stalled"));
+  EXPECT_TRUE(Sync());
+  EXPECT_FALSE(store->GetWriteError());
+}
+
 TEST_F(LogTest, RewritesDataAfterAFailedSync) {
   const std::string payload = MakeText(30'000, 1);
   Append(1, "", payload);

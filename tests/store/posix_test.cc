@@ -4,6 +4,7 @@
 #include <random>
 #include <semaphore>
 
+#include "store/blob_file.h"
 #include "store/direct_file.h"
 #include "store/store_fixture.h"
 #include "store/threaded_executor.h"
@@ -29,6 +30,30 @@ TEST_F(PosixTest, LocksTheDirectory) {
   EXPECT_THAT(second.error().message, testing::HasSubstr("locked by another process"));
   *first = nullptr;
   EXPECT_TRUE(OpenPosixFileSystem(root));
+}
+
+TEST_F(PosixTest, BlobThatIsDamagedWhileItIsWrittenIsLost) {
+  const std::shared_ptr<FileSystem> disk = OpenPosixFileSystem(root).value();
+  const fs::path path = disk->GetPath("blob");
+  const std::vector<std::function<void()>> damages{[&] { fs::remove(path); },
+                                                   [&] { fs::resize_file(path, 1); },
+                                                   [&] { fs::rename(path, root + "/other"); },
+                                                   [&] {
+                                                     fs::rename(path, root + "/other");
+                                                     fs::copy_file(root + "/other", path);
+                                                   }};
+  for (const bool is_synced : {false, true}) {
+    for (const auto& damage_file : damages) {
+      BlobFile blob(disk, "blob", 0);
+      ASSERT_TRUE(blob.AppendChunks({MakePayload("first")}, 0));
+      ASSERT_TRUE(!is_synced || blob.Sync());
+      damage_file();
+      const Result<> result =
+          blob.AppendChunks({MakePayload("last")}, 0).and_then([&] { return blob.Sync(); });
+      ASSERT_FALSE(result);
+      EXPECT_EQ(result.error().code, ErrorCode::kDataLoss);
+    }
+  }
 }
 
 // The log's pattern: a write starts at the end, or overwrites the marker or unsynced frames.

@@ -1,0 +1,38 @@
+#include "ipc/time_namespace.h"
+
+#include <fstream>
+
+namespace coflow::ipc {
+namespace {
+
+void ShiftDeadline(StatusUpdate& update, Duration offset) {
+  if (update.deadline) *update.deadline += offset;
+}
+
+}  // namespace
+
+Duration ReadTimeNamespaceOffset() {
+  std::ifstream file("/proc/self/timens_offsets");
+  std::string clock_name;
+  for (int64_t seconds = 0, nanoseconds = 0; file >> clock_name >> seconds >> nanoseconds;) {
+    if (clock_name == "monotonic") return std::chrono::seconds(seconds) + Duration(nanoseconds);
+  }
+  return {};
+}
+
+void ShiftTimes(ClientRequest& request, Duration offset) {
+  if (auto* gather = std::get_if<GatherRequest>(&request)) gather->deadline += offset;
+  // A call whose handler never ran has no start time.
+  auto* answer = std::get_if<AnswerRequest>(&request);
+  if (answer != nullptr && answer->start_time != Time()) answer->start_time += offset;
+}
+
+void ShiftTimes(NodeReply& reply, Duration offset) {
+  if (auto* update = std::get_if<StatusUpdate>(&reply)) ShiftDeadline(*update, offset);
+  if (auto* call = std::get_if<ServiceCall>(&reply)) call->deadline += offset;
+  if (auto* list = std::get_if<ReportList>(&reply)) {
+    for (CoflowReport& report : list->reports) ShiftDeadline(report.update, offset);
+  }
+}
+
+}  // namespace coflow::ipc
