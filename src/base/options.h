@@ -55,6 +55,24 @@ struct HandshakeOptions {
   int round_count = 6;
 };
 
+// Parameters of gathers; docs/gather.md defines the terms, and journal/gather-*.md has the figures.
+struct GatherTuning {
+  // At least this many requests leave at once, and their replies estimate the gather's size.
+  uint32_t sample_size = 16;
+  // On a contended port, those requests grant this share of the gather's timeout in port time.
+  double sample_timeout_share = 0.005;
+  // The other requests are held for between these two shares of the timeout.
+  double min_hold_share = 0.02;
+  double max_hold_share = 1;
+  // A gather uses relays if its requests would otherwise take at least this many datagrams.
+  uint32_t min_relayed_datagram_count = 48;
+  // A request that spans several datagrams sends this many bytes without a grant.
+  uint64_t unscheduled_request_bytes = 16 << 10;
+  // A lead hedges at most this share of its requests, and saves up at most this many hedges.
+  double hedge_share = 0.04;
+  uint32_t hedge_burst_count = 64;
+};
+
 struct NodeOptions {
   HostId host = 0;
   BootId boot_id = 1;
@@ -92,6 +110,7 @@ struct NodeOptions {
 
   HandshakeOptions handshake;
   TransportOptions transport;
+  GatherTuning gather;
 };
 
 }  // namespace coflow

@@ -57,6 +57,12 @@ PayloadRef PayloadSlicer::Slice(PayloadRef whole, uint64_t offset, uint64_t size
   return {slices_, &slices_->emplace_back(std::move(whole), offset, size)};
 }
 
+Result<PayloadRef> MakeResident(PayloadRef payload) {
+  if (payload->GetResidentBytes().size() == payload->GetSize()) return payload;
+  auto copy = MemoryPayload::Allocate(payload->GetSize());
+  return payload->Read(0, copy->GetMutableBytes()).map([&] { return PayloadRef(std::move(copy)); });
+}
+
 uint64_t ComputeChecksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 MemoryPayload::MemoryPayload(size_t size)

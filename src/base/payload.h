@@ -52,6 +52,9 @@ class Payload {
 
 using PayloadRef = std::shared_ptr<const Payload>;
 
+// Returns `payload` if its bytes are resident, and otherwise a copy of it in memory.
+Result<PayloadRef> MakeResident(PayloadRef payload);
+
 class PayloadSlice;
 
 // Makes slices that share one allocation, which lives as long as any of them.

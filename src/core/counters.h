@@ -29,6 +29,23 @@ namespace coflow {
   X(coflows_missed, "Coflows that this lead announced missed")                  \
   X(coflows_refused, "Coflows refused for a full quota or disk")                \
   X(outcomes_unknown, "Coflows whose outcome could not be established")         \
+  X(gathers_started, "Gathers that callers on this host started")               \
+  X(gathers_admitted, "Gathers admitted by this lead")                          \
+  X(gathers_demoted, "Gathers demoted by this lead, shed ones included")        \
+  X(gathers_shed, "Gathers demoted for another host's overload")                \
+  X(gathers_completed, "Gathers that got every reply before the deadline")      \
+  X(gathers_missed, "Gathers that reached their deadline")                      \
+  X(gathers_stopped, "Gathers cancelled, stopped early or ended by errors")     \
+  X(requests_sent, "Requests to shards, hedges and retries included")           \
+  X(requests_retried, "Requests repeated for an overdue response")              \
+  X(requests_hedged, "Requests to a second replica of a late shard")            \
+  X(requests_failed_over, "Requests moved from a failed or silent replica")     \
+  X(requests_relayed, "Requests and grants forwarded for other leads")          \
+  X(requests_expired, "Request frames that arrived after their deadline")       \
+  X(calls_started, "Requests passed to a handler on this host")                 \
+  X(calls_cancelled, "Calls cancelled or expired before their answer")          \
+  X(calls_evicted, "Calls freed before their deadline, to make room")           \
+  X(call_errors_sent, "Errors sent instead of a reply")                         \
   X(peer_restarts, "New incarnations of peers")                                 \
   X(copies_spilled, "Copies of sent flows written to disk")
 
@@ -40,6 +57,9 @@ namespace coflow {
   X(outbound_coflows, "Coflows that this host sends")                           \
   X(stored_bytes, "Bytes announced or received, and not released")              \
   X(copy_memory_bytes, "Memory held by copies of sent flows")                   \
+  X(running_gathers, "Gathers that this host leads")                            \
+  X(cached_calls, "Calls that are running or kept for a retry")                 \
+  X(cached_reply_bytes, "Memory held by the replies of those calls")            \
   X(granted_bytes, "Bytes granted and expected to arrive")                      \
   X(verified_peers, "Peers that have completed a handshake")                    \
   X(unreachable_peers, "Peers that are being probed")                           \

@@ -1,6 +1,7 @@
 #include "core/node.h"
 
 #include "base/error.h"
+#include "core/gather/gather_layer.h"
 #include "core/retention/receiver.h"
 #include "core/retention/replicator.h"
 #include "core/retention/sender.h"
@@ -30,6 +31,7 @@ struct Node::Impl final : Environment {
         peers(context, transmitter,
               [this](HostId peer, bool has_restarted) { HandleIncarnation(peer, has_restarted); }),
         ports(context, transmitter, peers, policy),
+        gathers(ports),
         lead(context, transmitter, peers),
         witness(context, transmitter),
         follower(context, transmitter, peers,
@@ -123,8 +125,13 @@ struct Node::Impl final : Environment {
           ports.HandlePong(frame);
         },
         [&](const OfferFrame& frame) { receiver.HandleOffer(peer, frame); },
-        [&](const DataFrame& frame) { receiver.HandleData(peer, frame); },
-        [&](const GrantFrame& frame) { sender.HandleGrant(peer, frame); },
+        [&](const DataFrame& frame) {
+          if (!gathers.HandleData(peer, frame)) receiver.HandleData(peer, frame);
+        },
+        [&](const GrantFrame& frame) {
+          if (!gathers.HandleGrant(peer, frame)) sender.HandleGrant(peer, frame);
+        },
+        [&](const GatherFrame auto& frame) { gathers.HandleFrame(peer, frame); },
         [&](const ReceiptFrame& frame) { sender.HandleReceipt(peer, frame); },
         [&](const WithdrawFrame& frame) { receiver.HandleWithdraw(peer, frame); },
         [&](const DemoteFrame& frame) {
@@ -242,9 +249,7 @@ struct Node::Impl final : Environment {
               [&](CancelRequest& cancel) { follower.HandleCancel(handle, cancel.spec); },
               [&](StatusRequest& status) { follower.HandleStatus(handle, status.spec); },
               [&](ListRequest& list) { SendReply(handle, ListCoflows(uid, list.id)); },
-              [&](auto& /*other*/) {
-                result = MakeError(ErrorCode::kInternal, "gathers are not implemented");
-              }},
+              [&](auto& other) { result = gathers.HandleRequest(handle, uid, std::move(other)); }},
           request);
     }
     if (!result) SendReply(handle, std::move(result.error()));
@@ -288,7 +293,8 @@ struct Node::Impl final : Environment {
       transmitter.FlushPosted();
       ports.GetEgress().Poll();
       sender.HandleEvents();
-      has_work = replicator.Poll();
+      has_work = gathers.Poll();
+      has_work |= replicator.Poll();
       has_work |= DeliverLocally();
       has_work |= context.RunDurableCallbacks() || receiver.HasAnswers() ||
                   context.timers.GetNextTime() <= context.now;
@@ -303,6 +309,7 @@ struct Node::Impl final : Environment {
   Transmitter transmitter;
   Peers peers;
   Ports ports;
+  GatherLayer gathers;
   Lead lead;
   Witness witness;
   Follower follower;
@@ -341,6 +348,7 @@ void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientReq
 }
 
 void Node::HandleDisconnect(ClientId client) {
+  impl_->gathers.HandleDisconnect(client);
   impl_->follower.HandleDisconnect(client);
   impl_->sender.HandleDisconnect(client);
   impl_->receiver.HandleDisconnect(client);
@@ -357,7 +365,10 @@ void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership)
   impl_->peers.StartHandshakes();
 }
 
-void Node::SetDraining(bool is_draining) { impl_->context.is_draining = is_draining; }
+void Node::SetDraining(bool is_draining) {
+  impl_->context.is_draining = is_draining;
+  impl_->gathers.SetDraining(is_draining);
+}
 
 void Node::PrepareShutdown(Time now) {
   impl_->context.now = now;
@@ -367,6 +378,7 @@ void Node::PrepareShutdown(Time now) {
 
 NodeMetrics Node::GetMetrics() const {
   NodeMetrics metrics = impl_->context.metrics;
+  impl_->gathers.FillGauges(metrics);
   metrics.lead_coflows = impl_->lead.GetCoflowCount();
   metrics.running_lead_coflows = impl_->lead.CountRunningCoflows();
   metrics.inbound_coflows = impl_->receiver.GetCoflowCount();

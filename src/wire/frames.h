@@ -5,6 +5,7 @@
 
 #include <variant>
 
+#include "wire/gather_frames.h"
 #include "wire/outcome.h"
 #include "wire/peer_frames.h"
 #include "wire/transfer_frames.h"
@@ -233,8 +234,9 @@ struct ReleaseCheckFrame {
 };
 
 // The order is the wire format: append only.
-using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, ReceiptFrame,
-                           WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame, VerdictFrame,
-                           WitnessRequestFrame, WitnessReplyFrame, ReleaseCheckFrame>;
+using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, RequestFrame,
+                           ReplyFrame, CallProgressFrame, GatherStatusFrame, GatherProposalFrame,
+                           ReceiptFrame, WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame,
+                           VerdictFrame, WitnessRequestFrame, WitnessReplyFrame, ReleaseCheckFrame>;
 
 }  // namespace coflow

@@ -68,7 +68,7 @@ DemandSize InboundGroup::MeasureSize() const {
   return {.flow_count = announced_count_ + unannounced_count_,
           .total = announced_work_ + estimated,
           .remaining = remaining_work_ + estimated,
-          .estimated = estimated,
+          .estimated = IsEstimateReliable() ? PortWork{} : estimated,
           .has_silent_peers = probed_count_ > 0 || HasSilentSenders()};
 }
 

@@ -44,6 +44,8 @@ class InboundGroup : public IngressDemand {
  protected:
   // The work of all unannounced flows. By default they are assumed to resemble the announced ones.
   [[nodiscard]] virtual PortWork EstimateUnannouncedWork() const;
+  // Whether that estimate is good enough to admit the coflow on.
+  [[nodiscard]] virtual bool IsEstimateReliable() const { return false; }
   // Whether an announcement is overdue. By default, any that is absent is.
   [[nodiscard]] virtual bool HasSilentSenders() const { return unannounced_count_ > 0; }
   // An owner that grants unannounced flows with frames of its own overrides these two. While the

@@ -52,6 +52,8 @@ class InboundTransfer {
   [[nodiscard]] HostId GetSender() const { return sender_; }
   [[nodiscard]] uint64_t GetSize() const { return size_; }
   [[nodiscard]] uint64_t GetReceivedSize() const { return reassembly_.GetReceivedSize(); }
+  // Granted, and not yet received.
+  [[nodiscard]] uint64_t GetOutstandingSize() const { return granted_size_ - GetReceivedSize(); }
 
  private:
   friend class InboundGroup;
@@ -67,7 +69,6 @@ class InboundTransfer {
 
   [[nodiscard]] NodeServices& GetServices() const { return group_.ports_.GetServices(); }
   [[nodiscard]] IngressPort& GetPort() const { return group_.ports_.GetIngress(); }
-  [[nodiscard]] uint64_t GetOutstandingSize() const { return granted_size_ - GetReceivedSize(); }
   [[nodiscard]] uint64_t GetDatagramCapacity() const;
   [[nodiscard]] LostRanges FindLostRanges(uint64_t max_size) const;
   void UpdateRemainingWork();

@@ -1,0 +1,276 @@
+#include "core/gather/call_server.h"
+
+#include "base/check.h"
+#include "base/error.h"
+#include "core/gather/call_terms.h"
+
+namespace coflow {
+namespace {
+
+// An upper bound on the encoded size of a CallProgressFrame, without its message.
+constexpr size_t kMaxErrorHeaderBytes = 15;
+// Bounds the work of MakeRoom when most calls are unfinished.
+constexpr int kMaxSkippedCallCount = 64;
+
+}  // namespace
+
+CallServer::CallServer(Ports& ports, RequestRouter& router)
+    : ports_(ports),
+      services_(ports.GetServices()),
+      transmitter_(ports.GetTransmitter()),
+      router_(router),
+      service_table_(services_.options.host),
+      replies_(ports),
+      // A client that outlives this node must not answer a later node's call by mistake.
+      last_call_id_(services_.options.boot_id / 2),
+      expiry_timer_(services_.timers, [] {}) {}
+
+Result<> CallServer::Serve(RequestHandle handle, uint32_t uid, ServeRequest request) {
+  return service_table_.Register(handle, uid, std::move(request)).map([&] {
+    services_.environment.SendReply(handle, Done{});
+  });
+}
+
+void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id) {
+  if (service_table_.Unregister(client, request_id) == 0) return;
+  const Error error{ErrorCode::kUnavailable,
+                    fmt::format("the service stopped on host {}", services_.options.host)};
+  absl::erase_if(running_calls_, [&](const auto& entry) {
+    const auto& [call, service] = entry.second;
+    if (service.client != client || (request_id && service.request_id != *request_id)) return false;
+    FailCall(*call, error);
+    return true;
+  });
+}
+
+void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload) {
+  const GatherId& gather = frame.gather;
+  const Time issue_time =
+      EstimateIssueTime(ports_, peer, gather.lead, gather.lead_boot_id, frame.issue_time);
+  const Time deadline = issue_time + frame.time_left;
+  if (deadline <= services_.now) {
+    ++services_.metrics.requests_expired;
+    return;
+  }
+  Result<> download;
+  if (frame.body && frame.body->offer) {
+    download = router_.StartDownload(peer, frame, deadline);
+    if (download) return;
+  } else if (peer == gather.lead) {
+    router_.Forward(frame, payload, deadline);
+  }
+  for (const auto [host, shard_index] : frame.targets) {
+    if (host != services_.options.host) continue;
+    if (download) {
+      HandleTarget(frame, shard_index, issue_time, payload);
+    } else {
+      SendError(gather.lead, {gather.GetKey(), shard_index}, download.error().code,
+                AsBytes(download.error().message));
+    }
+  }
+}
+
+void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time,
+                              PayloadRef& payload) {
+  const HostId lead = frame.gather.lead;
+  const CallKey key(frame.gather.GetKey(), shard_index);
+  const auto found = calls_.find(key);
+  if (found == calls_.end() && !frame.body) {
+    const bool is_arriving = router_.IsDownloading(key.first, shard_index);
+    return transmitter_.Post(
+        lead, CallProgressFrame{key.first, shard_index,
+                                is_arriving ? CallProgress::kRunning : CallProgress::kUnknown});
+  }
+  const Result<Call*> started = found != calls_.end()
+                                    ? &found->second
+                                    : StartCall(frame, key, issue_time + frame.time_left, payload);
+  if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
+  Call& call = **started;
+  call.status = std::max(call.status, frame.status);
+  // A relayed request without a grant can arrive after the grant that followed it.
+  if (found != calls_.end() && frame.min_announced_size > 0) return;
+  call.min_announced_size = frame.min_announced_size;
+  // A retry grants little, but does not revoke a grant that is still unused.
+  const uint64_t unused_size = call.state == CallState::kRunning ? call.grant.size : 0;
+  call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
+                .lane = frame.lane,
+                .expiry = issue_time + kGrantLifetime};
+  if (call.state == CallState::kRunning && frame.is_retry) {
+    transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kRunning});
+  } else if (call.state == CallState::kAnnounced && ++call.retry_count == 2) {
+    ports_.GetPeers().CheckPathMtu(lead);
+  }
+  Respond(call);
+}
+
+Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time deadline,
+                                    PayloadRef& payload) {
+  const RequestBody& body = *frame.body;
+  const Result<Service*> service =
+      service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
+  if (!service) return tl::unexpected(service.error());
+  if (!MakeRoom(1, 0)) {
+    return MakeError(ErrorCode::kResourceExhausted, "host {} already has {} unfinished calls",
+                     services_.options.host, calls_.size());
+  }
+  Call& call = calls_[key];
+  call.key = key;
+  call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
+  call.deadline = deadline;
+  call.call_id = ++last_call_id_;
+  call.arrival_time = services_.now;
+  calls_by_deadline_.emplace(deadline, key);
+  running_calls_.emplace(call.call_id, RunningCall{&call, (*service)->handle});
+  min_running_deadline_ = std::min(min_running_deadline_, deadline);
+  ++services_.metrics.calls_started;
+  if (!payload) payload = MemoryPayload::Copy(body.payload);
+  services_.environment.SendReply((*service)->handle, ServiceCall{.call_id = call.call_id,
+                                                                  .coflow_id = body.coflow_id,
+                                                                  .shard_index = key.second,
+                                                                  .caller_uid = body.caller_uid,
+                                                                  .caller_host = call.spec.lead,
+                                                                  .deadline = deadline,
+                                                                  .payload = payload});
+  return &call;
+}
+
+bool CallServer::MakeRoom(size_t call_count, uint64_t size) {
+  const NodeOptions& options = services_.options;
+  auto position = calls_by_deadline_.begin();
+  for (int skipped_count = 0; calls_.size() + call_count > options.max_coflow_count ||
+                              cached_bytes_ + size > options.memory_quota_bytes;) {
+    if (position == calls_by_deadline_.end() || skipped_count == kMaxSkippedCallCount) return false;
+    const auto entry = *position;
+    Call& call = calls_.at(entry.second);
+    const auto* message = replies_.Find(call.key.first, call.spec.lead, call.key.second);
+    if (call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished())) {
+      ++skipped_count;
+    } else {
+      ++services_.metrics.calls_evicted;
+      EraseCall(call);
+    }
+    position = calls_by_deadline_.upper_bound(entry);
+  }
+  return true;
+}
+
+void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
+  const auto found = running_calls_.find(answer.call_id);
+  if (found == running_calls_.end() || found->second.service.client != client) return;
+  Call& call = *found->second.call;
+  running_calls_.erase(found);
+  if (services_.now >= call.deadline) return SetState(call.state, CallState::kCancelled);
+  Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
+  if (!reply) return FailCall(call, reply.error());
+  if (const uint64_t size = (*reply)->GetSize(); !MakeRoom(0, size)) {
+    return FailCall(call, {ErrorCode::kResourceExhausted,
+                           fmt::format("a reply of {} bytes exceeds what memory_quota leaves on "
+                                       "host {}, which holds {} bytes of replies",
+                                       size, services_.options.host, cached_bytes_)});
+  }
+  SetState(call.state, CallState::kAnswered);
+  SetPayload(call, std::move(*reply));
+  call.checksum = answer.checksum;
+  call.handler_time_us = (services_.now - call.arrival_time) / 1us;
+  Respond(call);
+}
+
+void CallServer::SetPayload(Call& call, PayloadRef payload) {
+  if (call.payload) cached_bytes_ -= call.payload->GetSize();
+  call.payload = std::move(payload);
+  if (call.payload) cached_bytes_ += call.payload->GetSize();
+}
+
+void CallServer::FailCall(Call& call, const Error& error) {
+  SetState(call.state, CallState::kFailed);
+  call.error_code = error.code;
+  SetPayload(call, MemoryPayload::Copy(AsBytes(error.message)));
+  Respond(call);
+}
+
+void CallServer::Respond(Call& call) {
+  if (call.state == CallState::kFailed) {
+    SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes());
+  } else if (call.payload && call.payload->GetSize() >= call.min_announced_size) {
+    SendReply(call);
+  }
+}
+
+void CallServer::SendReply(Call& call) {
+  const auto [key, shard_index] = call.key;
+  const HostId lead = call.spec.lead;
+  const Bytes bytes = call.payload->GetResidentBytes();
+  const ReplyFrame frame{.key = key,
+                         .shard_index = shard_index,
+                         .status = call.status,
+                         .size = bytes.size(),
+                         .checksum = call.checksum,
+                         .handler_time_us = call.handler_time_us};
+  SetState(call.state, CallState::kAnnounced);
+  const bool is_one_granted_datagram =
+      bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
+      bytes.size() + kMaxReplyHeaderBytes <= transmitter_.GetMaxPlaintextSize(lead);
+  if (is_one_granted_datagram && !replies_.HasGather(key) &&
+      ports_.GetEgress().TrySendQueryDatagram(lead, call.status, frame, bytes)) {
+    return;
+  }
+  MessageSender::Message& message =
+      replies_.Add(key, call.spec, call.deadline, call.status, lead, shard_index, call.payload);
+  message.announcement = frame;
+  message.Announce(call.grant);
+}
+
+void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes message) {
+  ++services_.metrics.call_errors_sent;
+  const size_t size = std::min({message.size(), kMaxShardErrorBytes,
+                                transmitter_.GetMaxPlaintextSize(lead) - kMaxErrorHeaderBytes});
+  transmitter_.Post(lead, CallProgressFrame{key.first, key.second, CallProgress::kFailed, code,
+                                            message.first(size)});
+}
+
+void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
+  if (peer == frame.gather.lead) router_.Forward(frame);
+  const CoflowKey key = frame.gather.GetKey();
+  if (frame.status == Status::kDemoted) replies_.MergeStatus(key, frame.status);
+  for (const auto [host, shard_index] : frame.targets) {
+    const auto found = calls_.find(CallKey(key, shard_index));
+    if (host != services_.options.host || found == calls_.end()) continue;
+    found->second.status = Status::kDemoted;
+    if (frame.status == Status::kMissed) CancelCall(found->second);
+  }
+}
+
+void CallServer::CancelCall(Call& call) {
+  if (call.state == CallState::kRunning) {
+    ++services_.metrics.calls_cancelled;
+    services_.environment.SendReply(running_calls_.extract(call.call_id).mapped().service,
+                                    CallCancelled{call.call_id});
+  } else if (call.state == CallState::kAnnounced) {
+    replies_.Remove(call.key.first, call.spec.lead, call.key.second);
+  }
+  SetState(call.state, CallState::kCancelled);
+  SetPayload(call, nullptr);
+}
+
+void CallServer::EraseCall(Call& call) {
+  CancelCall(call);
+  const CallKey key = call.key;
+  calls_by_deadline_.erase({call.deadline, key});
+  calls_.erase(key);
+}
+
+void CallServer::Poll() {
+  replies_.SendProposals();
+  while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
+    EraseCall(calls_.at(calls_by_deadline_.begin()->second));
+  }
+  if (running_calls_.empty()) min_running_deadline_ = kNever;
+  if (calls_.empty()) return expiry_timer_.Stop();
+  // A handler is told of its deadline punctually. Answered calls only hold memory, so they usually
+  // expire in a wake-up that has another cause.
+  const Time deadline = calls_by_deadline_.begin()->first;
+  const Time timeout = std::clamp(min_running_deadline_, deadline, RoundUpToSecond(deadline + 1s));
+  if (timeout != expiry_timer_.GetTime()) expiry_timer_.Set(timeout);
+}
+
+}  // namespace coflow

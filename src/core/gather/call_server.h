@@ -1,0 +1,77 @@
+// The sender's side of gathers: passes requests to the local services, and sends their replies as
+// the leads grant them.
+//
+// It never retransmits by itself. A call stays in the table until its deadline, so that a repeated
+// request gets the same reply without running the handler again.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "core/gather/call.h"
+#include "core/gather/request_router.h"
+#include "core/gather/service_table.h"
+
+namespace coflow {
+
+class CallServer {
+ public:
+  CallServer(Ports& ports, RequestRouter& router);
+
+  Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
+  // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
+  void StopServing(ClientId client, std::optional<uint64_t> request_id);
+  void HandleAnswer(ClientId client, AnswerRequest answer);
+
+  // `payload` is null, or shares the bytes of the frame's payload.
+  void HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload = nullptr);
+  void HandleStatus(HostId peer, const GatherStatusFrame& frame);
+  // Returns false if the frame is not for a reply.
+  bool HandleGrant(HostId peer, const GrantFrame& frame) {
+    return replies_.HandleGrant(peer, frame);
+  }
+  // Call it after each Poll of the egress port.
+  void Poll();
+
+  [[nodiscard]] size_t GetCallCount() const { return calls_.size(); }
+  [[nodiscard]] uint64_t GetCachedBytes() const { return cached_bytes_; }
+
+ private:
+  struct RunningCall {
+    Call* call;
+    RequestHandle service;
+  };
+
+  void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time,
+                    PayloadRef& payload);
+  Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
+                          PayloadRef& payload);
+  // Frees calls whose replies have been sent, until the table has room for `call_count` more calls
+  // and `size` more bytes. Returns false if it cannot.
+  bool MakeRoom(size_t call_count, uint64_t size);
+  void SetPayload(Call& call, PayloadRef payload);
+  void FailCall(Call& call, const Error& error);
+  void CancelCall(Call& call);
+  void EraseCall(Call& call);
+  // Sends whatever the call's state and grant permit.
+  void Respond(Call& call);
+  void SendReply(Call& call);
+  void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message);
+
+  Ports& ports_;
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  RequestRouter& router_;
+  ServiceTable service_table_;
+  MessageSender replies_;
+  absl::node_hash_map<CallKey, Call> calls_;
+  absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
+  absl::btree_map<uint64_t, RunningCall> running_calls_;  // By call id.
+  uint64_t last_call_id_;
+  uint64_t cached_bytes_ = 0;
+  Time min_running_deadline_ = kNever;  // A lower bound.
+  Timer expiry_timer_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,358 @@
+#include "core/gather/gather.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kMaxReplyBlockBytes = 32 << 10;
+constexpr size_t kMaxSliceCount = 64;
+// The time that a status takes to reach the caller.
+constexpr Duration kCallerDelay = 300us;
+
+}  // namespace
+
+Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
+               uint32_t caller_uid, GatherRequest request, std::shared_ptr<ServiceHistory> history)
+    : InboundGroup(resources.ports, id.GetKey(), resources.buffers, resources.proposals),
+      resources_(resources),
+      services_(resources.ports.GetServices()),
+      handle_(handle),
+      table_(std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
+      request_(std::move(request)),
+      history_(std::move(history)),
+      writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
+              table_.GetSize(), caller_uid),
+      scheduler_(resources.ports, request_, table_, writer_, *history_),
+      monitor_(resources.ports, request_, *this, table_, scheduler_, resources.model,
+               history_->GetHandlerTime(), writer_.GetUploadTime()),
+      timer_(services_.timers, [this] { HandleTimeout(); }),
+      slicer_(std::min<size_t>(table_.GetSize(), kMaxSliceCount)) {
+  // The lead decides before the client library's timer would.
+  const Duration delay =
+      std::min(kCallerDelay + 2 * services_.timer_lateness, request_.timeout / 8);
+  demotion_deadline_ = request_.deadline - GetMinRiskGuard(request_.timeout) - delay;
+  const Duration rtt = resources.ports.GetTransmitter().GetRtt().GetBase();
+  Schedule(writer_.MakeSpec(),
+           {.deadline = request_.deadline,
+            .completion_delay = std::min(delay + rtt, request_.timeout / 4),
+            .decision_deadline =
+                demotion_deadline_ - std::min(kMinPlanExpiry + delay, request_.timeout / 8)});
+  UpdateDemand();
+  RequestPoll();
+}
+
+PortWork Gather::EstimateUnannouncedWork() const {
+  return scheduler_.EstimateWork(GetUnannouncedCount());
+}
+
+bool Gather::IsEstimateReliable() const {
+  const bool may_hide_outlier = history_->HasOutliers() && table_.GetCount(ShardState::kHeld) > 0;
+  return GetUnannouncedCount() <= GetAnnouncedCount() && !may_hide_outlier && !HasSilentSenders();
+}
+
+bool Gather::HasSilentSenders() const {
+  return GetAnnouncedCount() == 0 || monitor_.HasSilentShards() ||
+         table_.GetCount(ShardState::kRunning) > 0 || table_.GetCount(ShardState::kFailed) > 0;
+}
+
+bool Gather::CanGrantUnannounced(Lane /*lane*/) const {
+  return phase_ == Phase::kRunning && scheduler_.GetNextGrantTime() <= services_.now;
+}
+
+bool Gather::GrantUnannounced(Lane lane) {
+  if (!scheduler_.GrantNext(lane)) return false;
+  monitor_.NoteRequests();
+  RequestPoll();
+  return true;
+}
+
+void Gather::UpdateDemand() {
+  SetUnannouncedCount(table_.GetSize() - table_.GetCount(ShardState::kReceiving) -
+                      table_.GetCount(ShardState::kDelivered) -
+                      table_.GetCount(ShardState::kFailed));
+}
+
+void Gather::RequestPoll() {
+  if (!std::exchange(is_poll_due_, true)) resources_.changed_keys.push_back(GetKey());
+}
+
+Shard* Gather::FindUnfinishedShard(uint64_t index, HostId peer) {
+  return phase_ == Phase::kRunning ? table_.FindUnfinished(index, peer) : nullptr;
+}
+
+void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
+  Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
+  if (shard == nullptr || !AcceptAnnouncement(*shard, peer, frame)) return;
+  if (frame.payload.size() == frame.size) {
+    table_.ReleaseReservation(*shard, peer != services_.options.host);
+    if (ComputeChecksum(frame.payload) != frame.checksum) return DiscardCorruptReply(*shard);
+    AddWholeFlow(frame.size);
+    return AddResult(*shard, peer, frame.checksum, CopyReply(frame.payload));
+  }
+  const uint64_t granted_size = frame.size - frame.ungranted_size;
+  table_.ExtendReservation(*shard, ComputeReplyWork(services_, granted_size));
+  shard->receiver =
+      std::make_unique<MessageReceiver>(static_cast<InboundGroup&>(*this), shard->index, frame.size,
+                                        frame.checksum, peer, granted_size);
+  if (GetStatus() > frame.status && GetStatus() == Status::kDemoted && frame.ungranted_size > 0) {
+    writer_.SendStatus({{{peer, shard->index}}}, Status::kDemoted);
+  }
+  AcceptData(*shard, 0, frame.payload);
+  if (!shard->HasResult()) monitor_.NoteRequests();
+}
+
+bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame) {
+  if (shard.receiver) {
+    const HostId sender = shard.receiver->GetTransfer().GetSender();
+    if (peer == sender && frame.checksum == shard.receiver->GetChecksum()) {
+      shard.timeout_count = 0;
+      AcceptData(shard, 0, frame.payload);
+      return false;
+    }
+    // Another run of the handler may have other bytes, so only one run's are kept.
+    const bool is_replaced =
+        peer == sender || shard.receiver->IsStalled() || frame.payload.size() == frame.size;
+    if (peer != sender) {
+      writer_.SendStatus({{{is_replaced ? sender : peer, shard.index}}}, Status::kMissed);
+      shard.failed_replicas |= table_.GetReplicaSet(shard, is_replaced ? sender : peer);
+    }
+    if (!is_replaced) {
+      AcceptData(shard, 0, {});
+      return false;
+    }
+    shard.receiver.reset();
+  }
+  const Duration handler_time = std::chrono::microseconds(frame.handler_time_us);
+  scheduler_.NoteAnnouncement(shard, frame.size);
+  monitor_.NoteAnnouncement(shard, peer, handler_time);
+  max_reply_size_ = std::max(max_reply_size_, frame.size);
+  max_handler_time_ = std::max(max_handler_time_, handler_time);
+  shard.host = peer;
+  return true;
+}
+
+void Gather::HandleData(HostId peer, const DataFrame& frame) {
+  Shard* shard = FindUnfinishedShard(frame.flow_id, peer);
+  if (shard != nullptr && shard->receiver && shard->receiver->GetTransfer().GetSender() == peer) {
+    AcceptData(*shard, frame.offset, frame.payload);
+  }
+}
+
+void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
+  InboundTransfer& transfer = shard.receiver->GetTransfer();
+  transfer.AcceptData(offset, bytes);
+  shard.host = transfer.GetSender();
+  shard.wait_time = std::max(shard.wait_time, services_.now);
+  if (shard.reservation != PortWork{}) {
+    const uint64_t awaited_size = transfer.WasGranted() ? 0 : transfer.GetOutstandingSize();
+    table_.ReleaseReservation(shard, shard.host != services_.options.host,
+                              ComputePayloadWork(services_, awaited_size));
+  }
+  if (transfer.IsReceived()) {
+    PayloadRef reply = shard.receiver->TakeVerifiedMessage();
+    if (!reply) return DiscardCorruptReply(shard);
+    AddResult(shard, shard.host, shard.receiver->GetChecksum(), std::move(reply));
+  } else if (shard.state != ShardState::kReceiving) {
+    table_.SetState(shard, ShardState::kReceiving);
+    UpdateDemand();
+    RequestPoll();
+  }
+}
+
+// Datagrams are authenticated, so the sender's memory holds the wrong bytes, and a retry would
+// return them again.
+void Gather::DiscardCorruptReply(Shard& shard) {
+  ++services_.metrics.checksum_failures;
+  const std::string message =
+      fmt::format("the reply of host {} for shard {} fails its checksum", shard.host, shard.index);
+  HandleProgress(shard.host, {GetKey(), shard.index, CallProgress::kFailed, ErrorCode::kDataLoss,
+                              AsBytes(message)});
+}
+
+void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
+  Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
+  if (shard == nullptr || (peer != shard->host && frame.progress != CallProgress::kFailed)) return;
+  if (frame.progress == CallProgress::kRunning) return monitor_.HandleRunning(*shard);
+  if (frame.progress == CallProgress::kUnknown) {
+    if (shard->state == ShardState::kAwaited) monitor_.RepeatRequest(*shard);
+    return;
+  }
+  if (shard->receiver && shard->receiver->GetTransfer().GetSender() == peer)
+    shard->receiver.reset();
+  if (monitor_.FailOver(*shard, peer, frame.error_code)) return UpdateDemand();
+  AddResult(*shard, peer, 0,
+            tl::unexpected(Error{frame.error_code, std::string(AsText(frame.error_message))}));
+}
+
+PayloadRef Gather::CopyReply(Bytes bytes) {
+  if (!block_ || block_offset_ + bytes.size() > block_->GetSize()) {
+    const size_t expected_size =
+        std::min(bytes.size() * GetUnannouncedCount(), kMaxReplyBlockBytes);
+    block_ = MemoryPayload::Allocate(std::max(expected_size, bytes.size()));
+    block_offset_ = 0;
+  }
+  CopyBytes(bytes, block_->GetMutableBytes().data() + block_offset_);
+  block_offset_ += bytes.size();
+  return slicer_.Slice(block_, block_offset_ - bytes.size(), bytes.size());
+}
+
+void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result) {
+  table_.SetState(shard, result ? ShardState::kDelivered : ShardState::kFailed);
+  table_.ReleaseReservation(shard, /*has_arrived=*/false);
+  shard.receiver.reset();
+  last_shard_ = &shard;
+  if (result) {
+    ++services_.metrics.flows_verified;
+    delivered_bytes_ += (*result)->GetSize();
+  }
+  progress_.results.push_back({shard.index, host, checksum, std::move(result)});
+  UpdateDemand();
+  RequestPoll();
+  const uint32_t reply_count = table_.GetCount(ShardState::kDelivered);
+  if (reply_count == table_.GetSize()) {
+    Stop(MissReason::kNone);
+  } else if (request_.min_reply_count > 0 && reply_count >= request_.min_reply_count) {
+    Stop(MissReason::kEnoughReplies);
+  } else if (reply_count + table_.GetCount(ShardState::kFailed) == table_.GetSize()) {
+    Stop(MissReason::kShardFailed);
+  }
+}
+
+bool Gather::Decide(Status status) {
+  if (GetStatus() != Status::kPending || phase_ == Phase::kEnded) return false;
+  MergeStatus(status);
+  decided_after_ = GetAge();
+  progress_.update = GatherUpdate{.status = status};
+  RequestPoll();
+  return true;
+}
+
+void Gather::Admit() { services_.metrics.gathers_admitted += Decide(Status::kAdmitted); }
+
+void Gather::Demote(std::optional<DemotionCause> cause) {
+  if (!Decide(Status::kDemoted)) return;
+  ++services_.metrics.gathers_demoted;
+  demotion_cause_ = std::move(cause);
+  resources_.router.DemoteUploads(GetKey());
+  NotifyUnfinishedSenders(Status::kDemoted);
+}
+
+// A sender without a grant learns of a demotion from its grant.
+void Gather::NotifyUnfinishedSenders(Status status) {
+  const ShardState first_state =
+      status == Status::kDemoted ? ShardState::kAwaited : ShardState::kUngranted;
+  std::vector<CallTarget> targets;
+  for (const Shard& shard : table_.GetShards()) {
+    if (shard.state < first_state || shard.HasResult()) continue;
+    for (const HostId host :
+         table_.ListReplicas(shard, shard.chosen_replicas & ~shard.failed_replicas)) {
+      targets.push_back({host, shard.index});
+    }
+  }
+  std::ranges::stable_sort(targets, {}, &CallTarget::host);
+  writer_.SendStatus(targets, status);
+}
+
+void Gather::Stop(MissReason reason) {
+  if (phase_ == Phase::kEnded) return;
+  SetState(phase_, Phase::kEnded);
+  miss_reason_ = services_.now >= request_.deadline ? MissReason::kDeadline : reason;
+  Unschedule();
+  RequestPoll();
+  // Senders know the deadline themselves.
+  if (miss_reason_ > MissReason::kDeadline) NotifyUnfinishedSenders(Status::kMissed);
+}
+
+void Gather::HandleTimeout() {
+  const Time now = services_.now;
+  if (now >= request_.deadline) Stop(MissReason::kDeadline);
+  if (phase_ != Phase::kRunning) return;
+  if (now >= demotion_deadline_) Demote(std::nullopt);
+  if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
+    scheduler_.ReleaseHeldRequests();
+  }
+  if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
+  UpdateDemand();
+  RequestPoll();
+}
+
+bool Gather::Poll() {
+  if (services_.now >= request_.deadline) Stop(MissReason::kDeadline);
+  is_poll_due_ = false;
+  if (phase_ == Phase::kPlanning) {
+    SetState(phase_, Phase::kRunning);
+    if (GetStatus() != Status::kDemoted) scheduler_.SendFirstRequests();
+    monitor_.NoteRequests();
+  }
+  if (phase_ == Phase::kEnded) {
+    if (progress_.update) {
+      services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});
+    }
+    const bool is_complete = miss_reason_ == MissReason::kNone;
+    progress_.update = {.status = is_complete ? Status::kComplete : Status::kMissed,
+                        .miss_reason = miss_reason_};
+    RecordOutcome();
+  }
+  if (progress_.update || !progress_.results.empty()) {
+    services_.environment.SendReply(handle_, std::exchange(progress_, {}));
+  }
+  if (phase_ == Phase::kEnded) return false;
+
+  Time timeout = std::min(request_.deadline, monitor_.GetCheckTime());
+  if (GetStatus() == Status::kPending) timeout = std::min(timeout, demotion_deadline_);
+  if (GetStatus() != Status::kDemoted) timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
+  if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {
+    timeout = std::min(timeout, grant_time);
+  }
+  if (timeout != timer_.GetTime()) timer_.Set(timeout);
+  return true;
+}
+
+void Gather::RecordOutcome() {
+  const bool is_complete = miss_reason_ == MissReason::kNone;
+  NodeMetrics& metrics = services_.metrics;
+  ++(is_complete                             ? metrics.gathers_completed
+     : miss_reason_ == MissReason::kDeadline ? metrics.gathers_missed
+                                             : metrics.gathers_stopped);
+  const Time start_time = request_.deadline - request_.timeout;
+  absl::InlinedVector<SlowFlow, kMaxSlowFlowCount> slow_flows;
+  for (const Shard& shard :
+       is_complete ? std::span(last_shard_, 1) : std::as_const(table_).GetShards()) {
+    if (shard.state == ShardState::kRunning) {
+      max_handler_time_ = std::max(max_handler_time_, services_.now - shard.start_time);
+    }
+    if ((shard.state == ShardState::kDelivered) == is_complete &&
+        slow_flows.size() < kMaxSlowFlowCount) {
+      slow_flows.push_back(DescribeShard(shard, start_time));
+    }
+  }
+  if (const SizeSample& sample = scheduler_.GetSample(); sample.GetCount() > 0) {
+    const double mean_size = sample.GetMeanSize();
+    const double outlier_size = (mean_size + 1) * std::max(kOutlierFactor, table_.GetSize() / 8.0);
+    history_->AddGather({mean_size, max_reply_size_ > outlier_size, max_handler_time_});
+  }
+  const bool is_demoted = GetStatus() == Status::kDemoted;
+  services_.environment.RecordOutcome(
+      {.id = request_.id,
+       .owner_uid = GetSpec().owner_uid,
+       .service = request_.service,
+       .timeout = request_.timeout,
+       .weight = request_.weight,
+       .status = progress_.update->status,
+       .miss_reason = miss_reason_,
+       .finished_after = GetAge(),
+       .admitted_after = is_demoted ? std::nullopt : decided_after_,
+       .demoted_after = is_demoted ? decided_after_ : std::nullopt,
+       .demotion_cause = demotion_cause_ ? &*demotion_cause_ : nullptr,
+       .flow_count = table_.GetSize(),
+       .delivered_flow_count = table_.GetCount(ShardState::kDelivered),
+       .delivered_bytes = delivered_bytes_,
+       .retry_count = monitor_.GetRetryCount(),
+       .hedge_count = monitor_.GetHedgeCount(),
+       .slow_flows = slow_flows});
+}
+
+}  // namespace coflow

@@ -1,0 +1,102 @@
+// One gather at its lead: collects and verifies the replies, decides the status, and reports both
+// to the caller. To the ingress port it is one demand.
+#pragma once
+
+#include "core/gather/shard_monitor.h"
+
+namespace coflow {
+
+// What the gathers of one lead share. The lead owns it.
+struct GatherResources {
+  Ports& ports;
+  RequestRouter& router;
+  ResponseModel model;
+  ReceiveBuffers buffers;
+  std::vector<Proposal> proposals;
+  std::vector<CoflowKey> changed_keys;  // The gathers whose Poll is due.
+};
+
+class Gather final : private InboundGroup {
+ public:
+  Gather(GatherResources& resources, const GatherId& id, RequestHandle handle, uint32_t caller_uid,
+         GatherRequest request, std::shared_ptr<ServiceHistory> history);
+
+  void HandleReply(HostId peer, const ReplyFrame& frame);
+  void HandleData(HostId peer, const DataFrame& frame);
+  void HandleProgress(HostId peer, const CallProgressFrame& frame);
+  // These two do nothing unless the gather is pending.
+  void Admit();
+  void Demote(std::optional<DemotionCause> cause);
+  // Ends the gather as missed, unless it has ended.
+  void Stop(MissReason reason);
+
+  // Sends the first requests if they are due, and reports any progress to the caller. Returns false
+  // once the gather has ended; it must then be destroyed.
+  bool Poll();
+
+  [[nodiscard]] RequestHandle GetHandle() const { return handle_; }
+  [[nodiscard]] uint32_t GetShardCount() const { return table_.GetSize(); }
+
+ private:
+  enum class Phase : uint8_t {
+    kPlanning,  // The port has not yet planned it, and may demote it before it costs anything.
+    kRunning,
+    kEnded,
+  };
+  friend constexpr bool IsValidTransition(Phase from, Phase to) { return to > from; }
+
+  [[nodiscard]] PortWork EstimateUnannouncedWork() const override;
+  [[nodiscard]] bool IsEstimateReliable() const override;
+  [[nodiscard]] bool HasSilentSenders() const override;
+  [[nodiscard]] bool CanGrantUnannounced(Lane lane) const override;
+  bool GrantUnannounced(Lane lane) override;
+
+  [[nodiscard]] Status GetStatus() const { return GetTerms().status; }
+  [[nodiscard]] Duration GetAge() const {
+    return services_.now - (request_.deadline - request_.timeout);
+  }
+  Shard* FindUnfinishedShard(uint64_t index, HostId peer);
+  void RequestPoll();
+  void HandleTimeout();
+  void UpdateDemand();
+  bool Decide(Status status);
+  // Returns false if the announcement repeats, or loses to, a reply that is being received.
+  bool AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame);
+  void AcceptData(Shard& shard, uint64_t offset, Bytes bytes);
+  void DiscardCorruptReply(Shard& shard);
+  PayloadRef CopyReply(Bytes bytes);
+  void AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result);
+  void NotifyUnfinishedSenders(Status status);
+  void RecordOutcome();
+
+  GatherResources& resources_;
+  NodeServices& services_;
+  const RequestHandle handle_;
+  ShardTable table_;
+  const GatherRequest request_;  // Without its shards.
+  const std::shared_ptr<ServiceHistory> history_;
+  RequestWriter writer_;
+  RequestScheduler scheduler_;
+  ShardMonitor monitor_;
+  Timer timer_;
+
+  Phase phase_ = Phase::kPlanning;
+  MissReason miss_reason_ = MissReason::kNone;
+  Time demotion_deadline_;  // A gather that is still pending then is demoted.
+  std::optional<Duration> decided_after_;
+  std::optional<DemotionCause> demotion_cause_;
+  bool is_poll_due_ = false;
+  GatherProgress progress_;  // Not yet reported.
+
+  // Replies of one datagram are copied into shared blocks, which saves an allocation for each.
+  std::shared_ptr<MemoryPayload> block_;
+  size_t block_offset_ = 0;
+  PayloadSlicer slicer_;
+
+  uint64_t delivered_bytes_ = 0;
+  uint64_t max_reply_size_ = 0;
+  Duration max_handler_time_{};
+  const Shard* last_shard_ = nullptr;  // The last one that got a result.
+};
+
+}  // namespace coflow

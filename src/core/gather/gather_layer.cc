@@ -1,0 +1,74 @@
+#include "core/gather/gather_layer.h"
+
+#include "base/error.h"
+
+namespace coflow {
+
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
+  if (is_draining_) return MakeError(ErrorCode::kUnavailable, "this host is draining");
+  return lead_.Start(handle, uid, std::move(request));
+}
+
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request) {
+  return server_.Serve(handle, uid, std::move(request));
+}
+
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, AnswerRequest request) {
+  server_.HandleAnswer(handle.client, std::move(request));
+  return {};
+}
+
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
+                                    StopRequest /*request*/) {
+  lead_.Cancel(handle.client, handle.request_id);
+  server_.StopServing(handle.client, handle.request_id);
+  return {};
+}
+
+void GatherLayer::HandleDisconnect(ClientId client) {
+  lead_.Cancel(client, std::nullopt);
+  server_.StopServing(client, std::nullopt);
+}
+
+void GatherLayer::HandleFrame(HostId peer, const ReplyFrame& frame) {
+  if (Gather* gather = lead_.Find(frame.key)) gather->HandleReply(peer, frame);
+}
+
+void GatherLayer::HandleFrame(HostId peer, const CallProgressFrame& frame) {
+  if (Gather* gather = lead_.Find(frame.key)) gather->HandleProgress(peer, frame);
+}
+
+void GatherLayer::HandleFrame(HostId /*peer*/, const GatherProposalFrame& frame) {
+  if (Gather* gather = lead_.Find(frame.key)) gather->Demote(frame.cause);
+}
+
+bool GatherLayer::HandleData(HostId peer, const DataFrame& frame) {
+  if (frame.flow_id < kFirstRequestFlowId) {
+    Gather* gather = lead_.Find(frame.key);
+    if (gather != nullptr) gather->HandleData(peer, frame);
+    return gather != nullptr;
+  }
+  if (!router_.HasDownload(frame)) return false;
+  if (const auto request = router_.HandleData(peer, frame)) {
+    server_.HandleRequest(request->peer, request->frame, request->payload);
+  }
+  return true;
+}
+
+bool GatherLayer::HandleGrant(HostId peer, const GrantFrame& frame) {
+  return router_.HandleGrant(peer, frame) || server_.HandleGrant(peer, frame);
+}
+
+bool GatherLayer::Poll() {
+  router_.SendProposals();
+  server_.Poll();
+  return lead_.Poll();
+}
+
+void GatherLayer::FillGauges(NodeMetrics& metrics) const {
+  metrics.running_gathers = lead_.GetGatherCount();
+  metrics.cached_calls = server_.GetCallCount();
+  metrics.cached_reply_bytes = server_.GetCachedBytes();
+}
+
+}  // namespace coflow

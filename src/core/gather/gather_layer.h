@@ -1,0 +1,53 @@
+// The entry points of gathers for the node. docs/gather.md describes the protocol.
+//
+// GatherLead runs the gathers of local callers, CallServer answers the requests of any lead, and
+// RequestRouter carries requests between the two. None of them uses the disk.
+#pragma once
+
+#include "core/gather/call_server.h"
+#include "core/gather/gather_lead.h"
+
+namespace coflow {
+
+class GatherLayer {
+ public:
+  explicit GatherLayer(Ports& ports)
+      : router_(ports), server_(ports, router_), lead_(ports, router_) {}
+
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request);
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request);
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, AnswerRequest request);
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, StopRequest request);
+  void HandleDisconnect(ClientId client);
+  // A draining host refuses new gathers. It still serves those of other hosts.
+  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
+
+  void HandleFrame(HostId peer, const RequestFrame& frame) { server_.HandleRequest(peer, frame); }
+  void HandleFrame(HostId peer, const GatherStatusFrame& frame) {
+    server_.HandleStatus(peer, frame);
+  }
+  void HandleFrame(HostId peer, const ReplyFrame& frame);
+  void HandleFrame(HostId peer, const CallProgressFrame& frame);
+  void HandleFrame(HostId peer, const GatherProposalFrame& frame);
+  // Stored coflows use these two frames too. They return false unless the frame is a gather's.
+  bool HandleData(HostId peer, const DataFrame& frame);
+  bool HandleGrant(HostId peer, const GrantFrame& frame);
+
+  // Call it after each Poll of the ports. Returns true if they need another Poll.
+  bool Poll();
+  void FillGauges(NodeMetrics& metrics) const;
+
+ private:
+  RequestRouter router_;
+  CallServer server_;
+  GatherLead lead_;
+  bool is_draining_ = false;
+};
+
+// A frame that only gathers use.
+template <typename Message>
+concept GatherFrame = requires(GatherLayer& layer, const Message& frame) {
+  layer.HandleFrame(kUnknownHost, frame);
+};
+
+}  // namespace coflow

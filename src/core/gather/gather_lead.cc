@@ -1,0 +1,96 @@
+#include "core/gather/gather_lead.h"
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kMaxServiceHistoryCount = 4096;
+
+}  // namespace
+
+GatherLead::GatherLead(Ports& ports, RequestRouter& router)
+    : services_(ports.GetServices()),
+      resources_{
+          ports,
+          router,
+          {ReplicaSelector(services_, ports.GetPeers()), HedgeBudget(services_.options.gather)},
+          {.quota_bytes = services_.options.memory_quota_bytes}} {}
+
+Result<> GatherLead::CheckRequest(const GatherRequest& request) const {
+  const NodeOptions& options = services_.options;
+  for (size_t index = 0; index < request.shards.size(); ++index) {
+    for (const HostId host : request.shards[index]) {
+      if (options.membership->Contains(host)) continue;
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "shards[{}] lists host {}, which is not in the cluster", index, host);
+    }
+  }
+  if (gathers_.size() >= options.max_coflow_count ||
+      shard_count_ + request.shards.size() > options.max_flow_count) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} already runs {} gathers of {} shards; the limits are {} and {}",
+                     options.host, gathers_.size(), shard_count_, options.max_coflow_count,
+                     options.max_flow_count);
+  }
+  return {};
+}
+
+std::shared_ptr<ServiceHistory> GatherLead::GetHistory(ServiceNameView name) {
+  if (const auto found = histories_.find(name); found != histories_.end()) return found->second;
+  if (histories_.size() >= kMaxServiceHistoryCount) histories_.clear();
+  return histories_[ServiceName(name)] = std::make_shared<ServiceHistory>();
+}
+
+Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request) {
+  if (auto checked = CheckRequest(request); !checked) return checked;
+  for (PayloadRef& payload : request.requests) {
+    auto resident = MakeResident(std::move(payload));
+    if (!resident) return tl::unexpected(resident.error());
+    payload = std::move(*resident);
+  }
+  Gather*& indexed = gathers_by_handle_[{handle.client, handle.request_id}];
+  if (indexed != nullptr) {
+    return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
+                     handle.request_id);
+  }
+  request.deadline = std::min(request.deadline, services_.now + request.timeout);
+  ++services_.metrics.gathers_started;
+  shard_count_ += request.shards.size();
+  resources_.model.hedge_budget.AddRequests(request.shards.size());
+  const GatherId id{services_.options.host, services_.options.boot_id, ++last_sequence_};
+  auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
+  auto gather =
+      std::make_unique<Gather>(resources_, id, handle, uid, std::move(request), std::move(history));
+  indexed = gather.get();
+  gathers_.emplace(id.GetKey(), std::move(gather));
+  has_new_gathers_ = true;
+  return {};
+}
+
+void GatherLead::Cancel(ClientId client, std::optional<uint64_t> request_id) {
+  std::for_each(gathers_by_handle_.lower_bound({client, request_id.value_or(0)}),
+                gathers_by_handle_.upper_bound({client, request_id.value_or(UINT64_MAX)}),
+                [](const auto& entry) { entry.second->Stop(MissReason::kCancelled); });
+}
+
+bool GatherLead::Poll() {
+  for (Proposal& proposal : resources_.proposals) {
+    Gather& gather = *gathers_.at(proposal.key);
+    proposal.status == Status::kAdmitted ? gather.Admit()
+                                         : gather.Demote(std::move(proposal.cause));
+  }
+  resources_.proposals.clear();
+  for (const CoflowKey key : resources_.changed_keys) {
+    const auto found = gathers_.find(key);
+    Gather& gather = *found->second;
+    if (gather.Poll()) continue;
+    shard_count_ -= gather.GetShardCount();
+    gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
+    gathers_.erase(found);
+  }
+  resources_.changed_keys.clear();
+  return std::exchange(has_new_gathers_, false);
+}
+
+}  // namespace coflow

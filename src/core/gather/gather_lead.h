@@ -1,0 +1,41 @@
+// The caller's side of gathers: the table of running gathers, and what they learn from each other.
+#pragma once
+
+#include <map>
+
+#include "core/gather/gather.h"
+#include "core/gather/service_table.h"
+
+namespace coflow {
+
+class GatherLead {
+ public:
+  GatherLead(Ports& ports, RequestRouter& router);
+
+  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request);
+  // Cancels one gather of `client`, or all of them.
+  void Cancel(ClientId client, std::optional<uint64_t> request_id);
+  Gather* Find(CoflowKey key) {
+    const auto found = gathers_.find(key);
+    return found == gathers_.end() ? nullptr : found->second.get();
+  }
+  // Call it after each Poll of the ingress port. Returns true if that port needs another Poll.
+  bool Poll();
+
+  [[nodiscard]] size_t GetGatherCount() const { return gathers_.size(); }
+
+ private:
+  [[nodiscard]] Result<> CheckRequest(const GatherRequest& request) const;
+  std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
+
+  NodeServices& services_;
+  GatherResources resources_;
+  std::map<ServiceName, std::shared_ptr<ServiceHistory>, ServiceNameLess> histories_;
+  absl::flat_hash_map<CoflowKey, std::unique_ptr<Gather>> gathers_;
+  absl::btree_map<std::pair<ClientId, uint64_t>, Gather*> gathers_by_handle_;
+  uint64_t shard_count_ = 0;
+  uint64_t last_sequence_ = 0;
+  bool has_new_gathers_ = false;
+};
+
+}  // namespace coflow

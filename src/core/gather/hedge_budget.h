@@ -1,0 +1,32 @@
+// Limits the requests that a lead sends to a second replica while the first may still answer. It is
+// a token bucket that first requests fill, so hedging adds a bounded share of load in an overload.
+#pragma once
+
+#include <algorithm>
+
+#include "base/options.h"
+
+namespace coflow {
+
+class HedgeBudget {
+ public:
+  explicit HedgeBudget(const GatherTuning& tuning)
+      : tuning_(tuning), token_count_(tuning.hedge_burst_count) {}
+
+  void AddRequests(size_t request_count) {
+    token_count_ =
+        std::min<double>(token_count_ + tuning_.hedge_share * request_count,
+                         tuning_.hedge_burst_count + tuning_.hedge_share * request_count);
+  }
+  bool TryTakeToken() {
+    if (token_count_ < 1) return false;
+    --token_count_;
+    return true;
+  }
+
+ private:
+  const GatherTuning& tuning_;
+  double token_count_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,81 @@
+#include "core/gather/message_sender.h"
+
+#include "core/gather/call_terms.h"
+
+namespace coflow {
+
+Bytes MessageSender::Group::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) {
+  ReplyFrame& frame = static_cast<Message&>(transfer).announcement;
+  frame.status = GetTerms().status;
+  frame.ungranted_size = frame.size - granted_size;
+  return transmitter.EncodeFrame(frame);
+}
+
+MessageSender::Group* MessageSender::FindGroup(CoflowKey key) {
+  const auto found = groups_.find(key);
+  return found == groups_.end() ? nullptr : found->second.get();
+}
+
+MessageSender::Message& MessageSender::Add(CoflowKey key, const CoflowSpec& spec, Time deadline,
+                                           Status status, HostId receiver, FlowId flow_id,
+                                           const PayloadRef& payload) {
+  std::unique_ptr<Group>& group = groups_[key];
+  if (!group) {
+    group = std::make_unique<Group>(*this, key);
+    group->Schedule(spec, {.deadline = deadline,
+                           .completion_delay = ports_.GetTransmitter().GetRtt().GetSmoothed(),
+                           .status = status});
+  }
+  group->MergeStatus(status);
+  return group->messages.try_emplace({receiver, flow_id}, *group, flow_id, receiver, payload)
+      .first->second;
+}
+
+MessageSender::Message* MessageSender::Find(CoflowKey key, HostId receiver, FlowId flow_id) {
+  Group* group = FindGroup(key);
+  if (group == nullptr) return nullptr;
+  const auto found = group->messages.find({receiver, flow_id});
+  return found == group->messages.end() ? nullptr : &found->second;
+}
+
+void MessageSender::Remove(CoflowKey key, HostId receiver, FlowId flow_id) {
+  Group* group = FindGroup(key);
+  if (group == nullptr) return;
+  group->messages.erase({receiver, flow_id});
+  if (group->messages.empty()) RemoveGather(key);
+}
+
+void MessageSender::MergeStatus(CoflowKey key, Status status) {
+  if (Group* group = FindGroup(key)) group->MergeStatus(status);
+}
+
+bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
+  Group* group = FindGroup(frame.key);
+  if (group == nullptr) return false;
+  const auto found = group->messages.find({peer, frame.flow_id});
+  if (found == group->messages.end()) return true;
+  const CoflowSpec& spec = group->GetSpec();
+  const Time issue_time = peer == spec.lead
+                              ? EstimateIssueTime(ports_, peer, spec.lead, spec.lead_boot_id,
+                                                  Time(Duration(spec.rank)) - frame.time_left)
+                              : ports_.GetServices().now;
+  found->second.HandleGrant(frame, issue_time + kGrantLifetime);
+  // A grant for a gather that is still pending suggests that the proposal was lost.
+  if (group->proposal && group->GetTerms().status == Status::kPending) {
+    ports_.GetTransmitter().Post(spec.lead, *group->proposal);
+  }
+  return true;
+}
+
+// Admission needs no proposal: the lead admits only once most of the bytes have arrived.
+void MessageSender::SendProposals() {
+  for (Proposal& proposal : events_.proposals) {
+    Group* group = FindGroup(proposal.key);
+    if (group == nullptr || proposal.status != Status::kDemoted) continue;
+    group->proposal = GatherProposalFrame{proposal.key, std::move(proposal.cause)};
+    ports_.GetTransmitter().Post(group->GetSpec().lead, *group->proposal);
+  }
+  events_.proposals.clear();
+}
+
+}  // namespace coflow

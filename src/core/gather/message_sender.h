@@ -1,0 +1,59 @@
+// Sends the messages, which are requests or replies, that wait for grants or for the egress port.
+// The messages of one gather are one demand in the port's Moore-Hodgson pass.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "core/transfer/outbound_transfer.h"
+#include "wire/gather_frames.h"
+
+namespace coflow {
+
+class MessageSender {
+ public:
+  struct Message : OutboundTransfer {
+    using OutboundTransfer::OutboundTransfer;
+
+    ReplyFrame announcement;  // Only replies are announced.
+  };
+
+  explicit MessageSender(Ports& ports) : ports_(ports) {}
+
+  // Returns the message, which is new unless it has been added before.
+  Message& Add(CoflowKey key, const CoflowSpec& spec, Time deadline, Status status, HostId receiver,
+               FlowId flow_id, const PayloadRef& payload);
+  Message* Find(CoflowKey key, HostId receiver, FlowId flow_id);
+  void Remove(CoflowKey key, HostId receiver, FlowId flow_id);
+  void RemoveGather(CoflowKey key) { groups_.erase(key); }
+  void MergeStatus(CoflowKey key, Status status);
+
+  // Returns false if no message belongs to the frame's gather.
+  bool HandleGrant(HostId peer, const GrantFrame& frame);
+  // Sends the egress port's proposals to their leads. Call it after each Poll of that port.
+  void SendProposals();
+
+  [[nodiscard]] bool HasGather(CoflowKey key) const { return groups_.contains(key); }
+
+ private:
+  struct Group final : OutboundGroup {
+    Group(MessageSender& owner, CoflowKey key)
+        : OutboundGroup(owner.ports_, key, owner.events_),
+          transmitter(owner.ports_.GetTransmitter()) {}
+
+    Bytes EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) override;
+
+    Transmitter& transmitter;
+    std::map<std::pair<HostId, FlowId>, Message> messages;
+    std::optional<GatherProposalFrame> proposal;
+  };
+
+  Group* FindGroup(CoflowKey key);
+
+  Ports& ports_;
+  OutboundEvents events_;
+  absl::flat_hash_map<CoflowKey, std::unique_ptr<Group>> groups_;
+};
+
+}  // namespace coflow

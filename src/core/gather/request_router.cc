@@ -1,0 +1,163 @@
+#include "core/gather/request_router.h"
+
+#include "base/error.h"
+#include "core/gather/call_terms.h"
+
+namespace coflow {
+namespace {
+
+// Upper bounds on the encoded sizes, apart from the service's name and the payload.
+constexpr size_t kMaxRequestHeaderBytes = 90;
+constexpr size_t kMaxTargetBytes = 5;
+
+FlowId GetRequestFlowId(const RequestFrame& frame) {
+  return kFirstRequestFlowId + frame.targets.front().shard_index;
+}
+
+CoflowSpec MakeRequestSpec(const RequestFrame& frame) {
+  return MakeGatherSpec(frame.gather, *frame.body, frame.issue_time + frame.time_left);
+}
+
+}  // namespace
+
+RequestRouter::Download::Download(RequestRouter& owner, DownloadId id, HostId peer,
+                                  const RequestFrame& frame)
+    : request{peer, frame, MemoryPayload::Copy(frame.body->service)},
+      group(owner.ports_, id.first, owner.buffers_, owner.proposals_),
+      receiver(group, id.second, frame.body->offer->size, frame.body->offer->checksum, peer,
+               frame.body->offer->unscheduled_size),
+      expiry_timer(owner.services_.timers, [&owner, id] { owner.EraseDownload(id); }) {
+  request.frame.body->service = request.service->GetResidentBytes();
+}
+
+RequestRouter::RequestRouter(Ports& ports)
+    : ports_(ports), services_(ports.GetServices()), uploads_(ports) {}
+
+size_t RequestRouter::GetMaxInlineSize(HostId peer, size_t target_count,
+                                       size_t service_size) const {
+  return ports_.GetTransmitter().GetMaxPlaintextSize(peer) - kMaxRequestHeaderBytes - service_size -
+         target_count * kMaxTargetBytes;
+}
+
+void RequestRouter::Send(HostId peer, const RequestFrame& frame, PayloadRef& payload,
+                         Time deadline) {
+  Transmitter& transmitter = ports_.GetTransmitter();
+  if (!frame.body) return transmitter.Post(peer, frame);
+  const RequestBody& body = *frame.body;
+  if (body.payload.size() <= GetMaxInlineSize(peer, frame.targets.size(), body.service.size())) {
+    return transmitter.SendWithPayload(peer, kControlQueue, frame, {});
+  }
+  if (!payload) payload = MemoryPayload::Copy(body.payload);
+  Upload(peer, frame, payload, deadline);
+}
+
+void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& payload,
+                           Time deadline) {
+  const CoflowKey key = frame.gather.GetKey();
+  const Bytes bytes = std::exchange(frame.body->payload, {});
+  const uint64_t unscheduled_size =
+      std::min<uint64_t>(bytes.size(), services_.options.gather.unscheduled_request_bytes);
+  frame.body->offer = {bytes.size(), ComputeChecksum(bytes), unscheduled_size};
+  ports_.GetTransmitter().SendWithPayload(peer, kControlQueue, frame, {});
+  uploads_
+      .Add(key, MakeRequestSpec(frame), deadline, frame.status, peer, GetRequestFlowId(frame),
+           payload)
+      .HandleGrant({.range = {0, unscheduled_size}, .status = frame.status},
+                   services_.now + kGrantLifetime);
+  upload_expiry_timers_.try_emplace(key, services_.timers, [this, key] { StopUploads(key); })
+      .first->second.Set(deadline);
+}
+
+void RequestRouter::StopUploads(CoflowKey key) {
+  if (upload_expiry_timers_.erase(key) > 0) uploads_.RemoveGather(key);
+}
+
+void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, Time deadline) {
+  std::optional<RequestFrame> copy;
+  ForEachTargetHost(frame.targets, [&](HostId host, std::span<const CallTarget> targets) {
+    if (host == services_.options.host) return;
+    if (!copy) copy = frame;
+    copy->targets.assign(targets.begin(), targets.end());
+    services_.metrics.requests_relayed += targets.size();
+    Send(host, *copy, payload, deadline);
+  });
+}
+
+void RequestRouter::Forward(const GatherStatusFrame& frame) {
+  ForEachTargetHost(frame.targets, [&](HostId host, std::span<const CallTarget> targets) {
+    if (host == services_.options.host) return;
+    ports_.GetTransmitter().Post(
+        host, GatherStatusFrame{frame.gather, frame.status, {targets.begin(), targets.end()}});
+  });
+}
+
+Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Time deadline) {
+  const DownloadId id(frame.gather.GetKey(), GetRequestFlowId(frame));
+  if (const auto found = downloads_.find(id); found != downloads_.end()) {
+    const ReceivedRequest& request = found->second.request;
+    if (request.peer == peer && request.frame.targets.size() >= frame.targets.size()) return {};
+    EraseDownload(id);
+  }
+  const uint64_t size = frame.body->offer->size;
+  if (download_bytes_ + size > services_.options.memory_quota_bytes ||
+      downloads_.size() >= services_.options.max_coflow_count) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} is already receiving {} requests of {} bytes in total",
+                     services_.options.host, downloads_.size(), download_bytes_);
+  }
+  download_bytes_ += size;
+  Download& download = downloads_.try_emplace(id, *this, id, peer, frame).first->second;
+  download.group.Schedule(MakeRequestSpec(frame), {.deadline = deadline, .status = frame.status});
+  download.expiry_timer.Set(deadline);
+  return {};
+}
+
+void RequestRouter::EraseDownload(DownloadId id) {
+  download_bytes_ -= downloads_.extract(id).mapped().receiver.GetTransfer().GetSize();
+}
+
+bool RequestRouter::IsDownloading(CoflowKey key, uint16_t shard_index) const {
+  const CallTarget target{services_.options.host, shard_index};
+  return std::any_of(downloads_.lower_bound({key, 0}), downloads_.upper_bound({key, UINT64_MAX}),
+                     [&](const auto& entry) {
+                       return !entry.second.receiver.IsStalled() &&
+                              std::ranges::count(entry.second.request.frame.targets, target) > 0;
+                     });
+}
+
+std::optional<RequestRouter::ReceivedRequest> RequestRouter::HandleData(HostId peer,
+                                                                        const DataFrame& frame) {
+  const DownloadId id(frame.key, frame.flow_id);
+  Download& download = downloads_.at(id);
+  if (peer != download.request.peer) return std::nullopt;
+  download.group.MergeStatus(frame.status);
+  InboundTransfer& transfer = download.receiver.GetTransfer();
+  transfer.AcceptData(frame.offset, frame.payload);
+  if (!transfer.IsReceived()) return std::nullopt;
+  ReceivedRequest request = std::move(download.request);
+  request.payload = download.receiver.TakeVerifiedMessage();
+  request.frame.status = std::min(download.group.GetTerms().status, Status::kDemoted);
+  EraseDownload(id);
+  if (!request.payload) {
+    ++services_.metrics.checksum_failures;
+    return std::nullopt;
+  }
+  request.frame.body->offer.reset();
+  request.frame.body->payload = request.payload->GetResidentBytes();
+  return request;
+}
+
+void RequestRouter::SendProposals() {
+  uploads_.SendProposals();
+  for (Proposal& proposal : proposals_) {
+    const auto found = downloads_.lower_bound({proposal.key, 0});
+    if (proposal.status == Status::kDemoted && found != downloads_.end() &&
+        found->first.first == proposal.key) {
+      ports_.GetTransmitter().Post(found->second.group.GetSpec().lead,
+                                   GatherProposalFrame{proposal.key, std::move(proposal.cause)});
+    }
+  }
+  proposals_.clear();
+}
+
+}  // namespace coflow

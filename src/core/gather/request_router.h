@@ -1,0 +1,91 @@
+// Carries RequestFrames and their payloads from a lead to the senders, and relays them.
+//
+// A payload that fits travels in the frame. A larger one is offered by the frame and follows as a
+// flow of its own. A relay receives such a payload once, and then offers it to its other targets.
+#pragma once
+
+#include <map>
+
+#include "core/gather/message_receiver.h"
+#include "core/gather/message_sender.h"
+
+namespace coflow {
+
+// Calls `visit` with each host in `targets` and the part of the list that is on that host.
+template <typename Visitor>
+void ForEachTargetHost(const TargetList& targets, Visitor visit) {
+  for (const auto* begin = targets.begin(); begin != targets.end();) {
+    const auto* end = std::find_if(
+        begin, targets.end(), [&](const CallTarget& target) { return target.host != begin->host; });
+    visit(begin->host, std::span(begin, end));
+    begin = end;
+  }
+}
+
+class RequestRouter {
+ public:
+  // A RequestFrame whose offered payload has arrived. The frame refers to the other two fields.
+  struct ReceivedRequest {
+    HostId peer = kUnknownHost;
+    RequestFrame frame;
+    PayloadRef service;
+    PayloadRef payload;
+  };
+
+  explicit RequestRouter(Ports& ports);
+
+  // Sends `frame` to `peer`. If it has a body, that holds the whole payload. `payload` is null, or
+  // shares those bytes; it is filled in if the router has to keep them. `deadline` is local.
+  void Send(HostId peer, const RequestFrame& frame, PayloadRef& payload, Time deadline);
+  // Sends `frame` to each other host among its targets.
+  void Forward(const RequestFrame& frame, PayloadRef payload, Time deadline);
+  void Forward(const GatherStatusFrame& frame);
+  void DemoteUploads(CoflowKey key) { uploads_.MergeStatus(key, Status::kDemoted); }
+  // Stops sending the payloads of a gather before its deadline.
+  void StopUploads(CoflowKey key);
+
+  // Starts to receive the payload that `frame` offers. Fails if too many bytes are arriving.
+  Result<> StartDownload(HostId peer, const RequestFrame& frame, Time deadline);
+  // True if the payload for a call is arriving. A download that has stalled does not count.
+  [[nodiscard]] bool IsDownloading(CoflowKey key, uint16_t shard_index) const;
+  [[nodiscard]] bool HasDownload(const DataFrame& frame) const {
+    return downloads_.contains({frame.key, frame.flow_id});
+  }
+  // Requires HasDownload. Returns the request once its payload is complete and verified.
+  std::optional<ReceivedRequest> HandleData(HostId peer, const DataFrame& frame);
+  // Returns false if the frame is not for a request.
+  bool HandleGrant(HostId peer, const GrantFrame& frame) {
+    return frame.flow_id >= kFirstRequestFlowId && uploads_.HandleGrant(peer, frame);
+  }
+  // Call it after each Poll of the ports.
+  void SendProposals();
+
+  // The largest payload that surely fits in a frame to `peer` with these targets and this service.
+  [[nodiscard]] size_t GetMaxInlineSize(HostId peer, size_t target_count,
+                                        size_t service_size) const;
+
+ private:
+  using DownloadId = std::pair<CoflowKey, FlowId>;
+  struct Download {
+    Download(RequestRouter& owner, DownloadId id, HostId peer, const RequestFrame& frame);
+
+    ReceivedRequest request;
+    InboundGroup group;
+    MessageReceiver receiver;
+    Timer expiry_timer;
+  };
+
+  void Upload(HostId peer, RequestFrame frame, const PayloadRef& payload, Time deadline);
+  void EraseDownload(DownloadId id);
+
+  Ports& ports_;
+  NodeServices& services_;
+  MessageSender uploads_;
+  std::map<CoflowKey, Timer> upload_expiry_timers_;
+  ReceiveBuffers buffers_;
+  std::vector<Proposal> proposals_;
+  std::map<DownloadId, Download> downloads_;
+  uint64_t download_bytes_ = 0;
+};
+
+}  // namespace coflow

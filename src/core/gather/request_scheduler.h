@@ -1,0 +1,75 @@
+// Decides when each request of one gather leaves its lead, and how many bytes it grants.
+//
+// The first requests leave at once, with as many bytes as the port can take unscheduled. Their
+// replies are a sample of the sizes. The other requests are held, and leave at the port's rate in
+// the gather's turn, so that each is the only grant that its reply needs.
+//
+// A held request hides a slow handler or a very large reply until it may be too late. So requests
+// that are still held at the *release time* leave without a grant, and get one in the gather's
+// turn. See journal/gather-requests.md.
+#pragma once
+
+#include "core/gather/request_writer.h"
+#include "core/gather/service_history.h"
+#include "core/gather/size_sample.h"
+
+namespace coflow {
+
+class RequestScheduler {
+ public:
+  RequestScheduler(Ports& ports, const GatherRequest& request, ShardTable& table,
+                   RequestWriter& writer, ServiceHistory& history);
+
+  void SendFirstRequests();
+  // The time at which to call ReleaseHeldRequests, or kNever.
+  [[nodiscard]] Time ComputeReleaseTime() const;
+  void ReleaseHeldRequests();
+  void QueueRetry(Shard& shard);
+
+  // The time from which GrantNext has something to do, or kNever.
+  [[nodiscard]] Time GetNextGrantTime() const;
+  // Takes one turn at the ingress port. Returns false if the port has no room.
+  bool GrantNext(Lane lane);
+
+  // Call before the shard's state changes.
+  void NoteAnnouncement(const Shard& shard, uint64_t size);
+  // The work of `reply_count` unannounced replies. It errs low, because a demotion is final.
+  [[nodiscard]] PortWork EstimateWork(uint32_t reply_count) const;
+  [[nodiscard]] const SizeSample& GetSample() const { return sample_; }
+  // True if other coflows had work at the port when the gather started.
+  [[nodiscard]] bool IsContended() const { return is_contended_; }
+
+ private:
+  [[nodiscard]] bool HasSample() const;
+  [[nodiscard]] size_t CountUngranted() const {
+    return table_.GetCount(ShardState::kHeld) + table_.GetCount(ShardState::kUngranted);
+  }
+  // The bytes to grant to each reply, if their mean size is `mean_size`.
+  [[nodiscard]] uint32_t ComputeGrantSize(double mean_size) const;
+  [[nodiscard]] double GetMeanSize() const {
+    return HasSample() ? sample_.GetMeanSize() : history_.GetTypicalSize();
+  }
+  // The expected work of one reply's first `granted_size` bytes.
+  [[nodiscard]] PortWork EstimateGrantWork(uint32_t granted_size) const;
+  bool GrantRetry(Lane lane);
+  // Sends the next `count` requests or grants, for each of which `work` is reserved.
+  void GrantShards(size_t count, const ReplyGrant& grant, PortWork work, Duration port_delay);
+  void MarkSent(Shard& shard, ShardState state, PortWork work, Time wait_time);
+
+  NodeServices& services_;
+  IngressPort& ingress_;
+  const GatherRequest& request_;
+  ShardTable& table_;
+  RequestWriter& writer_;
+  ServiceHistory& history_;
+  SizeSample sample_;
+  // Shards are requested and granted in this order, in which those of one host are adjacent.
+  std::vector<Shard*> order_;
+  size_t next_index_ = 0;
+  Time sample_due_time_;         // Until then, further grants wait for the sample.
+  Time ungranted_ready_time_;    // When most replies to the released requests will be ready.
+  std::vector<Shard*> retries_;  // Includes shards that have left kRetrying since.
+  bool is_contended_ = false;
+};
+
+}  // namespace coflow

@@ -1,0 +1,61 @@
+// Builds the frames that the lead of one gather sends to its shards, and chooses their relays.
+#pragma once
+
+#include "core/gather/request_router.h"
+#include "core/gather/shard_table.h"
+
+namespace coflow {
+
+// What a request permits its sender to do with the reply; see RequestFrame.
+struct ReplyGrant {
+  uint32_t size = 0;
+  Lane lane = Lane::kDeadline;
+  uint32_t min_announced_size = 0;
+};
+
+class RequestWriter {
+ public:
+  // `demand` supplies the gather's current status.
+  RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,
+                const Demand& demand, const GatherId& id, const GatherRequest& request,
+                uint32_t shard_count, uint32_t caller_uid);
+  RequestWriter(const RequestWriter&) = delete;
+  RequestWriter& operator=(const RequestWriter&) = delete;
+  ~RequestWriter() { router_.StopUploads(id_.GetKey()); }
+
+  // The frames have a body if the first shard needs one. The other shards must agree with it.
+  void SendRequests(std::span<Shard* const> shards, const ReplyGrant& grant);
+  // A retry never uses a relay, which may be what failed.
+  void SendRetry(Shard& shard, const ReplyGrant& grant);
+  void SendStatus(std::span<const CallTarget> targets, Status status);
+
+  [[nodiscard]] CoflowSpec MakeSpec() const;
+  // The most shards that one relay serves; 1 if the gather uses no relays.
+  [[nodiscard]] size_t GetRelayGroupSize() const { return relay_group_size_; }
+  // How long the payloads of all requests take to reach their senders, if they span datagrams.
+  [[nodiscard]] Duration GetUploadTime() const { return upload_time_; }
+
+ private:
+  // How many of `targets`, from the first on, can share a frame.
+  [[nodiscard]] size_t CountGroup(std::span<const CallTarget> targets) const;
+  HostId ChooseRelay(const TargetList& targets);
+  [[nodiscard]] RequestFrame MakeFrame(const ReplyGrant& grant) const;
+  void SendFrame(RequestFrame& frame, bool has_body);
+  [[nodiscard]] const PayloadRef& GetPayload(uint16_t shard_index) const {
+    return request_.requests[request_.requests.size() > 1 ? shard_index : 0];
+  }
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  RequestRouter& router_;
+  ReplicaSelector& selector_;
+  const Demand& demand_;
+  const GatherId id_;
+  const GatherRequest& request_;
+  const RequestBody body_;  // Without a payload.
+  size_t relay_group_size_ = 1;
+  Duration upload_time_{};
+  std::vector<CallTarget> targets_;
+};
+
+}  // namespace coflow

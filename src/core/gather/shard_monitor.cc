@@ -1,0 +1,199 @@
+#include "core/gather/shard_monitor.h"
+
+namespace coflow {
+namespace {
+
+// A shard is hedged, or asked again, this many mean deviations after the usual response time.
+constexpr int kHedgeDeviationCount = 4;
+constexpr int kRetryDeviationCount = 6;
+constexpr Duration kMinResponseTimeout = 500us;
+// Each check visits every shard, so checks are at least this far apart.
+constexpr Duration kMinCheckInterval = 250us;
+// Retries also renew grants, so they are more frequent than those expire.
+constexpr Duration kMaxRetryBackoff = 50ms;
+constexpr double kRetriesPerResponse = 0.25;
+constexpr double kRetriesWithoutResponse = 4;
+// If more than this share of the shards is late, the cause is not those hosts.
+constexpr double kMaxLateShare = 0.125;
+
+}  // namespace
+
+ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Demand& demand,
+                           ShardTable& table, RequestScheduler& scheduler, ResponseModel& model,
+                           LatencyEstimator& handler_time, Duration upload_time)
+    : ports_(ports),
+      services_(ports.GetServices()),
+      request_(request),
+      demand_(demand),
+      table_(table),
+      scheduler_(scheduler),
+      model_(model),
+      handler_time_(handler_time),
+      upload_time_(upload_time),
+      has_replicas_(std::ranges::any_of(table.GetShards(), [&](const Shard& shard) {
+        return table.HasReplicaOutside(shard, shard.chosen_replicas);
+      })) {}
+
+ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const {
+  const Duration rtt = ports_.GetTransmitter().GetRtt().GetSmoothed();
+  const Duration handler_time = handler_time_.HasSamples()
+                                    ? handler_time_.GetBound(deviation_count)
+                                    : std::min(request_.timeout / 8, kMaxRetryBackoff);
+  const Duration network_delay = model_.network_delay.GetBound(deviation_count);
+  return {handler_time + upload_time_, std::max(network_delay, rtt) + kMinResponseTimeout};
+}
+
+ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
+  const Duration timeout = ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout();
+  Timeouts timeouts = ComputeTimeouts(kRetryDeviationCount);
+  // A low switch queue can hold a reply for long. And late replies are more common than lost ones,
+  // so a gather with time to spare waits a little longer.
+  timeouts.network =
+      std::max(timeouts.network, IsBackground(demand_.GetLane())
+                                     ? 2 * timeout
+                                     : std::min(timeout, (request_.deadline - services_.now) / 32));
+  return timeouts;
+}
+
+Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const {
+  // The backoff grows with the age of the request, but leaves time for another attempt.
+  const Duration age = shard.request_count > 1 ? shard.wait_time - shard.start_time : Duration{};
+  const Duration backoff =
+      std::max(timeouts.network * (1 << std::min<int>(shard.timeout_count, 12)) / 2,
+               shard.state == ShardState::kAwaited ? Duration{} : age);
+  timeouts.network =
+      std::max(timeouts.network, std::min({backoff, (request_.deadline - shard.wait_time) / 2,
+                                           std::max(kMaxRetryBackoff, request_.timeout / 32)}));
+  return timeouts.GetDueTime(shard);
+}
+
+// On a contended port, the bytes of a second reply would cost another coflow its deadline.
+bool ShardMonitor::CanHedge() const {
+  return has_replicas_ && !scheduler_.IsContended() && !IsBackground(demand_.GetLane());
+}
+
+void ShardMonitor::NoteRequests() {
+  const Timeouts timeouts =
+      CanHedge() ? ComputeTimeouts(kHedgeDeviationCount) : ComputeRetryTimeouts();
+  const Duration handler_time = response_count_ == 0 ? timeouts.handler : Duration{};
+  check_time_ = std::min(check_time_, services_.now + handler_time + timeouts.network);
+}
+
+void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_time) {
+  const bool is_first = response_count_++ == 0;
+  retry_credit_ += shard.timeout_count > 0 ? 1 : kRetriesPerResponse;
+  shard.timeout_count = 0;
+  handler_time_.AddSample(handler_time);
+  if (is_first) NoteRequests();
+  if (shard.state != ShardState::kAwaited || shard.request_count > 1) return;
+  const Time ready_time = std::max(shard.start_time + upload_time_ + handler_time, shard.wait_time);
+  model_.network_delay.AddSample(std::max(services_.now - ready_time, Duration::zero()));
+  const Duration usual_time = handler_time_.GetMean() + model_.network_delay.GetMean();
+  if (services_.now - ready_time + handler_time > 2 * usual_time + 4 * kMinResponseTimeout) {
+    model_.selector.NoteSlow(host);
+  } else {
+    model_.selector.NoteFast(host);
+  }
+}
+
+void ShardMonitor::HandleRunning(Shard& shard) {
+  if (shard.state != ShardState::kAwaited) return;
+  table_.SetState(shard, ShardState::kRunning);
+  shard.was_running = true;
+  table_.ReleaseReservation(shard, /*has_arrived=*/false);
+  shard.timeout_count = 0;
+}
+
+void ShardMonitor::RepeatRequest(Shard& shard) {
+  shard.needs_body = true;
+  scheduler_.QueueRetry(shard);
+}
+
+bool ShardMonitor::FailOver(Shard& shard, HostId host, ErrorCode code) {
+  shard.failed_replicas |= table_.GetReplicaSet(shard, host);
+  if (host != shard.host) return true;
+  if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
+  model_.selector.NoteSlow(host);
+  // Moving all the work of an overloaded replica would overload the next one.
+  if (code == ErrorCode::kResourceExhausted && !model_.hedge_budget.TryTakeToken()) return false;
+  table_.SwitchReplica(shard, shard.failed_replicas);
+  ++services_.metrics.requests_failed_over;
+  scheduler_.QueueRetry(shard);
+  return true;
+}
+
+bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
+  const auto late_count = std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
+    return shard.state == ShardState::kAwaited && shard.request_count == 1 &&
+           timeouts.GetDueTime(shard) <= services_.now;
+  });
+  return late_count <= 1 + kMaxLateShare * response_count_;
+}
+
+bool ShardMonitor::TryHedge(Shard& shard) {
+  if (IsBackground(demand_.GetLane()) || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
+      !model_.hedge_budget.TryTakeToken()) {
+    return false;
+  }
+  model_.selector.NoteSlow(shard.host);
+  table_.SwitchReplica(shard, shard.chosen_replicas);
+  ++hedge_count_;
+  ++services_.metrics.requests_hedged;
+  scheduler_.QueueRetry(shard);
+  return true;
+}
+
+void ShardMonitor::Retry(Shard& shard) {
+  if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
+  // A host that ignores a direct retry too is dead or cut off, so another replica adds no load.
+  if (shard.timeout_count > 1) {
+    model_.selector.NoteSlow(shard.host);
+    if (request_.requests.size() > 1 || request_.requests.front()->GetSize() > 256) {
+      ports_.GetPeers().CheckPathMtu(shard.host);
+    }
+    services_.metrics.requests_failed_over += table_.SwitchReplica(
+        shard, shard.failed_replicas | table_.GetReplicaSet(shard, shard.host));
+  }
+  --retry_credit_;
+  ++retry_count_;
+  ++services_.metrics.requests_retried;
+  scheduler_.QueueRetry(shard);
+}
+
+void ShardMonitor::CheckShards() {
+  const Time now = services_.now;
+  const Timeouts retry_timeouts = ComputeRetryTimeouts();
+  const Timeouts hedge_timeouts =
+      CanHedge() ? ComputeTimeouts(kHedgeDeviationCount) : retry_timeouts;
+  const bool is_hedging = has_replicas_ && HasFewLateShards(hedge_timeouts);
+  if (now >= next_probe_time_) {
+    retry_credit_ = std::max(retry_credit_, kRetriesWithoutResponse);
+    const Duration age = now - (request_.deadline - request_.timeout);
+    next_probe_time_ = now + std::max(retry_timeouts.network, std::min(age / 4, kMaxRetryBackoff));
+  }
+  Time next_time = kNever;
+  has_silent_shards_ = false;
+  for (Shard& shard : table_.GetShards()) {
+    if (shard.state == ShardState::kReceiving) {
+      // The transfer recovers lost bytes itself, unless its sender has lost the reply.
+      if (!shard.receiver->IsStalled()) shard.wait_time = now + kMaxRetryBackoff / 10;
+    } else if (shard.state != ShardState::kAwaited && shard.state != ShardState::kRunning) {
+      continue;
+    }
+    if (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas)) {
+      const Time hedge_time = hedge_timeouts.GetDueTime(shard);
+      if (hedge_time > now) next_time = std::min(next_time, hedge_time);
+      if (hedge_time <= now && is_hedging && TryHedge(shard)) continue;
+    }
+    const Time retry_time = ComputeRetryTime(shard, retry_timeouts);
+    if (retry_time <= now && retry_credit_ >= 1) {
+      Retry(shard);
+    } else {
+      next_time = std::min(next_time, retry_time > now ? retry_time : next_probe_time_);
+    }
+    has_silent_shards_ |= shard.timeout_count > 1;
+  }
+  check_time_ = std::max(next_time, now + kMinCheckInterval);
+}
+
+}  // namespace coflow

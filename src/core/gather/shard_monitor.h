@@ -1,0 +1,85 @@
+// Finds the shards of one gather whose response is overdue, and decides what to do about each: to
+// repeat the request, to hedge it to another replica, or to fail over.
+//
+// A response is expected after the service's usual handler time plus the usual delay of the
+// network. Two limits keep the remedies from deepening an overload. Hedges need a token of the
+// HedgeBudget, and are only for the last few shards. Retries are clocked by responses, so if no
+// shard responds, only a few are asked again. See journal/gather-hedging.md.
+#pragma once
+
+#include "core/gather/hedge_budget.h"
+#include "core/gather/request_scheduler.h"
+
+namespace coflow {
+
+// What the gathers of one lead learn together about the responses of other hosts.
+struct ResponseModel {
+  ReplicaSelector selector;
+  HedgeBudget hedge_budget;
+  // The part of a response time that is neither the handler's nor a planned wait at the port.
+  LatencyEstimator network_delay;
+};
+
+class ShardMonitor {
+ public:
+  ShardMonitor(Ports& ports, const GatherRequest& request, const Demand& demand, ShardTable& table,
+               RequestScheduler& scheduler, ResponseModel& model, LatencyEstimator& handler_time,
+               Duration upload_time);
+
+  // Call after requests or grants have been sent.
+  void NoteRequests();
+  // Call for the first datagram of a reply, before the shard's state changes.
+  void NoteAnnouncement(Shard& shard, HostId host, Duration handler_time);
+  void HandleRunning(Shard& shard);
+  // The shard's host lacks the call, or its reply was corrupt.
+  void RepeatRequest(Shard& shard);
+  // `host` has returned an error. Returns false if that is the shard's result.
+  bool FailOver(Shard& shard, HostId host, ErrorCode code);
+
+  [[nodiscard]] Time GetCheckTime() const { return check_time_; }
+  void CheckShards();
+
+  // True if the last check found a shard that has not responded even to a retry.
+  [[nodiscard]] bool HasSilentShards() const { return has_silent_shards_; }
+  [[nodiscard]] uint32_t GetRetryCount() const { return retry_count_; }
+  [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
+
+ private:
+  // The times after which a shard is overdue: since its handler started, and since its wait began.
+  struct Timeouts {
+    Duration handler;
+    Duration network;
+
+    [[nodiscard]] Time GetDueTime(const Shard& shard) const {
+      return std::max(shard.start_time + handler, shard.wait_time) + network;
+    }
+  };
+
+  [[nodiscard]] Timeouts ComputeTimeouts(int deviation_count) const;
+  [[nodiscard]] Timeouts ComputeRetryTimeouts() const;
+  [[nodiscard]] Time ComputeRetryTime(const Shard& shard, Timeouts timeouts) const;
+  [[nodiscard]] bool CanHedge() const;
+  [[nodiscard]] bool HasFewLateShards(const Timeouts& timeouts) const;
+  bool TryHedge(Shard& shard);
+  void Retry(Shard& shard);
+
+  Ports& ports_;
+  NodeServices& services_;
+  const GatherRequest& request_;
+  const Demand& demand_;
+  ShardTable& table_;
+  RequestScheduler& scheduler_;
+  ResponseModel& model_;
+  LatencyEstimator& handler_time_;
+  const Duration upload_time_;
+  const bool has_replicas_;
+  Time check_time_ = kNever;
+  Time next_probe_time_;  // When retries get credit without a response.
+  double retry_credit_ = 0;
+  uint32_t response_count_ = 0;
+  uint32_t retry_count_ = 0;
+  uint32_t hedge_count_ = 0;
+  bool has_silent_shards_ = false;
+};
+
+}  // namespace coflow

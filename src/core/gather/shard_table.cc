@@ -1,0 +1,109 @@
+#include "core/gather/shard_table.h"
+
+#include "base/check.h"
+
+namespace coflow {
+
+namespace {
+
+FlowStage GetShardStage(const Shard& shard) {
+  if (shard.receiver && shard.timeout_count <= 1) {
+    return shard.receiver->IsStalled() ? FlowStage::kQueuedAtSender : FlowStage::kTransferring;
+  }
+  switch (shard.state) {
+    case ShardState::kHeld:
+    case ShardState::kUngranted:
+      return FlowStage::kNotRequested;
+    case ShardState::kRunning:
+      return FlowStage::kHandlerRunning;
+    case ShardState::kDelivered:
+      return FlowStage::kDelivered;
+    case ShardState::kFailed:
+      return FlowStage::kFailed;
+    default:
+      return shard.was_running && shard.timeout_count <= 1 ? FlowStage::kHandlerRunning
+                                                           : FlowStage::kNoResponse;
+  }
+}
+
+}  // namespace
+
+SlowFlow DescribeShard(const Shard& shard, Time start_time) {
+  SlowFlow flow{.id = shard.index,
+                .sender = shard.host,
+                .stage = GetShardStage(shard),
+                .is_host_unreachable = shard.timeout_count > 2,
+                .request_count = shard.request_count};
+  if (shard.request_count > 0) flow.requested_after = shard.start_time - start_time;
+  return flow;
+}
+
+ShardTable::ShardTable(std::vector<ReplicaList> replicas, ReplicaSelector& selector,
+                       IngressPort& ingress)
+    : replicas_(std::move(replicas)),
+      selector_(selector),
+      ingress_(ingress),
+      shards_(replicas_.size()) {
+  counts_[static_cast<size_t>(ShardState::kHeld)] = shards_.size();
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    shards_[index].index = index;
+    SwitchReplica(shards_[index], 0);
+  }
+}
+
+ShardTable::~ShardTable() {
+  for (Shard& shard : shards_) ReleaseReservation(shard, /*has_arrived=*/false);
+}
+
+ReplicaSet ShardTable::GetReplicaSet(const Shard& shard, HostId host) const {
+  const ReplicaList& replicas = replicas_[shard.index];
+  const auto* found = std::ranges::find(replicas, host);
+  return found == replicas.end() ? 0 : 1 << (found - replicas.begin());
+}
+
+Shard* ShardTable::FindUnfinished(uint64_t index, HostId host) {
+  if (index >= shards_.size()) return nullptr;
+  Shard& shard = shards_[index];
+  if (shard.state == ShardState::kHeld || shard.HasResult()) return nullptr;
+  return host == shard.host || (GetReplicaSet(shard, host) & shard.chosen_replicas) != 0 ? &shard
+                                                                                         : nullptr;
+}
+
+void ShardTable::SetState(Shard& shard, ShardState state) {
+  --counts_[static_cast<size_t>(shard.state)];
+  coflow::SetState(shard.state, state);
+  ++counts_[static_cast<size_t>(state)];
+}
+
+bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
+  const ReplicaList& replicas = replicas_[shard.index];
+  const std::optional<uint8_t> index = selector_.Select(replicas, excluded);
+  if (!index) return false;
+  shard.host = replicas[*index];
+  shard.chosen_replicas |= 1 << *index;
+  shard.needs_body = true;
+  shard.was_running = false;
+  return true;
+}
+
+ReplicaList ShardTable::ListReplicas(const Shard& shard, ReplicaSet set) const {
+  ReplicaList hosts;
+  for (; set != 0; set &= set - 1) hosts.push_back(replicas_[shard.index][std::countr_zero(set)]);
+  return hosts;
+}
+
+void ShardTable::ExtendReservation(Shard& shard, PortWork work) {
+  const PortWork extended{std::max(work.wire_bytes, shard.reservation.wire_bytes),
+                          std::max(work.datagram_count, shard.reservation.datagram_count)};
+  if (extended == shard.reservation) return;
+  ingress_.Reserve(extended - std::exchange(shard.reservation, extended));
+}
+
+void ShardTable::ReleaseReservation(Shard& shard, bool has_arrived, PortWork kept_work) {
+  const PortWork kept{std::min(kept_work.wire_bytes, shard.reservation.wire_bytes),
+                      std::min(kept_work.datagram_count, shard.reservation.datagram_count)};
+  if (kept == shard.reservation) return;
+  ingress_.ReleaseReservation(std::exchange(shard.reservation, kept) - kept, has_arrived);
+}
+
+}  // namespace coflow

@@ -1,0 +1,92 @@
+// The state of each shard of one gather, at its lead.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "core/gather/message_receiver.h"
+#include "core/gather/replica_selector.h"
+#include "core/outcome_record.h"
+
+namespace coflow {
+
+enum class ShardState : uint8_t {
+  kHeld,       // No request has been sent.
+  kUngranted,  // The request had no grant, so the sender is silent unless its reply is large.
+  kAwaited,    // A response is due.
+  kRunning,    // The sender has said that its handler still runs.
+  kRetrying,   // Another request waits for the gather's turn at the port.
+  kReceiving,  // The reply is announced, and some of its bytes are missing.
+  kDelivered,
+  kFailed,  // No replica is left that could answer.
+};
+
+constexpr bool IsValidTransition(ShardState from, ShardState to) {
+  using enum ShardState;
+  if (from == kHeld) return to == kUngranted || to == kAwaited;
+  return from < kDelivered && to >= kAwaited;
+}
+
+struct Shard {
+  [[nodiscard]] bool HasResult() const { return state >= ShardState::kDelivered; }
+
+  uint16_t index = 0;
+  HostId host = kUnknownHost;  // The replica that gets the next request, or sends the reply.
+  ShardState state = ShardState::kHeld;
+  ReplicaSet chosen_replicas = 0;  // All that have been `host`.
+  ReplicaSet failed_replicas = 0;
+  bool needs_body = true;     // `host` is not known to have been sent the request's body.
+  bool was_running = false;   // `host` has said that its handler runs.
+  uint8_t request_count = 0;  // Saturates.
+  uint8_t timeout_count = 0;  // Since `host` was chosen or last responded; saturates.
+  Time start_time;            // When `host` was sent the body.
+  Time wait_time;             // When the wait for a response, or for more bytes, began.
+  PortWork reservation;       // At the ingress port, for granted bytes that have not arrived.
+  std::unique_ptr<MessageReceiver> receiver;
+};
+
+// For `coflow explain`. The gather started at `start_time`.
+SlowFlow DescribeShard(const Shard& shard, Time start_time);
+
+class ShardTable {
+ public:
+  // Chooses a replica for each shard.
+  ShardTable(std::vector<ReplicaList> replicas, ReplicaSelector& selector, IngressPort& ingress);
+  ShardTable(const ShardTable&) = delete;
+  ShardTable& operator=(const ShardTable&) = delete;
+  ~ShardTable();
+
+  // The shard that a frame from `host` concerns, or null if it has a result or `host` was not
+  // asked.
+  Shard* FindUnfinished(uint64_t index, HostId host);
+  void SetState(Shard& shard, ShardState state);
+  // Moves the shard to the best replica outside `excluded`. Returns false if there is none.
+  bool SwitchReplica(Shard& shard, ReplicaSet excluded);
+  // Reserves more port time if the shard has less than `work`.
+  void ExtendReservation(Shard& shard, PortWork work);
+  // Ends the shard's reservation except for `kept_work`.
+  void ReleaseReservation(Shard& shard, bool has_arrived, PortWork kept_work = {});
+
+  std::span<Shard> GetShards() { return shards_; }
+  [[nodiscard]] std::span<const Shard> GetShards() const { return shards_; }
+  [[nodiscard]] uint32_t GetSize() const { return shards_.size(); }
+  [[nodiscard]] uint32_t GetCount(ShardState state) const {
+    return counts_[static_cast<size_t>(state)];
+  }
+  // The set that holds only `host`; empty if it is no replica of the shard.
+  [[nodiscard]] ReplicaSet GetReplicaSet(const Shard& shard, HostId host) const;
+  [[nodiscard]] ReplicaList ListReplicas(const Shard& shard, ReplicaSet set) const;
+  [[nodiscard]] bool HasReplicaOutside(const Shard& shard, ReplicaSet excluded) const {
+    return std::cmp_less(std::popcount(excluded), replicas_[shard.index].size());
+  }
+
+ private:
+  const std::vector<ReplicaList> replicas_;
+  ReplicaSelector& selector_;
+  IngressPort& ingress_;
+  std::vector<Shard> shards_;
+  std::array<uint32_t, static_cast<size_t>(ShardState::kFailed) + 1> counts_{};
+};
+
+}  // namespace coflow

@@ -1,0 +1,194 @@
+// The frames of a gather. A *call* is the request for one shard at one host. Bytes beyond the first
+// datagram of a request or a reply move in the frames of transfer_frames.h.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "coflow/gather.h"
+#include "wire/transfer_frames.h"
+
+namespace coflow {
+
+// The flow id of a reply is its shard's index. That of a request is this number plus the index of
+// the first target of its RequestFrame.
+inline constexpr FlowId kFirstRequestFlowId = kMaxShardCount;
+inline constexpr size_t kMaxTargetCount = 48;
+
+struct CallTarget {
+  HostId host = kUnknownHost;
+  uint16_t shard_index = 0;
+
+  bool operator==(const CallTarget&) const = default;
+};
+
+// The calls that a frame concerns. Those of one host are adjacent. A host that gets the frame from
+// the lead acts as a relay: it forwards the frame to the other hosts in the list.
+using TargetList = absl::InlinedVector<CallTarget, kMaxTargetCount>;
+
+template <typename Codec>
+void SerializeTargets(Codec& codec, TargetList& targets) {
+  size_t count = targets.size();
+  codec(count);
+  codec.Require(count >= 1 && count <= kMaxTargetCount);
+  if constexpr (Codec::kIsDecoder) targets.resize(std::min(count, kMaxTargetCount));
+  for (CallTarget& target : targets) {
+    codec(target.host, target.shard_index);
+    codec.Require(target.shard_index < kMaxShardCount);
+  }
+}
+
+// Identifies a gather in the cluster.
+struct GatherId {
+  HostId lead = kUnknownHost;
+  BootId lead_boot_id = 0;
+  uint64_t sequence = 0;  // Counts the gathers of that incarnation.
+
+  // Boot ids are random and users cannot choose either term, so the sum needs no hash.
+  [[nodiscard]] CoflowKey GetKey() const { return lead_boot_id + sequence; }
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(lead, Fixed64{lead_boot_id}, sequence);
+  }
+};
+
+// Describes a request payload that follows in DataFrames.
+struct PayloadOffer {
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  uint64_t unscheduled_size = 0;  // The prefix that follows without a grant.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(size, Fixed64{checksum}, unscheduled_size);
+    codec.Require(size >= 1 && size <= kMaxRequestBytes && unscheduled_size <= size);
+  }
+};
+
+// What a host needs to start a call. It is the last field of its datagram.
+struct RequestBody {
+  Bytes service;
+  uint32_t service_owner_uid = 0;
+  uint32_t caller_uid = 0;
+  CoflowId coflow_id = 0;
+  Duration timeout{};
+  uint32_t weight = 1;
+  uint32_t shard_count = 1;
+  std::optional<PayloadOffer> offer;  // Absent if `payload` is the whole request.
+  Bytes payload;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, offer);
+    SerializeTail(codec, payload);
+    codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
+                  timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&
+                  shard_count >= 1 && shard_count <= kMaxShardCount);
+  }
+};
+
+// Lead to sender, possibly through a relay: starts calls, and grants the first bytes of their
+// replies. Without a body it only grants, to calls that an earlier frame started.
+struct RequestFrame {
+  GatherId gather;
+  Time issue_time;       // On the lead's clock.
+  Duration time_left{};  // From `issue_time` to the deadline.
+  Status status = Status::kPending;
+  Lane lane = Lane::kDeadline;
+  uint32_t granted_size = 0;  // The prefix of each reply that may be sent.
+  // A smaller reply is not announced until another RequestFrame grants it.
+  uint32_t min_announced_size = 0;
+  bool is_retry = false;  // The lead expects a response at once, even if the handler still runs.
+  TargetList targets;
+  std::optional<RequestBody> body;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(gather, issue_time, time_left, status, lane, granted_size, min_announced_size, is_retry);
+    SerializeTargets(codec, targets);
+    codec(body);
+    codec.Require(time_left <= kMaxGatherTimeout && status <= Status::kDemoted &&
+                  lane >= Lane::kDeadline && lane <= Lane::kScavenger);
+  }
+};
+
+// Sender to lead: the first datagram of a reply. It is the last frame of its datagram.
+struct ReplyFrame {
+  CoflowKey key = 0;
+  uint16_t shard_index = 0;
+  Status status = Status::kPending;  // The status by which the sender schedules the gather.
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  uint64_t ungranted_size = 0;   // The suffix that waits for GrantFrames.
+  uint32_t handler_time_us = 0;  // From the arrival of the request to the handler's answer.
+  Bytes payload;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
+          handler_time_us);
+    SerializeTail(codec, payload);
+    codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
+                  payload.size() <= size - ungranted_size);
+  }
+};
+
+// An upper bound on the encoded size of a ReplyFrame that a whole reply follows.
+inline constexpr size_t kMaxReplyHeaderBytes = 28;
+
+enum class CallProgress : uint8_t {
+  kUnknown,  // The host has no such call, and needs the request's body.
+  kRunning,  // The request is arriving, waits for its handler, or is being handled.
+  kFailed,
+};
+
+// Sender to lead: the response for a call that has no reply.
+struct CallProgressFrame {
+  CoflowKey key = 0;
+  uint16_t shard_index = 0;
+  CallProgress progress = CallProgress::kUnknown;
+  ErrorCode error_code = ErrorCode::kInternal;  // These two are present only for kFailed.
+  Bytes error_message;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, shard_index, progress);
+    if (progress == CallProgress::kFailed) codec(error_code, error_message);
+    codec.Require(progress <= CallProgress::kFailed && error_code >= ErrorCode::kInvalidArgument &&
+                  error_code <= ErrorCode::kInternal &&
+                  error_message.size() <= kMaxShardErrorBytes);
+  }
+};
+
+// Lead to unfinished senders, possibly through a relay: the gather is demoted, or with kMissed, the
+// lead no longer needs these calls. It is not acknowledged, because grants expire.
+struct GatherStatusFrame {
+  GatherId gather;
+  Status status = Status::kDemoted;
+  TargetList targets;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(gather, status);
+    SerializeTargets(codec, targets);
+    codec.Require(status == Status::kDemoted || status == Status::kMissed);
+  }
+};
+
+// Sender to lead: the sender's Moore-Hodgson pass has rejected the gather.
+struct GatherProposalFrame {
+  CoflowKey key = 0;
+  DemotionCause cause;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, cause);
+  }
+};
+
+inline Bytes AsBytes(std::string_view text) { return std::as_bytes(std::span(text)); }
+inline std::string_view AsText(Bytes bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace coflow
