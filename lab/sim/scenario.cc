@@ -44,6 +44,8 @@ class ScenarioGenerator {
     if (DrawChance(0.3)) DrawLossSequence();
     scenario_.audit_time += DrawDuration(1ms, 60s);
     AddRecoveryCoflow(scenario_.audit_time + kTableRecoveryTime, 5s);
+    for (uint64_t count = sampler_.DrawIndex(kMaxGatherCount); count > 0; --count) DrawGather();
+    AddRecoveryGather();
     return std::move(scenario_);
   }
 
