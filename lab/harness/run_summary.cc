@@ -19,10 +19,9 @@ void Append(std::vector<T>& destination, const std::vector<T>& source) {
 }  // namespace
 
 void Violations::Add(const std::string& check, std::string_view description) {
-  // One frequent kind must not hide the others.
-  if (++counts[check] <= kMaxExampleCount / 4 && examples.size() < kMaxExampleCount) {
+  // The limit is for each check, so that a frequent one does not hide the others.
+  if (++counts[check] <= kMaxExampleCount)
     examples.push_back(check + ": " + std::string(description));
-  }
 }
 
 void Violations::Add(const std::string& check, const Event& event, std::string_view description) {
@@ -31,9 +30,11 @@ void Violations::Add(const std::string& check, const Event& event, std::string_v
 }
 
 void Violations::Merge(const Violations& other) {
+  for (const std::string& example : other.examples) {
+    const auto count = counts.find(example.substr(0, example.find(':')));
+    if (count == counts.end() || count->second < kMaxExampleCount) examples.push_back(example);
+  }
   for (const auto& [check, count] : other.counts) counts[check] += count;
-  Append(examples, other.examples);
-  examples.resize(std::min(examples.size(), kMaxExampleCount));
 }
 
 uint64_t Violations::CountAll() const {

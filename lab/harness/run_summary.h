@@ -165,7 +165,7 @@ struct FaultRecord {
 };
 
 struct Violations {
-  static constexpr size_t kMaxExampleCount = 20;
+  static constexpr size_t kMaxExampleCount = 3;
 
   // By the name of the check, which begins with its promise, as in "P2/late-notice".
   std::map<std::string, uint64_t> counts;

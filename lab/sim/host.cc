@@ -239,6 +239,8 @@ void SimulatedHost::RunDaemon() {
   for (SimulatedDatagram* datagram : std::span(socket_buffer_.begin(), batch_end)) {
     ChargeCpuTime(*datagram);
     socket_buffer_bytes_ -= GetWireBytes(*datagram);
+    if (options_.on_stamp)
+      stamp_decoder_.DecodeReceived(queue_.GetTime(), datagram->GetPlaintext());
     node_->HandleDatagram(now, {datagram->source, datagram->boot_id, datagram->sequence},
                           datagram->GetPlaintext());
     fabric_.Free(datagram);
@@ -282,7 +284,7 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->queue = header.queue;
   datagram->has_payload = header.has_payload;
   datagram->size = static_cast<uint32_t>(size);
-  if (options_.on_stamp && header.has_payload) {
+  if (options_.on_stamp) {
     stamp_decoder_.DecodeSent(queue_.GetTime(), header.peer, header.queue,
                               datagram->GetPlaintext());
   }

@@ -46,6 +46,9 @@ class ScenarioGenerator {
     AddRecoveryCoflow(scenario_.audit_time + kTableRecoveryTime, 5s);
     for (uint64_t count = sampler_.DrawIndex(kMaxGatherCount); count > 0; --count) DrawGather();
     AddRecoveryGather();
+    // With the default thresholds few of these gathers would use relays or hold requests back.
+    if (DrawChance(0.5)) scenario_.cluster.node.gather.min_relayed_datagram_count = 3;
+    if (DrawChance(0.3)) scenario_.cluster.node.gather.sample_size = 2;
     return std::move(scenario_);
   }
 

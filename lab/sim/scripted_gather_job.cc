@@ -190,13 +190,16 @@ void ScriptedGatherJob::HandleCall(HostId host_id, const ServiceCall& call) {
       kWrongBytesFlag,
       !script.requests[call.shard_index % script.requests.size()].MatchesPayload(*call.payload) ||
           call.caller_host != script.caller || std::ranges::count(shard.replicas, host_id) == 0);
+  const uint64_t eviction_count = host.GetMetrics().calls_evicted;
   event.SetFlagIf(kDuplicateFlag, std::ranges::any_of(runs, [&](const HandlerRun& run) {
                     return run.boot_id == host.GetBootId() &&
+                           run.eviction_count == eviction_count &&
                            cluster_.GetTime() < run.repetition_time;
                   }));
   sink_.Record(event);
 
-  runs.push_back({host_id, host.GetBootId(), host.ConvertToSimulatedTime(call.deadline)});
+  runs.push_back(
+      {host_id, host.GetBootId(), host.ConvertToSimulatedTime(call.deadline), eviction_count});
   const CallKey key(host_id, call.call_id);
   calls_.emplace(key, Call{gather, call.shard_index, runs.back(), host.GetLocalTime()});
   if (shard.behavior == Behavior::kFirstReplicaStalls && host_id == shard.replicas.front()) return;

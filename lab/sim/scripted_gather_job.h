@@ -28,8 +28,10 @@ class ScriptedGatherJob final : public SimulatedJob {
   struct HandlerRun {
     HostId host = 0;
     BootId boot_id = 0;
-    // Until then, the same node must not run the handler again.
+    // Until then, the same node must not run the handler again, unless a limit has made it evict
+    // replies in the meantime.
     Time repetition_time;
+    uint64_t eviction_count = 0;
     std::optional<FlowContent> reply;
   };
   enum class ShardState : uint8_t { kAbsent, kReplied, kFailed };

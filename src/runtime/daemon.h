@@ -68,7 +68,7 @@ class Daemon final : private Environment, private RequestHandler {
 
   MutableBytes ReserveDatagram() override { return reserved_datagram_ = link_->ReserveDatagram(); }
   void CommitDatagram(const DatagramHeader& header, size_t size) override {
-    if (stamp_log_ && header.has_payload) {
+    if (stamp_log_) {
       stamp_decoder_.DecodeSent(now_, header.peer, header.queue, reserved_datagram_.first(size));
     }
     link_->CommitDatagram(header, size);

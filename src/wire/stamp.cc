@@ -23,14 +23,25 @@ std::optional<Stamp> DecodeStamp(const Message& frame, HostId /*destination*/, u
   return std::nullopt;
 }
 
+template <typename Visitor>
+void VisitStamps(HostId destination, uint8_t queue, Bytes plaintext, Visitor visit) {
+  for (Decoder decoder(plaintext); decoder.GetRemainingSize() > 0;) {
+    DecodeTagged<Frame>(decoder, [&](const auto& frame) {
+      if (const auto stamp = DecodeStamp(frame, destination, queue)) visit(*stamp);
+    });
+  }
+}
+
 }  // namespace
 
 void StampDecoder::DecodeSent(Time now, HostId destination, uint8_t queue, Bytes plaintext) {
-  for (Decoder decoder(plaintext); decoder.GetRemainingSize() > 0;) {
-    DecodeTagged<Frame>(decoder, [&](const auto& frame) {
-      if (const auto stamp = DecodeStamp(frame, destination, queue)) EmitStamp(now, *stamp);
-    });
-  }
+  VisitStamps(destination, queue, plaintext, [&](const Stamp& stamp) { EmitStamp(now, stamp); });
+}
+
+void StampDecoder::DecodeReceived(Time now, Bytes plaintext) {
+  VisitStamps(kUnknownHost, kControlQueue, plaintext, [&](const Stamp& stamp) {
+    if (stamp.kind == StampKind::kId) EmitStamp(now, stamp);
+  });
 }
 
 void StampDecoder::EmitStamp(Time now, const Stamp& stamp) {

@@ -34,6 +34,8 @@ class StampDecoder {
   explicit StampDecoder(Handler handler) : handler_(std::move(handler)) {}
 
   void DecodeSent(Time now, HostId destination, uint8_t queue, Bytes plaintext);
+  // Finds only kId stamps. The senders of a gather learn its id from its request.
+  void DecodeReceived(Time now, Bytes plaintext);
 
  private:
   struct RecentStamp {
