@@ -17,9 +17,9 @@ namespace {
 constexpr double kMegabyteBytes = 1 << 20;
 
 // Reads the fields of one line in order. After the first error, every read returns 0.
-class FieldReader {
+class BenchmarkLineReader {
  public:
-  explicit FieldReader(const std::string& line)
+  explicit BenchmarkLineReader(const std::string& line)
       : fields_(absl::StrSplit(absl::StripPrefix(line, "\xEF\xBB\xBF"), absl::ByAnyChar(" \t\r:"),
                                absl::SkipEmpty())) {}
 
@@ -61,13 +61,13 @@ struct BenchmarkHeader {
 };
 
 Result<BenchmarkHeader> ParseBenchmarkHeader(const std::string& line) {
-  FieldReader fields(line);
+  BenchmarkLineReader fields(line);
   const BenchmarkHeader header{fields.ReadInteger("port_count", 1, UINT32_MAX),
                                fields.ReadInteger("coflow_count", 1, kMaxTraceCoflowCount)};
   return fields.Finish().map([&] { return header; });
 }
 
-Result<> AddShuffle(FieldReader& fields, uint64_t port_count, double link_mbps,
+Result<> AddShuffle(BenchmarkLineReader& fields, uint64_t port_count, double link_mbps,
                     const BenchmarkTraceOptions& options, Trace& trace) {
   const auto max_port = static_cast<double>(port_count - 1);
   const uint64_t label = fields.ReadInteger("id", 0, UINT32_MAX);
@@ -124,7 +124,7 @@ Result<Trace> ParseBenchmarkTrace(std::istream& input, std::string_view name, ui
   Trace trace{.host_count = host_count};
   while (std::getline(input, line)) {
     ++line_number;
-    FieldReader fields(line);
+    BenchmarkLineReader fields(line);
     if (fields.IsAtEnd()) continue;
     const auto added = AddShuffle(fields, header->port_count, link_mbps, options, trace);
     if (!added) return make_error(added.error().message);

@@ -7,6 +7,8 @@ file(GLOB support_sources CONFIGURE_DEPENDS *.cc)
 list(FILTER support_sources EXCLUDE REGEX "(_command|/main|/embedded_libraries)\\.cc$")
 
 add_library(coflow_cli STATIC ${support_sources})
+# It is twice on the link line of `coflow`; see cmake/Settings.cmake.
+target_compile_options(coflow_cli PRIVATE -fno-lto)
 target_link_libraries(coflow_cli PUBLIC coflow_base absl::time CLI11::CLI11
   nlohmann_json::nlohmann_json Threads::Threads)
 foreach(component client config net ipc doctor)
