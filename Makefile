@@ -5,6 +5,7 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { n = int($$2 / 1048576); \
   print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 PYTHON ?= /usr/bin/python3
+DASK_PYTHON ?= build-dask/bin/python
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 FUZZ_SECONDS ?= 20
@@ -30,8 +31,8 @@ PYTHON_FILES = $(shell $(call list_files,'*.py' '*.pyi'))
 SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 
 .NOTPARALLEL:
-.PHONY: build demo build-tests test lint format sanitize-address sanitize-thread fuzz deb \
-  check-install clean
+.PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
+  deb check-install clean
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -48,6 +49,16 @@ build-tests:
 
 test: build-tests
 	$(CTEST) build
+
+# DASK_PYTHON needs Dask and pytest, and the minor version of PYTHON. Debian's Dask is too old, so
+# the default is an environment that micromamba creates.
+test-dask: build-tests $(DASK_PYTHON)
+	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
+	  $(DASK_PYTHON) -B -m pytest -q tests/python/test_dask.py
+
+build-dask/bin/python:
+	micromamba create -y -q -p $(CURDIR)/build-dask -c conda-forge python=3.11 dask-core=2026.8 \
+	  distributed=2026.8 pandas pyarrow pytest
 
 # clang-tidy needs the compilation database and the generated protobuf headers.
 lint: build-tests
@@ -91,6 +102,6 @@ check-install: deb
 	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
 
 clean:
-	rm -rf build build-deb build-fuzz build-sanitize-address build-sanitize-thread build-wheel dist
+	rm -rf build build-dask build-deb build-fuzz build-sanitize-* build-wheel dist
 
 COMMA := ,

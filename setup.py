@@ -41,7 +41,7 @@ class CMakeBuild(build_ext):
 setup(
     version=read_version(),
     package_dir={"": "python"},
-    packages=["coflow"],
+    packages=["coflow", "coflow.dask"],
     package_data={"coflow": ["py.typed", "*.pyi"]},
     ext_modules=[Extension("coflow._native", sources=[])],
     cmdclass={"build_ext": CMakeBuild},

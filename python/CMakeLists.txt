@@ -16,7 +16,7 @@ target_compile_definitions(coflow_python PRIVATE COFLOW_VERSION="${PROJECT_VERSI
 target_link_libraries(coflow_python PRIVATE coflow_client pybind11::headers)
 target_link_options(coflow_python PRIVATE LINKER:--exclude-libs,ALL)
 
-file(GLOB package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/coflow
+file(GLOB_RECURSE package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/coflow
   coflow/*.py coflow/*.pyi coflow/py.typed)
 foreach(file IN LISTS package_files)
   configure_file(coflow/${file} ${package_directory}/${file} COPYONLY)

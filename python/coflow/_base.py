@@ -8,9 +8,7 @@ from typing import Any
 from coflow import _native
 from coflow._errors import InvalidArgumentError
 from coflow._native import Operation, Spec
-from coflow._values import ExpectedFlow, check_integer, encode_flow, encode_flow_ids, encode_host
-
-_MAX_TIMEOUT_SECONDS = 24 * 3600
+from coflow._values import ExpectedFlow, check_integer, encode_flow, encode_flow_ids, encode_host, encode_timeout
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 Flows = Iterable[ExpectedFlow | int]
@@ -25,18 +23,10 @@ def _encode_path(name: str, path: Path) -> bytes:
     return encoded
 
 
-def _encode_timeout(name: str, seconds: float) -> int:
-    if not 0 < seconds <= _MAX_TIMEOUT_SECONDS:
-        raise InvalidArgumentError(
-            f"{name} must be positive and at most {_MAX_TIMEOUT_SECONDS} s, got {seconds}"
-        )
-    return round(seconds * 1e9)
-
-
 def start_connect(socket_path: Path | None, reconnect_timeout: float) -> Operation:
     return _native.connect(
         _encode_path("socket_path", socket_path or ""),
-        _encode_timeout("reconnect_timeout", reconnect_timeout),
+        encode_timeout("reconnect_timeout", reconnect_timeout),
     )
 
 
@@ -72,7 +62,7 @@ class BaseClient:
         """
         return self._connection.create_spec(
             check_integer("coflow_id", coflow_id),
-            _encode_timeout("timeout", timeout),
+            encode_timeout("timeout", timeout),
             check_integer("weight", weight, 2**32),
             finish_late,
             has_fixed_senders,

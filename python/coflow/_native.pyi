@@ -1,6 +1,7 @@
 from typing import Any
 
 VERSION: str
+MAX_FLOW_COUNT: int
 
 class Spec:
     def __init__(self, text: str | bytes) -> None: ...

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from coflow._errors import InvalidArgumentError
 
 _UNKNOWN_HOST = 0xFFFF
+_MAX_TIMEOUT_SECONDS = 24 * 3600
 
 
 class Status(enum.StrEnum):
@@ -77,6 +78,14 @@ def check_integer(name: str, value: int, limit: int = 2**64) -> int:
     if not 0 <= number < limit:
         raise InvalidArgumentError(f"{name} must be 0 to {limit - 1}, got {number}")
     return number
+
+
+def encode_timeout(name: str, seconds: float) -> int:
+    if not 0 < seconds <= _MAX_TIMEOUT_SECONDS:
+        raise InvalidArgumentError(
+            f"{name} must be positive and at most {_MAX_TIMEOUT_SECONDS} s, got {seconds}"
+        )
+    return round(seconds * 1e9)
 
 
 def encode_host(name: str, host_id: int | None) -> int:

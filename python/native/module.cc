@@ -336,6 +336,7 @@ void DefineConnection(py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = COFLOW_VERSION;
+  module.attr("MAX_FLOW_COUNT") = coflow::kMaxFlowCount;
   coflow::python::DefineSpec(module);
   coflow::python::DefineOperations(module);
   coflow::python::DefineConnection(module);

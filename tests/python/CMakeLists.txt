@@ -4,6 +4,8 @@ endif()
 
 find_package(Python REQUIRED COMPONENTS Interpreter)
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
+# `make test-dask` runs this one, with an interpreter that has Dask.
+list(FILTER test_files EXCLUDE REGEX "/test_dask\\.py$")
 if(NOT COFLOW_BUILD_GRPC)
   list(FILTER test_files EXCLUDE REGEX "/test_search_example\\.py$")
 endif()

@@ -1,0 +1,56 @@
+"""The values that the Dask client, scheduler and workers exchange about a shuffle."""
+
+import dataclasses
+from collections.abc import Iterator
+
+from coflow import ExpectedFlow, InvalidArgumentError, Spec
+from coflow._native import MAX_FLOW_COUNT
+from coflow._values import encode_timeout
+
+
+@dataclasses.dataclass(frozen=True)
+class ShuffleOptions:
+    """See `configure_shuffles`."""
+
+    timeout: float = 600
+    weight: int = 1
+    finish_late: bool = True
+
+    def __post_init__(self) -> None:
+        encode_timeout("timeout", self.timeout)
+
+
+@dataclasses.dataclass(frozen=True)
+class ShufflePlan:
+    """A shuffle in a task graph. It has one flow from each input partition to each output."""
+
+    barrier_key: str
+    """The key of the task between the sends and the receives. It identifies the shuffle."""
+    input_count: int
+    output_count: int
+    options: ShuffleOptions
+
+    def __post_init__(self) -> None:
+        if self.input_count * self.output_count > MAX_FLOW_COUNT:
+            raise InvalidArgumentError(
+                f"the product of the input and output partition counts must be at most "
+                f"{MAX_FLOW_COUNT}, got {self.input_count} x {self.output_count}; repartition first"
+            )
+
+    def get_flow_id(self, input_index: int, output_index: int) -> int:
+        return output_index * self.input_count + input_index
+
+    def list_flows(self, receivers: tuple[int, ...]) -> Iterator[ExpectedFlow]:
+        for output_index, receiver in enumerate(receivers):
+            for input_index in range(self.input_count):
+                yield ExpectedFlow(self.get_flow_id(input_index, output_index), receiver)
+
+
+@dataclasses.dataclass(frozen=True)
+class ShuffleRun:
+    """One execution of a plan, as one coflow. A shuffle that restarts gets a new run."""
+
+    plan: ShufflePlan
+    spec: Spec
+    receivers: tuple[int, ...]
+    """The id of the host that receives each output partition."""
