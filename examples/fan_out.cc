@@ -1,4 +1,5 @@
-// A query fan-out: the aggregator asks every shard, and the replies are one coflow.
+// The shortest complete gather: each shard serves "search", and the aggregator queries all of them.
+// For brevity this one process holds every host's client; in a real job each host runs its own.
 //
 // Usage: fan_out AGGREGATOR_SOCKET SHARD_SOCKET...
 #include <coflow/client.h>
@@ -13,51 +14,38 @@ T Unwrap(coflow::Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
-// Runs on a shard. In a real service, `encoded_spec` and `flow_id` arrive in the query RPC.
-void HandleQuery(coflow::Client& client, const std::string& encoded_spec, coflow::FlowId flow_id) {
-  const coflow::CoflowSpec spec = Unwrap(coflow::DecodeSpec(encoded_spec));
-  const std::string reply = "hits of shard " + std::to_string(flow_id);
-  client.SendAsync(spec, flow_id, coflow::FlowSource::Copy(std::as_bytes(std::span(reply))),
-                   spec.lead, [](const coflow::Result<>& /*result*/) {});
+// Runs on a shard, for each request.
+void HandleQuery(const coflow::Request& request) {
+  const std::string query(request.GetPayload().GetText());
+  request.Reply(query + " of shard " + std::to_string(request.GetShardIndex()));
 }
 
-// Runs on the aggregator.
-void RunQuery(coflow::Client& client, const std::vector<std::unique_ptr<coflow::Client>>& shards) {
-  coflow::CoflowOptions options{.id = 1, .timeout = std::chrono::seconds(10)};
-  for (coflow::FlowId id = 0; id < shards.size(); ++id) options.flows.push_back({.id = id});
-  const coflow::CoflowSpec spec = Unwrap(client.CreateSpec(options));
+// Runs on the aggregator. Each element of `shards` lists the hosts that can answer for one shard.
+void RunQuery(coflow::Client& client, const std::vector<std::vector<coflow::HostId>>& shards) {
+  std::vector<std::string> results(shards.size(), "(no reply)");
+  const coflow::GatherUpdate outcome = Unwrap(client.Gather(
+      {.service = "search", .request = "hits", .timeout = std::chrono::seconds(10), .shards = shards},
+      [&](const coflow::Reply& reply) {
+        results[reply.shard_index] = reply.error ? reply.error->message : reply.payload.GetText();
+      }));
 
-  client.OpenAsync(spec, options.flows, [](const coflow::Result<coflow::StatusUpdate>& update) {
-    if (!update) {
-      std::cerr << "error: " << update.error().message << '\n';
-    } else if (update->status == coflow::Status::kDemoted || update->at_risk) {
-      std::cerr << "the replies may be late: start the fallback now\n";
-    }
-  });
-  for (coflow::FlowId id = 0; id < shards.size(); ++id) {
-    HandleQuery(*shards[id], coflow::EncodeSpec(spec), id);
-  }
-
-  // After a miss, `flows` has the replies that arrived and `missing_flows` names the others.
-  const coflow::ReadResult result = Unwrap(client.Read(spec));
-  for (const coflow::ReceivedFlow& flow : result.flows) {
-    std::cout.write(reinterpret_cast<const char*>(flow.bytes.data()), std::ssize(flow.bytes));
-    std::cout << '\n';
-  }
-  std::cout << result.flows.size() << " of " << shards.size() << " shards replied\n";
-  Unwrap(client.Release(spec));
+  // If the status is missed, outcome.absent_shards lists the shards that were late or failed.
+  for (const std::string& result : results) std::cout << result << '\n';
+  std::cout << outcome.reply_count << " of " << shards.size() << " shards replied\n";
 }
 
 }  // namespace
 
 int main(int argc, char** argv) try {
   if (argc < 3) throw std::runtime_error("usage: fan_out AGGREGATOR_SOCKET SHARD_SOCKET...");
-  const auto aggregator = Unwrap(coflow::Client::Connect(argv[1]));
-  std::vector<std::unique_ptr<coflow::Client>> shards;
+  std::vector<std::unique_ptr<coflow::Client>> shard_clients;
+  std::vector<std::vector<coflow::HostId>> shards;
   for (const char* socket_path : std::span(argv + 2, argv + argc)) {
-    shards.push_back(Unwrap(coflow::Client::Connect(socket_path)));
+    const auto& client = shard_clients.emplace_back(Unwrap(coflow::Client::Connect(socket_path)));
+    Unwrap(client->Serve("search", HandleQuery));
+    shards.push_back({client->GetHostId()});
   }
-  RunQuery(*aggregator, shards);
+  RunQuery(*Unwrap(coflow::Client::Connect(argv[1])), shards);
 } catch (const std::exception& exception) {
   std::cerr << "error: " << exception.what() << '\n';
   return 1;

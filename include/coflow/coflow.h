@@ -1,4 +1,4 @@
-/* The C API. It mirrors the blocking methods of coflow::Client; see docs/c-api.md.
+/* The C API. It mirrors coflow::Client; see docs/c-api.md.
  *
  * The ABI is stable within a SOVERSION: structures never change, and enumerations only gain values.
  * Every function is thread-safe, except that a handle must not be in use when it is freed.
@@ -54,7 +54,10 @@ enum {
   COFLOW_MISS_DEADLINE = 1,
   COFLOW_MISS_CANCELLED = 2,
   COFLOW_MISS_FLOW_FAILED = 3,
-  COFLOW_MISS_REFUSED = 4
+  COFLOW_MISS_REFUSED = 4,
+  COFLOW_MISS_ENOUGH_REPLIES = 5, /* A gather stopped at its min_reply_count. */
+  COFLOW_MISS_SHARD_FAILED = 6,   /* Every shard has a result, and at least one is an error. */
+  COFLOW_MISS_NODE_LOST = 7       /* A gather's client lost the connection to its daemon. */
 };
 
 typedef struct coflow_client coflow_client;
@@ -100,6 +103,88 @@ typedef struct coflow_read_result {
 typedef void (*coflow_update_callback)(void* context, coflow_error error,
                                        const coflow_update* update);
 
+/* The types of a gather. gather.h describes each field's C++ counterpart, and states the limits. */
+
+typedef struct coflow_bytes {
+  const void* data;
+  size_t size;
+} coflow_bytes;
+
+/* One request to a service. The library allocates it, and coflow_reply or coflow_fail_request frees
+ * it, so call exactly one of those for each request, even for a cancelled one. */
+typedef struct coflow_request {
+  coflow_bytes payload;
+  int64_t deadline_ns; /* On this host's CLOCK_MONOTONIC. */
+  uint64_t coflow_id;
+  uint32_t shard_index;
+  uint32_t caller_uid;
+  uint16_t caller_host;
+} coflow_request;
+
+/* In both kinds of options, a field that is zero has its default value. */
+typedef struct coflow_serve_options {
+  const uint32_t* allowed_uids; /* The users who may call the service, besides its owner and root. */
+  size_t allowed_uid_count;
+  uint32_t thread_count; /* How many calls of the handler may run at once; by default 1. */
+  uint8_t allow_all_users;
+} coflow_serve_options;
+
+typedef struct coflow_shard {
+  const uint16_t* replicas; /* The ids of the hosts that can answer for the shard. */
+  size_t replica_count;
+} coflow_shard;
+
+typedef struct coflow_gather_options {
+  const char* service;
+  coflow_bytes request; /* Sent to every shard. */
+  int64_t timeout_ns;   /* May be zero if there is a parent. */
+  const coflow_shard* shards;
+  size_t shard_count;
+  const coflow_bytes* shard_requests; /* One for each shard, in place of `request`. */
+  const coflow_request* parent;       /* The request that this nested gather helps to answer. */
+  const uint32_t* service_owner_uid;  /* The user who serves `service`; by default the caller. */
+  uint64_t coflow_id;
+  uint32_t min_reply_count; /* Stop after this many replies; by default, wait for all. */
+  uint32_t weight;          /* By default 1. */
+} coflow_gather_options;
+
+/* The verified reply of one shard, or its error. */
+typedef struct coflow_shard_result {
+  coflow_bytes payload;
+  const char* error_message; /* Empty if `error` is COFLOW_OK. */
+  coflow_error error;
+  uint32_t shard_index;
+  uint16_t host; /* The replica that answered. */
+} coflow_shard_result;
+
+typedef struct coflow_gather_update {
+  coflow_status status;
+  coflow_miss_reason miss_reason;
+  int64_t deadline_ns;           /* On this host's CLOCK_MONOTONIC. */
+  const uint32_t* absent_shards; /* If missed: the shards that failed or have no result. */
+  size_t absent_shard_count;
+  uint32_t reply_count; /* The replies so far, not counting errors. */
+  uint8_t at_risk;      /* The deadline is near and replies are still absent. */
+  uint8_t is_final;     /* No result or update follows. */
+} coflow_gather_update;
+
+/* Allocated by coflow_gather. Every pointer stays valid until coflow_free_gather_result. */
+typedef struct coflow_gather_result {
+  coflow_gather_update update;              /* Complete or missed. */
+  const coflow_shard_result* shard_results; /* In the order of their arrival. */
+  size_t shard_result_count;
+} coflow_gather_result;
+
+typedef struct coflow_gather_handle coflow_gather_handle;
+
+/* A handler may block, and may answer `request` later, from any thread. */
+typedef void (*coflow_handler)(void* context, coflow_request* request);
+/* These three run like a coflow_update_callback. Their arguments are valid until they return. */
+typedef void (*coflow_callback)(void* context);
+typedef void (*coflow_shard_result_callback)(void* context, const coflow_shard_result* result);
+typedef void (*coflow_gather_update_callback)(void* context, coflow_error error,
+                                              const coflow_gather_update* update);
+
 /* The library's version, such as "0.1.0". */
 const char* coflow_get_version(void);
 /* Describes the calling thread's latest error; valid until the thread's next error. */
@@ -107,11 +192,57 @@ const char* coflow_get_error_message(void);
 
 /* A NULL `socket_path` means $COFLOW_SOCKET, or else /run/coflow/coflowd.sock. */
 coflow_error coflow_connect(const char* socket_path, coflow_client** client);
+/* Runs the node of `host`, a name or an id, inside this process in place of coflowd, until the
+ * client is closed. `data_directory` may be NULL unless the node is to hold stored coflows. If
+ * `socket_path` is not NULL, the node also serves the host's other jobs there. */
+coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
+                                   const char* data_directory, const char* socket_path,
+                                   coflow_client** client);
 /* Unfinished requests fail with COFLOW_ERROR_UNAVAILABLE. Accepts NULL. */
 void coflow_close_client(coflow_client* client);
 
 coflow_error coflow_get_host_id(coflow_client* client, uint16_t* host_id);
 coflow_error coflow_find_host(coflow_client* client, const char* name, uint16_t* host_id);
+
+/* Calls `callback` at `time_ns` on CLOCK_MONOTONIC, unless the client is closed first. */
+coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callback callback,
+                           void* context);
+
+/* Registers `handler` for the requests to `service` on this host. `options` may be NULL. `context`
+ * must stay valid until coflow_stop_serving or coflow_close_client returns. */
+coflow_error coflow_serve(coflow_client* client, const char* service, coflow_handler handler,
+                          void* context, const coflow_serve_options* options);
+/* Unregisters `service` and cancels its requests. Unless it is called from a callback or a handler,
+ * it waits for the running handlers. */
+coflow_error coflow_stop_serving(coflow_client* client, const char* service);
+/* Answers with a copy of `data`. It frees `request` even if it fails, and the caller of the gather
+ * then gets the error too. */
+coflow_error coflow_reply(coflow_request* request, const void* data, size_t size);
+/* Answers with `error` and frees `request`. `message` may be NULL. */
+coflow_error coflow_fail_request(coflow_request* request, coflow_error error, const char* message);
+/* Returns nonzero once an answer is useless, because the gather has ended. */
+int coflow_is_request_cancelled(const coflow_request* request);
+/* Calls `callback` once if `request` is cancelled before it is answered, and at once if it is
+ * cancelled already. An answer waits for a running `callback`, so `context` may be freed after it. */
+coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback callback,
+                                        void* context);
+
+/* Sends a request to each shard and waits until the gather is complete or missed. */
+coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* options,
+                           coflow_gather_result** result);
+/* Accepts NULL. */
+void coflow_free_gather_result(coflow_gather_result* result);
+/* Starts a gather, and reports each shard's result and each change of the status. If it returns
+ * COFLOW_OK, `context` must stay valid until the last call of `on_update`, which has an error or
+ * `is_final`. `handle` may be NULL; otherwise pass `*handle` to coflow_free_gather_handle. */
+coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_options* options,
+                                 coflow_shard_result_callback on_result,
+                                 coflow_gather_update_callback on_update, void* context,
+                                 coflow_gather_handle** handle);
+/* Ends the gather, unless it has ended or its client is closed. */
+coflow_error coflow_cancel_gather(const coflow_gather_handle* handle);
+/* The gather keeps running. Accepts NULL. */
+void coflow_free_gather_handle(coflow_gather_handle* handle);
 
 /* Starts the timeout. `flags` is 0 or a bitwise OR of COFLOW_FINISH_LATE and
  * COFLOW_FIXED_SENDERS. */
@@ -129,6 +260,10 @@ coflow_error coflow_send_bytes(coflow_client* client, const char* spec, uint64_t
 /* The same from a file, which must not change until the receiver releases the flow. */
 coflow_error coflow_send_file(coflow_client* client, const char* spec, uint64_t flow_id,
                               uint16_t receiver, const char* path, coflow_send** send);
+/* The same for `size` bytes of the file, from `offset`. */
+coflow_error coflow_send_file_range(coflow_client* client, const char* spec, uint64_t flow_id,
+                                    uint16_t receiver, const char* path, uint64_t offset,
+                                    uint64_t size, coflow_send** send);
 /* Waits for the flow's result and frees `send`. COFLOW_OK means that the coflow is complete. */
 coflow_error coflow_finish_send(coflow_send* send);
 /* Discards the result; the flow keeps running. Accepts NULL. */

@@ -1,4 +1,4 @@
-"""Deadline coflows: a blocking client and an asyncio client for the local coflowd."""
+"""Gathers and stored coflows with deadlines: a blocking client and an asyncio client."""
 
 from coflow._asyncio import AsyncClient, AsyncSendHandle
 from coflow._blocking import Client, SendHandle
@@ -14,19 +14,24 @@ from coflow._errors import (
     ResourceExhaustedError,
     UnavailableError,
 )
+from coflow._gather import AsyncGather, Gather, GatherUpdate, Reply
 from coflow._native import VERSION, Spec
+from coflow._serving import Request
 from coflow._values import ExpectedFlow, MissReason, ReadResult, Status, StatusUpdate
 
 __version__ = VERSION
 
 __all__ = [
     "AsyncClient",
+    "AsyncGather",
     "AsyncSendHandle",
     "Client",
     "CoflowError",
     "ConflictError",
     "DataLossError",
     "ExpectedFlow",
+    "Gather",
+    "GatherUpdate",
     "InvalidArgumentError",
     "MissReason",
     "MissedError",
@@ -34,6 +39,8 @@ __all__ = [
     "OutcomeUnknownError",
     "PermissionDeniedError",
     "ReadResult",
+    "Reply",
+    "Request",
     "ResourceExhaustedError",
     "SendHandle",
     "Spec",

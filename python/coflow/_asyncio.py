@@ -3,9 +3,12 @@
 from collections.abc import AsyncIterator, Generator, Iterable
 from typing import Any, Self
 
-from coflow._base import BaseClient, Buffer, Flows, Path, start_connect
-from coflow._native import Connection, Operation, Spec
+from coflow._base import BaseClient, Flows, Path, start_connect, start_embedded_node
+from coflow._gather import AsyncGather
+from coflow._native import Connection, Operation, RequestQueue, Spec
+from coflow._serving import Handler, LoopService
 from coflow._values import (
+    Buffer,
     ReadResult,
     StatusUpdate,
     decode_read_result,
@@ -32,13 +35,16 @@ class AsyncSendHandle:
         yield from self._client._wait_for_reply(self._operation).__await__()
 
 
-class AsyncClient(BaseClient):
+class AsyncClient(BaseClient[AsyncGather]):
     """`Client` for one event loop. Cancelling a task ends its wait, but not its request."""
+
+    _gather_class = AsyncGather
 
     def __init__(self, connection: Connection, waiter: LoopWaiter) -> None:
         """Internal; use `connect`."""
         super().__init__(connection)
         self._wait_for_reply = waiter.wait_for_reply
+        self._services: dict[str, LoopService] = {}
 
     @classmethod
     async def connect(
@@ -50,6 +56,20 @@ class AsyncClient(BaseClient):
             await waiter.wait_for_reply(start_connect(socket_path, reconnect_timeout)), waiter
         )
 
+    @classmethod
+    async def start_embedded(
+        cls,
+        cluster_file: Path,
+        host: str | int,
+        *,
+        data_directory: Path | None = None,
+        socket_path: Path | None = None,
+    ) -> Self:
+        """See `Client.start_embedded`."""
+        waiter = LoopWaiter()
+        operation = start_embedded_node(cluster_file, host, data_directory, socket_path)
+        return cls(await waiter.wait_for_reply(operation), waiter)
+
     async def __aenter__(self) -> Self:
         return self
 
@@ -59,6 +79,30 @@ class AsyncClient(BaseClient):
     async def list_hosts(self) -> dict[str, int]:
         """See `Client.list_hosts`."""
         return dict(await self._wait_for_reply(self._connection.list_hosts()))
+
+    async def serve(
+        self,
+        service: str,
+        handler: Handler,
+        *,
+        allowed_uids: Iterable[int] = (),
+        allow_all_users: bool = False,
+    ) -> None:
+        """See `Client.serve`. `handler` runs in the event loop, so it must not block.
+
+        A coroutine function runs as one task for each request, which is cancelled with the request.
+        """
+        queue = RequestQueue()
+        operation = self._start_serve(service, queue, allowed_uids, allow_all_users)
+        tasks = LoopService(service, queue, handler, self)
+        await self._wait_for_reply(operation)
+        self._services[service] = tasks
+
+    async def stop_serving(self, service: str) -> None:
+        """See `Client.stop_serving`."""
+        self._connection.stop_serving(service)
+        if tasks := self._services.pop(service, None):
+            await tasks.wait_for_handlers()
 
     async def open(self, spec: Spec, flows: Flows) -> None:
         """See `Client.open`."""
@@ -75,10 +119,10 @@ class AsyncClient(BaseClient):
         return AsyncSendHandle(self._start_send(spec, flow_id, data, receiver), self)
 
     def send_file(
-        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None
+        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None, *, offset: int = 0, size: int | None = None
     ) -> AsyncSendHandle:
         """See `Client.send_file`. The flow starts at once, before the handle is awaited."""
-        return AsyncSendHandle(self._start_send_file(spec, flow_id, path, receiver), self)
+        return AsyncSendHandle(self._start_send_file(spec, flow_id, path, receiver, offset, size), self)
 
     def watch(self, spec: Spec) -> AsyncIterator[StatusUpdate]:
         """See `Client.watch`."""

@@ -2,18 +2,18 @@
 
 import os
 import weakref
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Callable, Iterable
+from typing import Any, Generic, TypeVar
 
 from coflow import _native
 from coflow._errors import InvalidArgumentError
-from coflow._native import Operation, Spec
-from coflow._values import ExpectedFlow, check_integer, encode_flow, encode_flow_ids, encode_host, encode_timeout
+from coflow._native import GatherOptions, Operation, RequestQueue, Spec, StartedGather
+from coflow._serving import Request
+from coflow._values import Buffer, ExpectedFlow, check_integer, encode_flow, encode_flow_ids, encode_host, encode_timeout
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 Flows = Iterable[ExpectedFlow | int]
-# Any C-contiguous object with the buffer protocol; Python 3.11 has no static type for it.
-Buffer = Any
+GatherType = TypeVar("GatherType")
 
 
 def _encode_path(name: str, path: Path) -> bytes:
@@ -30,7 +30,20 @@ def start_connect(socket_path: Path | None, reconnect_timeout: float) -> Operati
     )
 
 
-class BaseClient:
+def start_embedded_node(
+    cluster_file: Path, host: str | int, data_directory: Path | None, socket_path: Path | None
+) -> Operation:
+    return _native.start_embedded(
+        _encode_path("cluster_file", cluster_file),
+        str(host),
+        _encode_path("data_directory", data_directory or ""),
+        _encode_path("socket_path", socket_path or ""),
+    )
+
+
+class BaseClient(Generic[GatherType]):
+    _gather_class: Callable[[StartedGather, Any], GatherType]
+
     def __init__(self, connection: _native.Connection) -> None:
         self._connection = connection
         # Also runs when the client is garbage collected, and at interpreter exit.
@@ -44,6 +57,45 @@ class BaseClient:
     def host_id(self) -> int:
         """The id of the local host."""
         return self._connection.get_host_id()
+
+    def gather(
+        self,
+        service: str,
+        shards: Iterable[int | Iterable[int]],
+        request: Buffer = b"",
+        *,
+        timeout: float | None = None,
+        shard_requests: Iterable[Buffer] = (),
+        min_reply_count: int = 0,
+        parent: Request | None = None,
+        service_owner_uid: int | None = None,
+        weight: int = 1,
+        coflow_id: int = 0,
+    ) -> GatherType:
+        """Sends `request` to `service` on each shard, and returns the gather without a wait.
+
+        A shard is a host id, or the ids of its replicas. `shard_requests` gives each shard its own
+        request instead. `timeout` is in seconds. A gather with a `parent` needs none: it gets most
+        of the time that the parent has left, and is cancelled with it. A nonzero `min_reply_count`
+        stops the gather after that many replies.
+        """
+        if timeout is None and parent is None:
+            raise InvalidArgumentError("a gather needs a timeout or a parent, got neither")
+        if service_owner_uid is not None:
+            service_owner_uid = check_integer("service_owner_uid", service_owner_uid, 2**32)
+        options = GatherOptions(
+            service,
+            shards,
+            request,
+            shard_requests,
+            0 if timeout is None else encode_timeout("timeout", timeout),
+            check_integer("min_reply_count", min_reply_count, 2**32),
+            None if parent is None else parent._native,
+            service_owner_uid,
+            check_integer("weight", weight, 2**32),
+            check_integer("coflow_id", coflow_id),
+        )
+        return self._gather_class(self._connection.gather(options), self)
 
     def create_spec(
         self,
@@ -73,6 +125,12 @@ class BaseClient:
         """`release` without a wait or a forced sync. An error is not reported."""
         self._start_release(spec, flow_ids, force_sync=False)
 
+    def _start_serve(
+        self, service: str, queue: RequestQueue, allowed_uids: Iterable[int], allow_all_users: bool
+    ) -> Operation:
+        uids = [check_integer("an element of allowed_uids", uid, 2**32) for uid in allowed_uids]
+        return self._connection.serve(service, queue, uids, allow_all_users)
+
     def _start_release(
         self, spec: Spec, flow_ids: Iterable[int] | None, force_sync: bool
     ) -> Operation:
@@ -92,11 +150,14 @@ class BaseClient:
         )
 
     def _start_send_file(
-        self, spec: Spec, flow_id: int, path: Path, receiver: int | None
+        self, spec: Spec, flow_id: int, path: Path, receiver: int | None, offset: int, size: int | None
     ) -> Operation:
+        if size is None and offset != 0:
+            raise InvalidArgumentError(f"offset needs a size, got offset {offset} and size None")
         return self._connection.send_file(
             spec,
             check_integer("flow_id", flow_id),
             _encode_path("path", path),
             encode_host("receiver", receiver),
+            None if size is None else (check_integer("offset", offset), check_integer("size", size)),
         )

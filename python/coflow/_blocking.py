@@ -3,9 +3,13 @@
 from collections.abc import Iterable, Iterator
 from typing import Self
 
-from coflow._base import BaseClient, Buffer, Flows, Path, start_connect
-from coflow._native import Operation, Spec
+from coflow._base import BaseClient, Flows, Path, start_connect, start_embedded_node
+from coflow._errors import InvalidArgumentError
+from coflow._gather import Gather
+from coflow._native import Connection, Operation, RequestQueue, Spec
+from coflow._serving import MAX_THREAD_COUNT, Handler, ThreadService
 from coflow._values import (
+    Buffer,
     ReadResult,
     StatusUpdate,
     decode_read_result,
@@ -36,8 +40,10 @@ class SendHandle:
         wait_for_reply(self._operation, timeout=timeout)
 
 
-class Client(BaseClient):
+class Client(BaseClient[Gather]):
     """A thread-safe connection to the local daemon. It reconnects after a daemon restart."""
+
+    _gather_class = Gather
 
     def __init__(self, socket_path: Path | None = None, *, reconnect_timeout: float = 30) -> None:
         """The default `socket_path` is $COFLOW_SOCKET, or else /run/coflow/coflowd.sock.
@@ -45,7 +51,30 @@ class Client(BaseClient):
         While the daemon is unreachable, a request fails `reconnect_timeout` seconds after the
         disconnection, or after its coflow's deadline if it waits for the outcome.
         """
-        super().__init__(wait_for_reply(start_connect(socket_path, reconnect_timeout)))
+        self._initialize(wait_for_reply(start_connect(socket_path, reconnect_timeout)))
+
+    @classmethod
+    def start_embedded(
+        cls,
+        cluster_file: Path,
+        host: str | int,
+        *,
+        data_directory: Path | None = None,
+        socket_path: Path | None = None,
+    ) -> Self:
+        """Runs the node of `host` inside this process, in place of coflowd, until `close`.
+
+        Only stored coflows need a `data_directory`. With a `socket_path`, the node also serves the
+        host's other jobs and the `coflow` command.
+        """
+        operation = start_embedded_node(cluster_file, host, data_directory, socket_path)
+        client = cls.__new__(cls)
+        client._initialize(wait_for_reply(operation))
+        return client
+
+    def _initialize(self, connection: Connection) -> None:
+        super().__init__(connection)
+        self._services: dict[str, ThreadService] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -56,6 +85,37 @@ class Client(BaseClient):
     def list_hosts(self) -> dict[str, int]:
         """Returns the id of each host of the cluster, by name."""
         return dict(wait_for_reply(self._connection.list_hosts()))
+
+    def serve(
+        self,
+        service: str,
+        handler: Handler,
+        *,
+        thread_count: int = 1,
+        allowed_uids: Iterable[int] = (),
+        allow_all_users: bool = False,
+    ) -> None:
+        """Registers `service`, and calls `handler` for each request on background threads.
+
+        The handler returns the reply's bytes, or raises the shard's error. To answer later, it
+        keeps the request and returns None. Besides this user and root, only `allowed_uids` may call
+        the service, unless `allow_all_users` is set.
+        """
+        if not 1 <= thread_count <= MAX_THREAD_COUNT:
+            raise InvalidArgumentError(
+                f"thread_count must be 1 to {MAX_THREAD_COUNT}, got {thread_count}"
+            )
+        queue = RequestQueue()
+        operation = self._start_serve(service, queue, allowed_uids, allow_all_users)
+        threads = ThreadService(service, queue, handler, thread_count, self)
+        wait_for_reply(operation)  # A failure closes the queue, which ends the threads.
+        self._services[service] = threads
+
+    def stop_serving(self, service: str) -> None:
+        """Unregisters `service`, cancels its requests and waits for its running handlers."""
+        self._connection.stop_serving(service)
+        if threads := self._services.pop(service, None):
+            threads.wait_for_handlers()
 
     def open(self, spec: Spec, flows: Flows) -> None:
         """Opens the coflow on the host that created `spec`, with the same `flows`."""
@@ -72,10 +132,13 @@ class Client(BaseClient):
         return SendHandle(self._start_send(spec, flow_id, data, receiver), self)
 
     def send_file(
-        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None
+        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None, *, offset: int = 0, size: int | None = None
     ) -> SendHandle:
-        """Starts one flow from a file, which must not change until the receiver releases it."""
-        return SendHandle(self._start_send_file(spec, flow_id, path, receiver), self)
+        """Starts one flow from a file, which must not change until the receiver releases it.
+
+        With a `size`, the flow is only that many bytes, from `offset`.
+        """
+        return SendHandle(self._start_send_file(spec, flow_id, path, receiver, offset, size), self)
 
     def watch(self, spec: Spec) -> Iterator[StatusUpdate]:
         """Yields each change, up to the final one."""

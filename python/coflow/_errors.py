@@ -1,7 +1,5 @@
 """One exception class for each error code of the client."""
 
-from typing import NoReturn
-
 
 class CoflowError(Exception):
     """The base class of every error that the client or the daemon reports."""
@@ -56,6 +54,13 @@ _CLASS_BY_CODE: dict[str, type[CoflowError]] = {
 }
 
 
-def raise_error(code: str, message: str) -> NoReturn:
+def create_error(code: str, message: str) -> CoflowError:
     """Called by the extension module with the name of a C++ ErrorCode."""
-    raise _CLASS_BY_CODE.get(code, CoflowError)(message)
+    return _CLASS_BY_CODE.get(code, CoflowError)(message)
+
+
+def encode_error(error: BaseException) -> tuple[str, bytes]:
+    """Returns the code and the message from which `create_error` builds the caller's exception."""
+    codes = (code for code, error_class in _CLASS_BY_CODE.items() if isinstance(error, error_class))
+    message = str(error) if isinstance(error, CoflowError) else f"{type(error).__name__}: {error}"
+    return next(codes, "internal"), message.encode(errors="backslashreplace")

@@ -11,6 +11,9 @@ from coflow._errors import InvalidArgumentError
 _UNKNOWN_HOST = 0xFFFF
 _MAX_TIMEOUT_SECONDS = 24 * 3600
 
+# Any C-contiguous object with the buffer protocol; Python 3.11 has no static type for it.
+Buffer = Any
+
 
 class Status(enum.StrEnum):
     """Moves only forward: pending, then admitted or demoted, then complete or missed."""
@@ -30,6 +33,9 @@ class MissReason(enum.StrEnum):
     CANCELLED = "cancelled"
     FLOW_FAILED = "flow_failed"
     REFUSED = "refused"
+    ENOUGH_REPLIES = "enough_replies"
+    SHARD_FAILED = "shard_failed"
+    NODE_LOST = "node_lost"
 
 
 class ExpectedFlow(NamedTuple):

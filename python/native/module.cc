@@ -1,7 +1,5 @@
 // coflow._native: starts requests and converts replies. Waiting is left to the Python layer, which
 // polls an eventfd; see journal/python-binding.md.
-#include <pybind11/pybind11.h>
-#include <pybind11/stl.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -10,58 +8,15 @@
 
 #include "base/spec.h"
 #include "borrowed_buffer.h"
+#include "gather.h"
+#include "interpreter.h"
 #include "operation.h"
+#include "request_queue.h"
 
 namespace coflow::python {
 namespace {
 
-namespace py = pybind11;
-
-using OperationRef = std::shared_ptr<Operation>;
 using FlowTuples = std::vector<std::tuple<FlowId, HostId, HostId>>;
-
-py::str DecodeText(const std::string& text) {
-  PyObject* decoded = PyUnicode_DecodeUTF8(text.data(), text.size(), "backslashreplace");
-  if (decoded == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::str>(decoded);
-}
-
-[[noreturn]] void RaiseError(const Error& error) {
-  py::module_::import("coflow._errors")
-      .attr("raise_error")(GetName(error.code), DecodeText(error.message));
-  throw std::logic_error("raise_error returned");
-}
-
-template <typename T>
-T GetValueOrRaise(Result<T> result) {
-  if (!result) RaiseError(result.error());
-  return std::move(*result);
-}
-
-// gil_scoped_release would abort the process at shutdown: CPython ends a daemon thread that takes
-// the GIL by unwinding its stack, which a destructor does not permit.
-template <typename Function>
-void RunWithoutGil(Function function) {
-  std::exception_ptr exception;
-  PyThreadState* thread_state = PyEval_SaveThread();
-  try {
-    function();
-  } catch (...) {
-    exception = std::current_exception();
-  }
-  PyEval_RestoreThread(thread_state);
-  if (exception) std::rethrow_exception(exception);
-}
-
-template <typename T>
-Reply ConvertResult(Result<T> result) {
-  if (!result) return std::move(result.error());
-  if constexpr (std::is_void_v<T>) {
-    return std::monostate{};
-  } else {
-    return std::move(*result);
-  }
-}
 
 // For the methods of Client that only block, so that they can be awaited and interrupted.
 template <typename Function>
@@ -69,7 +24,7 @@ OperationRef StartInThread(Function function) {
   auto operation = std::make_shared<Operation>();
   std::thread([operation, function = std::move(function)]() mutable {
     // The temporary, and its reference to the client, is gone before the reply is visible.
-    Reply reply = ConvertResult(Function(std::move(function))());
+    OperationReply reply = ConvertResult(Function(std::move(function))());
     operation->AddReply(std::move(reply));
   }).detach();
   return operation;
@@ -99,7 +54,7 @@ struct BufferSend {
   }
 
   OperationRef operation;
-  Reply reply;
+  OperationReply reply;
   std::atomic<int> remaining_step_count = 2;
 };
 
@@ -160,9 +115,10 @@ class Connection {
   }
 
   [[nodiscard]] OperationRef SendFile(const CoflowSpec& spec, FlowId flow_id,
-                                      const std::string& path, HostId receiver) const {
+                                      const std::string& path, HostId receiver,
+ std::optional<std::pair<uint64_t, uint64_t>> range) const {
     Result<FlowSource> opened;
-    RunWithoutGil([&] { opened = FlowSource::OpenFile(path); });
+    RunWithoutGil([&] { opened = range ? FlowSource::OpenFileRange(path, range->first, range->second) : FlowSource::OpenFile(path); });
     const FlowSource source = GetValueOrRaise(std::move(opened));
     return StartRequest([&](Client& client, const OperationRef& operation) {
       client.SendAsync(spec, flow_id, source, receiver, MakeCallback<>(operation));
@@ -189,12 +145,26 @@ class Connection {
     });
   }
 
- private:
-  template <typename T = void>
-  static Callback<T> MakeCallback(const OperationRef& operation) {
-    return [operation](Result<T> result) { operation->AddReply(ConvertResult(std::move(result))); };
+  [[nodiscard]] StartedGather Gather(const GatherOptions& options) const {
+    StartedGather gather;
+    RunWithoutGil([&, client = GetClient()] { gather = StartGather(*client, options); });
+    return gather;
   }
 
+  [[nodiscard]] OperationRef Serve(std::string service, const std::shared_ptr<RequestQueue>& queue,
+                                   std::vector<uint32_t> allowed_uids, bool allow_all_users) const {
+    return StartRequest([&](Client& client, const OperationRef& operation) {
+      client.ServeAsync(std::move(service), RequestQueue::CreateHandler(queue),
+                        {.allowed_uids = std::move(allowed_uids), .allow_all_users = allow_all_users},
+                        MakeCallback<>(operation));
+    });
+  }
+
+  void StopServing(const std::string& service) const {
+    RunWithoutGil([&, client = GetClient()] { client->StopServing(service); });
+  }
+
+ private:
   // Even an asynchronous method can block, when the daemon has stopped reading.
   template <typename Function>
   [[nodiscard]] OperationRef StartRequest(Function function) const {
@@ -227,9 +197,7 @@ struct ReplyConverter {
       late_flows.emplace_back(flow.id, flow.receiver, flow.sender);
     }
     std::optional<double> deadline;
-    if (value.deadline) {
-      deadline = std::chrono::duration<double>(value.deadline->time_since_epoch()).count();
-    }
+    if (value.deadline) deadline = ConvertToSeconds(value.deadline->time_since_epoch());
     return py::make_tuple(GetName(value.status), value.at_risk, value.finished_late,
                           GetName(value.miss_reason), deadline, late_flows, update.is_final);
   }
@@ -253,6 +221,10 @@ struct ReplyConverter {
   py::object operator()(const std::shared_ptr<Client>& client) const {
     return py::cast(Connection(client));
   }
+
+  py::object operator()(const Reply& reply) const { return ConvertShardReply(reply); }
+
+  py::object operator()(const GatherUpdate& update) const { return ConvertGatherUpdate(update); }
 };
 
 void DefineSpec(py::module_& module) {
@@ -271,7 +243,7 @@ void DefineSpec(py::module_& module) {
       .def_readonly("has_fixed_senders", &CoflowSpec::has_fixed_senders)
       .def_property_readonly("timeout",
                              [](const CoflowSpec& spec) {
-                               return std::chrono::duration<double>(spec.timeout).count();
+                               return ConvertToSeconds(spec.timeout);
                              })
       .def("__str__", &EncodeSpec)
       .def("__repr__", [](const CoflowSpec& spec) { return "Spec('" + EncodeSpec(spec) + "')"; })
@@ -300,6 +272,15 @@ void DefineOperations(py::module_& module) {
       .def("subscribe", &Operation::Subscribe)
       .def("has_reply",
            [](Operation& operation, size_t index) { return operation.FindReply(index) != nullptr; })
+      .def("get_replies", [](Operation& operation, size_t index) {
+        py::list values;
+        // An error is raised only as the first element, so that no value before it is lost.
+        for (; const auto reply = operation.FindReply(index); ++index) {
+          if (std::holds_alternative<Error>(*reply) && !values.empty()) break;
+          values.append(std::visit(ReplyConverter{}, *reply));
+        }
+        return values;
+      })
       .def("get_reply", [](Operation& operation, size_t index) {
         const auto reply = operation.FindReply(index);
         if (!reply) throw py::index_error("reply " + std::to_string(index) + " has not arrived");
@@ -315,10 +296,20 @@ void DefineConnection(py::module_& module) {
     });
   });
 
+  module.def("start_embedded", [](const std::string& cluster_file, const std::string& host,
+                                  const std::string& data_directory, const std::string& socket_path) {
+    return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
+      return Client::StartEmbedded({cluster_file, host, data_directory, socket_path});
+    });
+  });
+
   py::class_<Connection>(module, "Connection")
       .def("close", &Connection::Close)
       .def("get_host_id", &Connection::GetHostId)
       .def("list_hosts", &Connection::ListHosts)
+      .def("gather", &Connection::Gather)
+      .def("serve", &Connection::Serve)
+      .def("stop_serving", &Connection::StopServing)
       .def("create_spec", &Connection::CreateSpec)
       .def("open", &Connection::Open)
       .def("open_and_watch", &Connection::OpenAndWatch)
@@ -339,5 +330,6 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_FLOW_COUNT") = coflow::kMaxFlowCount;
   coflow::python::DefineSpec(module);
   coflow::python::DefineOperations(module);
+  coflow::python::DefineGatherTypes(module);
   coflow::python::DefineConnection(module);
 }

@@ -30,8 +30,8 @@ std::vector<uint64_t> Notifier::TakeTokens() {
   return std::exchange(tokens_, {});
 }
 
-void Operation::AddReply(Reply reply) {
-  auto stored = std::make_shared<const Reply>(std::move(reply));
+void Operation::AddReply(OperationReply reply) {
+  auto stored = std::make_shared<const OperationReply>(std::move(reply));
   std::unique_lock lock(mutex_);
   replies_.push_back(std::move(stored));
   const std::vector<Subscription> subscriptions = std::exchange(subscriptions_, {});
@@ -41,7 +41,7 @@ void Operation::AddReply(Reply reply) {
   }
 }
 
-std::shared_ptr<const Reply> Operation::FindReply(size_t reply_index) {
+std::shared_ptr<const OperationReply> Operation::FindReply(size_t reply_index) {
   const std::lock_guard lock(mutex_);
   return reply_index < replies_.size() ? replies_[reply_index] : nullptr;
 }

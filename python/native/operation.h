@@ -36,15 +36,15 @@ struct Update {
   bool is_final = false;
 };
 
-using Reply = std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
-                           std::shared_ptr<Client>>;
+using OperationReply = std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
+                           std::shared_ptr<Client>, Reply, GatherUpdate>;
 
 // The replies to one request. They are kept, so any number of threads can wait for them.
 class Operation {
  public:
-  void AddReply(Reply reply);
+  void AddReply(OperationReply reply);
   // Null until the reply has arrived.
-  std::shared_ptr<const Reply> FindReply(size_t reply_index);
+  std::shared_ptr<const OperationReply> FindReply(size_t reply_index);
   // Returns false if the reply has arrived; otherwise `notifier` gets `token` at the next reply.
   bool Subscribe(size_t reply_index, const std::shared_ptr<Notifier>& notifier, uint64_t token);
 
@@ -56,8 +56,25 @@ class Operation {
   };
 
   std::mutex mutex_;
-  std::vector<std::shared_ptr<const Reply>> replies_;
+  std::vector<std::shared_ptr<const OperationReply>> replies_;
   std::vector<Subscription> subscriptions_;
 };
+
+using OperationRef = std::shared_ptr<Operation>;
+
+template <typename T>
+OperationReply ConvertResult(Result<T> result) {
+  if (!result) return std::move(result.error());
+  if constexpr (std::is_void_v<T>) {
+    return std::monostate{};
+  } else {
+    return std::move(*result);
+  }
+}
+
+template <typename T = void>
+Callback<T> MakeCallback(const OperationRef& operation) {
+  return [operation](Result<T> result) { operation->AddReply(ConvertResult(std::move(result))); };
+}
 
 }  // namespace coflow::python

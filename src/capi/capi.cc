@@ -1,17 +1,9 @@
 // The C API, over the public C++ client.
 #include <algorithm>
 #include <cstring>
-#include <initializer_list>
-#include <new>
 
-#include "base/error.h"
 #include "base/spec.h"
-#include "coflow/client.h"
-#include "coflow/coflow.h"
-
-struct coflow_client {  // NOLINT(readability-identifier-naming)
-  std::unique_ptr<coflow::Client> client;
-};
+#include "capi/call.h"
 
 struct coflow_send {  // NOLINT(readability-identifier-naming)
   std::future<coflow::Result<>> result;
@@ -34,37 +26,6 @@ struct OwnedReadResult : coflow_read_result {
   std::vector<coflow_flow> flow_views;
 };
 
-struct RequiredArgument {
-  const char* name;
-  const void* pointer;
-  bool is_required = true;
-};
-using RequiredArguments = std::initializer_list<RequiredArgument>;
-
-coflow_error ReportError(ErrorCode code, std::string_view message) {
-  error_message[message.copy(error_message, sizeof(error_message) - 1)] = '\0';
-  return static_cast<coflow_error>(code);
-}
-
-// Checks `arguments` for NULL, runs `body`, and converts its error or exception to a code.
-template <typename Body>
-coflow_error RunCall(RequiredArguments arguments, Body body) {
-  try {
-    for (const RequiredArgument& argument : arguments) {
-      if (argument.is_required && argument.pointer == nullptr) {
-        return ReportError(ErrorCode::kInvalidArgument,
-                           fmt::format("{} must not be NULL", argument.name));
-      }
-    }
-    const Result<> result = body();
-    return result ? COFLOW_OK : ReportError(result.error().code, result.error().message);
-  } catch (const std::bad_alloc&) {
-    return ReportError(ErrorCode::kResourceExhausted, "out of memory");
-  } catch (const std::exception& exception) {
-    return ReportError(ErrorCode::kInternal, exception.what());
-  }
-}
-
 // RunCall for a `body` that takes the client and the decoded spec.
 template <typename Body>
 coflow_error RunSpecCall(coflow_client* client, const char* spec, RequiredArguments arguments,
@@ -78,16 +39,8 @@ coflow_error RunSpecCall(coflow_client* client, const char* spec, RequiredArgume
   return error != COFLOW_OK ? error : RunCall(arguments, run_body);
 }
 
-Result<> ValidateCount(const char* name, size_t count) {
-  if (count > kMaxFlowCount) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} must be at most {}, got {}", name,
-                     kMaxFlowCount, count);
-  }
-  return {};
-}
-
 Result<std::vector<ExpectedFlow>> ConvertFlows(const coflow_expected_flow* flows, size_t count) {
-  return ValidateCount("flow_count", count).map([&] {
+  return ValidateCount("flow_count", count, kMaxFlowCount).map([&] {
     std::vector<ExpectedFlow> converted;
     converted.reserve(count);
     for (const coflow_expected_flow& flow : std::span(flows, count)) {
@@ -98,7 +51,7 @@ Result<std::vector<ExpectedFlow>> ConvertFlows(const coflow_expected_flow* flows
 }
 
 Result<std::vector<FlowId>> ConvertFlowIds(const uint64_t* flow_ids, size_t count) {
-  return ValidateCount("flow_id_count", count).map([&] {
+  return ValidateCount("flow_id_count", count, kMaxFlowCount).map([&] {
     return std::vector<FlowId>(flow_ids, flow_ids + count);
   });
 }
@@ -127,6 +80,17 @@ coflow_read_result* ConvertReadResult(ReadResult source) {
   return owned.release();
 }
 
+template <typename SourceFactory>
+coflow_error RunSendCall(coflow_client* handle, const char* text, FlowId flow_id, HostId receiver,
+                         RequiredArgument source_argument, coflow_send** send,
+                         SourceFactory create_source) {
+  return RunSpecCall(handle, text, {source_argument, {"send", send}}, [&](Client& client, const CoflowSpec& spec) {
+    return create_source().map([&](FlowSource source) {
+      *send = new coflow_send{client.Send(spec, flow_id, std::move(source), receiver)};
+    });
+  });
+}
+
 coflow_error RunUpdateCall(coflow_client* handle, const char* text, coflow_update* output,
                            Result<StatusUpdate> (Client::*method)(const CoflowSpec&)) {
   return RunSpecCall(
@@ -137,6 +101,12 @@ coflow_error RunUpdateCall(coflow_client* handle, const char* text, coflow_updat
 }
 
 }  // namespace
+
+coflow_error ReportError(ErrorCode code, std::string_view message) {
+  error_message[message.copy(error_message, sizeof(error_message) - 1)] = '\0';
+  return static_cast<coflow_error>(code);
+}
+
 }  // namespace coflow
 
 using coflow::Client;
@@ -158,6 +128,18 @@ coflow_error coflow_connect(const char* socket_path, coflow_client** client) {
         .map([&](std::unique_ptr<Client> connected) {
           *client = new coflow_client{std::move(connected)};
         });
+  });
+}
+
+coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
+                                   const char* data_directory, const char* socket_path,
+                                   coflow_client** client) {
+  return RunCall({{"cluster_file", cluster_file}, {"host", host}, {"client", client}}, [&] {
+    return Client::StartEmbedded({.cluster_file = cluster_file,
+                                  .host = host,
+                                  .data_directory = data_directory != nullptr ? data_directory : "",
+                                  .socket_path = socket_path != nullptr ? socket_path : ""})
+        .map([&](std::unique_ptr<Client> started) { *client = new coflow_client{std::move(started)}; });
   });
 }
 
@@ -225,28 +207,24 @@ coflow_error coflow_open(coflow_client* client, const char* spec, const coflow_e
 coflow_error coflow_send_bytes(coflow_client* client, const char* spec, uint64_t flow_id,
                                uint16_t receiver, const void* data, size_t size,
                                coflow_send** send) {
-  return RunSpecCall(
-      client, spec, {{"data", data, size > 0}, {"send", send}},
-      [&](Client& connection, const CoflowSpec& decoded) -> Result<> {
-        if (size > coflow::kMaxFlowBytes) {
-          return MakeError(ErrorCode::kInvalidArgument, "size must be at most {}, got {}",
-                           coflow::kMaxFlowBytes, size);
-        }
-        FlowSource source = FlowSource::Copy({static_cast<const std::byte*>(data), size});
-        *send = new coflow_send{connection.Send(decoded, flow_id, std::move(source), receiver)};
-        return {};
-      });
+  return coflow::RunSendCall(client, spec, flow_id, receiver, {"data", data, size > 0}, send, [&] {
+    return coflow::ValidateCount("size", size, coflow::kMaxFlowBytes).map([&] {
+      return FlowSource::Copy({static_cast<const std::byte*>(data), size});
+    });
+  });
 }
 
 coflow_error coflow_send_file(coflow_client* client, const char* spec, uint64_t flow_id,
                               uint16_t receiver, const char* path, coflow_send** send) {
-  return RunSpecCall(
-      client, spec, {{"path", path}, {"send", send}},
-      [&](Client& connection, const CoflowSpec& decoded) {
-        return FlowSource::OpenFile(path).map([&](FlowSource source) {
-          *send = new coflow_send{connection.Send(decoded, flow_id, std::move(source), receiver)};
-        });
-      });
+  return coflow::RunSendCall(client, spec, flow_id, receiver, {"path", path}, send,
+                             [&] { return FlowSource::OpenFile(path); });
+}
+
+coflow_error coflow_send_file_range(coflow_client* client, const char* spec, uint64_t flow_id,
+                                    uint16_t receiver, const char* path, uint64_t offset,
+                                    uint64_t size, coflow_send** send) {
+  return coflow::RunSendCall(client, spec, flow_id, receiver, {"path", path}, send,
+                             [&] { return FlowSource::OpenFileRange(path, offset, size); });
 }
 
 coflow_error coflow_finish_send(coflow_send* send) {

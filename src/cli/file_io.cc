@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <random>
@@ -29,15 +30,6 @@ tl::unexpected<Error> MakeFileError(std::string_view action, const std::filesyst
     code = ErrorCode::kInvalidArgument;
   }
   return MakeError(code, "cannot {} {}: {}", action, path.string(), std::strerror(error_number));
-}
-
-bool WriteAll(int descriptor, Bytes bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));
-    if (count < 0) return false;
-    bytes = bytes.subspan(count);
-  }
-  return true;
 }
 
 // Returns the number of bytes read, which is short only at the end of the input, or -1.
@@ -76,6 +68,35 @@ Result<> AdoptExistingFile(const std::filesystem::path& path, Bytes bytes) {
 }
 
 }  // namespace
+
+bool WriteAll(int descriptor, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));
+    if (count < 0) return false;
+    bytes = bytes.subspan(count);
+  }
+  return true;
+}
+
+Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max_bytes) {
+  std::string text;
+  std::array<char, 64 << 10> chunk;
+  while (text.size() <= max_bytes) {
+    const ssize_t size = ReadAll(descriptor, std::as_writable_bytes(std::span(chunk)));
+    if (size < 0) return MakeFileError("read", name);
+    text.append(chunk.data(), size);
+    if (size < std::ssize(chunk) && text.size() <= max_bytes) return text;
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "{} must have at most {} bytes, got more", name, max_bytes);
+}
+
+Result<std::string> ReadInputFile(const std::string& path, size_t max_bytes) {
+  if (path == "-") return ReadStream(STDIN_FILENO, "stdin", max_bytes);
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return MakeFileError("open", path);
+  const absl::Cleanup closer = [&] { close(descriptor); };
+  return ReadStream(descriptor, path, max_bytes);
+}
 
 Result<FlowSource> ReadFlowSource(int descriptor, size_t memory_limit_bytes) {
   const std::shared_ptr<MemoryPayload> payload = MemoryPayload::Allocate(memory_limit_bytes);

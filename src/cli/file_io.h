@@ -9,6 +9,14 @@
 
 namespace coflow {
 
+// Returns false, with errno set, after an error.
+bool WriteAll(int descriptor, Bytes bytes);
+
+// These read to the end of the input, and fail as soon as it exceeds `max_bytes`. `name` describes
+// the input in an error. A `path` of "-" is stdin.
+Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max_bytes);
+Result<std::string> ReadInputFile(const std::string& path, size_t max_bytes);
+
 // Reads `descriptor` to its end. Input beyond `memory_limit_bytes` goes to an unlinked file in
 // $TMPDIR.
 Result<FlowSource> ReadFlowSource(int descriptor, size_t memory_limit_bytes = 16 << 20);

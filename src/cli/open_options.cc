@@ -11,12 +11,6 @@
 namespace coflow {
 namespace {
 
-// Short enough to type, and exact in JSON readers that use doubles.
-CoflowId DrawCoflowId() {
-  std::random_device device;
-  return std::uniform_int_distribution<CoflowId>(100'000'000, 999'999'999)(device);
-}
-
 Result<> AppendFlows(const std::string& item, const HostNames& hosts,
                      std::vector<ExpectedFlow>& flows) {
   std::vector<std::string> fields = absl::StrSplit(item, ':');
@@ -40,6 +34,19 @@ Result<> AppendFlows(const std::string& item, const HostNames& hosts,
 }
 
 }  // namespace
+
+Result<CoflowId> SelectCoflowId(std::string_view text) {
+  if (!text.empty()) return ParseUnsigned("--id", text);
+  // Short enough to type, and exact in JSON readers that use doubles.
+  std::random_device device;
+  return std::uniform_int_distribution<CoflowId>(100'000'000, 999'999'999)(device);
+}
+
+CLI::Option* AddWeightOption(CLI::App& app, uint32_t& weight) {
+  return app.add_option("--weight", weight, "Value relative to other coflows, under overload")
+      ->check(CLI::Range(uint32_t{1}, kMaxWeight).description(""))
+      ->capture_default_str();
+}
 
 Result<std::vector<FlowId>> ParseFlowIds(std::string_view parameter,
                                          const std::vector<std::string>& items) {
@@ -77,9 +84,7 @@ std::vector<CLI::Option*> OpenOptions::AddOptions(CLI::App& app) {
           ->excludes(flow_count),
       AddDurationOption(app, "-t,--timeout", timeout_, "Time from now to the deadline, up to 24h"),
       app.add_option("--id", id_, "The coflow's id (default: random)")->type_name("UINT"),
-      app.add_option("--weight", weight_, "Value relative to other coflows, under overload")
-          ->check(CLI::Range(uint32_t{1}, kMaxWeight).description(""))
-          ->capture_default_str(),
+      AddWeightOption(app, weight_),
       app.add_flag("--finish-late", finish_late_,
                    "Keep transferring after the deadline; the status stays missed"),
       app.add_flag("--fixed-senders", has_fixed_senders_,
@@ -87,7 +92,7 @@ std::vector<CLI::Option*> OpenOptions::AddOptions(CLI::App& app) {
 }
 
 Result<CoflowOptions> OpenOptions::Resolve(const HostNames& hosts) const {
-  const Result<CoflowId> id = id_.empty() ? DrawCoflowId() : ParseUnsigned("--id", id_);
+  const Result<CoflowId> id = SelectCoflowId(id_);
   if (!id) return tl::unexpected(id.error());
   CoflowOptions options{.id = *id,
                         .timeout = timeout_,

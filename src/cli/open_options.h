@@ -8,6 +8,10 @@
 
 namespace coflow {
 
+// Parses the value of --id, or draws a random id if it is empty.
+Result<CoflowId> SelectCoflowId(std::string_view text);
+CLI::Option* AddWeightOption(CLI::App& app, uint32_t& weight);
+
 // Parses "ID" or "FIRST-LAST" items; at most kMaxFlowCount ids in all.
 Result<std::vector<FlowId>> ParseFlowIds(std::string_view parameter,
                                          const std::vector<std::string>& items);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/error.h"
 #include "cli/description.h"
 #include "cli/file_io.h"
 #include "cli/transfer_monitor.h"
@@ -17,6 +18,8 @@ class SendCommand final : public Command {
         ->required();
     app.add_option("FILE", file_, "A regular file (default, or -: stdin)")->type_name("PATH");
     app.add_option("--to", receiver_, "The receiving host (default: the lead)")->type_name("HOST");
+    size_option_ = AddSizeOption(app, "--size", size_, "Send only this many bytes of FILE");
+    AddSizeOption(app, "--offset", offset_, "Where those bytes start (default: 0)")->needs(size_option_);
     AddSocketOption(app, socket_path_);
     app.footer(
         "Waits until the whole coflow is complete, so start its other flows concurrently. Success\n"
@@ -33,11 +36,7 @@ class SendCommand final : public Command {
     if (!connection) return tl::unexpected(connection.error());
     const Result<HostId> receiver = connection->hosts.Resolve(receiver_);
     if (!receiver) return tl::unexpected(receiver.error());
-    if (file_ == "-" && isatty(STDIN_FILENO) == 1) {
-      output.PrintNotice("reading the flow from stdin; end it with Ctrl-D");
-    }
-    Result<FlowSource> source =
-        file_ == "-" ? ReadFlowSource(STDIN_FILENO) : FlowSource::OpenFile(file_);
+    Result<FlowSource> source = OpenSource(output);
     if (!source) return tl::unexpected(source.error());
 
     auto result = connection->client->Send(*spec, *flow_id, std::move(*source), *receiver);
@@ -53,11 +52,24 @@ class SendCommand final : public Command {
   }
 
  private:
+  [[nodiscard]] Result<FlowSource> OpenSource(const Output& output) const {
+    const bool has_range = size_option_->count() > 0;
+    if (file_ != "-") {
+      return has_range ? FlowSource::OpenFileRange(file_, offset_, size_) : FlowSource::OpenFile(file_);
+    }
+    if (has_range) return MakeError(ErrorCode::kInvalidArgument, "--size needs a FILE, got stdin");
+    if (isatty(STDIN_FILENO) == 1) output.PrintNotice("reading the flow from stdin; end it with Ctrl-D");
+    return ReadFlowSource(STDIN_FILENO);
+  }
+
   std::string spec_;
   std::string flow_id_;
   std::string file_ = "-";
   std::string receiver_;
   std::string socket_path_;
+  uint64_t offset_ = 0;
+  uint64_t size_ = 0;
+  CLI::Option* size_option_ = nullptr;
 };
 
 const CommandRegistrar<SendCommand> kSend("send", CommandGroup::kTransfer,

@@ -1,11 +1,13 @@
-add_executable(capi_test capi_test.c)
-set_target_properties(capi_test PROPERTIES
-  C_STANDARD 99 C_EXTENSIONS OFF RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-target_compile_options(capi_test PRIVATE -Wpedantic)
-# As C++, so that a sanitizer's C++ runtime is linked for libcoflow.
-set_target_properties(capi_test PROPERTIES LINKER_LANGUAGE CXX)
-target_link_libraries(capi_test PRIVATE coflow::coflow)
+foreach(program capi_test capi_gather_test)
+  add_executable(${program} ${program}.c)
+  # Linked as C++, so that a sanitizer's C++ runtime is linked for libcoflow.
+  set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF LINKER_LANGUAGE CXX
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+  target_compile_options(${program} PRIVATE -Wpedantic)
+  target_link_libraries(${program} PRIVATE coflow::coflow)
+endforeach()
 
+coflow_add_cluster_test(CApi.GathersOnLocalCluster 3 $<TARGET_FILE:capi_gather_test>)
 coflow_add_cluster_test(CApi.RunsOnLocalCluster 2 $<TARGET_FILE:capi_test>)
 add_test(NAME SharedLibrary.ExportsOnlyThePublicApi
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_exports.sh $<TARGET_FILE:coflow_shared>

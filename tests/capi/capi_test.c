@@ -9,22 +9,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#define EXPECT(condition) check_condition((condition), #condition, __LINE__)
-#define EXPECT_OK(call) EXPECT((call) == COFLOW_OK)
-#define EXPECT_ERROR(call, code, text) \
-  EXPECT((call) == (code) && strstr(coflow_get_error_message(), (text)) != NULL)
+#include "expect.h"
 
 static const int64_t kTimeoutNs = 120000000000;
 static const coflow_expected_flow kFlows[] = {{7, COFLOW_UNKNOWN_HOST, COFLOW_UNKNOWN_HOST},
                                               {8, COFLOW_UNKNOWN_HOST, COFLOW_UNKNOWN_HOST},
                                               {9, COFLOW_UNKNOWN_HOST, COFLOW_UNKNOWN_HOST}};
-
-static void check_condition(int is_true, const char* text, int line) {
-  if (is_true) return;
-  fprintf(stderr, "line %d: expected %s; latest error: %s\n", line, text,
-          coflow_get_error_message());
-  exit(1);
-}
 
 typedef struct {
   sem_t finished;

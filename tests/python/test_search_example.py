@@ -1,4 +1,4 @@
-"""examples/search, with real gRPC servers."""
+"""examples/search: a root, two aggregators and three shards, as separate processes."""
 
 import os
 import signal
@@ -6,33 +6,45 @@ import subprocess
 
 import pytest
 
+# The corpus of each host's shard.
 CORPORA = [
-    ["red fox", "blue sky", "red red wine"],
+    ["red fox", "blue sky"],
+    ["red red wine"],
     ["fox fox fox red", "nothing here"],
 ]
 
 
 @pytest.fixture
-def shards(cluster, build_directory, start_process, tmp_path):
-    started = []
-    for index, documents in enumerate(CORPORA):
-        corpus_path = tmp_path / f"corpus{index}"
-        corpus_path.write_text("\n".join(documents))
+def start_server(cluster, build_directory, start_process):
+    def start(host_id, role, *arguments):
         process = start_process(
-            [build_directory / "examples/search_shard", "127.0.0.1:0", corpus_path],
-            env=os.environ | {"COFLOW_SOCKET": cluster.get_socket_path(index + 1)},
+            [build_directory / f"examples/search_{role}", *arguments],
+            env=os.environ | {"COFLOW_SOCKET": cluster.get_socket_path(host_id)},
         )
-        started.append((process, f"127.0.0.1:{int(process.stdout.readline())}"))
-    return started
+        assert process.stdout.readline() == f"serving search-{role} on host {host_id}\n"
+        return process
+
+    return start
 
 
 @pytest.fixture
-def run_query(cluster, build_directory, shards):
+def shards(start_server, tmp_path):
+    for host_id, documents in enumerate(CORPORA):
+        (tmp_path / str(host_id)).write_text("\n".join(documents))
+    return [start_server(index, "shard", tmp_path / str(index)) for index in range(len(CORPORA))]
+
+
+@pytest.fixture
+def aggregators(start_server):
+    return [start_server(1, "aggregator", "0"), start_server(2, "aggregator", "1", "2")]
+
+
+@pytest.fixture
+def run_query(cluster, build_directory, shards, aggregators):
     def run(timeout_ms, query):
-        program = build_directory / "examples/search_aggregator"
         return subprocess.check_output(
-            [program, str(timeout_ms), query, *(address for _, address in shards)],
-            env=os.environ | {"COFLOW_SOCKET": cluster.get_socket_path(0), "no_proxy": "127.0.0.1"},
+            [build_directory / "examples/search_root", str(timeout_ms), query, "1", "2"],
+            env=os.environ | {"COFLOW_SOCKET": cluster.get_socket_path(0)},
             text=True,
         ).splitlines()
 
@@ -40,21 +52,24 @@ def run_query(cluster, build_directory, shards):
 
 
 def test_merges_the_hits_of_every_shard(run_query):
-    assert run_query(120_000, "red fox") == [
-        "status: complete",
+    assert run_query(60_000, "red fox") == [
+        "3 shards searched",
         "4\tfox fox fox red",
         "2\tred fox",
         "2\tred red wine",
     ]
-    assert run_query(120_000, "absent") == ["status: complete"]
+    assert run_query(60_000, "absent") == ["3 shards searched"]
 
 
 def test_uses_partial_results_when_a_shard_is_paused(run_query, shards):
-    paused_process, paused_address = shards[1]
-    paused_process.send_signal(signal.SIGSTOP)
+    shards[2].send_signal(signal.SIGSTOP)
+    assert run_query(4000, "red fox") == ["2 shards searched", "2\tred fox", "2\tred red wine"]
+
+
+def test_names_an_aggregator_that_is_paused(run_query, aggregators):
+    aggregators[1].send_signal(signal.SIGSTOP)
     assert run_query(4000, "red fox") == [
-        "status: missed",
-        f"missing shard: {paused_address}",
+        "no reply from aggregator 2",
+        "1 shards searched",
         "2\tred fox",
-        "2\tred red wine",
     ]

@@ -1,0 +1,189 @@
+"""The shard's side of a gather: requests, and the threads or tasks that run a service's handler."""
+
+import asyncio
+import inspect
+import logging
+import select
+import threading
+from collections.abc import Awaitable, Callable
+
+from coflow import _native
+from coflow._errors import CoflowError, encode_error
+from coflow._values import Buffer
+from coflow._waiting import wait_for_reply
+
+MAX_THREAD_COUNT = 1024
+
+_logger = logging.getLogger("coflow")
+
+
+class Request:
+    """One request, as its handler receives it. Every method is thread-safe.
+
+    The first call of `reply` or `fail` answers it. If it is garbage collected without an answer,
+    the caller gets an error.
+    """
+
+    __slots__ = ("_native", "payload")
+
+    def __init__(self, native: _native.Request) -> None:
+        self._native = native
+        self.payload: bytes = native.payload
+
+    @property
+    def shard_index(self) -> int:
+        """The index of the requested shard in the caller's `shards`."""
+        return self._native.shard_index
+
+    @property
+    def deadline(self) -> float:
+        """This host's estimate of the gather's deadline, on the clock of `time.monotonic`."""
+        return self._native.deadline
+
+    @property
+    def coflow_id(self) -> int:
+        return self._native.coflow_id
+
+    @property
+    def caller_host(self) -> int:
+        return self._native.caller_host
+
+    @property
+    def caller_uid(self) -> int:
+        return self._native.caller_uid
+
+    def is_cancelled(self) -> bool:
+        """Returns True once an answer is useless, because the gather has ended."""
+        return self._native.is_cancelled()
+
+    def wait_for_cancellation(self, timeout: float) -> bool:
+        """Blocks until the unanswered request is cancelled, or returns False after `timeout`."""
+        try:
+            wait_for_reply(self._native.watch_cancellation(), timeout=timeout)
+        except TimeoutError:
+            return False
+        return True
+
+    def reply(self, payload: Buffer) -> None:
+        """Answers with `payload`, which may be changed as soon as the call returns."""
+        self._native.reply(payload)
+
+    def fail(self, error: BaseException) -> None:
+        """Answers with `error`. The caller gets the same class if it is a built-in CoflowError."""
+        self._native.fail(*encode_error(error))
+
+
+Handler = Callable[[Request], Buffer | None]
+
+
+class _Service:
+    def __init__(self, name: str, queue: _native.RequestQueue, handler: Handler, client: object) -> None:
+        self._name = name
+        self._queue = queue
+        self._handler = handler
+        self._client = client  # Prevents its garbage collection, which would close it.
+
+    def _run_handler(self, request: Request, handler: Handler) -> None:
+        try:
+            self._handle_result(request, handler(request))
+        except Exception as error:
+            request.fail(error)
+            if not isinstance(error, CoflowError):
+                _logger.exception("the handler of service %r raised an exception", self._name)
+
+    def _handle_result(self, request: Request, result: Buffer | None) -> None:
+        if result is not None:
+            request.reply(result)
+
+    def _handle_next_request(self) -> bool:
+        """Returns False if the queue is empty."""
+        native_request = self._queue.take_request()
+        if native_request is not None:
+            self._run_handler(Request(native_request), self._handler)
+        return native_request is not None
+
+
+class ThreadService(_Service):
+    """Runs a handler on threads of its own, until its queue is closed."""
+
+    def __init__(
+        self, name: str, queue: _native.RequestQueue, handler: Handler, thread_count: int, client: object
+    ) -> None:
+        super().__init__(name, queue, handler, client)
+        self._threads = [
+            threading.Thread(target=self._serve_requests, name=f"coflow-{name}", daemon=True)
+            for _ in range(thread_count)
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def wait_for_handlers(self) -> None:
+        if threading.current_thread() not in self._threads:
+            for thread in self._threads:
+                thread.join()
+
+    def _serve_requests(self) -> None:
+        poller = select.poll()
+        poller.register(self._queue, select.POLLIN)
+        while self._handle_next_request() or not self._queue.is_closed():
+            poller.poll()
+
+
+class LoopService(_Service):
+    """Runs a handler in the running event loop, until its queue is closed."""
+
+    # The requests that are started before the loop's other callbacks get a turn.
+    _BATCH_SIZE = 32
+
+    def __init__(self, name: str, queue: _native.RequestQueue, handler: Handler, client: object) -> None:
+        super().__init__(name, queue, handler, client)
+        self._loop = asyncio.get_running_loop()
+        self._tasks: dict[int, asyncio.Future[Buffer]] = {}
+        self._next_token = 0
+        self._cancellations = _native.Notifier()
+        self._loop.add_reader(self._queue, self._start_handlers)
+        self._loop.add_reader(self._cancellations, self._cancel_tasks)
+
+    async def wait_for_handlers(self) -> None:
+        self._close()
+        if self._tasks and asyncio.current_task() not in self._tasks.values():
+            await asyncio.wait(self._tasks.values())
+
+    def _start_handlers(self) -> None:
+        for _ in range(self._BATCH_SIZE):
+            if not self._handle_next_request():
+                break
+        if self._queue.is_closed():
+            self._close()
+
+    def _handle_result(self, request: Request, result: Buffer | None) -> None:
+        if type(result) is not bytes and inspect.isawaitable(result):
+            self._start_task(request, result)
+        else:
+            super()._handle_result(request, result)
+
+    def _start_task(self, request: Request, awaitable: Awaitable[Buffer]) -> None:
+        token = self._next_token = self._next_token + 1
+        task = self._tasks[token] = asyncio.ensure_future(awaitable, loop=self._loop)
+
+        def finish_task(_: object) -> None:
+            del self._tasks[token]
+            if task.cancelled():
+                request.fail(asyncio.CancelledError("the handler's task was cancelled"))
+            else:
+                self._run_handler(request, lambda _: task.result())
+
+        task.add_done_callback(finish_task)
+        if not request._native.watch_cancellation().subscribe(0, self._cancellations, token):
+            task.cancel()
+
+    def _cancel_tasks(self) -> None:
+        for token in self._cancellations.take_tokens():
+            if task := self._tasks.get(token):
+                task.cancel()
+
+    def _close(self) -> None:
+        if self._loop.remove_reader(self._queue):
+            self._loop.remove_reader(self._cancellations)
+            for task in self._tasks.values():
+                task.cancel()

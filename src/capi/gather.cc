@@ -1,0 +1,250 @@
+// The C API of gathers and services.
+#include <mutex>
+
+#include "capi/call.h"
+
+struct coflow_gather_handle {  // NOLINT(readability-identifier-naming)
+  coflow::GatherHandle handle;
+};
+
+namespace coflow {
+namespace {
+
+static_assert(COFLOW_MISS_ENOUGH_REPLIES == static_cast<int>(MissReason::kEnoughReplies));
+static_assert(COFLOW_MISS_NODE_LOST == static_cast<int>(MissReason::kNodeLost));
+
+coflow_bytes ViewBuffer(const Buffer& buffer) {
+  return {buffer.GetBytes().data(), buffer.GetBytes().size()};
+}
+
+// Keeps a request's cancel callbacks from using their contexts once the request is freed. The mutex
+// is recursive because a cancel callback may itself answer the request.
+struct CancelGuard {
+  std::recursive_mutex mutex;
+  bool is_request_freed = false;
+};
+
+struct OwnedRequest : coflow_request {
+  explicit OwnedRequest(Request request)
+      : coflow_request{.payload = ViewBuffer(request.GetPayload()),
+                       .deadline_ns = request.GetDeadline().time_since_epoch().count(),
+                       .coflow_id = request.GetCoflowId(),
+                       .shard_index = request.GetShardIndex(),
+                       .caller_uid = request.GetCallerUid(),
+                       .caller_host = request.GetCallerHost()},
+        source(std::move(request)) {}
+
+  Request source;
+  std::shared_ptr<CancelGuard> guard = std::make_shared<CancelGuard>();
+};
+
+struct OwnedGatherResult : coflow_gather_result {
+  GatherUpdate source;
+  std::vector<Reply> replies;
+  std::vector<coflow_shard_result> reply_views;
+};
+
+// Frees the C form of a request, and returns the C++ form, which still holds the payload.
+Request FreeRequest(coflow_request* request) {
+  const std::unique_ptr<OwnedRequest> owned(static_cast<OwnedRequest*>(request));
+  const std::lock_guard lock(owned->guard->mutex);
+  owned->guard->is_request_freed = true;
+  return std::move(owned->source);
+}
+
+template <typename T>
+Result<std::span<const T>> ViewArray(std::string_view name, const T* elements, size_t count, size_t max_count) {
+  if (count > max_count || (count > 0 && elements == nullptr)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} must point to at most {} elements, got {} elements at {}", name, max_count,
+                     count, static_cast<const void*>(elements));
+  }
+  return std::span(elements, count);
+}
+
+Result<Buffer> CopyBytes(std::string_view name, coflow_bytes bytes, size_t max_size) {
+  return ViewArray(name, static_cast<const std::byte*>(bytes.data), bytes.size, max_size)
+      .map([](std::span<const std::byte> view) { return Buffer(view); });
+}
+
+Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) {
+  if (source.service == nullptr) return MakeError(ErrorCode::kInvalidArgument, "service must not be NULL");
+  const auto shards = ViewArray("shards", source.shards, source.shard_count, kMaxShardCount);
+  if (!shards) return tl::unexpected(shards.error());
+  Result<Buffer> request = CopyBytes("request", source.request, kMaxRequestBytes);
+  if (!request) return tl::unexpected(request.error());
+  GatherOptions options{.service = source.service,
+                        .request = *request,
+                        .timeout = Duration(source.timeout_ns),
+                        .min_reply_count = source.min_reply_count,
+                        .weight = std::max<uint32_t>(source.weight, 1),
+                        .id = source.coflow_id};
+  if (source.parent != nullptr) options.parent = &static_cast<const OwnedRequest*>(source.parent)->source;
+  if (source.service_owner_uid != nullptr) options.service_owner_uid = *source.service_owner_uid;
+  for (size_t index = 0; index < shards->size(); ++index) {
+    const coflow_shard& shard = (*shards)[index];
+    const auto replicas = ViewArray("replicas", shard.replicas, shard.replica_count, kMaxReplicaCount);
+    if (!replicas) return tl::unexpected(replicas.error());
+    options.shards.emplace_back(replicas->begin(), replicas->end());
+    if (source.shard_requests == nullptr) continue;
+    request = CopyBytes("each of shard_requests", source.shard_requests[index], kMaxRequestBytes);
+    if (!request) return tl::unexpected(request.error());
+    options.shard_requests.push_back(*request);
+  }
+  return options;
+}
+
+coflow_shard_result ViewReply(const Reply& reply) {
+  return {.payload = ViewBuffer(reply.payload),
+          .error_message = reply.error ? reply.error->message.c_str() : "",
+          .error = reply.error ? static_cast<coflow_error>(reply.error->code) : coflow_error{COFLOW_OK},
+          .shard_index = reply.shard_index,
+          .host = reply.host};
+}
+
+coflow_gather_update ViewGatherUpdate(const GatherUpdate& update) {
+  return {.status = static_cast<coflow_status>(update.status),
+          .miss_reason = static_cast<coflow_miss_reason>(update.miss_reason),
+          .deadline_ns = update.deadline.time_since_epoch().count(),
+          .absent_shards = update.absent_shards.data(),
+          .absent_shard_count = update.absent_shards.size(),
+          .reply_count = update.reply_count,
+          .at_risk = update.at_risk,
+          .is_final = IsTerminal(update.status)};
+}
+
+Result<> RunGather(Client& client, const GatherOptions& options, coflow_gather_result** result) {
+  auto owned = std::make_unique<OwnedGatherResult>();
+  owned->replies.reserve(options.shards.size());
+  return client.Gather(options, [&](Reply reply) { owned->replies.push_back(std::move(reply)); })
+      .map([&](GatherUpdate update) {
+        owned->source = std::move(update);
+        for (const Reply& reply : owned->replies) owned->reply_views.push_back(ViewReply(reply));
+        owned->update = ViewGatherUpdate(owned->source);
+        owned->shard_results = owned->reply_views.data();
+        owned->shard_result_count = owned->reply_views.size();
+        *result = owned.release();
+      });
+}
+
+}  // namespace
+}  // namespace coflow
+
+using coflow::Result;
+using coflow::RunCall;
+
+coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callback callback, void* context) {
+  return RunCall({{"client", client}, {"callback", reinterpret_cast<const void*>(callback)}}, [&] {
+    client->client->RunAt(coflow::Time(coflow::Duration(time_ns)), [=] { callback(context); });
+    return Result<>();
+  });
+}
+
+coflow_error coflow_serve(coflow_client* client, const char* service, coflow_handler handler,
+                          void* context, const coflow_serve_options* options) {
+  const coflow_serve_options source = options != nullptr ? *options : coflow_serve_options{};
+  const auto serve = [&](std::span<const uint32_t> uids) {
+    return client->client->Serve(
+        service,
+        [=](coflow::Request request) { handler(context, new coflow::OwnedRequest(std::move(request))); },
+        {.allowed_uids = {uids.begin(), uids.end()},
+         .allow_all_users = source.allow_all_users != 0,
+         .thread_count = std::max<uint32_t>(source.thread_count, 1)});
+  };
+  return RunCall({{"client", client}, {"service", service}, {"handler", reinterpret_cast<const void*>(handler)}}, [&] {
+    return coflow::ViewArray("allowed_uids", source.allowed_uids, source.allowed_uid_count,
+                             coflow::kMaxAllowedUidCount).and_then(serve);
+  });
+}
+
+coflow_error coflow_stop_serving(coflow_client* client, const char* service) {
+  return RunCall({{"client", client}, {"service", service}}, [&] {
+    client->client->StopServing(service);
+    return Result<>();
+  });
+}
+
+coflow_error coflow_reply(coflow_request* request, const void* data, size_t size) {
+  return RunCall({{"request", request}}, [&] {
+    const coflow::Request source = coflow::FreeRequest(request);
+    return coflow::CopyBytes("data", {data, size}, coflow::kMaxReplyBytes)
+        .map([&](const coflow::Buffer& payload) { source.Reply(payload); })
+        .or_else([&](const coflow::Error& error) { source.Fail(error); });
+  });
+}
+
+coflow_error coflow_fail_request(coflow_request* request, coflow_error error, const char* message) {
+  return RunCall({{"request", request}}, [&] {
+    const bool is_known = error > COFLOW_OK && error <= COFLOW_ERROR_INTERNAL;
+    coflow::FreeRequest(request).Fail(
+        {is_known ? static_cast<coflow::ErrorCode>(error) : coflow::ErrorCode::kInternal,
+         message != nullptr ? message : ""});
+    return Result<>();
+  });
+}
+
+int coflow_is_request_cancelled(const coflow_request* request) {
+  return request == nullptr || static_cast<const coflow::OwnedRequest*>(request)->source.IsCancelled();
+}
+
+coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback callback, void* context) {
+  return RunCall({{"request", request}, {"callback", reinterpret_cast<const void*>(callback)}}, [&] {
+    // A copy, because the callback may free `request` before AddCancelCallback returns.
+    const coflow::OwnedRequest owned = *static_cast<coflow::OwnedRequest*>(request);
+    owned.source.AddCancelCallback([=, guard = owned.guard] {
+      const std::lock_guard lock(guard->mutex);
+      if (!guard->is_request_freed) callback(context);
+    });
+    return Result<>();
+  });
+}
+
+coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* options,
+                           coflow_gather_result** result) {
+  return RunCall({{"client", client}, {"options", options}, {"result", result}}, [&] {
+    return coflow::ConvertGatherOptions(*options).and_then([&](const coflow::GatherOptions& converted) {
+      return coflow::RunGather(*client->client, converted, result);
+    });
+  });
+}
+
+void coflow_free_gather_result(coflow_gather_result* result) {
+  delete static_cast<coflow::OwnedGatherResult*>(result);
+}
+
+coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_options* options,
+                                 coflow_shard_result_callback on_result,
+                                 coflow_gather_update_callback on_update, void* context,
+                                 coflow_gather_handle** handle) {
+  const auto report_result = [=](const coflow::Reply& reply) {
+    const coflow_shard_result view = coflow::ViewReply(reply);
+    on_result(context, &view);
+  };
+  const auto report_update = [=](const Result<coflow::GatherUpdate>& update) {
+    if (!update) {
+      return on_update(context, coflow::ReportError(update.error().code, update.error().message), nullptr);
+    }
+    const coflow_gather_update view = coflow::ViewGatherUpdate(*update);
+    on_update(context, COFLOW_OK, &view);
+  };
+  const auto start = [&](const coflow::GatherOptions& converted) {
+    // Allocated first, so that nothing can fail once the gather runs.
+    auto owned = std::make_unique<coflow_gather_handle>();
+    owned->handle = client->client->GatherAsync(converted, report_result, report_update);
+    if (handle != nullptr) *handle = owned.release();
+  };
+  return RunCall({{"client", client},
+                  {"options", options},
+                  {"on_result", reinterpret_cast<const void*>(on_result)},
+                  {"on_update", reinterpret_cast<const void*>(on_update)}},
+                 [&] { return coflow::ConvertGatherOptions(*options).map(start); });
+}
+
+coflow_error coflow_cancel_gather(const coflow_gather_handle* handle) {
+  return RunCall({{"handle", handle}}, [&] {
+    handle->handle.Cancel();
+    return Result<>();
+  });
+}
+
+void coflow_free_gather_handle(coflow_gather_handle* handle) { delete handle; }

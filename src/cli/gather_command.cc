@@ -1,0 +1,189 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <condition_variable>
+#include <deque>
+#include <variant>
+
+#include "base/error.h"
+#include "cli/description.h"
+#include "cli/file_io.h"
+#include "cli/open_options.h"
+#include "cli/quantity.h"
+
+namespace coflow {
+namespace {
+
+using GatherEvent = std::variant<Reply, Result<GatherUpdate>>;
+
+// Carries a gather's events to the main thread, because a callback must not block on the output.
+class GatherEventQueue {
+ public:
+  void AddEvent(GatherEvent event) {
+    const std::lock_guard lock(mutex_);
+    events_.push_back(std::move(event));
+    has_event_.notify_one();
+  }
+
+  GatherEvent WaitForEvent() {
+    std::unique_lock lock(mutex_);
+    has_event_.wait(lock, [this] { return !events_.empty(); });
+    GatherEvent event = std::move(events_.front());
+    events_.pop_front();
+    return event;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable has_event_;
+  std::deque<GatherEvent> events_;
+};
+
+class GatherCommand final : public Command {
+ public:
+  void AddOptions(CLI::App& app) override {
+    app.add_option("SERVICE", options_.service, "The name that the shards serve")->required();
+    app.add_option("SHARD", shards_, "Each shard: a host, or its replicas as HOST,HOST")->required();
+    CLI::Option* text = app.add_option("-r,--request", request_texts_, "The request. Give it once, or once for each shard")
+        ->allow_extra_args(false);
+    app.add_option("-f,--request-file", request_paths_, "The same from a file; - is stdin")
+        ->type_name("PATH")->allow_extra_args(false)->excludes(text);
+    AddDurationOption(app, "-t,--timeout", options_.timeout, "Time from now to the deadline");
+    app.add_option("--min-replies", options_.min_reply_count, "Stop after this many replies")->type_name("N");
+    app.add_option("-o,--output", output_directory_,
+                   "Write each reply to DIRECTORY/shard-INDEX; with -, write its bytes to stdout")
+        ->type_name("DIRECTORY");
+    app.add_flag("--overwrite", overwrite_, "Replace existing files");
+    app.add_option("--owner", options_.service_owner_uid, "The user who serves SERVICE (default: the caller)")->type_name("UID");
+    app.add_option("--id", id_, "The gather's id, for `coflow explain` (default: random)")->type_name("UINT");
+    AddWeightOption(app, options_.weight);
+    AddSocketOption(app, socket_path_);
+    app.footer(
+        "Prints each shard's result as it arrives. The exit status is 3 if a shard failed or was\n"
+        "late, unless --min-replies was reached.");
+  }
+
+  Result<ExitCode> Run(const Output& output) override {
+    if (output_directory_ == "-" && output.IsJson()) {
+      return MakeError(ErrorCode::kInvalidArgument, "--output must be a directory with --json, got -");
+    }
+    GatherEventQueue events;  // Outlives the client, whose destructor can run a callback.
+    const auto connection = Connection::Open(socket_path_);
+    if (!connection) return tl::unexpected(connection.error());
+    const Result<> prepared = ResolveOptions(connection->hosts).and_then([this] {
+      return WritesFiles() ? CreateOutputDirectory(output_directory_) : Result<>();
+    });
+    if (!prepared) return tl::unexpected(prepared.error());
+
+    const auto add_event = [&](auto event) { events.AddEvent(std::move(event)); };
+    connection->client->GatherAsync(options_, add_event, add_event);
+    while (true) {
+      const GatherEvent event = events.WaitForEvent();
+      if (const auto* reply = std::get_if<Reply>(&event)) {
+        const Result<> printed = PrintReply(*reply, connection->hosts.GetName(reply->host), output);
+        if (!printed) return tl::unexpected(printed.error());
+        continue;
+      }
+      const auto& update = std::get<Result<GatherUpdate>>(event);
+      if (!update) return tl::unexpected(update.error());
+      if (IsTerminal(update->status)) {
+        return (WritesFiles() ? SyncDirectory(output_directory_) : Result<>()).map([&] {
+          return PrintOutcome(*update, output);
+        });
+      }
+      if (update->status == Status::kDemoted || update->at_risk) {
+        output.PrintNotice(fmt::format("gather {}: {}; it may miss its deadline", options_.id,
+                                       DescribeStatus({update->status, update->at_risk})));
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] bool WritesFiles() const { return !output_directory_.empty() && output_directory_ != "-"; }
+
+  Result<> ResolveOptions(const HostNames& hosts) {
+    for (const std::string& shard : shards_) {
+      std::vector<HostId>& replicas = options_.shards.emplace_back();
+      for (const absl::string_view name : absl::StrSplit(shard, ',', absl::SkipEmpty())) {
+        const Result<HostId> host = hosts.Resolve({name.data(), name.size()});
+        if (!host) return tl::unexpected(host.error());
+        replicas.push_back(*host);
+      }
+    }
+    std::vector<Buffer> requests(request_texts_.begin(), request_texts_.end());
+    for (const std::string& path : request_paths_) {
+      Result<std::string> bytes = ReadInputFile(path, kMaxRequestBytes);
+      if (!bytes) return tl::unexpected(bytes.error());
+      requests.emplace_back(std::move(*bytes));
+    }
+    if (requests.size() == 1) {
+      options_.request = requests.front();
+    } else {
+      options_.shard_requests = std::move(requests);
+    }
+    return SelectCoflowId(id_).map([this](CoflowId id) { options_.id = id; });
+  }
+
+  Result<> PrintReply(const Reply& reply, const std::string& host, const Output& output) {
+    const std::string_view payload = reply.payload.GetText();
+    nlohmann::ordered_json json{{"shard_index", reply.shard_index}, {"host", host}};
+    std::string text = fmt::format("shard {} ({}): ", reply.shard_index, host);
+    if (const auto& error = reply.error) {
+      json["error"] = {{"code", GetName(error->code)}, {"message", error->message}};
+      output.PrintNotice(fmt::format("{}{}: {:?}", text, GetName(error->code), error->message));
+      output.PrintResult(json, "");
+      return {};
+    }
+    json["size"] = payload.size();
+    if (output_directory_ == "-") {
+      std::fwrite(payload.data(), 1, payload.size(), stdout);
+      std::fflush(stdout);
+      return {};
+    }
+    if (WritesFiles()) {
+      const std::string path = fmt::format("{}/shard-{}", output_directory_, reply.shard_index);
+      if (auto written = WriteOutputFile(path, reply.payload, overwrite_); !written) return written;
+      json["path"] = path;
+      text += fmt::format("{} in {}", FormatSize(payload.size()), path);
+    } else if (output.IsJson()) {
+      json["payload_base64"] = absl::Base64Escape({payload.data(), payload.size()});
+    } else {
+      text += fmt::format("{:?}", payload);
+    }
+    output.PrintResult(json, text);
+    return {};
+  }
+
+  [[nodiscard]] ExitCode PrintOutcome(const GatherUpdate& update, const Output& output) const {
+    const std::vector<uint32_t>& absent = update.absent_shards;
+    std::string text = fmt::format(
+        "gather {}: {}; {} of {} replied", options_.id,
+        DescribeStatus({.status = update.status, .miss_reason = update.miss_reason}),
+        update.reply_count, DescribeCount(shards_.size(), "shard"));
+    if (!absent.empty()) text += "; absent: " + DescribeIds({absent.begin(), absent.end()});
+    output.PrintNotice(text);
+    output.PrintResult({{"id", options_.id},
+                        {"status", GetName(update.status)},
+                        {"miss_reason", GetName(update.miss_reason)},
+                        {"reply_count", update.reply_count},
+                        {"absent_shards", absent}},
+                       "");
+    const bool has_enough = update.status == Status::kComplete || update.miss_reason == MissReason::kEnoughReplies;
+    return has_enough ? ExitCode::kSuccess : ExitCode::kMissed;
+  }
+
+  GatherOptions options_{.timeout = std::chrono::seconds(1)};
+  std::vector<std::string> shards_;
+  std::vector<std::string> request_texts_;
+  std::vector<std::string> request_paths_;
+  std::string id_;
+  std::string output_directory_;
+  bool overwrite_ = false;
+  std::string socket_path_;
+};
+
+const CommandRegistrar<GatherCommand> kGather(
+    "gather", CommandGroup::kTransfer, "Send a request to many shards and print their replies");
+
+}  // namespace
+}  // namespace coflow

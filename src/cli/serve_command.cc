@@ -1,0 +1,166 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <mutex>
+
+#include "base/error.h"
+#include "cli/connection.h"
+#include "cli/file_io.h"
+#include "ipc/descriptor.h"
+
+namespace coflow {
+namespace {
+
+// One run of the service's program, in a process group of its own. Kill is thread-safe.
+class HandlerProcess {
+ public:
+  Result<> Start(std::vector<std::string> arguments, std::vector<std::string> variables, int input, int output) {
+    const auto list_pointers = [](std::vector<std::string>& strings) {
+      std::vector<char*> pointers(strings.size() + 1);
+      std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+      return pointers;
+    };
+    posix_spawn_file_actions_t actions;
+    posix_spawnattr_t attributes;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawnattr_init(&attributes);
+    const absl::Cleanup destroyer = [&] {
+      posix_spawn_file_actions_destroy(&actions);
+      posix_spawnattr_destroy(&attributes);
+    };
+    posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+    posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+    sigset_t no_signals;
+    sigemptyset(&no_signals);
+    posix_spawnattr_setsigmask(&attributes, &no_signals);
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
+    const int error = posix_spawnp(&process_id_, arguments.front().c_str(), &actions, &attributes,
+                                   list_pointers(arguments).data(), list_pointers(variables).data());
+    if (error != 0) return ipc::MakeSystemError(error, "cannot run " + arguments.front());
+    return {};
+  }
+
+  void Kill() {
+    const std::lock_guard lock(mutex_);
+    if (!is_reaped_) kill(-process_id_, SIGKILL);
+  }
+
+  Result<> WaitForExit() {
+    // The process is reaped only under the mutex, because its id can be reused from then on.
+    siginfo_t info{};
+    TEMP_FAILURE_RETRY(waitid(P_PID, process_id_, &info, WEXITED | WNOWAIT));
+    const std::lock_guard lock(mutex_);
+    waitpid(process_id_, nullptr, 0);
+    is_reaped_ = true;
+    if (info.si_code == CLD_EXITED && info.si_status == 0) return {};
+    return MakeError(ErrorCode::kInternal, "the program ended with {} {}",
+                     info.si_code == CLD_EXITED ? "exit status" : "signal", info.si_status);
+  }
+
+ private:
+  pid_t process_id_ = 0;
+  std::mutex mutex_;
+  bool is_reaped_ = false;
+};
+
+std::vector<std::string> BuildEnvironment(const Request& request) {
+  std::vector<std::string> variables{
+      fmt::format("COFLOW_REQUEST_SHARD_INDEX={}", request.GetShardIndex()),
+      fmt::format("COFLOW_REQUEST_CALLER_UID={}", request.GetCallerUid())};
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with("COFLOW_REQUEST_")) variables.emplace_back(*variable);
+  }
+  return variables;
+}
+
+// Runs `command` with the request on its stdin, and returns its stdout.
+Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request& request) {
+  // A file, unlike a pipe, takes the whole request even if the program does not read it.
+  const ipc::Descriptor input(memfd_create("request", MFD_CLOEXEC));
+  std::array<int, 2> pipe_ends{};
+  if (!input.IsOpen() || !WriteAll(input.Get(), request.GetPayload()) ||
+      lseek(input.Get(), 0, SEEK_SET) != 0 || pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+    return ipc::MakeSystemError(errno, "cannot create the program's stdin and stdout");
+  }
+  const ipc::Descriptor reader(pipe_ends[0]);
+  const auto process = std::make_shared<HandlerProcess>();
+  const Result<> started = process->Start(command, BuildEnvironment(request), input.Get(), pipe_ends[1]);
+  close(pipe_ends[1]);
+  if (!started) return tl::unexpected(started.error());
+  request.AddCancelCallback([process] { process->Kill(); });
+
+  Result<std::string> reply = ReadStream(reader.Get(), "the program's output", kMaxReplyBytes);
+  if (!reply) process->Kill();
+  const Result<> exited = process->WaitForExit();
+  if (!reply) return tl::unexpected(reply.error());
+  return exited.map([&] { return Buffer(std::move(*reply)); });
+}
+
+class ServeCommand final : public Command {
+ public:
+  void AddOptions(CLI::App& app) override {
+    app.add_option("SERVICE", service_, "The name that callers pass to `coflow gather`")->required();
+    CLI::Option* program = app.add_option("PROGRAM", command_, "After --: a program to run for each request, and its arguments");
+    app.add_option("-f,--reply-file", reply_path_, "Reply with this file's bytes; - is stdin")
+        ->type_name("PATH")->excludes(program);
+    app.add_option("--threads", options_.thread_count, "How many requests are handled at once")
+        ->type_name("N")->capture_default_str();
+    app.add_option("--allow-uid", options_.allowed_uids, "Let this user call the service. Repeatable")
+        ->type_name("UID")->allow_extra_args(false);
+    app.add_flag("--allow-all-users", options_.allow_all_users, "Let every user call the service");
+    AddSocketOption(app, socket_path_);
+    app.footer(
+        "Runs until it is interrupted. PROGRAM reads the request from stdin and writes the reply to\n"
+        "stdout; a nonzero exit status is the shard's error. Without PROGRAM or --reply-file, the\n"
+        "reply is the request itself.");
+  }
+
+  Result<ExitCode> Run(const Output& output) override {
+    std::optional<Buffer> fixed_reply;
+    if (!reply_path_.empty()) {
+      Result<std::string> bytes = ReadInputFile(reply_path_, kMaxReplyBytes);
+      if (!bytes) return tl::unexpected(bytes.error());
+      fixed_reply = std::move(*bytes);
+    }
+    const auto handle_request = [this, fixed_reply](const Request& request) {
+      const Result<Buffer> reply = command_.empty() ? fixed_reply.value_or(request.GetPayload())
+                                                    : RunProgram(command_, request);
+      reply ? request.Reply(*reply) : request.Fail(reply.error());
+    };
+
+    // The client's threads inherit the mask, so that only sigwait takes these signals.
+    sigset_t stop_signals;
+    sigemptyset(&stop_signals);
+    for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
+    pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+    const auto connection = Connection::Open(socket_path_);
+    if (!connection) return tl::unexpected(connection.error());
+    return connection->client->Serve(service_, handle_request, options_).map([&] {
+      const std::string host = connection->hosts.GetName(connection->client->GetHostId());
+      output.PrintResult({{"service", service_}, {"host", host}},
+                         fmt::format("serving {:?} on {}", service_, host));
+      int signal_number = 0;
+      sigwait(&stop_signals, &signal_number);
+      connection->client->StopServing(service_);
+      return ExitCode::kSuccess;
+    });
+  }
+
+ private:
+  std::string service_;
+  std::vector<std::string> command_;
+  std::string reply_path_;
+  ServeOptions options_;
+  std::string socket_path_;
+};
+
+const CommandRegistrar<ServeCommand> kServe("serve", CommandGroup::kTransfer,
+                                            "Answer the requests of gathers, as one shard");
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,113 @@
+"""Gathers and services through the asyncio client."""
+
+import asyncio
+import contextlib
+
+import pytest
+from conftest import HOST_COUNT
+
+import coflow
+from coflow import MissReason, Status
+
+TIMEOUT = 60
+
+
+@pytest.fixture
+def run_with_clients(cluster):
+    """Runs a coroutine function with one client for each host."""
+
+    async def run(function):
+        async with contextlib.AsyncExitStack() as stack, asyncio.timeout(TIMEOUT / 2):
+            paths = map(cluster.get_socket_path, range(HOST_COUNT))
+            clients = [await coflow.AsyncClient.connect(path) for path in paths]
+            for client in clients:
+                stack.callback(client.close)
+            await function(*clients)
+
+    return lambda function: asyncio.run(run(function))
+
+
+def test_concurrent_two_tier_gathers(run_with_clients):
+    query_count = 50
+
+    @run_with_clients
+    async def _(root, aggregator, shard):
+        barrier = asyncio.Barrier(query_count)
+
+        async def aggregate(request):
+            await barrier.wait()
+            gather = aggregator.gather("shard", [0, 2], request.payload, parent=request)
+            return b"+".join(sorted([reply.payload async for reply in gather]))
+
+        await root.serve("shard", lambda request: request.payload + b"a")
+        await shard.serve("shard", lambda request: request.payload + b"b")
+        await aggregator.serve("top", aggregate)
+        gathers = [root.gather("top", [1], b"%d" % index, timeout=TIMEOUT) for index in range(query_count)]
+        for index, gather in enumerate(gathers):
+            assert (await gather).status == Status.COMPLETE
+            assert [reply.payload async for reply in gather] == [b"%da+%db" % (index, index)]
+
+
+@pytest.mark.parametrize("ending", ["cancel", "stop_serving", "close"])
+def test_task_of_a_handler_is_cancelled(run_with_clients, ending):
+    @run_with_clients
+    async def _(lead, slow_shard, fast_shard):
+        has_started, has_ended = asyncio.Event(), asyncio.Event()
+
+        async def wait_forever(request):
+            has_started.set()
+            try:
+                await asyncio.Future()
+            finally:
+                has_ended.set()
+
+        await slow_shard.serve("test", wait_forever)
+        await fast_shard.serve("test", lambda request: b"hits")
+        gather = lead.gather("test", [1, 2], timeout=TIMEOUT)
+        assert await anext(aiter(gather)) == (1, 2, b"hits", None)
+        await has_started.wait()
+        if ending == "cancel":
+            gather.cancel()
+        elif ending == "stop_serving":
+            await slow_shard.stop_serving("test")
+            assert has_ended.is_set()
+        else:
+            slow_shard.close()
+        await has_ended.wait()
+        outcome = [event async for event in gather.watch()][-1]
+        expected = MissReason.CANCELLED if ending == "cancel" else MissReason.SHARD_FAILED
+        assert (outcome.miss_reason, outcome.absent_shards) == (expected, [0])
+
+
+def test_exception_of_a_coroutine_is_the_result_of_its_shard(run_with_clients):
+    @run_with_clients
+    async def _(lead, shard, _):
+        async def refuse(request):
+            raise coflow.ResourceExhaustedError("busy")
+
+        await shard.serve("test", refuse)
+        [reply] = [reply async for reply in lead.gather("test", [1], timeout=TIMEOUT)]
+        assert isinstance(reply.error, coflow.ResourceExhaustedError) and "busy" in str(reply.error)
+
+
+def test_embedded_node_holds_stored_coflows_and_serves_its_socket(cluster, cluster_directory):
+    async def run():
+        socket_path = cluster_directory / "embedded.sock"
+        async with (
+            await coflow.AsyncClient.start_embedded(
+                cluster_directory / "cluster.toml",
+                1,
+                data_directory=cluster_directory / "data1",
+                socket_path=socket_path,
+            ) as embedded,
+            await coflow.AsyncClient.connect(socket_path) as other_job,
+        ):
+            await other_job.serve("test", lambda request: b"hits")
+            assert (await embedded.gather("test", [1], timeout=TIMEOUT)).status == Status.COMPLETE
+            spec = embedded.create_spec(1, [0], timeout=TIMEOUT)
+            await embedded.open(spec, [0])
+            await other_job.send(spec, 0, b"stored")
+            assert (await embedded.read(spec)).flows == {0: b"stored"}
+
+    cluster.kill_host(1)
+    asyncio.run(run())
