@@ -32,7 +32,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
-  deb check-install clean
+  deb check-install check-alerts clean
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -101,7 +101,16 @@ deb:
 check-install: deb
 	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
 
+check-alerts: build-promtool/usr/bin/promtool
+	$< check rules --lint-fatal packaging/prometheus/alerts.yml
+	$< test rules packaging/prometheus/alerts_test.yml
+
+# The package is unpacked, because installing it would also start a Prometheus server.
+build-promtool/usr/bin/promtool:
+	mkdir -p build-promtool
+	cd build-promtool && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
+
 clean:
-	rm -rf build build-dask build-deb build-fuzz build-sanitize-* build-wheel dist
+	rm -rf build build-dask build-deb build-fuzz build-promtool build-sanitize-* build-wheel dist
 
 COMMA := ,

@@ -6,16 +6,12 @@
 
 #include "base/spec.h"
 #include "cli/quantity.h"
+#include "ipc/report_json.h"
 
 namespace coflow {
 namespace {
 
 constexpr size_t kMaxListedRangeCount = 12;
-
-nlohmann::json ToJson(const std::optional<Duration>& duration) {
-  if (!duration) return nullptr;
-  return std::chrono::duration<double, std::milli>(*duration).count();
-}
 
 }  // namespace
 
@@ -28,14 +24,16 @@ std::optional<Duration> GetRemainingTime(const StatusUpdate& update) {
   return std::max(*update.deadline - Clock::now(), Duration::zero());
 }
 
-std::string DescribeStatus(const StatusUpdate& update) {
-  std::string text(GetName(update.status));
-  if (update.miss_reason != MissReason::kNone) {
-    text += fmt::format(" ({})", GetName(update.miss_reason));
-  }
-  if (update.finished_late) text += ", finished late";
-  if (update.at_risk && !IsTerminal(update.status)) text += ", at risk";
+std::string DescribeStatus(std::string_view status, std::string_view miss_reason, bool finished_late, bool at_risk) {
+  std::string text(status);
+  if (miss_reason != GetName(MissReason::kNone)) text += fmt::format(" ({})", miss_reason);
+  if (finished_late) text += ", finished late";
+  if (at_risk && status != GetName(Status::kComplete) && status != GetName(Status::kMissed)) text += ", at risk";
   return text;
+}
+
+std::string DescribeStatus(const StatusUpdate& update) {
+  return DescribeStatus(GetName(update.status), GetName(update.miss_reason), update.finished_late, update.at_risk);
 }
 
 std::string DescribeIds(std::vector<uint64_t> ids) {
@@ -79,7 +77,7 @@ nlohmann::json ToJson(const CoflowSpec& spec, const HostNames& hosts) {
           {"id", spec.id},
           {"lead", hosts.GetName(spec.lead)},
           {"owner_uid", spec.owner_uid},
-          {"timeout_ms", ToJson(spec.timeout)},
+          {"timeout_ms", ConvertToMilliseconds(spec.timeout)},
           {"weight", spec.weight},
           {"flow_count", spec.flow_count},
           {"finish_late", spec.finish_late},
@@ -102,7 +100,7 @@ nlohmann::json ToJson(const CoflowSpec& spec, const StatusUpdate& update, const 
                {"miss_reason", GetName(update.miss_reason)},
                {"at_risk", update.at_risk},
                {"finished_late", update.finished_late},
-               {"remaining_ms", ToJson(GetRemainingTime(update))},
+               {"remaining_ms", ConvertToMilliseconds(GetRemainingTime(update))},
                {"late_flows", std::move(late_flows)}});
   return json;
 }
@@ -118,16 +116,12 @@ nlohmann::json ToJson(const CoflowReport& report, const HostNames& hosts) {
                {"outbound_flow_count", report.outbound_flow_count},
                {"outbound_bytes", report.outbound_bytes},
                {"sent_bytes", report.sent_bytes},
-               {"opened_after_ms", ToJson(report.opened_after)},
-               {"admitted_after_ms", ToJson(report.admitted_after)},
-               {"demoted_after_ms", ToJson(report.demoted_after)},
-               {"finished_after_ms", ToJson(report.finished_after)},
-               {"demotion_cause", nullptr}});
-  if (const auto& cause = report.demotion_cause) {
-    json["demotion_cause"] = {{"host", hosts.GetName(cause->host)},
-                              {"side", cause->side == PortSide::kEgress ? "egress" : "ingress"},
-                              {"competitors", cause->competitors}};
-  }
+               {"opened_after_ms", ConvertToMilliseconds(report.opened_after)},
+               {"admitted_after_ms", ConvertToMilliseconds(report.admitted_after)},
+               {"demoted_after_ms", ConvertToMilliseconds(report.demoted_after)},
+               {"finished_after_ms", ConvertToMilliseconds(report.finished_after)},
+               {"demotion_cause", ConvertDemotionCause(report.demotion_cause)}});
+  if (const auto& cause = report.demotion_cause) json["demotion_cause"]["host"] = hosts.GetName(cause->host);
   return json;
 }
 

@@ -7,73 +7,101 @@
 
 #include "cli/description.h"
 #include "cli/quantity.h"
-#include "sched/policy.h"
 
 namespace coflow {
 namespace {
 
-constexpr size_t kMaxListedSenderCount = 20;
+// The functions take a mutable reference because operator[] then reads an absent key as null.
+using CoflowJson = nlohmann::json;
 
-std::string DescribeTimeline(const CoflowReport& report) {
-  std::vector<std::pair<Duration, std::string>> events{{Duration::zero(), "spec created"}};
-  if (report.opened_after) events.emplace_back(*report.opened_after, "opened");
-  if (report.admitted_after) events.emplace_back(*report.admitted_after, "admitted");
-  if (report.demoted_after) events.emplace_back(*report.demoted_after, "demoted");
-  if (report.finished_after) {
-    events.emplace_back(*report.finished_after, DescribeStatus(report.update));
+constexpr size_t kMaxListedSenderCount = 20;
+// A lead that was stalled for this share of the timeout is named as a cause of the miss.
+constexpr double kMinStalledShare = 0.1;
+
+std::string GetText(const CoflowJson& value) {
+  return value.is_null() ? "(unknown)" : value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string FormatMilliseconds(double milliseconds) {
+  return FormatDuration(std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds)));
+}
+
+bool IsGather(CoflowJson& coflow) { return coflow["service"].is_string(); }
+
+std::string DescribeJsonStatus(const CoflowJson& coflow) {
+  if (coflow.value("outcome_unknown", false)) return "outcome unknown";
+  return DescribeStatus(GetText(coflow["status"]), GetText(coflow["miss_reason"]),
+                        coflow.value("finished_late", false), coflow.value("at_risk", false));
+}
+
+std::string DescribeProgress(CoflowJson& coflow) {
+  if (IsGather(coflow)) {
+    return fmt::format("  service {:?}: {} replied with {}; {} repeated and {} hedged\n",
+                       GetText(coflow["service"]), DescribeCount(coflow["delivered_flow_count"], "shard"),
+                       FormatSize(coflow["delivered_bytes"]),
+                       DescribeCount(coflow["retry_count"], "request"), GetText(coflow["hedge_count"]));
   }
-  events.emplace_back(report.spec.timeout, "deadline");
-  std::ranges::stable_sort(events, {}, [](const auto& event) { return event.first; });
-  std::string text = "\nTimeline\n";
-  for (const auto& [time, name] : events) {
-    text += fmt::format("  {:>9}  {}\n", FormatDuration(time), name);
+  std::string text;
+  if (coflow["inbound_flow_count"] > 0) {
+    text += fmt::format("  this host verified {} of {}, and received {} of {} announced\n",
+                        GetText(coflow["verified_flow_count"]),
+                        DescribeCount(coflow["inbound_flow_count"], "flow"),
+                        FormatSize(coflow["received_bytes"]), FormatSize(coflow["announced_bytes"]));
+  }
+  if (coflow["outbound_flow_count"] > 0) {
+    text += fmt::format("  this host sent {} of {} in {}\n", FormatSize(coflow["sent_bytes"]),
+                        FormatSize(coflow["outbound_bytes"]),
+                        DescribeCount(coflow["outbound_flow_count"], "flow"));
   }
   return text;
 }
 
-std::string DescribeDemotion(const CoflowSpec& spec, const DemotionCause& cause,
-                             std::span<const CoflowReport> competitors, const HostNames& hosts) {
-  std::string text = fmt::format(
-      "\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
-      cause.side == PortSide::kEgress ? "egress" : "ingress", hosts.GetName(cause.host));
-  if (IsBulk(spec)) {
-    text +=
-        fmt::format("  Coflows with a timeout above {} together reserve at most {:g}% of a port.\n",
-                    FormatDuration(kBulkTimeout), 100 * PolicyOptions().bulk_share);
-  }
-  if (cause.competitors.empty()) {
-    return text +
-           "  It lost to no other coflow. Raise the timeout, or move fewer bytes through that "
-           "port.\n";
+std::string DescribeTimeline(CoflowJson& coflow) {
+  std::multimap<double, std::string> events{{0, IsGather(coflow) ? "started" : "spec created"}};
+  const auto add_event = [&](const CoflowJson& time, std::string name) {
+    if (!time.is_null()) events.emplace(time.get<double>(), std::move(name));
+  };
+  add_event(coflow["opened_after_ms"], "opened");
+  add_event(coflow["admitted_after_ms"], "admitted");
+  add_event(coflow["demoted_after_ms"], "demoted");
+  add_event(coflow["finished_after_ms"], DescribeJsonStatus(coflow));
+  add_event(coflow["timeout_ms"], "deadline");
+  std::string text = "\nTimeline\n";
+  for (const auto& [time, name] : events) text += fmt::format("  {:>9}  {}\n", FormatMilliseconds(time), name);
+  return text;
+}
+
+std::string DescribeDemotion(CoflowJson& cause, const std::vector<CoflowJson>& competitors) {
+  std::string text = fmt::format("\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
+                                 GetText(cause["side"]), GetText(cause["host"]));
+  if (cause["competitors"].empty()) {
+    return text + "  Raise the timeout, or move fewer bytes through that port.\n";
   }
   text += "  It lost to:\n";
-  for (const CoflowId id : cause.competitors) {
-    text += fmt::format("    coflow {}", id);
-    const auto found =
-        std::ranges::find(competitors, id, [](const CoflowReport& other) { return other.spec.id; });
+  for (const CoflowJson& id : cause["competitors"]) {
+    text += "    coflow " + GetText(id);
+    const auto found = std::ranges::find_if(competitors, [&](const CoflowJson& other) { return other["id"] == id; });
     if (found != competitors.end()) {
-      text += fmt::format(" (weight {}, timeout {}, {})", found->spec.weight,
-                          FormatDuration(found->spec.timeout), DescribeStatus(found->update));
+      text += fmt::format(" (weight {}, timeout {}, {})", GetText(found->at("weight")),
+                          FormatMilliseconds(found->at("timeout_ms")), DescribeJsonStatus(*found));
     }
     text += '\n';
   }
   return text + "  Raise its weight or timeout, or move load off that port.\n";
 }
 
-std::string DescribeLateFlows(const CoflowReport& report, const HostNames& hosts) {
-  std::map<std::pair<HostId, HostId>, std::vector<FlowId>> ids_by_path;
-  for (const ExpectedFlow& flow : report.update.late_flows) {
-    const HostId receiver = flow.receiver == kUnknownHost ? report.spec.lead : flow.receiver;
-    ids_by_path[{flow.sender, receiver}].push_back(flow.id);
+std::string DescribeLateFlows(CoflowJson& coflow) {
+  std::map<std::pair<std::string, std::string>, std::vector<FlowId>> ids_by_path;
+  for (CoflowJson& flow : coflow["late_flows"]) {
+    ids_by_path[{GetText(flow["sender"]), GetText(flow["receiver"])}].push_back(flow["id"]);
   }
   std::vector<std::vector<std::string>> rows{{"  SENDER", "RECEIVER", "FLOWS"}};
   for (const auto& [path, ids] : ids_by_path) {
     if (rows.size() > kMaxListedSenderCount) break;
-    rows.push_back({"  " + (path.first == kUnknownHost ? "(unknown)" : hosts.GetName(path.first)),
-                    hosts.GetName(path.second), DescribeIds(ids)});
+    rows.push_back({"  " + path.first, path.second, DescribeIds(ids)});
   }
-  std::string text = fmt::format("\nLate flows: {} of {}\n{}", report.update.late_flows.size(),
-                                 report.spec.flow_count, FormatTable(rows));
+  std::string text = fmt::format("\nLate flows: {} of {}\n{}", coflow["late_flows"].size(),
+                                 GetText(coflow["flow_count"]), FormatTable(rows));
   if (ids_by_path.size() > kMaxListedSenderCount) {
     text += fmt::format("  and {} more pairs of hosts; --json lists all\n",
                         ids_by_path.size() - kMaxListedSenderCount);
@@ -81,64 +109,99 @@ std::string DescribeLateFlows(const CoflowReport& report, const HostNames& hosts
   return text;
 }
 
-std::string_view DescribeMiss(const CoflowReport& report) {
-  switch (report.update.miss_reason) {
-    case MissReason::kCancelled:
-      return "A client cancelled it.";
-    case MissReason::kFlowFailed:
-      return "A flow was still absent copy_retention after the deadline. See its sender's error,\n"
-             "  and run `coflow doctor` on the sender.";
-    case MissReason::kRefused:
-      return "A receiver refused it: its quota or disk is full, or it is draining. Run\n"
-             "  `coflow status` on the receivers.";
-    default:
-      break;
+// Says what the stage that a flow had reached implies about the cause.
+std::string DescribeStage(CoflowJson& flow, bool is_gather) {
+  const std::string stage = flow["stage"];
+  const std::string sender = GetText(flow["sender"]);
+  const std::string receiver = GetText(flow["receiver"]);
+  if (stage == "delivered") return "it arrived last";
+  if (stage == "failed") return "it failed, and the job got the error";
+  if (flow["is_host_unreachable"]) return "the host was unreachable; run `coflow doctor`";
+  if (stage == "not_requested") return fmt::format("the ingress port of {} had no time to request it", receiver);
+  if (stage == "handler_running") return "the handler was still running, or the request was in its queue";
+  if (stage == "queued_at_sender") return fmt::format("the egress port of {} served other coflows first", sender);
+  if (stage == "transferring") return fmt::format("the path from {} to {} did not deliver its bytes in time", sender, receiver);
+  if (stage == "syncing") return fmt::format("the disk of {} had not synced it", receiver);
+  return is_gather ? "nothing came back, so the node was short of CPU or the path lost datagrams"
+                   : "nothing arrived, so its job sent it late or never, or its node was stalled";
+}
+
+std::string DescribeSlowFlow(CoflowJson& flow, bool is_gather) {
+  const std::string stage = DescribeStage(flow, is_gather);
+  if (!is_gather) {
+    return fmt::format("Flow {} from {} to {}: {}.", GetText(flow["id"]), GetText(flow["sender"]),
+                       GetText(flow["receiver"]), stage);
   }
-  if (report.opened_after && *report.opened_after >= report.spec.timeout) {
-    return "It was opened after its deadline. The timeout counts from the creation of the spec.";
+  std::string text = fmt::format("Shard {} on {}: {}", GetText(flow["id"]), GetText(flow["sender"]), stage);
+  if (flow["requested_after_ms"].is_null()) return text + ".";
+  return fmt::format("{} ({}, from {}).", text, DescribeCount(flow["request_count"], "request"),
+                     FormatMilliseconds(flow["requested_after_ms"]));
+}
+
+std::vector<std::string> ListCauses(CoflowJson& coflow) {
+  const std::string reason = coflow["miss_reason"];
+  if (reason == "cancelled") return {"A client cancelled it."};
+  if (reason == "refused") {
+    return {"A receiver refused it: its quota or disk is full, or it is draining.",
+            "Run `coflow status` on the receivers."};
   }
-  if (report.demotion_cause) return "It was demoted, and leftover bandwidth did not suffice.";
-  if (report.update.late_flows.empty()) {
-    return "No flow is listed as late, so the last sync or confirmation did not fit before the\n"
-           "  deadline. Run `coflow doctor` on the receivers.";
+  if (coflow["opened_after_ms"] >= coflow["timeout_ms"]) {
+    return {"It was opened after its deadline. The timeout counts from the creation of the spec."};
   }
-  return "No port rejected it, so the late flows were sent late or never, or their hosts were "
-         "slow\n"
-         "  or unreachable. Check the senders' jobs, and run `coflow doctor`.";
+  std::vector<std::string> causes;
+  if (reason == "enough_replies") causes.emplace_back("It stopped at its minimum reply count.");
+  if (reason == "flow_failed") causes.emplace_back("A flow could not be delivered. See its sender's error.");
+  if (coflow["lead_stalled_ms"] >= kMinStalledShare * coflow["timeout_ms"].get<double>()) {
+    causes.push_back(fmt::format(
+        "The node of {} ran {} behind its timers: its CPU was busy or throttled, or it was paused.",
+        GetText(coflow["lead"]), FormatMilliseconds(coflow["lead_stalled_ms"])));
+  }
+  if (reason == "deadline" && !coflow["demotion_cause"].is_null()) {
+    causes.emplace_back("It was demoted, and leftover capacity did not suffice.");
+  }
+  for (CoflowJson& flow : coflow["slow_flows"]) causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
+  if (reason == "deadline" && causes.empty()) {
+    causes.emplace_back(coflow["late_flows"].empty()
+                            ? "Every flow arrived, but the last sync or confirmation did not."
+                            : "No port rejected it, and no receiver confirmed the late flows.");
+    causes.emplace_back("Run `coflow doctor` on the receivers.");
+  }
+  return causes;
 }
 
 }  // namespace
 
-std::string ExplainCoflow(const CoflowReport& report, std::span<const CoflowReport> competitors,
-                          const HostNames& hosts) {
-  const CoflowSpec& spec = report.spec;
-  std::string text =
-      fmt::format("coflow {}: {}\n  lead {}, {}, timeout {}, weight {}\n", spec.id,
-                  report.outcome_unknown ? "outcome unknown" : DescribeStatus(report.update),
-                  hosts.GetName(spec.lead), DescribeCount(spec.flow_count, "flow"),
-                  FormatDuration(spec.timeout), spec.weight);
-  if (report.inbound_flow_count > 0) {
-    text +=
-        fmt::format("  this host verified {} of {}, and received {} of {} announced\n",
-                    report.verified_flow_count, DescribeCount(report.inbound_flow_count, "flow"),
-                    FormatSize(report.received_bytes), FormatSize(report.announced_bytes));
-  }
-  if (report.outbound_flow_count > 0) {
-    text += fmt::format("  this host sent {} of {} in {}\n", FormatSize(report.sent_bytes),
-                        FormatSize(report.outbound_bytes),
-                        DescribeCount(report.outbound_flow_count, "flow"));
-  }
-  if (report.is_lead) text += DescribeTimeline(report);
-  if (report.demotion_cause)
-    text += DescribeDemotion(spec, *report.demotion_cause, competitors, hosts);
-  if (!report.update.late_flows.empty()) text += DescribeLateFlows(report, hosts);
-  if (!report.is_lead) {
+std::string ExplainCoflow(CoflowJson coflow, const std::vector<CoflowJson>& competitors) {
+  const bool is_gather = IsGather(coflow);
+  std::string text = fmt::format(
+      "{} {}: {}\n  lead {}, {}, timeout {}, weight {}\n{}", is_gather ? "gather" : "coflow",
+      GetText(coflow["id"]), DescribeJsonStatus(coflow), GetText(coflow["lead"]),
+      DescribeCount(coflow["flow_count"], is_gather ? "shard" : "flow"),
+      FormatMilliseconds(coflow["timeout_ms"]), GetText(coflow["weight"]), DescribeProgress(coflow));
+  if (coflow["is_lead"]) text += DescribeTimeline(coflow);
+  if (!coflow["demotion_cause"].is_null()) text += DescribeDemotion(coflow["demotion_cause"], competitors);
+  if (!coflow["late_flows"].empty()) text += DescribeLateFlows(coflow);
+  if (!coflow["is_lead"]) {
     text += fmt::format("\nThe lead has the timeline and the late flows: run this command on {}.\n",
-                        hosts.GetName(spec.lead));
-  } else if (report.update.status == Status::kMissed) {
-    text += fmt::format("\nCause\n  {}\n", DescribeMiss(report));
+                        GetText(coflow["lead"]));
+  } else if (const std::vector<std::string> causes = ListCauses(coflow); !causes.empty()) {
+    text += fmt::format("\n{}\n  {}\n", coflow["status"] == "missed" ? "Cause" : "Notes", fmt::join(causes, "\n  "));
   }
   return text;
+}
+
+std::string SummarizeOutcomes(const std::vector<CoflowJson>& outcomes) {
+  std::vector<std::vector<std::string>> rows{{"ID", "AGE", "SERVICE", "REASON", "DELIVERED", "FIRST LATE FLOW"}};
+  for (CoflowJson outcome : outcomes) {
+    CoflowJson& flows = outcome["slow_flows"];
+    rows.push_back(
+        {GetText(outcome["id"]), FormatMilliseconds(outcome["age_ms"]),
+         IsGather(outcome) ? fmt::format("{:?}", GetText(outcome["service"])) : "-",
+         GetText(outcome["miss_reason"]),
+         GetText(outcome["delivered_flow_count"]) + "/" + GetText(outcome["flow_count"]),
+         flows.empty() ? "-" : GetText(flows[0]["sender"]) + ", " + GetText(flows[0]["stage"])});
+  }
+  return FormatTable(rows);
 }
 
 }  // namespace coflow

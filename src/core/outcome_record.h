@@ -56,4 +56,9 @@ struct OutcomeRecord {
   std::span<const SlowFlow> slow_flows;
 };
 
+// Whether the job got all that it asked for, before the deadline.
+inline bool IsSuccess(const OutcomeRecord& record) {
+  return record.status == Status::kComplete || record.miss_reason == MissReason::kEnoughReplies;
+}
+
 }  // namespace coflow

@@ -5,12 +5,13 @@
 
 namespace coflow {
 
-// Any local user may call kGetInfo and kListHosts; the others need root or the daemon's user.
+// Any local user may call kGetInfo, kListHosts and kListOutcomes; the others need root or the
+// daemon's user.
 enum class AdminCommand : uint8_t {
   // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
   // "host_count", "link_mbps", "mtu", "data_directory", "is_shaped", "socket_buffer_bytes",
   // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
-  // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes", "descriptor_count",
+  // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
   // "client_count", "wakeups"}}.
   kGetInfo,
   // Result: {"hosts": [{"id", "name"}]}.
@@ -28,6 +29,10 @@ enum class AdminCommand : uint8_t {
   // Sends echo datagrams and collects their replies. Arguments: ProbeRequest; result: ProbeResult
   // (see doctor/prober.h).
   kProbe,
+  // The caller's coflows (root: everyone's) that this host has ended as their lead: failures first,
+  // then the newest first. Optional arguments: "id", without which only failures are listed, and
+  // "service". Result: {"outcomes": [...]}; see OutcomeHistory.
+  kListOutcomes,
 };
 
 }  // namespace coflow

@@ -168,13 +168,14 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   }
 
   now_ = Clock::now();
-  const Time node_timeout = node_->Poll(now_);
+  outcome_history_.AddTimerLateness(node_timeout_, now_);
+  node_timeout_ = node_->Poll(now_);
   const Time link_timeout = link_->Flush(Clock::now());
   const size_t connection_count = clients_->GetConnectionCount();
   const Time client_timeout = clients_->Flush();
   // A disconnection is an input, which a Poll must follow.
   if (clients_->GetConnectionCount() != connection_count) return now_;
-  return std::min({node_timeout, link_timeout, client_timeout});
+  return std::min({node_timeout_, link_timeout, client_timeout});
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.

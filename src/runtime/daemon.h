@@ -16,6 +16,7 @@
 #include "runtime/data_directory.h"
 #include "runtime/disk_faults.h"
 #include "runtime/metrics.h"
+#include "runtime/outcome_history.h"
 #include "runtime/payload_loader.h"
 #include "runtime/stamp_log.h"
 #include "runtime/task_queue.h"
@@ -80,6 +81,10 @@ class Daemon final : private Environment, private RequestHandler {
   void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override {
     payload_loader_.StartRead(read);
   }
+  void RecordOutcome(const OutcomeRecord& record) override {
+    outcome_statistics_.AddOutcome(record);
+    outcome_history_.AddOutcome(now_, record);
+  }
   void LogWarning(std::string_view message) override;
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
@@ -97,7 +102,7 @@ class Daemon final : private Environment, private RequestHandler {
   // daemon_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                           const std::string& arguments_json) override;
-  Result<nlohmann::json> ExecuteAdminCommand(AdminCommand command,
+  Result<nlohmann::json> ExecuteAdminCommand(uint32_t uid, AdminCommand command,
                                              const std::string& arguments_json);
   Result<> SetDiskFaults(const nlohmann::json& arguments);
   [[nodiscard]] nlohmann::json GetInfo() const;
@@ -115,10 +120,13 @@ class Daemon final : private Environment, private RequestHandler {
   BootId boot_id_ = 0;
   Time start_time_;
   Time now_;
+  Time node_timeout_ = kNever;
   uint64_t wakeup_count_ = 0;
   bool is_draining_ = false;
   uint32_t local_uid_ = 0;
   std::vector<ipc::ReplyMessage> local_replies_;
+  OutcomeStatistics outcome_statistics_;
+  OutcomeHistory outcome_history_;
 
   // Members are destroyed in reverse: each after those that use it.
   TaskQueue tasks_;

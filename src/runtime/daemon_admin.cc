@@ -17,7 +17,7 @@ constexpr int64_t kMaxSyncDelayMicroseconds = 10'000'000;
 
 void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                 const std::string& arguments_json) {
-  const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts;
+  const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts || command == AdminCommand::kListOutcomes;
   if (!is_public && uid != 0 && uid != geteuid()) {
     return clients_->SendAdminReply(
         handle, MakeError(ErrorCode::kPermissionDenied,
@@ -27,7 +27,7 @@ void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand
   if (command == AdminCommand::kReload) return RequestReload(handle);
   Result<std::string> result;
   try {
-    result = ExecuteAdminCommand(command, arguments_json).map([](const nlohmann::json& document) {
+    result = ExecuteAdminCommand(uid, command, arguments_json).map([](const nlohmann::json& document) {
       return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     });
   } catch (const nlohmann::json::exception& error) {
@@ -36,7 +36,7 @@ void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand
   clients_->SendAdminReply(handle, std::move(result));
 }
 
-Result<nlohmann::json> Daemon::ExecuteAdminCommand(AdminCommand command,
+Result<nlohmann::json> Daemon::ExecuteAdminCommand(uint32_t uid, AdminCommand command,
                                                    const std::string& arguments_json) {
   const auto make_empty = [] { return nlohmann::json::object(); };
   switch (command) {
@@ -49,6 +49,8 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(AdminCommand command,
       }
       return nlohmann::json{{"hosts", std::move(hosts)}};
     }
+    case AdminCommand::kListOutcomes:
+      return outcome_history_.ListOutcomes(Clock::now(), uid, nlohmann::json::parse(arguments_json));
     case AdminCommand::kDrain:
     case AdminCommand::kUndrain:
       is_draining_ = command == AdminCommand::kDrain;
@@ -127,11 +129,14 @@ std::vector<Metric> Daemon::CollectMetrics() const {
 Result<> Daemon::StartMetrics() {
   if (host_.metrics_address.empty()) return {};
   const auto source = [this] {
-    auto promise = std::make_shared<std::promise<std::vector<Metric>>>();
+    auto promise = std::make_shared<std::promise<MetricsSnapshot>>();
     auto future = promise->get_future();
-    tasks_.Post([this, promise] { promise->set_value(CollectMetrics()); });
+    tasks_.Post([this, promise] {
+      promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
+                          is_draining_ ? "the host is draining" : DescribeStoreProblem(*store_)});
+    });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
-    return is_ready ? future.get() : std::vector<Metric>();
+    return is_ready ? std::optional(future.get()) : std::nullopt;
   };
   return StartMetricsServer(host_.metrics_address, source)
       .map([this](std::shared_ptr<void> server) { metrics_server_ = std::move(server); });

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <filesystem>
 #include <fstream>
 
 namespace coflow {
@@ -19,16 +18,6 @@ uint64_t GetResidentBytes() {
   uint64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
   return resident_page_count * sysconf(_SC_PAGESIZE);
-}
-
-uint64_t CountDescriptors() {
-  std::error_code error;
-  uint64_t count = 0;
-  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
-       entry.increment(error)) {
-    ++count;
-  }
-  return count > 0 ? count - 1 : 0;  // Without the directory's own.
 }
 
 }  // namespace
@@ -48,7 +37,6 @@ std::vector<Metric> ListMetrics(const NodeMetrics& node, const LinkCounters& lin
       {"store", "is_failing", "1 while writes fail", false, loop.has_write_error},
       {"process", "cpu_ns", "User and system CPU time", true, GetCpuNanoseconds()},
       {"process", "rss_bytes", "Resident memory", false, GetResidentBytes()},
-      {"process", "descriptor_count", "Open file descriptors", false, CountDescriptors()},
       {"process", "client_count", "Connected clients", false, loop.client_count},
       {"process", "wakeups", "Iterations of the event loop", true, loop.wakeups},
       {"process", "is_draining", "1 while new coflows are refused", false, loop.is_draining},

@@ -3,6 +3,7 @@
 
 #include "core/counters.h"
 #include "net/link.h"
+#include "runtime/outcome_statistics.h"
 #include "store/disk_store.h"
 
 namespace coflow {
@@ -22,7 +23,14 @@ struct LoopMetrics {
   bool has_write_error = false;
 };
 
-// Adds the process's CPU time, memory and descriptors.
+// What the event loop hands to the thread that serves an HTTP request.
+struct MetricsSnapshot {
+  std::vector<Metric> metrics;
+  std::vector<OutcomeGroup> outcomes;
+  std::optional<std::string> health_problem;  // Why the host cannot take new coflows.
+};
+
+// Adds the process's CPU time and memory.
 std::vector<Metric> ListMetrics(const NodeMetrics& node, const LinkCounters& link,
                                 const StoreMetrics& store, const LoopMetrics& loop);
 

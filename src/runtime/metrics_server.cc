@@ -1,59 +1,36 @@
 #include "runtime/metrics_server.h"
 
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
-#include <prometheus/metric_family.h>
+#include <civetweb.h>
 
 #include "base/error.h"
+#include "runtime/prometheus_text.h"
 
 namespace coflow {
 namespace {
 
-// Follows the Prometheus conventions: seconds, and "_total" for a counter.
-prometheus::MetricFamily ConvertMetric(const Metric& metric) {
-  const bool has_section_prefix = metric.section == "store" || metric.section == "process";
-  std::string name = has_section_prefix ? fmt::format("coflow_{}_{}", metric.section, metric.name)
-                                        : fmt::format("coflow_{}", metric.name);
-  auto value = static_cast<double>(metric.value);
-  if (name.ends_with("_ns")) {
-    name.replace(name.size() - 2, 2, "seconds");
-    value /= 1e9;
+// Returns `status`, which tells CivetWeb that the request has been handled.
+int SendHttpResponse(mg_connection* connection, int status, std::string_view body) {
+  const std::string header = fmt::format(
+      "HTTP/1.1 {} {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "X-Content-Type-Options: nosniff\r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
+      status, mg_get_response_code_text(connection, status), body.size());
+  mg_write(connection, header.data(), header.size());
+  if (mg_get_request_info(connection)->request_method != std::string_view("HEAD")) {
+    mg_write(connection, body.data(), body.size());
   }
-  if (metric.is_counter) name += "_total";
-  prometheus::ClientMetric sample;
-  (metric.is_counter ? sample.counter.value : sample.gauge.value) = value;
-  return {name,
-          std::string(metric.help),
-          metric.is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge,
-          {sample}};
+  return status;
 }
 
-class Collector final : public prometheus::Collectable {
- public:
-  explicit Collector(MetricsSource source) : source_(std::move(source)) {}
-
-  [[nodiscard]] std::vector<prometheus::MetricFamily> Collect() const override {
-    const std::vector<Metric> metrics = source_();
-    std::vector families{ConvertMetric(
-        {"process", "is_responsive", "1 if the event loop answered", false, !metrics.empty()})};
-    for (const Metric& metric : metrics) families.push_back(ConvertMetric(metric));
-    return families;
-  }
-
- private:
-  MetricsSource source_;
-};
-
-struct Server {
-  Server(const std::string& address, MetricsSource source)
-      : collector(std::make_shared<Collector>(std::move(source))),
-        exposer({"listening_ports", address, "num_threads", "2", "request_timeout_ms", "2000"}) {
-    exposer.RegisterCollectable(collector);
-  }
-
-  std::shared_ptr<Collector> collector;
-  prometheus::Exposer exposer;
-};
+int HandleHttpRequest(mg_connection* connection) {
+  const mg_request_info& request = *mg_get_request_info(connection);
+  const MetricsSource& source = *static_cast<MetricsSource*>(request.user_data);
+  const std::string_view path = request.local_uri != nullptr ? request.local_uri : "";
+  if (path == "/metrics") return SendHttpResponse(connection, 200, FormatPrometheusText(source()));
+  if (path != "/health") return SendHttpResponse(connection, 404, "try /metrics or /health\n");
+  const std::optional<MetricsSnapshot> snapshot = source();
+  const std::optional<std::string> problem = snapshot ? snapshot->health_problem : "the event loop does not answer";
+  return SendHttpResponse(connection, problem ? 503 : 200, problem.value_or("ok") + '\n');
+}
 
 }  // namespace
 
@@ -63,12 +40,15 @@ Result<std::shared_ptr<void>> StartMetricsServer(const std::string& address, Met
     return MakeError(resolved.error().code, "metrics_address {}: {}", address,
                      resolved.error().message);
   }
-  try {
-    return std::make_shared<Server>(FormatAddress(*resolved), std::move(source));
-  } catch (const std::exception& error) {
-    return MakeError(ErrorCode::kUnavailable, "cannot listen on metrics_address {}: {}", address,
-                     error.what());
+  const std::string listening_address = FormatAddress(*resolved);
+  std::array<const char*, 7> options{"listening_ports", listening_address.c_str(), "num_threads", "2", "request_timeout_ms", "2000", nullptr};
+  const mg_callbacks callbacks{.begin_request = HandleHttpRequest};
+  auto shared_source = std::make_shared<MetricsSource>(std::move(source));
+  mg_context* context = mg_start(&callbacks, shared_source.get(), options.data());
+  if (context == nullptr) {
+    return MakeError(ErrorCode::kUnavailable, "cannot listen on metrics_address {}: the port is in use, or the address is not local", address);
   }
+  return std::shared_ptr<mg_context>(context, [shared_source](mg_context* server) { mg_stop(server); });
 }
 
 }  // namespace coflow

@@ -4,10 +4,10 @@
 
 namespace coflow {
 
-// Runs on a thread of the server. An empty list means that the event loop did not answer.
-using MetricsSource = std::function<std::vector<Metric>()>;
+// Runs on a thread of the server. It returns nothing if the event loop does not answer in time.
+using MetricsSource = std::function<std::optional<MetricsSnapshot>()>;
 
-// Serves Prometheus text at http://`address`/metrics while the result lives.
+// Serves /metrics and /health over HTTP at `address`, while the result lives.
 Result<std::shared_ptr<void>> StartMetricsServer(const std::string& address, MetricsSource source);
 
 }  // namespace coflow

@@ -1,0 +1,81 @@
+# Alert rules for Prometheus. They assume that the scrape job of the daemons is named "coflow".
+# docs/monitoring.md describes each metric, and `make check-alerts` tests the rules.
+groups:
+  - name: coflow-services
+    rules:
+      # A job's own cancellations are neither successes nor failures.
+      - record: service:coflow_outcomes:rate5m
+        expr: sum by (api, user, service) (rate(coflow_outcomes_total{miss_reason!="cancelled"}[5m]))
+
+      - alert: CoflowDeadlinesMissed
+        expr: |
+          sum by (api, user, service) (rate(coflow_outcomes_total{miss_reason="deadline"}[5m]))
+            / service:coflow_outcomes:rate5m > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of the coflows miss their deadlines. Run `coflow explain` on a lead.
+
+      - alert: CoflowErrors
+        expr: |
+          sum by (api, user, service)
+            (rate(coflow_outcomes_total{miss_reason=~"shard_failed|flow_failed|refused"}[5m]))
+            / service:coflow_outcomes:rate5m > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of the coflows fail or are refused. Run `coflow explain` on a lead.
+
+      - alert: CoflowSlackLow
+        expr: |
+          sum by (api, user, service) (rate(coflow_slack_ratio_bucket{le="0.25"}[15m]))
+            / sum by (api, user, service) (rate(coflow_slack_ratio_count[15m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the coflows use three quarters of their timeout. More load will cause misses.
+
+  - name: coflow-hosts
+    rules:
+      - alert: CoflowNodeDown
+        expr: up{job="coflow"} == 0 or coflow_process_is_responsive == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node is stopped or stalled. See its log.
+
+      - alert: CoflowDiskFailing
+        expr: coflow_store_is_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node cannot write. `coflow status` on the host names the cause.
+
+      - alert: CoflowPeersUnreachable
+        expr: count(coflow_unreachable_peers > 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some nodes cannot reach a peer. `coflow doctor` lists the silent hosts.
+
+      - alert: CoflowDuplicateHostId
+        expr: sum(increase(coflow_duplicate_host_reports_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two running nodes use one host id. The peers' logs name it.
+
+      - alert: CoflowUnauthenticatedDatagrams
+        expr: rate(coflow_link_unauthenticated_datagrams_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer has another key, cluster file or version. Run `coflow doctor` on the host.
+
+      - alert: CoflowRetransmissionsHigh
+        expr: |
+          rate(coflow_payload_bytes_retransmitted_total[5m])
+            / (rate(coflow_payload_bytes_sent_total[5m]) > 1e5) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 2% of the host's bytes are sent again. Run `coflow doctor` there.

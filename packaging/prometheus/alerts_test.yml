@@ -1,0 +1,97 @@
+# Each alert fires for the unhealthy series, and for no other.
+rule_files: [alerts.yml]
+
+tests:
+  - name: services
+    interval: 1m
+    input_series:
+      - {series: 'coflow_outcomes_total{service="healthy", miss_reason="none"}', values: 0+1000x30}
+      - {series: 'coflow_outcomes_total{service="healthy", miss_reason="deadline"}', values: 0+5x30}
+      - {series: 'coflow_outcomes_total{service="healthy", miss_reason="enough_replies"}', values: 0+500x30}
+      - {series: 'coflow_outcomes_total{service="late", miss_reason="none"}', values: 0+1000x30}
+      - {series: 'coflow_outcomes_total{service="late", miss_reason="deadline"}', values: 0+20x30}
+      - {series: 'coflow_outcomes_total{service="late", miss_reason="cancelled"}', values: 0+9000x30}
+      - {series: 'coflow_outcomes_total{service="broken", miss_reason="shard_failed"}', values: 0+20x30}
+      - {series: 'coflow_slack_ratio_bucket{service="healthy", le="0.25"}', values: 0+50x30}
+      - {series: 'coflow_slack_ratio_count{service="healthy"}', values: 0+1500x30}
+      - {series: 'coflow_slack_ratio_bucket{service="late", le="0.25"}', values: 0+200x30}
+      - {series: 'coflow_slack_ratio_count{service="late"}', values: 0+1000x30}
+    alert_rule_test:
+      - alertname: CoflowDeadlinesMissed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, service: late}
+            exp_annotations:
+              summary: Over 1% of the coflows miss their deadlines. Run `coflow explain` on a lead.
+      - alertname: CoflowErrors
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, service: broken}
+            exp_annotations:
+              summary: Over 1% of the coflows fail or are refused. Run `coflow explain` on a lead.
+      - alertname: CoflowSlackLow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, service: late}
+            exp_annotations:
+              summary: Over 10% of the coflows use three quarters of their timeout. More load will cause misses.
+
+  - name: hosts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="coflow", instance="good"}', values: 1+0x30}
+      - {series: 'up{job="coflow", instance="stopped"}', values: 0+0x30}
+      - {series: 'coflow_process_is_responsive{job="coflow", instance="good"}', values: 1+0x30}
+      - {series: 'coflow_process_is_responsive{job="coflow", instance="bad"}', values: 0+0x30}
+      - {series: 'coflow_store_is_failing{job="coflow", instance="good"}', values: 0+0x30}
+      - {series: 'coflow_store_is_failing{job="coflow", instance="bad"}', values: 1+0x30}
+      - {series: 'coflow_unreachable_peers{job="coflow", instance="good"}', values: 0+0x30}
+      - {series: 'coflow_unreachable_peers{job="coflow", instance="bad"}', values: 2+0x30}
+      - {series: 'coflow_duplicate_host_reports_total{job="coflow", instance="good"}', values: 0+0x30}
+      - {series: 'coflow_duplicate_host_reports_total{job="coflow", instance="bad"}', values: 0+1x30}
+      - {series: 'coflow_link_unauthenticated_datagrams_total{job="coflow", instance="good"}', values: 0+1x30}
+      - {series: 'coflow_link_unauthenticated_datagrams_total{job="coflow", instance="bad"}', values: 0+600x30}
+      - {series: 'coflow_payload_bytes_sent_total{job="coflow", instance="good"}', values: 0+60000000x30}
+      - {series: 'coflow_payload_bytes_sent_total{job="coflow", instance="bad"}', values: 0+60000000x30}
+      - {series: 'coflow_payload_bytes_retransmitted_total{job="coflow", instance="good"}', values: 0+60000x30}
+      - {series: 'coflow_payload_bytes_retransmitted_total{job="coflow", instance="bad"}', values: 0+3000000x30}
+    alert_rule_test:
+      - alertname: CoflowNodeDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: coflow, instance: bad}
+            exp_annotations:
+              summary: The node is stopped or stalled. See its log.
+          - exp_labels: {severity: critical, job: coflow, instance: stopped}
+            exp_annotations:
+              summary: The node is stopped or stalled. See its log.
+      - alertname: CoflowDiskFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: coflow, instance: bad}
+            exp_annotations:
+              summary: The node cannot write. `coflow status` on the host names the cause.
+      - alertname: CoflowPeersUnreachable
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Some nodes cannot reach a peer. `coflow doctor` lists the silent hosts.
+      - alertname: CoflowDuplicateHostId
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Two running nodes use one host id. The peers' logs name it.
+      - alertname: CoflowUnauthenticatedDatagrams
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: coflow, instance: bad}
+            exp_annotations:
+              summary: A peer has another key, cluster file or version. Run `coflow doctor` on the host.
+      - alertname: CoflowRetransmissionsHigh
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: coflow, instance: bad}
+            exp_annotations:
+              summary: Over 2% of the host's bytes are sent again. Run `coflow doctor` there.

@@ -1,0 +1,24 @@
+// JSON forms that the daemon's administrative results and the `coflow` command have in common.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "coflow/types.h"
+
+namespace coflow {
+
+// Both return null for an absent value.
+
+inline nlohmann::json ConvertToMilliseconds(const std::optional<Duration>& duration) {
+  if (!duration) return nullptr;
+  return std::chrono::duration<double, std::milli>(*duration).count();
+}
+
+inline nlohmann::json ConvertDemotionCause(const std::optional<DemotionCause>& cause) {
+  if (!cause) return nullptr;
+  return {{"host", cause->host},
+          {"side", cause->side == PortSide::kEgress ? "egress" : "ingress"},
+          {"competitors", cause->competitors}};
+}
+
+}  // namespace coflow

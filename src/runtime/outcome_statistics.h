@@ -1,0 +1,53 @@
+// Counters and histograms of the coflows that this host has led, for each user and service.
+// See journal/monitoring.md.
+#pragma once
+
+#include <map>
+
+#include "core/outcome_record.h"
+#include "runtime/histogram.h"
+
+namespace coflow {
+
+inline constexpr std::array kLatencyBoundsSeconds{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1,
+                                                  0.2,    0.5,   1.0,   5.0,   20.0, 60.0, 300.0, 1800.0};
+inline constexpr std::array kSlackBounds{0.05, 0.1, 0.25, 0.5, 0.75, 0.9};
+
+// The outcomes that share one set of labels.
+struct OutcomeGroup {
+  std::optional<uint32_t> uid;  // Absent for the users past the limit.
+  bool is_gather = false;
+  std::string service;  // Empty for stored coflows, and for the services past the limit.
+
+  std::map<MissReason, uint64_t> count_by_reason;  // kNone counts the complete coflows.
+  uint64_t demoted_count = 0;
+  uint64_t admitted_late_count = 0;
+  uint64_t delivered_bytes = 0;
+  // These two count the coflows that were complete, or stopped with enough replies. Slack is the
+  // share of the timeout that was left.
+  Histogram latency{kLatencyBoundsSeconds};
+  Histogram slack{kSlackBounds};
+};
+
+class OutcomeStatistics {
+ public:
+  // Users choose the services' names, so the limit on names is for each user: one who invents a
+  // name for every query cannot take the labels of another.
+  static constexpr size_t kMaxUserCount = 16;
+  static constexpr size_t kMaxServicesPerUser = 16;
+
+  void AddOutcome(const OutcomeRecord& record);
+  [[nodiscard]] std::vector<OutcomeGroup> ListGroups() const;
+
+ private:
+  struct UserGroups {
+    std::optional<OutcomeGroup> stored;
+    std::map<std::string, OutcomeGroup, std::less<>> gathers;  // By service.
+  };
+
+  OutcomeGroup& FindOrAddGroup(const OutcomeRecord& record);
+
+  std::map<std::optional<uint32_t>, UserGroups> users_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,112 @@
+"""What an operator sees of real gathers and stored coflows: metrics, health and explanations."""
+
+import contextlib
+import http.client
+import json
+import os
+import pathlib
+import re
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from conftest import wait_until
+
+import coflow
+
+SOURCE_DIRECTORY = pathlib.Path(__file__).parents[2]
+TIMEOUT = 60
+
+
+@pytest.fixture
+def fetch_page(cluster, cluster_directory):
+    """Restarts host 0 with a metrics_address. The function returns an HTTP status and a body."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+    path = cluster_directory / "cluster.toml"
+    path.write_text(path.read_text().replace("id = 0", f'id = 0\nmetrics_address = "127.0.0.1:{port}"'))
+    cluster.kill_host(0)
+    cluster.start_host(0)
+
+    def fetch(page):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            connection.request("GET", page)
+            response = connection.getresponse()
+            return response.status, response.read().decode("ascii")
+
+    return fetch
+
+
+@pytest.fixture
+def run_cli(cluster, build_directory):
+    def run(*arguments):
+        command = [build_directory / "bin/coflow", *arguments, "-s", cluster.get_socket_path(0)]
+        return subprocess.check_output(command, text=True)
+
+    return run
+
+
+def test_outcomes_are_counted_by_user_service_and_reason(fetch_page, lead, senders):
+    service = 'a"\\\né'
+    senders[0].serve(service, lambda request: b"hits")
+    for shards in ([1], [1], [1, 2]):
+        lead.gather(service, shards, timeout=TIMEOUT).wait()
+    spec = lead.create_spec(1, [0], timeout=TIMEOUT)
+    lead.open(spec, [0])
+    senders[0].send(spec, 0, b"stored").wait()
+
+    lines = fetch_page("/metrics")[1].splitlines()
+    samples = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    gathers = rf'api="gather",user="{os.geteuid()}",service="a\\\"\\\\\\n\\xc3\\xa9"'
+    stored = f'api="stored",user="{os.geteuid()}",service=""'
+    assert samples[f'coflow_outcomes_total{{{gathers},miss_reason="none"}}'] == "2"
+    assert samples[f'coflow_outcomes_total{{{gathers},miss_reason="shard_failed"}}'] == "1"
+    assert samples[f'coflow_outcomes_total{{{gathers},miss_reason="deadline"}}'] == "0"
+    assert samples[f"coflow_outcome_bytes_total{{{gathers}}}"] == "12"
+    assert samples[f'coflow_latency_seconds_bucket{{{gathers},le="60"}}'] == "2"
+    assert samples[f'coflow_slack_ratio_bucket{{{gathers},le="0.25"}}'] == "0"
+    assert samples[f'coflow_slack_ratio_bucket{{{gathers},le="+Inf"}}'] == "2"
+    assert samples[f'coflow_outcomes_total{{{stored},miss_reason="none"}}'] == "1"
+
+
+def test_alert_rules_and_docs_use_only_exported_metrics(fetch_page, lead):
+    lead.gather("absent", [0], timeout=TIMEOUT).wait()
+    pattern = re.compile(r"\bcoflow_\w+(?![\w:])")
+    exported_names = set(pattern.findall(fetch_page("/metrics")[1]))
+    for path in ("packaging/prometheus/alerts.yml", "docs/monitoring.md"):
+        names = set(pattern.findall((SOURCE_DIRECTORY / path).read_text()))
+        assert names and names - exported_names == set()
+
+
+def test_health_fails_while_the_host_is_draining(fetch_page, run_cli):
+    wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
+    run_cli("drain")
+    wait_until(lambda: fetch_page("/health") == (503, "the host is draining\n"))
+    run_cli("undrain")
+    wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
+    assert fetch_page("/other")[0] == 404
+
+
+def test_deadline_of_a_gather_is_listed_with_its_unreachable_shard(cluster, lead, senders, run_cli):
+    assert run_cli("explain") == "no recent miss\n"
+    senders[0].serve("search", lambda request: b"hits")
+    cluster.kill_host(2)
+    lead.gather("search", [1, 2], timeout=3, coflow_id=7).wait()
+    wait_until(lambda: json.loads(run_cli("explain", "--json"))["misses"])
+    assert re.search(r'7 .* "search" +deadline +1/2 +host2, no_response', run_cli("explain"))
+    assert run_cli("explain", "--service", "other") == "no recent miss\n"
+    assert "Shard 1 on host2: the host was unreachable" in run_cli("explain", "7")
+
+
+def test_explain_names_a_lead_that_was_not_running(cluster, lead, senders, run_cli):
+    requests = []
+    senders[0].serve("search", requests.append)
+    gather = lead.gather("search", [1], timeout=3, coflow_id=7)
+    wait_until(lambda: requests)
+    cluster.signal_host(0, signal.SIGSTOP)
+    assert gather.wait().miss_reason == coflow.MissReason.DEADLINE
+    time.sleep(1)
+    cluster.signal_host(0, signal.SIGCONT)
+    assert re.search("The node of host0 ran .* behind its timers", run_cli("explain", "7"))
