@@ -126,6 +126,20 @@ def test_each_partition_has_the_rows_and_the_order_of_p2p(dask_client):
             pandas.testing.assert_frame_equal(actual_partition, expected_partition)
 
 
+def test_dtypes_and_indexes_are_preserved(dask_client):
+    expected = create_frame().assign(
+        objects=lambda frame: [(key, "tuple") if key % 2 else "text" for key in frame.key],
+        strings=lambda frame: frame.key.astype(str).astype(object),
+        nullable=lambda frame: frame.key.astype("Int16").mask(frame.key == 3),
+        complex=lambda frame: frame.row * 1j,
+        duration=lambda frame: frame.row.astype("timedelta64[s]"),
+    ).set_index("row").sort_index()
+    with dask.config.set({"dataframe.convert-string": False}):
+        frame = dask.dataframe.from_pandas(expected, npartitions=INPUT_COUNT)
+        partitions = compute_partitions(frame.shuffle("key", shuffle_method="coflow"))
+    pandas.testing.assert_frame_equal(pandas.concat(partitions).sort_index(), expected)
+
+
 def test_shuffle_resumes_after_every_daemon_is_killed(
     dask_client, cluster, cluster_directory, sum_metric
 ):

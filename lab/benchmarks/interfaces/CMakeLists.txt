@@ -1,2 +1,4 @@
-add_executable(interface_bench interface_bench.cc)
-target_link_libraries(interface_bench PRIVATE coflow::coflow)
+foreach(program gather_bench interface_bench)
+  add_executable(${program} ${program}.cc)
+  target_link_libraries(${program} PRIVATE coflow::coflow)
+endforeach()

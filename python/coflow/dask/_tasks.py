@@ -1,34 +1,21 @@
 """The tasks of a shuffle: a send for each input, one barrier, and a receive for each output."""
 
-import pickle
+import itertools
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
-import numpy
-from dask.dataframe.methods import concat
 from distributed import Reschedule, get_client, get_worker, secede
 
 from coflow import CoflowError, DataLossError, Spec
 from coflow.dask._coordinator import Coordinator, call_coordinator
+from coflow.dask._frames import DataFrame, join_frames, split_frame, write_frame
 from coflow.dask._values import ShufflePlan, ShuffleRun
 from coflow.dask._worker import add_send, get_coflow_client
-
-DataFrame = Any
 
 
 def _call_coordinator(method: Callable[..., Any], *arguments: Any) -> Any:
     return get_client().run_on_scheduler(call_coordinator, method, *arguments)
-
-
-def _split_partition(frame: DataFrame, column: str, outputs: tuple[int, ...]) -> Iterator[DataFrame]:
-    """Yields the rows of each output partition, in their original order and without `column`."""
-    output_by_row = frame[column].to_numpy()
-    row_order = numpy.argsort(output_by_row, kind="stable")
-    offsets = [0, *numpy.bincount(output_by_row, minlength=max(outputs) + 1).cumsum()]
-    frame = frame.drop(columns=column)
-    for output in outputs:
-        yield frame.take(row_order[offsets[output] : offsets[output + 1]])
 
 
 def send_partition(
@@ -36,13 +23,26 @@ def send_partition(
 ) -> tuple[Spec, str]:
     """Starts one flow to each output. Returns the run's spec and this worker's address."""
     worker = get_worker()
-    run = _call_coordinator(Coordinator.join_run, plan, worker.address)
-    if run is None:
-        raise Reschedule
-    for output_index, rows in enumerate(_split_partition(frame, column, outputs)):
-        flow_id = plan.get_flow_id(input_index, output_index)
-        data = pickle.dumps(rows, protocol=5)
-        add_send(run.spec, get_coflow_client().send(run.spec, flow_id, data, run.receivers[output_index]))
+    # The file has no name, so it is freed when the daemon closes it, even if this worker crashes.
+    with tempfile.TemporaryFile(dir=worker.local_directory) as file:
+        offsets = [0]
+        for rows in split_frame(frame, column, outputs):
+            write_frame(rows, file)
+            offsets.append(file.tell())
+        file.flush()
+        run = _call_coordinator(Coordinator.join_run, plan, worker.address)
+        if run is None:
+            raise Reschedule
+        for output_index, (start, end) in enumerate(itertools.pairwise(offsets)):
+            send = get_coflow_client().send_file(
+                run.spec,
+                plan.get_flow_id(input_index, output_index),
+                f"/proc/self/fd/{file.fileno()}",
+                run.receivers[output_index],
+                offset=start,
+                size=end - start,
+            )
+            add_send(run.spec, send)
     return run.spec, worker.address
 
 
@@ -72,6 +72,4 @@ def receive_partition(run: ShuffleRun, output_index: int) -> DataFrame:
         if _call_coordinator(Coordinator.is_current, run):
             raise
         raise Reschedule from None
-    frames = [pickle.loads(result.flows.pop(flow_id)) for flow_id in flow_ids]
-    # An empty frame can have other dtypes than the rest, which would change the result's.
-    return concat([frame for frame in frames if len(frame)] or frames[:1], uniform=True)
+    return join_frames(result.flows.values())

@@ -1,7 +1,7 @@
 """Times a Dask group-by with skewed keys, alternating between coflow.dask and Dask's P2P shuffle.
 
     make test-dask
-    PYTHONPATH=build/python build-dask/bin/python lab/benchmarks/dask_shuffle/group_by.py build
+    PYTHONPATH=build/python build-dask/bin/python lab/benchmarks/interfaces/dask_group_by.py build
 
 It starts unshaped daemons and Dask workers on this machine. The input is in the workers' memory
 before the timing starts. Its rows have a key with a Zipf distribution and seven floats, and the
@@ -11,11 +11,8 @@ with the first. Gathers run on the same daemons throughout, and each run reports
 
 import argparse
 import contextlib
-import itertools
 import os
 import pathlib
-import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -24,6 +21,7 @@ import dask.dataframe
 import distributed
 import numpy
 import pandas
+from testbed import Testbed, start_process, start_testbed
 
 import coflow.dask
 
@@ -40,15 +38,19 @@ def create_partition(index: int, row_count: int, seed: int) -> pandas.DataFrame:
 
 
 @contextlib.contextmanager
-def start_daemons(program: pathlib.Path, directory: str, host_count: int) -> Iterator[list[str]]:
-    """Yields the socket path of each host."""
-    options = ["--directory", f"{directory}/cluster"]
-    up_options = [f"--hosts={host_count}", "--link-mbps=10000", "--no-shaping"]
-    subprocess.check_output([program, "cluster", "up", *options, *up_options])
-    try:
-        yield [f"{directory}/cluster/host{index}.sock" for index in range(host_count)]
-    finally:
-        subprocess.check_output([program, "cluster", "down", *options])
+def run_gathers(testbed: Testbed) -> Iterator[None]:
+    """Runs 100 gathers a second, of 40 shards with a 100 ms timeout, and prints their result."""
+    command = testbed.build_caller_command(testbed.list_shards(40), 100, 1_000_000, 10)
+    with tempfile.TemporaryFile() as output:
+        with start_process(command, stdout=output):
+            yield
+        output.seek(0)
+        durations = numpy.loadtxt(output)
+    print(
+        f"  gathers: {numpy.isfinite(durations).sum()} of {len(durations)} on time, "
+        f"p99 {numpy.quantile(durations, 0.99, method='higher') * 1000:.0f} ms",
+        flush=True,
+    )
 
 
 @contextlib.contextmanager
@@ -71,6 +73,32 @@ def get_busy_cpu_seconds() -> float:
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
+def print_phases(task_records: list[dict]) -> None:
+    """Prints when each kind of task ran, and the sum of the tasks' durations."""
+    rows = [
+        (dask.utils.key_split(record["key"]), span["start"], span["stop"], span["stop"] - span["start"])
+        for record in task_records
+        for span in record["startstops"]
+        if span["action"] == "compute"
+    ]
+    tasks = pandas.DataFrame(rows, columns=["name", "start", "stop", "duration"])
+    phases = tasks.groupby("name").agg({"start": "min", "stop": "max", "duration": "sum"})
+    origin = tasks.start.min()
+    for name, start, stop, duration in phases[phases.duration >= 0.1].sort_values("start").itertuples():
+        print(f"  {name[:16]} {start - origin:.1f}-{stop - origin:.1f} s, sum {duration:.1f} s")
+
+
+def time_query(frame: dask.dataframe.DataFrame, method: str, testbed: Testbed) -> pandas.DataFrame:
+    os.sync()  # The previous run's writes must not slow this one.
+    with run_gathers(testbed), distributed.get_task_stream() as stream:
+        start_time, start_cpu_seconds = time.monotonic(), get_busy_cpu_seconds()
+        result = frame.groupby("key").median(shuffle_method=method).compute()
+        seconds = time.monotonic() - start_time
+        print(f"{method}: {seconds:.1f} s, {get_busy_cpu_seconds() - start_cpu_seconds:.0f} CPU-s")
+    print_phases(stream.data)
+    return result.sort_index()
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("build_directory", type=pathlib.Path)
@@ -86,11 +114,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    program = arguments.build_directory / "bin/coflow"
     with (
-        tempfile.TemporaryDirectory() as directory,
-        start_daemons(program, directory, arguments.hosts) as socket_paths,
-        start_dask(socket_paths * arguments.workers_per_host, arguments.threads_per_worker, directory) as client,
+        start_testbed(arguments.build_directory, arguments.hosts) as testbed,
+        start_dask(testbed.socket_paths * arguments.workers_per_host, arguments.threads_per_worker, str(testbed.directory)) as client,
     ):
         frame = client.persist(dask.dataframe.from_map(
             create_partition,
@@ -99,33 +125,13 @@ def main() -> None:
             meta=create_partition(0, 0, 0),
         ))
         distributed.wait(frame)
-        expected = None
-        for _, method in itertools.product(range(arguments.rounds), ["p2p", coflow.dask.METHOD_NAME]):
-            os.sync()  # The previous run's writes must not slow this one.
-            start_time, start_cpu_seconds = time.monotonic(), get_busy_cpu_seconds()
-            with distributed.get_task_stream() as stream:
-                result = frame.groupby("key").median(shuffle_method=method).compute()
-            seconds = time.monotonic() - start_time
-            print(f"{method}: {seconds:.1f} s, {get_busy_cpu_seconds() - start_cpu_seconds:.0f} CPU-s")
-            print_phases(stream.data)
-            expected = result.sort_index() if expected is None else expected
-            pandas.testing.assert_frame_equal(result.sort_index(), expected, check_exact=True)
-
-
-def print_phases(task_records: list[dict]) -> None:
-    """Prints when each kind of task ran, and the sum of the tasks' durations."""
-    rows = [
-        (dask.utils.key_split(record["key"]), span["start"], span["stop"], span["stop"] - span["start"])
-        for record in task_records
-        for span in record["startstops"]
-        if span["action"] == "compute"
-    ]
-    tasks = pandas.DataFrame(rows, columns=["name", "start", "stop", "duration"])
-    phases = tasks.groupby("name").agg({"start": "min", "stop": "max", "duration": "sum"})
-    origin = tasks.start.min()
-    for name, start, stop, duration in phases.sort_values("start").itertuples():
-        print(f"  {name[:24]} {start - origin:.1f}-{stop - origin:.1f} s, sum {duration:.1f} s")
-    sys.stdout.flush()
+        testbed.create_reply(2000)
+        with testbed.start_shards():
+            methods = ["p2p", "coflow"] * arguments.rounds
+            results = [time_query(frame, method, testbed) for method in methods]
+    for result in results:
+        pandas.testing.assert_frame_equal(result, results[0], check_exact=True)
+    print("the results are equal")
 
 
 if __name__ == "__main__":
