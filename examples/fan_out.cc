@@ -23,11 +23,15 @@ void HandleQuery(const coflow::Request& request) {
 // Runs on the aggregator. Each element of `shards` lists the hosts that can answer for one shard.
 void RunQuery(coflow::Client& client, const std::vector<std::vector<coflow::HostId>>& shards) {
   std::vector<std::string> results(shards.size(), "(no reply)");
-  const coflow::GatherUpdate outcome = Unwrap(client.Gather(
-      {.service = "search", .request = "hits", .timeout = std::chrono::seconds(10), .shards = shards},
-      [&](const coflow::Reply& reply) {
-        results[reply.shard_index] = reply.error ? reply.error->message : reply.payload.GetText();
-      }));
+  const coflow::GatherUpdate outcome =
+      Unwrap(client.Gather({.service = "search",
+                            .request = "hits",
+                            .timeout = std::chrono::seconds(10),
+                            .shards = shards},
+                           [&](const coflow::Reply& reply) {
+                             results[reply.shard_index] =
+                                 reply.error ? reply.error->message : reply.payload.GetText();
+                           }));
 
   // If the status is missed, outcome.absent_shards lists the shards that were late or failed.
   for (const std::string& result : results) std::cout << result << '\n';

@@ -1,6 +1,7 @@
 // An aggregator. It answers each request of the root with a nested gather from its shards.
 //
-// Usage: search_aggregator SHARD...      (a SHARD is host ids such as 3 or 3,4; uses $COFLOW_SOCKET)
+// Usage: search_aggregator SHARD...      (a SHARD is host ids such as 3 or 3,4; uses
+// $COFLOW_SOCKET)
 #include "search.h"
 
 namespace {
@@ -12,7 +13,10 @@ void StartQuery(coflow::Client& client, const std::vector<std::vector<coflow::Ho
   // With a parent, the gather ends shortly before the root's deadline. So if a shard is late, there
   // is still time to answer with the hits of the others.
   client.GatherAsync(
-      {.service = search::kShardService, .request = request.GetPayload(), .shards = shards, .parent = &request},
+      {.service = search::kShardService,
+       .request = request.GetPayload(),
+       .shards = shards,
+       .parent = &request},
       [hits](const coflow::Reply& reply) { hits->MergeReply(reply); },
       [hits, request](const coflow::Result<coflow::GatherUpdate>& update) {
         if (!update) {
@@ -29,8 +33,9 @@ int main(int argc, char** argv) try {
   if (argc < 2) return search::ReportError("usage: search_aggregator SHARD...");
   const auto shards = search::ParseShards({argv + 1, argv + argc});
   const auto client = search::Unwrap(coflow::Client::Connect());
-  search::ServeForever(*client, search::kAggregatorService,
-                       [&](const coflow::Request& request) { StartQuery(*client, shards, request); });
+  search::ServeForever(*client, search::kAggregatorService, [&](const coflow::Request& request) {
+    StartQuery(*client, shards, request);
+  });
 } catch (const std::exception& exception) {
   return search::ReportError(exception.what());
 }

@@ -18,7 +18,8 @@ search::HitList FindHits(const std::vector<std::string>& documents, std::string_
   search::HitList hits(/*shard_count=*/1);
   for (const std::string& document : documents) {
     int score = 0;
-    for (const std::string& word : SplitWords(document)) score += static_cast<int>(terms.count(word));
+    for (const std::string& word : SplitWords(document))
+      score += static_cast<int>(terms.count(word));
     if (score > 0) hits.AddHit(score, document);
   }
   return hits;

@@ -123,7 +123,8 @@ typedef struct coflow_request {
 
 /* In both kinds of options, a field that is zero has its default value. */
 typedef struct coflow_serve_options {
-  const uint32_t* allowed_uids; /* The users who may call the service, besides its owner and root. */
+  const uint32_t*
+      allowed_uids; /* The users who may call the service, besides its owner and root. */
   size_t allowed_uid_count;
   uint32_t thread_count; /* How many calls of the handler may run at once; by default 1. */
   uint8_t allow_all_users;
@@ -223,7 +224,8 @@ coflow_error coflow_fail_request(coflow_request* request, coflow_error error, co
 /* Returns nonzero once an answer is useless, because the gather has ended. */
 int coflow_is_request_cancelled(const coflow_request* request);
 /* Calls `callback` once if `request` is cancelled before it is answered, and at once if it is
- * cancelled already. An answer waits for a running `callback`, so `context` may be freed after it. */
+ * cancelled already. An answer waits for a running `callback`, so `context` may be freed after it.
+ */
 coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback callback,
                                         void* context);
 

@@ -119,10 +119,19 @@ class AsyncClient(BaseClient[AsyncGather]):
         return AsyncSendHandle(self._start_send(spec, flow_id, data, receiver), self)
 
     def send_file(
-        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None, *, offset: int = 0, size: int | None = None
+        self,
+        spec: Spec,
+        flow_id: int,
+        path: Path,
+        receiver: int | None = None,
+        *,
+        offset: int = 0,
+        size: int | None = None,
     ) -> AsyncSendHandle:
         """See `Client.send_file`. The flow starts at once, before the handle is awaited."""
-        return AsyncSendHandle(self._start_send_file(spec, flow_id, path, receiver, offset, size), self)
+        return AsyncSendHandle(
+            self._start_send_file(spec, flow_id, path, receiver, offset, size), self
+        )
 
     def watch(self, spec: Spec) -> AsyncIterator[StatusUpdate]:
         """See `Client.watch`."""

@@ -9,7 +9,15 @@ from coflow import _native
 from coflow._errors import InvalidArgumentError
 from coflow._native import GatherOptions, Operation, RequestQueue, Spec, StartedGather
 from coflow._serving import Request
-from coflow._values import Buffer, ExpectedFlow, check_integer, encode_flow, encode_flow_ids, encode_host, encode_timeout
+from coflow._values import (
+    Buffer,
+    ExpectedFlow,
+    check_integer,
+    encode_flow,
+    encode_flow_ids,
+    encode_host,
+    encode_timeout,
+)
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 Flows = Iterable[ExpectedFlow | int]
@@ -150,7 +158,13 @@ class BaseClient(Generic[GatherType]):
         )
 
     def _start_send_file(
-        self, spec: Spec, flow_id: int, path: Path, receiver: int | None, offset: int, size: int | None
+        self,
+        spec: Spec,
+        flow_id: int,
+        path: Path,
+        receiver: int | None,
+        offset: int,
+        size: int | None,
     ) -> Operation:
         if size is None and offset != 0:
             raise InvalidArgumentError(f"offset needs a size, got offset {offset} and size None")
@@ -159,5 +173,7 @@ class BaseClient(Generic[GatherType]):
             check_integer("flow_id", flow_id),
             _encode_path("path", path),
             encode_host("receiver", receiver),
-            None if size is None else (check_integer("offset", offset), check_integer("size", size)),
+            None
+            if size is None
+            else (check_integer("offset", offset), check_integer("size", size)),
         )

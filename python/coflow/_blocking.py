@@ -132,7 +132,14 @@ class Client(BaseClient[Gather]):
         return SendHandle(self._start_send(spec, flow_id, data, receiver), self)
 
     def send_file(
-        self, spec: Spec, flow_id: int, path: Path, receiver: int | None = None, *, offset: int = 0, size: int | None = None
+        self,
+        spec: Spec,
+        flow_id: int,
+        path: Path,
+        receiver: int | None = None,
+        *,
+        offset: int = 0,
+        size: int | None = None,
     ) -> SendHandle:
         """Starts one flow from a file, which must not change until the receiver releases it.
 

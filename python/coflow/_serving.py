@@ -77,7 +77,9 @@ Handler = Callable[[Request], Buffer | None]
 
 
 class _Service:
-    def __init__(self, name: str, queue: _native.RequestQueue, handler: Handler, client: object) -> None:
+    def __init__(
+        self, name: str, queue: _native.RequestQueue, handler: Handler, client: object
+    ) -> None:
         self._name = name
         self._queue = queue
         self._handler = handler
@@ -107,7 +109,12 @@ class ThreadService(_Service):
     """Runs a handler on threads of its own, until its queue is closed."""
 
     def __init__(
-        self, name: str, queue: _native.RequestQueue, handler: Handler, thread_count: int, client: object
+        self,
+        name: str,
+        queue: _native.RequestQueue,
+        handler: Handler,
+        thread_count: int,
+        client: object,
     ) -> None:
         super().__init__(name, queue, handler, client)
         self._threads = [
@@ -135,7 +142,9 @@ class LoopService(_Service):
     # The requests that are started before the loop's other callbacks get a turn.
     _BATCH_SIZE = 32
 
-    def __init__(self, name: str, queue: _native.RequestQueue, handler: Handler, client: object) -> None:
+    def __init__(
+        self, name: str, queue: _native.RequestQueue, handler: Handler, client: object
+    ) -> None:
         super().__init__(name, queue, handler, client)
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[int, asyncio.Future[Buffer]] = {}

@@ -30,7 +30,8 @@ py::bytes ConvertToBytes(const Buffer& buffer) {
 
 // Refuses a long iterable before it has consumed all of it.
 template <typename Converter>
-auto ConvertElements(std::string_view name, py::handle iterable, size_t max_count, Converter convert) {
+auto ConvertElements(std::string_view name, py::handle iterable, size_t max_count,
+                     Converter convert) {
   std::vector<decltype(convert(iterable))> elements;
   for (const py::handle element : iterable) {
     if (elements.size() == max_count) {
@@ -43,7 +44,8 @@ auto ConvertElements(std::string_view name, py::handle iterable, size_t max_coun
 }
 
 HostId ConvertReplica(py::handle replica) {
-  const Py_ssize_t id = PyIndex_Check(replica.ptr()) != 0 ? PyNumber_AsSsize_t(replica.ptr(), nullptr) : -1;
+  const Py_ssize_t id =
+      PyIndex_Check(replica.ptr()) != 0 ? PyNumber_AsSsize_t(replica.ptr(), nullptr) : -1;
   if (id >= 0 && id < kUnknownHost) return static_cast<HostId>(id);
   PyErr_Clear();
   RaiseError({ErrorCode::kInvalidArgument,
@@ -52,7 +54,8 @@ HostId ConvertReplica(py::handle replica) {
 }
 
 std::vector<HostId> ConvertShard(py::handle shard) {
-  if (Py_TYPE(shard.ptr())->tp_iter == nullptr || PyUnicode_Check(shard.ptr())) return {ConvertReplica(shard)};
+  if (Py_TYPE(shard.ptr())->tp_iter == nullptr || PyUnicode_Check(shard.ptr()))
+    return {ConvertReplica(shard)};
   return ConvertElements("a shard's list of replicas", shard, kMaxReplicaCount, ConvertReplica);
 }
 
@@ -70,7 +73,8 @@ GatherOptions BuildGatherOptions(std::string service, py::handle shards, py::han
                         .id = id};
   options.request = ConvertBuffer(request);
   options.shards = ConvertElements("shards", shards, kMaxShardCount, ConvertShard);
-  options.shard_requests = ConvertElements("shard_requests", shard_requests, kMaxShardCount, ConvertBuffer);
+  options.shard_requests =
+      ConvertElements("shard_requests", shard_requests, kMaxShardCount, ConvertBuffer);
   return options;
 }
 
@@ -84,21 +88,25 @@ ErrorCode FindErrorCode(std::string_view name) {
 
 void DefineRequest(py::module_& module) {
   py::class_<Request>(module, "Request")
-      .def_property_readonly("payload", [](const Request& request) { return ConvertToBytes(request.GetPayload()); })
+      .def_property_readonly(
+          "payload", [](const Request& request) { return ConvertToBytes(request.GetPayload()); })
       .def_property_readonly("shard_index", &Request::GetShardIndex)
-      .def_property_readonly("deadline", [](const Request& request) {
-        return ConvertToSeconds(request.GetDeadline().time_since_epoch());
-      })
+      .def_property_readonly("deadline",
+                             [](const Request& request) {
+                               return ConvertToSeconds(request.GetDeadline().time_since_epoch());
+                             })
       .def_property_readonly("coflow_id", &Request::GetCoflowId)
       .def_property_readonly("caller_host", &Request::GetCallerHost)
       .def_property_readonly("caller_uid", &Request::GetCallerUid)
       .def("is_cancelled", &Request::IsCancelled)
-      .def("watch_cancellation", [](const Request& request) {
-        auto operation = std::make_shared<Operation>();
-        request.AddCancelCallback([operation] { operation->AddReply({}); });
-        return operation;
-      })
-      .def("reply", [](const Request& request, py::handle payload) { request.Reply(ConvertBuffer(payload)); })
+      .def("watch_cancellation",
+           [](const Request& request) {
+             auto operation = std::make_shared<Operation>();
+             request.AddCancelCallback([operation] { operation->AddReply({}); });
+             return operation;
+           })
+      .def("reply", [](const Request& request,
+                       py::handle payload) { request.Reply(ConvertBuffer(payload)); })
       .def("fail", [](const Request& request, std::string_view code, std::string message) {
         request.Fail({FindErrorCode(code), std::move(message)});
       });

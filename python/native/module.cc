@@ -64,12 +64,6 @@ class Connection {
   Connection(Connection&&) = default;
 
   void Close() {
-    if (process_id_ != getpid()) {
-      // The I/O thread does not exist in a forked child, so ~Client would never return.
-      static auto* const inherited_clients = new std::vector<std::shared_ptr<Client>>;
-      inherited_clients->push_back(std::move(client_));
-      return;
-    }
     RunWithoutGil([client = std::move(client_)]() mutable { client.reset(); });
     ReleaseReturnedBuffers();
   }
@@ -116,9 +110,12 @@ class Connection {
 
   [[nodiscard]] OperationRef SendFile(const CoflowSpec& spec, FlowId flow_id,
                                       const std::string& path, HostId receiver,
- std::optional<std::pair<uint64_t, uint64_t>> range) const {
+                                      std::optional<std::pair<uint64_t, uint64_t>> range) const {
     Result<FlowSource> opened;
-    RunWithoutGil([&] { opened = range ? FlowSource::OpenFileRange(path, range->first, range->second) : FlowSource::OpenFile(path); });
+    RunWithoutGil([&] {
+      opened = range ? FlowSource::OpenFileRange(path, range->first, range->second)
+                     : FlowSource::OpenFile(path);
+    });
     const FlowSource source = GetValueOrRaise(std::move(opened));
     return StartRequest([&](Client& client, const OperationRef& operation) {
       client.SendAsync(spec, flow_id, source, receiver, MakeCallback<>(operation));
@@ -154,9 +151,10 @@ class Connection {
   [[nodiscard]] OperationRef Serve(std::string service, const std::shared_ptr<RequestQueue>& queue,
                                    std::vector<uint32_t> allowed_uids, bool allow_all_users) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
-      client.ServeAsync(std::move(service), RequestQueue::CreateHandler(queue),
-                        {.allowed_uids = std::move(allowed_uids), .allow_all_users = allow_all_users},
-                        MakeCallback<>(operation));
+      client.ServeAsync(
+          std::move(service), RequestQueue::CreateHandler(queue),
+          {.allowed_uids = std::move(allowed_uids), .allow_all_users = allow_all_users},
+          MakeCallback<>(operation));
     });
   }
 
@@ -242,9 +240,7 @@ void DefineSpec(py::module_& module) {
       .def_readonly("finish_late", &CoflowSpec::finish_late)
       .def_readonly("has_fixed_senders", &CoflowSpec::has_fixed_senders)
       .def_property_readonly("timeout",
-                             [](const CoflowSpec& spec) {
-                               return ConvertToSeconds(spec.timeout);
-                             })
+                             [](const CoflowSpec& spec) { return ConvertToSeconds(spec.timeout); })
       .def("__str__", &EncodeSpec)
       .def("__repr__", [](const CoflowSpec& spec) { return "Spec('" + EncodeSpec(spec) + "')"; })
       .def("__hash__", &ComputeSpecChecksum)
@@ -272,15 +268,16 @@ void DefineOperations(py::module_& module) {
       .def("subscribe", &Operation::Subscribe)
       .def("has_reply",
            [](Operation& operation, size_t index) { return operation.FindReply(index) != nullptr; })
-      .def("get_replies", [](Operation& operation, size_t index) {
-        py::list values;
-        // An error is raised only as the first element, so that no value before it is lost.
-        for (; const auto reply = operation.FindReply(index); ++index) {
-          if (std::holds_alternative<Error>(*reply) && !values.empty()) break;
-          values.append(std::visit(ReplyConverter{}, *reply));
-        }
-        return values;
-      })
+      .def("get_replies",
+           [](Operation& operation, size_t index) {
+             py::list values;
+             // An error is raised only as the first element, so that no value before it is lost.
+             for (; const auto reply = operation.FindReply(index); ++index) {
+               if (std::holds_alternative<Error>(*reply) && !values.empty()) break;
+               values.append(std::visit(ReplyConverter{}, *reply));
+             }
+             return values;
+           })
       .def("get_reply", [](Operation& operation, size_t index) {
         const auto reply = operation.FindReply(index);
         if (!reply) throw py::index_error("reply " + std::to_string(index) + " has not arrived");
@@ -296,12 +293,13 @@ void DefineConnection(py::module_& module) {
     });
   });
 
-  module.def("start_embedded", [](const std::string& cluster_file, const std::string& host,
-                                  const std::string& data_directory, const std::string& socket_path) {
-    return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
-      return Client::StartEmbedded({cluster_file, host, data_directory, socket_path});
-    });
-  });
+  module.def("start_embedded",
+             [](const std::string& cluster_file, const std::string& host,
+                const std::string& data_directory, const std::string& socket_path) {
+               return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
+                 return Client::StartEmbedded({cluster_file, host, data_directory, socket_path});
+               });
+             });
 
   py::class_<Connection>(module, "Connection")
       .def("close", &Connection::Close)

@@ -36,8 +36,9 @@ struct Update {
   bool is_final = false;
 };
 
-using OperationReply = std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
-                           std::shared_ptr<Client>, Reply, GatherUpdate>;
+using OperationReply =
+    std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
+                 std::shared_ptr<Client>, Reply, GatherUpdate>;
 
 // The replies to one request. They are kept, so any number of threads can wait for them.
 class Operation {

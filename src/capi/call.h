@@ -46,7 +46,8 @@ coflow_error RunCall(RequiredArguments arguments, Body body) {
 // Call it before reading `count` elements, so that a wrong count is an error and not a crash.
 inline Result<> ValidateCount(std::string_view name, size_t count, size_t max_count) {
   if (count <= max_count) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "{} must be at most {}, got {}", name, max_count, count);
+  return MakeError(ErrorCode::kInvalidArgument, "{} must be at most {}, got {}", name, max_count,
+                   count);
 }
 
 }  // namespace coflow

@@ -84,11 +84,12 @@ template <typename SourceFactory>
 coflow_error RunSendCall(coflow_client* handle, const char* text, FlowId flow_id, HostId receiver,
                          RequiredArgument source_argument, coflow_send** send,
                          SourceFactory create_source) {
-  return RunSpecCall(handle, text, {source_argument, {"send", send}}, [&](Client& client, const CoflowSpec& spec) {
-    return create_source().map([&](FlowSource source) {
-      *send = new coflow_send{client.Send(spec, flow_id, std::move(source), receiver)};
-    });
-  });
+  return RunSpecCall(
+      handle, text, {source_argument, {"send", send}}, [&](Client& client, const CoflowSpec& spec) {
+        return create_source().map([&](FlowSource source) {
+          *send = new coflow_send{client.Send(spec, flow_id, std::move(source), receiver)};
+        });
+      });
 }
 
 coflow_error RunUpdateCall(coflow_client* handle, const char* text, coflow_update* output,
@@ -139,7 +140,9 @@ coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
                                   .host = host,
                                   .data_directory = data_directory != nullptr ? data_directory : "",
                                   .socket_path = socket_path != nullptr ? socket_path : ""})
-        .map([&](std::unique_ptr<Client> started) { *client = new coflow_client{std::move(started)}; });
+        .map([&](std::unique_ptr<Client> started) {
+          *client = new coflow_client{std::move(started)};
+        });
   });
 }
 

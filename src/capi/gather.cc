@@ -53,7 +53,8 @@ Request FreeRequest(coflow_request* request) {
 }
 
 template <typename T>
-Result<std::span<const T>> ViewArray(std::string_view name, const T* elements, size_t count, size_t max_count) {
+Result<std::span<const T>> ViewArray(std::string_view name, const T* elements, size_t count,
+                                     size_t max_count) {
   if (count > max_count || (count > 0 && elements == nullptr)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} must point to at most {} elements, got {} elements at {}", name, max_count,
@@ -68,7 +69,8 @@ Result<Buffer> CopyBytes(std::string_view name, coflow_bytes bytes, size_t max_s
 }
 
 Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) {
-  if (source.service == nullptr) return MakeError(ErrorCode::kInvalidArgument, "service must not be NULL");
+  if (source.service == nullptr)
+    return MakeError(ErrorCode::kInvalidArgument, "service must not be NULL");
   const auto shards = ViewArray("shards", source.shards, source.shard_count, kMaxShardCount);
   if (!shards) return tl::unexpected(shards.error());
   Result<Buffer> request = CopyBytes("request", source.request, kMaxRequestBytes);
@@ -79,11 +81,13 @@ Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) 
                         .min_reply_count = source.min_reply_count,
                         .weight = std::max<uint32_t>(source.weight, 1),
                         .id = source.coflow_id};
-  if (source.parent != nullptr) options.parent = &static_cast<const OwnedRequest*>(source.parent)->source;
+  if (source.parent != nullptr)
+    options.parent = &static_cast<const OwnedRequest*>(source.parent)->source;
   if (source.service_owner_uid != nullptr) options.service_owner_uid = *source.service_owner_uid;
   for (size_t index = 0; index < shards->size(); ++index) {
     const coflow_shard& shard = (*shards)[index];
-    const auto replicas = ViewArray("replicas", shard.replicas, shard.replica_count, kMaxReplicaCount);
+    const auto replicas =
+        ViewArray("replicas", shard.replicas, shard.replica_count, kMaxReplicaCount);
     if (!replicas) return tl::unexpected(replicas.error());
     options.shards.emplace_back(replicas->begin(), replicas->end());
     if (source.shard_requests == nullptr) continue;
@@ -95,11 +99,12 @@ Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) 
 }
 
 coflow_shard_result ViewReply(const Reply& reply) {
-  return {.payload = ViewBuffer(reply.payload),
-          .error_message = reply.error ? reply.error->message.c_str() : "",
-          .error = reply.error ? static_cast<coflow_error>(reply.error->code) : coflow_error{COFLOW_OK},
-          .shard_index = reply.shard_index,
-          .host = reply.host};
+  return {
+      .payload = ViewBuffer(reply.payload),
+      .error_message = reply.error ? reply.error->message.c_str() : "",
+      .error = reply.error ? static_cast<coflow_error>(reply.error->code) : coflow_error{COFLOW_OK},
+      .shard_index = reply.shard_index,
+      .host = reply.host};
 }
 
 coflow_gather_update ViewGatherUpdate(const GatherUpdate& update) {
@@ -133,7 +138,8 @@ Result<> RunGather(Client& client, const GatherOptions& options, coflow_gather_r
 using coflow::Result;
 using coflow::RunCall;
 
-coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callback callback, void* context) {
+coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callback callback,
+                           void* context) {
   return RunCall({{"client", client}, {"callback", reinterpret_cast<const void*>(callback)}}, [&] {
     client->client->RunAt(coflow::Time(coflow::Duration(time_ns)), [=] { callback(context); });
     return Result<>();
@@ -144,17 +150,22 @@ coflow_error coflow_serve(coflow_client* client, const char* service, coflow_han
                           void* context, const coflow_serve_options* options) {
   const coflow_serve_options source = options != nullptr ? *options : coflow_serve_options{};
   const auto serve = [&](std::span<const uint32_t> uids) {
-    return client->client->Serve(
-        service,
-        [=](coflow::Request request) { handler(context, new coflow::OwnedRequest(std::move(request))); },
-        {.allowed_uids = {uids.begin(), uids.end()},
-         .allow_all_users = source.allow_all_users != 0,
-         .thread_count = std::max<uint32_t>(source.thread_count, 1)});
+    return client->client->Serve(service,
+                                 [=](coflow::Request request) {
+                                   handler(context, new coflow::OwnedRequest(std::move(request)));
+                                 },
+                                 {.allowed_uids = {uids.begin(), uids.end()},
+                                  .allow_all_users = source.allow_all_users != 0,
+                                  .thread_count = std::max<uint32_t>(source.thread_count, 1)});
   };
-  return RunCall({{"client", client}, {"service", service}, {"handler", reinterpret_cast<const void*>(handler)}}, [&] {
-    return coflow::ViewArray("allowed_uids", source.allowed_uids, source.allowed_uid_count,
-                             coflow::kMaxAllowedUidCount).and_then(serve);
-  });
+  return RunCall({{"client", client},
+                  {"service", service},
+                  {"handler", reinterpret_cast<const void*>(handler)}},
+                 [&] {
+                   return coflow::ViewArray("allowed_uids", source.allowed_uids,
+                                            source.allowed_uid_count, coflow::kMaxAllowedUidCount)
+                       .and_then(serve);
+                 });
 }
 
 coflow_error coflow_stop_serving(coflow_client* client, const char* service) {
@@ -184,27 +195,32 @@ coflow_error coflow_fail_request(coflow_request* request, coflow_error error, co
 }
 
 int coflow_is_request_cancelled(const coflow_request* request) {
-  return request == nullptr || static_cast<const coflow::OwnedRequest*>(request)->source.IsCancelled();
+  return request == nullptr ||
+         static_cast<const coflow::OwnedRequest*>(request)->source.IsCancelled();
 }
 
-coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback callback, void* context) {
-  return RunCall({{"request", request}, {"callback", reinterpret_cast<const void*>(callback)}}, [&] {
-    // A copy, because the callback may free `request` before AddCancelCallback returns.
-    const coflow::OwnedRequest owned = *static_cast<coflow::OwnedRequest*>(request);
-    owned.source.AddCancelCallback([=, guard = owned.guard] {
-      const std::lock_guard lock(guard->mutex);
-      if (!guard->is_request_freed) callback(context);
-    });
-    return Result<>();
-  });
+coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback callback,
+                                        void* context) {
+  return RunCall({{"request", request}, {"callback", reinterpret_cast<const void*>(callback)}},
+                 [&] {
+                   // A copy, because the callback may free `request` before AddCancelCallback
+                   // returns.
+                   const coflow::OwnedRequest owned = *static_cast<coflow::OwnedRequest*>(request);
+                   owned.source.AddCancelCallback([=, guard = owned.guard] {
+                     const std::lock_guard lock(guard->mutex);
+                     if (!guard->is_request_freed) callback(context);
+                   });
+                   return Result<>();
+                 });
 }
 
 coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* options,
                            coflow_gather_result** result) {
   return RunCall({{"client", client}, {"options", options}, {"result", result}}, [&] {
-    return coflow::ConvertGatherOptions(*options).and_then([&](const coflow::GatherOptions& converted) {
-      return coflow::RunGather(*client->client, converted, result);
-    });
+    return coflow::ConvertGatherOptions(*options).and_then(
+        [&](const coflow::GatherOptions& converted) {
+          return coflow::RunGather(*client->client, converted, result);
+        });
   });
 }
 
@@ -222,7 +238,8 @@ coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_opti
   };
   const auto report_update = [=](const Result<coflow::GatherUpdate>& update) {
     if (!update) {
-      return on_update(context, coflow::ReportError(update.error().code, update.error().message), nullptr);
+      return on_update(context, coflow::ReportError(update.error().code, update.error().message),
+                       nullptr);
     }
     const coflow_gather_update view = coflow::ViewGatherUpdate(*update);
     on_update(context, COFLOW_OK, &view);

@@ -24,16 +24,19 @@ std::optional<Duration> GetRemainingTime(const StatusUpdate& update) {
   return std::max(*update.deadline - Clock::now(), Duration::zero());
 }
 
-std::string DescribeStatus(std::string_view status, std::string_view miss_reason, bool finished_late, bool at_risk) {
+std::string DescribeStatus(std::string_view status, std::string_view miss_reason,
+                           bool finished_late, bool at_risk) {
   std::string text(status);
   if (miss_reason != GetName(MissReason::kNone)) text += fmt::format(" ({})", miss_reason);
   if (finished_late) text += ", finished late";
-  if (at_risk && status != GetName(Status::kComplete) && status != GetName(Status::kMissed)) text += ", at risk";
+  if (at_risk && status != GetName(Status::kComplete) && status != GetName(Status::kMissed))
+    text += ", at risk";
   return text;
 }
 
 std::string DescribeStatus(const StatusUpdate& update) {
-  return DescribeStatus(GetName(update.status), GetName(update.miss_reason), update.finished_late, update.at_risk);
+  return DescribeStatus(GetName(update.status), GetName(update.miss_reason), update.finished_late,
+                        update.at_risk);
 }
 
 std::string DescribeIds(std::vector<uint64_t> ids) {
@@ -121,7 +124,8 @@ nlohmann::json ToJson(const CoflowReport& report, const HostNames& hosts) {
                {"demoted_after_ms", ConvertToMilliseconds(report.demoted_after)},
                {"finished_after_ms", ConvertToMilliseconds(report.finished_after)},
                {"demotion_cause", ConvertDemotionCause(report.demotion_cause)}});
-  if (const auto& cause = report.demotion_cause) json["demotion_cause"]["host"] = hosts.GetName(cause->host);
+  if (const auto& cause = report.demotion_cause)
+    json["demotion_cause"]["host"] = hosts.GetName(cause->host);
   return json;
 }
 

@@ -14,7 +14,8 @@ std::optional<Duration> GetRemainingTime(const StatusUpdate& update);
 
 // "complete", "missed (deadline)", "pending, at risk".
 std::string DescribeStatus(const StatusUpdate& update);
-std::string DescribeStatus(std::string_view status, std::string_view miss_reason, bool finished_late, bool at_risk);
+std::string DescribeStatus(std::string_view status, std::string_view miss_reason,
+                           bool finished_late, bool at_risk);
 // Sorted ids as ranges, "0-3, 7"; a long list is abbreviated.
 std::string DescribeIds(std::vector<uint64_t> ids);
 // "1 flow", "2 flows".

@@ -10,31 +10,37 @@ namespace {
 // history of the gathers and stored coflows that it has ended as their lead.
 class CoflowFinder {
  public:
-  CoflowFinder(AdminClient& admin, const Connection& connection) : admin_(admin), connection_(connection) {}
+  CoflowFinder(AdminClient& admin, const Connection& connection)
+      : admin_(admin), connection_(connection) {}
 
   Result<std::vector<nlohmann::json>> ListOutcomes(const nlohmann::json& filter) {
-    return ExecuteAdmin(admin_, AdminCommand::kListOutcomes, filter).map([this](const nlohmann::json& result) {
-      auto outcomes = result.at("outcomes").get<std::vector<nlohmann::json>>();
-      for (nlohmann::json& outcome : outcomes) ResolveHosts(outcome);
-      return outcomes;
-    });
+    return ExecuteAdmin(admin_, AdminCommand::kListOutcomes, filter)
+        .map([this](const nlohmann::json& result) {
+          auto outcomes = result.at("outcomes").get<std::vector<nlohmann::json>>();
+          for (nlohmann::json& outcome : outcomes) ResolveHosts(outcome);
+          return outcomes;
+        });
   }
 
   // `text` is a spec or an id. Gathers may share an id; the latest miss among them is chosen.
   Result<nlohmann::json> FindCoflow(const std::string& text, const std::string& service) {
     const Result<CoflowSpec> spec = connection_.ResolveCoflow(text);
-    const Result<CoflowReport> report = spec.and_then([this](const CoflowSpec& value) { return connection_.FindReport(value); });
+    const Result<CoflowReport> report =
+        spec.and_then([this](const CoflowSpec& value) { return connection_.FindReport(value); });
     const Result<CoflowId> id = spec ? spec->id : ParseUnsigned("COFLOW", text);
-    if (!id || (!report && report.error().code != ErrorCode::kNotFound)) return tl::unexpected(report.error());
+    if (!id || (!report && report.error().code != ErrorCode::kNotFound))
+      return tl::unexpected(report.error());
     auto outcomes = ListOutcomes({{"id", *id}, {"service", service}});
     if (!outcomes) return tl::unexpected(outcomes.error());
     if (spec && service.empty()) {
       // Another coflow can have had the same id, so every key that both sources have must agree.
-      nlohmann::json coflow = report ? ToJson(*report, connection_.hosts) : ToJson(*spec, connection_.hosts);
+      nlohmann::json coflow =
+          report ? ToJson(*report, connection_.hosts) : ToJson(*spec, connection_.hosts);
       coflow["service"] = nullptr;
       const auto outcome = std::ranges::find_if(*outcomes, [&](const nlohmann::json& other) {
-        return std::ranges::all_of(std::array{"service", "lead", "owner_uid", "timeout_ms", "flow_count", "status"},
-                                   [&](const char* key) { return !coflow.contains(key) || coflow[key] == other[key]; });
+        return std::ranges::all_of(
+            std::array{"service", "lead", "owner_uid", "timeout_ms", "flow_count", "status"},
+            [&](const char* key) { return !coflow.contains(key) || coflow[key] == other[key]; });
       });
       if (outcome != outcomes->end()) coflow.update(*outcome);
       if (report || outcome != outcomes->end()) return coflow;
@@ -69,11 +75,13 @@ class ExplainCommand final : public DaemonCommand {
     app.add_option("--service", service_, "Consider only the gathers of this service");
     DaemonCommand::AddOptions(app);
     app.footer(
-        "Run it on the lead: the host that started the gather or opened the stored coflow. Without\n"
+        "Run it on the lead: the host that started the gather or opened the stored coflow. "
+        "Without\n"
         "COFLOW, it lists the caller's latest misses there (root: everyone's).");
   }
 
-  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& /*info*/, const Output& output) override {
+  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& /*info*/,
+                               const Output& output) override {
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
     CoflowFinder finder(admin, *connection);

@@ -19,11 +19,14 @@ constexpr size_t kMaxListedSenderCount = 20;
 constexpr double kMinStalledShare = 0.1;
 
 std::string GetText(const CoflowJson& value) {
-  return value.is_null() ? "(unknown)" : value.is_string() ? value.get<std::string>() : value.dump();
+  return value.is_null()     ? "(unknown)"
+         : value.is_string() ? value.get<std::string>()
+                             : value.dump();
 }
 
 std::string FormatMilliseconds(double milliseconds) {
-  return FormatDuration(std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds)));
+  return FormatDuration(
+      std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds)));
 }
 
 bool IsGather(CoflowJson& coflow) { return coflow["service"].is_string(); }
@@ -36,17 +39,18 @@ std::string DescribeJsonStatus(const CoflowJson& coflow) {
 
 std::string DescribeProgress(CoflowJson& coflow) {
   if (IsGather(coflow)) {
-    return fmt::format("  service {:?}: {} replied with {}; {} repeated and {} hedged\n",
-                       GetText(coflow["service"]), DescribeCount(coflow["delivered_flow_count"], "shard"),
-                       FormatSize(coflow["delivered_bytes"]),
-                       DescribeCount(coflow["retry_count"], "request"), GetText(coflow["hedge_count"]));
+    return fmt::format(
+        "  service {:?}: {} replied with {}; {} repeated and {} hedged\n",
+        GetText(coflow["service"]), DescribeCount(coflow["delivered_flow_count"], "shard"),
+        FormatSize(coflow["delivered_bytes"]), DescribeCount(coflow["retry_count"], "request"),
+        GetText(coflow["hedge_count"]));
   }
   std::string text;
   if (coflow["inbound_flow_count"] > 0) {
-    text += fmt::format("  this host verified {} of {}, and received {} of {} announced\n",
-                        GetText(coflow["verified_flow_count"]),
-                        DescribeCount(coflow["inbound_flow_count"], "flow"),
-                        FormatSize(coflow["received_bytes"]), FormatSize(coflow["announced_bytes"]));
+    text += fmt::format(
+        "  this host verified {} of {}, and received {} of {} announced\n",
+        GetText(coflow["verified_flow_count"]), DescribeCount(coflow["inbound_flow_count"], "flow"),
+        FormatSize(coflow["received_bytes"]), FormatSize(coflow["announced_bytes"]));
   }
   if (coflow["outbound_flow_count"] > 0) {
     text += fmt::format("  this host sent {} of {} in {}\n", FormatSize(coflow["sent_bytes"]),
@@ -67,20 +71,23 @@ std::string DescribeTimeline(CoflowJson& coflow) {
   add_event(coflow["finished_after_ms"], DescribeJsonStatus(coflow));
   add_event(coflow["timeout_ms"], "deadline");
   std::string text = "\nTimeline\n";
-  for (const auto& [time, name] : events) text += fmt::format("  {:>9}  {}\n", FormatMilliseconds(time), name);
+  for (const auto& [time, name] : events)
+    text += fmt::format("  {:>9}  {}\n", FormatMilliseconds(time), name);
   return text;
 }
 
 std::string DescribeDemotion(CoflowJson& cause, const std::vector<CoflowJson>& competitors) {
-  std::string text = fmt::format("\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
-                                 GetText(cause["side"]), GetText(cause["host"]));
+  std::string text =
+      fmt::format("\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
+                  GetText(cause["side"]), GetText(cause["host"]));
   if (cause["competitors"].empty()) {
     return text + "  Raise the timeout, or move fewer bytes through that port.\n";
   }
   text += "  It lost to:\n";
   for (const CoflowJson& id : cause["competitors"]) {
     text += "    coflow " + GetText(id);
-    const auto found = std::ranges::find_if(competitors, [&](const CoflowJson& other) { return other["id"] == id; });
+    const auto found = std::ranges::find_if(
+        competitors, [&](const CoflowJson& other) { return other["id"] == id; });
     if (found != competitors.end()) {
       text += fmt::format(" (weight {}, timeout {}, {})", GetText(found->at("weight")),
                           FormatMilliseconds(found->at("timeout_ms")), DescribeJsonStatus(*found));
@@ -117,10 +124,15 @@ std::string DescribeStage(CoflowJson& flow, bool is_gather) {
   if (stage == "delivered") return "it arrived last";
   if (stage == "failed") return "it failed, and the job got the error";
   if (flow["is_host_unreachable"]) return "the host was unreachable; run `coflow doctor`";
-  if (stage == "not_requested") return fmt::format("the ingress port of {} had no time to request it", receiver);
-  if (stage == "handler_running") return "the handler was still running, or the request was in its queue";
-  if (stage == "queued_at_sender") return fmt::format("the egress port of {} served other coflows first", sender);
-  if (stage == "transferring") return fmt::format("the path from {} to {} did not deliver its bytes in time", sender, receiver);
+  if (stage == "not_requested")
+    return fmt::format("the ingress port of {} had no time to request it", receiver);
+  if (stage == "handler_running")
+    return "the handler was still running, or the request was in its queue";
+  if (stage == "queued_at_sender")
+    return fmt::format("the egress port of {} served other coflows first", sender);
+  if (stage == "transferring")
+    return fmt::format("the path from {} to {} did not deliver its bytes in time", sender,
+                       receiver);
   if (stage == "syncing") return fmt::format("the disk of {} had not synced it", receiver);
   return is_gather ? "nothing came back, so the node was short of CPU or the path lost datagrams"
                    : "nothing arrived, so its job sent it late or never, or its node was stalled";
@@ -132,7 +144,8 @@ std::string DescribeSlowFlow(CoflowJson& flow, bool is_gather) {
     return fmt::format("Flow {} from {} to {}: {}.", GetText(flow["id"]), GetText(flow["sender"]),
                        GetText(flow["receiver"]), stage);
   }
-  std::string text = fmt::format("Shard {} on {}: {}", GetText(flow["id"]), GetText(flow["sender"]), stage);
+  std::string text =
+      fmt::format("Shard {} on {}: {}", GetText(flow["id"]), GetText(flow["sender"]), stage);
   if (flow["requested_after_ms"].is_null()) return text + ".";
   return fmt::format("{} ({}, from {}).", text, DescribeCount(flow["request_count"], "request"),
                      FormatMilliseconds(flow["requested_after_ms"]));
@@ -150,7 +163,8 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   }
   std::vector<std::string> causes;
   if (reason == "enough_replies") causes.emplace_back("It stopped at its minimum reply count.");
-  if (reason == "flow_failed") causes.emplace_back("A flow could not be delivered. See its sender's error.");
+  if (reason == "flow_failed")
+    causes.emplace_back("A flow could not be delivered. See its sender's error.");
   if (coflow["lead_stalled_ms"] >= kMinStalledShare * coflow["timeout_ms"].get<double>()) {
     causes.push_back(fmt::format(
         "The node of {} ran {} behind its timers: its CPU was busy or throttled, or it was paused.",
@@ -159,7 +173,8 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   if (reason == "deadline" && !coflow["demotion_cause"].is_null()) {
     causes.emplace_back("It was demoted, and leftover capacity did not suffice.");
   }
-  for (CoflowJson& flow : coflow["slow_flows"]) causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
+  for (CoflowJson& flow : coflow["slow_flows"])
+    causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
   if (reason == "deadline" && causes.empty()) {
     causes.emplace_back(coflow["late_flows"].empty()
                             ? "Every flow arrived, but the last sync or confirmation did not."
@@ -173,25 +188,29 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
 
 std::string ExplainCoflow(CoflowJson coflow, const std::vector<CoflowJson>& competitors) {
   const bool is_gather = IsGather(coflow);
-  std::string text = fmt::format(
-      "{} {}: {}\n  lead {}, {}, timeout {}, weight {}\n{}", is_gather ? "gather" : "coflow",
-      GetText(coflow["id"]), DescribeJsonStatus(coflow), GetText(coflow["lead"]),
-      DescribeCount(coflow["flow_count"], is_gather ? "shard" : "flow"),
-      FormatMilliseconds(coflow["timeout_ms"]), GetText(coflow["weight"]), DescribeProgress(coflow));
+  std::string text = fmt::format("{} {}: {}\n  lead {}, {}, timeout {}, weight {}\n{}",
+                                 is_gather ? "gather" : "coflow", GetText(coflow["id"]),
+                                 DescribeJsonStatus(coflow), GetText(coflow["lead"]),
+                                 DescribeCount(coflow["flow_count"], is_gather ? "shard" : "flow"),
+                                 FormatMilliseconds(coflow["timeout_ms"]),
+                                 GetText(coflow["weight"]), DescribeProgress(coflow));
   if (coflow["is_lead"]) text += DescribeTimeline(coflow);
-  if (!coflow["demotion_cause"].is_null()) text += DescribeDemotion(coflow["demotion_cause"], competitors);
+  if (!coflow["demotion_cause"].is_null())
+    text += DescribeDemotion(coflow["demotion_cause"], competitors);
   if (!coflow["late_flows"].empty()) text += DescribeLateFlows(coflow);
   if (!coflow["is_lead"]) {
     text += fmt::format("\nThe lead has the timeline and the late flows: run this command on {}.\n",
                         GetText(coflow["lead"]));
   } else if (const std::vector<std::string> causes = ListCauses(coflow); !causes.empty()) {
-    text += fmt::format("\n{}\n  {}\n", coflow["status"] == "missed" ? "Cause" : "Notes", fmt::join(causes, "\n  "));
+    text += fmt::format("\n{}\n  {}\n", coflow["status"] == "missed" ? "Cause" : "Notes",
+                        fmt::join(causes, "\n  "));
   }
   return text;
 }
 
 std::string SummarizeOutcomes(const std::vector<CoflowJson>& outcomes) {
-  std::vector<std::vector<std::string>> rows{{"ID", "AGE", "SERVICE", "REASON", "DELIVERED", "FIRST LATE FLOW"}};
+  std::vector<std::vector<std::string>> rows{
+      {"ID", "AGE", "SERVICE", "REASON", "DELIVERED", "FIRST LATE FLOW"}};
   for (CoflowJson outcome : outcomes) {
     CoflowJson& flows = outcome["slow_flows"];
     rows.push_back(

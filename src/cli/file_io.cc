@@ -87,7 +87,8 @@ Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max
     text.append(chunk.data(), size);
     if (size < std::ssize(chunk) && text.size() <= max_bytes) return text;
   }
-  return MakeError(ErrorCode::kInvalidArgument, "{} must have at most {} bytes, got more", name, max_bytes);
+  return MakeError(ErrorCode::kInvalidArgument, "{} must have at most {} bytes, got more", name,
+                   max_bytes);
 }
 
 Result<std::string> ReadInputFile(const std::string& path, size_t max_bytes) {

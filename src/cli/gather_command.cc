@@ -43,19 +43,27 @@ class GatherCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
     app.add_option("SERVICE", options_.service, "The name that the shards serve")->required();
-    app.add_option("SHARD", shards_, "Each shard: a host, or its replicas as HOST,HOST")->required();
-    CLI::Option* text = app.add_option("-r,--request", request_texts_, "The request. Give it once, or once for each shard")
-        ->allow_extra_args(false);
+    app.add_option("SHARD", shards_, "Each shard: a host, or its replicas as HOST,HOST")
+        ->required();
+    CLI::Option* text = app.add_option("-r,--request", request_texts_,
+                                       "The request. Give it once, or once for each shard")
+                            ->allow_extra_args(false);
     app.add_option("-f,--request-file", request_paths_, "The same from a file; - is stdin")
-        ->type_name("PATH")->allow_extra_args(false)->excludes(text);
+        ->type_name("PATH")
+        ->allow_extra_args(false)
+        ->excludes(text);
     AddDurationOption(app, "-t,--timeout", options_.timeout, "Time from now to the deadline");
-    app.add_option("--min-replies", options_.min_reply_count, "Stop after this many replies")->type_name("N");
+    app.add_option("--min-replies", options_.min_reply_count, "Stop after this many replies")
+        ->type_name("N");
     app.add_option("-o,--output", output_directory_,
                    "Write each reply to DIRECTORY/shard-INDEX; with -, write its bytes to stdout")
         ->type_name("DIRECTORY");
     app.add_flag("--overwrite", overwrite_, "Replace existing files");
-    app.add_option("--owner", options_.service_owner_uid, "The user who serves SERVICE (default: the caller)")->type_name("UID");
-    app.add_option("--id", id_, "The gather's id, for `coflow explain` (default: random)")->type_name("UINT");
+    app.add_option("--owner", options_.service_owner_uid,
+                   "The user who serves SERVICE (default: the caller)")
+        ->type_name("UID");
+    app.add_option("--id", id_, "The gather's id, for `coflow explain` (default: random)")
+        ->type_name("UINT");
     AddWeightOption(app, options_.weight);
     AddSocketOption(app, socket_path_);
     app.footer(
@@ -65,7 +73,8 @@ class GatherCommand final : public Command {
 
   Result<ExitCode> Run(const Output& output) override {
     if (output_directory_ == "-" && output.IsJson()) {
-      return MakeError(ErrorCode::kInvalidArgument, "--output must be a directory with --json, got -");
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--output must be a directory with --json, got -");
     }
     GatherEventQueue events;  // Outlives the client, whose destructor can run a callback.
     const auto connection = Connection::Open(socket_path_);
@@ -99,7 +108,9 @@ class GatherCommand final : public Command {
   }
 
  private:
-  [[nodiscard]] bool WritesFiles() const { return !output_directory_.empty() && output_directory_ != "-"; }
+  [[nodiscard]] bool WritesFiles() const {
+    return !output_directory_.empty() && output_directory_ != "-";
+  }
 
   Result<> ResolveOptions(const HostNames& hosts) {
     for (const std::string& shard : shards_) {
@@ -156,10 +167,10 @@ class GatherCommand final : public Command {
 
   [[nodiscard]] ExitCode PrintOutcome(const GatherUpdate& update, const Output& output) const {
     const std::vector<uint32_t>& absent = update.absent_shards;
-    std::string text = fmt::format(
-        "gather {}: {}; {} of {} replied", options_.id,
-        DescribeStatus({.status = update.status, .miss_reason = update.miss_reason}),
-        update.reply_count, DescribeCount(shards_.size(), "shard"));
+    std::string text =
+        fmt::format("gather {}: {}; {} of {} replied", options_.id,
+                    DescribeStatus({.status = update.status, .miss_reason = update.miss_reason}),
+                    update.reply_count, DescribeCount(shards_.size(), "shard"));
     if (!absent.empty()) text += "; absent: " + DescribeIds({absent.begin(), absent.end()});
     output.PrintNotice(text);
     output.PrintResult({{"id", options_.id},
@@ -168,7 +179,8 @@ class GatherCommand final : public Command {
                         {"reply_count", update.reply_count},
                         {"absent_shards", absent}},
                        "");
-    const bool has_enough = update.status == Status::kComplete || update.miss_reason == MissReason::kEnoughReplies;
+    const bool has_enough =
+        update.status == Status::kComplete || update.miss_reason == MissReason::kEnoughReplies;
     return has_enough ? ExitCode::kSuccess : ExitCode::kMissed;
   }
 

@@ -19,7 +19,8 @@ class SendCommand final : public Command {
     app.add_option("FILE", file_, "A regular file (default, or -: stdin)")->type_name("PATH");
     app.add_option("--to", receiver_, "The receiving host (default: the lead)")->type_name("HOST");
     size_option_ = AddSizeOption(app, "--size", size_, "Send only this many bytes of FILE");
-    AddSizeOption(app, "--offset", offset_, "Where those bytes start (default: 0)")->needs(size_option_);
+    AddSizeOption(app, "--offset", offset_, "Where those bytes start (default: 0)")
+        ->needs(size_option_);
     AddSocketOption(app, socket_path_);
     app.footer(
         "Waits until the whole coflow is complete, so start its other flows concurrently. Success\n"
@@ -55,10 +56,12 @@ class SendCommand final : public Command {
   [[nodiscard]] Result<FlowSource> OpenSource(const Output& output) const {
     const bool has_range = size_option_->count() > 0;
     if (file_ != "-") {
-      return has_range ? FlowSource::OpenFileRange(file_, offset_, size_) : FlowSource::OpenFile(file_);
+      return has_range ? FlowSource::OpenFileRange(file_, offset_, size_)
+                       : FlowSource::OpenFile(file_);
     }
     if (has_range) return MakeError(ErrorCode::kInvalidArgument, "--size needs a FILE, got stdin");
-    if (isatty(STDIN_FILENO) == 1) output.PrintNotice("reading the flow from stdin; end it with Ctrl-D");
+    if (isatty(STDIN_FILENO) == 1)
+      output.PrintNotice("reading the flow from stdin; end it with Ctrl-D");
     return ReadFlowSource(STDIN_FILENO);
   }
 

@@ -19,10 +19,12 @@ namespace {
 // One run of the service's program, in a process group of its own. Kill is thread-safe.
 class HandlerProcess {
  public:
-  Result<> Start(std::vector<std::string> arguments, std::vector<std::string> variables, int input, int output) {
+  Result<> Start(std::vector<std::string> arguments, std::vector<std::string> variables, int input,
+                 int output) {
     const auto list_pointers = [](std::vector<std::string>& strings) {
       std::vector<char*> pointers(strings.size() + 1);
-      std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+      std::ranges::transform(strings, pointers.begin(),
+                             [](std::string& text) { return text.data(); });
       return pointers;
     };
     posix_spawn_file_actions_t actions;
@@ -39,8 +41,9 @@ class HandlerProcess {
     sigemptyset(&no_signals);
     posix_spawnattr_setsigmask(&attributes, &no_signals);
     posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
-    const int error = posix_spawnp(&process_id_, arguments.front().c_str(), &actions, &attributes,
-                                   list_pointers(arguments).data(), list_pointers(variables).data());
+    const int error =
+        posix_spawnp(&process_id_, arguments.front().c_str(), &actions, &attributes,
+                     list_pointers(arguments).data(), list_pointers(variables).data());
     if (error != 0) return ipc::MakeSystemError(error, "cannot run " + arguments.front());
     return {};
   }
@@ -73,7 +76,8 @@ std::vector<std::string> BuildEnvironment(const Request& request) {
       fmt::format("COFLOW_REQUEST_SHARD_INDEX={}", request.GetShardIndex()),
       fmt::format("COFLOW_REQUEST_CALLER_UID={}", request.GetCallerUid())};
   for (char** variable = environ; *variable != nullptr; ++variable) {
-    if (!std::string_view(*variable).starts_with("COFLOW_REQUEST_")) variables.emplace_back(*variable);
+    if (!std::string_view(*variable).starts_with("COFLOW_REQUEST_"))
+      variables.emplace_back(*variable);
   }
   return variables;
 }
@@ -89,7 +93,8 @@ Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request
   }
   const ipc::Descriptor reader(pipe_ends[0]);
   const auto process = std::make_shared<HandlerProcess>();
-  const Result<> started = process->Start(command, BuildEnvironment(request), input.Get(), pipe_ends[1]);
+  const Result<> started =
+      process->Start(command, BuildEnvironment(request), input.Get(), pipe_ends[1]);
   close(pipe_ends[1]);
   if (!started) return tl::unexpected(started.error());
   request.AddCancelCallback([process] { process->Kill(); });
@@ -104,18 +109,25 @@ Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request
 class ServeCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
-    app.add_option("SERVICE", service_, "The name that callers pass to `coflow gather`")->required();
-    CLI::Option* program = app.add_option("PROGRAM", command_, "After --: a program to run for each request, and its arguments");
+    app.add_option("SERVICE", service_, "The name that callers pass to `coflow gather`")
+        ->required();
+    CLI::Option* program = app.add_option(
+        "PROGRAM", command_, "After --: a program to run for each request, and its arguments");
     app.add_option("-f,--reply-file", reply_path_, "Reply with this file's bytes; - is stdin")
-        ->type_name("PATH")->excludes(program);
+        ->type_name("PATH")
+        ->excludes(program);
     app.add_option("--threads", options_.thread_count, "How many requests are handled at once")
-        ->type_name("N")->capture_default_str();
-    app.add_option("--allow-uid", options_.allowed_uids, "Let this user call the service. Repeatable")
-        ->type_name("UID")->allow_extra_args(false);
+        ->type_name("N")
+        ->capture_default_str();
+    app.add_option("--allow-uid", options_.allowed_uids,
+                   "Let this user call the service. Repeatable")
+        ->type_name("UID")
+        ->allow_extra_args(false);
     app.add_flag("--allow-all-users", options_.allow_all_users, "Let every user call the service");
     AddSocketOption(app, socket_path_);
     app.footer(
-        "Runs until it is interrupted. PROGRAM reads the request from stdin and writes the reply to\n"
+        "Runs until it is interrupted. PROGRAM reads the request from stdin and writes the reply "
+        "to\n"
         "stdout; a nonzero exit status is the shard's error. Without PROGRAM or --reply-file, the\n"
         "reply is the request itself.");
   }

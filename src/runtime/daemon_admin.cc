@@ -17,7 +17,8 @@ constexpr int64_t kMaxSyncDelayMicroseconds = 10'000'000;
 
 void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                 const std::string& arguments_json) {
-  const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts || command == AdminCommand::kListOutcomes;
+  const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
+                         command == AdminCommand::kListOutcomes;
   if (!is_public && uid != 0 && uid != geteuid()) {
     return clients_->SendAdminReply(
         handle, MakeError(ErrorCode::kPermissionDenied,
@@ -27,9 +28,10 @@ void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand
   if (command == AdminCommand::kReload) return RequestReload(handle);
   Result<std::string> result;
   try {
-    result = ExecuteAdminCommand(uid, command, arguments_json).map([](const nlohmann::json& document) {
-      return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-    });
+    result =
+        ExecuteAdminCommand(uid, command, arguments_json).map([](const nlohmann::json& document) {
+          return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+        });
   } catch (const nlohmann::json::exception& error) {
     result = MakeError(ErrorCode::kInvalidArgument, "invalid arguments: {}", error.what());
   }
@@ -50,7 +52,8 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(uint32_t uid, AdminCommand co
       return nlohmann::json{{"hosts", std::move(hosts)}};
     }
     case AdminCommand::kListOutcomes:
-      return outcome_history_.ListOutcomes(Clock::now(), uid, nlohmann::json::parse(arguments_json));
+      return outcome_history_.ListOutcomes(Clock::now(), uid,
+                                           nlohmann::json::parse(arguments_json));
     case AdminCommand::kDrain:
     case AdminCommand::kUndrain:
       is_draining_ = command == AdminCommand::kDrain;

@@ -13,7 +13,8 @@ class Histogram {
  public:
   // `upper_bounds` are ascending and inclusive, and must outlive every copy of the histogram.
   template <size_t kBoundCount>
-  explicit Histogram(const std::array<double, kBoundCount>& upper_bounds) : upper_bounds_(upper_bounds) {
+  explicit Histogram(const std::array<double, kBoundCount>& upper_bounds)
+      : upper_bounds_(upper_bounds) {
     static_assert(kBoundCount < kMaxBucketCount);
   }
 

@@ -28,7 +28,8 @@ int HandleHttpRequest(mg_connection* connection) {
   if (path == "/metrics") return SendHttpResponse(connection, 200, FormatPrometheusText(source()));
   if (path != "/health") return SendHttpResponse(connection, 404, "try /metrics or /health\n");
   const std::optional<MetricsSnapshot> snapshot = source();
-  const std::optional<std::string> problem = snapshot ? snapshot->health_problem : "the event loop does not answer";
+  const std::optional<std::string> problem =
+      snapshot ? snapshot->health_problem : "the event loop does not answer";
   return SendHttpResponse(connection, problem ? 503 : 200, problem.value_or("ok") + '\n');
 }
 
@@ -41,14 +42,24 @@ Result<std::shared_ptr<void>> StartMetricsServer(const std::string& address, Met
                      resolved.error().message);
   }
   const std::string listening_address = FormatAddress(*resolved);
-  std::array<const char*, 7> options{"listening_ports", listening_address.c_str(), "num_threads", "2", "request_timeout_ms", "2000", nullptr};
+  std::array<const char*, 7> options{"listening_ports",
+                                     listening_address.c_str(),
+                                     "num_threads",
+                                     "2",
+                                     "request_timeout_ms",
+                                     "2000",
+                                     nullptr};
   const mg_callbacks callbacks{.begin_request = HandleHttpRequest};
   auto shared_source = std::make_shared<MetricsSource>(std::move(source));
   mg_context* context = mg_start(&callbacks, shared_source.get(), options.data());
   if (context == nullptr) {
-    return MakeError(ErrorCode::kUnavailable, "cannot listen on metrics_address {}: the port is in use, or the address is not local", address);
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "cannot listen on metrics_address {}: the port is in use, or the address is not local",
+        address);
   }
-  return std::shared_ptr<mg_context>(context, [shared_source](mg_context* server) { mg_stop(server); });
+  return std::shared_ptr<mg_context>(context,
+                                     [shared_source](mg_context* server) { mg_stop(server); });
 }
 
 }  // namespace coflow

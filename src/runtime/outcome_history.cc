@@ -62,7 +62,8 @@ Duration OutcomeHistory::SumStallsSince(Time start_time) const {
   return sum;
 }
 
-nlohmann::json OutcomeHistory::ListOutcomes(Time now, uint32_t uid, const nlohmann::json& filter) const {
+nlohmann::json OutcomeHistory::ListOutcomes(Time now, uint32_t uid,
+                                            const nlohmann::json& filter) const {
   const bool has_id = filter.contains("id");
   const auto id = filter.value<CoflowId>("id", 0);
   const std::string service = filter.value("service", "");

@@ -22,7 +22,8 @@ class OutcomeHistory {
   }
 
   // Executes AdminCommand::kListOutcomes for the user `uid`.
-  [[nodiscard]] nlohmann::json ListOutcomes(Time now, uint32_t uid, const nlohmann::json& filter) const;
+  [[nodiscard]] nlohmann::json ListOutcomes(Time now, uint32_t uid,
+                                            const nlohmann::json& filter) const;
 
  private:
   // Shorter lateness is the ordinary cost of a wake-up.

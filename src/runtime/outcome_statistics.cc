@@ -4,7 +4,8 @@ namespace coflow {
 namespace {
 
 // Prometheus computes no increase for the first sample of a series, so every reason starts at zero.
-OutcomeGroup CreateOutcomeGroup(std::optional<uint32_t> uid, bool is_gather, std::string_view service) {
+OutcomeGroup CreateOutcomeGroup(std::optional<uint32_t> uid, bool is_gather,
+                                std::string_view service) {
   using enum MissReason;
   OutcomeGroup group{.uid = uid, .is_gather = is_gather, .service = std::string(service)};
   group.count_by_reason = {{kNone, 0}, {kDeadline, 0}, {kCancelled, 0}, {kRefused, 0}};
@@ -23,7 +24,8 @@ void OutcomeStatistics::AddOutcome(const OutcomeRecord& record) {
   ++group.count_by_reason[record.miss_reason];
   group.delivered_bytes += record.delivered_bytes;
   if (record.demoted_after) ++group.demoted_count;
-  if (record.admitted_after && record.miss_reason == MissReason::kDeadline) ++group.admitted_late_count;
+  if (record.admitted_after && record.miss_reason == MissReason::kDeadline)
+    ++group.admitted_late_count;
   if (!IsSuccess(record)) return;
   const std::chrono::duration<double> latency = record.finished_after;
   group.latency.AddValue(latency.count());
@@ -40,7 +42,8 @@ OutcomeGroup& OutcomeStatistics::FindOrAddGroup(const OutcomeRecord& record) {
   }
   auto group = user.gathers.find(record.service);
   if (group != user.gathers.end()) return group->second;
-  const std::string_view service = uid && user.gathers.size() < kMaxServicesPerUser ? record.service : "";
+  const std::string_view service =
+      uid && user.gathers.size() < kMaxServicesPerUser ? record.service : "";
   group = user.gathers.find(service);
   if (group != user.gathers.end()) return group->second;
   return user.gathers.emplace(service, CreateOutcomeGroup(uid, true, service)).first->second;

@@ -9,8 +9,9 @@
 
 namespace coflow {
 
-inline constexpr std::array kLatencyBoundsSeconds{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1,
-                                                  0.2,    0.5,   1.0,   5.0,   20.0, 60.0, 300.0, 1800.0};
+inline constexpr std::array kLatencyBoundsSeconds{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02,
+                                                  0.05,   0.1,   0.2,   0.5,   1.0,  5.0,
+                                                  20.0,   60.0,  300.0, 1800.0};
 inline constexpr std::array kSlackBounds{0.05, 0.1, 0.25, 0.5, 0.75, 0.9};
 
 // The outcomes that share one set of labels.

@@ -25,13 +25,15 @@ class FamilyList {
       name.replace(name.size() - 2, 2, "seconds");
       value /= 1e9;
     }
-    prometheus::ClientMetric sample{.label = std::move(labels), .counter = {value}, .gauge = {value}};
+    prometheus::ClientMetric sample{
+        .label = std::move(labels), .counter = {value}, .gauge = {value}};
     AddSample(metric.is_counter ? name + "_total" : name, metric.help,
               metric.is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge,
               std::move(sample));
   }
 
-  void AddHistogram(const std::string& name, std::string_view help, const Histogram& histogram, Labels labels = {}) {
+  void AddHistogram(const std::string& name, std::string_view help, const Histogram& histogram,
+                    Labels labels = {}) {
     prometheus::ClientMetric sample{.label = std::move(labels)};
     const std::span<const double> bounds = histogram.GetUpperBounds();
     for (size_t index = 0; index <= bounds.size(); ++index) {
@@ -44,7 +46,9 @@ class FamilyList {
     AddSample(name, help, prometheus::MetricType::Histogram, std::move(sample));
   }
 
-  [[nodiscard]] std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+  [[nodiscard]] std::string Serialize() const {
+    return prometheus::TextSerializer().Serialize(families_);
+  }
 
  private:
   void AddSample(const std::string& name, std::string_view help, prometheus::MetricType type,
@@ -66,16 +70,21 @@ void AddOutcomeGroup(FamilyList& families, const OutcomeGroup& group) {
   for (const auto& [reason, count] : group.count_by_reason) {
     Labels reason_labels = labels;
     reason_labels.push_back({"miss_reason", std::string(GetName(reason))});
-    families.AddMetric({"node", "outcomes", "Coflows that this lead ended", true, count}, reason_labels);
+    families.AddMetric({"node", "outcomes", "Coflows that this lead ended", true, count},
+                       reason_labels);
   }
   const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
     families.AddMetric({"node", name, help, true, value}, labels);
   };
   add_counter("outcomes_demoted", "Ended coflows that had been demoted", group.demoted_count);
-  add_counter("outcomes_admitted_late", "Admitted coflows that missed their deadline", group.admitted_late_count);
+  add_counter("outcomes_admitted_late", "Admitted coflows that missed their deadline",
+              group.admitted_late_count);
   add_counter("outcome_bytes", "Bytes that the ended coflows delivered", group.delivered_bytes);
-  families.AddHistogram("coflow_latency_seconds", "Duration of successful coflows", group.latency, labels);
-  families.AddHistogram("coflow_slack_ratio", "Share of the timeout that successful coflows had left", group.slack, labels);
+  families.AddHistogram("coflow_latency_seconds", "Duration of successful coflows", group.latency,
+                        labels);
+  families.AddHistogram("coflow_slack_ratio",
+                        "Share of the timeout that successful coflows had left", group.slack,
+                        labels);
 }
 
 uint64_t CountDescriptors() {
@@ -92,8 +101,10 @@ uint64_t CountDescriptors() {
 
 std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot) {
   FamilyList families;
-  families.AddMetric({"process", "is_responsive", "1 if the event loop answered", false, snapshot.has_value()});
-  families.AddMetric({"process", "descriptor_count", "Open file descriptors", false, CountDescriptors()});
+  families.AddMetric(
+      {"process", "is_responsive", "1 if the event loop answered", false, snapshot.has_value()});
+  families.AddMetric(
+      {"process", "descriptor_count", "Open file descriptors", false, CountDescriptors()});
   if (snapshot) {
     for (const Metric& metric : snapshot->metrics) families.AddMetric(metric);
     for (const OutcomeGroup& group : snapshot->outcomes) AddOutcomeGroup(families, group);

@@ -95,7 +95,8 @@ static void count_result(void* context, const coflow_shard_result* result) {
   post_progress(context);
 }
 
-static void record_final_update(void* context, coflow_error error, const coflow_gather_update* update) {
+static void record_final_update(void* context, coflow_error error,
+                                const coflow_gather_update* update) {
   EXPECT_OK(error);
   if (!update->is_final) return;
   ((GatherRecord*)context)->final_update = *update;
@@ -110,7 +111,8 @@ static void test_cancel_reaches_the_handler(coflow_client** clients) {
   coflow_gather_options options = make_options("slow", 2);
   options.coflow_id = 77;
   coflow_gather_handle* handle;
-  EXPECT_OK(coflow_start_gather(clients[0], &options, count_result, record_final_update, &record, &handle));
+  EXPECT_OK(coflow_start_gather(clients[0], &options, count_result, record_final_update, &record,
+                                &handle));
   for (int count = 0; count < 2; ++count) sem_wait(&record.has_progress);
   EXPECT(record.request->coflow_id == 77 && !coflow_is_request_cancelled(record.request));
 
@@ -139,7 +141,8 @@ static void test_rejects_bad_arguments(coflow_client* client) {
   EXPECT_ERROR(coflow_gather(client, &options, &result), invalid, "timeout");
   EXPECT(result == NULL);
   EXPECT_ERROR(coflow_serve(client, "other", NULL, NULL, NULL), invalid, "handler");
-  EXPECT_ERROR(coflow_serve(client, "echo", echo_request, NULL, NULL), COFLOW_ERROR_CONFLICT, "echo");
+  EXPECT_ERROR(coflow_serve(client, "echo", echo_request, NULL, NULL), COFLOW_ERROR_CONFLICT,
+               "echo");
 }
 
 static int find_free_port(void) {

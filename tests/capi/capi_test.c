@@ -75,6 +75,20 @@ static void test_delivers_bytes_file_and_empty_flow(coflow_client* lead, coflow_
   EXPECT(unlink(path) == 0);
 }
 
+static void test_sends_a_byte_range(coflow_client* lead, coflow_client* sender) {
+  coflow_spec spec;
+  EXPECT_OK(coflow_create_spec(lead, 6, kTimeoutNs, 1, 0, kFlows, 1, &spec));
+  EXPECT_OK(coflow_open(lead, spec.text, kFlows, 1));
+  coflow_send* send;
+  EXPECT_OK(coflow_send_file_range(sender, spec.text, 7, COFLOW_UNKNOWN_HOST, "/proc/self/exe", 1,
+                                   3, &send));
+  EXPECT_OK(coflow_finish_send(send));
+  coflow_read_result* result;
+  EXPECT_OK(coflow_read(lead, spec.text, NULL, 0, &result));
+  EXPECT(result->flows[0].size == 3 && memcmp(result->flows[0].data, "ELF", 3) == 0);
+  coflow_free_read_result(result);
+}
+
 static void test_cancel_fails_sends(coflow_client* lead, coflow_client* sender) {
   const coflow_spec spec = open_coflow(lead, 2);
   coflow_update update;
@@ -181,6 +195,7 @@ int main(int argc, char** argv) {
   EXPECT_OK(coflow_connect(argv[2], &sender));
 
   test_delivers_bytes_file_and_empty_flow(lead, sender);
+  test_sends_a_byte_range(lead, sender);
   test_cancel_fails_sends(lead, sender);
   test_fixed_senders_flag(lead, sender);
   test_finds_hosts(sender);

@@ -46,8 +46,9 @@ TEST(CliExplanationTest, NamesThePortAndTheCompetitors) {
       .demotion_cause = DemotionCause{1, PortSide::kEgress, {2, 3}}};
   const CoflowReport competitor{.spec = {.id = 2, .timeout = 20ms, .weight = 9},
                                 .update = {.status = Status::kComplete}};
+  const HostNames hosts({{0, "alpha"}, {1, "beta"}});
   const std::string text =
-      ExplainCoflow(report, {&competitor, 1}, HostNames({{0, "alpha"}, {1, "beta"}}));
+      ExplainCoflow(ToJson(report, hosts), std::vector(1, ToJson(competitor, hosts)));
   EXPECT_THAT(text, HasSubstr("4 ms  demoted\n      50 ms  deadline"));
   EXPECT_THAT(text, HasSubstr("egress port of beta"));
   EXPECT_THAT(text, HasSubstr("coflow 2 (weight 9, timeout 20 ms, complete)\n    coflow 3\n"));

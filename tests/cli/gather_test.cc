@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "fixture.h"
+#include "cli/fixture.h"
 
 namespace coflow {
 namespace {
@@ -23,7 +23,8 @@ class CliGatherTest : public CliClusterTest {
 TEST_F(CliGatherTest, PrintsEachReplyAsEscapedText) {
   StartService(1, {});
   StartService(2, {"--", "sh", "-c", "tr a-z A-Z; echo $COFLOW_REQUEST_SHARD_INDEX"});
-  const ProcessResult result = RunOn(0, {"gather", "test", "host1", "2", "-r", "fox\x1b", "-t", "60s"});
+  const ProcessResult result =
+      RunOn(0, {"gather", "test", "host1", "2", "-r", "fox\x1b", "-t", "60s"});
   EXPECT_THAT(result, Succeeds());
   EXPECT_THAT(result.output, AllOf(HasSubstr(R"(shard 0 (host1): "fox\x1b")"),
                                    HasSubstr(R"(shard 1 (host2): "FOX\x1b1\n")")));
@@ -37,33 +38,41 @@ TEST_F(CliGatherTest, WritesTheExactBytesOfLargeReplies) {
   WriteText(directory_ / "request", request);
   StartService(1, {"--reply-file", "reply"});
   StartService(2, {"--", "cat"});
-  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "-f", "/dev/null", "-f", "request", "-o", "out", "-t", "60s"}), Succeeds());
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "-f", "/dev/null", "-f", "request", "-o", "out",
+                        "-t", "60s"}),
+              Succeeds());
   EXPECT_TRUE(ReadText(directory_ / "out/shard-0") == reply);
   EXPECT_TRUE(ReadText(directory_ / "out/shard-1") == request);
   EXPECT_TRUE(RunOn(0, {"gather", "test", "1", "-o", "-", "-t", "60s"}).output == reply);
-  EXPECT_THAT(RunOn(0, {"gather", "test", "2", "-o", "out", "-t", "60s"}), FailsWith(ExitCode::kConflict, "--overwrite"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "2", "-o", "out", "-t", "60s"}),
+              FailsWith(ExitCode::kConflict, "--overwrite"));
 }
 
 TEST_F(CliGatherTest, FailedProgramIsAShardErrorThatAReplicaOrAMinimumCovers) {
   StartService(1, {"--", "sh", "-c", "exit 7"});
   StartService(2, {});
-  const ProcessResult failed = RunOn(0, {"gather", "test", "1", "2", "-r", "hi", "-t", "60s", "--json"});
+  const ProcessResult failed =
+      RunOn(0, {"gather", "test", "1", "2", "-r", "hi", "-t", "60s", "--json"});
   EXPECT_THAT(failed, ExitsWith(ExitCode::kMissed));
-  EXPECT_THAT(failed.output, AllOf(HasSubstr("exit status 7"), HasSubstr(R"("payload_base64":"aGk=")")));
+  EXPECT_THAT(failed.output,
+              AllOf(HasSubstr("exit status 7"), HasSubstr(R"("payload_base64":"aGk=")")));
   EXPECT_EQ(failed.ParseJson()["absent_shards"], nlohmann::json::array({0}));
   EXPECT_THAT(RunOn(0, {"gather", "test", "host1,host2", "-t", "60s"}), Succeeds());
-  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "--min-replies", "1", "-t", "60s"}), Succeeds());
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "--min-replies", "1", "-t", "60s"}),
+              Succeeds());
 }
 
 TEST_F(CliGatherTest, EndlessOutputFailsTheShard) {
   StartService(1, {"--", "yes"});
-  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-t", "60s"}), FailsWith(ExitCode::kMissed, "at most 8388608 bytes"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-t", "60s"}),
+              FailsWith(ExitCode::kMissed, "at most 8388608 bytes"));
 }
 
 TEST_F(CliGatherTest, LateProgramIsKilledAndExplainNamesItsShard) {
   StartService(1, {});
   StartService(2, {"--", "sh", "-c", "echo $$ > process_id; exec sleep 100"});
-  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "-t", "3s", "--id", "42"}), FailsWith(ExitCode::kMissed, "absent: 1"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "2", "-t", "3s", "--id", "42"}),
+              FailsWith(ExitCode::kMissed, "absent: 1"));
   const pid_t process_id = std::stoi(ReadText(directory_ / "process_id"));
   EXPECT_TRUE(WaitUntil([&] { return kill(process_id, 0) != 0; }));
   EXPECT_THAT(RunOn(0, {"explain", "42"}).output,
@@ -73,8 +82,10 @@ TEST_F(CliGatherTest, LateProgramIsKilledAndExplainNamesItsShard) {
 
 TEST_F(CliGatherTest, RejectsBadArguments) {
   EXPECT_THAT(RunOn(0, {"gather", "test", "host9"}), FailsWith(ExitCode::kUsage, "host9"));
-  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-f", "/dev/zero"}), FailsWith(ExitCode::kUsage, "at most 1048576 bytes"));
-  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-t", "2m"}), FailsWith(ExitCode::kUsage, "timeout"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-f", "/dev/zero"}),
+              FailsWith(ExitCode::kUsage, "at most 1048576 bytes"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-t", "2m"}),
+              FailsWith(ExitCode::kUsage, "timeout"));
   StartService(1, {});
   EXPECT_THAT(RunOn(1, {"serve", "test"}), FailsWith(ExitCode::kConflict, "test"));
 }

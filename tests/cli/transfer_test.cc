@@ -129,6 +129,13 @@ TEST_F(CliTransferTest, WritesPartialResultsOnlyOnRequest) {
   EXPECT_EQ(ReadText(directory_ / "out/flow-0"), "arrived");
 }
 
+TEST_F(CliTransferTest, SendsAByteRange) {
+  const std::string spec = OpenOn(0, {});
+  EXPECT_THAT(StartSend(1, spec, 0, "abcdef", {"--offset", "2", "--size", "3"}).Wait(), Succeeds());
+  EXPECT_THAT(RunOn(0, {"recv", spec, "-o", "out"}), Succeeds());
+  EXPECT_EQ(ReadText(directory_ / "out/flow-0"), "cde");
+}
+
 TEST_F(CliTransferTest, FinishesLate) {
   const std::string spec = OpenOn(0, {"--timeout", "1500ms", "--finish-late"});
   ASSERT_TRUE(WaitUntil([&] { return RunOn(0, {"status", spec}).code == ExitCode::kMissed; }));

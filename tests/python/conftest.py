@@ -91,9 +91,6 @@ class Cluster:
         self.stop_host(host_id)
         self.start_host(host_id, *arguments, **options)
 
-    def signal_host(self, host_id, signal_number):
-        self._daemons[host_id].send_signal(signal_number)
-
     def kill_host(self, host_id):
         self._daemons[host_id].kill()
         self._daemons[host_id].wait()

@@ -42,7 +42,9 @@ def test_concurrent_two_tier_gathers(run_with_clients):
         await root.serve("shard", lambda request: request.payload + b"a")
         await shard.serve("shard", lambda request: request.payload + b"b")
         await aggregator.serve("top", aggregate)
-        gathers = [root.gather("top", [1], b"%d" % index, timeout=TIMEOUT) for index in range(query_count)]
+        gathers = [
+            root.gather("top", [1], b"%d" % index, timeout=TIMEOUT) for index in range(query_count)
+        ]
         for index, gather in enumerate(gathers):
             assert (await gather).status == Status.COMPLETE
             assert [reply.payload async for reply in gather] == [b"%da+%db" % (index, index)]

@@ -42,6 +42,17 @@ def test_fan_in_delivers_every_byte(lead, senders, size):
     assert {key: bytes(view) for key, view in result.flows.items()} == dict(enumerate(payloads))
 
 
+def test_byte_ranges_of_a_file(lead, senders, tmp_path):
+    path = tmp_path / "partitions"
+    path.write_bytes(b"abcdef")
+    spec = open_coflow(lead, [0, 1])
+    with pytest.raises(coflow.InvalidArgumentError, match="offset needs a size"):
+        senders[0].send_file(spec, 0, path, offset=2)
+    senders[0].send_file(spec, 0, path, offset=2, size=3)
+    senders[0].send_file(spec, 1, path, size=0).wait()
+    assert lead.read(spec).flows == {0: b"cde", 1: b""}
+
+
 def test_one_to_many_with_named_hosts_and_a_file(lead, senders, tmp_path):
     hosts = lead.list_hosts()
     assert hosts == {"host0": 0, "host1": 1, "host2": 2}

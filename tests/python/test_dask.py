@@ -33,7 +33,12 @@ def dask_client(cluster, cluster_directory, start_process):
         distributed.Client(dask_cluster) as client,
     ):
         for index, host_id in enumerate(WORKER_HOSTS):
-            command = [sys.executable, "-m", "distributed.cli.dask_worker", client.scheduler.address]
+            command = [
+                sys.executable,
+                "-m",
+                "distributed.cli.dask_worker",
+                client.scheduler.address,
+            ]
             command += ["--no-nanny", "--no-dashboard", "--nthreads=2", f"--name=worker{index}"]
             command += ["--host=127.0.0.1", "--local-directory", cluster_directory]
             environment = {
@@ -127,13 +132,18 @@ def test_each_partition_has_the_rows_and_the_order_of_p2p(dask_client):
 
 
 def test_dtypes_and_indexes_are_preserved(dask_client):
-    expected = create_frame().assign(
-        objects=lambda frame: [(key, "tuple") if key % 2 else "text" for key in frame.key],
-        strings=lambda frame: frame.key.astype(str).astype(object),
-        nullable=lambda frame: frame.key.astype("Int16").mask(frame.key == 3),
-        complex=lambda frame: frame.row * 1j,
-        duration=lambda frame: frame.row.astype("timedelta64[s]"),
-    ).set_index("row").sort_index()
+    expected = (
+        create_frame()
+        .assign(
+            objects=lambda frame: [(key, "tuple") if key % 2 else "text" for key in frame.key],
+            strings=lambda frame: frame.key.astype(str).astype(object),
+            nullable=lambda frame: frame.key.astype("Int16").mask(frame.key == 3),
+            complex=lambda frame: frame.row * 1j,
+            duration=lambda frame: frame.row.astype("timedelta64[s]"),
+        )
+        .set_index("row")
+        .sort_index()
+    )
     with dask.config.set({"dataframe.convert-string": False}):
         frame = dask.dataframe.from_pandas(expected, npartitions=INPUT_COUNT)
         partitions = compute_partitions(frame.shuffle("key", shuffle_method="coflow"))
@@ -165,7 +175,9 @@ def test_worker_loss_does_not_mix_two_computations_of_a_partition(
     frame = block_last_partition(frame, cluster_directory)
     future = dask_client.compute(frame.shuffle("key", shuffle_method="coflow"))
     wait_until(lambda: sum_metric("flows_sent") >= (INPUT_COUNT - 1) * INPUT_COUNT)
-    process_ids = dict(dask_client.run(lambda dask_worker: (dask_worker.name, os.getpid())).values())
+    process_ids = dict(
+        dask_client.run(lambda dask_worker: (dask_worker.name, os.getpid())).values()
+    )
     os.kill(process_ids[worker_name], signal.SIGKILL)
     (cluster_directory / "resume").touch()
     assert sorted(future.result(timeout=120).row) == list(range(ROW_COUNT))

@@ -35,7 +35,11 @@ def test_every_shard_gets_the_request_and_its_metadata(lead, senders):
 
     serve_everywhere([lead, *senders], handle)
     gather = lead.gather("test", [2, [1], (0,)], b"query", timeout=TIMEOUT, coflow_id=77)
-    assert sorted(gather) == [(0, 2, b"query0", None), (1, 1, b"query1", None), (2, 0, b"query2", None)]
+    assert sorted(gather) == [
+        (0, 2, b"query0", None),
+        (1, 1, b"query1", None),
+        (2, 0, b"query2", None),
+    ]
     outcome = gather.wait()
     assert gather.is_done()
     assert (outcome.status, outcome.reply_count, outcome.absent_shards) == (Status.COMPLETE, 3, [])
@@ -49,7 +53,9 @@ def test_every_shard_gets_the_request_and_its_metadata(lead, senders):
 def test_requests_and_replies_of_every_size_are_intact(lead, senders, convert):
     serve_everywhere(senders, lambda request: convert(request.payload * 8))
     payloads = [random.Random(size).randbytes(size) for size in (0, 1, 1500, 70_000, 1 << 20)]
-    gather = lead.gather("test", [1, 2, 1, 2, 1], shard_requests=map(convert, payloads), timeout=TIMEOUT)
+    gather = lead.gather(
+        "test", [1, 2, 1, 2, 1], shard_requests=map(convert, payloads), timeout=TIMEOUT
+    )
     assert collect_payloads(gather) == {index: data * 8 for index, data in enumerate(payloads)}
 
 
@@ -90,7 +96,10 @@ def test_error_of_a_handler_is_the_result_of_its_shard(lead, senders, handler, e
     succeeded, failed = sorted(gather)
     assert succeeded.payload == b"hits"
     assert type(failed.error) is error_class and text in str(failed.error)
-    assert (gather.wait().miss_reason, gather.wait().absent_shards) == (MissReason.SHARD_FAILED, [1])
+    assert (gather.wait().miss_reason, gather.wait().absent_shards) == (
+        MissReason.SHARD_FAILED,
+        [1],
+    )
 
 
 def test_another_replica_answers_for_a_failed_or_dead_one(cluster, lead, senders):
@@ -130,7 +139,10 @@ def test_nested_gather_inherits_the_deadline_and_the_cancellation(lead, senders)
     aggregator, shard = senders
     requests, outcomes = queue.Queue(), queue.Queue()
     shard.serve("inner", requests.put)
-    aggregator.serve("outer", lambda request: outcomes.put(aggregator.gather("inner", [2], parent=request).wait()))
+    aggregator.serve(
+        "outer",
+        lambda request: outcomes.put(aggregator.gather("inner", [2], parent=request).wait()),
+    )
     with lead.gather("outer", [1], timeout=TIMEOUT) as gather:
         request = requests.get(timeout=TIMEOUT)
     inner_outcome = outcomes.get(timeout=TIMEOUT)

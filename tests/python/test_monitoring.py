@@ -8,7 +8,6 @@ import pathlib
 import re
 import signal
 import socket
-import subprocess
 import time
 
 import pytest
@@ -26,7 +25,9 @@ def fetch_page(cluster, cluster_directory):
     with socket.create_server(("127.0.0.1", 0)) as server:
         port = server.getsockname()[1]
     path = cluster_directory / "cluster.toml"
-    path.write_text(path.read_text().replace("id = 0", f'id = 0\nmetrics_address = "127.0.0.1:{port}"'))
+    path.write_text(
+        path.read_text().replace("id = 0", f'id = 0\nmetrics_address = "127.0.0.1:{port}"')
+    )
     cluster.kill_host(0)
     cluster.start_host(0)
 
@@ -40,10 +41,11 @@ def fetch_page(cluster, cluster_directory):
 
 
 @pytest.fixture
-def run_cli(cluster, build_directory):
+def run_cli(cluster):
     def run(*arguments):
-        command = [build_directory / "bin/coflow", *arguments, "-s", cluster.get_socket_path(0)]
-        return subprocess.check_output(command, text=True)
+        result = cluster.run_cli(0, *arguments)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
 
     return run
 
@@ -105,8 +107,8 @@ def test_explain_names_a_lead_that_was_not_running(cluster, lead, senders, run_c
     senders[0].serve("search", requests.append)
     gather = lead.gather("search", [1], timeout=3, coflow_id=7)
     wait_until(lambda: requests)
-    cluster.signal_host(0, signal.SIGSTOP)
+    cluster.get_process(0).send_signal(signal.SIGSTOP)
     assert gather.wait().miss_reason == coflow.MissReason.DEADLINE
     time.sleep(1)
-    cluster.signal_host(0, signal.SIGCONT)
+    cluster.get_process(0).send_signal(signal.SIGCONT)
     assert re.search("The node of host0 ran .* behind its timers", run_cli("explain", "7"))

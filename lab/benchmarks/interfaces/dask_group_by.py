@@ -34,7 +34,9 @@ def create_partition(index: int, row_count: int, seed: int) -> pandas.DataFrame:
     random = numpy.random.default_rng([seed, index])
     # Key k has a probability near 1 / (k ln KEY_COUNT), so key 1 has 5% of the rows.
     keys = (KEY_COUNT ** random.random(row_count)).astype("int64")
-    return pandas.DataFrame({"key": keys} | {name: random.random(row_count) for name in VALUE_COLUMNS})
+    return pandas.DataFrame(
+        {"key": keys} | {name: random.random(row_count) for name in VALUE_COLUMNS}
+    )
 
 
 @contextlib.contextmanager
@@ -54,29 +56,43 @@ def run_gathers(testbed: Testbed) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def start_dask(socket_paths: list[str], thread_count: int, directory: str) -> Iterator[distributed.Client]:
+def start_dask(
+    socket_paths: list[str], thread_count: int, directory: str
+) -> Iterator[distributed.Client]:
     """Starts one worker process for each element of `socket_paths`."""
     common = {"host": "127.0.0.1", "dashboard_address": "127.0.0.1:0"}
     options = common | {"nthreads": thread_count, "memory_limit": 0, "local_directory": directory}
     workers = {
-        index: {"cls": distributed.Nanny, "options": options | {"env": {"COFLOW_SOCKET": path}, "silence_logs": 40}}
+        index: {
+            "cls": distributed.Nanny,
+            "options": options | {"env": {"COFLOW_SOCKET": path}, "silence_logs": 40},
+        }
         for index, path in enumerate(socket_paths)
     }
     scheduler = {"cls": distributed.Scheduler, "options": common}
-    with distributed.SpecCluster(workers, scheduler, silence_logs=40) as cluster, distributed.Client(cluster) as client:
+    with distributed.SpecCluster(
+        workers, scheduler, silence_logs=40
+    ) as cluster, distributed.Client(cluster) as client:
         yield client
 
 
 def get_busy_cpu_seconds() -> float:
     """Of the whole machine."""
-    user, nice, system, _, _, irq, softirq = map(int, pathlib.Path("/proc/stat").read_text().split()[1:8])
+    user, nice, system, _, _, irq, softirq = map(
+        int, pathlib.Path("/proc/stat").read_text().split()[1:8]
+    )
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
 def print_phases(task_records: list[dict]) -> None:
     """Prints when each kind of task ran, and the sum of the tasks' durations."""
     rows = [
-        (dask.utils.key_split(record["key"]), span["start"], span["stop"], span["stop"] - span["start"])
+        (
+            dask.utils.key_split(record["key"]),
+            span["start"],
+            span["stop"],
+            span["stop"] - span["start"],
+        )
         for record in task_records
         for span in record["startstops"]
         if span["action"] == "compute"
@@ -84,7 +100,9 @@ def print_phases(task_records: list[dict]) -> None:
     tasks = pandas.DataFrame(rows, columns=["name", "start", "stop", "duration"])
     phases = tasks.groupby("name").agg({"start": "min", "stop": "max", "duration": "sum"})
     origin = tasks.start.min()
-    for name, start, stop, duration in phases[phases.duration >= 0.1].sort_values("start").itertuples():
+    for name, start, stop, duration in (
+        phases[phases.duration >= 0.1].sort_values("start").itertuples()
+    ):
         print(f"  {name[:16]} {start - origin:.1f}-{stop - origin:.1f} s, sum {duration:.1f} s")
 
 
@@ -100,7 +118,9 @@ def time_query(frame: dask.dataframe.DataFrame, method: str, testbed: Testbed) -
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("build_directory", type=pathlib.Path)
     parser.add_argument("--partitions", type=int, default=100)
     parser.add_argument("--partition-bytes", type=int, default=100_000_000)
@@ -116,14 +136,20 @@ def main() -> None:
     arguments = parse_arguments()
     with (
         start_testbed(arguments.build_directory, arguments.hosts) as testbed,
-        start_dask(testbed.socket_paths * arguments.workers_per_host, arguments.threads_per_worker, str(testbed.directory)) as client,
+        start_dask(
+            testbed.socket_paths * arguments.workers_per_host,
+            arguments.threads_per_worker,
+            str(testbed.directory),
+        ) as client,
     ):
-        frame = client.persist(dask.dataframe.from_map(
-            create_partition,
-            range(arguments.partitions),
-            args=[arguments.partition_bytes // ROW_BYTES, arguments.seed],
-            meta=create_partition(0, 0, 0),
-        ))
+        frame = client.persist(
+            dask.dataframe.from_map(
+                create_partition,
+                range(arguments.partitions),
+                args=[arguments.partition_bytes // ROW_BYTES, arguments.seed],
+                meta=create_partition(0, 0, 0),
+            )
+        )
         distributed.wait(frame)
         testbed.create_reply(2000)
         with testbed.start_shards():

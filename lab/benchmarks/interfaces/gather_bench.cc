@@ -34,7 +34,8 @@ std::future<void> StartGather(coflow::Client& client, coflow::GatherOptions opti
         }
         replies->clear();
         const bool is_complete = update && update->status == coflow::Status::kComplete;
-        std::cout << (is_complete ? duration.count() : std::numeric_limits<double>::infinity()) << std::endl;
+        std::cout << (is_complete ? duration.count() : std::numeric_limits<double>::infinity())
+                  << std::endl;
         printed->set_value();
       });
   return result;
@@ -44,7 +45,8 @@ std::future<void> StartGather(coflow::Client& client, coflow::GatherOptions opti
 
 int main(int argc, char** argv) try {
   if (argc < 7) {
-    throw std::runtime_error("usage: gather_bench SOCKET REPLY_FILE TIMEOUT_MS COUNT INTERVAL_MS HOST...");
+    throw std::runtime_error(
+        "usage: gather_bench SOCKET REPLY_FILE TIMEOUT_MS COUNT INTERVAL_MS HOST...");
   }
   const std::string expected_reply = (std::ostringstream() << std::ifstream(argv[2]).rdbuf()).str();
   const auto client = coflow::Client::Connect(argv[1]);

@@ -62,7 +62,9 @@ class Job:
 
 
 def measure_cpp(job: Job) -> list[float]:
-    command = job.testbed.build_caller_command(job.shards, TIMEOUT_SECONDS * 1000, job.gather_count, 0)
+    command = job.testbed.build_caller_command(
+        job.shards, TIMEOUT_SECONDS * 1000, job.gather_count, 0
+    )
     return list(map(float, subprocess.check_output(list(map(str, command))).split()))
 
 
@@ -123,7 +125,11 @@ ROWS: list[tuple[str, str, Callable[[Job], list[float]], str | None]] = [
 def run_case(job: Job, round_count: int) -> None:
     medians_ms: list[list[float]] = [[] for _ in ROWS]
     for _, (index, (*_, measure, script)) in itertools.product(range(round_count), enumerate(ROWS)):
-        command = [sys.executable, "-c", SHARD_PREAMBLE + script, job.testbed.reply_path] if script else []
+        command = (
+            [sys.executable, "-c", SHARD_PREAMBLE + script, job.testbed.reply_path]
+            if script
+            else []
+        )
         with job.testbed.start_shards(command):
             medians_ms[index].append(statistics.median(measure(job)) * 1000)
     for (caller, shard, *_), rounds in zip(ROWS, medians_ms):
@@ -136,7 +142,9 @@ def run_case(job: Job, round_count: int) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("build_directory", type=pathlib.Path)
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
@@ -144,7 +152,9 @@ def main() -> None:
     print("|---|---|---|---|---|")
     with start_testbed(arguments.build_directory, HOST_COUNT) as testbed:
         for shard_count, size, gather_count in CASES:
-            job = Job(testbed, testbed.list_shards(shard_count), testbed.create_reply(size), gather_count)
+            job = Job(
+                testbed, testbed.list_shards(shard_count), testbed.create_reply(size), gather_count
+            )
             run_case(job, arguments.rounds)
 
 

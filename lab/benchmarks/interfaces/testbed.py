@@ -58,9 +58,19 @@ class Testbed:
                 stack.enter_context(start_process(command, **options)).stdout.readline()
             yield
 
-    def build_caller_command(self, shards: list[int], timeout_ms: int, count: int, interval_ms: int) -> Command:
+    def build_caller_command(
+        self, shards: list[int], timeout_ms: int, count: int, interval_ms: int
+    ) -> Command:
         program = self.build_directory / "bin/gather_bench"
-        return [program, self.socket_paths[0], self.reply_path, timeout_ms, count, interval_ms, *shards]
+        return [
+            program,
+            self.socket_paths[0],
+            self.reply_path,
+            timeout_ms,
+            count,
+            interval_ms,
+            *shards,
+        ]
 
 
 @contextlib.contextmanager
