@@ -79,6 +79,7 @@ class BaseClient(Generic[GatherType]):
         service_owner_uid: int | None = None,
         weight: int = 1,
         coflow_id: int = 0,
+        zero_copy: bool = False,
     ) -> GatherType:
         """Sends `request` to `service` on each shard, and returns the gather without a wait.
 
@@ -86,6 +87,10 @@ class BaseClient(Generic[GatherType]):
         request instead. `timeout` is in seconds. A gather with a `parent` needs none: it gets most
         of the time that the parent has left, and is cancelled with it. A nonzero `min_reply_count`
         stops the gather after that many replies.
+
+        With `zero_copy`, payloads are read-only memoryviews. Set it for replies of megabytes, whose
+        copy adds about a third to the gather's time (journal/python-binding.md). It is off because
+        many functions, such as `json.loads`, accept only bytes.
         """
         if timeout is None and parent is None:
             raise InvalidArgumentError("a gather needs a timeout or a parent, got neither")
@@ -103,7 +108,7 @@ class BaseClient(Generic[GatherType]):
             check_integer("weight", weight, 2**32),
             check_integer("coflow_id", coflow_id),
         )
-        return self._gather_class(self._connection.gather(options), self)
+        return self._gather_class(self._connection.gather(options, not zero_copy), self)
 
     def create_spec(
         self,

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple, Self
 
 from coflow._errors import CoflowError
 from coflow._native import StartedGather
-from coflow._values import MissReason, Status
+from coflow._values import Buffer, MissReason, Status
 from coflow._waiting import wait_for_reply
 
 
@@ -16,8 +16,8 @@ class Reply(NamedTuple):
     shard_index: int
     host: int
     """The replica that answered."""
-    payload: bytes
-    """Empty if there is an error."""
+    payload: Buffer
+    """Bytes, or a memoryview with `zero_copy`. Empty if there is an error."""
     error: CoflowError | None
 
 

@@ -1,7 +1,6 @@
 """The shard's side of a gather: requests, and the threads or tasks that run a service's handler."""
 
 import asyncio
-import inspect
 import logging
 import select
 import threading
@@ -85,13 +84,10 @@ class _Service:
         self._handler = handler
         self._client = client  # Prevents its garbage collection, which would close it.
 
-    def _run_handler(self, request: Request, handler: Handler) -> None:
-        try:
-            self._handle_result(request, handler(request))
-        except Exception as error:
-            request.fail(error)
-            if not isinstance(error, CoflowError):
-                _logger.exception("the handler of service %r raised an exception", self._name)
+    def _handle_exception(self, request: Request, error: Exception) -> None:
+        request.fail(error)
+        if not isinstance(error, CoflowError):
+            _logger.exception("the handler of service %r raised an exception", self._name)
 
     def _handle_result(self, request: Request, result: Buffer | None) -> None:
         if result is not None:
@@ -100,9 +96,14 @@ class _Service:
     def _handle_next_request(self) -> bool:
         """Returns False if the queue is empty."""
         native_request = self._queue.take_request()
-        if native_request is not None:
-            self._run_handler(Request(native_request), self._handler)
-        return native_request is not None
+        if native_request is None:
+            return False
+        request = Request(native_request)
+        try:
+            self._handle_result(request, self._handler(request))
+        except Exception as error:
+            self._handle_exception(request, error)
+        return True
 
 
 class ThreadService(_Service):
@@ -147,8 +148,8 @@ class LoopService(_Service):
     ) -> None:
         super().__init__(name, queue, handler, client)
         self._loop = asyncio.get_running_loop()
-        self._tasks: dict[int, asyncio.Future[Buffer]] = {}
-        self._next_token = 0
+        self._tasks: dict[int, asyncio.Task[None]] = {}  # By the id of the request.
+        self._new_requests: list[Request] = []
         self._cancellations = _native.Notifier()
         self._loop.add_reader(self._queue, self._start_handlers)
         self._loop.add_reader(self._cancellations, self._cancel_tasks)
@@ -162,29 +163,38 @@ class LoopService(_Service):
         for _ in range(self._BATCH_SIZE):
             if not self._handle_next_request():
                 break
+        if self._new_requests:
+            self._loop.call_soon(self._watch_cancellations, self._new_requests)
+            self._new_requests = []
         if self._queue.is_closed():
             self._close()
 
-    def _handle_result(self, request: Request, result: Buffer | None) -> None:
-        if type(result) is not bytes and inspect.isawaitable(result):
-            self._start_task(request, result)
+    def _handle_result(self, request: Request, result: Buffer) -> None:
+        if hasattr(result, "__await__"):
+            # Not create_task, with which an eager task could end before it is in the table.
+            self._tasks[id(request)] = asyncio.Task(self._await_result(request, result))
+            self._new_requests.append(request)
         else:
             super()._handle_result(request, result)
 
-    def _start_task(self, request: Request, awaitable: Awaitable[Buffer]) -> None:
-        token = self._next_token = self._next_token + 1
-        task = self._tasks[token] = asyncio.ensure_future(awaitable, loop=self._loop)
+    async def _await_result(self, request: Request, result: Awaitable[Buffer]) -> None:
+        try:
+            super()._handle_result(request, await result)
+        except Exception as error:
+            self._handle_exception(request, error)
+        except asyncio.CancelledError:
+            request.fail(CoflowError("the handler's task was cancelled"))
+            raise
+        finally:
+            del self._tasks[id(request)]
 
-        def finish_task(_: object) -> None:
-            del self._tasks[token]
-            if task.cancelled():
-                request.fail(asyncio.CancelledError("the handler's task was cancelled"))
-            else:
-                self._run_handler(request, lambda _: task.result())
-
-        task.add_done_callback(finish_task)
-        if not request._native.watch_cancellation().subscribe(0, self._cancellations, token):
-            task.cancel()
+    def _watch_cancellations(self, requests: list[Request]) -> None:
+        """Runs after the first step of the requests' tasks, at which many have already ended."""
+        for request in requests:
+            if task := self._tasks.get(id(request)):
+                cancellation = request._native.watch_cancellation()
+                if not cancellation.subscribe(0, self._cancellations, id(request)):
+                    task.cancel()
 
     def _cancel_tasks(self) -> None:
         for token in self._cancellations.take_tokens():
@@ -195,4 +205,4 @@ class LoopService(_Service):
         if self._loop.remove_reader(self._queue):
             self._loop.remove_reader(self._cancellations)
             for task in self._tasks.values():
-                task.cancel()
+                self._loop.call_soon(task.cancel)  # After its first step, so that it cleans up.

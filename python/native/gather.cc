@@ -114,11 +114,14 @@ void DefineRequest(py::module_& module) {
 
 }  // namespace
 
-StartedGather StartGather(Client& client, const GatherOptions& options) {
+StartedGather StartGather(Client& client, const GatherOptions& options, bool copies_payloads) {
   const auto events = std::make_shared<Operation>();
   const auto outcome = std::make_shared<Operation>();
   GatherHandle handle = client.GatherAsync(
-      options, [events](Reply reply) { events->AddReply(std::move(reply)); },
+      options,
+      [=](Reply reply) {
+        events->AddReply(ShardReply{std::move(reply), copies_payloads});
+      },
       [events, outcome](const Result<GatherUpdate>& update) {
         events->AddReply(ConvertResult(update));
         if (!update || IsTerminal(update->status)) outcome->AddReply(ConvertResult(update));
@@ -126,8 +129,14 @@ StartedGather StartGather(Client& client, const GatherOptions& options) {
   return {events, outcome, std::move(handle)};
 }
 
-py::object ConvertShardReply(const Reply& reply) {
-  return py::make_tuple(reply.shard_index, reply.host, ConvertToBytes(reply.payload),
+py::object ConvertShardReply(const ShardReply& shard_reply) {
+  const Reply& reply = shard_reply.value;
+  const py::object payload =
+      shard_reply.copies_payload
+          ? py::object(ConvertToBytes(reply.payload))
+          : py::memoryview(py::cast(ReceivedFlow{
+                .bytes = reply.payload, .owner = std::make_shared<Buffer>(reply.payload)}));
+  return py::make_tuple(reply.shard_index, reply.host, payload,
                         reply.error ? CreateException(*reply.error) : py::none());
 }
 

@@ -13,10 +13,10 @@ struct StartedGather {
 };
 
 // Does not need the GIL.
-StartedGather StartGather(Client& client, const GatherOptions& options);
+StartedGather StartGather(Client& client, const GatherOptions& options, bool copies_payloads);
 
 // These return the tuples that coflow/_gather.py decodes.
-py::object ConvertShardReply(const Reply& reply);
+py::object ConvertShardReply(const ShardReply& shard_reply);
 py::object ConvertGatherUpdate(const GatherUpdate& update);
 
 void DefineGatherTypes(py::module_& module);

@@ -142,9 +142,10 @@ class Connection {
     });
   }
 
-  [[nodiscard]] StartedGather Gather(const GatherOptions& options) const {
+  [[nodiscard]] StartedGather Gather(const GatherOptions& options, bool copies_payloads) const {
     StartedGather gather;
-    RunWithoutGil([&, client = GetClient()] { gather = StartGather(*client, options); });
+    RunWithoutGil(
+        [&, client = GetClient()] { gather = StartGather(*client, options, copies_payloads); });
     return gather;
   }
 
@@ -220,7 +221,7 @@ struct ReplyConverter {
     return py::cast(Connection(client));
   }
 
-  py::object operator()(const Reply& reply) const { return ConvertShardReply(reply); }
+  py::object operator()(const ShardReply& reply) const { return ConvertShardReply(reply); }
 
   py::object operator()(const GatherUpdate& update) const { return ConvertGatherUpdate(update); }
 };

@@ -36,9 +36,14 @@ struct Update {
   bool is_final = false;
 };
 
+struct ShardReply {
+  Reply value;
+  bool copies_payload = true;  // Python gets `bytes`, and otherwise a memoryview.
+};
+
 using OperationReply =
     std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
-                 std::shared_ptr<Client>, Reply, GatherUpdate>;
+                 std::shared_ptr<Client>, ShardReply, GatherUpdate>;
 
 // The replies to one request. They are kept, so any number of threads can wait for them.
 class Operation {

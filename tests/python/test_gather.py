@@ -54,9 +54,16 @@ def test_requests_and_replies_of_every_size_are_intact(lead, senders, convert):
     serve_everywhere(senders, lambda request: convert(request.payload * 8))
     payloads = [random.Random(size).randbytes(size) for size in (0, 1, 1500, 70_000, 1 << 20)]
     gather = lead.gather(
-        "test", [1, 2, 1, 2, 1], shard_requests=map(convert, payloads), timeout=TIMEOUT
+        "test",
+        [1, 2, 1, 2, 1],
+        shard_requests=map(convert, payloads),
+        timeout=TIMEOUT,
+        zero_copy=convert is memoryview,
     )
     assert collect_payloads(gather) == {index: data * 8 for index, data in enumerate(payloads)}
+    assert {type(reply.payload) for reply in gather} == {
+        memoryview if convert is memoryview else bytes
+    }
 
 
 def test_replies_are_streamed_and_can_be_sent_later(lead, senders):

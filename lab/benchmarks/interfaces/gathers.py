@@ -57,7 +57,7 @@ class Job:
     gather_count: int
 
     def verify_replies(self, replies: list[bytes]) -> None:
-        if replies != [self.reply] * len(self.shards):
+        if list(map(bytes, replies)) != [self.reply] * len(self.shards):
             raise RuntimeError(f"the {len(replies)} replies differ from those that were served")
 
 
@@ -68,10 +68,12 @@ def measure_cpp(job: Job) -> list[float]:
     return list(map(float, subprocess.check_output(list(map(str, command))).split()))
 
 
-def measure_python(job: Job) -> list[float]:
+def measure_python(job: Job, zero_copy: bool = False) -> list[float]:
     def time_gather(client: coflow.Client) -> float:
         start = time.perf_counter()
-        gather = client.gather(SERVICE, job.shards, REQUEST, timeout=TIMEOUT_SECONDS)
+        gather = client.gather(
+            SERVICE, job.shards, REQUEST, timeout=TIMEOUT_SECONDS, zero_copy=zero_copy
+        )
         replies = [reply.payload for reply in gather]
         duration = time.perf_counter() - start
         job.verify_replies(replies)
@@ -115,6 +117,7 @@ def measure_cli(job: Job) -> list[float]:
 ROWS: list[tuple[str, str, Callable[[Job], list[float]], str | None]] = [
     ("C++", "C++", measure_cpp, None),
     ("Python", "C++", measure_python, None),
+    ("Python, zero_copy", "C++", lambda job: measure_python(job, zero_copy=True), None),
     ("asyncio", "C++", measure_asyncio, None),
     ("CLI", "C++", measure_cli, None),
     ("C++", "Python", measure_cpp, THREAD_SHARD),
