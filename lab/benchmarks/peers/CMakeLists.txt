@@ -6,8 +6,11 @@ target_link_libraries(peer_support PUBLIC coflow_base)
 add_executable(peer_tcp_replay tcp_replay_main.cc tcp_worker.cc)
 target_link_libraries(peer_tcp_replay PRIVATE peer_support coflow_harness)
 
-add_executable(peer_fan_in fan_in_main.cc coflow_fan_in.cc udp_fan_in.cc)
-target_link_libraries(peer_fan_in PRIVATE peer_support coflow_client)
+add_executable(peer_fan_in fan_in_main.cc coflow_fan_in.cc gather_fan_in.cc udp_fan_in.cc)
+target_link_libraries(peer_fan_in PRIVATE peer_support coflow_runtime)
+
+add_executable(peer_query_load query_load_main.cc)
+target_link_libraries(peer_query_load PRIVATE peer_support coflow_runtime)
 
 add_executable(peer_bulk bulk_main.cc)
 target_link_libraries(peer_bulk PRIVATE peer_support coflow_client OpenSSL::SSL)

@@ -8,7 +8,7 @@ import argparse
 import os
 from pathlib import Path
 
-from runner import Daemons, Result, create_parser, print_result, run_daemons, run_program
+from runner import Daemons, Result, create_parser, list_thread_ids, print_result, run_daemons, run_program, set_process_cpus
 
 DAEMON_BASE_PORT = 21000
 WARM_UP_S = 2  # The heap and the log grow to their working size.
@@ -19,10 +19,6 @@ REPORTED_KEYS = (
     "control_datagrams_per_flow",
     "drop_share",
 )
-
-
-def list_threads(process_id: int) -> list[Path]:
-    return list(Path(f"/proc/{process_id}/task").iterdir())
 
 
 def read_cpu_seconds(stat_path: Path) -> float:
@@ -65,10 +61,10 @@ def run_once(args: argparse.Namespace, receiver_cpus: list[int]) -> Result:
     addresses = [f"{args.address}:{DAEMON_BASE_PORT + host}" for host in range(args.senders + 1)]
     settings = {"link_mbps": args.link_mbps, "port_buffer_bytes": args.port_buffer_bytes}
     with run_daemons(args.bin, args.directory, addresses, settings) as daemons:
-        for thread in list_threads(daemons.process_ids[0]):
-            os.sched_setaffinity(int(thread.name), receiver_cpus)
-            if args.realtime:
-                os.sched_setscheduler(int(thread.name), os.SCHED_FIFO, os.sched_param(1))
+        set_process_cpus(daemons.process_ids[0], receiver_cpus)
+        if args.realtime:
+            for thread_id in list_thread_ids(daemons.process_ids[0]):
+                os.sched_setscheduler(thread_id, os.SCHED_FIFO, os.sched_param(1))
         warm_up = replay_workload(args, daemons, WARM_UP_S, args.seed + 1)
         return {
             **replay_workload(args, daemons, args.duration_s, args.seed),

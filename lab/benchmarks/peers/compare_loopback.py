@@ -13,6 +13,7 @@ from runner import (
     Result,
     compute_median,
     create_certificate,
+    create_cluster,
     create_directory,
     create_parser,
     divide,
@@ -25,13 +26,16 @@ DAEMON_BASE_PORT = 19000
 MEBIBYTE = 1 << 20
 
 
+def describe_cluster(args: argparse.Namespace, host_count: int) -> tuple[list[str], Result]:
+    """Returns the addresses and the settings of a cluster."""
+    addresses = [f"{args.address}:{DAEMON_BASE_PORT + host}" for host in range(host_count)]
+    return addresses, {"link_mbps": args.link_mbps, "mtu": args.mtu}
+
+
 def start_cluster(
     args: argparse.Namespace, directory: Path, host_count: int
 ) -> AbstractContextManager[Daemons]:
-    addresses = [f"{args.address}:{DAEMON_BASE_PORT + host}" for host in range(host_count)]
-    return run_daemons(
-        args.bin, directory, addresses, {"link_mbps": args.link_mbps, "mtu": args.mtu}
-    )
+    return run_daemons(args.bin, directory, *describe_cluster(args, host_count))
 
 
 def compare_systems(
@@ -39,26 +43,28 @@ def compare_systems(
     labels: Result,
     keys: list[str],
     peers: dict[str, Callable[[], Result]],
-    run_coflow: Callable[[], Result],
+    coflow_modes: dict[str, Callable[[], Result]],
 ) -> None:
-    """Ends with coflow's median of each key divided by the best median among `peers`."""
-    systems = {**peers, "coflow": run_coflow}
+    """Ends with each mode's median of each key divided by the best median among `peers`."""
+    systems = {**peers, **coflow_modes}
     runs = [
         {name: print_result({"system": name, **labels, **run()}) for name, run in systems.items()}
         for _ in range(args.repeats)
     ]
-    ratios: Result = {}
-    for key in keys:
-        medians = {name: compute_median([run[name] for run in runs], key) for name in systems}
-        select_best = max if key.endswith("_second") else min
-        ratios[key] = divide(medians["coflow"], select_best(medians[name] for name in peers))
-    print_result({"ratio": f"coflow/{args.peer}", **labels, **ratios})
+    for mode in coflow_modes:
+        ratios: Result = {}
+        for key in keys:
+            medians = {name: compute_median([run[name] for run in runs], key) for name in systems}
+            select_best = max if key.endswith("_second") else min
+            ratios[key] = divide(medians[mode], select_best(medians[name] for name in peers))
+        print_result({"ratio": f"{mode}/{args.peer}", **labels, **ratios})
 
 
 def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -> None:
     common = [
         "--senders",
         args.senders,
+        f"--middle-tier={args.middle_tier}",
         "--flow-bytes",
         flow_bytes,
         "--rate",
@@ -78,7 +84,7 @@ def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -
             *common,
             "--threads",
             thread_count,
-            *create_certificate(directory),
+            *(create_certificate(directory) if args.peer == "grpc" else []),
         )
 
     def run_udp() -> Result:
@@ -87,7 +93,18 @@ def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -
                 args.bin / "peer_fan_in", "udp", *common, "--sync-file", output_directory / "rounds"
             )
 
-    def run_coflow() -> Result:
+    gather_command = [args.bin / "peer_fan_in", "gather", *common]
+    host_count = 1 + args.middle_tier + args.senders
+
+    def run_embedded() -> Result:
+        with create_cluster(args.bin, directory, *describe_cluster(args, host_count)) as path:
+            return run_program(*gather_command, f"--cluster={path}", "--embedded")
+
+    def run_daemon() -> Result:
+        with start_cluster(args, directory, host_count) as daemons:
+            return run_program(*gather_command, f"--cluster={daemons.cluster_file}", "--daemon-pids", *daemons.process_ids)
+
+    def run_stored() -> Result:
         with start_cluster(args, directory, args.senders + 1) as daemons:
             return run_program(
                 args.bin / "peer_fan_in",
@@ -106,12 +123,13 @@ def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -
         if args.peer == "udp"
         else {f"grpc-{count}": partial(run_grpc, count) for count in args.threads}
     )
+    modes = {"embedded": run_embedded, "daemon": run_daemon, "stored": run_stored}
     compare_systems(
         args,
         {"senders": args.senders, "flow_bytes": flow_bytes},
         ["flows_per_cpu_second", "p50_ms", "p99_ms"],
         peers,
-        run_coflow,
+        {mode: modes[mode] for mode in args.modes},
     )
 
 
@@ -146,7 +164,7 @@ def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
                 *daemons.process_ids,
             )
 
-    compare_systems(args, {}, ["gbit_per_second", "cpu_ns_per_byte"], {"tls": run_tls}, run_coflow)
+    compare_systems(args, {}, ["gbit_per_second", "cpu_ns_per_byte"], {"tls": run_tls}, {"stored": run_coflow})
 
 
 def main() -> None:
@@ -157,20 +175,24 @@ def main() -> None:
     )
     parser.add_argument("--mtu", type=int, default=1500, help="coflowd's MTU")
     peers = parser.add_subparsers(dest="peer", required=True)
-    for name, senders, flow_sizes, rate, duration_s in (
-        ("grpc", 32, [1000, 20_000], 150, 5),
-        ("udp", 300, [1000], 20, 15),
+    for name, description, middle_tier, senders, flow_sizes, rate, duration_s in (
+        ("grpc", "a fan-in over gRPC with TLS", 0, 32, [1000, 20_000], 150, 5),
+        ("two-tier", "a two-tier search over gRPC without TLS", 4, 100, [2000], 100, 5),
+        ("udp", "a fan-in over bare UDP, with one sync", 0, 300, [1000], 20, 15),
     ):
         peer = peers.add_parser(
             name,
-            help=f"a fan-in over {name}",
+            help=description,
             formatter_class=argparse.ArgumentDefaultsHelpFormatter,
         )
         peer.add_argument("--senders", type=int, default=senders, help="sender processes")
         peer.add_argument("--flow-bytes", type=int, nargs="+", default=flow_sizes, help="sizes")
         peer.add_argument("--rate", type=float, default=rate, help="coflows per second")
         peer.add_argument("--duration-s", type=float, default=duration_s, help="of each run")
-        if name == "grpc":
+        peer.set_defaults(middle_tier=middle_tier)
+        modes = ["embedded", "daemon"] + ([] if middle_tier else ["stored"])
+        peer.add_argument("--modes", nargs="+", choices=modes, default=modes, help="gathers on embedded nodes or through coflowd, or stored coflows")
+        if name != "udp":
             peer.add_argument(
                 "--threads",
                 type=int,

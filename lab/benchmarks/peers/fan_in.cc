@@ -15,15 +15,11 @@ namespace {
 
 constexpr size_t kPayloadOffsetCount = 65521;
 
-Duration FromSeconds(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
-
 // Forks the senders that listen on `ip_address`, or all if it is empty.
 std::vector<pid_t> StartSenders(const FanIn& fan_in, FanInTransport& transport,
                                 const std::string& ip_address) {
   std::vector<pid_t> process_ids;
-  for (uint32_t sender = 0; sender < fan_in.GetOptions().sender_count; ++sender) {
+  for (uint32_t sender = 0; sender < fan_in.GetServerCount(); ++sender) {
     if (!ip_address.empty() && fan_in.GetSenderIp(sender) != ip_address) continue;
     int ready_pipe[2];
     CheckSyscall(pipe(ready_pipe), "pipe");
@@ -99,6 +95,7 @@ nlohmann::json RunRounds(const FanIn& fan_in, FanInTransport& transport,
 
 void AddOptions(CLI::App& app, FanInOptions& options) {
   app.add_option("--senders", options.sender_count)->check(CLI::Range(1, 4000));
+  app.add_option("--middle-tier", options.middle_tier_count, "grpc and gather: servers between the aggregator and the senders")->check(CLI::Range(0, 100));
   app.add_option("--flow-bytes", options.flow_bytes)->check(CLI::Range(1, 1 << 20));
   app.add_option("--rate", options.rounds_per_second, "Rounds per second")
       ->check(CLI::Range(1.0, 1e5));
@@ -111,9 +108,11 @@ void AddOptions(CLI::App& app, FanInOptions& options) {
   app.add_option("--base-port", options.base_port, "Sender i listens on this port plus i");
   app.add_option("--threads", options.thread_count, "grpc: the aggregator's completion queues")
       ->check(CLI::Range(1, 64));
-  app.add_option("--certificate", options.certificate, "grpc: PEM file for the name localhost");
+  app.add_option("--certificate", options.certificate, "grpc: PEM file for the name localhost; none for plaintext");
   app.add_option("--key", options.key, "grpc: the certificate's PEM key file");
   app.add_option("--sync-file", options.sync_file, "udp: a new file to sync each round to");
+  app.add_option("--cluster", options.cluster_file, "gather: the cluster file");
+  app.add_flag("--embedded", options.is_embedded, "gather: run each node in its job's process");
   app.add_option("--aggregator-socket", options.aggregator_socket, "coflow: a daemon's socket");
   app.add_option("--sender-sockets", options.sender_sockets, "coflow: other daemons' sockets");
 }
@@ -134,6 +133,16 @@ const std::string& FanIn::GetSenderIp(uint32_t sender) const {
 
 sockaddr_in FanIn::GetSenderAddress(uint32_t sender) const {
   return ParseAddress(GetSenderIp(sender), options_.base_port + sender);
+}
+
+std::vector<uint32_t> FanIn::ListChildren(uint32_t server) const {
+  std::vector<uint32_t> children;
+  for (uint32_t child = 0; child < GetServerCount(); ++child) {
+    const bool has_middle_tier = child < options_.sender_count && options_.middle_tier_count > 0;
+    const uint32_t parent = has_middle_tier ? options_.sender_count + child % options_.middle_tier_count : kAggregator;
+    if (parent == server) children.push_back(child);
+  }
+  return children;
 }
 
 std::string_view FanIn::GetPayload(uint32_t round, uint32_t sender) const {
@@ -174,8 +183,7 @@ int RunFanIn(int argc, char** argv, const FanInTransports& transports) {
   } else {
     std::this_thread::sleep_for(FromSeconds(options.duration_seconds));
   }
-  for (const pid_t process_id : sender_ids) kill(process_id, SIGKILL);
-  for (const pid_t process_id : sender_ids) waitpid(process_id, nullptr, 0);
+  KillChildren(sender_ids);
   // The transport's threads are still running, so no destructor may run.
   std::fflush(stdout);
   _exit(0);

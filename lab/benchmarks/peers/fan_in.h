@@ -1,4 +1,8 @@
 // The fan-in benchmark: in each round, an aggregator asks every sender process for one flow.
+//
+// With a middle tier, the aggregator asks its servers instead. Each of them asks its share of the
+// senders, verifies their flows, and replies with one flow of its own. Servers are numbered with the
+// senders first.
 #pragma once
 
 #include <atomic>
@@ -12,6 +16,7 @@ namespace coflow {
 
 struct FanInOptions {
   uint32_t sender_count = 32;
+  uint32_t middle_tier_count = 0;
   uint32_t flow_bytes = 1000;
   double rounds_per_second = 100;
   double warmup_seconds = 1;
@@ -24,6 +29,8 @@ struct FanInOptions {
   uint32_t thread_count = 1;                // grpc: the aggregator's completion queues.
   std::filesystem::path certificate, key;   // grpc.
   std::filesystem::path sync_file;          // udp: empty for no sync.
+  std::filesystem::path cluster_file;  // gather.
+  bool is_embedded = false;  // gather.
   std::filesystem::path aggregator_socket;  // coflow.
   std::vector<std::string> sender_sockets;  // coflow: sender i uses element i % size.
 };
@@ -31,9 +38,14 @@ struct FanInOptions {
 // The state that the driver shares with a transport.
 class FanIn {
  public:
+  static constexpr uint32_t kAggregator = UINT32_MAX;
+
   explicit FanIn(FanInOptions options);
 
   [[nodiscard]] const FanInOptions& GetOptions() const { return options_; }
+  [[nodiscard]] uint32_t GetServerCount() const { return options_.sender_count + options_.middle_tier_count; }
+  // The servers that `server`, or kAggregator, asks in each round.
+  [[nodiscard]] std::vector<uint32_t> ListChildren(uint32_t server) const;
   [[nodiscard]] const std::string& GetSenderIp(uint32_t sender) const;
   [[nodiscard]] sockaddr_in GetSenderAddress(uint32_t sender) const;
   // Pseudorandom bytes that differ between rounds and senders.
@@ -65,6 +77,7 @@ class FanInTransport {
 
 std::unique_ptr<FanInTransport> CreateUdpFanIn(FanIn& fan_in);
 std::unique_ptr<FanInTransport> CreateCoflowFanIn(FanIn& fan_in);
+std::unique_ptr<FanInTransport> CreateGatherFanIn(FanIn& fan_in);
 std::unique_ptr<FanInTransport> CreateGrpcFanIn(FanIn& fan_in);
 
 using FanInTransports = std::map<std::string, std::unique_ptr<FanInTransport> (*)(FanIn&)>;

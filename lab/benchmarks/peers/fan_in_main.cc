@@ -2,5 +2,5 @@
 
 int main(int argc, char** argv) {
   return coflow::RunFanIn(argc, argv,
-                          {{"udp", coflow::CreateUdpFanIn}, {"coflow", coflow::CreateCoflowFanIn}});
+                          {{"udp", coflow::CreateUdpFanIn}, {"coflow", coflow::CreateCoflowFanIn}, {"gather", coflow::CreateGatherFanIn}});
 }

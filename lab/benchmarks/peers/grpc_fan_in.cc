@@ -1,4 +1,4 @@
-// The fan-in over gRPC: each sender is a TLS server, and each flow is the reply to one unary call
+// The fan-in over gRPC: each sender is a server, and each flow is the reply to one unary call
 // with a deadline. Completion queues run every handler inline, with no hand-over between threads.
 #include <grpcpp/alarm.h>
 #include <grpcpp/grpcpp.h>
@@ -15,14 +15,23 @@ namespace {
 
 constexpr int kPostedCallCount = 32;
 
-struct ServerCall {
+// The tag of an operation on a server's completion queue.
+struct Call {
+  bool is_client_call = false;
+};
+
+struct ServerCall : Call {
   grpc::ServerContext context;
   peers::FlowRequest request;
   grpc::ServerAsyncResponseWriter<peers::FlowReply> writer{&context};
   bool has_replied = false;
+  // In the middle tier: the calls to the senders.
+  size_t unfinished_call_count = 0;
+  grpc::Status status;
 };
 
-struct ClientCall {
+struct ClientCall : Call {
+  ServerCall* parent = nullptr;
   uint32_t round = 0;
   uint32_t sender = 0;
   grpc::ClientContext context;
@@ -45,6 +54,7 @@ class GrpcFanIn final : public FanInTransport {
       : fan_in_(fan_in), options_(fan_in.GetOptions()), flow_counts_(fan_in.GetRoundCount()) {}
 
   void RunSender(uint32_t sender, const std::function<void()>& on_listening) override {
+    ConnectChildren(sender);
     peers::Sender::AsyncService service;
     grpc::ServerBuilder builder;
     ConfigureTunedServer(builder, GetTarget(sender), options_.certificate, options_.key);
@@ -55,35 +65,37 @@ class GrpcFanIn final : public FanInTransport {
     const auto post_call = [&] {
       auto* call = new ServerCall;
       service.RequestGetFlow(&call->context, &call->request, &call->writer, queue.get(),
-                             queue.get(), call);
+                             queue.get(), static_cast<Call*>(call));
     };
     for (int count = 0; count < kPostedCallCount; ++count) post_call();
     on_listening();
 
     peers::FlowReply reply;
+    const auto finish_call = [&](ServerCall& call) {
+      call.has_replied = true;
+      reply.mutable_payload()->assign(fan_in_.GetPayload(call.request.round(), sender));
+      call.writer.Finish(reply, call.status, static_cast<Call*>(&call));
+      post_call();
+    };
     void* tag = nullptr;
     for (bool is_ok = false; queue->Next(&tag, &is_ok);) {
-      auto* call = static_cast<ServerCall*>(tag);
-      if (call->has_replied || !is_ok) {
+      auto* event = static_cast<Call*>(tag);
+      if (event->is_client_call) {
+        const std::unique_ptr<ClientCall> call(static_cast<ClientCall*>(event));
+        if (!VerifyCall(*call)) call->parent->status = call->status;
+        if (--call->parent->unfinished_call_count == 0) finish_call(*call->parent);
+      } else if (auto* call = static_cast<ServerCall*>(event); call->has_replied || !is_ok) {
         delete call;
-        continue;
+      } else if (children_.empty()) {
+        finish_call(*call);
+      } else {
+        StartNestedCalls(*call, *queue);
       }
-      call->has_replied = true;
-      reply.mutable_payload()->assign(fan_in_.GetPayload(call->request.round(), sender));
-      call->writer.Finish(reply, grpc::Status::OK, call);
-      post_call();
     }
   }
 
   void StartAggregator() override {
-    const auto tls = LoadChannelCredentials(options_.certificate);
-    for (uint32_t sender = 0; sender < options_.sender_count; ++sender) {
-      const auto channel = CreateTunedChannel("ipv4:" + GetTarget(sender), tls);
-      if (!channel->WaitForConnected(std::chrono::system_clock::now() + std::chrono::seconds(10))) {
-        ExitWithError(fmt::format("cannot connect to {} within 10 s", GetTarget(sender)));
-      }
-      stubs_.push_back(peers::Sender::NewStub(channel));
-    }
+    ConnectChildren(FanIn::kAggregator);
     queues_ = std::vector<grpc::CompletionQueue>(options_.thread_count);
     for (uint32_t index = 0; index < queues_.size(); ++index) {
       std::thread([this, index] { RunQueue(index); }).detach();
@@ -107,18 +119,49 @@ class GrpcFanIn final : public FanInTransport {
     return fmt::format("{}:{}", fan_in_.GetSenderIp(sender), options_.base_port + sender);
   }
 
-  void StartCalls(uint32_t queue_index, const RoundStart& start) {
-    peers::FlowRequest request;
-    request.set_round(start.round);
-    for (uint32_t sender = queue_index; sender < options_.sender_count; sender += queues_.size()) {
-      auto* event = new ClientEvent(std::in_place_type<ClientCall>);
-      auto& call = std::get<ClientCall>(*event);
-      call.round = start.round;
-      call.sender = sender;
-      call.context.set_deadline(start.deadline);
-      call.reader = stubs_[sender]->AsyncGetFlow(&call.context, request, &queues_[queue_index]);
-      call.reader->Finish(&call.reply, &call.status, event);
+  void ConnectChildren(uint32_t server) {
+    const auto credentials = LoadChannelCredentials(options_.certificate);
+    children_ = fan_in_.ListChildren(server);
+    for (const uint32_t child : children_) {
+      const auto channel = CreateTunedChannel("ipv4:" + GetTarget(child), credentials);
+      if (!channel->WaitForConnected(std::chrono::system_clock::now() + std::chrono::seconds(10))) {
+        ExitWithError(fmt::format("cannot connect to {} within 10 s", GetTarget(child)));
+      }
+      stubs_.push_back(peers::Sender::NewStub(channel));
     }
+  }
+
+  void StartCall(ClientCall& call, uint32_t round, size_t child_index, std::chrono::system_clock::time_point deadline, grpc::CompletionQueue& queue, void* tag) {
+    peers::FlowRequest request;
+    request.set_round(round);
+    call.is_client_call = true;
+    call.round = round;
+    call.sender = children_[child_index];
+    call.context.set_deadline(deadline);
+    call.reader = stubs_[child_index]->AsyncGetFlow(&call.context, request, &queue);
+    call.reader->Finish(&call.reply, &call.status, tag);
+  }
+
+  void StartCalls(uint32_t queue_index, const RoundStart& start) {
+    for (size_t index = queue_index; index < children_.size(); index += queues_.size()) {
+      auto* event = new ClientEvent(std::in_place_type<ClientCall>);
+      StartCall(std::get<ClientCall>(*event), start.round, index, start.deadline, queues_[queue_index], event);
+    }
+  }
+
+  void StartNestedCalls(ServerCall& parent, grpc::CompletionQueue& queue) {
+    parent.unfinished_call_count = children_.size();
+    for (size_t index = 0; index < children_.size(); ++index) {
+      auto* call = new ClientCall;
+      call->parent = &parent;
+      StartCall(*call, parent.request.round(), index, parent.context.deadline(), queue, static_cast<Call*>(call));
+    }
+  }
+
+  // Returns whether the call succeeded.
+  [[nodiscard]] bool VerifyCall(const ClientCall& call) const {
+    if (call.status.ok()) fan_in_.VerifyFlow(call.round, call.sender, call.reply.payload());
+    return call.status.ok();
   }
 
   void RunQueue(uint32_t queue_index) {
@@ -128,9 +171,8 @@ class GrpcFanIn final : public FanInTransport {
       const auto* call = std::get_if<ClientCall>(event.get());
       if (call == nullptr) {
         StartCalls(queue_index, std::get<RoundStart>(*event));
-      } else if (call->status.ok()) {
-        fan_in_.VerifyFlow(call->round, call->sender, call->reply.payload());
-        if (++flow_counts_[call->round] == options_.sender_count) fan_in_.FinishRound(call->round);
+      } else if (VerifyCall(*call) && ++flow_counts_[call->round] == children_.size()) {
+        fan_in_.FinishRound(call->round);
       }
     }
   }

@@ -29,18 +29,24 @@ inline std::string ReadPem(const std::filesystem::path& path) {
   return text.str();
 }
 
+// Here and below, an empty `certificate_path` turns TLS off.
 inline void ConfigureTunedServer(grpc::ServerBuilder& builder, const std::string& address,
                                  const std::filesystem::path& certificate_path,
                                  const std::filesystem::path& key_path) {
+  if (certificate_path.empty()) {
+    builder.AddListeningPort(address, grpc::InsecureServerCredentials());
+  } else {
   grpc::SslServerCredentialsOptions tls;
   tls.pem_key_cert_pairs.push_back({ReadPem(key_path), ReadPem(certificate_path)});
   builder.AddListeningPort(address, grpc::SslServerCredentials(tls));
+}
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   for (const char* feature : kDisabledGrpcFeatures) builder.AddChannelArgument(feature, 0);
 }
 
 inline std::shared_ptr<grpc::ChannelCredentials> LoadChannelCredentials(
     const std::filesystem::path& certificate_path) {
+  if (certificate_path.empty()) return grpc::InsecureChannelCredentials();
   return grpc::SslCredentials({.pem_root_certs = ReadPem(certificate_path)});
 }
 

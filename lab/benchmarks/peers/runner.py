@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import signal
 import socket
 import statistics
@@ -151,15 +152,20 @@ def wait_until_idle(process_ids: Sequence[int]) -> None:
     raise SystemExit(f"the daemons are still busy after {DAEMON_START_TIMEOUT_S} s")
 
 
+def list_thread_ids(process_id: int) -> list[int]:
+    return [int(thread.name) for thread in Path(f"/proc/{process_id}/task").iterdir()]
+
+
+def set_process_cpus(process_id: int, cpus: Sequence[int]) -> None:
+    for thread_id in list_thread_ids(process_id):
+        os.sched_setaffinity(thread_id, cpus)
+
+
 @contextmanager
-def run_daemons(
-    bin_directory: Path,
-    parent: Path,
-    addresses: Sequence[str],
-    settings: Result,
-    namespaces: Sequence[str] = (),
-) -> Iterator[Daemons]:
-    """Runs one coflowd, with its own shaping off, for each "address:port"."""
+def create_cluster(
+    bin_directory: Path, parent: Path, addresses: Sequence[str], settings: Result
+) -> Iterator[Path]:
+    """Yields a temporary cluster file with a key, and one host for each "address:port"."""
     with create_directory(parent) as directory:
         cluster_file = directory / "cluster.toml"
         hosts = range(len(addresses))
@@ -176,6 +182,21 @@ def run_daemons(
             check=True,
             stdout=subprocess.DEVNULL,
         )
+        yield cluster_file
+
+
+@contextmanager
+def run_daemons(
+    bin_directory: Path,
+    parent: Path,
+    addresses: Sequence[str],
+    settings: Result,
+    namespaces: Sequence[str] = (),
+) -> Iterator[Daemons]:
+    """Runs one coflowd, with its own shaping off, for each "address:port"."""
+    with create_cluster(bin_directory, parent, addresses, settings) as cluster_file:
+        directory = cluster_file.parent
+        hosts = range(len(addresses))
         socket_paths = [directory / f"{host}.sock" for host in hosts]
         processes = []
         try:

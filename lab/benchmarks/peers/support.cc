@@ -2,12 +2,14 @@
 
 #include <arpa/inet.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cmath>
 #include <csignal>
 #include <cstring>
 #include <ctime>
+#include <fstream>
 
 namespace coflow {
 
@@ -55,6 +57,28 @@ pid_t ForkChild(const std::function<void()>& body) {
   CheckSyscall(prctl(PR_SET_PDEATHSIG, SIGKILL), "prctl PR_SET_PDEATHSIG");
   if (getppid() == parent) body();
   _exit(0);
+}
+
+Duration FromSeconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+void KillChildren(std::span<const pid_t> process_ids) {
+  for (const pid_t process_id : process_ids) kill(process_id, SIGKILL);
+  for (const pid_t process_id : process_ids) waitpid(process_id, nullptr, 0);
+}
+
+double GetWrittenBytes(std::span<const pid_t> process_ids) {
+  double total = 0;
+  for (const pid_t process_id : process_ids) {
+    std::ifstream counters(fmt::format("/proc/{}/io", process_id));
+    double value = 0;
+    for (std::string name; name != "write_bytes:";) {
+      if (!(counters >> name >> value)) return NAN;
+    }
+    total += value;
+  }
+  return total;
 }
 
 double GetCpuSeconds(std::span<const pid_t> process_ids) {

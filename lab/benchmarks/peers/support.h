@@ -37,9 +37,13 @@ void SetSocketOption(int descriptor, int level, int name, int value);
 
 // Runs `body` in a child process, which dies with the calling thread.
 pid_t ForkChild(const std::function<void()>& body);
+void KillChildren(std::span<const pid_t> process_ids);
+// Returns the bytes that the processes have sent to storage, or NaN without I/O accounting.
+double GetWrittenBytes(std::span<const pid_t> process_ids);
 // Returns the user and system time of all threads of the processes.
 double GetCpuSeconds(std::span<const pid_t> process_ids);
 
+Duration FromSeconds(double seconds);
 // Returns the nearest-rank quantile in milliseconds. `samples` is sorted and not empty.
 double GetQuantileMs(std::span<const Duration> samples, double quantile);
 
