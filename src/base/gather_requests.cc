@@ -32,10 +32,8 @@ Result<> ValidateShards(const std::vector<ReplicaList>& shards) {
 }
 
 Result<> ValidateRequestPayloads(const std::vector<PayloadRef>& requests, size_t shard_count) {
-  if (requests.size() != 1 && requests.size() != shard_count) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "shard_requests must have one request for each of the {} shards, got {}",
-                     shard_count, requests.size());
+  if (requests.size() != 1) {
+    if (auto valid = ValidateShardRequestCount(requests.size(), shard_count); !valid) return valid;
   }
   uint64_t total_size = 0;
   uint64_t largest_size = 0;
@@ -49,6 +47,11 @@ Result<> ValidateRequestPayloads(const std::vector<PayloadRef>& requests, size_t
 }
 
 }  // namespace
+
+Result<> ValidateShardRequestCount(size_t request_count, size_t shard_count) {
+  if (request_count == shard_count) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "shard_requests must have one request for each of the {} shards, got {}", shard_count, request_count);
+}
 
 Result<> Validate(const GatherRequest& request) {
   if (request.timeout <= Duration::zero() || request.timeout > kMaxGatherTimeout) {

@@ -91,5 +91,6 @@ inline constexpr uint64_t kAllCalls = 0;
 Result<> Validate(const GatherRequest& request);
 Result<> Validate(const ServeRequest& request);
 Result<> Validate(const AnswerRequest& request);
+Result<> ValidateShardRequestCount(size_t request_count, size_t shard_count);
 
 }  // namespace coflow

@@ -78,6 +78,15 @@ Duration ComputeGatherTimeout(const GatherOptions& options, Time now) {
   return options.timeout == Duration::zero() ? limit : std::min(options.timeout, limit);
 }
 
+// Checks what a GatherRequest, which has one list for both kinds of request, cannot show.
+Result<> ValidateShardRequests(const GatherOptions& options) {
+  if (options.shard_requests.empty()) return {};
+  if (!options.request.GetBytes().empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "request must be empty if shard_requests is not, got {} bytes", options.request.GetBytes().size());
+  }
+  return ValidateShardRequestCount(options.shard_requests.size(), options.shards.size());
+}
+
 GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
   const Duration timeout = ComputeGatherTimeout(options, now);
   // An invalid timeout is refused later, and must not overflow here.
@@ -117,12 +126,8 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
   GatherRequest request = BuildGatherRequest(options, Clock::now());
   GatherObserver observer(request, connection->GetDispatcher().GetNotifier(), std::move(on_reply),
                           std::move(on_update));
-  if (!options.shard_requests.empty() && !options.request.GetBytes().empty()) {
-    connection->Reject(std::move(observer),
-                       MakeError(ErrorCode::kInvalidArgument,
-                                 "request must be empty if shard_requests is not, got {} bytes",
-                                 options.request.GetBytes().size())
-                           .value());
+  if (auto valid = ValidateShardRequests(options); !valid) {
+    connection->Reject(std::move(observer), std::move(valid.error()));
     return {};
   }
   auto is_cancelled = observer.GetCancelFlag();
