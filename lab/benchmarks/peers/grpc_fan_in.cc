@@ -180,7 +180,8 @@ class GrpcFanIn final : public FanInTransport {
   FanIn& fan_in_;
   const FanInOptions& options_;
   std::vector<std::atomic<uint32_t>> flow_counts_;
-  std::vector<std::unique_ptr<peers::Sender::Stub>> stubs_;
+  std::vector<uint32_t> children_;
+  std::vector<std::unique_ptr<peers::Sender::Stub>> stubs_;  // One for each child.
   std::vector<grpc::CompletionQueue> queues_;
 };
 
