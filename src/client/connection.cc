@@ -110,6 +110,7 @@ void DaemonConnection::CloseOnLoop() {
   WriteBacklog();
   is_closed_ = true;
   verifier_stop_.request_stop();
+  if (batch_handler_ != nullptr) (*std::exchange(batch_handler_, nullptr))(MakeClosedError());
   session_.FailRequests(MakeClosedError());
   DetachSocket();
   DeliverReplies();
@@ -523,7 +524,9 @@ bool DaemonConnection::RunNextHandler() {
     if (dispatcher_->GetNotifier().IsCallbackSuspended() && !is_closed_) return false;
     Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
     finished_request = std::move(delivery.finished_request);
+    if (std::holds_alternative<GatherProgress>(delivery.reply)) batch_handler_ = &delivery.handler;
     delivery.handler(std::move(delivery.reply));
+    batch_handler_ = nullptr;
   }
   if (finished_request) disposer_.Add(std::move(*finished_request));
   return true;

@@ -152,6 +152,9 @@ class DaemonConnection final : public EventHandler,
   uint64_t accepted_count_ = 0;  // The part of request_count_ that has left submissions_.
   std::vector<Delivery> deliveries_;
   size_t next_delivery_index_ = 0;
+  // The handler that is running the callbacks of a batch of results. If one of them destroys the
+  // client, the rest of the batch must not run.
+  ReplyHandler* batch_handler_ = nullptr;
   bool has_write_interest_ = false;
   bool is_closed_ = false;
   Time write_retry_time_ = kNever;
