@@ -50,7 +50,9 @@ Result<> ValidateRequestPayloads(const std::vector<PayloadRef>& requests, size_t
 
 Result<> ValidateShardRequestCount(size_t request_count, size_t shard_count) {
   if (request_count == shard_count) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "shard_requests must have one request for each of the {} shards, got {}", shard_count, request_count);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "shard_requests must have one request for each of the {} shards, got {}",
+                   shard_count, request_count);
 }
 
 Result<> Validate(const GatherRequest& request) {

@@ -82,7 +82,9 @@ Duration ComputeGatherTimeout(const GatherOptions& options, Time now) {
 Result<> ValidateShardRequests(const GatherOptions& options) {
   if (options.shard_requests.empty()) return {};
   if (!options.request.GetBytes().empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "request must be empty if shard_requests is not, got {} bytes", options.request.GetBytes().size());
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "request must be empty if shard_requests is not, got {} bytes",
+                     options.request.GetBytes().size());
   }
   return ValidateShardRequestCount(options.shard_requests.size(), options.shards.size());
 }

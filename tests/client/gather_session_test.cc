@@ -65,7 +65,8 @@ TEST_F(GatherSessionTest, KeepsThePromisesWhateverTheNodeReports) {
         if (random() % 10 == 0) shard.result = tl::unexpected(Error{});
       }
       if (random() % 8 == 0) {
-        progress.update = {.status = static_cast<Status>(random() % 5), .miss_reason = MissReason::kRefused};
+        progress.update = {.status = static_cast<Status>(random() % 5),
+                           .miss_reason = MissReason::kRefused};
       }
       session_.HandleReply(now_, request_id, std::move(progress));
       if (random() % 50 == 0) session_.Stop(now_, request_id);
@@ -88,7 +89,8 @@ TEST_F(GatherSessionTest, KeepsThePromisesWhateverTheNodeReports) {
       ASSERT_TRUE(last.status == Status::kPending || IsTerminal(update->status) ||
                   (update->status == last.status && update->at_risk && !last.at_risk));
       ASSERT_TRUE(time < kDeadline || update->status == Status::kMissed);
-      if (update->at_risk || update->status >= Status::kDemoted) notice_time = std::min(notice_time, time);
+      if (update->at_risk || update->status >= Status::kDemoted)
+        notice_time = std::min(notice_time, time);
       last = *update;
     }
     ASSERT_TRUE(IsTerminal(last.status));

@@ -73,7 +73,8 @@ class RequestCollector {
 
 void EchoRequest(const Request& request) { request.Reply(request.GetPayload()); }
 
-GatherOptions MakeGather(std::vector<std::vector<HostId>> shards, Duration timeout = kGatherTimeout) {
+GatherOptions MakeGather(std::vector<std::vector<HostId>> shards,
+                         Duration timeout = kGatherTimeout) {
   return {.service = "test", .request = "query", .timeout = timeout, .shards = std::move(shards)};
 }
 
@@ -180,19 +181,24 @@ TEST_P(GatherApiTest, ANestedGatherInheritsTheDeadlineAndTheCancellation) {
 TEST_P(GatherApiTest, ABlockedHandlerStopsNeitherItsClientNorItsNode) {
   std::promise<void> entered;
   std::promise<void> released;
-  Serve(0, [&](const Request& request) {
-    entered.set_value();
-    released.get_future().wait();
-    request.Reply("late");
-  }, "blocking");
+  Serve(
+      0,
+      [&](const Request& request) {
+        entered.set_value();
+        released.get_future().wait();
+        request.Reply("late");
+      },
+      "blocking");
   Serve(0, EchoRequest);
   const RequestCollector silent(GetClient(1), "test");
-  GatherLog blocked(GetClient(1), {.service = "blocking", .timeout = kGatherTimeout, .shards = {{0}}});
+  GatherLog blocked(GetClient(1),
+                    {.service = "blocking", .timeout = kGatherTimeout, .shards = {{0}}});
   entered.get_future().wait();
 
   const auto other_client = Client::Connect(GetSocketPath(0)).value();
   EXPECT_EQ(other_client->Gather(MakeGather({{0}}), nullptr).value().status, Status::kComplete);
-  EXPECT_EQ(GetClient(0).Gather(MakeGather({{1}}, 50ms), nullptr).value().miss_reason, MissReason::kDeadline);
+  EXPECT_EQ(GetClient(0).Gather(MakeGather({{1}}, 50ms), nullptr).value().miss_reason,
+            MissReason::kDeadline);
   released.set_value();
   EXPECT_EQ(blocked.WaitForEnd().value().status, Status::kComplete);
   GetClient(0).StopServing("blocking");
@@ -211,9 +217,8 @@ TEST_P(GatherApiTest, RunsThreadCountHandlersAtOnce) {
 
 TEST_P(GatherApiTest, IsNotCompleteIfACallbackOutlastsTheDeadline) {
   Serve(1, EchoRequest);
-  const auto update = GetClient(0).Gather(MakeGather({{1}}, 300ms), [](const Reply& /*reply*/) {
-    std::this_thread::sleep_for(300ms);
-  });
+  const auto update = GetClient(0).Gather(
+      MakeGather({{1}}, 300ms), [](const Reply& /*reply*/) { std::this_thread::sleep_for(300ms); });
   EXPECT_EQ(update.value().miss_reason, MissReason::kDeadline);
 }
 
@@ -236,7 +241,8 @@ TEST_P(GatherApiTest, RefusesBadArgumentsByName) {
     edit(options);
     EXPECT_TRUE(HasError(GetClient(0).Gather(options, nullptr), ErrorCode::kInvalidArgument, name));
   };
-  expect_refusal("service", [](auto& options) { options.service.resize(kMaxServiceNameBytes + 1); });
+  expect_refusal("service",
+                 [](auto& options) { options.service.resize(kMaxServiceNameBytes + 1); });
   expect_refusal("timeout", [](auto& options) { options.timeout = Duration::max(); });
   expect_refusal("timeout", [](auto& options) { options.timeout = {}; });
   expect_refusal("shards", [](auto& options) { options.shards.clear(); });
@@ -245,7 +251,8 @@ TEST_P(GatherApiTest, RefusesBadArgumentsByName) {
   expect_refusal("900", [](auto& options) { options.shards[1] = {900}; });
   expect_refusal("min_reply_count", [](auto& options) { options.min_reply_count = 4; });
   expect_refusal("weight", [](auto& options) { options.weight = 0; });
-  expect_refusal("request", [](auto& options) { options.request = MakeBytes(kMaxRequestBytes + 1, 1); });
+  expect_refusal("request",
+                 [](auto& options) { options.request = MakeBytes(kMaxRequestBytes + 1, 1); });
   expect_refusal("must be empty", [](auto& options) { options.shard_requests.resize(3); });
   for (const size_t count : {1, 2}) {
     expect_refusal("shard_requests", [&](auto& options) {
@@ -253,8 +260,10 @@ TEST_P(GatherApiTest, RefusesBadArgumentsByName) {
       options.shard_requests.resize(count);
     });
   }
-  EXPECT_TRUE(HasError(GetClient(0).Serve("test", nullptr), ErrorCode::kInvalidArgument, "handler"));
-  EXPECT_TRUE(HasError(GetClient(0).Serve("test", EchoRequest, {.thread_count = 0}), ErrorCode::kInvalidArgument, "thread_count"));
+  EXPECT_TRUE(
+      HasError(GetClient(0).Serve("test", nullptr), ErrorCode::kInvalidArgument, "handler"));
+  EXPECT_TRUE(HasError(GetClient(0).Serve("test", EchoRequest, {.thread_count = 0}),
+                       ErrorCode::kInvalidArgument, "thread_count"));
 }
 
 TEST_P(GatherApiTest, RequestsAndHandlesOutliveTheirClient) {
@@ -282,7 +291,9 @@ TEST_P(GatherApiTest, AHandlerOrACallbackMayDestroyItsClient) {
   Serve(2, EchoRequest);
   GatherLog to_destroyed_server(GetClient(2), MakeGather({{1}}));
   Client& caller = *owned_clients[0];
-  EXPECT_TRUE(HasError(caller.Gather(MakeGather({{2}, {2}}), [&](const Reply&) { destroy_client(0); }), ErrorCode::kUnavailable));
+  EXPECT_TRUE(
+      HasError(caller.Gather(MakeGather({{2}, {2}}), [&](const Reply&) { destroy_client(0); }),
+               ErrorCode::kUnavailable));
   destroyed.wait();
   to_destroyed_server.handle.Cancel();
   to_destroyed_server.WaitForEnd();

@@ -74,15 +74,18 @@ class IpcTest : public testing::Test {
         CancelRequest{kSpec},
         StatusRequest{kSpec},
         ListRequest{8},
-GatherRequest{"search", 1000, 9, Time(5s), 1s, 2, 1, {{1, 2}, {3}}, {payload}},
-ServeRequest{"search", {{1000, 1001}, true}},
-AnswerRequest{7, Time(4s), 8, payload},
-StopRequest{}};
+        GatherRequest{"search", 1000, 9, Time(5s), 1s, 2, 1, {{1, 2}, {3}}, {payload}},
+        ServeRequest{"search", {{1000, 1001}, true}},
+        AnswerRequest{7, Time(4s), 8, payload},
+        StopRequest{}};
     const std::vector<NodeReply> replies{
-        Error{ErrorCode::kConflict, "text"}, Done{}, update, FlowData{Status::kMissed, {}, {4, 5}},
-GatherProgress{{{0, 1, 8, payload}, {1, 3, 0, tl::unexpected(Error{})}}, GatherUpdate{}},
-ServiceCall{7, 9, 1, 1000, 2, Time(5s), payload},
-CallCancelled{7},
+        Error{ErrorCode::kConflict, "text"},
+        Done{},
+        update,
+        FlowData{Status::kMissed, {}, {4, 5}},
+        GatherProgress{{{0, 1, 8, payload}, {1, 3, 0, tl::unexpected(Error{})}}, GatherUpdate{}},
+        ServiceCall{7, 9, 1, 1000, 2, Time(5s), payload},
+        CallCancelled{7},
         ReportList{{{kSpec, update, true, false, 1, 2, 3, 4, 5, 6, 7, 1s, 2s, 3s, 4s,
                      DemotionCause{1, PortSide::kEgress, {2}}}}}};
     for (const ClientRequest& request : requests) WriteRequest(writer_, 1, request);

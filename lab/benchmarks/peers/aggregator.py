@@ -8,7 +8,16 @@ import argparse
 import os
 from pathlib import Path
 
-from runner import Daemons, Result, create_parser, list_thread_ids, print_result, run_daemons, run_program, set_process_cpus
+from runner import (
+    Daemons,
+    Result,
+    create_parser,
+    list_thread_ids,
+    print_result,
+    run_daemons,
+    run_program,
+    set_process_cpus,
+)
 
 DAEMON_BASE_PORT = 21000
 WARM_UP_S = 2  # The heap and the log grow to their working size.

@@ -102,7 +102,12 @@ def compare_fan_in(args: argparse.Namespace, directory: Path, flow_bytes: int) -
 
     def run_daemon() -> Result:
         with start_cluster(args, directory, host_count) as daemons:
-            return run_program(*gather_command, f"--cluster={daemons.cluster_file}", "--daemon-pids", *daemons.process_ids)
+            return run_program(
+                *gather_command,
+                f"--cluster={daemons.cluster_file}",
+                "--daemon-pids",
+                *daemons.process_ids,
+            )
 
     def run_stored() -> Result:
         with start_cluster(args, directory, args.senders + 1) as daemons:
@@ -164,7 +169,9 @@ def compare_bulk(args: argparse.Namespace, directory: Path) -> None:
                 *daemons.process_ids,
             )
 
-    compare_systems(args, {}, ["gbit_per_second", "cpu_ns_per_byte"], {"tls": run_tls}, {"stored": run_coflow})
+    compare_systems(
+        args, {}, ["gbit_per_second", "cpu_ns_per_byte"], {"tls": run_tls}, {"stored": run_coflow}
+    )
 
 
 def main() -> None:
@@ -191,7 +198,13 @@ def main() -> None:
         peer.add_argument("--duration-s", type=float, default=duration_s, help="of each run")
         peer.set_defaults(middle_tier=middle_tier)
         modes = ["embedded", "daemon"] + ([] if middle_tier else ["stored"])
-        peer.add_argument("--modes", nargs="+", choices=modes, default=modes, help="gathers on embedded nodes or through coflowd, or stored coflows")
+        peer.add_argument(
+            "--modes",
+            nargs="+",
+            choices=modes,
+            default=modes,
+            help="gathers on embedded nodes or through coflowd, or stored coflows",
+        )
         if name != "udp":
             peer.add_argument(
                 "--threads",

@@ -95,7 +95,9 @@ nlohmann::json RunRounds(const FanIn& fan_in, FanInTransport& transport,
 
 void AddOptions(CLI::App& app, FanInOptions& options) {
   app.add_option("--senders", options.sender_count)->check(CLI::Range(1, 4000));
-  app.add_option("--middle-tier", options.middle_tier_count, "grpc and gather: servers between the aggregator and the senders")->check(CLI::Range(0, 100));
+  app.add_option("--middle-tier", options.middle_tier_count,
+                 "grpc and gather: servers between the aggregator and the senders")
+      ->check(CLI::Range(0, 100));
   app.add_option("--flow-bytes", options.flow_bytes)->check(CLI::Range(1, 1 << 20));
   app.add_option("--rate", options.rounds_per_second, "Rounds per second")
       ->check(CLI::Range(1.0, 1e5));
@@ -108,7 +110,8 @@ void AddOptions(CLI::App& app, FanInOptions& options) {
   app.add_option("--base-port", options.base_port, "Sender i listens on this port plus i");
   app.add_option("--threads", options.thread_count, "grpc: the aggregator's completion queues")
       ->check(CLI::Range(1, 64));
-  app.add_option("--certificate", options.certificate, "grpc: PEM file for the name localhost; none for plaintext");
+  app.add_option("--certificate", options.certificate,
+                 "grpc: PEM file for the name localhost; none for plaintext");
   app.add_option("--key", options.key, "grpc: the certificate's PEM key file");
   app.add_option("--sync-file", options.sync_file, "udp: a new file to sync each round to");
   app.add_option("--cluster", options.cluster_file, "gather: the cluster file");
@@ -139,7 +142,8 @@ std::vector<uint32_t> FanIn::ListChildren(uint32_t server) const {
   std::vector<uint32_t> children;
   for (uint32_t child = 0; child < GetServerCount(); ++child) {
     const bool has_middle_tier = child < options_.sender_count && options_.middle_tier_count > 0;
-    const uint32_t parent = has_middle_tier ? options_.sender_count + child % options_.middle_tier_count : kAggregator;
+    const uint32_t parent =
+        has_middle_tier ? options_.sender_count + child % options_.middle_tier_count : kAggregator;
     if (parent == server) children.push_back(child);
   }
   return children;

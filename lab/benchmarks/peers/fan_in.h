@@ -1,8 +1,8 @@
 // The fan-in benchmark: in each round, an aggregator asks every sender process for one flow.
 //
 // With a middle tier, the aggregator asks its servers instead. Each of them asks its share of the
-// senders, verifies their flows, and replies with one flow of its own. Servers are numbered with the
-// senders first.
+// senders, verifies their flows, and replies with one flow of its own. Servers are numbered with
+// the senders first.
 #pragma once
 
 #include <atomic>
@@ -29,8 +29,8 @@ struct FanInOptions {
   uint32_t thread_count = 1;                // grpc: the aggregator's completion queues.
   std::filesystem::path certificate, key;   // grpc.
   std::filesystem::path sync_file;          // udp: empty for no sync.
-  std::filesystem::path cluster_file;  // gather.
-  bool is_embedded = false;  // gather.
+  std::filesystem::path cluster_file;       // gather.
+  bool is_embedded = false;                 // gather.
   std::filesystem::path aggregator_socket;  // coflow.
   std::vector<std::string> sender_sockets;  // coflow: sender i uses element i % size.
 };
@@ -43,7 +43,9 @@ class FanIn {
   explicit FanIn(FanInOptions options);
 
   [[nodiscard]] const FanInOptions& GetOptions() const { return options_; }
-  [[nodiscard]] uint32_t GetServerCount() const { return options_.sender_count + options_.middle_tier_count; }
+  [[nodiscard]] uint32_t GetServerCount() const {
+    return options_.sender_count + options_.middle_tier_count;
+  }
   // The servers that `server`, or kAggregator, asks in each round.
   [[nodiscard]] std::vector<uint32_t> ListChildren(uint32_t server) const;
   [[nodiscard]] const std::string& GetSenderIp(uint32_t sender) const;

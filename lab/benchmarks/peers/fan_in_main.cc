@@ -2,5 +2,7 @@
 
 int main(int argc, char** argv) {
   return coflow::RunFanIn(argc, argv,
-                          {{"udp", coflow::CreateUdpFanIn}, {"coflow", coflow::CreateCoflowFanIn}, {"gather", coflow::CreateGatherFanIn}});
+                          {{"udp", coflow::CreateUdpFanIn},
+                           {"coflow", coflow::CreateCoflowFanIn},
+                           {"gather", coflow::CreateGatherFanIn}});
 }

@@ -13,7 +13,8 @@ namespace coflow {
 inline std::unique_ptr<Client> OpenClient(const std::filesystem::path& cluster_file, HostId host,
                                           bool is_embedded) {
   if (is_embedded) {
-    return CheckResult(Client::StartEmbedded({cluster_file, std::to_string(host)}), "StartEmbedded");
+    return CheckResult(Client::StartEmbedded({cluster_file, std::to_string(host)}),
+                       "StartEmbedded");
   }
   const ClusterConfig config = CheckResult(LoadClusterConfig(cluster_file), "--cluster");
   const HostConfig host_config = CheckResult(config.GetEffectiveHost(host), "--cluster");
@@ -32,7 +33,8 @@ template <typename T>
 T DecodeRequest(const Request& request) {
   T value;
   const Bytes bytes = request.GetPayload().GetBytes();
-  if (bytes.size() < sizeof value) ExitWithError(fmt::format("a request has only {} bytes", bytes.size()));
+  if (bytes.size() < sizeof value)
+    ExitWithError(fmt::format("a request has only {} bytes", bytes.size()));
   std::memcpy(&value, bytes.data(), sizeof value);
   return value;
 }

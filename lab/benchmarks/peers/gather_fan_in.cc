@@ -29,12 +29,15 @@ class GatherFanIn final : public FanInTransport {
  private:
   void OpenHost(HostId host, const std::vector<uint32_t>& children) {
     client_ = OpenClient(options_.cluster_file, host, options_.is_embedded);
-    for (const uint32_t child : children) gather_.shards.push_back({static_cast<HostId>(child + 1)});
+    for (const uint32_t child : children)
+      gather_.shards.push_back({static_cast<HostId>(child + 1)});
   }
 
   void HandleRequest(uint32_t server, const Request& request) {
     const auto round = DecodeRequest<uint32_t>(request);
-    const auto reply = [this, request, round, server] { request.Reply(fan_in_.GetPayload(round, server)); };
+    const auto reply = [this, request, round, server] {
+      request.Reply(fan_in_.GetPayload(round, server));
+    };
     if (gather_.shards.empty()) return reply();
     gather_.parent = &request;
     StartGather(round, reply);

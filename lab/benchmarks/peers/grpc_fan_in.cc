@@ -131,7 +131,9 @@ class GrpcFanIn final : public FanInTransport {
     }
   }
 
-  void StartCall(ClientCall& call, uint32_t round, size_t child_index, std::chrono::system_clock::time_point deadline, grpc::CompletionQueue& queue, void* tag) {
+  void StartCall(ClientCall& call, uint32_t round, size_t child_index,
+                 std::chrono::system_clock::time_point deadline, grpc::CompletionQueue& queue,
+                 void* tag) {
     peers::FlowRequest request;
     request.set_round(round);
     call.is_client_call = true;
@@ -145,7 +147,8 @@ class GrpcFanIn final : public FanInTransport {
   void StartCalls(uint32_t queue_index, const RoundStart& start) {
     for (size_t index = queue_index; index < children_.size(); index += queues_.size()) {
       auto* event = new ClientEvent(std::in_place_type<ClientCall>);
-      StartCall(std::get<ClientCall>(*event), start.round, index, start.deadline, queues_[queue_index], event);
+      StartCall(std::get<ClientCall>(*event), start.round, index, start.deadline,
+                queues_[queue_index], event);
     }
   }
 
@@ -154,7 +157,8 @@ class GrpcFanIn final : public FanInTransport {
     for (size_t index = 0; index < children_.size(); ++index) {
       auto* call = new ClientCall;
       call->parent = &parent;
-      StartCall(*call, parent.request.round(), index, parent.context.deadline(), queue, static_cast<Call*>(call));
+      StartCall(*call, parent.request.round(), index, parent.context.deadline(), queue,
+                static_cast<Call*>(call));
     }
   }
 

@@ -36,10 +36,10 @@ inline void ConfigureTunedServer(grpc::ServerBuilder& builder, const std::string
   if (certificate_path.empty()) {
     builder.AddListeningPort(address, grpc::InsecureServerCredentials());
   } else {
-  grpc::SslServerCredentialsOptions tls;
-  tls.pem_key_cert_pairs.push_back({ReadPem(key_path), ReadPem(certificate_path)});
-  builder.AddListeningPort(address, grpc::SslServerCredentials(tls));
-}
+    grpc::SslServerCredentialsOptions tls;
+    tls.pem_key_cert_pairs.push_back({ReadPem(key_path), ReadPem(certificate_path)});
+    builder.AddListeningPort(address, grpc::SslServerCredentials(tls));
+  }
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   for (const char* feature : kDisabledGrpcFeatures) builder.AddChannelArgument(feature, 0);
 }

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -76,7 +77,8 @@ class Job {
     const double rate = options_.queries_per_second / options_.caller_count;
     const Time time = previous_time + FromSeconds(std::exponential_distribution(rate)(random_));
     const double seconds = ToSeconds(time - shared_.start_time.load()) - options_.warmup_seconds;
-    if (client_->GetHostId() >= options_.caller_count || seconds >= options_.duration_seconds) return;
+    if (client_->GetHostId() >= options_.caller_count || seconds >= options_.duration_seconds)
+      return;
     client_->RunAt(time, [this, time, seconds] {
       StartQuery(time, seconds >= 0);
       ScheduleQuery(time);
@@ -192,7 +194,8 @@ int RunQueryLoad(int argc, char** argv) {
 
   std::string reply_pool(kReplyOffsetCount + kLargestReplyBytes, 0);
   std::ranges::generate(reply_pool, std::mt19937(1));
-  void* memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* memory =
+      mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) ExitWithErrno("mmap");
   SharedState& shared = *new (memory) SharedState;
   std::vector<pid_t> job_ids;
