@@ -14,13 +14,13 @@ constexpr int kMaxSkippedCallCount = 64;
 
 }  // namespace
 
-CallServer::CallServer(Ports& ports, RequestRouter& router)
+CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender)
     : ports_(ports),
       services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       router_(router),
       service_table_(services_.options.host),
-      replies_(ports),
+      sender_(sender),
       // A client that outlives this node must not answer a later node's call by mistake.
       last_call_id_(services_.options.boot_id / 2),
       expiry_timer_(services_.timers, [] {}) {}
@@ -45,6 +45,13 @@ void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id
 
 void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload) {
   const GatherId& gather = frame.gather;
+  // A relay can hold a request while its lead restarts, and its age is then unknown. If instead the
+  // incarnation is a new one, the lead's retry verifies it.
+  if (peer != gather.lead && gather.lead_boot_id != services_.options.boot_id &&
+      gather.lead_boot_id != ports_.GetPeers().GetBootId(gather.lead)) {
+    ++services_.metrics.stale_datagrams;
+    return;
+  }
   const Time issue_time =
       EstimateIssueTime(ports_, peer, gather.lead, gather.lead_boot_id, frame.issue_time);
   const Time deadline = issue_time + frame.time_left;
@@ -52,6 +59,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     ++services_.metrics.requests_expired;
     return;
   }
+  if (frame.status == Status::kDemoted) sender_.MergeStatus(gather.GetKey(), frame.status);
   Result<> download;
   if (frame.body && frame.body->offer) {
     download = router_.StartDownload(peer, frame, deadline);
@@ -142,7 +150,7 @@ bool CallServer::MakeRoom(size_t call_count, uint64_t size) {
     if (position == calls_by_deadline_.end() || skipped_count == kMaxSkippedCallCount) return false;
     const auto entry = *position;
     Call& call = calls_.at(entry.second);
-    const auto* message = replies_.Find(call.key.first, call.spec.lead, call.key.second);
+    const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
     if (call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished())) {
       ++skipped_count;
     } else {
@@ -200,6 +208,7 @@ void CallServer::SendReply(Call& call) {
   const auto [key, shard_index] = call.key;
   const HostId lead = call.spec.lead;
   const Bytes bytes = call.payload->GetResidentBytes();
+  call.status = sender_.MergeStatus(key, call.status);
   const ReplyFrame frame{.key = key,
                          .shard_index = shard_index,
                          .status = call.status,
@@ -210,12 +219,12 @@ void CallServer::SendReply(Call& call) {
   const bool is_one_granted_datagram =
       bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
       bytes.size() + kMaxReplyHeaderBytes <= transmitter_.GetMaxPlaintextSize(lead);
-  if (is_one_granted_datagram && !replies_.HasGather(key) &&
+  if (is_one_granted_datagram && !sender_.HasGather(key) &&
       ports_.GetEgress().TrySendQueryDatagram(lead, call.status, frame, bytes)) {
     return;
   }
   MessageSender::Message& message =
-      replies_.Add(key, call.spec, call.deadline, call.status, lead, shard_index, call.payload);
+      sender_.Add(key, call.spec, call.deadline, call.status, lead, shard_index, call.payload);
   message.announcement = frame;
   message.Announce(call.grant);
 }
@@ -231,12 +240,13 @@ void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes messa
 void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   if (peer == frame.gather.lead) router_.Forward(frame);
   const CoflowKey key = frame.gather.GetKey();
-  if (frame.status == Status::kDemoted) replies_.MergeStatus(key, frame.status);
+  if (frame.status == Status::kDemoted) {
+    sender_.MergeStatus(key, frame.status);
+    return;
+  }
   for (const auto [host, shard_index] : frame.targets) {
     const auto found = calls_.find(CallKey(key, shard_index));
-    if (host != services_.options.host || found == calls_.end()) continue;
-    found->second.status = Status::kDemoted;
-    if (frame.status == Status::kMissed) CancelCall(found->second);
+    if (host == services_.options.host && found != calls_.end()) CancelCall(found->second);
   }
 }
 
@@ -246,7 +256,7 @@ void CallServer::CancelCall(Call& call) {
     services_.environment.SendReply(running_calls_.extract(call.call_id).mapped().service,
                                     CallCancelled{call.call_id});
   } else if (call.state == CallState::kAnnounced) {
-    replies_.Remove(call.key.first, call.spec.lead, call.key.second);
+    sender_.Remove(call.key.first, call.spec.lead, call.key.second);
   }
   SetState(call.state, CallState::kCancelled);
   SetPayload(call, nullptr);
@@ -260,7 +270,6 @@ void CallServer::EraseCall(Call& call) {
 }
 
 void CallServer::Poll() {
-  replies_.SendProposals();
   while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
     EraseCall(calls_.at(calls_by_deadline_.begin()->second));
   }

@@ -17,7 +17,7 @@ namespace coflow {
 
 class CallServer {
  public:
-  CallServer(Ports& ports, RequestRouter& router);
+  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender);
 
   Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
   // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
@@ -27,11 +27,7 @@ class CallServer {
   // `payload` is null, or shares the bytes of the frame's payload.
   void HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload = nullptr);
   void HandleStatus(HostId peer, const GatherStatusFrame& frame);
-  // Returns false if the frame is not for a reply.
-  bool HandleGrant(HostId peer, const GrantFrame& frame) {
-    return replies_.HandleGrant(peer, frame);
-  }
-  // Call it after each Poll of the egress port.
+  // Frees the calls whose deadline has passed.
   void Poll();
 
   [[nodiscard]] size_t GetCallCount() const { return calls_.size(); }
@@ -64,7 +60,7 @@ class CallServer {
   Transmitter& transmitter_;
   RequestRouter& router_;
   ServiceTable service_table_;
-  MessageSender replies_;
+  MessageSender& sender_;
   absl::node_hash_map<CallKey, Call> calls_;
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
   absl::btree_map<uint64_t, RunningCall> running_calls_;  // By call id.

@@ -56,10 +56,11 @@ bool GatherLayer::HandleData(HostId peer, const DataFrame& frame) {
 }
 
 bool GatherLayer::HandleGrant(HostId peer, const GrantFrame& frame) {
-  return router_.HandleGrant(peer, frame) || server_.HandleGrant(peer, frame);
+  return sender_.HandleGrant(peer, frame);
 }
 
 bool GatherLayer::Poll() {
+  sender_.SendProposals();
   router_.SendProposals();
   server_.Poll();
   return lead_.Poll();

@@ -12,7 +12,10 @@ namespace coflow {
 class GatherLayer {
  public:
   explicit GatherLayer(Ports& ports)
-      : router_(ports), server_(ports, router_), lead_(ports, router_) {}
+      : sender_(ports),
+        router_(ports, sender_),
+        server_(ports, router_, sender_),
+        lead_(ports, router_) {}
 
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request);
@@ -38,6 +41,7 @@ class GatherLayer {
   void FillGauges(NodeMetrics& metrics) const;
 
  private:
+  MessageSender sender_;
   RequestRouter router_;
   CallServer server_;
   GatherLead lead_;

@@ -3,6 +3,11 @@
 #include "core/gather/call_terms.h"
 
 namespace coflow {
+namespace {
+
+constexpr size_t kDemotedKeysPerSet = 50'000;
+
+}  // namespace
 
 Bytes MessageSender::Group::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) {
   ReplyFrame& frame = static_cast<Message&>(transfer).announcement;
@@ -26,7 +31,7 @@ MessageSender::Message& MessageSender::Add(CoflowKey key, const CoflowSpec& spec
                            .completion_delay = ports_.GetTransmitter().GetRtt().GetSmoothed(),
                            .status = status});
   }
-  group->MergeStatus(status);
+  group->MergeStatus(MergeStatus(key, status));
   return group->messages.try_emplace({receiver, flow_id}, *group, flow_id, receiver, payload)
       .first->second;
 }
@@ -42,16 +47,32 @@ void MessageSender::Remove(CoflowKey key, HostId receiver, FlowId flow_id) {
   Group* group = FindGroup(key);
   if (group == nullptr) return;
   group->messages.erase({receiver, flow_id});
-  if (group->messages.empty()) RemoveGather(key);
+  if (group->messages.empty()) groups_.erase(key);
 }
 
-void MessageSender::MergeStatus(CoflowKey key, Status status) {
-  if (Group* group = FindGroup(key)) group->MergeStatus(status);
+void MessageSender::RemoveRequests(CoflowKey key) {
+  Group* group = FindGroup(key);
+  if (group == nullptr) return;
+  std::erase_if(group->messages,
+                [](const auto& entry) { return entry.first.second >= kFirstRequestFlowId; });
+  if (group->messages.empty()) groups_.erase(key);
+}
+
+Status MessageSender::MergeStatus(CoflowKey key, Status status) {
+  auto& [recent_keys, older_keys] = demoted_keys_;
+  if (!HasDemotedPriority(status)) {
+    return recent_keys.contains(key) || older_keys.contains(key) ? Status::kDemoted : status;
+  }
+  if (recent_keys.size() == kDemotedKeysPerSet) older_keys = std::exchange(recent_keys, {});
+  recent_keys.insert(key);
+  if (Group* group = FindGroup(key)) group->MergeStatus(Status::kDemoted);
+  return Status::kDemoted;
 }
 
 bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   Group* group = FindGroup(frame.key);
   if (group == nullptr) return false;
+  if (frame.status > group->GetTerms().status) MergeStatus(frame.key, frame.status);
   const auto found = group->messages.find({peer, frame.flow_id});
   if (found == group->messages.end()) return true;
   const CoflowSpec& spec = group->GetSpec();

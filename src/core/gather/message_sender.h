@@ -1,9 +1,12 @@
 // Sends the messages, which are requests or replies, that wait for grants or for the egress port.
-// The messages of one gather are one demand in the port's Moore-Hodgson pass.
+// The messages of one gather are one demand in the port's Moore-Hodgson pass, and have one
+// priority.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <map>
 
 #include "core/transfer/outbound_transfer.h"
@@ -26,8 +29,10 @@ class MessageSender {
                FlowId flow_id, const PayloadRef& payload);
   Message* Find(CoflowKey key, HostId receiver, FlowId flow_id);
   void Remove(CoflowKey key, HostId receiver, FlowId flow_id);
-  void RemoveGather(CoflowKey key) { groups_.erase(key); }
-  void MergeStatus(CoflowKey key, Status status);
+  void RemoveRequests(CoflowKey key);
+  // Records that a frame showed `status`, and returns the status with which to send. After a
+  // demotion that is kDemoted, also for messages that are added later.
+  Status MergeStatus(CoflowKey key, Status status);
 
   // Returns false if no message belongs to the frame's gather.
   bool HandleGrant(HostId peer, const GrantFrame& frame);
@@ -54,6 +59,8 @@ class MessageSender {
   Ports& ports_;
   OutboundEvents events_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Group>> groups_;
+  // The most recently demoted gathers. When the first set is full, it replaces the second.
+  std::array<absl::flat_hash_set<CoflowKey>, 2> demoted_keys_;
 };
 
 }  // namespace coflow

@@ -30,8 +30,8 @@ RequestRouter::Download::Download(RequestRouter& owner, DownloadId id, HostId pe
   request.frame.body->service = request.service->GetResidentBytes();
 }
 
-RequestRouter::RequestRouter(Ports& ports)
-    : ports_(ports), services_(ports.GetServices()), uploads_(ports) {}
+RequestRouter::RequestRouter(Ports& ports, MessageSender& sender)
+    : ports_(ports), services_(ports.GetServices()), sender_(sender) {}
 
 size_t RequestRouter::GetMaxInlineSize(HostId peer, size_t target_count,
                                        size_t service_size) const {
@@ -59,7 +59,7 @@ void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& pa
       std::min<uint64_t>(bytes.size(), services_.options.gather.unscheduled_request_bytes);
   frame.body->offer = {bytes.size(), ComputeChecksum(bytes), unscheduled_size};
   ports_.GetTransmitter().SendWithPayload(peer, kControlQueue, frame, {});
-  uploads_
+  sender_
       .Add(key, MakeRequestSpec(frame), deadline, frame.status, peer, GetRequestFlowId(frame),
            payload)
       .HandleGrant({.range = {0, unscheduled_size}, .status = frame.status},
@@ -69,7 +69,7 @@ void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& pa
 }
 
 void RequestRouter::StopUploads(CoflowKey key) {
-  if (upload_expiry_timers_.erase(key) > 0) uploads_.RemoveGather(key);
+  if (upload_expiry_timers_.erase(key) > 0) sender_.RemoveRequests(key);
 }
 
 void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, Time deadline) {
@@ -148,7 +148,6 @@ std::optional<RequestRouter::ReceivedRequest> RequestRouter::HandleData(HostId p
 }
 
 void RequestRouter::SendProposals() {
-  uploads_.SendProposals();
   for (Proposal& proposal : proposals_) {
     const auto found = downloads_.lower_bound({proposal.key, 0});
     if (proposal.status == Status::kDemoted && found != downloads_.end() &&

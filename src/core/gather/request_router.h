@@ -32,7 +32,7 @@ class RequestRouter {
     PayloadRef payload;
   };
 
-  explicit RequestRouter(Ports& ports);
+  RequestRouter(Ports& ports, MessageSender& sender);
 
   // Sends `frame` to `peer`. If it has a body, that holds the whole payload. `payload` is null, or
   // shares those bytes; it is filled in if the router has to keep them. `deadline` is local.
@@ -40,7 +40,7 @@ class RequestRouter {
   // Sends `frame` to each other host among its targets.
   void Forward(const RequestFrame& frame, PayloadRef payload, Time deadline);
   void Forward(const GatherStatusFrame& frame);
-  void DemoteUploads(CoflowKey key) { uploads_.MergeStatus(key, Status::kDemoted); }
+  void DemoteUploads(CoflowKey key) { sender_.MergeStatus(key, Status::kDemoted); }
   // Stops sending the payloads of a gather before its deadline.
   void StopUploads(CoflowKey key);
 
@@ -53,11 +53,7 @@ class RequestRouter {
   }
   // Requires HasDownload. Returns the request once its payload is complete and verified.
   std::optional<ReceivedRequest> HandleData(HostId peer, const DataFrame& frame);
-  // Returns false if the frame is not for a request.
-  bool HandleGrant(HostId peer, const GrantFrame& frame) {
-    return frame.flow_id >= kFirstRequestFlowId && uploads_.HandleGrant(peer, frame);
-  }
-  // Call it after each Poll of the ports.
+  // Sends the ingress port's proposals to their leads. Call it after each Poll of that port.
   void SendProposals();
 
   // The largest payload that surely fits in a frame to `peer` with these targets and this service.
@@ -80,7 +76,7 @@ class RequestRouter {
 
   Ports& ports_;
   NodeServices& services_;
-  MessageSender uploads_;
+  MessageSender& sender_;
   std::map<CoflowKey, Timer> upload_expiry_timers_;
   ReceiveBuffers buffers_;
   std::vector<Proposal> proposals_;
