@@ -1,7 +1,7 @@
 // The methods of Client for gathers and services.
 #include "client/buffer.h"
 #include "client/client_impl.h"
-#include "client/service.h"
+#include "client/service_runner.h"
 
 namespace coflow {
 namespace {
@@ -157,9 +157,10 @@ void Client::ServeAsync(std::string service, ServiceHandler handler, ServeOption
     if (!handler) return MakeError(ErrorCode::kInvalidArgument, "handler must not be null");
     return impl_->event_loop->ReserveThreads(thread_count);
   });
-  const auto state = std::make_shared<Service>(impl_->connection, std::move(handler), thread_count,
-                                               threads.value_or(nullptr), std::move(on_result));
-  ReplyHandler on_reply = std::bind_front(&Service::HandleReply, state);
+  const auto state =
+      std::make_shared<ServiceRunner>(impl_->connection, std::move(handler), thread_count,
+                                      threads.value_or(nullptr), std::move(on_result));
+  ReplyHandler on_reply = std::bind_front(&ServiceRunner::HandleReply, state);
   if (!threads) return impl_->connection->Reject(std::move(on_reply), std::move(threads.error()));
   const std::lock_guard lock(impl_->services_mutex);
   std::erase_if(impl_->services,
@@ -172,7 +173,7 @@ void Client::StopServing(std::string_view service) { impl_->StopServices(service
 
 void Client::Impl::StopServices(std::optional<std::string_view> name) {
   if (connection->GetDispatcher().IsInherited()) return;
-  std::vector<std::shared_ptr<Service>> stopped_services;
+  std::vector<std::shared_ptr<ServiceRunner>> stopped_services;
   {
     const std::lock_guard lock(services_mutex);
     auto [entry, end] =

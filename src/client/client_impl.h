@@ -7,7 +7,7 @@
 
 namespace coflow {
 
-class Service;
+class ServiceRunner;
 
 // Calls `start` with a callback that must run exactly once, and returns its result.
 template <typename T, typename Start>
@@ -29,7 +29,7 @@ Result<T> WaitForResult(Start start) {
 
 struct Client::Impl {
   struct Registration {
-    std::shared_ptr<Service> service;
+    std::shared_ptr<ServiceRunner> service;
     uint64_t request_id = 0;
   };
 

@@ -150,7 +150,7 @@ bool Daemon::HasToken(std::span<const epoll_event> events, uint64_t token) {
 
 Time Daemon::RunIteration(std::span<const epoll_event> events) {
   ++wakeup_count_;
-  now_ = Clock::now();
+  const Time start_time = now_ = Clock::now();
   link_->Receive(now_, HasToken(events, kLinkToken), [this](const ReceivedDatagram& datagram) {
     if (Prober::IsProbe(datagram.plaintext)) return prober_.HandleDatagram(*link_, datagram);
     // The time must not precede the datagram's departure, or the time_left in a lead's answer would
@@ -173,6 +173,7 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   const Time link_timeout = link_->Flush(Clock::now());
   const size_t connection_count = clients_->GetConnectionCount();
   const Time client_timeout = clients_->Flush();
+  iteration_seconds_.AddValue(std::chrono::duration<double>(Clock::now() - start_time).count());
   // A disconnection is an input, which a Poll must follow.
   if (clients_->GetConnectionCount() != connection_count) return now_;
   return std::min({node_timeout_, link_timeout, client_timeout});

@@ -122,6 +122,7 @@ class Daemon final : private Environment, private RequestHandler {
   Time now_;
   Time node_timeout_ = kNever;
   uint64_t wakeup_count_ = 0;
+  Histogram iteration_seconds_{kIterationSecondsBounds};
   bool is_draining_ = false;
   uint32_t local_uid_ = 0;
   std::vector<ipc::ReplyMessage> local_replies_;

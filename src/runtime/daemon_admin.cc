@@ -136,7 +136,8 @@ Result<> Daemon::StartMetrics() {
     auto future = promise->get_future();
     tasks_.Post([this, promise] {
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
-                          is_draining_ ? "the host is draining" : DescribeStoreProblem(*store_)});
+                          is_draining_ ? "the host is draining" : DescribeStoreProblem(*store_),
+                          iteration_seconds_});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;

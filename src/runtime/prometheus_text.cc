@@ -108,6 +108,9 @@ std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot)
   if (snapshot) {
     for (const Metric& metric : snapshot->metrics) families.AddMetric(metric);
     for (const OutcomeGroup& group : snapshot->outcomes) AddOutcomeGroup(families, group);
+    families.AddHistogram("coflow_event_loop_iteration_seconds",
+                          "Duration of the iterations of the event loop",
+                          snapshot->iteration_seconds);
   }
   return families.Serialize();
 }

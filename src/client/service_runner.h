@@ -9,11 +9,12 @@
 
 namespace coflow {
 
-class Service final : public BlockingTask, public std::enable_shared_from_this<Service> {
+class ServiceRunner final : public BlockingTask,
+                            public std::enable_shared_from_this<ServiceRunner> {
  public:
   // `threads` reserves `thread_count` threads of the connection's event loop.
-  Service(std::shared_ptr<DaemonConnection> connection, ServiceHandler handler,
-          uint32_t thread_count, ThreadReservation threads, Callback<> on_registered)
+  ServiceRunner(std::shared_ptr<DaemonConnection> connection, ServiceHandler handler,
+                uint32_t thread_count, ThreadReservation threads, Callback<> on_registered)
       : connection_(std::move(connection)),
         thread_count_(thread_count),
         on_registered_(std::move(on_registered)),

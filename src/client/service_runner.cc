@@ -1,11 +1,11 @@
-#include "client/service.h"
+#include "client/service_runner.h"
 
 #include "client/buffer.h"
 
 namespace coflow {
 
 struct Request::State {
-  State(std::shared_ptr<Service> owner, ServiceCall call)
+  State(std::shared_ptr<ServiceRunner> owner, ServiceCall call)
       : service(std::move(owner)),
         payload(BufferConverter::MakeBuffer(std::exchange(call.payload, nullptr))),
         header(std::move(call)) {}
@@ -21,7 +21,7 @@ struct Request::State {
 
   [[nodiscard]] bool IsCancelled() const { return is_cancelled || Clock::now() >= header.deadline; }
 
-  const std::shared_ptr<Service> service;
+  const std::shared_ptr<ServiceRunner> service;
   const Buffer payload;
   const ServiceCall header;
   Time start_time;
@@ -57,7 +57,7 @@ void Request::Fail(Error error) const {
   state_->service->Answer(*state_, tl::unexpected(std::move(error)));
 }
 
-void Service::HandleReply(NodeReply reply) {
+void ServiceRunner::HandleReply(NodeReply reply) {
   if (auto* call = std::get_if<ServiceCall>(&reply)) return EnqueueCall(std::move(*call));
   if (auto* cancelled = std::get_if<CallCancelled>(&reply)) return CancelCalls(cancelled->call_id);
   Result<> registered;
@@ -69,7 +69,7 @@ void Service::HandleReply(NodeReply reply) {
   if (on_registered_) std::exchange(on_registered_, nullptr)(std::move(registered));
 }
 
-void Service::EnqueueCall(ServiceCall call) {
+void ServiceRunner::EnqueueCall(ServiceCall call) {
   const std::lock_guard lock(mutex_);
   // The node fails the unanswered calls of a service when it is unregistered.
   if (is_stopped_) return;
@@ -80,7 +80,7 @@ void Service::EnqueueCall(ServiceCall call) {
   connection_->GetDispatcher().StartBlockingTask(shared_from_this());
 }
 
-void Service::CancelCalls(uint64_t call_id) {
+void ServiceRunner::CancelCalls(uint64_t call_id) {
   std::vector<std::function<void()>> callbacks;
   const auto cancel = [&](Request::State& call) {
     call.is_cancelled = true;
@@ -96,7 +96,7 @@ void Service::CancelCalls(uint64_t call_id) {
   for (const auto& callback : callbacks) callback();
 }
 
-void Service::AddCancelCallback(Request::State& call, std::function<void()> callback) {
+void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()> callback) {
   std::unique_lock lock(mutex_);
   if (call.is_answered || !callback) return;
   if (!call.IsCancelled()) return call.cancel_callbacks.push_back(std::move(callback));
@@ -104,7 +104,7 @@ void Service::AddCancelCallback(Request::State& call, std::function<void()> call
   callback();
 }
 
-void Service::Run() {
+void ServiceRunner::Run() {
   std::unique_lock lock(mutex_);
   while (!queue_.empty()) {
     std::shared_ptr<Request::State> call = std::move(queue_.front());
@@ -118,7 +118,7 @@ void Service::Run() {
   DestroyHandlerIfIdle(lock);
 }
 
-void Service::RunHandler(const std::shared_ptr<Request::State>& call) try {
+void ServiceRunner::RunHandler(const std::shared_ptr<Request::State>& call) try {
   call->start_time = Clock::now();
   if (is_stopped_) {
     Answer(*call, MakeError(ErrorCode::kUnavailable, "the service has stopped"));
@@ -130,7 +130,7 @@ void Service::RunHandler(const std::shared_ptr<Request::State>& call) try {
          MakeError(ErrorCode::kInternal, "the handler threw an exception: {}", error.what()));
 }
 
-void Service::Answer(Request::State& call, Result<PayloadRef> result) {
+void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {
   std::vector<std::function<void()>> cancel_callbacks;  // Destroyed without the mutex.
   {
     const std::lock_guard lock(mutex_);
@@ -150,14 +150,14 @@ void Service::Answer(Request::State& call, Result<PayloadRef> result) {
   connection_->Answer(std::move(answer));
 }
 
-void Service::Stop() {
+void ServiceRunner::Stop() {
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
   DestroyHandlerIfIdle(lock);
 }
 
 // The handler's captures may hold requests, which hold the service.
-void Service::DestroyHandlerIfIdle(std::unique_lock<std::mutex>& lock) {
+void ServiceRunner::DestroyHandlerIfIdle(std::unique_lock<std::mutex>& lock) {
   if (!is_stopped_ || runner_count_ > 0 || !handler_) return;
   ServiceHandler handler = std::exchange(handler_, nullptr);
   lock.unlock();
@@ -167,7 +167,7 @@ void Service::DestroyHandlerIfIdle(std::unique_lock<std::mutex>& lock) {
   handler_destroyed_.notify_all();
 }
 
-void Service::WaitForHandlers() {
+void ServiceRunner::WaitForHandlers() {
   std::unique_lock lock(mutex_);
   handler_destroyed_.wait(lock, [this] { return threads_ == nullptr; });
 }
