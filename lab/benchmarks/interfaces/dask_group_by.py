@@ -6,7 +6,7 @@
 It starts unshaped daemons and Dask workers on this machine. The input is in the workers' memory
 before the timing starts. Its rows have a key with a Zipf distribution and seven floats, and the
 query is the median of each column by key, which has to shuffle every row. Every result is compared
-with the first. Gathers run on the same daemons throughout, and each run reports their on-time share.
+with the first. Gathers run on the same daemons throughout, and each run counts those on time.
 """
 
 import argparse
@@ -153,7 +153,7 @@ def main() -> None:
         distributed.wait(frame)
         testbed.create_reply(2000)
         with testbed.start_shards():
-            methods = ["p2p", "coflow"] * arguments.rounds
+            methods = ["p2p", coflow.dask.METHOD_NAME] * arguments.rounds
             results = [time_query(frame, method, testbed) for method in methods]
     for result in results:
         pandas.testing.assert_frame_equal(result, results[0], check_exact=True)

@@ -3,9 +3,9 @@
     make build-tests
     PYTHONPATH=build/python /usr/bin/python3 lab/benchmarks/interfaces/gathers.py build
 
-It starts nine unshaped daemons: a caller and eight shard hosts. Each row changes the interface of one
-end, and keeps C++ at the other. One gather runs at a time, the rows alternate in each round, and
-every reply is compared outside the timing. The Python callers take each reply as it arrives.
+It starts nine unshaped daemons: a caller and eight shard hosts. Each row changes one end's
+interface, and keeps C++ at the other. One gather runs at a time, the rows alternate in each round,
+and every reply is compared outside the timing. The Python callers take each reply as it arrives.
 """
 
 import argparse
@@ -137,9 +137,10 @@ def run_case(job: Job, round_count: int) -> None:
             medians_ms[index].append(statistics.median(measure(job)) * 1000)
     for (caller, shard, *_), rounds in zip(ROWS, medians_ms):
         median = statistics.median(rounds)
+        ratio = median / statistics.median(medians_ms[0])
         print(
             f"| {len(job.shards)} x {len(job.reply):,} B | {caller} | {shard} | {median:.2f} "
-            f"({min(rounds):.2f}-{max(rounds):.2f}) | {median / statistics.median(medians_ms[0]):.2f} |",
+            f"({min(rounds):.2f}-{max(rounds):.2f}) | {ratio:.2f} |",
             flush=True,
         )
 

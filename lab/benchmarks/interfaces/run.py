@@ -2,7 +2,8 @@
 
     make build-tests
     build/bin/coflow cluster up --hosts 2 --link-mbps 10000 --no-shaping
-    PYTHONPATH=build/python /usr/bin/python3 lab/benchmarks/interfaces/run.py build LEAD_SOCKET SENDER_SOCKET
+    PYTHONPATH=build/python /usr/bin/python3 lab/benchmarks/interfaces/run.py \\
+        build LEAD_SOCKET SENDER_SOCKET
 
 Each sample is one coflow of one flow, timed in four steps: create and open, the send call, the
 read, and release. The senders' results, which the protocol delays to share datagrams, are checked
