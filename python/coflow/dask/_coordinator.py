@@ -7,6 +7,8 @@ again, so the flows of two runs are never combined.
 
 import asyncio
 import dataclasses
+import heapq
+import inspect
 import logging
 import pickle
 from collections.abc import Callable, Iterable
@@ -15,19 +17,34 @@ from typing import Any
 from distributed import SchedulerPlugin
 from distributed.protocol import deserialize
 
-from coflow import ConflictError, Spec
+from coflow import ConflictError
 from coflow.dask import _worker
 from coflow.dask._values import ShufflePlan, ShuffleRun
 
 _logger = logging.getLogger("coflow.dask")
 
 
-async def _call_in_thread(function: Callable[..., Any], *arguments: Any) -> Any:
+async def _call_function(function: Callable[..., Any], *arguments: Any) -> Any:
     """Runs on a worker, whose event loop must not block. Returns an exception as a value."""
     try:
+        if inspect.iscoroutinefunction(function):
+            return await function(*arguments)
         return await asyncio.to_thread(function, *arguments)
     except Exception as error:
         return error
+
+
+def _assign_receivers(hosts: list[int], sizes: dict[int, int]) -> tuple[int, ...]:
+    """Gives each output, in the order of `sizes`, to the host of the least loaded worker."""
+    # The sizes are those of one input partition, which may be atypical, so they count only half.
+    mean_size = sum(sizes.values()) / len(sizes)
+    loads = [(0.0, index) for index in range(len(hosts))]
+    receivers = [0] * len(sizes)
+    for output, size in sizes.items():
+        load, index = loads[0]
+        receivers[output] = hosts[index]
+        heapq.heapreplace(loads, (load + size + mean_size, index))
+    return tuple(receivers)
 
 
 @dataclasses.dataclass
@@ -50,11 +67,15 @@ class Coordinator(SchedulerPlugin):
         self._start_lock = asyncio.Lock()
         self._discard_tasks: set[asyncio.Task[Any]] = set()
 
-    async def join_run(self, plan: ShufflePlan, worker: str) -> ShuffleRun | None:
+    async def join_run(
+        self, plan: ShufflePlan, worker: str, flow_sizes: list[int]
+    ) -> ShuffleRun | None:
         """Returns the current run, which the first caller starts, or None if Dask dropped it."""
         async with self._start_lock:
             if plan.barrier_key not in self._state_by_barrier:
-                self._state_by_barrier[plan.barrier_key] = await self._start_run(plan, worker)
+                self._state_by_barrier[plan.barrier_key] = await self._start_run(
+                    plan, worker, flow_sizes
+                )
         state = self._state_by_barrier[plan.barrier_key]
         state.senders.add(worker)
         barrier = self._scheduler.tasks.get(plan.barrier_key)
@@ -63,28 +84,33 @@ class Coordinator(SchedulerPlugin):
             return None
         return state.run
 
-    async def finish_run(
-        self, plan: ShufflePlan, specs: set[Spec], senders: set[str]
-    ) -> ShuffleRun | None:
-        """Waits until every send has succeeded. Returns None if the shuffle restarts instead."""
+    async def confirm_run(self, plan: ShufflePlan, run_ids: set[int]) -> ShuffleRun | None:
+        """Returns the current run if every input was sent to it, and otherwise restarts."""
         state = self._state_by_barrier.get(plan.barrier_key)
-        if state is None or specs != {state.run.spec}:
-            self._restart_shuffle(plan.barrier_key, "a partition was sent to an earlier run")
-            return None
+        if state is not None and run_ids == {state.run.id}:
+            return state.run
+        self._restart_shuffle(plan.barrier_key, "a partition was sent to an earlier run")
+        return None
+
+    async def wait_for_group(self, run: ShuffleRun, group: int) -> bool:
+        """Waits until every send of `group` has succeeded. Returns False if the run has ended."""
+        if not await self.is_current(run):
+            return False
+        senders = self._state_by_barrier[run.plan.barrier_key].senders
+        call = _worker.wait_for_sends, run.specs[group]
         try:
-            await asyncio.gather(
-                *(self._call_worker(each, _worker.wait_for_sends, *specs) for each in senders)
-            )
+            await asyncio.gather(*(self._call_worker(sender, *call) for sender in senders))
         except Exception as error:
-            if await self.is_current(state.run):
+            if await self.is_current(run):
+                # A conflict means that a send task ran twice, with different rows.
                 if not isinstance(error, ConflictError | OSError):
                     raise
-                self._restart_shuffle(plan.barrier_key, str(error))
-        return state.run if await self.is_current(state.run) else None
+                self._restart_shuffle(run.plan.barrier_key, str(error))
+        return await self.is_current(run)
 
     async def is_current(self, run: ShuffleRun) -> bool:
         state = self._state_by_barrier.get(run.plan.barrier_key)
-        return state is not None and state.run.spec == run.spec
+        return state is not None and state.run.id == run.id
 
     async def restrict_task(self, run: ShuffleRun, key: Any, host_id: int) -> None:
         """Lets the task `key` run only on the workers of one host."""
@@ -105,7 +131,9 @@ class Coordinator(SchedulerPlugin):
             if worker in state.list_workers():
                 self._restart_shuffle(barrier_key, f"worker {worker} left")
 
-    async def _start_run(self, plan: ShufflePlan, lead_worker: str) -> _RunState:
+    async def _start_run(
+        self, plan: ShufflePlan, lead_worker: str, flow_sizes: list[int]
+    ) -> _RunState:
         results = await self._call_workers(self._scheduler.workers, _worker.get_host_id)
         host_by_worker = {}
         for worker, result in results.items():
@@ -113,9 +141,11 @@ class Coordinator(SchedulerPlugin):
                 host_by_worker[worker] = result
             elif worker == lead_worker or not isinstance(result, OSError):
                 raise result  # An OSError only means that the worker is leaving.
-        hosts = list(host_by_worker.values())
-        receivers = tuple(hosts[index % len(hosts)] for index in range(plan.output_count))
-        run = await self._call_worker(lead_worker, _worker.open_run, plan, receivers)
+        # With skewed keys the largest outputs take longest to process, so they are sent first.
+        sizes = dict(sorted(enumerate(flow_sizes), key=lambda item: -item[1]))
+        receivers = _assign_receivers(list(host_by_worker.values()), sizes)
+        group_order = list(dict.fromkeys(map(plan.get_group, sizes)))
+        run = await self._call_worker(lead_worker, _worker.open_run, plan, receivers, group_order)
         return _RunState(host_by_worker, run)
 
     def _restart_shuffle(self, barrier_key: str, reason: str) -> None:
@@ -150,7 +180,7 @@ class Coordinator(SchedulerPlugin):
     async def _call_worker(self, worker: str, *call: Any) -> Any:
         """`call` is a function and its arguments."""
         response = await self._scheduler.rpc(worker).run(
-            function=pickle.dumps(_call_in_thread), args=pickle.dumps(call)
+            function=pickle.dumps(_call_function), args=pickle.dumps(call)
         )
         result = deserialize(response["result"].header, response["result"].frames)
         if isinstance(result, Exception):

@@ -7,7 +7,7 @@ import dask
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
 from dask.task_spec import DataNode, Task, TaskRef
 
-from coflow.dask._tasks import receive_partition, send_partition, wait_for_run
+from coflow.dask._tasks import confirm_run, receive_partition, send_partition, wait_for_group
 from coflow.dask._values import ShuffleOptions, ShufflePlan
 
 METHOD_NAME = "coflow"
@@ -40,12 +40,22 @@ class CoflowShuffle(SimpleShuffle):
             )
             for index in range(plan.input_count)
         ]
-        barrier = Task(plan.barrier_key, wait_for_run, plan, *(send.ref() for send in sends))
+        barrier = Task(plan.barrier_key, confirm_run, plan, *(send.ref() for send in sends))
+        waits = [
+            Task((f"coflow-wait-{token}", group), wait_for_group, barrier.ref(), group)
+            for group in range(plan.group_count)
+        ]
         receives = [
-            Task((self._name, index), receive_partition, barrier.ref(), index)
+            Task(
+                (self._name, index),
+                receive_partition,
+                barrier.ref(),
+                index,
+                waits[plan.get_group(index)].ref(),
+            )
             for index in range(plan.output_count)
         ]
-        return {task.key: task for task in [*sends, barrier, *receives]}
+        return {task.key: task for task in [*sends, barrier, *waits, *receives]}
 
 
 def register_shuffle_method() -> None:

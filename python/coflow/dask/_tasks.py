@@ -1,4 +1,4 @@
-"""The tasks of a shuffle: a send for each input, one barrier, and a receive for each output."""
+"""The tasks of a shuffle: sends, one barrier, a wait for each group of outputs, and receives."""
 
 import itertools
 import tempfile
@@ -7,7 +7,7 @@ from typing import Any
 
 from distributed import Reschedule, get_client, get_worker, secede
 
-from coflow import CoflowError, DataLossError, Spec
+from coflow import CoflowError, DataLossError
 from coflow.dask._coordinator import Coordinator, call_coordinator
 from coflow.dask._frames import DataFrame, join_frames, split_frame, write_frame
 from coflow.dask._values import ShufflePlan, ShuffleRun
@@ -20,8 +20,8 @@ def _call_coordinator(method: Callable[..., Any], *arguments: Any) -> Any:
 
 def send_partition(
     plan: ShufflePlan, input_index: int, frame: DataFrame, column: str, outputs: tuple[int, ...]
-) -> tuple[Spec, str]:
-    """Starts one flow to each output. Returns the run's spec and this worker's address."""
+) -> int:
+    """Starts one flow to each output. Returns the id of the run."""
     worker = get_worker()
     # The file has no name, so it is freed when the daemon closes it, even if this worker crashes.
     with tempfile.TemporaryFile(dir=worker.local_directory) as file:
@@ -30,33 +30,41 @@ def send_partition(
             write_frame(rows, file)
             offsets.append(file.tell())
         file.flush()
-        run = _call_coordinator(Coordinator.join_run, plan, worker.address)
+        sizes = [end - start for start, end in itertools.pairwise(offsets)]
+        run: ShuffleRun | None = _call_coordinator(
+            Coordinator.join_run, plan, worker.address, sizes
+        )
         if run is None:
             raise Reschedule
-        for output_index, (start, end) in enumerate(itertools.pairwise(offsets)):
+        for output_index, size in enumerate(sizes):
             send = get_coflow_client().send_file(
-                run.spec,
+                run.get_spec(output_index),
                 plan.get_flow_id(input_index, output_index),
                 f"/proc/self/fd/{file.fileno()}",
                 run.receivers[output_index],
-                offset=start,
-                size=end - start,
+                offset=offsets[output_index],
+                size=size,
             )
-            add_send(run.spec, send)
-    return run.spec, worker.address
+            add_send(run.get_spec(output_index), send)
+    return run.id
 
 
-def wait_for_run(plan: ShufflePlan, *sends: tuple[Spec, str]) -> ShuffleRun:
-    """Returns once every flow is stored at its receiver. `sends` are the send tasks' results."""
-    secede()  # Frees this thread's slot for other tasks.
-    specs, senders = map(set, zip(*sends))
-    run: ShuffleRun | None = _call_coordinator(Coordinator.finish_run, plan, specs, senders)
+def confirm_run(plan: ShufflePlan, *run_ids: int) -> ShuffleRun:
+    """The barrier. `run_ids` are the results of the send tasks."""
+    run: ShuffleRun | None = _call_coordinator(Coordinator.confirm_run, plan, set(run_ids))
     if run is None:
         raise Reschedule
     return run
 
 
-def receive_partition(run: ShuffleRun, output_index: int) -> DataFrame:
+def wait_for_group(run: ShuffleRun, group: int) -> None:
+    """Returns once every flow of `group` is stored at its receiver."""
+    secede()  # Frees this thread's slot for other tasks.
+    if not _call_coordinator(Coordinator.wait_for_group, run, group):
+        raise Reschedule
+
+
+def receive_partition(run: ShuffleRun, output_index: int, _group_result: None) -> DataFrame:
     """Returns an output partition, with its rows in the order of the input."""
     client = get_coflow_client()
     if client.host_id != run.receivers[output_index]:
@@ -65,9 +73,9 @@ def receive_partition(run: ShuffleRun, output_index: int) -> DataFrame:
         raise Reschedule
     flow_ids = [run.plan.get_flow_id(index, output_index) for index in range(run.plan.input_count)]
     try:
-        result = client.read(run.spec, flow_ids)
+        result = client.read(run.get_spec(output_index), flow_ids)
         if len(result.flows) != len(flow_ids):
-            raise DataLossError(f"coflow {run.spec.id} lacks the flows {result.missing_flows}")
+            raise DataLossError(f"output {output_index} lacks the flows {result.missing_flows}")
     except CoflowError:
         if _call_coordinator(Coordinator.is_current, run):
             raise
