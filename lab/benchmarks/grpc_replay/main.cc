@@ -11,6 +11,7 @@
 #include "grpc_caller.h"
 #include "grpc_shard.h"
 #include "harness/workload_flags.h"
+#include "net/address.h"
 
 namespace coflow {
 namespace {
@@ -25,9 +26,11 @@ struct GrpcReplayOptions {
   std::string key_path;
   std::string record_path;
 
+  // gRPC's own resolver would query DNS for each channel, even for a name in /etc/hosts.
   [[nodiscard]] std::string GetAddress(uint32_t host) const {
-    return fmt::format("{}:{}", machines[host % machines.size()],
-                       base_port + host / machines.size());
+    const auto port = static_cast<uint16_t>(base_port + host / machines.size());
+    return FormatAddress(
+        CheckResult(ResolveEndpoint({machines[host % machines.size()], port}), "--machines"));
   }
   [[nodiscard]] std::string GetRecordPath(HostId host) const {
     return fmt::format("{}.{}", record_path, host);
@@ -43,7 +46,7 @@ std::vector<std::shared_ptr<grpc::Channel>> ConnectChannels(const GrpcReplayOpti
   std::vector<std::shared_ptr<grpc::Channel>> channels(host_count);
   for (uint32_t offset = 0; offset < host_count; ++offset) {
     const uint32_t peer = (host + offset) % host_count;
-    channels[peer] = CreateTunedChannel(options.GetAddress(peer), credentials);
+    channels[peer] = CreateTunedChannel("ipv4:" + options.GetAddress(peer), credentials);
     if (channels[peer]->WaitForConnected(deadline)) continue;
     ExitWithError(fmt::format("host {} had made {} of {} connections at --start-at", host, offset,
                               host_count));
@@ -121,7 +124,7 @@ int RunGrpcReplay(int argc, char** argv) {
   GrpcReplayOptions options;
   AddWorkloadFlags(app, options.workload);
   AddJobFlags(app, options.workload.job);
-  app.add_option("--machines", options.machines, "The names of all machines")
+  app.add_option("--machines", options.machines, "The names or IPv4 addresses of all machines")
       ->delimiter(',')
       ->required();
   app.add_option("--machine", options.machine, "The name of this one")->required();
