@@ -128,6 +128,7 @@ class Log {
   StoreMetrics counters_;
 
   WritableSegment active_;
+  uint64_t last_recovered_segment_index_ = active_.index;
   uint64_t write_offset_;
   uint64_t frame_number_;
   uint64_t segment_sync_count_ = 0;
