@@ -64,6 +64,9 @@ struct Node::Impl final : Environment {
       driver.SendReply(handle, std::move(reply));
     }
   }
+  void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override {
+    driver.StartPayloadRead(read);
+  }
   void LogWarning(std::string_view message) override { driver.LogWarning(message); }
 
   void Restore() {

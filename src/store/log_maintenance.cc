@@ -163,7 +163,8 @@ void Log::RetireSegment(uint64_t segment_index) {
   // Payloads of dropped records may still refer to the file.
   const bool is_referenced = segment.file.use_count() > 1;
   // A file of an earlier release may be copy-on-write, and would stay so if it were recycled.
-  const bool is_unsuitable = file.size > kOversizeFactor * GetTargetCapacity() || segment_index <= last_recovered_segment_index_;
+  const bool is_unsuitable = file.size > kOversizeFactor * GetTargetCapacity() ||
+                             segment_index <= last_recovered_segment_index_;
   if (is_referenced || (!write_error_ && is_unsuitable)) {
     pool_.RemoveFile(file, segment.file);
   } else {

@@ -65,6 +65,9 @@ def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lea
             (mount.path / str(name)).write_bytes(DATA)
         sends = [senders[0].send_file(spec, index, mount.path / str(index)) for index in range(8)]
         cancelled_send = senders[0].send_file(cancelled_spec, 0, mount.path / "8")
+        for path in mount.path.iterdir():
+            with open(path) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         with mount.inject_fault("stall"):
             cluster.get_process(1).send_signal(signal.SIGCONT)
             lead.cancel(cancelled_spec)  # The daemon and the client close that file.

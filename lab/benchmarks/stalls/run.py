@@ -39,7 +39,9 @@ class Run:
     def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         self.bin_directory: Path = options.bin_directory
         self.stack = stack
-        self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.data_root)))
+        self.directory = Path(
+            stack.enter_context(tempfile.TemporaryDirectory(dir=options.data_root))
+        )
         self.directory.chmod(0o755)
         self.result: dict[str, Any] = {}
         self.load_count = 0
@@ -68,7 +70,9 @@ class Run:
     def start_daemon(self, host: int, stderr: int | None = None) -> subprocess.Popen[bytes]:
         log_level = "warning" if stderr is None else "info"
         arguments = [f"--cluster={self.directory}/cluster.toml", f"--log-level={log_level}"]
-        daemon = self.start_process([self.bin_directory / "coflowd", f"--host={host}", *arguments], stderr=stderr)
+        daemon = self.start_process(
+            [self.bin_directory / "coflowd", f"--host={host}", *arguments], stderr=stderr
+        )
         while self.run_cli("status", host=host).returncode != 0:
             if daemon.poll() is not None:
                 raise RuntimeError(f"the daemon of host {host} exited with {daemon.returncode}")
@@ -82,7 +86,9 @@ class Run:
         self.daemons[host] = self.start_daemon(host, stderr)
         self.result["start_s"] = round(time.monotonic() - start, 2)
 
-    def start_load(self, *arguments: str, sender_count: int = HOST_COUNT - 1) -> tuple[subprocess.Popen[bytes], Path]:
+    def start_load(
+        self, *arguments: str, sender_count: int = HOST_COUNT - 1
+    ) -> tuple[subprocess.Popen[bytes], Path]:
         self.load_count += 1
         path = self.directory / f"load{self.load_count}"
         command = [self.bin_directory / "stall_load", *self.sockets[: 1 + sender_count], *arguments]
@@ -111,7 +117,10 @@ class Run:
     def measure_queries(self) -> Iterator[None]:
         """Runs the queries through both APIs while the body runs."""
         initial_counts = [self.fetch_iteration_counts(host) for host in range(HOST_COUNT)]
-        loads = {"stored": self.start_load("--rate=100"), "gather": self.start_load("--rate=100", "--gather")}
+        loads = {
+            "stored": self.start_load("--rate=100"),
+            "gather": self.start_load("--rate=100", "--gather"),
+        }
         time.sleep(0.1)
         start = time.monotonic()
         yield
@@ -121,7 +130,9 @@ class Run:
             process.kill()
             outcomes = read_outcomes(path)
             first_start = min((time for time, _, _ in outcomes), default=start)
-            latencies = [latency for time, latency, result in outcomes if time < end and result == "complete"]
+            latencies = [
+                latency for time, latency, result in outcomes if time < end and result == "complete"
+            ]
             # A query that has not ended has no line, and counts as late.
             offered_count = int((end - min(first_start, start)) * 100) + 1
             on_time_count = sum(latency <= QUERY_TIMEOUT_S for latency in latencies)
@@ -144,7 +155,9 @@ def find_quantile_ms(before: dict[float, float], after: dict[float, float], shar
     """Returns the upper bound of the bucket that holds the quantile of the added values."""
     counts = {bound: count - before.get(bound, 0) for bound, count in after.items()}
     threshold = share * max(counts.values(), default=0)
-    return 1000 * min((bound for bound in counts if counts[bound] >= threshold), default=float("inf"))
+    return 1000 * min(
+        (bound for bound in counts if counts[bound] >= threshold), default=float("inf")
+    )
 
 
 def write_large_file(path: Path, megabytes: int) -> None:
@@ -168,7 +181,9 @@ def mount_source_file(run: Run) -> Path:
 
 
 def run_with_source_fault(run: Run, fault: str) -> None:
-    job, _ = run.start_load(f"--file={mount_source_file(run)}", "--flows=1", "--timeout-s=600", "--concurrency=1")
+    job, _ = run.start_load(
+        f"--file={mount_source_file(run)}", "--flows=1", "--timeout-s=600", "--concurrency=1"
+    )
     while not list(run.directory.glob("0/blob-*")):
         if job.poll() is not None:
             raise RuntimeError("the job that sends the file has failed")
@@ -280,9 +295,15 @@ CASES: dict[str, Callable[[Run], None]] = {
     "million-flows": run_with_million_flows,
     "large-flow": run_with_large_flow,
     "restart": run_after_restart,
-    "leaked-coflows": lambda run: run_after_leak(run, "--coflows=200000", "--flows=1", "--bytes=10", "--concurrency=200"),
-    "leaked-flows": lambda run: run_after_leak(run, "--coflows=10000", "--flows=400", "--bytes=100", "--concurrency=10"),
-    "heavy-user": lambda run: run_with_other_user(run, "--weight=1000000", "--bytes=100000", "--concurrency=64"),
+    "leaked-coflows": lambda run: run_after_leak(
+        run, "--coflows=200000", "--flows=1", "--bytes=10", "--concurrency=200"
+    ),
+    "leaked-flows": lambda run: run_after_leak(
+        run, "--coflows=10000", "--flows=400", "--bytes=100", "--concurrency=10"
+    ),
+    "heavy-user": lambda run: run_with_other_user(
+        run, "--weight=1000000", "--bytes=100000", "--concurrency=64"
+    ),
     "small-coflow-user": lambda run: run_with_other_user(run, "--flows=4", "--concurrency=2000"),
     "open-flood": run_after_open_flood,
 }
