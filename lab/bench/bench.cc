@@ -365,6 +365,7 @@ class BenchRun {
     const bool may_have_lost_specs = exchange_ && earlier_events_.empty();
     if (!exchange_) return pool_->Start({.origin = origin_}, nullptr);
     pool_->Start({.origin = origin_,
+                  .restart_time = std::max(Clock::now() - origin_, Duration{}),
                   .first_open_time = may_have_lost_specs ? Clock::now() - origin_ : Duration{},
                   .earlier_events = earlier_events_,
                   .earlier_specs = exchange_->GetEarlierSpecs()},

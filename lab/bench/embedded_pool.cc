@@ -49,7 +49,7 @@ void EmbeddedPool::Accept() {
 }
 
 void EmbeddedPool::HandleMessage(Host& host, const HostMessage& message) {
-  if (message.ready_host && origin_) SendStart(host);
+  if (message.ready_host && origin_) SendStart(host, Clock::now() - *origin_);
   if (message.idle_spec_count) host.is_idle = message.idle_spec_count == host.sent_spec_count;
   if (message.spec) {
     if (publish_spec_) publish_spec_(*message.spec);
@@ -73,9 +73,9 @@ void EmbeddedPool::HandleClose(HostId host_id) {
 
 // The previous process may have opened a coflow and died before it published the spec. So a process
 // opens only coflows that start after it.
-void EmbeddedPool::SendStart(const Host& host) {
+void EmbeddedPool::SendStart(const Host& host, Duration restart_time) {
   host.channel->Send(
-      {.start = ReplayStart{*origin_, Clock::now() - *origin_, host.events, host.specs}});
+      {.start = ReplayStart{*origin_, restart_time, restart_time, host.events, host.specs}});
 }
 
 Result<> EmbeddedPool::Prepare() {
@@ -102,7 +102,7 @@ void EmbeddedPool::Start(const ReplayStart& start, SpecHandler publish_spec) {
       for (Host* host : ListHosts(spec.id)) host->specs.push_back(spec);
     }
     for (const auto& [id, host] : hosts_) {
-      if (host.channel) SendStart(host);
+      if (host.channel) SendStart(host, start.restart_time);
     }
   });
 }

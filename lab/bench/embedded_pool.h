@@ -47,7 +47,7 @@ class EmbeddedPool final : public JobPool {
   void Accept();
   void HandleMessage(Host& host, const HostMessage& message);
   void HandleClose(HostId host_id);
-  void SendStart(const Host& host);
+  void SendStart(const Host& host, Duration restart_time);
   // The senders and receivers of `coflow` that run on this machine.
   std::vector<Host*> ListHosts(CoflowIndex coflow);
   void SendSpec(const CoflowSpec& spec, Time start);

@@ -19,7 +19,8 @@ void Serialize(Codec& codec, Event& event) {
 
 template <typename Codec>
 void Serialize(Codec& codec, ReplayStart& start) {
-  codec(start.origin, start.first_open_time, start.earlier_events, start.earlier_specs);
+  codec(start.origin, start.restart_time, start.first_open_time, start.earlier_events,
+        start.earlier_specs);
 }
 
 template <typename Codec>

@@ -8,6 +8,7 @@ namespace coflow {
 // When a run starts, and what an earlier process of the same run has already done.
 struct ReplayStart {
   Time origin;
+  Duration restart_time{};     // The run time at which these jobs replace dead ones, or 0.
   Duration first_open_time{};  // See ReplayOptions.
   std::vector<Event> earlier_events;
   std::vector<CoflowSpec> earlier_specs;

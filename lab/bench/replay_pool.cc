@@ -48,7 +48,7 @@ class ReplayPool::Shard final : public ReplayClient {
 
   // Before Start, or on the shard's thread.
   void SetJob(HostId host, std::shared_ptr<HostJob> job) {
-    if (job && replay_) job->GetCaller().Start(options_.origin);
+    if (job && replay_) job->GetCaller().Start(options_.origin, Clock::now() - options_.origin);
     jobs_[host] = std::move(job);
   }
 
@@ -58,7 +58,7 @@ class ReplayPool::Shard final : public ReplayClient {
     options_.local_hosts.assign(pool_.trace_.host_count, false);
     for (const auto& [host, job] : jobs_) {
       options_.local_hosts[host] = true;
-      job->GetCaller().Start(start.origin);
+      job->GetCaller().Start(start.origin, start.restart_time);
     }
     replay_ = std::make_unique<Replay>(pool_.trace_, options_, *this, events_);
     for (const Event& event : start.earlier_events) {

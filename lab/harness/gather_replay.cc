@@ -47,11 +47,10 @@ struct GatherCaller::Progress {
   uint16_t flags = 0;  // kWrongBytesFlag and kDuplicateFlag.
 };
 
-void GatherCaller::Start(Time origin) {
+void GatherCaller::Start(Time origin, Duration first_start) {
   origin_ = origin;
   gather_options_.service = kReplayService;
-  const auto first =
-      std::ranges::lower_bound(trace_.coflows, client_.GetTime() - origin, {}, &TraceCoflow::start);
+  const auto first = std::ranges::lower_bound(trace_.coflows, first_start, {}, &TraceCoflow::start);
   ScheduleGather(first - trace_.coflows.begin());
 }
 

@@ -47,9 +47,9 @@ class GatherCaller {
                EventSink& sink)
       : trace_(trace), options_(options), host_(host), client_(client), sink_(sink) {}
 
-  // Run time 0 is at `origin`. Gathers that were due earlier than this call are never started: they
-  // belonged to a job that has died. Call it once, from any thread.
-  void Start(Time origin);
+  // Run time 0 is at `origin`. Gathers that start before the run time `first_start` are skipped:
+  // they belonged to a job that has died. Call it once, from any thread.
+  void Start(Time origin, Duration first_start = {});
   // Whether every gather has ended. Thread-safe.
   [[nodiscard]] bool IsIdle() const { return unfinished_count_ == 0; }
 

@@ -18,7 +18,7 @@ SimulatedGatherJob::SimulatedGatherJob(SimulatedCluster& cluster, HostId host, c
                    HandleCancellation(cancelled->call_id);
                  }
                });
-  caller_.Start(Time());
+  caller_.Start(Time(), queue_.GetTime().time_since_epoch());
 }
 
 void SimulatedGatherJob::RunAt(Time time, std::function<void()> callback) {

@@ -54,6 +54,24 @@ TEST_F(BenchTest, VerifiesEveryShapeAndWritesAHistory) {
             result["latency_ms"]);
 }
 
+TEST_F(BenchTest, RunsGathersBesideStoredCoflowsInDaemonsAndEmbedded) {
+  options_.workload.job = {.uses_gathers = true, .replica_count = 2};
+  trace_.replica_count = 2;
+  for (TraceCoflow& coflow : trace_.coflows) coflow.is_gather = coflow.receiver_count == 1;
+  for (const bool is_embedded : {false, true}) {
+    SCOPED_TRACE(is_embedded);
+    options_.is_embedded = is_embedded;
+    const auto record = RunBench(options_, trace_);
+    ASSERT_TRUE(record) << record.error().message;
+    const auto result = BuildBenchResult(trace_, *record);
+    EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+    EXPECT_EQ(result["gathers"], 2);
+    EXPECT_EQ(result["counters"]["gathers_completed"], 2);
+    EXPECT_EQ(result["on_time_by_read"], 5);
+    EXPECT_GT(result["total_cpu_us_per_flow"], result["cpu_us_per_flow"]);
+  }
+}
+
 TEST_F(BenchTest, MergesTheRecordsOfTwoMachines) {
   const std::string prefix = fmt::format("127.251.{}.", getpid() % 256);
   const std::vector<std::string> machines{prefix + "1", prefix + "2"};
