@@ -67,6 +67,15 @@ enum class MissReason : uint8_t {
 
 enum class PortSide : uint8_t { kEgress, kIngress };
 
+// The resource that limits a port.
+enum class Bottleneck : uint8_t {
+  kLink,     // The configured rate, link_mbps.
+  kPath,     // The network, which delivers less than that.
+  kDisk,     // The disk that stores the received flows.
+  kCpu,      // The node's event loop.
+  kHandler,  // The handler of a service, for which requests are queued.
+};
+
 constexpr bool IsTerminal(Status status) { return status >= Status::kComplete; }
 
 // Identifies a coflow. It travels in the job's own RPC; see EncodeSpec. Every field is part of the
@@ -100,6 +109,7 @@ struct DemotionCause {
   HostId host = kUnknownHost;
   PortSide side = PortSide::kIngress;
   std::vector<CoflowId> competitors;  // The largest coflows that the port kept; at most 3.
+  Bottleneck bottleneck = Bottleneck::kLink;
 };
 
 // One observation of a coflow. Times are on the observing host's monotonic clock.
@@ -136,6 +146,7 @@ struct CoflowReport {
 
 std::string_view GetName(Status status);
 std::string_view GetName(MissReason reason);
+std::string_view GetName(Bottleneck bottleneck);
 std::string_view GetName(ErrorCode code);
 
 // Converts a spec to and from a short, versioned, URL-safe string.

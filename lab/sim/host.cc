@@ -226,6 +226,7 @@ void SimulatedHost::RunDaemon() {
   wake_alarm_.Set(kNever);
   next_poll_time_ = queue_.GetTime() + std::max(options_.poll_interval, Duration(1));
   const Time now = GetLocalTime();
+  const Duration earlier_cpu_time = cpu_time_;
   disk_.RunCompletions();
   for (PendingRequest& pending : pending_requests_) {
     if (pending.request) {
@@ -248,6 +249,7 @@ void SimulatedHost::RunDaemon() {
   socket_buffer_.erase(socket_buffer_.begin(), batch_end);
   if (!socket_buffer_.empty()) Wake();
   node_alarm_.Set(ConvertToSimulatedTime(std::max(now, node_->Poll(now))));
+  node_->NoteBusyTime(cpu_time_ - earlier_cpu_time);
   if (std::exchange(has_new_replies_, false)) RunClient();
 }
 

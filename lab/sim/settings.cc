@@ -37,7 +37,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       COFLOW_SETTING(cluster.node.gather, hedge_share),
       COFLOW_SETTING(cluster.node.gather, hedge_burst_count),
       COFLOW_SETTING(policy, admission_remaining_share),
-      COFLOW_SETTING(policy, bulk_share),
+      COFLOW_SETTING(policy, bulk_admission_share),
       COFLOW_SETTING(cluster.node, socket_buffer_bytes),
       COFLOW_SETTING(cluster.node, ingress_limit_mbps),
       {"mtu", &cluster.fabric.mtu, 576, 9000},

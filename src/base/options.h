@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -8,13 +9,19 @@
 
 namespace coflow {
 
-// The hosts of a cluster; shared between nodes in the simulator.
+// The hosts and users of a cluster; shared between nodes in the simulator.
 struct Membership {
   // Indexed by HostId; 0 for an id that is not in the cluster.
   std::vector<double> link_mbps;
+  // By uid. Users share each port in proportion to these; a user that is not listed has 1.
+  std::map<uint32_t, double> share_weights;
 
   [[nodiscard]] bool Contains(HostId host) const {
     return host < link_mbps.size() && link_mbps[host] > 0;
+  }
+  [[nodiscard]] double GetShareWeight(uint32_t uid) const {
+    const auto found = share_weights.find(uid);
+    return found == share_weights.end() ? 1 : found->second;
   }
 };
 

@@ -48,6 +48,10 @@ std::string_view GetName(MissReason reason) {
                     reason);
 }
 
+std::string_view GetName(Bottleneck bottleneck) {
+  return LookUpName(std::array{"link", "path", "disk", "cpu", "handler"}, bottleneck);
+}
+
 std::string_view GetName(ErrorCode code) {
   return LookUpName(std::array{"invalid", "invalid_argument", "permission_denied", "not_found",
                                "conflict", "resource_exhausted", "missed", "outcome_unknown",

@@ -91,6 +91,7 @@ std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config) {
   for (const HostConfig& host : config.hosts) {
     membership->link_mbps[host.id] = host.link_mbps != 0 ? host.link_mbps : config.link_mbps;
   }
+  membership->share_weights = config.share_weights;
   return membership;
 }
 

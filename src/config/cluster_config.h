@@ -53,6 +53,7 @@ struct ClusterConfig {
   // the quotas, the retentions and `transport`. BuildNodeOptions fills in the rest.
   NodeOptions node;
   DscpMap dscp_map;
+  std::map<uint32_t, double> share_weights;  // From [[users]]; see Membership.
   ShapingConfig shaping;
   std::vector<HostConfig> hosts;  // In file order.
 

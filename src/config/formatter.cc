@@ -48,6 +48,10 @@ std::string FormatClusterConfig(const ClusterConfig& config) {
                         shaping);
   }
 
+  for (const auto& [uid, share_weight] : config.share_weights) {
+    text += fmt::format("\n[[users]]\nuid = {}\nshare_weight = {}\n", uid,
+                        schema::FormatValue(share_weight));
+  }
   for (const HostConfig& host : config.hosts) {
     text += fmt::format("\n[[hosts]]\nid = {}\n", host.id);
     text += FormatChangedFields(

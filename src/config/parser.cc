@@ -146,6 +146,25 @@ void ReadHosts(const toml::array& tables, ClusterConfig& config, Diagnostics& di
   }
 }
 
+void ReadUsers(const toml::node* node, ClusterConfig& config, Diagnostics& diagnostics) {
+  if (node == nullptr) return;
+  if (!node->is_array_of_tables())
+    return diagnostics.Report(node->source(), "expected [[users]] sections");
+  for (const toml::node& table : *node->as_array()) {
+    ReadSection(&table, "[[users]]", diagnostics, [&](TableReader& reader) {
+      uint32_t uid = 0;
+      double share_weight = 1;
+      reader("uid", uid, schema::Range<uint32_t>{0, UINT32_MAX - 1});
+      reader("share_weight", share_weight, schema::Range<double>{0.001, 1000});
+      if (reader.FindNode("uid") == nullptr) {
+        diagnostics.Report(table.source(), "this user has no uid");
+      } else if (!config.share_weights.emplace(uid, share_weight).second) {
+        diagnostics.Report(reader.GetSource("uid"), fmt::format("duplicate user uid {}", uid));
+      }
+    });
+  }
+}
+
 // The rules that relate [shaping] to other keys.
 void CheckShaping(const ClusterConfig& config, TableReader& reader, Diagnostics& diagnostics) {
   const ShapingConfig& shaping = config.shaping;
@@ -186,6 +205,7 @@ void ReadCluster(const toml::table& root, ClusterConfig& config, Diagnostics& di
     section.RefuseUnknownKeys();
     CheckShaping(config, section, diagnostics);
   });
+  ReadUsers(reader.FindNode("users"), config, diagnostics);
   const toml::node* hosts = reader.FindNode("hosts");
   reader.RefuseUnknownKeys();
   if (hosts == nullptr || !hosts->is_array_of_tables()) {

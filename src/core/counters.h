@@ -17,6 +17,7 @@ namespace coflow {
   X(payload_bytes_retransmitted, "Payload bytes sent more than once")           \
   X(payload_bytes_received, "Payload bytes accepted, duplicates excluded")      \
   X(offers_retransmitted, "Offers sent again, or sent to ask for the outcome")  \
+  X(queue_probes_sent, "Probes sent to measure the rate of the path")           \
   X(grants_sent, "Grants sent")                                                 \
   X(resend_requests_sent, "Requests for overdue bytes")                         \
   X(flows_sent, "Flows accepted from local clients")                            \
@@ -50,22 +51,26 @@ namespace coflow {
   X(copies_spilled, "Copies of sent flows written to disk")
 
 // X(name, help) for each current value of a node.
-#define COFLOW_NODE_GAUGES(X)                                                   \
-  X(lead_coflows, "Coflows that this host leads, tombstones included")          \
-  X(running_lead_coflows, "Coflows that this host leads and has not ended")     \
-  X(inbound_coflows, "Coflows that this host receives")                         \
-  X(outbound_coflows, "Coflows that this host sends")                           \
-  X(stored_bytes, "Bytes announced or received, and not released")              \
-  X(copy_memory_bytes, "Memory held by copies of sent flows")                   \
-  X(running_gathers, "Gathers that this host leads")                            \
-  X(cached_calls, "Calls that are running or kept for a retry")                 \
-  X(cached_reply_bytes, "Memory held by the replies of those calls")            \
-  X(granted_bytes, "Bytes granted and expected to arrive")                      \
-  X(verified_peers, "Peers that have completed a handshake")                    \
-  X(unreachable_peers, "Peers that are being probed")                           \
-  X(rtt_ns, "Smoothed round-trip time")                                         \
-  X(ingress_window_bytes, "Congestion window of the last bulk coflow received") \
-  X(egress_window_bytes, "Congestion window of the last bulk coflow sent")      \
+#define COFLOW_NODE_GAUGES(X)                                                          \
+  X(lead_coflows, "Coflows that this host leads, tombstones included")                 \
+  X(running_lead_coflows, "Coflows that this host leads and has not ended")            \
+  X(inbound_coflows, "Coflows that this host receives")                                \
+  X(outbound_coflows, "Coflows that this host sends")                                  \
+  X(stored_bytes, "Bytes announced or received, and not released")                     \
+  X(copy_memory_bytes, "Memory held by copies of sent flows")                          \
+  X(running_gathers, "Gathers that this host leads")                                   \
+  X(cached_calls, "Calls that are running or kept for a retry")                        \
+  X(cached_reply_bytes, "Memory held by the replies of those calls")                   \
+  X(ingress_capacity_bytes_per_second, "Measured rate at which this host can receive") \
+  X(egress_capacity_bytes_per_second, "Measured rate at which this host can send")     \
+  X(ingress_bottleneck, "What limits receiving: 0 link, 1 path, 2 disk, 3 CPU")        \
+  X(egress_bottleneck, "What limits sending: 0 link, 1 path, 3 CPU")                   \
+  X(granted_bytes, "Bytes granted and expected to arrive")                             \
+  X(verified_peers, "Peers that have completed a handshake")                           \
+  X(unreachable_peers, "Peers that are being probed")                                  \
+  X(rtt_ns, "Smoothed round-trip time")                                                \
+  X(ingress_window_bytes, "Congestion window of the last bulk coflow received")        \
+  X(egress_window_bytes, "Congestion window of the last bulk coflow sent")             \
   X(sync_latency_ns, "Smoothed latency of a log sync")
 
 struct NodeMetrics {

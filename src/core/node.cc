@@ -128,6 +128,7 @@ struct Node::Impl final : Environment {
           ports.HandlePong(frame);
         },
         [&](const OfferFrame& frame) { receiver.HandleOffer(peer, frame); },
+        [&](const QueueProbeFrame& frame) { ports.HandleQueueProbe(peer, frame); },
         [&](const DataFrame& frame) {
           if (!gathers.HandleData(peer, frame)) receiver.HandleData(peer, frame);
         },
@@ -338,7 +339,7 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
     ++context.metrics.malformed_datagrams;
     return;
   }
-  impl_->ports.GetIngress().NoteDatagram(plaintext.size());
+  impl_->ports.GetIngress().NoteDatagram(origin.peer, plaintext.size());
   if (impl_->peers.AcceptDatagram(origin, plaintext)) return impl_->HandleFrames(origin, plaintext);
   while (const auto held = impl_->peers.TakeAcceptedDatagram()) {
     impl_->HandleFrames(held->origin, held->plaintext);
@@ -361,6 +362,8 @@ Time Node::Poll(Time now) {
   impl_->context.now = now;
   return impl_->Poll();
 }
+
+void Node::NoteBusyTime(Duration time) { impl_->ports.GetCpuMeter().NoteBusyTime(time); }
 
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {
   impl_->context.now = now;
@@ -386,7 +389,7 @@ NodeMetrics Node::GetMetrics() const {
   metrics.running_lead_coflows = impl_->lead.CountRunningCoflows();
   metrics.inbound_coflows = impl_->receiver.GetCoflowCount();
   metrics.outbound_coflows = impl_->sender.GetCoflowCount();
-  metrics.granted_bytes = impl_->ports.GetIngress().GetChargedSize();
+  impl_->ports.CollectMetrics(metrics);
   metrics.unreachable_peers = impl_->peers.GetRetryLimiter().CountUnreachablePeers();
   metrics.rtt_ns = impl_->context.rtt.GetSmoothed().count();
   metrics.sync_latency_ns = impl_->context.sync_latency.count();

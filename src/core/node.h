@@ -32,6 +32,9 @@ class Node {
 
   // Runs timers and schedulers, and sends what is due. Returns the next timeout, or kNever.
   Time Poll(Time now);
+  // Call after each iteration of the event loop, with the time that it took, including any wait for
+  // a core. The ports then plan with the rate that the CPU sustains.
+  void NoteBusyTime(Duration time);
 
   // Takes effect at once; new hosts get a handshake.
   void SetMembership(Time now, std::shared_ptr<const Membership> membership);

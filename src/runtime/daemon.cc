@@ -173,7 +173,9 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   const Time link_timeout = link_->Flush(Clock::now());
   const size_t connection_count = clients_->GetConnectionCount();
   const Time client_timeout = clients_->Flush();
-  iteration_seconds_.AddValue(std::chrono::duration<double>(Clock::now() - start_time).count());
+  const Duration busy_time = Clock::now() - start_time;
+  node_->NoteBusyTime(busy_time);
+  iteration_seconds_.AddValue(std::chrono::duration<double>(busy_time).count());
   // A disconnection is an input, which a Poll must follow.
   if (clients_->GetConnectionCount() != connection_count) return now_;
   return std::min({node_timeout_, link_timeout, client_timeout});

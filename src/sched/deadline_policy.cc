@@ -1,4 +1,4 @@
-// The default policy. Bulk coflows are planned first, and can reserve a share of the port; the
+// The default policy. Bulk coflows are planned first, and are protected if they are worth it; the
 // other coflows are planned against what the protected bulk slice leaves.
 #include <algorithm>
 #include <cmath>
@@ -26,6 +26,8 @@ constexpr double kMaxPortCount = 32;
 // Until this share of its timeout has passed, a heavier bulk coflow can still evict one.
 constexpr double kBulkDecisionShare = 0.1;
 constexpr int kBulkPlansPerTimeout = 100;
+// The victims are the largest queries, which have about this share of the mean weight per byte.
+constexpr double kVictimWeightShare = 0.3;
 // With so little work, a job stops fitting an egress port only when it is too late to propose its
 // demotion.
 constexpr Duration kMaxLazyPlanWork = std::chrono::milliseconds(2);
@@ -60,11 +62,33 @@ Time GetPlannedEnd(const PortJob& job, Time now) {
   return ends_early ? std::min(job.deadline, job.decision_deadline) : job.deadline;
 }
 
-DeadlineJob MakeDeadlineJob(const PortJob& job, Duration time_left, double share) {
-  return {.work = duration_cast<Duration>(job.remaining_work / share),
+DeadlineJob MakeDeadlineJob(const PortJob& job, Duration time_left, Duration work) {
+  return {.work = work,
           .time_left = time_left,
           .weight = GetPortWeight(job),
-          .is_evictable = job.status == Status::kPending};
+          .is_evictable = job.status == Status::kPending,
+          .user = job.user};
+}
+
+Duration StretchWork(const PortJob& job, double port_share) {
+  return duration_cast<Duration>(job.remaining_work / port_share);
+}
+
+bool CanFinishAlone(const PortJob& job, Time now) {
+  return now + std::max(job.remaining_work, job.drain_work) <= job.deadline;
+}
+
+// Compares the job's weight with that of the queries that its protection would displace. Weights
+// only rank one user's coflows; max_user_share protects other users. `reserved_work` includes that
+// of the job, and of the protected jobs with earlier deadlines.
+bool IsWorthProtecting(const PortJob& job, Time now, Duration reserved_work) {
+  const PortUser& user = *job.user;
+  if (user.query_load <= 0) return true;
+  using Seconds = std::chrono::duration<double>;
+  const Seconds leftover = std::max(0.0, 1 - user.query_load) * (job.deadline - now);
+  const Seconds displaced = std::min<Seconds>(reserved_work - leftover, job.remaining_work);
+  return kVictimWeightShare * displaced.count() * user.query_weight_per_second / user.query_load <=
+         GetPortWeight(job);
 }
 
 class DeadlinePolicy final : public Policy {
@@ -86,28 +110,31 @@ class DeadlinePolicy final : public Policy {
   void SelectJobs(std::span<PortJob> jobs, PortSide side, Time now, Lane lane, PortPlan& plan) {
     const bool is_bulk = lane == Lane::kBulk;
     selected_jobs_.clear();
-    deadline_jobs_.clear();
     for (PortJob& job : jobs) {
       if (IsBulk(*job.spec) != is_bulk) continue;
-      if (job.status == Status::kDemoted || now + job.remaining_work > job.deadline) {
+      if (job.status == Status::kDemoted || !CanFinishAlone(job, now)) {
         RejectJob(job, now);
-        continue;
+      } else {
+        job.lane = lane;
+        selected_jobs_.push_back(&job);
       }
-      const Time end = side == PortSide::kIngress ? GetPlannedEnd(job, now) : job.deadline;
-      selected_jobs_.push_back(&job);
-      deadline_jobs_.push_back(MakeDeadlineJob(
-          job, end - now, is_bulk ? 1 : (1 - plan.protected_share) * job.available_share));
     }
-    RunMooreHodgson(deadline_jobs_);
-    Duration finish{};
-    for (size_t index = 0; index < selected_jobs_.size(); ++index) {
-      PortJob& job = *selected_jobs_[index];
-      if (deadline_jobs_[index].is_rejected) {
-        RejectJob(job, now);
-        continue;
-      }
-      finish += deadline_jobs_[index].work;
-      job.lane = lane;
+    const auto get_drain_work = [](const PortJob& job) { return job.drain_work; };
+    const auto get_port_work = [&](const PortJob& job) {
+      return StretchWork(job, is_bulk ? 1 : (1 - plan.protected_share) * job.available_share);
+    };
+    if (std::ranges::any_of(jobs, [](const PortJob& job) { return job.drain_work.count() > 0; })) {
+      RejectLateJobs(side, now, lane, get_drain_work);
+    }
+    RejectLateJobs(side, now, lane, get_port_work);
+    Duration port_finish{};
+    Duration drain_finish{};
+    for (PortJob* selected : selected_jobs_) {
+      PortJob& job = *selected;
+      port_finish += get_port_work(job);
+      drain_finish += job.drain_work;
+      const Duration finish =
+          job.drain_work.count() > 0 ? std::max(port_finish, drain_finish) : port_finish;
       job.order = job.deadline.time_since_epoch().count();
       // Admission is final, so it waits until eviction would no longer pay. But a coflow that still
       // fits is better admitted than demoted for being undecided.
@@ -121,6 +148,20 @@ class DeadlinePolicy final : public Policy {
       // If the port makes no progress, this job stops fitting at that time.
       plan.expiry = std::min(plan.expiry, job.deadline - finish);
     }
+  }
+
+  // One Moore-Hodgson pass, for the resource on which a selected job takes `get_work(job)`.
+  void RejectLateJobs(PortSide side, Time now, Lane lane, const auto& get_work) {
+    deadline_jobs_.clear();
+    for (const PortJob* job : selected_jobs_) {
+      const Time end = side == PortSide::kIngress ? GetPlannedEnd(*job, now) : job->deadline;
+      deadline_jobs_.push_back(MakeDeadlineJob(*job, end - now, get_work(*job)));
+    }
+    RunMooreHodgson(deadline_jobs_);
+    for (size_t index = 0; index < selected_jobs_.size(); ++index) {
+      const DeadlineJob& result = deadline_jobs_[index];
+      if (result.is_rejected && result.work.count() > 0) RejectJob(*selected_jobs_[index], now);
+    }
     std::erase_if(selected_jobs_, [&](const PortJob* job) { return job->lane != lane; });
   }
 
@@ -129,13 +170,15 @@ class DeadlinePolicy final : public Policy {
            job.remaining_work <= job.total_work * options_.admission_remaining_share;
   }
 
-  // Admits and protects the selected bulk jobs that fit in bulk_share of the port. The others stay
-  // pending on leftover bandwidth, until the rest of their work fits in that share or cannot
-  // finish.
+  // Protects the selected bulk jobs that are worth it, and admits those that also need only a part
+  // of the port. The others stay pending on leftover bandwidth, until they have advanced far enough
+  // or cannot finish.
   void ReserveBulk(Time now, PortPlan& plan) {
     deadline_jobs_.clear();
     for (const PortJob* job : selected_jobs_) {
-      deadline_jobs_.push_back(MakeDeadlineJob(*job, job->deadline - now, options_.bulk_share));
+      const double share = std::min(options_.bulk_admission_share, job->max_user_share);
+      deadline_jobs_.push_back(
+          MakeDeadlineJob(*job, job->deadline - now, StretchWork(*job, share)));
     }
     RunMooreHodgson(deadline_jobs_);
     Duration reserved_work{};
@@ -143,10 +186,14 @@ class DeadlinePolicy final : public Policy {
       PortJob& job = *selected_jobs_[index];
       const Duration timeout = job.spec->timeout;
       plan.expiry = std::min(plan.expiry, now + timeout / kBulkPlansPerTimeout);
-      if (deadline_jobs_[index].is_rejected) continue;
+      if (job.status == Status::kPending &&
+          !IsWorthProtecting(job, now, reserved_work + job.remaining_work)) {
+        continue;
+      }
       const bool is_settled = job.announced_work == job.remaining_work &&
                               job.deadline - now < timeout * (1 - kBulkDecisionShare);
-      job.propose_admission |= is_settled || IsAdvanced(job);
+      job.propose_admission |=
+          !deadline_jobs_[index].is_rejected && (is_settled || IsAdvanced(job));
       reserved_work += job.remaining_work;
       ProtectBulk(job, now, reserved_work, plan);
     }
@@ -154,8 +201,8 @@ class DeadlinePolicy final : public Policy {
 
   static void RejectJob(PortJob& job, Time now) {
     job.propose_demotion = job.status == Status::kPending;
-    job.lane = now + job.remaining_work > job.deadline ? Lane::kScavenger : Lane::kDemoted;
-    job.order = job.remaining_work.count() / job.spec->weight;
+    job.lane = CanFinishAlone(job, now) ? Lane::kDemoted : Lane::kScavenger;
+    job.order = job.remaining_work.count();
   }
 
   // `reserved_work` includes that of the reserved jobs with earlier deadlines.
@@ -166,11 +213,12 @@ class DeadlinePolicy final : public Policy {
     const double allowed_share = Divide(schedule_left, timeout) / (kScheduleEnd - kScheduleStart);
     const double required_share =
         schedule_left > Duration::zero() ? Divide(reserved_work, schedule_left) : 1;
+    const double max_share = std::min(options_.max_protected_share, job.max_user_share);
     if (job.remaining_work > job.total_work * allowed_share ||
-        required_share > options_.bulk_share * kScheduleEnd) {
+        required_share > std::min(options_.bulk_admission_share, max_share) * kScheduleEnd) {
       job.lane = Lane::kProtected;
-      plan.protected_share = std::max(plan.protected_share,
-                                      std::min(required_share / kScheduleEnd, options_.bulk_share));
+      plan.protected_share =
+          std::max(plan.protected_share, std::min(required_share / kScheduleEnd, max_share));
     }
   }
 

@@ -5,13 +5,53 @@
 #include <algorithm>
 
 namespace coflow {
+namespace {
 
-void RunMooreHodgson(std::span<DeadlineJob> jobs) {
-  const auto is_cheaper = [](const DeadlineJob* left, const DeadlineJob* right) {
+// The evictable jobs that the pass has kept so far.
+class Candidates {
+ public:
+  void Push(DeadlineJob& job) {
+    UserJobs* user = std::ranges::find(users_, job.user, &UserJobs::user);
+    if (user == users_.end()) user = &users_.emplace_back(UserJobs{job.user});
+    user->work += job.work;
+    user->heap.push_back(&job);
+    std::ranges::push_heap(user->heap, IsCheaper);
+  }
+
+  // Returns null if there is no candidate.
+  DeadlineJob* PopVictim() {
+    UserJobs* user = std::ranges::max_element(users_, {}, &UserJobs::ComputeShare);
+    if (user == users_.end() || user->heap.empty()) return nullptr;
+    std::ranges::pop_heap(user->heap, IsCheaper);
+    DeadlineJob* victim = user->heap.back();
+    user->heap.pop_back();
+    user->work -= victim->work;
+    return victim;
+  }
+
+ private:
+  struct UserJobs {
+    [[nodiscard]] double ComputeShare() const {
+      return heap.empty() ? -1 : (user->recent_service + work).count() / user->share_weight;
+    }
+
+    const PortUser* user;
+    Duration work{};
+    absl::InlinedVector<DeadlineJob*, 32> heap;
+  };
+
+  static bool IsCheaper(const DeadlineJob* left, const DeadlineJob* right) {
     return static_cast<double>(left->work.count()) * right->weight <
            static_cast<double>(right->work.count()) * left->weight;
-  };
-  absl::InlinedVector<DeadlineJob*, 32> candidates;
+  }
+
+  absl::InlinedVector<UserJobs, 2> users_;
+};
+
+}  // namespace
+
+void RunMooreHodgson(std::span<DeadlineJob> jobs) {
+  Candidates candidates;
   absl::InlinedVector<DeadlineJob*, 4> victims;
   Duration finish{};
   Duration fixed_work{};
@@ -21,27 +61,23 @@ void RunMooreHodgson(std::span<DeadlineJob> jobs) {
     if (job.is_rejected) continue;
     finish += job.work;
     if (job.is_evictable) {
-      candidates.push_back(&job);
-      std::ranges::push_heap(candidates, is_cheaper);
+      candidates.Push(job);
     } else {
       fixed_work += job.work;
     }
     victims.clear();
-    while (finish > job.time_left && !candidates.empty()) {
-      std::ranges::pop_heap(candidates, is_cheaper);
-      victims.push_back(candidates.back());
-      candidates.pop_back();
-      finish -= victims.back()->work;
+    while (finish > job.time_left) {
+      DeadlineJob* victim = candidates.PopVictim();
+      if (victim == nullptr) break;
+      victims.push_back(victim);
+      finish -= victim->work;
     }
     // With unequal weights a later, larger victim can free enough time for the earlier ones.
     for (auto victim = victims.rbegin(); victim != victims.rend(); ++victim) {
-      if (finish + (*victim)->work > job.time_left) {
-        (*victim)->is_rejected = true;
-        continue;
-      }
+      (*victim)->is_rejected = finish + (*victim)->work > job.time_left;
+      if ((*victim)->is_rejected) continue;
       finish += (*victim)->work;
-      candidates.push_back(*victim);
-      std::ranges::push_heap(candidates, is_cheaper);
+      candidates.Push(**victim);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/spec.h"
+#include "sched/moore_hodgson.h"
 
 namespace coflow {
 
@@ -34,6 +35,11 @@ struct PortJob {
   // The share of the port that control traffic and first datagrams of later coflows are expected to
   // leave.
   double available_share = 1;
+  // The time that the consumer of the remaining bytes needs, if it is a limit of its own, as a slow
+  // disk is. The jobs with such work share one consumer.
+  Duration drain_work{};
+  const PortUser* user = &kIdlePortUser;
+  double max_user_share = 1;  // The share of the port that other users' queries leave to this user.
 
   // Outputs. Jobs are served by (lane, order); a kProtected job is served ahead of kDeadline at
   // PortPlan::protected_share of the port, and as kBulk beyond that.
@@ -72,8 +78,10 @@ class Policy {
 struct PolicyOptions {
   // A pending coflow is admitted once this share of its work at each port remains.
   double admission_remaining_share = 0.5;
-  // The share of each port that bulk coflows may reserve.
-  double bulk_share = 0.5;
+  // A bulk coflow is admitted once it needs at most this share of each port.
+  double bulk_admission_share = 0.5;
+  // The share of a port that bulk may take ahead of queries, whatever its weight.
+  double max_protected_share = 0.9;
 };
 
 // Moore-Hodgson on every port, with lazy admission and final demotion.

@@ -8,6 +8,7 @@
 #include "wire/gather_frames.h"
 #include "wire/outcome.h"
 #include "wire/peer_frames.h"
+#include "wire/port_frames.h"
 #include "wire/transfer_frames.h"
 
 namespace coflow {
@@ -234,9 +235,10 @@ struct ReleaseCheckFrame {
 };
 
 // The order is the wire format: append only.
-using Frame = std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, RequestFrame,
-                           ReplyFrame, CallProgressFrame, GatherStatusFrame, GatherProposalFrame,
-                           ReceiptFrame, WithdrawFrame, DemoteFrame, ExpectFrame, ReportFrame,
-                           VerdictFrame, WitnessRequestFrame, WitnessReplyFrame, ReleaseCheckFrame>;
+using Frame = std::variant<PingFrame, PongFrame, QueueProbeFrame, OfferFrame, DataFrame, GrantFrame,
+                           RequestFrame, ReplyFrame, CallProgressFrame, GatherStatusFrame,
+                           GatherProposalFrame, ReceiptFrame, WithdrawFrame, DemoteFrame,
+                           ExpectFrame, ReportFrame, VerdictFrame, WitnessRequestFrame,
+                           WitnessReplyFrame, ReleaseCheckFrame>;
 
 }  // namespace coflow

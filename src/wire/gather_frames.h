@@ -182,7 +182,8 @@ struct GatherProposalFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, cause);
+    codec(Fixed64{key}, cause, cause.bottleneck);
+    codec.Require(cause.bottleneck <= Bottleneck::kHandler);
   }
 };
 

@@ -53,15 +53,57 @@ TEST(DeadlinePolicyTest, BulkBehindScheduleIsProtectedWithinItsShare) {
   const PortPlan plan = Plan(jobs);
   EXPECT_EQ(jobs[0].lane, Lane::kProtected);
   EXPECT_GE(plan.protected_share, 0.2);
-  EXPECT_LE(plan.protected_share, PolicyOptions().bulk_share);
+  EXPECT_LE(plan.protected_share, PolicyOptions().bulk_admission_share);
 }
 
-TEST(DeadlinePolicyTest, BulkBeyondItsShareStaysPendingOnLeftoverBandwidth) {
-  std::array jobs{MakeJob(kShuffle, 80s, 70s, 70s)};
+// Its 80 queries a second have a weight of 1 each.
+constexpr PortUser kBusyUser{
+    .recent_service = 800ms, .query_load = 0.8, .query_weight_per_second = 80};
+
+TEST(DeadlinePolicyTest, WeightDecidesWhetherBulkIsProtected) {
+  constexpr CoflowSpec kHeavyShuffle{.timeout = 100s, .weight = 10'000};
+  std::array jobs{MakeJob(kHeavyShuffle, 80s, 50s, 50s)};
+  jobs[0].user = &kBusyUser;
+  EXPECT_GT(Plan(jobs).protected_share, 50.0 / 80);
+  EXPECT_EQ(jobs[0].lane, Lane::kProtected);
+  EXPECT_FALSE(jobs[0].propose_admission);
+
+  jobs[0].spec = &kShuffle;
   EXPECT_EQ(Plan(jobs).protected_share, 0);
   EXPECT_EQ(jobs[0].lane, Lane::kBulk);
   EXPECT_FALSE(jobs[0].propose_demotion);
   EXPECT_FALSE(jobs[0].propose_admission);
+}
+
+TEST(DeadlinePolicyTest, BulkOfAnyWeightLeavesOtherUsersTheirShare) {
+  constexpr CoflowSpec kHeavyShuffle{.timeout = 100s, .weight = kMaxWeight};
+  std::array jobs{MakeJob(kHeavyShuffle, 80s, 70s, 70s)};
+  jobs[0].max_user_share = 0.5;
+  EXPECT_EQ(Plan(jobs).protected_share, 0.5);
+}
+
+TEST(DeadlinePolicyTest, VictimBelongsToTheUserWithTheLargerShare) {
+  constexpr CoflowSpec kHeavyQuery{.timeout = 100ms, .weight = kMaxWeight};
+  for (const double share_weight : {1.0, 0.1}) {
+    const PortUser light_user{.share_weight = share_weight, .recent_service = 100ms};
+    std::array jobs{MakeJob(kHeavyQuery, 50ms, 20ms, 20ms), MakeJob(kQuery, 55ms, 40ms, 40ms)};
+    jobs[0].user = &kBusyUser;
+    jobs[1].user = &light_user;
+    Plan(jobs);
+    EXPECT_EQ(jobs[0].propose_demotion, share_weight == 1);
+    EXPECT_EQ(jobs[1].propose_demotion, share_weight != 1);
+  }
+}
+
+TEST(DeadlinePolicyTest, SlowConsumerLimitsOnlyTheJobsThatUseIt) {
+  std::array jobs{MakeJob(kQuery, 50ms, 1ms, 1ms), MakeJob(kQuery, 55ms, 1ms, 1ms),
+                  MakeJob(kQuery, 56ms, 50ms, 50ms)};
+  jobs[0].drain_work = 40ms;
+  jobs[1].drain_work = 20ms;
+  Plan(jobs);
+  EXPECT_TRUE(jobs[0].propose_demotion);
+  EXPECT_FALSE(jobs[1].propose_demotion);
+  EXPECT_FALSE(jobs[2].propose_demotion);
 }
 
 TEST(DeadlinePolicyTest, BulkIsAdmittedOnceItsRemainingWorkFitsInItsShare) {

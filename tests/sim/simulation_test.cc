@@ -79,9 +79,9 @@ TEST(SimulationTest, UnknownPolicyIsAnErrorThatListsThePolicies) {
 TEST(SettingsTest, AppliesValidValuesAndNamesInvalidOnes) {
   SimulatedClusterOptions cluster;
   PolicyOptions policy;
-  ASSERT_TRUE(ApplySetting("bulk_share=0.25", cluster, policy));
+  ASSERT_TRUE(ApplySetting("bulk_admission_share=0.25", cluster, policy));
   ASSERT_TRUE(ApplySetting("sync_latency_us=1500", cluster, policy));
-  EXPECT_EQ(policy.bulk_share, 0.25);
+  EXPECT_EQ(policy.bulk_admission_share, 0.25);
   EXPECT_EQ(cluster.disk.sync_latency, std::chrono::microseconds(1500));
   for (const char* assignment : {"mtu", "mtu=", "mtu=100", "mtu=nan", "mtu=1e9", "mtu2=1500"}) {
     const auto result = ApplySetting(assignment, cluster, policy);

@@ -96,7 +96,7 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
 
 // What waits below this layer cannot be reordered, so it is as little as the wake-ups allow.
 Duration Transmitter::GetBurstTime() const {
-  const Duration minimum = services_.GetWireTime(kMinBurstDatagrams * services_.options.mtu);
+  const Duration minimum = GetPacingTime(kMinBurstDatagrams * services_.options.mtu);
   return std::max(minimum, std::min(services_.GetWakeUpAllowance(), kMaxBurstTime));
 }
 
@@ -146,8 +146,9 @@ void Transmitter::Commit(const DatagramHeader& header, size_t size) {
     return;
   }
   if (!services_.options.membership->Contains(header.peer)) return;
-  link_idle_time_ = std::max(link_idle_time_, services_.now) +
-                    services_.GetWireTime(size + kDatagramOverheadBytes);
+  link_idle_time_ =
+      std::max(link_idle_time_, services_.now) + GetPacingTime(size + kDatagramOverheadBytes);
+  sent_bytes_ += size + kDatagramOverheadBytes;
   ++(header.has_payload ? services_.metrics.data_datagrams_sent
                         : services_.metrics.control_datagrams_sent);
   services_.environment.CommitDatagram(header, size);

@@ -60,6 +60,13 @@ class Transmitter {
   bool TakeLoopback(std::vector<std::byte>& datagram);
 
   [[nodiscard]] RttEstimator& GetRtt() const { return rtt_; }
+  // The wire bytes of all datagrams sent to other hosts.
+  [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
+  // Paces as if each datagram took `factor` times its time on the link.
+  void SetSlowdown(double factor) { slowdown_ = factor; }
+  [[nodiscard]] Duration GetPacingTime(uint64_t wire_bytes) const {
+    return Scale(services_.GetWireTime(wire_bytes), slowdown_);
+  }
   // The link time that datagrams sent so far still need.
   [[nodiscard]] Duration GetLinkBacklog() const { return link_idle_time_ - services_.now; }
   // The link time that may still be added to the backlog.
@@ -109,6 +116,8 @@ class Transmitter {
   std::vector<std::byte> frame_buffer_;
   std::vector<std::byte> loopback_buffer_;
   std::deque<std::vector<std::byte>> loopback_;
+  uint64_t sent_bytes_ = 0;
+  double slowdown_ = 1;
   Time link_idle_time_;
   Timer link_timer_;
 };

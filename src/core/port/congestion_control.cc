@@ -25,8 +25,6 @@ constexpr Duration kCongestionMemory = std::chrono::milliseconds(500);
 constexpr Duration kMaxUnusedWindowTime = std::chrono::milliseconds(2);
 // A delay that outlasts the minimum window by this time is not this coflow's queue.
 constexpr Duration kBaseRttLifetime = std::chrono::seconds(2);
-// Bulk yields for this long after the last flow of a query.
-constexpr Duration kQueryMemory = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -59,8 +57,8 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
 CongestionControl::~CongestionControl() { table_.controls.erase(id_); }
 
 CongestionControl::Mode CongestionControl::GetMode(Lane lane) const {
-  return lane != Lane::kProtected && now_ < table_.query_time + kQueryMemory ? Mode::kYielding
-                                                                             : Mode::kThroughput;
+  return lane != Lane::kProtected && table_.HasRecentQueries(now_) ? Mode::kYielding
+                                                                   : Mode::kThroughput;
 }
 
 bool CongestionControl::CheckRoom(Mode mode) {

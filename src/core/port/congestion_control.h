@@ -25,6 +25,9 @@ class CongestionControl;
 struct CongestionTable {
   // The control whose Ping `frame` may answer, or null.
   [[nodiscard]] CongestionControl* Find(const PongFrame& frame) const;
+  [[nodiscard]] bool HasRecentQueries(Time now) const {
+    return now < query_time + std::chrono::seconds(1);
+  }
 
   absl::flat_hash_map<uint64_t, CongestionControl*> controls;  // By the high bits of their nonces.
   uint64_t next_id = 0;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/port/congestion_control.h"
+#include "core/port/drain_meter.h"
 #include "core/port/port_work.h"
 
 namespace coflow {
@@ -48,6 +49,7 @@ struct DemandSize {
   PortWork estimated;  // The part of `remaining` for flows whose size is not yet known.
   // Progress depends on an overdue datagram, so the coflow must not be admitted.
   bool has_silent_peers = false;
+  const DrainMeter* drain = nullptr;  // Of the consumer of the received bytes, if any.
 };
 
 // An event: a port asks the lead to decide. A demand makes each proposal at most once, and only
@@ -102,6 +104,9 @@ class Demand {
   CoflowSpec spec_;
   DemandTerms terms_;
   int64_t order_ = 0;
+  // The total and the served work, as last added to the load of the user.
+  PortWork counted_total_;
+  PortWork counted_service_;
   Lane lane_ = Lane::kDeadline;
   Status proposed_status_ = Status::kPending;
   bool is_scheduled_ = false;

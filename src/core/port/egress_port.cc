@@ -22,11 +22,12 @@ void EgressDemand::SetNextTurn(std::optional<EgressTurn> turn) {
 }
 
 EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                       CongestionTable& congestion_table)
+                       CongestionTable& congestion_table, CpuMeter& cpu)
     : services_(services),
       transmitter_(transmitter),
       congestion_table_(congestion_table),
-      planner_(services, policy, congestion_table, PortSide::kEgress) {}
+      capacity_(services, transmitter, cpu, PortSide::kEgress),
+      planner_(services, policy, congestion_table, capacity_) {}
 
 std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
   EgressDemand* unprotected_demand = nullptr;
@@ -46,17 +47,32 @@ std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
   return {unprotected_demand, Lane::kBulk};
 }
 
+void EgressPort::UpdateSlowdown() {
+  const PortWork work = PortWork{services_.options.mtu, 1} * 1000;
+  const std::chrono::duration<double> pacing_time = capacity_.GetPacingTime(work);
+  transmitter_.SetSlowdown(planner_.HasRecentQueries() ? pacing_time / capacity_.GetLinkTime(work)
+                                                       : 1);
+}
+
+void EgressPort::ProbeIfDue() {
+  capacity_.ProbeIfDue(transmitter_.GetSentBytes(),
+                       planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
+}
+
 void EgressPort::Poll() {
+  UpdateSlowdown();
+  ProbeIfDue();
   const uint64_t control_count = services_.metrics.control_datagrams_sent;
-  planner_.NoteOverhead(
-      GetPortTime(PortWork{kDatagramOverheadBytes + kTypicalControlFrameBytes, 1} *
-                  (control_count - std::exchange(control_datagram_count_, control_count))));
+  planner_.NoteOverhead(capacity_.GetPathTime(
+      PortWork{kDatagramOverheadBytes + kTypicalControlFrameBytes, 1} *
+      (control_count - std::exchange(control_datagram_count_, control_count))));
   planner_.PlanIfDue(1);
   while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
     const auto [demand, lane] = SelectDemand();
     if (demand == nullptr) return;
     demand->SendNext(lane);
     planner_.NoteProgress();
+    ProbeIfDue();
   }
 }
 

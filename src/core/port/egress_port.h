@@ -46,7 +46,7 @@ class EgressDemand : public Demand {
 class EgressPort {
  public:
   EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-             CongestionTable& congestion_table);
+             CongestionTable& congestion_table, CpuMeter& cpu);
 
   // Plans if that is due, and serves demands while the link has room.
   void Poll();
@@ -59,23 +59,28 @@ class EgressPort {
     transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status, Lane::kDeadline),
                                  frame, payload);
     services_.metrics.payload_bytes_sent += payload.size();
+    capacity_.NotePayload({payload.size(), 1});
     congestion_table_.query_time = services_.now;
     return true;
   }
 
-  [[nodiscard]] Duration GetPortTime(PortWork work) const { return planner_.GetPortTime(work); }
+  [[nodiscard]] Duration GetPortTime(PortWork work) const { return capacity_.GetTime(work); }
   [[nodiscard]] bool HasQueuedDemands() const { return !queue_.empty(); }
+  PortCapacity& GetCapacity() { return capacity_; }
   PortPlanner& GetPlanner() { return planner_; }
 
  private:
   friend class EgressDemand;
 
+  void UpdateSlowdown();
+  void ProbeIfDue();
   // The demand to serve next, or null, and its lane.
   std::pair<EgressDemand*, Lane> SelectDemand();
 
   NodeServices& services_;
   Transmitter& transmitter_;
   CongestionTable& congestion_table_;
+  PortCapacity capacity_;
   PortPlanner planner_;
   absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;
   int64_t demand_count_ = 0;

@@ -12,26 +12,45 @@ constexpr double kMinUsableShare = 0.85;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
 
+bool IsDemotedQuery(const Demand& demand) {
+  return !IsBulk(demand.GetSpec()) && HasDemotedPriority(demand.GetTerms().status);
+}
+
 }  // namespace
 
 IngressDemand::IngressDemand(IngressPort& port, CoflowKey key, std::vector<Proposal>& proposals)
     : Demand(port.GetPlanner(), key, proposals) {}
 
-IngressPort::IngressPort(NodeServices& services, RttEstimator& rtt, Policy& policy,
-                         CongestionTable& congestion_table)
+IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
+                         CongestionTable& congestion_table, CpuMeter& cpu)
     : services_(services),
-      rtt_(rtt),
-      planner_(services, policy, congestion_table, PortSide::kIngress),
+      rtt_(transmitter.GetRtt()),
+      capacity_(services, transmitter, cpu, PortSide::kIngress),
+      planner_(services, policy, congestion_table, capacity_),
+      leftover_window_(services, transmitter),
       pacer_timer_(services.timers, [] {}),
       limits_(ComputeLimits()) {}
 
-// The port time of `wire_bytes` in full datagrams.
+Duration IngressPort::GetPacingTime(PortWork work) const {
+  return planner_.HasRecentQueries() ? capacity_.GetPacingTime(work) : capacity_.GetLinkTime(work);
+}
+
+void IngressPort::HandleProbeResponse(const QueueProbeFrame& frame) {
+  if (frame.queue == kDemotedQueue) {
+    return leftover_window_.HandleResponse(
+        frame, GetByteTime(received_bytes_ - std::min(frame.byte_count, received_bytes_)));
+  }
+  capacity_.HandleProbeResponse(frame, received_bytes_);
+  limits_ = ComputeLimits();
+}
+
+// The pacing time of `wire_bytes` in full datagrams.
 Duration IngressPort::GetByteTime(uint64_t wire_bytes) const {
-  return GetPortTime({wire_bytes, wire_bytes / services_.options.mtu});
+  return GetPacingTime({wire_bytes, wire_bytes / services_.options.mtu});
 }
 
 Duration IngressPort::GetPayloadTime(uint64_t size) const {
-  return GetPortTime(ComputePayloadWork(services_, size));
+  return GetPacingTime(ComputePayloadWork(services_, size));
 }
 
 bool IngressPort::HasRecentForeground() const {
@@ -92,8 +111,10 @@ Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
   return charge.is_background ? 2 * timeout : timeout;
 }
 
-void IngressPort::NoteDatagram(size_t plaintext_size) {
-  const Duration time = GetPortTime({plaintext_size + kDatagramOverheadBytes, 1});
+void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
+  last_sender_ = sender;
+  const Duration time = GetPacingTime({plaintext_size + kDatagramOverheadBytes, 1});
+  received_bytes_ += plaintext_size + kDatagramOverheadBytes;
   unscheduled_time_ += time;
   arrival_clock_ += time;
 }
@@ -103,6 +124,7 @@ void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size
   const uint64_t charged_size = std::min(size, charge.size);
   Uncharge(charge, charged_size);
   planner_.NoteProgress();
+  capacity_.NotePayload({size, 1});
   if (sender == services_.options.host) return;
   unscheduled_time_ -= GetPayloadTime(charged_size);
   // Granted bytes that come late delay the pacer, but they are part of the plan.
@@ -147,6 +169,7 @@ void IngressPort::UpdatePacer() {
 
 void IngressPort::Poll() {
   UpdatePacer();
+  capacity_.ProbeIfDue(received_bytes_, planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
   planner_.PlanIfDue(meter_.GetUsableShare());
   pacer_timer_.Stop();
   if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
@@ -182,6 +205,7 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, Lane lane) {
     int64_t next_rank = 0;
     for (Demand* demand : demands) {
       auto* candidate = static_cast<IngressDemand*>(demand);
+      if (IsDemotedQuery(*demand) && !leftover_window_.HasRoom()) continue;
       const std::optional<int64_t> rank = candidate->GetNextRank(lane);
       if (rank && (next == nullptr || *rank < next_rank)) {
         next = candidate;
@@ -191,7 +215,11 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, Lane lane) {
     if (next == nullptr || (lane == Lane::kProtected && !planner_.CheckProtectedShare())) {
       return true;
     }
+    const uint64_t earlier_bytes = granted_bytes_;
     if (!next->GrantNext(lane)) return false;
+    if (IsDemotedQuery(*next)) {
+      leftover_window_.AddBytes(granted_bytes_ - earlier_bytes, last_sender_, received_bytes_);
+    }
   }
 }
 
@@ -232,6 +260,7 @@ bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, Lane lane) {
   const Duration time = GetPayloadTime(size);
   if (!CheckPacerRoom(time, lane)) return false;
   ChargePacer(time, lane);
+  granted_bytes_ += size;
   const uint64_t charged_size = charge.size + size;
   Uncharge(charge);
   charge = {charged_size, is_background};
@@ -240,24 +269,25 @@ bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, Lane lane) {
 }
 
 std::optional<Duration> IngressPort::TryReserve(PortWork work, Lane lane) {
-  const Duration time = GetPortTime(work);
+  const Duration time = GetPacingTime(work);
   if (!CheckPacerRoom(time, lane)) return std::nullopt;
   const Duration offset = GetBacklog();
   ChargePacer(time, lane);
+  granted_bytes_ += work.wire_bytes;
   reserved_work_ += work;
   return offset;
 }
 
 Duration IngressPort::Reserve(PortWork work) {
   const Duration offset = GetBacklog();
-  ChargePacer(GetPortTime(work), Lane::kDeadline);
+  ChargePacer(GetPacingTime(work), Lane::kDeadline);
   reserved_work_ += work;
   return offset;
 }
 
 void IngressPort::ReleaseReservation(PortWork work, bool has_arrived) {
   reserved_work_ -= work;
-  if (has_arrived) unscheduled_time_ -= GetPortTime(work);
+  if (has_arrived) unscheduled_time_ -= GetPacingTime(work);
   planner_.NoteProgress();
 }
 

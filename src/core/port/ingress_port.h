@@ -9,6 +9,7 @@
 #pragma once
 
 #include "core/port/burst_limit.h"
+#include "core/port/leftover_window.h"
 #include "core/port/port_meter.h"
 #include "core/port/port_planner.h"
 
@@ -50,12 +51,13 @@ class IngressPort {
     bool is_burst_limited;  // `queue_size` does not cover the time until the next Poll.
   };
 
-  IngressPort(NodeServices& services, RttEstimator& rtt, Policy& policy,
-              CongestionTable& congestion_table);
+  IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
+              CongestionTable& congestion_table, CpuMeter& cpu);
 
   // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
   // unless NoteArrival or ReleaseReservation follows.
-  void NoteDatagram(size_t plaintext_size);
+  void NoteDatagram(HostId sender, size_t plaintext_size);
+  void HandleProbeResponse(const QueueProbeFrame& frame);
   // Plans if that is due, and serves demands while the pacer and the window have room.
   void Poll();
 
@@ -82,7 +84,7 @@ class IngressPort {
   [[nodiscard]] bool CanSampleRtt(Lane lane) const;
   void AddRttSample(Duration sample, bool is_bulk);
 
-  [[nodiscard]] Duration GetPortTime(PortWork work) const { return planner_.GetPortTime(work); }
+  [[nodiscard]] Duration GetPortTime(PortWork work) const { return capacity_.GetTime(work); }
   // The port time of everything that is granted or reserved and has not yet had its time.
   [[nodiscard]] Duration GetBacklog() const {
     return std::max(port_idle_time_ - services_.now, Duration::zero());
@@ -96,9 +98,11 @@ class IngressPort {
   [[nodiscard]] const RttEstimator& GetRtt() const { return bulk_rtt_ ? *bulk_rtt_ : rtt_; }
   [[nodiscard]] uint64_t GetChargedSize() const { return foreground_size_ + background_size_; }
   [[nodiscard]] PortWork GetReservedWork() const { return reserved_work_; }
+  PortCapacity& GetCapacity() { return capacity_; }
   PortPlanner& GetPlanner() { return planner_; }
 
  private:
+  [[nodiscard]] Duration GetPacingTime(PortWork work) const;
   [[nodiscard]] Duration GetByteTime(uint64_t wire_bytes) const;
   [[nodiscard]] Duration GetPayloadTime(uint64_t size) const;
   [[nodiscard]] bool HasRecentForeground() const;
@@ -114,7 +118,9 @@ class IngressPort {
 
   NodeServices& services_;
   RttEstimator& rtt_;
+  PortCapacity capacity_;
   PortPlanner planner_;
+  LeftoverWindow leftover_window_;
   PortMeter meter_;
   BurstLimit burst_limit_;
   // While the port has only bulk coflows. Their samples include their own queues, so they must not
@@ -130,6 +136,9 @@ class IngressPort {
   uint64_t background_size_ = 0;
   PortWork reserved_work_;
   Duration unscheduled_time_{};  // Arrived since the last Poll, beyond the charged grants.
+  uint64_t received_bytes_ = 0;
+  HostId last_sender_ = kUnknownHost;
+  uint64_t granted_bytes_ = 0;  // The total of all grants and reservations.
   Limits limits_;
 };
 

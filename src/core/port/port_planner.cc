@@ -9,17 +9,21 @@ constexpr size_t kCheapPlanSize = 8;
 constexpr Duration kMinPlanInterval = 100us;
 constexpr Duration kPlanIntervalPerCoflow = 4us;
 constexpr std::chrono::duration<double> kOverheadWindow = 200ms;
+constexpr std::chrono::duration<double> kSustainedWindow = 1s;
+constexpr Duration kMaxSustainedStep = 20ms;
 constexpr double kMaxOverheadShare = 0.9;
 constexpr Duration kProtectedBurst = 1ms;
 
 }  // namespace
 
 PortPlanner::PortPlanner(NodeServices& services, Policy& policy, CongestionTable& congestion_table,
-                         PortSide side)
+                         const PortCapacity& capacity)
     : services_(services),
       policy_(policy),
       congestion_table_(congestion_table),
-      side_(side),
+      capacity_(capacity),
+      side_(capacity.GetSide()),
+      user_loads_(services),
       timer_(services.timers, [this] { has_change_ = true; }),
       share_timer_(services.timers, [] {}) {}
 
@@ -31,6 +35,7 @@ void PortPlanner::Add(Demand& demand) {
 
 void PortPlanner::Remove(Demand& demand) {
   if (!std::exchange(demand.is_planned_, false)) return;
+  if (!demand.has_work_) CountUserLoad(demand, demand.counted_total_, demand.counted_total_);
   std::erase(demands_, &demand);
   has_progress_ = true;
   if (demands_.empty()) timer_.Stop();
@@ -41,26 +46,54 @@ std::unique_ptr<CongestionControl> PortPlanner::CreateCongestionControl() {
                                              services_.timers, congestion_table_);
 }
 
-Duration PortPlanner::GetPortTime(PortWork work) const {
-  const Duration link_time = services_.GetWireTime(work.wire_bytes);
-  const double limit_mbps = side_ == PortSide::kIngress ? services_.options.ingress_limit_mbps : 0;
-  return limit_mbps > 0 ? std::max(link_time, ComputeWireTime(work.wire_bytes, limit_mbps))
-                        : link_time;
+void PortPlanner::CountUserLoad(Demand& demand, PortWork total, PortWork service) {
+  if (IsBulk(demand.spec_) ||
+      (total == demand.counted_total_ && service == demand.counted_service_))
+    return;
+  const double weight = demand.counted_total_ == PortWork{} ? demand.spec_.weight : 0;
+  const auto take_increase = [&](PortWork& counted, PortWork work) {
+    return capacity_.GetTime(work) - capacity_.GetTime(std::exchange(counted, work));
+  };
+  user_loads_.NoteQuery(demand.spec_.owner_uid, take_increase(demand.counted_total_, total),
+                        take_increase(demand.counted_service_, service), weight);
 }
 
-PortJob PortPlanner::DescribeJob(const Demand& demand) const {
+// A demotion is final, so a bulk coflow must not be demoted for a brief drop of the capacity.
+void PortPlanner::UpdateSustainedShare() {
+  const PortWork work = PortWork{services_.options.mtu, 1} * 1000;
+  const double share =
+      std::chrono::duration<double>(capacity_.GetLinkTime(work)) / capacity_.GetTime(work);
+  const Duration elapsed =
+      std::min(services_.now - std::exchange(sustained_time_, services_.now), kMaxSustainedStep);
+  sustained_share_ = std::max(share, sustained_share_ / (1 + elapsed / kSustainedWindow));
+}
+
+PortJob PortPlanner::DescribeJob(Demand& demand) {
   const DemandSize size = demand.MeasureSize();
   const DemandTerms& terms = demand.terms_;
+  CountUserLoad(demand, size.total, size.total - size.remaining);
+  const PortUser& user = user_loads_.GetUser(demand.spec_.owner_uid);
+  const bool is_bulk = IsBulk(demand.spec_);
+  const auto get_time = [&](PortWork work) {
+    return is_bulk ? Scale(capacity_.GetLinkTime(work), 1 / sustained_share_)
+                   : capacity_.GetTime(work);
+  };
+  const DrainMeter* drain = is_bulk ? nullptr : size.drain;
   return {.key = demand.key_,
           .spec = &demand.spec_,
-          .deadline = terms.deadline - terms.completion_delay,
+          .deadline =
+              terms.deadline - std::max(terms.completion_delay,
+                                        drain != nullptr ? drain->GetBacklogTime() : Duration()),
           .decision_deadline = terms.decision_deadline,
           .flow_count = size.flow_count,
-          .total_work = GetPortTime(size.total),
-          .remaining_work = GetPortTime(size.remaining),
-          .announced_work = GetPortTime(size.remaining - size.estimated),
+          .total_work = get_time(size.total),
+          .remaining_work = get_time(size.remaining),
+          .announced_work = get_time(size.remaining - size.estimated),
           .status = std::min(terms.status, Status::kDemoted),
-          .has_silent_peers = size.has_silent_peers};
+          .has_silent_peers = size.has_silent_peers,
+          .drain_work = drain != nullptr ? drain->GetTime(size.remaining.wire_bytes) : Duration(),
+          .user = &user,
+          .max_user_share = is_bulk ? user_loads_.ComputeMaxShare(user) : 1};
 }
 
 void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
@@ -76,7 +109,12 @@ void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
                     .cause = {.host = GetHost(), .side = side_}};
   if (proposal.status <= demand.proposed_status_) return;
   demand.proposed_status_ = proposal.status;
-  if (job.propose_demotion) proposal.cause.competitors = ListCompetitors(job);
+  if (job.propose_demotion) {
+    proposal.cause.competitors = ListCompetitors(job);
+    proposal.cause.bottleneck = job.drain_work > job.remaining_work
+                                    ? Bottleneck::kDisk
+                                    : capacity_.GetBottleneck(demand.MeasureSize().remaining);
+  }
   demand.proposals_.push_back(std::move(proposal));
 }
 
@@ -94,6 +132,8 @@ void PortPlanner::PlanIfDue(double usable_share) {
   has_change_ = has_progress_ = false;
   next_plan_time_ = services_.now + kMinPlanInterval + kPlanIntervalPerCoflow * demands_.size();
 
+  user_loads_.Decay();
+  UpdateSustainedShare();
   entries_.clear();
   for (Demand* demand : demands_) entries_.emplace_back(DescribeJob(*demand), demand);
   std::ranges::sort(entries_, {}, [](const auto& entry) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "core/port/demand.h"
+#include "core/port/port_capacity.h"
+#include "core/port/user_loads.h"
 
 namespace coflow {
 
@@ -11,7 +13,7 @@ inline constexpr Duration kMinPlanExpiry = 500us;
 class PortPlanner {
  public:
   PortPlanner(NodeServices& services, Policy& policy, CongestionTable& congestion_table,
-              PortSide side);
+              const PortCapacity& capacity);
 
   void Add(Demand& demand);
   void Remove(Demand& demand);
@@ -23,7 +25,10 @@ class PortPlanner {
   void PlanIfDue(double usable_share);
 
   [[nodiscard]] HostId GetHost() const { return services_.options.host; }
-  [[nodiscard]] Duration GetPortTime(PortWork work) const;
+  // Without queries, only the windows of bulk coflows adapt to the measured capacity, and no pacer.
+  [[nodiscard]] bool HasRecentQueries() const {
+    return congestion_table_.HasRecentQueries(services_.now);
+  }
   // Sorted by lane and order as of the last plan, followed by the demands added since.
   [[nodiscard]] const std::vector<Demand*>& GetDemands() const { return demands_; }
   std::unique_ptr<CongestionControl> CreateCongestionControl();
@@ -33,7 +38,9 @@ class PortPlanner {
   void ChargeProtectedShare(Duration time);
 
  private:
-  [[nodiscard]] PortJob DescribeJob(const Demand& demand) const;
+  void CountUserLoad(Demand& demand, PortWork total, PortWork service);
+  PortJob DescribeJob(Demand& demand);
+  void UpdateSustainedShare();
   void ApplyJob(Demand& demand, const PortJob& job);
   // The largest coflows of the same user that the port keeps ahead of `job`.
   [[nodiscard]] std::vector<CoflowId> ListCompetitors(const PortJob& job) const;
@@ -41,7 +48,9 @@ class PortPlanner {
   NodeServices& services_;
   Policy& policy_;
   CongestionTable& congestion_table_;
+  const PortCapacity& capacity_;
   PortSide side_;
+  UserLoads user_loads_;
   std::vector<Demand*> demands_;
   std::vector<std::pair<PortJob, Demand*>> entries_;
   std::vector<PortJob> jobs_;
@@ -52,6 +61,9 @@ class PortPlanner {
   double protected_share_ = 0;
   double overhead_share_ = 0;  // A moving average, as of overhead_time_.
   Time overhead_time_;
+  // The share of the link rate with which bulk is planned, as of sustained_time_.
+  double sustained_share_ = 1;
+  Time sustained_time_;
   bool has_change_ = false;
   bool has_progress_ = false;
 };

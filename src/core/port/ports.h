@@ -16,7 +16,11 @@ class Ports {
 
   // Call for every Pong. Congestion control measures the network's queues with Pings.
   void HandlePong(const PongFrame& frame);
+  void HandleQueueProbe(HostId peer, QueueProbeFrame frame);
+  // Fills in the gauges of the ports.
+  void CollectMetrics(NodeMetrics& metrics);
 
+  CpuMeter& GetCpuMeter() { return cpu_meter_; }
   IngressPort& GetIngress() { return ingress_; }
   EgressPort& GetEgress() { return egress_; }
   // A number that is larger than any returned before, and positive. See FlowTurn.
@@ -34,6 +38,7 @@ class Ports {
   Peers& peers_;
   Policy& policy_;
   CongestionTable congestion_table_;
+  CpuMeter cpu_meter_;
   IngressPort ingress_;
   EgressPort egress_;
   int64_t sequence_ = 0;

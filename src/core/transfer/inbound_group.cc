@@ -32,6 +32,8 @@ void InboundGroup::SetUnannouncedCount(uint32_t count) {
 
 void InboundGroup::AddWholeFlow(uint64_t size) {
   AddAnnouncedFlow(size);
+  buffers_.drain.NoteReceived(size);
+  ports_.GetIngress().GetCapacity().NotePayload({size, 1});
   ports_.GetServices().metrics.payload_bytes_received += size;
 }
 
@@ -69,7 +71,8 @@ DemandSize InboundGroup::MeasureSize() const {
           .total = announced_work_ + estimated,
           .remaining = remaining_work_ + estimated,
           .estimated = IsEstimateReliable() ? PortWork{} : estimated,
-          .has_silent_peers = probed_count_ > 0 || HasSilentSenders()};
+          .has_silent_peers = probed_count_ > 0 || HasSilentSenders(),
+          .drain = &buffers_.drain};
 }
 
 std::optional<HostId> InboundGroup::GetSoleSender() const {
@@ -102,7 +105,7 @@ const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
 
 std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(Lane lane) {
   std::optional<std::pair<int64_t, InboundTransfer*>> next;
-  if (buffers_.is_paused) return next;
+  if (buffers_.is_paused || buffers_.drain.IsFull()) return next;
   if (const TransferQueue& queue = SelectQueue(); !queue.empty()) {
     const auto& [key, transfer] = *queue.begin();
     CongestionControl* congestion = FindCongestionControl(transfer->GetSender());

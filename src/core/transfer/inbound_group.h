@@ -18,6 +18,7 @@ struct ReceiveBuffers {
   bool is_paused = false;  // The consumer is behind, so nothing is granted.
   // The same, for the flows above kMaxLoggedFlowBytes only, which leave in several chunks.
   bool is_streaming_paused = false;
+  DrainMeter drain;  // Has no effect unless the owner calls SetBacklog.
 };
 
 // A flow is *unannounced* until its first datagram tells its size. After that it is either an

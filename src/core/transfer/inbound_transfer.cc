@@ -131,6 +131,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   if (new_size == 0) return 0;
   NodeServices& services = GetServices();
   services.metrics.payload_bytes_received += new_size;
+  group_.buffers_.drain.NoteReceived(new_size);
   GetPort().NoteArrival(charge_, sender_, new_size, has_had_turn_);
   if (sample_ && GetReceivedSize() > sample_->offset) {
     GetPort().AddRttSample(services.now - sample_->time, IsBulk(group_.GetSpec()));

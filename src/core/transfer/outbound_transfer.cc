@@ -11,7 +11,7 @@ constexpr uint64_t kBurstBytes = 64 << 10;
 // announcements by that much without one.
 constexpr Duration kMinAnnouncementDelay = 30us;
 // With a longer backlog, the link is busy with other flows.
-constexpr PortWork kBusyLinkBacklog{4096, 1};
+constexpr uint64_t kBusyLinkBytes = 4096;
 
 }  // namespace
 
@@ -134,8 +134,9 @@ void OutboundTransfer::SendAnnouncement(Lane lane) {
   Transmitter& transmitter = GetTransmitter();
   const EgressPort& port = group_.ports_.GetEgress();
   // An announcement that goes ahead of other flows takes no payload with it.
-  const bool is_overtaking = pending_.GetEnd() < size_ && port.HasQueuedDemands() &&
-                             transmitter.GetLinkBacklog() > port.GetPortTime(kBusyLinkBacklog);
+  const bool is_overtaking =
+      pending_.GetEnd() < size_ && port.HasQueuedDemands() &&
+      transmitter.GetLinkBacklog() > transmitter.GetPacingTime(kBusyLinkBytes);
   if (is_overtaking && sent_size_ == 0) pending_.Clear();
   const uint64_t granted_size = pending_.GetPrefixLength();
   const size_t max_size = transmitter.GetMaxPlaintextSize(receiver_);
@@ -158,7 +159,7 @@ void OutboundTransfer::SendData(Lane lane) {
   const uint32_t mtu = GetServices().options.mtu;
   const size_t capacity = GetDatagramCapacity();
   const uint64_t datagram_count = std::clamp<int64_t>(
-      transmitter.GetLinkRoom() / port.GetPortTime({mtu, 1}), 1,
+      transmitter.GetLinkRoom() / transmitter.GetPacingTime(mtu), 1,
       std::min<int64_t>(kBurstBytes / mtu, group_.ports_.GetPolicy().GetMaxTurnDatagrams()));
   const Range range = pending_.PeekFront(datagram_count * capacity);
   const std::optional<Bytes> bytes = ReadRange(range);
@@ -210,6 +211,7 @@ std::optional<Bytes> OutboundTransfer::ReadRange(Range range) {
 void OutboundTransfer::NoteSent(Range range) {
   const uint64_t size = range.end - range.begin;
   if (size > 0) pending_.TakeFront(size);
+  group_.ports_.GetEgress().GetCapacity().NotePayload(ComputePayloadWork(GetServices(), size));
   NodeMetrics& metrics = GetServices().metrics;
   metrics.payload_bytes_sent += size;
   metrics.payload_bytes_retransmitted +=

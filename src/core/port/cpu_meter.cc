@@ -1,0 +1,42 @@
+#include "core/port/cpu_meter.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kCpuPeriod = 10ms;
+constexpr double kSaturatedUtilization = 0.8;
+// A period with less payload was a stall or other work, and says nothing about the cost of payload.
+constexpr uint64_t kMinPeriodCostBytes = 40'000;
+constexpr Duration kCpuEstimateLifetime = 1s;
+
+}  // namespace
+
+void CpuMeter::NoteBusyTime(Duration time) {
+  period_.busy_time += time;
+  const Duration elapsed = services_.now - start_time_;
+  if (elapsed < kCpuPeriod) return;
+  start_time_ = services_.now;
+  const Period period = std::exchange(period_, {});
+  utilization_ = std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
+  if (utilization_ < kSaturatedUtilization) {
+    saturated_count_ = 0;
+    return;
+  }
+  if (period.cost_bytes < kMinPeriodCostBytes) return;
+  samples_[saturated_count_++ % kSampleCount] = period;
+  if (saturated_count_ < kSampleCount) return;
+  const auto get_cost = [](const Period& sample) {
+    return static_cast<double>(sample.busy_time.count()) / sample.cost_bytes;
+  };
+  // The most expensive period is left out, in case it contains a pause of the process.
+  const Period* worst = std::ranges::max_element(samples_, {}, get_cost);
+  Period total;
+  for (const Period& sample : samples_) {
+    if (&sample != worst)
+      total = {total.busy_time + sample.busy_time, total.cost_bytes + sample.cost_bytes};
+  }
+  nanoseconds_per_byte_ = get_cost(total);
+  expiry_ = services_.now + kCpuEstimateLifetime;
+}
+
+}  // namespace coflow

@@ -1,0 +1,56 @@
+// Measures what payload costs the event loop, which both ports share.
+//
+// An idle loop handles each datagram in a wake-up of its own, at many times the cost that it has in
+// a batch. So the cost is known only while the loop is nearly always busy. It includes all else
+// that the loop does at that time, such as control frames and the clients' requests. See
+// journal/measured-capacity.md.
+#pragma once
+
+#include <array>
+
+#include "core/port/port_work.h"
+
+namespace coflow {
+
+class CpuMeter {
+ public:
+  explicit CpuMeter(const NodeServices& services)
+      : services_(services), start_time_(services.now) {}
+
+  // Call for all payload that is sent or accepted.
+  void NotePayload(PortWork work) { period_.cost_bytes += ComputeCostBytes(work); }
+  // The loop ran, or waited for a core, for `time`.
+  void NoteBusyTime(Duration time);
+
+  // The share of the last period in which the loop was busy.
+  [[nodiscard]] double GetUtilization() const { return utilization_; }
+  // The loop's time for `work`, or zero unless the loop has recently been saturated.
+  [[nodiscard]] Duration GetTime(PortWork work) const {
+    if (services_.now >= expiry_) return {};
+    return Duration(static_cast<int64_t>(ComputeCostBytes(work) * nanoseconds_per_byte_));
+  }
+
+ private:
+  static constexpr size_t kSampleCount = 4;
+
+  struct Period {
+    Duration busy_time{};
+    uint64_t cost_bytes = 0;
+  };
+
+  // Handling a datagram costs about as much as copying, encrypting and verifying 4,000 bytes.
+  static uint64_t ComputeCostBytes(PortWork work) {
+    return work.wire_bytes + 4000 * work.datagram_count;
+  }
+
+  const NodeServices& services_;
+  Time start_time_;  // Of the period.
+  Period period_;
+  std::array<Period, kSampleCount> samples_;
+  uint32_t saturated_count_ = 0;  // Of consecutive periods.
+  double utilization_ = 0;
+  double nanoseconds_per_byte_ = 0;
+  Time expiry_ = Time::min();
+};
+
+}  // namespace coflow

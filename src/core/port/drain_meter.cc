@@ -1,0 +1,57 @@
+#include "core/port/drain_meter.h"
+
+#include <utility>
+
+namespace coflow {
+namespace {
+
+// A consumer may leave a smaller backlog waiting for more bytes.
+constexpr uint64_t kMinFullBacklogBytes = 320 << 10;
+constexpr uint64_t kMinBatchBytes = 64 << 10;
+constexpr int kLongBatchMultiple = 4;
+constexpr uint32_t kMinBatchCount = 3;
+constexpr double kBatchDecay = 0.85;
+constexpr Duration kDrainEstimateLifetime = 1s;
+// The backlog may reach the time of this many of the shortest batches, so that their fixed latency
+// takes a small share of the consumer.
+constexpr int kMaxBacklogMultiple = 16;
+
+}  // namespace
+
+void DrainMeter::SetBacklog(Time now, uint64_t backlog_bytes) {
+  const uint64_t previous_bytes = std::exchange(backlog_bytes_, backlog_bytes);
+  const uint64_t received_bytes = std::exchange(received_bytes_, 0);
+  if (now >= expiry_) nanoseconds_per_byte_ = 0;
+  if (previous_bytes == 0) batch_start_time_ = now;
+  if (backlog_bytes >= previous_bytes) return;
+  const Duration time = now - std::exchange(batch_start_time_, now);
+  // The minimum rises slowly, to follow a device that has become slower.
+  min_batch_time_ = std::clamp<Duration>(time, 20us, min_batch_time_ + min_batch_time_ / 256);
+  // A batch that starts without a backlog behind it may have waited for more bytes.
+  if (std::exchange(was_backlogged_, backlog_bytes >= kMinBatchBytes)) {
+    AddBatch(now, previous_bytes - backlog_bytes + received_bytes, time);
+  } else {
+    batch_count_ = 0;
+  }
+}
+
+void DrainMeter::AddBatch(Time now, uint64_t size, Duration time) {
+  if (time < kLongBatchMultiple * min_batch_time_) {
+    batch_count_ = 0;
+    if (time < GetTime(size) / 2) expiry_ = now;
+    return;
+  }
+  const double decay = batch_count_++ == 0 ? 0 : kBatchDecay;
+  busy_nanoseconds_ = busy_nanoseconds_ * decay + time.count();
+  drained_bytes_ = drained_bytes_ * decay + size;
+  if (batch_count_ < kMinBatchCount) return;
+  nanoseconds_per_byte_ = busy_nanoseconds_ / drained_bytes_;
+  expiry_ = now + kDrainEstimateLifetime + 2 * GetBacklogTime();
+}
+
+bool DrainMeter::IsFull() const {
+  return backlog_bytes_ >= kMinFullBacklogBytes &&
+         GetBacklogTime() > kMaxBacklogMultiple * min_batch_time_;
+}
+
+}  // namespace coflow

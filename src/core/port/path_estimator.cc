@@ -1,0 +1,127 @@
+#include "core/port/path_estimator.h"
+
+#include <cmath>
+
+namespace coflow {
+namespace {
+
+// Probes are at least this share of the port buffer apart, so a full buffer yields several samples.
+constexpr uint64_t kProbesPerBuffer = 6;
+constexpr uint64_t kMinSpacingDatagrams = 12;
+// The spacing grows to these multiples while probes find nothing, with and without an estimate.
+constexpr uint64_t kMaxLimitedSpacing = 4;
+constexpr uint64_t kMaxUnlimitedSpacing = 64;
+// A queue counts if it holds this share of the minimum spacing.
+constexpr double kMinQueueShare = 0.75;
+constexpr uint32_t kMinBusyCount = 3;
+// An estimate above this share of the link rate is taken for noise.
+constexpr double kMaxLinkShare = 0.9;
+constexpr double kDrainGain = 0.95;
+constexpr double kMinProbingGain = 1.03;
+constexpr double kMaxProbingGain = 2;
+// An estimate that no queue confirms doubles in this time.
+constexpr std::chrono::duration<double> kDoublingTime = 20s;
+
+}  // namespace
+
+double PathEstimator::Sample::GetMbps() const {
+  return 8000.0 * bytes / std::max<int64_t>(time.count(), 1);
+}
+
+uint64_t PathEstimator::GetMinProbeSpacing() const {
+  const NodeOptions& options = services_.options;
+  return std::max(
+      std::min(options.port_buffer_bytes, options.socket_buffer_bytes) / kProbesPerBuffer,
+      kMinSpacingDatagrams * options.mtu);
+}
+
+bool PathEstimator::StartProbe(uint64_t byte_count) {
+  if (byte_count - probed_bytes_ < GetMinProbeSpacing() * spacing_multiple_) return false;
+  probed_bytes_ = byte_count;
+  return true;
+}
+
+void PathEstimator::HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count) {
+  const Time now = services_.now;
+  const uint64_t passed_bytes = side_ == PortSide::kIngress ? byte_count : frame.byte_count;
+  // A response that a later one has overtaken waited at its responder.
+  if (frame.sent_time < last_.sent_time || frame.sent_time > now || frame.sent_time < now - 10s ||
+      frame.byte_count > byte_count || passed_bytes < last_.passed_bytes) {
+    return;
+  }
+  const Duration rtt = now - frame.sent_time;
+  const Duration base_rtt = services_.options.initial_rtt;
+  const bool is_delayed = rtt > GetMaxUnqueuedRtt(services_);
+  const Observation current{frame.sent_time, now, passed_bytes,
+                            is_delayed ? rtt - base_rtt : Duration::zero()};
+  if (const std::optional<Sample> sample = FindBusySample(frame, current)) {
+    HandleBusySample(*sample);
+  } else if (last_.sent_time != Time::min()) {
+    HandleIdleSample({passed_bytes - last_.passed_bytes, now - last_.time});
+    // The next probe may be the second in one queue, which an egress sample needs.
+    if (side_ == PortSide::kEgress && last_.queue_delay == Duration::zero() &&
+        current.queue_delay > services_.GetWireTime(GetMinProbeSpacing())) {
+      spacing_multiple_ = 1;
+    }
+  }
+  last_ = current;
+}
+
+std::optional<PathEstimator::Sample> PathEstimator::FindBusySample(
+    const QueueProbeFrame& frame, const Observation& current) const {
+  if (current.queue_delay == Duration::zero()) return std::nullopt;
+  Sample sample{current.passed_bytes - last_.passed_bytes, current.time - last_.time};
+  // Two probes that waited for as long as they were apart have met the same queue.
+  const bool is_same_queue = last_.queue_delay > Duration::zero() &&
+                             current.sent_time - last_.sent_time <= 2 * last_.queue_delay;
+  if (!is_same_queue) {
+    // A sender cannot see what passes its path, but a receiver has seen what preceded the probe.
+    if (side_ == PortSide::kEgress) return std::nullopt;
+    sample = {current.passed_bytes - frame.byte_count, current.time - current.sent_time};
+  }
+  const double queue_bytes = sample.GetMbps() * current.queue_delay.count() / 8000;
+  if (queue_bytes < kMinQueueShare * GetMinProbeSpacing()) return std::nullopt;
+  return sample;
+}
+
+void PathEstimator::HandleBusySample(Sample sample) {
+  samples_[busy_count_++ % kSampleCount] = sample;
+  delivered_ = {};
+  if (busy_count_ >= kMinBusyCount) {
+    Sample total;
+    for (const Sample& recent :
+         std::span(samples_).first(std::min<size_t>(busy_count_, kSampleCount))) {
+      total = {total.bytes + recent.bytes, total.time + recent.time};
+    }
+    SetMbps(total.GetMbps());
+    pacing_gain_ = kDrainGain;
+  }
+  const bool is_slow =
+      sample.GetMbps() < kMaxLinkShare * services_.GetLinkMbps(services_.options.host);
+  spacing_multiple_ = is_slow || mbps_ ? 1 : std::min(2 * spacing_multiple_, kMaxUnlimitedSpacing);
+}
+
+void PathEstimator::HandleIdleSample(Sample sample) {
+  busy_count_ = 0;
+  spacing_multiple_ =
+      std::min(2 * spacing_multiple_, mbps_ ? kMaxLimitedSpacing : kMaxUnlimitedSpacing);
+  if (!mbps_) return;
+  pacing_gain_ = std::max(pacing_gain_, kMinProbingGain);
+  double mbps = *mbps_ * std::exp2(std::min(sample.time / kDoublingTime, 32.0));
+  delivered_ = {delivered_.bytes + sample.bytes, delivered_.time + sample.time};
+  if (delivered_.bytes >= kSampleCount * GetMinProbeSpacing()) {
+    const double delivered_mbps = std::exchange(delivered_, {}).GetMbps();
+    if (delivered_mbps > mbps) {
+      mbps = std::min(delivered_mbps, mbps * kMaxProbingGain);
+      pacing_gain_ = std::min(2 * pacing_gain_ - 1, kMaxProbingGain);
+    }
+  }
+  SetMbps(mbps);
+}
+
+void PathEstimator::SetMbps(double mbps) {
+  const bool is_limit = mbps < kMaxLinkShare * services_.GetLinkMbps(services_.options.host);
+  mbps_ = is_limit ? std::optional(mbps) : std::nullopt;
+}
+
+}  // namespace coflow

@@ -1,0 +1,80 @@
+// Measures the rate of the path at one port, which can be lower than link_mbps.
+//
+// The rate at which bytes pass a port is its capacity only while more bytes are queued behind them;
+// otherwise it is merely the offered load. Late bytes do not prove a queue, since their senders may
+// be busy or still computing. So the port sends *probes* to random hosts. A probe waits in the same
+// switch queue as payload. If it is delayed, the bytes that passed while it waited are a sample of
+// the rate. Several such samples in a row set the estimate, so one slow responder changes nothing.
+//
+// While probes find no queue, the port is paced above the estimate, which follows the rate that is
+// then delivered. Probes are sent after a number of bytes, so an idle port sends none, and a port
+// that runs at its link rate sends few. See journal/measured-capacity.md.
+#pragma once
+
+#include <array>
+
+#include "core/services.h"
+#include "wire/port_frames.h"
+
+namespace coflow {
+
+// The longest round trip of a probe that meets no queue. A responder is assumed to wake up about as
+// late as this host does.
+inline Duration GetMaxUnqueuedRtt(const NodeServices& services) {
+  return 2 * services.options.initial_rtt + 4 * services.timer_lateness;
+}
+
+class PathEstimator {
+ public:
+  PathEstimator(const NodeServices& services, PortSide side) : services_(services), side_(side) {}
+
+  // `byte_count` is the total of the wire bytes that this host has received, or has sent. Returns
+  // true if a probe should be sent now.
+  bool StartProbe(uint64_t byte_count);
+  void HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count);
+
+  // Absent while the path is not known to be slower than the link.
+  [[nodiscard]] std::optional<double> GetMbps() const { return mbps_; }
+  // The multiple of the estimate at which to pace: below 1 to drain a queue, and above 1 to find
+  // out whether the path has become faster.
+  [[nodiscard]] double GetPacingGain() const { return pacing_gain_; }
+
+ private:
+  static constexpr size_t kSampleCount = 4;
+
+  // The port at the time of a response.
+  struct Observation {
+    Time sent_time = Time::min();
+    Time time;
+    uint64_t passed_bytes = 0;  // The total that had passed the port before the probe.
+    Duration queue_delay{};
+  };
+  struct Sample {
+    [[nodiscard]] double GetMbps() const;
+
+    uint64_t bytes = 0;
+    Duration time{};
+  };
+
+  [[nodiscard]] uint64_t GetMinProbeSpacing() const;
+  // The bytes that passed while the port was certainly busy, if the probe met a queue.
+  [[nodiscard]] std::optional<Sample> FindBusySample(const QueueProbeFrame& frame,
+                                                     const Observation& current) const;
+  void HandleBusySample(Sample sample);
+  void HandleIdleSample(Sample sample);
+  void SetMbps(double mbps);
+
+  const NodeServices& services_;
+  const PortSide side_;
+  std::optional<double> mbps_;
+  double pacing_gain_ = 1;
+
+  uint64_t probed_bytes_ = 0;  // The byte count at the last probe.
+  uint64_t spacing_multiple_ = 1;
+  Observation last_;
+  std::array<Sample, kSampleCount> samples_;
+  uint32_t busy_count_ = 0;  // Of consecutive probes that met a queue.
+  Sample delivered_;         // Since the last of those, or the last increase.
+};
+
+}  // namespace coflow

@@ -1,0 +1,50 @@
+// Converts work to time at one port. The option link_mbps is only an upper bound of the port's
+// rate, which is the least of what the link, the path and the CPU deliver now.
+#pragma once
+
+#include "core/port/cpu_meter.h"
+#include "core/port/path_estimator.h"
+
+namespace coflow {
+
+class PortCapacity {
+ public:
+  PortCapacity(NodeServices& services, Transmitter& transmitter, CpuMeter& cpu, PortSide side)
+      : services_(services),
+        transmitter_(transmitter),
+        cpu_(cpu),
+        side_(side),
+        path_(services, side) {}
+
+  [[nodiscard]] PortSide GetSide() const { return side_; }
+  // The time that `work` takes at the configured rate.
+  [[nodiscard]] Duration GetLinkTime(PortWork work) const;
+  // The same at the rate of the path, which is at most that.
+  [[nodiscard]] Duration GetPathTime(PortWork work) const;
+  // The same at the rate of the path or of the CPU, whichever is slower.
+  [[nodiscard]] Duration GetTime(PortWork work) const {
+    return std::max(GetPathTime(work), cpu_.GetTime(work));
+  }
+  // The time that a pacer allows for `work`. It differs a little, so that the estimates can adapt.
+  [[nodiscard]] Duration GetPacingTime(PortWork work) const;
+  [[nodiscard]] Bottleneck GetBottleneck(PortWork work) const;
+
+  void NotePayload(PortWork work) { cpu_.NotePayload(work); }
+  // Sends a probe of switch queue `queue`, if one is due. See PathEstimator for `byte_count`.
+  void ProbeIfDue(uint64_t byte_count, uint8_t queue);
+  void HandleProbeResponse(const QueueProbeFrame& frame, uint64_t byte_count) {
+    path_.HandleResponse(frame, byte_count);
+  }
+
+ private:
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  CpuMeter& cpu_;
+  const PortSide side_;
+  PathEstimator path_;
+};
+
+// Sends a probe or its response, in the switch queue for its direction.
+void SendQueueProbe(Transmitter& transmitter, HostId peer, const QueueProbeFrame& frame);
+
+}  // namespace coflow
