@@ -1,2 +1,4 @@
 add_executable(store_bench store_bench.cc)
 target_link_libraries(store_bench PRIVATE coflow_store)
+add_executable(recovery_bench recovery_bench.cc)
+target_link_libraries(recovery_bench PRIVATE coflow_store)
