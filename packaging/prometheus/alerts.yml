@@ -51,6 +51,20 @@ groups:
         annotations:
           summary: The node cannot write. `coflow status` on the host names the cause.
 
+      - alert: CoflowCapacityLimited
+        expr: avg_over_time(coflow_bottleneck{resource!="link"}[15m]) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The labelled resource keeps the port below link_mbps. See `coflow status` there.
+
+      - alert: CoflowEventLoopSlow
+        expr: histogram_quantile(0.999, rate(coflow_event_loop_iteration_seconds_bucket[5m])) > 0.002
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node stalls for milliseconds. Check the host's CPU load and limits.
+
       - alert: CoflowPeersUnreachable
         expr: count(coflow_unreachable_peers > 0)
         for: 5m

@@ -95,3 +95,28 @@ tests:
           - exp_labels: {severity: warning, job: coflow, instance: bad}
             exp_annotations:
               summary: Over 2% of the host's bytes are sent again. Run `coflow doctor` there.
+
+  - name: capacity
+    interval: 1m
+    input_series:
+      - {series: 'coflow_bottleneck{instance="good", resource="link"}', values: 1+0x30}
+      - {series: 'coflow_bottleneck{instance="good", resource="disk"}', values: 0+0x30}
+      - {series: 'coflow_bottleneck{instance="bad", resource="disk"}', values: 1+0x30}
+      - {series: 'coflow_event_loop_iteration_seconds_bucket{instance="good", le="0.002"}', values: 0+100x30}
+      - {series: 'coflow_event_loop_iteration_seconds_bucket{instance="good", le="+Inf"}', values: 0+100x30}
+      - {series: 'coflow_event_loop_iteration_seconds_bucket{instance="bad", le="0.002"}', values: 0+99x30}
+      - {series: 'coflow_event_loop_iteration_seconds_bucket{instance="bad", le="0.005"}', values: 0+100x30}
+      - {series: 'coflow_event_loop_iteration_seconds_bucket{instance="bad", le="+Inf"}', values: 0+100x30}
+    alert_rule_test:
+      - alertname: CoflowCapacityLimited
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad, resource: disk}
+            exp_annotations:
+              summary: The labelled resource keeps the port below link_mbps. See `coflow status` there.
+      - alertname: CoflowEventLoopSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations:
+              summary: The node stalls for milliseconds. Check the host's CPU load and limits.

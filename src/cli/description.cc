@@ -57,6 +57,14 @@ std::string DescribeCount(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string DescribeCapacity(const nlohmann::json& info, PortSide side) {
+  const std::string prefix = side == PortSide::kIngress ? "ingress_" : "egress_";
+  const nlohmann::json& node = info.at("node");
+  return fmt::format("{:.0f} Mbps, limited by the {}",
+                     node.at(prefix + "capacity_bytes_per_second").get<double>() * 8e-6,
+                     GetName(node.at(prefix + "bottleneck").get<Bottleneck>()));
+}
+
 std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {
@@ -124,8 +132,10 @@ nlohmann::json ToJson(const CoflowReport& report, const HostNames& hosts) {
                {"demoted_after_ms", ConvertToMilliseconds(report.demoted_after)},
                {"finished_after_ms", ConvertToMilliseconds(report.finished_after)},
                {"demotion_cause", ConvertDemotionCause(report.demotion_cause)}});
-  if (const auto& cause = report.demotion_cause)
+  if (const auto& cause = report.demotion_cause) {
     json["demotion_cause"]["host"] = hosts.GetName(cause->host);
+    json["demotion_cause"].erase("bottleneck");  // A report does not carry it; an outcome does.
+  }
   return json;
 }
 

@@ -20,6 +20,8 @@ std::string DescribeStatus(std::string_view status, std::string_view miss_reason
 std::string DescribeIds(std::vector<uint64_t> ids);
 // "1 flow", "2 flows".
 std::string DescribeCount(uint64_t count, std::string_view noun);
+// "850 Mbps, limited by the disk". `info` is the result of AdminCommand::kGetInfo.
+std::string DescribeCapacity(const nlohmann::json& info, PortSide side);
 // Left-aligned columns; the first row is the header.
 std::string FormatTable(const std::vector<std::vector<std::string>>& rows);
 

@@ -80,7 +80,7 @@ class ExplainCommand final : public DaemonCommand {
         "COFLOW, it lists the caller's latest misses there (root: everyone's).");
   }
 
-  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& /*info*/,
+  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
                                const Output& output) override {
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
@@ -98,7 +98,12 @@ class ExplainCommand final : public DaemonCommand {
       for (const nlohmann::json& id : cause["competitors"]) {
         if (auto competitor = finder.FindCoflow(id.dump(), "")) competitors.push_back(*competitor);
       }
-      output.PrintResult(coflow, ExplainCoflow(coflow, competitors));
+      std::string text = ExplainCoflow(coflow, competitors);
+      if (info.at("node").at("ingress_bottleneck").get<Bottleneck>() != Bottleneck::kLink) {
+        text += fmt::format("\nThis host can now receive {}.\n",
+                            DescribeCapacity(info, PortSide::kIngress));
+      }
+      output.PrintResult(coflow, text);
       return ExitCode::kSuccess;
     });
   }

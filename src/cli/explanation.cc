@@ -80,6 +80,10 @@ std::string DescribeDemotion(CoflowJson& cause, const std::vector<CoflowJson>& c
   std::string text =
       fmt::format("\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
                   GetText(cause["side"]), GetText(cause["host"]));
+  if (cause.value("bottleneck", "link") != "link") {
+    text += fmt::format("  That port was limited by the host's {}, not by link_mbps.\n",
+                        GetText(cause["bottleneck"]));
+  }
   if (cause["competitors"].empty()) {
     return text + "  Raise the timeout, or move fewer bytes through that port.\n";
   }

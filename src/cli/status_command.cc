@@ -25,8 +25,13 @@ std::string DescribeDaemon(const nlohmann::json& info) {
        {"link", fmt::format("{} Mbps{}, mtu {}", info.at("link_mbps").get<double>(),
                             info.at("is_shaped").get<bool>() ? " (shaped)" : "",
                             info.at("mtu").get<int>())},
+       {"ingress", DescribeCapacity(info, PortSide::kIngress)},
+       {"egress", DescribeCapacity(info, PortSide::kEgress)},
        {"storage", fmt::format("{} unreleased in {}", FormatSize(get_count("stored_bytes")),
                                info.at("data_directory").get<std::string>())},
+       {"gathers", fmt::format("{} started, {} complete, {} missed, {} demoted",
+                               get_count("gathers_started"), get_count("gathers_completed"),
+                               get_count("gathers_missed"), get_count("gathers_demoted"))},
        {"as lead", fmt::format("{} opened, {} complete, {} missed, {} demoted",
                                get_count("coflows_opened"), get_count("coflows_completed"),
                                get_count("coflows_missed"), get_count("coflows_demoted"))}});

@@ -15,7 +15,7 @@ namespace coflow {
 namespace {
 
 constexpr const char* kClearScreen = "\x1b[H\x1b[J";
-constexpr size_t kHeaderLineCount = 6;
+constexpr size_t kHeaderLineCount = 7;
 
 // Per second, between two results of kGetInfo; since the daemon's start without `previous`.
 double ComputeRate(const nlohmann::json& info, const nlohmann::json& previous,
@@ -31,14 +31,17 @@ std::string DescribeRates(const nlohmann::json& info, const nlohmann::json& prev
   const auto get_rate = [&](const char* pointer) { return ComputeRate(info, previous, pointer); };
   return fmt::format(
       "{}{}: in {:.1f} Mbps, out {:.1f} Mbps, link {} Mbps, CPU {:.0f}%{}\n"
-      "coflows/s as lead: {:.1f} opened, {:.1f} complete, {:.1f} demoted, {:.1f} missed\n",
+      "coflows/s as lead: {:.1f} opened, {:.1f} complete, {:.1f} demoted, {:.1f} missed\n"
+      "gathers/s: {:.1f} started, {:.1f} complete, {:.1f} demoted, {:.1f} missed\n",
       info.at("host_name").get<std::string>(),
       info.at("is_draining").get<bool>() ? " (draining)" : "",
       get_rate("/link/link_bytes_received") * 8e-6, get_rate("/link/link_bytes_sent") * 8e-6,
       info.at("link_mbps").get<double>(), get_rate("/process/cpu_ns") * 1e-7,
       previous.is_null() ? " (means since the start)" : "", get_rate("/node/coflows_opened"),
       get_rate("/node/coflows_completed"), get_rate("/node/coflows_demoted"),
-      get_rate("/node/coflows_missed"));
+      get_rate("/node/coflows_missed"), get_rate("/node/gathers_started"),
+      get_rate("/node/gathers_completed"), get_rate("/node/gathers_demoted"),
+      get_rate("/node/gathers_missed"));
 }
 
 std::vector<std::string> BuildRow(const CoflowReport& report, const HostNames& hosts) {

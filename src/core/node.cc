@@ -64,6 +64,7 @@ struct Node::Impl final : Environment {
       driver.SendReply(handle, std::move(reply));
     }
   }
+  void RecordOutcome(const OutcomeRecord& record) override { driver.RecordOutcome(record); }
   void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override {
     driver.StartPayloadRead(read);
   }

@@ -18,6 +18,7 @@ inline nlohmann::json ConvertDemotionCause(const std::optional<DemotionCause>& c
   if (!cause) return nullptr;
   return {{"host", cause->host},
           {"side", cause->side == PortSide::kEgress ? "egress" : "ingress"},
+          {"bottleneck", GetName(cause->bottleneck)},
           {"competitors", cause->competitors}};
 }
 

@@ -87,6 +87,17 @@ void AddOutcomeGroup(FamilyList& families, const OutcomeGroup& group) {
                         labels);
 }
 
+// A gauge that holds a Bottleneck becomes one series for each resource, of which one is 1.
+void AddBottleneck(FamilyList& families, const Metric& gauge) {
+  const std::string side(gauge.name.substr(0, gauge.name.find('_')));
+  for (const Bottleneck resource :
+       {Bottleneck::kLink, Bottleneck::kPath, Bottleneck::kDisk, Bottleneck::kCpu}) {
+    families.AddMetric({"node", "bottleneck", "1 for the resource that limits the port", false,
+                        gauge.value == static_cast<uint64_t>(resource)},
+                       {{"side", side}, {"resource", std::string(GetName(resource))}});
+  }
+}
+
 uint64_t CountDescriptors() {
   std::error_code error;
   uint64_t count = 0;
@@ -106,7 +117,10 @@ std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot)
   families.AddMetric(
       {"process", "descriptor_count", "Open file descriptors", false, CountDescriptors()});
   if (snapshot) {
-    for (const Metric& metric : snapshot->metrics) families.AddMetric(metric);
+    for (const Metric& metric : snapshot->metrics) {
+      metric.name.ends_with("_bottleneck") ? AddBottleneck(families, metric)
+                                           : families.AddMetric(metric);
+    }
     for (const OutcomeGroup& group : snapshot->outcomes) AddOutcomeGroup(families, group);
     families.AddHistogram("coflow_event_loop_iteration_seconds",
                           "Duration of the iterations of the event loop",

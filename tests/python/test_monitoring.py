@@ -112,3 +112,19 @@ def test_explain_names_a_lead_that_was_not_running(cluster, lead, senders, run_c
     time.sleep(1)
     cluster.get_process(0).send_signal(signal.SIGCONT)
     assert re.search("The node of host0 ran .* behind its timers", run_cli("explain", "7"))
+
+
+def test_path_slower_than_link_mbps_is_named(cluster, cluster_directory, fetch_page, run_cli):
+    path = cluster_directory / "cluster.toml"
+    path.write_text(path.read_text().replace("[shaping]", "[shaping]\npath_mbps = 10"))
+    for host_id in (0, 1):
+        cluster.restart_host(host_id)
+    with (
+        coflow.Client(cluster.get_socket_path(0)) as shard,
+        coflow.Client(cluster.get_socket_path(1)) as lead,
+    ):
+        shard.serve("search", lambda request: bytes(8_000_000))
+        assert lead.gather("search", [0], timeout=3, coflow_id=7).wait().status == "missed"
+    explanation = cluster.run_cli(1, "explain", "7").stdout
+    assert re.search("limited by the host's path|the path from host0", explanation)
+    assert 'coflow_bottleneck{side="egress",resource="path"} 1' in fetch_page("/metrics")[1]
