@@ -78,6 +78,14 @@ bool CanFinishAlone(const PortJob& job, Time now) {
   return now + std::max(job.remaining_work, job.drain_work) <= job.deadline;
 }
 
+// The limit starts at 16 times the mean of the user's queries.
+bool IsTooLargeForUplink(const PortJob& job) {
+  if (job.uplink_overload_level <= 0 || job.status != Status::kPending) return false;
+  const std::chrono::duration<double> work = job.remaining_work;
+  return work.count() * job.user->query_weight_per_second >
+         std::exp2(4 - job.uplink_overload_level) * job.spec->weight * job.user->query_load;
+}
+
 // Compares the job's weight with that of the queries that its protection would displace. Weights
 // only rank one user's coflows; max_user_share protects other users. `reserved_work` includes that
 // of the job, and of the protected jobs with earlier deadlines.
@@ -112,7 +120,8 @@ class DeadlinePolicy final : public Policy {
     selected_jobs_.clear();
     for (PortJob& job : jobs) {
       if (IsBulk(*job.spec) != is_bulk) continue;
-      if (job.status == Status::kDemoted || !CanFinishAlone(job, now)) {
+      if (job.status == Status::kDemoted || !CanFinishAlone(job, now) ||
+          (!is_bulk && IsTooLargeForUplink(job))) {
         RejectJob(job, now);
       } else {
         job.lane = lane;

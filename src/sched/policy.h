@@ -38,6 +38,9 @@ struct PortJob {
   // The time that the consumer of the remaining bytes needs, if it is a limit of its own, as a slow
   // disk is. The jobs with such work share one consumer.
   Duration drain_work{};
+  // Positive while queries overload a link that other hosts share. Each unit halves the most work
+  // for each unit of weight that the port keeps.
+  double uplink_overload_level = 0;
   const PortUser* user = &kIdlePortUser;
   double max_user_share = 1;  // The share of the port that other users' queries leave to this user.
 

@@ -7,11 +7,18 @@
 
 namespace coflow {
 
+enum class ProbeRole : uint8_t {
+  kRequest,
+  kResponse,
+  kReference,  // A copy of the response to an ingress probe of the query queue, in the control
+               // queue.
+};
+
 // Measures the queue that payload meets at one port of the requester; see
-// core/port/path_estimator.h. The responder returns the frame with `is_response` set. It travels in
+// core/port/path_estimator.h. The responder returns the frame with another `role`. It travels in
 // `queue` in the direction of that port, and in the control queue in the other direction.
 struct QueueProbeFrame {
-  bool is_response = false;
+  ProbeRole role = ProbeRole::kRequest;
   PortSide side = PortSide::kIngress;
   uint8_t queue = kQueryQueue;
   Time sent_time;
@@ -19,8 +26,9 @@ struct QueueProbeFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(is_response, side, queue, sent_time, byte_count);
-    codec.Require(side <= PortSide::kIngress && queue <= kControlQueue);
+    codec(role, side, queue, sent_time, byte_count);
+    codec.Require(role <= ProbeRole::kReference && side <= PortSide::kIngress &&
+                  queue <= kControlQueue);
   }
 };
 

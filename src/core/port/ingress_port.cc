@@ -11,6 +11,11 @@ constexpr Duration kMaxQueueTime = 4ms;
 constexpr double kMinUsableShare = 0.85;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
+// The uplink monitor needs probes at least this often, in multiples of their least spacing.
+constexpr uint64_t kQueryProbeSpacing = 8;
+constexpr uint64_t kOverloadedProbeSpacing = 2;
+// Above this level of overload, an uplink has no bandwidth left for demoted queries.
+constexpr double kMaxLeftoverLevel = 0.1;
 
 bool IsDemotedQuery(const Demand& demand) {
   return !IsBulk(demand.GetSpec()) && HasDemotedPriority(demand.GetTerms().status);
@@ -27,12 +32,15 @@ IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Polic
       rtt_(transmitter.GetRtt()),
       capacity_(services, transmitter, cpu, PortSide::kIngress),
       planner_(services, policy, congestion_table, capacity_),
+      uplink_monitor_(services, capacity_),
       leftover_window_(services, transmitter),
       pacer_timer_(services.timers, [] {}),
       limits_(ComputeLimits()) {}
 
 Duration IngressPort::GetPacingTime(PortWork work) const {
-  return planner_.HasRecentQueries() ? capacity_.GetPacingTime(work) : capacity_.GetLinkTime(work);
+  return planner_.HasRecentQueries()
+             ? Scale(capacity_.GetPacingTime(work), uplink_monitor_.GetSlowdown())
+             : capacity_.GetLinkTime(work);
 }
 
 void IngressPort::HandleProbeResponse(const QueueProbeFrame& frame) {
@@ -40,7 +48,8 @@ void IngressPort::HandleProbeResponse(const QueueProbeFrame& frame) {
     return leftover_window_.HandleResponse(
         frame, GetByteTime(received_bytes_ - std::min(frame.byte_count, received_bytes_)));
   }
-  capacity_.HandleProbeResponse(frame, received_bytes_);
+  if (frame.queue == kQueryQueue) uplink_monitor_.HandleResponse(frame, received_bytes_);
+  if (frame.role == ProbeRole::kResponse) capacity_.HandleProbeResponse(frame, received_bytes_);
   limits_ = ComputeLimits();
 }
 
@@ -169,8 +178,14 @@ void IngressPort::UpdatePacer() {
 
 void IngressPort::Poll() {
   UpdatePacer();
-  capacity_.ProbeIfDue(received_bytes_, planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
-  planner_.PlanIfDue(meter_.GetUsableShare());
+  const double overload_level = uplink_monitor_.GetOverloadLevel();
+  if (planner_.HasRecentQueries()) {
+    capacity_.ProbeIfDue(received_bytes_, kQueryQueue,
+                         overload_level > 0 ? kOverloadedProbeSpacing : kQueryProbeSpacing);
+  } else {
+    capacity_.ProbeIfDue(received_bytes_, kBulkQueue);
+  }
+  planner_.PlanIfDue(meter_.GetUsableShare(), overload_level);
   pacer_timer_.Stop();
   if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
   limits_ = ComputeLimits();
@@ -205,7 +220,9 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, Lane lane) {
     int64_t next_rank = 0;
     for (Demand* demand : demands) {
       auto* candidate = static_cast<IngressDemand*>(demand);
-      if (IsDemotedQuery(*demand) && !leftover_window_.HasRoom()) continue;
+      if (IsDemotedQuery(*demand) &&
+          (!leftover_window_.HasRoom() || uplink_monitor_.GetOverloadLevel() > kMaxLeftoverLevel))
+        continue;
       const std::optional<int64_t> rank = candidate->GetNextRank(lane);
       if (rank && (next == nullptr || *rank < next_rank)) {
         next = candidate;

@@ -12,6 +12,7 @@
 #include "core/port/leftover_window.h"
 #include "core/port/port_meter.h"
 #include "core/port/port_planner.h"
+#include "core/port/uplink_monitor.h"
 
 namespace coflow {
 
@@ -120,6 +121,7 @@ class IngressPort {
   RttEstimator& rtt_;
   PortCapacity capacity_;
   PortPlanner planner_;
+  UplinkMonitor uplink_monitor_;
   LeftoverWindow leftover_window_;
   PortMeter meter_;
   BurstLimit burst_limit_;

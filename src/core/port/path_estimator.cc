@@ -35,8 +35,9 @@ uint64_t PathEstimator::GetMinProbeSpacing() const {
       kMinSpacingDatagrams * options.mtu);
 }
 
-bool PathEstimator::StartProbe(uint64_t byte_count) {
-  if (byte_count - probed_bytes_ < GetMinProbeSpacing() * spacing_multiple_) return false;
+bool PathEstimator::StartProbe(uint64_t byte_count, uint64_t max_spacing) {
+  if (byte_count - probed_bytes_ < GetMinProbeSpacing() * std::min(spacing_multiple_, max_spacing))
+    return false;
   probed_bytes_ = byte_count;
   return true;
 }
@@ -103,8 +104,8 @@ void PathEstimator::HandleBusySample(Sample sample) {
 
 void PathEstimator::HandleIdleSample(Sample sample) {
   busy_count_ = 0;
-  spacing_multiple_ =
-      std::min(2 * spacing_multiple_, mbps_ ? kMaxLimitedSpacing : kMaxUnlimitedSpacing);
+  spacing_multiple_ = std::min(
+      2 * spacing_multiple_, mbps_ ? uint64_t(kMaxLimitedSpacing) : uint64_t(kMaxUnlimitedSpacing));
   if (!mbps_) return;
   pacing_gain_ = std::max(pacing_gain_, kMinProbingGain);
   double mbps = *mbps_ * std::exp2(std::min(sample.time / kDoublingTime, 32.0));

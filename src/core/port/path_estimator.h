@@ -29,8 +29,8 @@ class PathEstimator {
   PathEstimator(const NodeServices& services, PortSide side) : services_(services), side_(side) {}
 
   // `byte_count` is the total of the wire bytes that this host has received, or has sent. Returns
-  // true if a probe should be sent now.
-  bool StartProbe(uint64_t byte_count);
+  // true if a probe should be sent now. `max_spacing` is a multiple of the least spacing of probes.
+  bool StartProbe(uint64_t byte_count, uint64_t max_spacing);
   void HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count);
 
   // Absent while the path is not known to be slower than the link.

@@ -37,8 +37,8 @@ Bottleneck PortCapacity::GetBottleneck(PortWork work) const {
 }
 
 // A random responder is seldom one of the port's busy peers, whose own queues are not this port's.
-void PortCapacity::ProbeIfDue(uint64_t byte_count, uint8_t queue) {
-  if (!path_.StartProbe(byte_count)) return;
+void PortCapacity::ProbeIfDue(uint64_t byte_count, uint8_t queue, uint64_t max_spacing) {
+  if (!path_.StartProbe(byte_count, max_spacing)) return;
   const Membership& membership = *services_.options.membership;
   const size_t id_count = membership.link_mbps.size();
   const size_t first_id = services_.random() % id_count;
@@ -53,7 +53,8 @@ void PortCapacity::ProbeIfDue(uint64_t byte_count, uint8_t queue) {
 }
 
 void SendQueueProbe(Transmitter& transmitter, HostId peer, const QueueProbeFrame& frame) {
-  const bool is_measured = frame.is_response == (frame.side == PortSide::kIngress);
+  const bool is_measured =
+      frame.role == (frame.side == PortSide::kIngress ? ProbeRole::kResponse : ProbeRole::kRequest);
   transmitter.SendWithPayload(peer, is_measured ? frame.queue : kControlQueue, frame, {});
 }
 

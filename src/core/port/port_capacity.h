@@ -30,8 +30,9 @@ class PortCapacity {
   [[nodiscard]] Bottleneck GetBottleneck(PortWork work) const;
 
   void NotePayload(PortWork work) { cpu_.NotePayload(work); }
-  // Sends a probe of switch queue `queue`, if one is due. See PathEstimator for `byte_count`.
-  void ProbeIfDue(uint64_t byte_count, uint8_t queue);
+  // Sends a probe of switch queue `queue`, if one is due. See PathEstimator for the other
+  // parameters.
+  void ProbeIfDue(uint64_t byte_count, uint8_t queue, uint64_t max_spacing = UINT64_MAX);
   void HandleProbeResponse(const QueueProbeFrame& frame, uint64_t byte_count) {
     path_.HandleResponse(frame, byte_count);
   }

@@ -123,7 +123,7 @@ void PortPlanner::NoteOverhead(Duration work) {
   overhead_share_ = overhead_share_ / (1 + elapsed / kOverheadWindow) + work / kOverheadWindow;
 }
 
-void PortPlanner::PlanIfDue(double usable_share) {
+void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   if (demands_.empty() || !(has_change_ || has_progress_)) return;
   if (services_.now < next_plan_time_ && !(has_change_ && demands_.size() <= kCheapPlanSize)) {
     if (has_change_) timer_.SetIfEarlier(next_plan_time_);
@@ -143,6 +143,7 @@ void PortPlanner::PlanIfDue(double usable_share) {
   const double overhead_share = std::clamp(overhead_share_, 0.0, kMaxOverheadShare);
   for (const auto& entry : entries_) {
     jobs_.emplace_back(entry.first).available_share = usable_share * (1 - overhead_share);
+    jobs_.back().uplink_overload_level = overload_level;
   }
   const PortPlan plan = policy_.PlanPort(services_.options.host, side_, services_.now, jobs_);
   protected_share_ = plan.protected_share;

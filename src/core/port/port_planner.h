@@ -21,8 +21,9 @@ class PortPlanner {
   void NoteProgress() { has_progress_ = true; }
   // Port time went to bytes outside the plan; a negative `time` corrects an earlier call.
   void NoteOverhead(Duration time);
-  // `usable_share` is the share of the port's time that can be used at all.
-  void PlanIfDue(double usable_share);
+  // `usable_share` is the share of the port's time that can be used at all. See UplinkMonitor for
+  // `overload_level`.
+  void PlanIfDue(double usable_share, double overload_level = 0);
 
   [[nodiscard]] HostId GetHost() const { return services_.options.host; }
   // Without queries, only the windows of bulk coflows adapt to the measured capacity, and no pacer.

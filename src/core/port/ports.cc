@@ -22,7 +22,14 @@ void Ports::HandlePong(const PongFrame& frame) {
 }
 
 void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
-  if (!std::exchange(frame.is_response, true)) return SendQueueProbe(transmitter_, peer, frame);
+  if (frame.role == ProbeRole::kRequest) {
+    frame.role = ProbeRole::kResponse;
+    SendQueueProbe(transmitter_, peer, frame);
+    if (frame.side != PortSide::kIngress || frame.queue != kQueryQueue) return;
+    // The reference leaves second, so that only a switch queue can make it arrive first.
+    frame.role = ProbeRole::kReference;
+    return SendQueueProbe(transmitter_, peer, frame);
+  }
   if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);
   egress_.GetCapacity().HandleProbeResponse(frame, transmitter_.GetSentBytes());
 }

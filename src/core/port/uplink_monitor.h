@@ -1,0 +1,53 @@
+// Detects that queries overload a link that this host shares with others, such as a rack's uplink.
+//
+// The responder of a probe sends two copies, one in the control queue and one in the query queue.
+// The time between their arrivals was spent in switch queues, whatever delayed the responder. The
+// part of it in which this host's own port was idle was spent further upstream.
+//
+// The port reacts in two ways. It slows down at once, which keeps the queue short. But slowing
+// every coflow makes those with tight deadlines miss, however small they are. So it also lowers a
+// limit on the work of a query until the queue is gone. All hosts behind the link see the same
+// queue, and so they sacrifice their largest coflows without exchanging a message. See
+// journal/shared-uplinks.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "core/port/port_capacity.h"
+
+namespace coflow {
+
+class UplinkMonitor {
+ public:
+  UplinkMonitor(const NodeServices& services, const PortCapacity& capacity)
+      : services_(services), capacity_(capacity) {}
+
+  // Call for either copy. `received_bytes` is the port's total.
+  void HandleResponse(const QueueProbeFrame& frame, uint64_t received_bytes);
+
+  // From 0, without an overload. Each unit halves the largest query that the port keeps.
+  [[nodiscard]] double GetOverloadLevel() const;
+  // The multiple of its usual time that the pacer allows for each byte.
+  [[nodiscard]] double GetSlowdown() const;
+
+ private:
+  // A copy whose twin has not yet arrived.
+  struct FirstCopy {
+    Time sent_time;
+    Time arrival_time;
+    uint64_t received_bytes;
+    bool is_reference;
+  };
+
+  // `fill` is the upstream delay as a share of the time that a full buffer takes.
+  void AddSample(double fill);
+
+  const NodeServices& services_;
+  const PortCapacity& capacity_;
+  absl::InlinedVector<FirstCopy, 8> first_copies_;
+  double mean_fill_ = 0;
+  double level_ = 0;
+  Time sample_time_;
+};
+
+}  // namespace coflow
