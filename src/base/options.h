@@ -67,9 +67,9 @@ struct GatherTuning {
   // At least this many requests leave at once, and their replies estimate the gather's size.
   uint32_t sample_size = 16;
   // On a contended port, those requests grant this share of the gather's timeout in port time.
-  double sample_timeout_share = 0.005;
+  double sample_timeout_share = 0.001;
   // The other requests are held for between these two shares of the timeout.
-  double min_hold_share = 0.02;
+  double min_hold_share = 0.01;
   double max_hold_share = 1;
   // A gather uses relays if its requests would otherwise take at least this many datagrams.
   uint32_t min_relayed_datagram_count = 48;

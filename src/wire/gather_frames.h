@@ -87,6 +87,20 @@ struct RequestBody {
   }
 };
 
+// The spec by which ports plan a gather. `deadline` is on the lead's clock.
+inline CoflowSpec MakeGatherSpec(const GatherId& gather, const RequestBody& body, Time deadline) {
+  return {.id = body.coflow_id,
+          .lead = gather.lead,
+          .lead_boot_id = gather.lead_boot_id,
+          .owner_uid = body.caller_uid,
+          // A caller waits for every gather, so even one with a long timeout is not bulk.
+          .timeout = std::min(body.timeout, kBulkTimeout),
+          .rank = static_cast<uint64_t>(deadline.time_since_epoch().count()),
+          .weight = body.weight,
+          .flow_count = body.shard_count,
+          .max_fan_in = body.shard_count};
+}
+
 // Lead to sender, possibly through a relay: starts calls, and grants the first bytes of their
 // replies. Without a body it only grants, to calls that an earlier frame started.
 struct RequestFrame {
@@ -139,6 +153,7 @@ inline constexpr size_t kMaxReplyHeaderBytes = 28;
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.
   kRunning,  // The request is arriving, waits for its handler, or is being handled.
+  kQueued,   // The reply waits for its turn at the egress port, or for a GrantFrame.
   kFailed,
 };
 

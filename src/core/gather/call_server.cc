@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "core/gather/call_terms.h"
 
 namespace coflow {
 namespace {
@@ -14,13 +13,15 @@ constexpr int kMaxSkippedCallCount = 64;
 
 }  // namespace
 
-CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender)
+CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender,
+                       GrantClock& clock)
     : ports_(ports),
       services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       router_(router),
       service_table_(services_.options.host),
       sender_(sender),
+      clock_(clock),
       // A client that outlives this node must not answer a later node's call by mistake.
       last_call_id_(services_.options.boot_id / 2),
       expiry_timer_(services_.timers, [] {}) {}
@@ -43,6 +44,16 @@ void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id
   });
 }
 
+Time CallServer::BoundIssueTime(HostId peer, const RequestFrame& frame) {
+  const auto [lead, boot_id, sequence] = frame.gather;
+  if (boot_id == services_.options.boot_id) return std::min(frame.issue_time, services_.now);
+  Peers& peers = ports_.GetPeers();
+  const Time bound = peers.ConvertToLocalTime(lead, boot_id, frame.issue_time);
+  // Only the lead's own datagrams may loosen the bound, so that a paused relay cannot.
+  if (bound > services_.now || peer == lead) peers.NoteClock(lead, boot_id, frame.issue_time);
+  return std::min(bound, services_.now);
+}
+
 void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload) {
   const GatherId& gather = frame.gather;
   // A relay can hold a request while its lead restarts, and its age is then unknown. If instead the
@@ -52,9 +63,10 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     ++services_.metrics.stale_datagrams;
     return;
   }
-  const Time issue_time =
-      EstimateIssueTime(ports_, peer, gather.lead, gather.lead_boot_id, frame.issue_time);
-  const Time deadline = issue_time + frame.time_left;
+  const Time latest_issue_time = BoundIssueTime(peer, frame);
+  const Time issue_time = clock_.ConvertRequestTime(gather.lead, gather.lead_boot_id,
+                                                    frame.issue_time, latest_issue_time);
+  const Time deadline = latest_issue_time + frame.time_left;
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;
     return;
@@ -70,7 +82,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   for (const auto [host, shard_index] : frame.targets) {
     if (host != services_.options.host) continue;
     if (download) {
-      HandleTarget(frame, shard_index, issue_time, payload);
+      HandleTarget(frame, shard_index, issue_time, deadline, payload);
     } else {
       SendError(gather.lead, {gather.GetKey(), shard_index}, download.error().code,
                 AsBytes(download.error().message));
@@ -79,7 +91,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
 }
 
 void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time,
-                              PayloadRef& payload) {
+                              Time deadline, PayloadRef& payload) {
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
   const auto found = calls_.find(key);
@@ -89,9 +101,8 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
         lead, CallProgressFrame{key.first, shard_index,
                                 is_arriving ? CallProgress::kRunning : CallProgress::kUnknown});
   }
-  const Result<Call*> started = found != calls_.end()
-                                    ? &found->second
-                                    : StartCall(frame, key, issue_time + frame.time_left, payload);
+  const Result<Call*> started =
+      found != calls_.end() ? &found->second : StartCall(frame, key, deadline, payload);
   if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
   Call& call = **started;
   call.status = std::max(call.status, frame.status);
@@ -103,8 +114,21 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .lane = frame.lane,
                 .expiry = issue_time + kGrantLifetime};
-  if (call.state == CallState::kRunning && frame.is_retry) {
-    transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kRunning});
+  frame.is_retry ? RespondToRetry(call) : Respond(call);
+}
+
+void CallServer::RespondToRetry(Call& call) {
+  const auto [key, shard_index] = call.key;
+  const HostId lead = call.spec.lead;
+  if (call.state == CallState::kRunning) {
+    return transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kRunning});
+  }
+  // A lead that has the announcement grants nothing in its retry.
+  const auto* message = sender_.Find(key, lead, shard_index);
+  if (message != nullptr &&
+      (call.grant.size == 0 || message->GetState() == OutboundTransferState::kQueued)) {
+    transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kQueued});
+    if (call.grant.size == 0) return;
   } else if (call.state == CallState::kAnnounced && ++call.retry_count == 2) {
     ports_.GetPeers().CheckPathMtu(lead);
   }

@@ -17,7 +17,7 @@ namespace coflow {
 
 class CallServer {
  public:
-  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender);
+  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender, GrantClock& clock);
 
   Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
   // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
@@ -39,7 +39,9 @@ class CallServer {
     RequestHandle service;
   };
 
-  void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time,
+  // A local time by which the frame had certainly been issued.
+  Time BoundIssueTime(HostId peer, const RequestFrame& frame);
+  void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time, Time deadline,
                     PayloadRef& payload);
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                           PayloadRef& payload);
@@ -52,6 +54,7 @@ class CallServer {
   void EraseCall(Call& call);
   // Sends whatever the call's state and grant permit.
   void Respond(Call& call);
+  void RespondToRetry(Call& call);
   void SendReply(Call& call);
   void SendError(HostId lead, CallKey key, ErrorCode code, Bytes message);
 
@@ -61,6 +64,7 @@ class CallServer {
   RequestRouter& router_;
   ServiceTable service_table_;
   MessageSender& sender_;
+  GrantClock& clock_;
   absl::node_hash_map<CallKey, Call> calls_;
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
   absl::btree_map<uint64_t, RunningCall> running_calls_;  // By call id.

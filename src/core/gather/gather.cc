@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxReplyBlockBytes = 32 << 10;
 constexpr size_t kMaxSliceCount = 64;
+// A gather is admitted early only if it has time left for this many slow responses in a row.
+constexpr int kAdmissionResponseCount = 4;
 // The time that a status takes to reach the caller.
 constexpr Duration kCallerDelay = 300us;
 
@@ -50,15 +52,20 @@ PortWork Gather::EstimateUnannouncedWork() const {
 
 bool Gather::IsEstimateReliable() const {
   const bool may_hide_outlier = history_->HasOutliers() && table_.GetCount(ShardState::kHeld) > 0;
-  return GetUnannouncedCount() <= GetAnnouncedCount() && !may_hide_outlier && !HasSilentSenders();
+  return GetUnannouncedCount() <= GetAnnouncedCount() && !may_hide_outlier && !HasSilentSenders() &&
+         services_.now + kAdmissionResponseCount * monitor_.ComputeResponseBound() <
+             request_.deadline;
 }
 
 bool Gather::HasSilentSenders() const {
+  if (GetUnannouncedCount() > 0 &&
+      services_.now + monitor_.ComputeResponseBound() > request_.deadline)
+    return true;
   return GetAnnouncedCount() == 0 || monitor_.HasSilentShards() ||
          table_.GetCount(ShardState::kRunning) > 0 || table_.GetCount(ShardState::kFailed) > 0;
 }
 
-bool Gather::CanGrantUnannounced(Lane /*lane*/) const {
+bool Gather::CanGrantUnannounced(Lane lane) const {
   return phase_ == Phase::kRunning && scheduler_.GetNextGrantTime() <= services_.now;
 }
 
@@ -70,7 +77,7 @@ bool Gather::GrantUnannounced(Lane lane) {
 }
 
 void Gather::UpdateDemand() {
-  SetUnannouncedCount(table_.GetSize() - table_.GetCount(ShardState::kReceiving) -
+  SetUnannouncedCount(table_.GetSize() - GetUnreceivedCount() -
                       table_.GetCount(ShardState::kDelivered) -
                       table_.GetCount(ShardState::kFailed));
 }
@@ -93,6 +100,11 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
     return AddResult(*shard, peer, frame.checksum, CopyReply(frame.payload));
   }
   const uint64_t granted_size = frame.size - frame.ungranted_size;
+  // The reservation's time may have passed while the handler ran. Further grants must still wait
+  // for these bytes.
+  if (frame.ungranted_size > 0 && scheduler_.IsSlowHandler(frame.handler_time_us * 1us)) {
+    table_.ReleaseReservation(*shard, /*has_arrived=*/false);
+  }
   table_.ExtendReservation(*shard, ComputeReplyWork(services_, granted_size));
   shard->receiver =
       std::make_unique<MessageReceiver>(static_cast<InboundGroup&>(*this), shard->index, frame.size,
@@ -126,10 +138,8 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     shard.receiver.reset();
   }
   const Duration handler_time = std::chrono::microseconds(frame.handler_time_us);
-  scheduler_.NoteAnnouncement(shard, frame.size);
+  scheduler_.NoteAnnouncement(shard, frame.size, handler_time);
   monitor_.NoteAnnouncement(shard, peer, handler_time);
-  max_reply_size_ = std::max(max_reply_size_, frame.size);
-  max_handler_time_ = std::max(max_handler_time_, handler_time);
   shard.host = peer;
   return true;
 }
@@ -175,11 +185,12 @@ void Gather::DiscardCorruptReply(Shard& shard) {
 void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || (peer != shard->host && frame.progress != CallProgress::kFailed)) return;
-  if (frame.progress == CallProgress::kRunning) return monitor_.HandleRunning(*shard);
   if (frame.progress == CallProgress::kUnknown) {
     if (shard->state == ShardState::kAwaited) monitor_.RepeatRequest(*shard);
     return;
   }
+  if (frame.progress != CallProgress::kFailed)
+    return monitor_.HandleProgress(*shard, frame.progress);
   if (shard->receiver && shard->receiver->GetTransfer().GetSender() == peer)
     shard->receiver.reset();
   if (monitor_.FailOver(*shard, peer, frame.error_code)) return UpdateDemand();
@@ -275,7 +286,6 @@ void Gather::HandleTimeout() {
     scheduler_.ReleaseHeldRequests();
   }
   if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
-  UpdateDemand();
   RequestPoll();
 }
 
@@ -284,7 +294,9 @@ bool Gather::Poll() {
   is_poll_due_ = false;
   if (phase_ == Phase::kPlanning) {
     SetState(phase_, Phase::kRunning);
-    if (GetStatus() != Status::kDemoted) scheduler_.SendFirstRequests();
+    if (GetStatus() != Status::kDemoted)
+      scheduler_.SendFirstRequests(
+          history_->IsSynchronized() ? Duration::zero() : monitor_.ComputeResponseDeviation());
     monitor_.NoteRequests();
   }
   if (phase_ == Phase::kEnded) {
@@ -321,19 +333,12 @@ void Gather::RecordOutcome() {
   absl::InlinedVector<SlowFlow, kMaxSlowFlowCount> slow_flows;
   for (const Shard& shard :
        is_complete ? std::span(last_shard_, 1) : std::as_const(table_).GetShards()) {
-    if (shard.state == ShardState::kRunning) {
-      max_handler_time_ = std::max(max_handler_time_, services_.now - shard.start_time);
-    }
     if ((shard.state == ShardState::kDelivered) == is_complete &&
         slow_flows.size() < kMaxSlowFlowCount) {
       slow_flows.push_back(DescribeShard(shard, start_time));
     }
   }
-  if (const SizeSample& sample = scheduler_.GetSample(); sample.GetCount() > 0) {
-    const double mean_size = sample.GetMeanSize();
-    const double outlier_size = (mean_size + 1) * std::max(kOutlierFactor, table_.GetSize() / 8.0);
-    history_->AddGather({mean_size, max_reply_size_ > outlier_size, max_handler_time_});
-  }
+  scheduler_.UpdateHistory();
   const bool is_demoted = GetStatus() == Status::kDemoted;
   services_.environment.RecordOutcome(
       {.id = request_.id,

@@ -94,8 +94,6 @@ class Gather final : private InboundGroup {
   PayloadSlicer slicer_;
 
   uint64_t delivered_bytes_ = 0;
-  uint64_t max_reply_size_ = 0;
-  Duration max_handler_time_{};
   const Shard* last_shard_ = nullptr;  // The last one that got a result.
 };
 

@@ -12,9 +12,9 @@ namespace coflow {
 class GatherLayer {
  public:
   explicit GatherLayer(Ports& ports)
-      : sender_(ports),
+      : sender_(ports, clock_),
         router_(ports, sender_),
-        server_(ports, router_, sender_),
+        server_(ports, router_, sender_, clock_),
         lead_(ports, router_) {}
 
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request);
@@ -41,6 +41,7 @@ class GatherLayer {
   void FillGauges(NodeMetrics& metrics) const;
 
  private:
+  GrantClock clock_;
   MessageSender sender_;
   RequestRouter router_;
   CallServer server_;

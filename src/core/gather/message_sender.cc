@@ -1,7 +1,5 @@
 #include "core/gather/message_sender.h"
 
-#include "core/gather/call_terms.h"
-
 namespace coflow {
 namespace {
 
@@ -32,8 +30,10 @@ MessageSender::Message& MessageSender::Add(CoflowKey key, const CoflowSpec& spec
                            .status = status});
   }
   group->MergeStatus(MergeStatus(key, status));
-  return group->messages.try_emplace({receiver, flow_id}, *group, flow_id, receiver, payload)
-      .first->second;
+  const auto [position, is_new] =
+      group->messages.try_emplace({receiver, flow_id}, *group, flow_id, receiver, payload);
+  if (is_new) position->second.creation_time = ports_.GetServices().now;
+  return position->second;
 }
 
 MessageSender::Message* MessageSender::Find(CoflowKey key, HostId receiver, FlowId flow_id) {
@@ -76,10 +76,12 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   const auto found = group->messages.find({peer, frame.flow_id});
   if (found == group->messages.end()) return true;
   const CoflowSpec& spec = group->GetSpec();
+  const Time now = ports_.GetServices().now;
   const Time issue_time = peer == spec.lead
-                              ? EstimateIssueTime(ports_, peer, spec.lead, spec.lead_boot_id,
-                                                  Time(Duration(spec.rank)) - frame.time_left)
-                              : ports_.GetServices().now;
+                              ? clock_.ConvertGrantTime(peer, spec.lead_boot_id,
+                                                        Time(Duration(spec.rank)) - frame.time_left,
+                                                        found->second.creation_time, now)
+                              : now;
   found->second.HandleGrant(frame, issue_time + kGrantLifetime);
   // A grant for a gather that is still pending suggests that the proposal was lost.
   if (group->proposal && group->GetTerms().status == Status::kPending) {

@@ -9,6 +9,7 @@
 #include <array>
 #include <map>
 
+#include "core/gather/grant_clock.h"
 #include "core/transfer/outbound_transfer.h"
 #include "wire/gather_frames.h"
 
@@ -20,9 +21,10 @@ class MessageSender {
     using OutboundTransfer::OutboundTransfer;
 
     ReplyFrame announcement;  // Only replies are announced.
+    Time creation_time;       // Every GrantFrame for the message is issued later.
   };
 
-  explicit MessageSender(Ports& ports) : ports_(ports) {}
+  MessageSender(Ports& ports, GrantClock& clock) : ports_(ports), clock_(clock) {}
 
   // Returns the message, which is new unless it has been added before.
   Message& Add(CoflowKey key, const CoflowSpec& spec, Time deadline, Status status, HostId receiver,
@@ -57,6 +59,7 @@ class MessageSender {
   Group* FindGroup(CoflowKey key);
 
   Ports& ports_;
+  GrantClock& clock_;
   OutboundEvents events_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Group>> groups_;
   // The most recently demoted gathers. When the first set is full, it replaces the second.

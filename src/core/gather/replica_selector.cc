@@ -33,6 +33,14 @@ std::optional<uint8_t> ReplicaSelector::Select(const ReplicaList& replicas, Repl
   return best_index;
 }
 
+void ReplicaSelector::NoteFast(HostId host) {
+  const auto found = slow_hosts_.find(host);
+  if (found != slow_hosts_.end() &&
+      services_.now >= found->second.slow_time + found->second.backoff) {
+    slow_hosts_.erase(found);
+  }
+}
+
 void ReplicaSelector::NoteSlow(HostId host) {
   auto& [slow_time, backoff] = slow_hosts_[host];
   // Concurrent gathers that see one stall count it once.

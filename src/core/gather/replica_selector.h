@@ -23,9 +23,7 @@ class ReplicaSelector {
 
   // `host` has not responded to a request in the usual time.
   void NoteSlow(HostId host);
-  void NoteFast(HostId host) {
-    if (!slow_hosts_.empty()) slow_hosts_.erase(host);
-  }
+  void NoteFast(HostId host);
 
  private:
   struct SlowHost {

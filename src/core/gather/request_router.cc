@@ -1,7 +1,6 @@
 #include "core/gather/request_router.h"
 
 #include "base/error.h"
-#include "core/gather/call_terms.h"
 
 namespace coflow {
 namespace {

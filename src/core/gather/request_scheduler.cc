@@ -7,7 +7,13 @@ namespace {
 constexpr double kGrantFactor = 4;
 constexpr uint32_t kMinGrantBytes = 256;
 // Unannounced replies are estimated this many standard errors below the sample's mean.
-constexpr double kSampleMargin = 0.5;
+constexpr double kSampleMargin = 1;
+// Most responses arrive within this many mean deviations of each other.
+constexpr int kSpreadDeviationCount = 3;
+// The port is contended if other coflows need it for this share of the gather's timeout, and busy
+// if all coflows together need it for the second share.
+constexpr double kContendedTimeoutShare = 0.005;
+constexpr double kBusyTimeoutShare = 0.25;
 
 }  // namespace
 
@@ -36,8 +42,9 @@ bool RequestScheduler::HasSample() const {
   return 2 * sample_.GetCount() >= std::min(services_.options.gather.sample_size, table_.GetSize());
 }
 
-uint32_t RequestScheduler::ComputeGrantSize(double mean_size) const {
-  return std::min<uint64_t>(std::max<uint64_t>(kGrantFactor * mean_size, kMinGrantBytes),
+uint32_t RequestScheduler::ComputeGrantSize() const {
+  if (!IsSizeKnown()) return std::max(blind_grant_size_, kMinGrantBytes);
+  return std::min<uint64_t>(std::max<uint64_t>(kGrantFactor * GetMeanSize(), kMinGrantBytes),
                             ingress_.GetLimits().window_size / 2);
 }
 
@@ -53,47 +60,73 @@ PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
                      : ComputeReplyWork(services_, 0) * reply_count;
 }
 
-void RequestScheduler::SendFirstRequests() {
-  const GatherTuning& tuning = services_.options.gather;
-  const uint64_t window_size = ingress_.GetLimits().window_size;
-  double budget = window_size - std::min(window_size, ingress_.GetChargedSize() +
-                                                          ingress_.GetReservedWork().wire_bytes);
-  // These bytes arrive out of turn, so they must take little time from other coflows.
-  const Duration allowance = Scale(request_.timeout, tuning.sample_timeout_share);
-  is_contended_ = ingress_.ComputePlannedTime() >
-                  allowance + ingress_.GetPortTime(EstimateWork(table_.GetSize()));
-  if (is_contended_) {
-    const Duration window_time = ingress_.GetPortTime(ComputePayloadWork(services_, window_size));
-    budget = std::min(budget, 1.0 * window_size * allowance / window_time);
-    // While the sample is on its way, the other coflows make better use of the port.
-    if (!history_.HasStableSize()) sample_due_time_ = services_.now + request_.timeout / 16;
-  }
+bool RequestScheduler::IsSlowHandler(Duration handler_time) const {
+  return handler_time > ingress_.GetPortTime(
+                            ComputePayloadWork(services_, services_.options.port_buffer_bytes / 4));
+}
 
-  const auto header_size = static_cast<double>(ComputeReplyWork(services_, 0).wire_bytes);
-  const double typical_size = history_.GetTypicalSize();
-  double count = budget / (typical_size + header_size);
-  const bool is_predictable = history_.HasStableSize() && !is_contended_;
-  if (!is_predictable) {
-    // Unless all requests can leave now, a few large grants avoid a second grant for each reply.
-    if (count < order_.size()) count = budget / (2 * history_.GetLargeSize() + header_size);
-    count = std::max<double>(count, tuning.sample_size);
+double RequestScheduler::ConvertToBytes(Duration port_time) const {
+  constexpr uint64_t kReferenceSize = 1 << 20;
+  return 1.0 * kReferenceSize * port_time /
+         ingress_.GetPortTime(ComputePayloadWork(services_, kReferenceSize));
+}
+
+void RequestScheduler::SendFirstRequests(Duration response_deviation) {
+  const NodeOptions& options = services_.options;
+  const Duration planned_time = ingress_.ComputePlannedTime();
+  is_port_busy_ = planned_time > Scale(request_.timeout, kBusyTimeoutShare);
+  const auto used_size =
+      static_cast<double>(ingress_.GetChargedSize() + ingress_.GetReservedWork().wire_bytes);
+  // Replies that are requested together arrive spread out, and the port drains meanwhile.
+  const double burst_size =
+      std::min<double>(options.transport.window_buffer_share * options.port_buffer_bytes +
+                           ConvertToBytes(kSpreadDeviationCount * response_deviation),
+                       2 * options.socket_buffer_bytes) -
+      used_size;
+  const size_t sample_size = std::min<size_t>(order_.size(), options.gather.sample_size);
+  const auto divide = [&](double size, size_t count) {
+    const auto header_size = static_cast<double>(ComputeReplyWork(services_, 0).wire_bytes);
+    return static_cast<uint32_t>(std::clamp<double>(size / count - header_size, 0, kMaxReplyBytes));
+  };
+
+  if (planned_time - ingress_.GetPortTime(EstimateWork(table_.GetSize())) >
+          Scale(request_.timeout, kContendedTimeoutShare) &&
+      !history_.IsSynchronized()) {
+    // These bytes arrive out of turn, so they must take little time from the other coflows, which
+    // also make better use of the port until the sample has arrived.
+    const double size =
+        ConvertToBytes(Scale(request_.timeout, options.gather.sample_timeout_share));
+    if (!history_.HasStableSize()) sample_due_time_ = services_.now + request_.timeout / 8;
+    blind_grant_size_ = divide(std::min(size, burst_size), sample_size);
+    return GrantOutOfTurn(sample_size, blind_grant_size_);
   }
-  const auto request_count = static_cast<size_t>(std::min<double>(count, order_.size()));
-  if (request_count == 0) return;
-  const uint32_t granted_size = is_predictable
-                                    ? ComputeGrantSize(typical_size)
-                                    : std::max(budget / request_count - header_size, 0.0);
+  blind_grant_size_ = divide(burst_size, order_.size());
+  if (history_.IsSynchronized()) return GrantOutOfTurn(order_.size(), blind_grant_size_);
+  if (blind_grant_size_ >=
+      (history_.HasStableSize() ? 1 : kGrantFactor) * history_.GetTypicalSize()) {
+    return GrantOutOfTurn(order_.size(), std::max(blind_grant_size_, ComputeGrantSize()));
+  }
+  // The port paces the requests. Their grants are large enough to make a second one rare.
+  blind_grant_size_ = std::min<double>(2 * history_.GetLargeSize(),
+                                       divide(ingress_.GetLimits().window_size, sample_size));
+}
+
+void RequestScheduler::GrantOutOfTurn(size_t count, uint32_t granted_size) {
   const PortWork work = EstimateGrantWork(granted_size);
-  GrantShards(request_count, {granted_size}, work, ingress_.Reserve(work * request_count));
+  GrantShards(count, {granted_size}, work, ingress_.Reserve(work * count));
 }
 
 Time RequestScheduler::ComputeReleaseTime() const {
   if (table_.GetCount(ShardState::kHeld) == 0) return kNever;
   const GatherTuning& tuning = services_.options.gather;
   const Duration timeout = request_.timeout;
+  // A grant in a request takes effect only when the handler ends, which a busy port cannot afford.
+  const bool needs_early_release =
+      history_.HasOutliers() ||
+      (is_port_busy_ && IsSlowHandler(history_.GetHandlerTime().GetMean()));
   const Duration hold_time =
-      history_.HasOutliers() ? Duration::zero()
-                             : timeout - 2 * history_.GetTailHandlerTime().value_or(timeout / 3);
+      needs_early_release ? Duration::zero()
+                          : timeout - 2 * history_.GetTailHandlerTime().value_or(timeout / 3);
   return request_.deadline - timeout +
          std::min(std::max(hold_time, Scale(timeout, tuning.min_hold_share)),
                   Scale(timeout, tuning.max_hold_share));
@@ -126,25 +159,45 @@ Time RequestScheduler::GetNextGrantTime() const {
 
 bool RequestScheduler::GrantNext(Lane lane) {
   if (table_.GetCount(ShardState::kRetrying) > 0) return GrantRetry(lane);
-  const ReplyGrant grant{ComputeGrantSize(GetMeanSize()), lane};
+  const ReplyGrant grant{ComputeGrantSize(), lane};
   const PortWork work = EstimateGrantWork(grant.size);
   // The replies to one frame arrive together.
   const size_t count =
       std::clamp<size_t>(ingress_.GetLimits().queue_size * 3 / 4 / work.wire_bytes, 1,
                          std::min(writer_.GetRelayGroupSize(), CountUngranted()));
-  const std::optional<Duration> port_delay = ingress_.TryReserve(work * count, lane);
-  if (port_delay) GrantShards(count, grant, work, *port_delay);
-  return port_delay.has_value();
+  const double headroom = ComputeHeadroom(work, grant.size) * count;
+  const PortWork spare_work{static_cast<uint64_t>(work.wire_bytes * headroom), 0};
+  const std::optional<Duration> port_delay = ingress_.TryReserve(work * count + spare_work, lane);
+  if (!port_delay) return false;
+  ingress_.ReleaseReservation(spare_work, /*has_arrived=*/false);
+  GrantShards(count, grant, work, *port_delay);
+  return true;
+}
+
+double RequestScheduler::ComputeHeadroom(PortWork work, uint32_t granted_size) const {
+  const uint64_t buffer_size = services_.options.port_buffer_bytes;
+  if (!IsSizeKnown()) {
+    // Every reply may use its whole grant.
+    return 1.0 * ComputeReplyWork(services_, granted_size).wire_bytes / work.wire_bytes - 1;
+  }
+  if (table_.GetCount(ShardState::kHeld) == 0 ||
+      ingress_.GetReservedWork().wire_bytes < buffer_size * 3 / 4) {
+    return 0;
+  }
+  // Handlers end at random times. By the M/G/1 queue's tail, about one reply in a thousand then
+  // finds the buffer full.
+  return 6.0 * work.wire_bytes / buffer_size;
 }
 
 bool RequestScheduler::GrantRetry(Lane lane) {
   while (retries_.back()->state != ShardState::kRetrying) retries_.pop_back();
   Shard& shard = *retries_.back();
-  ReplyGrant grant{ComputeGrantSize(GetMeanSize()), lane};
+  ReplyGrant grant{ComputeGrantSize(), lane};
   // If the reply is only late, a repeated grant duplicates no more than one datagram.
+  // If it is announced, its transfer does the granting.
   if (!shard.needs_body) {
-    grant.size =
-        std::min<size_t>(grant.size, services_.GetMaxPlaintextSize() - kMaxReplyHeaderBytes);
+    grant.size = std::min<size_t>(
+        grant.size, shard.receiver ? 0 : services_.GetMaxPlaintextSize() - kMaxReplyHeaderBytes);
   }
   const PortWork work = EstimateGrantWork(grant.size);
   const std::optional<Duration> port_delay = ingress_.TryReserve(work, lane);
@@ -162,7 +215,7 @@ void RequestScheduler::GrantShards(size_t count, const ReplyGrant& grant, PortWo
   }
   const std::span<Shard* const> shards = std::span(order_).first(count);
   writer_.SendRequests(shards, grant);
-  const Time wait_time = services_.now + port_delay + ingress_.GetPortTime(work * count);
+  const Time wait_time = services_.now + port_delay + ingress_.GetPortTime(work * count) / 2;
   for (Shard* shard : shards) MarkSent(*shard, ShardState::kAwaited, work, wait_time);
 }
 
@@ -171,14 +224,49 @@ void RequestScheduler::MarkSent(Shard& shard, ShardState state, PortWork work, T
     ++shard.request_count;
   }
   if (std::exchange(shard.needs_body, false)) shard.start_time = services_.now;
+  first_request_time_ = std::min(first_request_time_, services_.now);
   table_.SetState(shard, state);
   shard.reservation += work;
   shard.wait_time = wait_time;
 }
 
-// Only large replies announce themselves without a grant, so those would bias the sample.
-void RequestScheduler::NoteAnnouncement(const Shard& shard, uint64_t size) {
-  if (shard.state != ShardState::kUngranted) sample_.Add(size, ComputeReplyWork(services_, size));
+void RequestScheduler::NoteAnnouncement(const Shard& shard, uint64_t size, Duration handler_time) {
+  max_reply_size_ = std::max(max_reply_size_, size);
+  max_handler_time_ = std::max(max_handler_time_, handler_time);
+  first_answer_time_ = std::min(first_answer_time_, shard.start_time + handler_time);
+  last_answer_time_ = std::max(last_answer_time_, shard.start_time + handler_time);
+  // Only large replies announce themselves without a grant, so those would bias the sample.
+  if (shard.state == ShardState::kUngranted) return;
+  const bool had_sample = HasSample();
+  sample_.Add(size, ComputeReplyWork(services_, size));
+  if (!had_sample && HasSample()) {
+    is_port_busy_ = ingress_.ComputePlannedTime() > Scale(request_.timeout, kBusyTimeoutShare);
+  }
+}
+
+void RequestScheduler::UpdateHistory() {
+  if (sample_.GetCount() == 0) return;
+  Time last_request_time;
+  for (const Shard& shard : table_.GetShards()) {
+    if (shard.request_count == 1) last_request_time = std::max(last_request_time, shard.start_time);
+    if (!shard.HasResult() && !shard.receiver && shard.last_progress == CallProgress::kRunning) {
+      max_handler_time_ = std::max(max_handler_time_, services_.now - shard.start_time);
+    }
+  }
+  const double mean_size = sample_.GetMeanSize();
+  const double outlier_size =
+      std::max<double>(mean_size * std::max(kOutlierFactor, table_.GetSize() / 8.0),
+                       kOutlierFactor * services_.options.mtu);
+  const bool can_fill_buffer =
+      2 * sample_.GetCount() > table_.GetSize() &&
+      sample_.GetCount() * std::min<double>(mean_size, ComputeGrantSize()) >
+          services_.options.port_buffer_bytes;
+  const Duration request_span = last_request_time - first_request_time_;
+  history_.AddGather({.mean_reply_size = mean_size,
+                      .has_outlier = max_reply_size_ > outlier_size,
+                      .is_synchronized = can_fill_buffer &&
+                                         last_answer_time_ - first_answer_time_ < request_span / 4,
+                      .max_handler_time = max_handler_time_});
 }
 
 }  // namespace coflow

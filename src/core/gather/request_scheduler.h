@@ -20,7 +20,8 @@ class RequestScheduler {
   RequestScheduler(Ports& ports, const GatherRequest& request, ShardTable& table,
                    RequestWriter& writer, ServiceHistory& history);
 
-  void SendFirstRequests();
+  // `response_deviation` is the mean deviation of the service's response times.
+  void SendFirstRequests(Duration response_deviation);
   // The time at which to call ReleaseHeldRequests, or kNever.
   [[nodiscard]] Time ComputeReleaseTime() const;
   void ReleaseHeldRequests();
@@ -32,25 +33,34 @@ class RequestScheduler {
   bool GrantNext(Lane lane);
 
   // Call before the shard's state changes.
-  void NoteAnnouncement(const Shard& shard, uint64_t size);
-  // The work of `reply_count` unannounced replies. It errs low, because a demotion is final.
+  void NoteAnnouncement(const Shard& shard, uint64_t size, Duration handler_time);
+  // Call when the gather ends.
+  void UpdateHistory();
+  // The work of `reply_count` unannounced replies. Without a sample it is the least possible,
+  // because a demotion is final.
   [[nodiscard]] PortWork EstimateWork(uint32_t reply_count) const;
-  [[nodiscard]] const SizeSample& GetSample() const { return sample_; }
-  // True if other coflows had work at the port when the gather started.
-  [[nodiscard]] bool IsContended() const { return is_contended_; }
+  // True if the port's planned work, when the gather's size became known, left it little slack.
+  [[nodiscard]] bool IsPortBusy() const { return is_port_busy_; }
+  // True if a reply that is this much later than its grant misses the port time reserved for it.
+  [[nodiscard]] bool IsSlowHandler(Duration handler_time) const;
 
  private:
   [[nodiscard]] bool HasSample() const;
   [[nodiscard]] size_t CountUngranted() const {
     return table_.GetCount(ShardState::kHeld) + table_.GetCount(ShardState::kUngranted);
   }
-  // The bytes to grant to each reply, if their mean size is `mean_size`.
-  [[nodiscard]] uint32_t ComputeGrantSize(double mean_size) const;
+  [[nodiscard]] bool IsSizeKnown() const { return HasSample() || history_.HasStableSize(); }
+  // The bytes to grant to each reply.
+  [[nodiscard]] uint32_t ComputeGrantSize() const;
   [[nodiscard]] double GetMeanSize() const {
     return HasSample() ? sample_.GetMeanSize() : history_.GetTypicalSize();
   }
   // The expected work of one reply's first `granted_size` bytes.
   [[nodiscard]] PortWork EstimateGrantWork(uint32_t granted_size) const;
+  // The spare port time to leave after a grant, as a multiple of its expected `work`.
+  [[nodiscard]] double ComputeHeadroom(PortWork work, uint32_t granted_size) const;
+  [[nodiscard]] double ConvertToBytes(Duration port_time) const;
+  void GrantOutOfTurn(size_t count, uint32_t granted_size);
   bool GrantRetry(Lane lane);
   // Sends the next `count` requests or grants, for each of which `work` is reserved.
   void GrantShards(size_t count, const ReplyGrant& grant, PortWork work, Duration port_delay);
@@ -66,10 +76,16 @@ class RequestScheduler {
   // Shards are requested and granted in this order, in which those of one host are adjacent.
   std::vector<Shard*> order_;
   size_t next_index_ = 0;
-  Time sample_due_time_;         // Until then, further grants wait for the sample.
-  Time ungranted_ready_time_;    // When most replies to the released requests will be ready.
-  std::vector<Shard*> retries_;  // Includes shards that have left kRetrying since.
-  bool is_contended_ = false;
+  Time sample_due_time_;           // Until then, further grants wait for the sample.
+  Time ungranted_ready_time_;      // When most replies to the released requests will be ready.
+  std::vector<Shard*> retries_;    // Includes shards that have left kRetrying since.
+  uint32_t blind_grant_size_ = 0;  // For each reply, until the size is known.
+  bool is_port_busy_ = false;
+  uint64_t max_reply_size_ = 0;
+  Duration max_handler_time_{};
+  Time first_request_time_ = kNever;
+  Time first_answer_time_ = kNever;  // When the first and the last handler ended.
+  Time last_answer_time_;
 };
 
 }  // namespace coflow

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "core/gather/call_terms.h"
-
 namespace coflow {
 
 RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelector& selector,

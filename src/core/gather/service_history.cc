@@ -10,6 +10,8 @@ constexpr int kLatencyWindow = 256;
 constexpr int kGatherWindow = 8;
 constexpr double kMaxStableLogDeviation = 0.25;
 constexpr double kMinOutlierShare = 0.02;
+// The requests of a synchronized service are not spread out, so only a new trial shows a change.
+constexpr int kSynchronizedGatherCount = 1000;
 
 }  // namespace
 
@@ -29,6 +31,9 @@ void ServiceHistory::AddGather(const GatherSummary& summary) {
   gather_count_ = std::min(gather_count_ + 1, kGatherWindow);
   log_size_ += difference / gather_count_;
   outlier_share_ += ((summary.has_outlier ? 1 : 0) - outlier_share_) / kGatherWindow;
+  synchronized_gathers_left_ = summary.is_synchronized
+                                   ? kSynchronizedGatherCount
+                                   : std::max(synchronized_gathers_left_ - 1, 0);
   tail_handler_time_ = std::max(summary.max_handler_time,
                                 tail_handler_time_ - tail_handler_time_ / (2 * kGatherWindow));
 }

@@ -12,6 +12,7 @@ class LatencyEstimator {
 
   [[nodiscard]] bool HasSamples() const { return sample_count_ > 0; }
   [[nodiscard]] Duration GetMean() const { return mean_; }
+  [[nodiscard]] Duration GetDeviation() const { return deviation_; }
   [[nodiscard]] Duration GetBound(int deviation_count) const {
     return mean_ + deviation_count * deviation_;
   }
@@ -25,6 +26,8 @@ class LatencyEstimator {
 struct GatherSummary {
   double mean_reply_size = 0;
   bool has_outlier = false;  // One reply was a large part of all the bytes.
+  // The handlers ended together although their requests were spread out, as after a barrier.
+  bool is_synchronized = false;
   Duration max_handler_time{};
 };
 
@@ -39,6 +42,7 @@ class ServiceHistory {
   // True if the typical size predicts a gather's replies about as well as a sample of them would.
   [[nodiscard]] bool HasStableSize() const;
   [[nodiscard]] bool HasOutliers() const;
+  [[nodiscard]] bool IsSynchronized() const { return synchronized_gathers_left_ > 0; }
   // How long the slowest handler of a recent gather took.
   [[nodiscard]] std::optional<Duration> GetTailHandlerTime() const {
     return gather_count_ > 0 ? std::optional(tail_handler_time_) : std::nullopt;
@@ -49,6 +53,7 @@ class ServiceHistory {
   LatencyEstimator handler_time_;
   Duration tail_handler_time_{};
   int gather_count_ = 0;
+  int synchronized_gathers_left_ = 0;
   // Until the first gather ends, replies are assumed to have about 1 KB.
   double log_size_ = 7;
   double log_size_deviation_ = 1;

@@ -5,6 +5,7 @@ namespace {
 
 // A shard is hedged, or asked again, this many mean deviations after the usual response time.
 constexpr int kHedgeDeviationCount = 4;
+constexpr int kUrgentHedgeDeviationCount = 1;
 constexpr int kRetryDeviationCount = 6;
 constexpr Duration kMinResponseTimeout = 500us;
 // Each check visits every shard, so checks are at least this far apart.
@@ -55,6 +56,19 @@ ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
   return timeouts;
 }
 
+Duration ShardMonitor::ComputeResponseBound() const {
+  const Timeouts timeouts = ComputeTimeouts(kHedgeDeviationCount);
+  return timeouts.handler + timeouts.network;
+}
+
+Duration ShardMonitor::ComputeResponseDeviation() const {
+  if (model_.network_delay.HasSamples()) {
+    return std::max(handler_time_.GetDeviation(), model_.network_delay.GetDeviation());
+  }
+  const RttEstimator& rtt = ports_.GetTransmitter().GetRtt();
+  return std::max(rtt.GetUpperBound() - rtt.GetSmoothed(), rtt.GetBase()) / 4;
+}
+
 Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const {
   // The backoff grows with the age of the request, but leaves time for another attempt.
   const Duration age = shard.request_count > 1 ? shard.wait_time - shard.start_time : Duration{};
@@ -67,14 +81,18 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
   return timeouts.GetDueTime(shard);
 }
 
-// On a contended port, the bytes of a second reply would cost another coflow its deadline.
-bool ShardMonitor::CanHedge() const {
-  return has_replicas_ && !scheduler_.IsContended() && !IsBackground(demand_.GetLane());
+ShardMonitor::Timeouts ShardMonitor::ComputeHedgeTimeouts() const {
+  // On a busy port, the bytes of a second reply can cost another coflow its deadline.
+  if (!has_replicas_ || scheduler_.IsPortBusy()) return ComputeRetryTimeouts();
+  // Near the deadline, a hedge is useful only if it is early.
+  const Timeouts timeouts = ComputeTimeouts(kHedgeDeviationCount);
+  const bool is_urgent =
+      request_.deadline - services_.now < 3 * (timeouts.handler + timeouts.network);
+  return is_urgent ? ComputeTimeouts(kUrgentHedgeDeviationCount) : timeouts;
 }
 
 void ShardMonitor::NoteRequests() {
-  const Timeouts timeouts =
-      CanHedge() ? ComputeTimeouts(kHedgeDeviationCount) : ComputeRetryTimeouts();
+  const Timeouts timeouts = ComputeHedgeTimeouts();
   const Duration handler_time = response_count_ == 0 ? timeouts.handler : Duration{};
   check_time_ = std::min(check_time_, services_.now + handler_time + timeouts.network);
 }
@@ -96,10 +114,14 @@ void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_
   }
 }
 
-void ShardMonitor::HandleRunning(Shard& shard) {
+void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
   if (shard.state != ShardState::kAwaited) return;
-  table_.SetState(shard, ShardState::kRunning);
-  shard.was_running = true;
+  const bool is_sending = shard.receiver && shard.receiver->GetTransfer().GetSender() == shard.host;
+  if (progress == CallProgress::kQueued) model_.selector.NoteSlow(shard.host);
+  table_.SetState(shard, is_sending                          ? ShardState::kReceiving
+                         : progress == CallProgress::kQueued ? ShardState::kQueued
+                                                             : ShardState::kRunning);
+  shard.last_progress = progress;
   table_.ReleaseReservation(shard, /*has_arrived=*/false);
   shard.timeout_count = 0;
 }
@@ -163,8 +185,7 @@ void ShardMonitor::Retry(Shard& shard) {
 void ShardMonitor::CheckShards() {
   const Time now = services_.now;
   const Timeouts retry_timeouts = ComputeRetryTimeouts();
-  const Timeouts hedge_timeouts =
-      CanHedge() ? ComputeTimeouts(kHedgeDeviationCount) : retry_timeouts;
+  const Timeouts hedge_timeouts = ComputeHedgeTimeouts();
   const bool is_hedging = has_replicas_ && HasFewLateShards(hedge_timeouts);
   if (now >= next_probe_time_) {
     retry_credit_ = std::max(retry_credit_, kRetriesWithoutResponse);
@@ -177,13 +198,16 @@ void ShardMonitor::CheckShards() {
     if (shard.state == ShardState::kReceiving) {
       // The transfer recovers lost bytes itself, unless its sender has lost the reply.
       if (!shard.receiver->IsStalled()) shard.wait_time = now + kMaxRetryBackoff / 10;
-    } else if (shard.state != ShardState::kAwaited && shard.state != ShardState::kRunning) {
+    } else if (shard.state < ShardState::kAwaited || shard.state > ShardState::kQueued) {
       continue;
     }
     if (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas)) {
       const Time hedge_time = hedge_timeouts.GetDueTime(shard);
-      if (hedge_time > now) next_time = std::min(next_time, hedge_time);
-      if (hedge_time <= now && is_hedging && TryHedge(shard)) continue;
+      if (hedge_time > now || !is_hedging) {
+        next_time = std::min(next_time, std::max(hedge_time, now + (now - hedge_time) / 4));
+      } else if (TryHedge(shard)) {
+        continue;
+      }
     }
     const Time retry_time = ComputeRetryTime(shard, retry_timeouts);
     if (retry_time <= now && retry_credit_ >= 1) {

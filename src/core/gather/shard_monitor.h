@@ -30,7 +30,8 @@ class ShardMonitor {
   void NoteRequests();
   // Call for the first datagram of a reply, before the shard's state changes.
   void NoteAnnouncement(Shard& shard, HostId host, Duration handler_time);
-  void HandleRunning(Shard& shard);
+  // The shard's host has said that its handler runs, or that its reply is queued.
+  void HandleProgress(Shard& shard, CallProgress progress);
   // The shard's host lacks the call, or its reply was corrupt.
   void RepeatRequest(Shard& shard);
   // `host` has returned an error. Returns false if that is the shard's result.
@@ -39,6 +40,9 @@ class ShardMonitor {
   [[nodiscard]] Time GetCheckTime() const { return check_time_; }
   void CheckShards();
 
+  // A response time that few requests exceed, and the mean deviation of response times.
+  [[nodiscard]] Duration ComputeResponseBound() const;
+  [[nodiscard]] Duration ComputeResponseDeviation() const;
   // True if the last check found a shard that has not responded even to a retry.
   [[nodiscard]] bool HasSilentShards() const { return has_silent_shards_; }
   [[nodiscard]] uint32_t GetRetryCount() const { return retry_count_; }
@@ -57,8 +61,8 @@ class ShardMonitor {
 
   [[nodiscard]] Timeouts ComputeTimeouts(int deviation_count) const;
   [[nodiscard]] Timeouts ComputeRetryTimeouts() const;
+  [[nodiscard]] Timeouts ComputeHedgeTimeouts() const;
   [[nodiscard]] Time ComputeRetryTime(const Shard& shard, Timeouts timeouts) const;
-  [[nodiscard]] bool CanHedge() const;
   [[nodiscard]] bool HasFewLateShards(const Timeouts& timeouts) const;
   bool TryHedge(Shard& shard);
   void Retry(Shard& shard);

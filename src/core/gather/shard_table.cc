@@ -14,15 +14,16 @@ FlowStage GetShardStage(const Shard& shard) {
     case ShardState::kHeld:
     case ShardState::kUngranted:
       return FlowStage::kNotRequested;
-    case ShardState::kRunning:
-      return FlowStage::kHandlerRunning;
     case ShardState::kDelivered:
       return FlowStage::kDelivered;
     case ShardState::kFailed:
       return FlowStage::kFailed;
     default:
-      return shard.was_running && shard.timeout_count <= 1 ? FlowStage::kHandlerRunning
-                                                           : FlowStage::kNoResponse;
+      if (shard.timeout_count > 1 || shard.last_progress == CallProgress::kUnknown) {
+        return FlowStage::kNoResponse;
+      }
+      return shard.last_progress == CallProgress::kRunning ? FlowStage::kHandlerRunning
+                                                           : FlowStage::kQueuedAtSender;
   }
 }
 
@@ -82,7 +83,7 @@ bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
   shard.host = replicas[*index];
   shard.chosen_replicas |= 1 << *index;
   shard.needs_body = true;
-  shard.was_running = false;
+  shard.last_progress = CallProgress::kUnknown;
   return true;
 }
 

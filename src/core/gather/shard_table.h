@@ -16,6 +16,7 @@ enum class ShardState : uint8_t {
   kUngranted,  // The request had no grant, so the sender is silent unless its reply is large.
   kAwaited,    // A response is due.
   kRunning,    // The sender has said that its handler still runs.
+  kQueued,     // The sender has said that the reply waits for its egress port.
   kRetrying,   // Another request waits for the gather's turn at the port.
   kReceiving,  // The reply is announced, and some of its bytes are missing.
   kDelivered,
@@ -36,9 +37,9 @@ struct Shard {
   ShardState state = ShardState::kHeld;
   ReplicaSet chosen_replicas = 0;  // All that have been `host`.
   ReplicaSet failed_replicas = 0;
-  bool needs_body = true;     // `host` is not known to have been sent the request's body.
-  bool was_running = false;   // `host` has said that its handler runs.
-  uint8_t request_count = 0;  // Saturates.
+  bool needs_body = true;  // `host` is not known to have been sent the request's body.
+  CallProgress last_progress = CallProgress::kUnknown;  // What `host` has last said.
+  uint8_t request_count = 0;                            // Saturates.
   uint8_t timeout_count = 0;  // Since `host` was chosen or last responded; saturates.
   Time start_time;            // When `host` was sent the body.
   Time wait_time;             // When the wait for a response, or for more bytes, began.

@@ -71,7 +71,7 @@ DemandSize InboundGroup::MeasureSize() const {
           .total = announced_work_ + estimated,
           .remaining = remaining_work_ + estimated,
           .estimated = IsEstimateReliable() ? PortWork{} : estimated,
-          .has_silent_peers = probed_count_ > 0 || HasSilentSenders(),
+          .has_silent_peers = HasSilentSenders(),
           .drain = &buffers_.drain};
 }
 

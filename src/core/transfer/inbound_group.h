@@ -47,8 +47,10 @@ class InboundGroup : public IngressDemand {
   [[nodiscard]] virtual PortWork EstimateUnannouncedWork() const;
   // Whether that estimate is good enough to admit the coflow on.
   [[nodiscard]] virtual bool IsEstimateReliable() const { return false; }
-  // Whether an announcement is overdue. By default, any that is absent is.
-  [[nodiscard]] virtual bool HasSilentSenders() const { return unannounced_count_ > 0; }
+  // Whether a datagram is overdue. By default, any absent announcement is.
+  [[nodiscard]] virtual bool HasSilentSenders() const {
+    return unannounced_count_ > 0 || probed_count_ > 0;
+  }
   // An owner that grants unannounced flows with frames of its own overrides these two. While the
   // first returns true, the port calls the second in the demand's turn, after its transfers. That
   // reserves port time with IngressPort::TryReserve, and returns false if it gets none.
