@@ -1,0 +1,61 @@
+# Monitoring and explanations
+
+## Problem
+
+0.3.0 exported totals for each host. An operator could not alert on one service, or see that coflows
+were getting close to their deadlines. `coflow explain` read the lead's live table, which a gather leaves
+as soon as it ends, and it guessed the cause of a miss from one bit: whether any flow was listed as late.
+With a slow path or a throttled daemon it blamed the senders' jobs or the last sync. Looking also had a
+cost: a metrics request counted the open descriptors on the event loop, and `coflow top` listed every
+finished coflow only to hide it.
+
+## One record for each outcome
+
+| Option | Result |
+|---|---|
+| Each layer of the core keeps its own history and histograms | Not built. There would be two of each, and the simulator would pay for them on every host |
+| prometheus-cpp's registry, with labels looked up for each gather | Not built. It takes a mutex and builds a map of strings for each lookup, and has no bound on labels |
+| **The core reports one `OutcomeRecord`, and the runtime keeps what it needs** | Chosen. The record holds only views, and the same one feeds the metrics and `explain` |
+
+A loop around the runtime's two classes, with GCC 12 at `-O2`, once, on a busy machine:
+
+| Operation | Time |
+|---|---|
+| A complete gather of one service | 48 ns |
+| A missed gather with 8 late shards, among 17 users and 20 services | 88 ns |
+| The copy that a scrape takes on the event loop, with every label set in use | 0.25 ms |
+| Searching 8,192 outcomes for an id | 0.03 ms |
+| Listing 20 misses as JSON | 0.5 ms |
+
+A gather of 300 shards costs milliseconds of CPU, so the first two rows are negligible. The text of
+`/metrics` and the count of descriptors are made on the HTTP server's thread.
+
+## Decisions
+
+- **The limit on service labels is for each user.** Users choose the names. With one limit for the host,
+  a job that puts a query id in the name would take every other user's labels.
+- **Labels are escaped twice.** The Prometheus library escapes quotes and newlines, but passes on bytes
+  that are not UTF-8, and one such label fails the whole scrape. So names are C-escaped first.
+- **Failures have a ring of their own.** A busy aggregator ends 600 gathers a second, so one ring of
+  4,096 would forget a miss in 7 s, before anyone could ask about it.
+- **Slack is a share of the timeout**, not seconds, because one service mixes timeouts from 20 to 300 ms.
+- **The cause comes from recorded facts.** Each late flow has the stage that it had reached, and a
+  demotion has the resource that limited the port. For its own CPU, the lead sums the time by which its
+  timers ran more than 1 ms late during the coflow. The duration of loop iterations would not do: a
+  throttled or paused process mostly loses its time between them.
+- **CivetWeb directly.** prometheus-cpp's `Exposer` wraps it, but cannot serve another page or status,
+  which `/health` needs.
+
+## What went wrong
+
+The unit tests passed while no outcome reached a real daemon. `Node` wrapped the driver's `Environment`,
+and `RecordOutcome` has an empty default, so the wrapper compiled without forwarding it. Only the tests
+that scrape a running daemon noticed.
+
+The first test of a slow path slowed both hosts and expected the receiver's ingress to be named. The queue
+forms at the first slow hop, so the node rightly named the sender's egress.
+
+## Limits
+
+If nothing comes back from a reachable shard, the lead cannot tell a starved node from lost datagrams, and
+says both. That shard's own `coflow_bottleneck` tells them apart.
