@@ -1,6 +1,7 @@
 """The shard's side of a gather: requests, and the threads or tasks that run a service's handler."""
 
 import asyncio
+import itertools
 import logging
 import select
 import threading
@@ -148,8 +149,10 @@ class LoopService(_Service):
     ) -> None:
         super().__init__(name, queue, handler, client)
         self._loop = asyncio.get_running_loop()
-        self._tasks: dict[int, asyncio.Task[None]] = {}  # By the id of the request.
-        self._new_requests: list[Request] = []
+        # A token is never reused, because a cancellation can be read after its task has ended.
+        self._tokens = itertools.count()
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._new_requests: dict[int, Request] = {}
         self._cancellations = _native.Notifier()
         self._loop.add_reader(self._queue, self._start_handlers)
         self._loop.add_reader(self._cancellations, self._cancel_tasks)
@@ -165,19 +168,20 @@ class LoopService(_Service):
                 break
         if self._new_requests:
             self._loop.call_soon(self._watch_cancellations, self._new_requests)
-            self._new_requests = []
+            self._new_requests = {}
         if self._queue.is_closed():
             self._close()
 
     def _handle_result(self, request: Request, result: Buffer) -> None:
         if hasattr(result, "__await__"):
+            token = next(self._tokens)
             # Not create_task, with which an eager task could end before it is in the table.
-            self._tasks[id(request)] = asyncio.Task(self._await_result(request, result))
-            self._new_requests.append(request)
+            self._tasks[token] = asyncio.Task(self._await_result(token, request, result))
+            self._new_requests[token] = request
         else:
             super()._handle_result(request, result)
 
-    async def _await_result(self, request: Request, result: Awaitable[Buffer]) -> None:
+    async def _await_result(self, token: int, request: Request, result: Awaitable[Buffer]) -> None:
         try:
             super()._handle_result(request, await result)
         except Exception as error:
@@ -186,14 +190,14 @@ class LoopService(_Service):
             request.fail(CoflowError("the handler's task was cancelled"))
             raise
         finally:
-            del self._tasks[id(request)]
+            del self._tasks[token]
 
-    def _watch_cancellations(self, requests: list[Request]) -> None:
+    def _watch_cancellations(self, requests: dict[int, Request]) -> None:
         """Runs after the first step of the requests' tasks, at which many have already ended."""
-        for request in requests:
-            if task := self._tasks.get(id(request)):
+        for token, request in requests.items():
+            if task := self._tasks.get(token):
                 cancellation = request._native.watch_cancellation()
-                if not cancellation.subscribe(0, self._cancellations, id(request)):
+                if not cancellation.subscribe(0, self._cancellations, token):
                     task.cancel()
 
     def _cancel_tasks(self) -> None:

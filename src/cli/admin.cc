@@ -7,7 +7,8 @@ namespace coflow {
 
 Result<nlohmann::json> ExecuteAdmin(AdminClient& admin, AdminCommand command,
                                     const nlohmann::json& arguments) {
-  const Result<std::string> text = admin.Execute(command, arguments.dump());
+  const Result<std::string> text = admin.Execute(
+      command, arguments.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   if (!text) return tl::unexpected(text.error());
   nlohmann::json result = nlohmann::json::parse(*text, nullptr, /*allow_exceptions=*/false);
   if (!result.is_object()) {

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
-from conftest import HOST_COUNT
+from conftest import HOST_COUNT, wait_until
 
 import coflow
 from coflow import MissReason, Status
@@ -79,6 +79,27 @@ def test_task_of_a_handler_is_cancelled(run_with_clients, ending):
         outcome = [event async for event in gather.watch()][-1]
         expected = MissReason.CANCELLED if ending == "cancel" else MissReason.SHARD_FAILED
         assert (outcome.miss_reason, outcome.absent_shards) == (expected, [0])
+
+
+def test_late_cancellation_does_not_reach_the_next_request(run_with_clients):
+    @run_with_clients
+    async def _(lead, shard, _):
+        gathers = []
+
+        async def handle(request):
+            await asyncio.sleep(0)
+            if request.payload == b"cancel":
+                # The event loop learns of both events only after this task has ended.
+                gathers.append(lead.gather("test", [1], b"next", timeout=TIMEOUT))
+                gathers[-2].cancel()
+                wait_until(request.is_cancelled)
+            return b"hits"
+
+        await shard.serve("test", handle)
+        for _ in range(20):
+            gathers.append(lead.gather("test", [1], b"cancel", timeout=TIMEOUT))
+            assert (await gathers[-1]).miss_reason == MissReason.CANCELLED
+            assert (await gathers[-1]).status == Status.COMPLETE
 
 
 def test_exception_of_a_coroutine_is_the_result_of_its_shard(run_with_clients):
