@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import random
 
 import pytest
-from conftest import HOST_COUNT, wait_until
+from conftest import HOST_COUNT
 
 import coflow
 from coflow import MissReason, Status
@@ -81,25 +82,26 @@ def test_task_of_a_handler_is_cancelled(run_with_clients, ending):
         assert (outcome.miss_reason, outcome.absent_shards) == (expected, [0])
 
 
-def test_late_cancellation_does_not_reach_the_next_request(run_with_clients):
+def test_cancellations_do_not_affect_other_requests(cluster, run_with_clients):
+    async def echo_request(request):
+        for _ in range(request.payload[0] % 4):
+            await asyncio.sleep(0)
+        return request.payload
+
+    def run_gathers(seed):
+        generator = random.Random(seed)
+        with coflow.Client(cluster.get_socket_path(0)) as lead:
+            for _ in range(200):
+                payloads = [generator.randbytes(8) for _ in range(8)]
+                options = {"shard_requests": payloads, "timeout": TIMEOUT / 4}
+                lead.gather("test", [1] * 8, min_reply_count=1, **options).wait()
+                replies = sorted(lead.gather("test", [1] * 8, **options))
+                assert [reply.payload for reply in replies] == payloads
+
     @run_with_clients
     async def _(lead, shard, _):
-        gathers = []
-
-        async def handle(request):
-            await asyncio.sleep(0)
-            if request.payload == b"cancel":
-                # The event loop learns of both events only after this task has ended.
-                gathers.append(lead.gather("test", [1], b"next", timeout=TIMEOUT))
-                gathers[-2].cancel()
-                wait_until(request.is_cancelled)
-            return b"hits"
-
-        await shard.serve("test", handle)
-        for _ in range(20):
-            gathers.append(lead.gather("test", [1], b"cancel", timeout=TIMEOUT))
-            assert (await gathers[-1]).miss_reason == MissReason.CANCELLED
-            assert (await gathers[-1]).status == Status.COMPLETE
+        await shard.serve("test", echo_request)
+        await asyncio.gather(*(asyncio.to_thread(run_gathers, seed) for seed in range(4)))
 
 
 def test_exception_of_a_coroutine_is_the_result_of_its_shard(run_with_clients):
