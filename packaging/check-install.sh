@@ -1,6 +1,7 @@
 #!/bin/bash
-# Installs dist/*.deb, runs a fan-in through every interface from outside the checkout, and removes
-# the packages again. It also installs the Python package with pip, from the last commit.
+# Installs dist/*.deb, runs a gather and a stored coflow through every interface from outside the
+# checkout, and removes the packages again. It also installs the Python package with pip, from the
+# last commit.
 set -euo pipefail
 
 source_directory=$(realpath "$(dirname "$0")/..")
@@ -56,6 +57,15 @@ wait "$send_process_id"
 coflow recv --socket "${sockets[0]}" "$spec" --output received
 cmp large received/flow-0
 cmp small received/flow-1
+coflow serve --socket "${sockets[1]}" echo &
+serve_process_id=$!
+# The first attempts can precede the registration of the service.
+for _ in {1..100}; do
+  coflow gather --socket "${sockets[0]}" echo host1 --request hello --timeout 30s >replies && break
+  sleep 0.1
+done
+kill "$serve_process_id"
+grep '"hello"' replies
 
 echo "--- find_package"
 mkdir consumer
@@ -73,11 +83,12 @@ cc -std=c99 capi_test.c "${flags[@]}" -o capi_test
 # Usage: check_python INTERPRETER EXPECTED_PREFIX
 check_python() {
   "$1" -c 'import coflow; print(coflow.__file__)' | grep "^$2"
+  "$1" gather.py "${sockets[@]}" | grep -x '2 of 2 shards replied'
   "$1" distributed_sort.py large sorted "${sockets[@]}"
   LC_ALL=C sort large | cmp - sorted
   rm sorted
 }
-cp "$source_directory/examples/distributed_sort.py" .
+cp "$source_directory"/{examples/distributed_sort.py,packaging/consumer/gather.py} .
 
 echo "--- python3-coflow"
 check_python /usr/bin/python3 /usr/lib/python3/
