@@ -24,11 +24,10 @@ struct CoflowOptions {
   uint32_t weight = 1;
   bool finish_late = false;
   std::vector<ExpectedFlow> flows;
-  // Promises that each flow is sent from its listed host. On links slow enough for it to matter,
-  // receivers then ask for small flows in deadline order, which saves a datagram for each and up to
-  // a fifth of the misses (journal/pulled-offers.md). It is off because an attempt from any other
-  // host would wait until the deadline. Turn it on if tasks are never moved.
-  bool has_fixed_senders = false;
+  bool has_fixed_senders = false;  // Has no effect. Use a gather for a query fan-out.
+  // Each receiver releases the flows this long after the coflow has ended. With zero, those of a
+  // complete coflow stay until the job releases them.
+  std::chrono::seconds retention{};
 };
 
 // The bytes of an outgoing flow, and their checksum. Copies share the bytes, so one source can be
@@ -68,8 +67,14 @@ struct ReceivedFlow {
   std::shared_ptr<const void> owner;
 };
 
+struct ReadOptions {
+  // If the status cannot be established, return the flows that this host has verified, without a
+  // status, and not kOutcomeUnknown. They may be only a part of the coflow, or none of it.
+  bool allow_unknown_status = false;
+};
+
 struct ReadResult {
-  std::optional<Status> status;       // Complete or missed; absent if the outcome is unknown.
+  std::optional<Status> status;       // Complete or missed; see also ReadOptions.
   std::vector<ReceivedFlow> flows;    // Sorted by id.
   std::vector<FlowId> missing_flows;  // Empty if the status is complete.
 };
@@ -184,15 +189,23 @@ class Client {
 
   // Waits for the outcome, then returns the flows that this host received; all of them if
   // `flow_ids` is empty. A complete coflow whose bytes cannot be recovered fails with kDataLoss.
-  Result<ReadResult> Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {});
-  void ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
-                 Callback<ReadResult> on_read);
+  Result<ReadResult> Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {},
+                          const ReadOptions& options = {});
+  void ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids, Callback<ReadResult> on_read,
+                 const ReadOptions& options = {});
 
   // Frees flows that this host received, and the senders' copies; all if `flow_ids` is empty.
   // The result arrives once the release is durable: Release always forces a sync.
   Result<> Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids = {});
   void ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids, Callback<> on_result,
                     bool force_sync = false);
+
+  // On the lead of a running bulk coflow: makes `to_host` the receiver of all flows of `from_host`,
+  // normally because that host is lost. The job then sends those flows to `to_host`. The flows of
+  // other receivers are not affected.
+  Result<> MoveReceiver(const CoflowSpec& spec, HostId from_host, HostId to_host);
+  void MoveReceiverAsync(const CoflowSpec& spec, HostId from_host, HostId to_host,
+                         Callback<> on_result);
 
   // Asks the lead to end the coflow, and returns its terminal status, which can be complete.
   Result<StatusUpdate> Cancel(const CoflowSpec& spec);
@@ -203,6 +216,9 @@ class Client {
 
   // Lists the caller's coflows (root: everyone's) that the daemon knows, optionally by id.
   Result<std::vector<CoflowReport>> ListCoflows(std::optional<CoflowId> id = std::nullopt);
+  Result<std::vector<CoflowReport>> FindCoflows(const CoflowFilter& filter);
+  // Releases this host's flows of the ended coflows that match, and returns those coflows.
+  Result<std::vector<CoflowReport>> ReleaseCoflows(CoflowFilter filter);
 
   struct Impl;
 

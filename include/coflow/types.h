@@ -25,6 +25,7 @@ inline constexpr uint32_t kMaxFlowCount = 1'000'000;
 inline constexpr uint64_t kMaxFlowBytes = uint64_t{1} << 44;
 inline constexpr uint32_t kMaxWeight = 1'000'000;
 inline constexpr Duration kMaxTimeout = std::chrono::hours(24);
+inline constexpr Duration kMaxRetention = std::chrono::hours(24 * 365);
 // A coflow with a longer timeout is bulk: it runs on leftover bandwidth while it is on schedule,
 // and resumes after a restart of its lead.
 inline constexpr Duration kBulkTimeout = std::chrono::seconds(1);
@@ -89,9 +90,10 @@ struct CoflowSpec {
   uint64_t rank = 0;  // The deadline, in nanoseconds on the lead's monotonic clock.
   uint32_t weight = 1;
   uint32_t flow_count = 0;
-  uint32_t max_fan_in = 0;         // The most flows that one host receives.
-  bool finish_late = false;        // Keep transferring after a miss; the status stays missed.
-  bool has_fixed_senders = false;  // See CoflowOptions.
+  uint32_t max_fan_in = 0;           // The most flows that one host receives.
+  bool finish_late = false;          // Keep transferring after a miss; the status stays missed.
+  bool has_fixed_senders = false;    // See CoflowOptions.
+  std::chrono::seconds retention{};  // See CoflowOptions.
 
   bool operator==(const CoflowSpec&) const = default;
 };
@@ -121,6 +123,8 @@ struct StatusUpdate {
   std::optional<Time> deadline;  // Never later than the true deadline; absent until derived.
   // Missed, at the lead: the flows that no receiver had confirmed.
   std::vector<ExpectedFlow> late_flows;
+  // With at_risk: a receiver of a bulk coflow that has stopped responding to the lead.
+  HostId unreachable_host = kUnknownHost;
 };
 
 // What a daemon knows of a coflow, for `coflow status`, `top` and `explain`.
@@ -142,6 +146,16 @@ struct CoflowReport {
   std::optional<Duration> demoted_after;
   std::optional<Duration> finished_after;
   std::optional<DemotionCause> demotion_cause;
+  // If this host has unreleased flows of a coflow that has ended: the time since it ended.
+  std::optional<Duration> age;
+};
+
+// Selects coflows by every field that is set.
+struct CoflowFilter {
+  std::optional<CoflowId> id;
+  std::optional<uint32_t> owner_uid;
+  std::optional<Duration> min_age;  // See CoflowReport::age.
+  bool is_running_only = false;
 };
 
 std::string_view GetName(Status status);

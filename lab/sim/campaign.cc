@@ -205,6 +205,7 @@ class SeedRun final : private EventSink {
   // Once the jobs have released everything and every retention period has passed, no host may hold
   // anything.
   Violations CheckTablesDrain() {
+    constexpr uint64_t kMaxPermanentLogBytes = 8 << 10;
     Violations violations;
     const NodeOptions& node = scenario_.cluster.node;
     cluster_.RunFor(Time(scenario_.scripted_coflows.back().start) - cluster_.GetTime());
@@ -222,7 +223,17 @@ class SeedRun final : private EventSink {
           {"granted_bytes", metrics.granted_bytes},
           {"unreachable_peers", metrics.unreachable_peers},
           {"malformed_datagrams", metrics.malformed_datagrams},
-          {"live_log_bytes", store.live_log_bytes},
+          {"receiving_coflows", metrics.receiving_coflows},
+          {"running_lead_coflows", metrics.running_lead_coflows},
+          {"held_copies", metrics.held_copies},
+          {"unrepaired_flows", metrics.unrepaired_flows},
+          {"own_facts", metrics.own_facts},
+          {"witness_facts", metrics.witness_facts},
+          {"catching_up", metrics.catching_up},
+          {"lagging_witnesses", metrics.lagging_witnesses},
+          // Only the records that describe the replicas of facts are permanent.
+          {"live_log_bytes",
+           store.live_log_bytes > kMaxPermanentLogBytes ? store.live_log_bytes : 0},
           {"blob_disk_bytes", store.blob_disk_bytes}};
       std::string text;
       for (const auto& [name, value] : gauges) {

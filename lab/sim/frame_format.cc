@@ -30,9 +30,10 @@ class TextEncoder {
   void Put(const Bytes& field) { text_ += fmt::format("{}B", field.size()); }
   void Put(const CoflowSpec& field) { text_ += fmt::format("spec:{}", field.id); }
   void Put(const Outcome& field) {
-    text_ += fmt::format("<{},{},{}{}{}{}>", GetName(field.decision), GetName(field.ending),
-                         GetName(field.miss_reason), field.finished_late ? ",finished_late" : "",
-                         field.is_orphaned ? ",orphaned" : "", field.is_unknown ? ",unknown" : "");
+    text_ +=
+        fmt::format("<{},{},{}{}{}{}>", GetName(field.decision), GetName(field.ending),
+                    GetName(field.miss_reason), field.finished_late ? ",finished_late" : "",
+                    field.is_lead_lost ? ",lead_lost" : "", field.is_unknown ? ",unknown" : "");
   }
   template <typename T>
   void Put(const std::vector<T>& field) {

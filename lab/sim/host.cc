@@ -169,8 +169,8 @@ Result<> SimulatedHost::Start() {
     store_ = std::move(*store);
   }
   boot_id_ = node_options.boot_id;
-  node_ = std::make_unique<Node>(std::move(node_options), static_cast<Environment&>(*this), *store_,
-                                 *policy_, GetLocalTime());
+  node_ = std::make_unique<Node>(std::move(node_options), static_cast<Environment&>(*this),
+                                 store_.get(), *policy_, GetLocalTime());
   if (std::exchange(is_powered_off_, false)) StartClient();
   ConnectClient();
   Wake();

@@ -102,16 +102,23 @@ struct NodeOptions {
   Duration initial_rtt = std::chrono::microseconds(100);
 
   uint64_t storage_quota_bytes = uint64_t{1} << 40;  // Received and unreleased.
+  // A user's new coflows are refused once that user holds this share of the storage quota, or of
+  // the limit on the number of unreleased coflows.
+  double user_quota_share = 0.75;
   uint64_t memory_quota_bytes = 256 << 20;  // Each of: senders' copies, and reassembly buffers.
-  uint32_t max_coflow_count = 200'000;      // For each role, tombstones excluded.
-  uint32_t max_flow_count = 4'000'000;      // For each role.
+  uint32_t max_coflow_count = 200'000;      // Running ones, for each role.
+  uint32_t max_flow_count = 4'000'000;      // Of running coflows, for each role.
 
-  // Tombstones answer retries for this long after the deadline.
+  // A finished coflow answers retries for this long after the deadline.
   Duration retry_period = std::chrono::seconds(60);
-  // Verified flows of a missed coflow stay readable for this long.
+  // Verified flows of a missed coflow stay readable for this long, or for its timeout if that is
+  // longer.
   Duration missed_retention = std::chrono::seconds(10);
-  // Senders keep unreleased copies, and receivers flows of unknown outcome, for this long.
+  // Bounds that extension, the time by which a coflow can finish late, and how long the copies for
+  // a receiver outlast its removal from the cluster.
   Duration copy_retention = std::chrono::hours(1);
+  // A host that is silent for this long is replaced as a witness and as a holder of copies.
+  Duration host_loss_timeout = std::chrono::seconds(30);
   // The bounded wait for evidence before kOutcomeUnknown.
   Duration outcome_timeout = std::chrono::seconds(2);
 

@@ -44,6 +44,7 @@ struct WatchRequest {
 struct ReadRequest {
   CoflowSpec spec;
   std::vector<FlowId> flow_ids;
+  bool allow_unknown_status = false;
 };
 
 // Reply: Done, once the release is durable.
@@ -63,14 +64,23 @@ struct StatusRequest {
   CoflowSpec spec;
 };
 
-// Reply: ReportList.
+// Reply: ReportList, which is one page.
 struct ListRequest {
-  std::optional<CoflowId> id;
+  CoflowFilter filter;
+  uint64_t first_key = 0;
 };
 
-using ClientRequest = std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest,
-                                   ReleaseRequest, CancelRequest, StatusRequest, ListRequest,
-                                   GatherRequest, ServeRequest, AnswerRequest, StopRequest>;
+// Reply: Done, once `to_host` expects the flows.
+struct MoveRequest {
+  CoflowSpec spec;
+  HostId from_host = kUnknownHost;
+  HostId to_host = kUnknownHost;
+};
+
+using ClientRequest =
+    std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest, ReleaseRequest, CancelRequest,
+                 StatusRequest, ListRequest, GatherRequest, ServeRequest, AnswerRequest,
+                 StopRequest, MoveRequest>;
 
 // True for the requests of gather_requests.h.
 inline bool IsGatherMessage(const ClientRequest& request) {
@@ -96,6 +106,7 @@ struct FlowData {
 
 struct ReportList {
   std::vector<CoflowReport> reports;
+  std::optional<uint64_t> next_key;  // The first_key of the next page, if there is one.
 };
 
 // An Error ends any request.

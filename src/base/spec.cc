@@ -20,7 +20,13 @@ std::string_view LookUpName(const std::array<const char*, kCount>& names, Enum v
   return index < kCount ? names[index] : "invalid";
 }
 
-Result<> ValidateLimits(Duration timeout, uint32_t weight, size_t flow_count) {
+Result<> ValidateLimits(Duration timeout, uint32_t weight, size_t flow_count,
+                        std::chrono::seconds retention) {
+  if (retention.count() < 0 ||
+      retention > std::chrono::floor<std::chrono::seconds>(kMaxRetention)) {
+    return MakeError(ErrorCode::kInvalidArgument, "retention must be 0 to 365 days, got {} s",
+                     retention.count());
+  }
   if (timeout <= Duration::zero() || timeout > kMaxTimeout) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "timeout must be positive and at most 24 h, got {} ns", timeout.count());
@@ -60,11 +66,17 @@ std::string_view GetName(ErrorCode code) {
 }
 
 std::array<uint64_t, 10> ListFields(const CoflowSpec& spec) {
-  return {spec.id,           spec.lead,
-          spec.lead_boot_id, spec.rank,
-          spec.owner_uid,    static_cast<uint64_t>(spec.timeout.count()),
-          spec.weight,       spec.flow_count,
-          spec.max_fan_in,   uint64_t{spec.finish_late} | uint64_t{spec.has_fixed_senders} << 1};
+  return {spec.id,
+          spec.lead,
+          spec.lead_boot_id,
+          spec.rank,
+          spec.owner_uid,
+          static_cast<uint64_t>(spec.timeout.count()),
+          spec.weight,
+          spec.flow_count,
+          spec.max_fan_in,
+          uint64_t{spec.finish_late} | uint64_t{spec.has_fixed_senders} << 1 |
+              static_cast<uint64_t>(spec.retention.count()) << 2};
 }
 
 uint64_t ComputeSpecChecksum(const CoflowSpec& spec) {
@@ -80,7 +92,7 @@ Result<> ValidateSpec(const CoflowSpec& spec) {
                      "rank {}, max_fan_in {}",
                      spec.id, spec.lead, spec.lead_boot_id, spec.rank, spec.max_fan_in);
   }
-  return ValidateLimits(spec.timeout, spec.weight, spec.flow_count);
+  return ValidateLimits(spec.timeout, spec.weight, spec.flow_count, spec.retention);
 }
 
 Duration GetMinRiskGuard(Duration timeout) {
@@ -90,7 +102,9 @@ Duration GetMinRiskGuard(Duration timeout) {
 }
 
 Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& lead, Time now) {
-  if (auto valid = ValidateLimits(options.timeout, options.weight, options.flows.size()); !valid) {
+  if (auto valid =
+          ValidateLimits(options.timeout, options.weight, options.flows.size(), options.retention);
+      !valid) {
     return tl::unexpected(valid.error());
   }
   absl::flat_hash_map<HostId, uint32_t> fan_in;
@@ -114,7 +128,8 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
                     .flow_count = static_cast<uint32_t>(options.flows.size()),
                     .max_fan_in = max_fan_in,
                     .finish_late = options.finish_late,
-                    .has_fixed_senders = options.has_fixed_senders};
+                    .has_fixed_senders = options.has_fixed_senders,
+                    .retention = options.retention};
 }
 
 // The checksum is appended so that a mistyped string is an error and not another coflow.

@@ -171,13 +171,16 @@ Result<StatusUpdate> Client::Wait(const CoflowSpec& spec) {
   });
 }
 
-Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {
-  return impl_->Call<ReadResult>(ReadRequest{spec, std::move(flow_ids)});
+Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                                const ReadOptions& options) {
+  return impl_->Call<ReadResult>(
+      ReadRequest{spec, std::move(flow_ids), options.allow_unknown_status});
 }
 
 void Client::ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
-                       Callback<ReadResult> on_read) {
-  impl_->Submit(ReadRequest{spec, std::move(flow_ids)}, std::move(on_read));
+                       Callback<ReadResult> on_read, const ReadOptions& options) {
+  impl_->Submit(ReadRequest{spec, std::move(flow_ids), options.allow_unknown_status},
+                std::move(on_read));
 }
 
 Result<> Client::Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {
@@ -187,6 +190,15 @@ Result<> Client::Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {
 void Client::ReleaseAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                           Callback<> on_result, bool force_sync) {
   impl_->Submit(ReleaseRequest{spec, std::move(flow_ids), force_sync}, std::move(on_result));
+}
+
+Result<> Client::MoveReceiver(const CoflowSpec& spec, HostId from_host, HostId to_host) {
+  return impl_->Call<void>(MoveRequest{spec, from_host, to_host});
+}
+
+void Client::MoveReceiverAsync(const CoflowSpec& spec, HostId from_host, HostId to_host,
+                               Callback<> on_result) {
+  impl_->Submit(MoveRequest{spec, from_host, to_host}, std::move(on_result));
 }
 
 Result<StatusUpdate> Client::Cancel(const CoflowSpec& spec) {
@@ -206,9 +218,41 @@ void Client::GetStatusAsync(const CoflowSpec& spec, Callback<StatusUpdate> on_re
 }
 
 Result<std::vector<CoflowReport>> Client::ListCoflows(std::optional<CoflowId> id) {
-  return impl_->Call<ReportList>(ListRequest{id}).map([](ReportList list) {
-    return std::move(list.reports);
-  });
+  return FindCoflows({.id = id});
+}
+
+Result<std::vector<CoflowReport>> Client::FindCoflows(const CoflowFilter& filter) {
+  std::vector<CoflowReport> reports;
+  for (std::optional<uint64_t> key = 0; key;) {
+    auto page = impl_->Call<ReportList>(ListRequest{filter, *key});
+    if (!page) return tl::unexpected(std::move(page.error()));
+    std::ranges::move(page->reports, std::back_inserter(reports));
+    key = page->next_key;
+  }
+  std::ranges::stable_sort(reports, {}, [](const CoflowReport& report) { return report.spec.id; });
+  return reports;
+}
+
+Result<std::vector<CoflowReport>> Client::ReleaseCoflows(CoflowFilter filter) {
+  // The releases of a batch share a sync.
+  constexpr size_t kBatchSize = 256;
+  filter.min_age = filter.min_age.value_or(Duration::zero());
+  auto reports = FindCoflows(filter);
+  for (size_t index = 0; reports && index < reports->size();) {
+    std::vector<std::future<Result<>>> results;
+    for (; results.size() < kBatchSize && index < reports->size(); ++index) {
+      const auto promise = std::make_shared<std::promise<Result<>>>();
+      results.push_back(promise->get_future());
+      ReleaseAsync((*reports)[index].spec, {},
+                   [promise](Result<> result) { promise->set_value(std::move(result)); },
+                   /*force_sync=*/true);
+    }
+    for (auto& result : results) {
+      if (auto released = result.get(); !released)
+        return tl::unexpected(std::move(released.error()));
+    }
+  }
+  return reports;
 }
 
 }  // namespace coflow

@@ -146,13 +146,17 @@ void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) 
   if (position == requests_.end()) return gathers_.HandleReply(now, request_id, std::move(reply));
   auto* update = std::get_if<StatusUpdate>(&reply);
   if (update != nullptr && position->second.watch) {
-    HandleUpdate(position, std::move(*update));
+    HandleUpdate(now, position, std::move(*update));
   } else {
+    // An error is no notice, unless it refuses the request.
+    const auto* error = std::get_if<Error>(&reply);
+    if (error != nullptr && error->code == ErrorCode::kOutcomeUnknown)
+      RaiseAtRisk(position->second);
     Finish(position, std::move(reply));
   }
 }
 
-void ClientSession::HandleUpdate(RequestMap::iterator position, StatusUpdate update) {
+void ClientSession::HandleUpdate(Time now, RequestMap::iterator position, StatusUpdate update) {
   auto& [request_id, entry] = *position;
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the caller checked it.
   WatchState& watch = *entry.watch;
@@ -172,8 +176,15 @@ void ClientSession::HandleUpdate(RequestMap::iterator position, StatusUpdate upd
     return;
   }
 
+  // A demotion is a warning, so it is dropped unless it certainly precedes the deadline. Half of
+  // the guard is left for its delivery.
+  if (update.status == Status::kDemoted &&
+      (!watch.deadline || now >= *watch.deadline - GetMinRiskGuard(spec.timeout) / 2)) {
+    return RaiseAtRisk(entry);
+  }
   const bool has_advanced = GetStage(update.status) > GetStage(watch.status);
-  const bool is_first_notice = update.at_risk && !watch.is_notified;
+  const bool is_first_notice =
+      update.at_risk && (!watch.is_notified || update.unreachable_host != kUnknownHost);
   if (has_advanced) watch.status = update.status;
   update.status = watch.status;
   watch.is_notified |= update.at_risk || watch.status >= Status::kDemoted;

@@ -72,12 +72,14 @@ void VisitTopLevelFields(auto& config, auto& visit) {
   visit("socket_buffer_bytes", node.socket_buffer_bytes, ByteSize{{16 << 10, kMaxBufferBytes}});
   visit("initial_rtt", node.initial_rtt, Range<Duration>{microseconds(1), seconds(1)});
   visit("storage_quota_bytes", node.storage_quota_bytes, kQuota);
+  visit("user_quota_share", node.user_quota_share, Range<double>{0.01, 1});
   visit("memory_quota_bytes", node.memory_quota_bytes, kQuota);
   visit("max_coflow_count", node.max_coflow_count, kTableSize);
   visit("max_flow_count", node.max_flow_count, kTableSize);
   visit("retry_period", node.retry_period, kRetention);
   visit("missed_retention", node.missed_retention, kRetention);
   visit("copy_retention", node.copy_retention, kRetention);
+  visit("host_loss_timeout", node.host_loss_timeout, kRetention);
   visit("outcome_timeout", node.outcome_timeout, kRetention);
 }
 

@@ -5,57 +5,69 @@
 namespace coflow {
 
 // X(name, help) for each monotonic counter of a node.
-#define COFLOW_NODE_COUNTERS(X)                                                 \
-  X(data_datagrams_sent, "Datagrams sent with payload")                         \
-  X(control_datagrams_sent, "Datagrams sent without payload")                   \
-  X(datagrams_received, "Authenticated datagrams received")                     \
-  X(malformed_datagrams, "Authenticated datagrams that did not decode")         \
-  X(stale_datagrams, "Datagrams from an unverified or earlier incarnation")     \
-  X(replayed_datagrams, "Datagrams dropped as duplicates, replays or too late") \
-  X(duplicate_host_reports, "Times that two running nodes used one host id")    \
-  X(payload_bytes_sent, "Payload bytes sent, retransmissions included")         \
-  X(payload_bytes_retransmitted, "Payload bytes sent more than once")           \
-  X(payload_bytes_received, "Payload bytes accepted, duplicates excluded")      \
-  X(offers_retransmitted, "Offers sent again, or sent to ask for the outcome")  \
-  X(queue_probes_sent, "Probes sent to measure the rate of the path")           \
-  X(grants_sent, "Grants sent")                                                 \
-  X(resend_requests_sent, "Requests for overdue bytes")                         \
-  X(flows_sent, "Flows accepted from local clients")                            \
-  X(flows_verified, "Flows received with the expected checksum")                \
-  X(checksum_failures, "Flows received with another checksum")                  \
-  X(coflows_opened, "Coflows opened on this host")                              \
-  X(coflows_admitted, "Coflows admitted by this lead")                          \
-  X(coflows_demoted, "Coflows demoted by this lead")                            \
-  X(coflows_completed, "Coflows that this lead announced complete")             \
-  X(coflows_missed, "Coflows that this lead announced missed")                  \
-  X(coflows_refused, "Coflows refused for a full quota or disk")                \
-  X(outcomes_unknown, "Coflows whose outcome could not be established")         \
-  X(gathers_started, "Gathers that callers on this host started")               \
-  X(gathers_admitted, "Gathers admitted by this lead")                          \
-  X(gathers_demoted, "Gathers demoted by this lead, shed ones included")        \
-  X(gathers_shed, "Gathers demoted for another host's overload")                \
-  X(gathers_completed, "Gathers that got every reply before the deadline")      \
-  X(gathers_missed, "Gathers that reached their deadline")                      \
-  X(gathers_stopped, "Gathers cancelled, stopped early or ended by errors")     \
-  X(requests_sent, "Requests to shards, hedges and retries included")           \
-  X(requests_retried, "Requests repeated for an overdue response")              \
-  X(requests_hedged, "Requests to a second replica of a late shard")            \
-  X(requests_failed_over, "Requests moved from a failed or silent replica")     \
-  X(requests_relayed, "Requests and grants forwarded for other leads")          \
-  X(requests_expired, "Request frames that arrived after their deadline")       \
-  X(calls_started, "Requests passed to a handler on this host")                 \
-  X(calls_cancelled, "Calls cancelled or expired before their answer")          \
-  X(calls_evicted, "Calls freed before their deadline, to make room")           \
-  X(call_errors_sent, "Errors sent instead of a reply")                         \
-  X(peer_restarts, "New incarnations of peers")                                 \
+#define COFLOW_NODE_COUNTERS(X)                                                    \
+  X(data_datagrams_sent, "Datagrams sent with payload")                            \
+  X(control_datagrams_sent, "Datagrams sent without payload")                      \
+  X(datagrams_received, "Authenticated datagrams received")                        \
+  X(malformed_datagrams, "Authenticated datagrams that did not decode")            \
+  X(stale_datagrams, "Datagrams from an unverified or earlier incarnation")        \
+  X(replayed_datagrams, "Datagrams dropped as duplicates, replays or too late")    \
+  X(duplicate_host_reports, "Times that two running nodes used one host id")       \
+  X(payload_bytes_sent, "Payload bytes sent, retransmissions included")            \
+  X(payload_bytes_retransmitted, "Payload bytes sent more than once")              \
+  X(payload_bytes_received, "Payload bytes accepted, duplicates excluded")         \
+  X(offers_retransmitted, "Offers sent again, or sent to ask for the outcome")     \
+  X(queue_probes_sent, "Probes sent to measure the rate of the path")              \
+  X(grants_sent, "Grants sent")                                                    \
+  X(resend_requests_sent, "Requests for overdue bytes")                            \
+  X(flows_sent, "Flows accepted from local clients")                               \
+  X(flows_verified, "Flows received with the expected checksum")                   \
+  X(checksum_failures, "Flows received with another checksum")                     \
+  X(coflows_opened, "Coflows opened on this host")                                 \
+  X(coflows_admitted, "Coflows admitted by this lead")                             \
+  X(coflows_demoted, "Coflows demoted by this lead")                               \
+  X(coflows_completed, "Coflows that this lead announced complete")                \
+  X(coflows_missed, "Coflows that this lead announced missed")                     \
+  X(coflows_refused, "Coflows refused for a full quota or disk")                   \
+  X(outcomes_unknown, "Coflows whose outcome could not be established")            \
+  X(gathers_started, "Gathers that callers on this host started")                  \
+  X(gathers_admitted, "Gathers admitted by this lead")                             \
+  X(gathers_demoted, "Gathers demoted by this lead, shed ones included")           \
+  X(gathers_shed, "Gathers demoted for another host's overload")                   \
+  X(gathers_completed, "Gathers that got every reply before the deadline")         \
+  X(gathers_missed, "Gathers that reached their deadline")                         \
+  X(gathers_stopped, "Gathers cancelled, stopped early or ended by errors")        \
+  X(requests_sent, "Requests to shards, hedges and retries included")              \
+  X(requests_retried, "Requests repeated for an overdue response")                 \
+  X(requests_hedged, "Requests to a second replica of a late shard")               \
+  X(requests_failed_over, "Requests moved from a failed or silent replica")        \
+  X(requests_relayed, "Requests and grants forwarded for other leads")             \
+  X(requests_expired, "Request frames that arrived after their deadline")          \
+  X(calls_started, "Requests passed to a handler on this host")                    \
+  X(calls_cancelled, "Calls cancelled or expired before their answer")             \
+  X(calls_evicted, "Calls freed before their deadline, to make room")              \
+  X(call_errors_sent, "Errors sent instead of a reply")                            \
+  X(peer_restarts, "New incarnations of peers")                                    \
+  X(copies_rebuilt, "Lost second copies that receivers have rebuilt on this host") \
+  X(flows_recovered, "Flows that this host lost and got back from their holders")  \
+  X(flows_lost, "Requests for a lost flow whose holder had lost it too")           \
+  X(witnesses_replaced, "Changes of this host's witnesses")                        \
   X(copies_spilled, "Copies of sent flows written to disk")
 
 // X(name, help) for each current value of a node.
 #define COFLOW_NODE_GAUGES(X)                                                          \
   X(lead_coflows, "Coflows that this host leads, tombstones included")                 \
   X(running_lead_coflows, "Coflows that this host leads and has not ended")            \
-  X(inbound_coflows, "Coflows that this host receives")                                \
-  X(outbound_coflows, "Coflows that this host sends")                                  \
+  X(receiving_coflows, "Running coflows that this host receives")                      \
+  X(inbound_coflows, "Coflows that this host receives or has not released")            \
+  X(outbound_coflows, "Coflows that this host sends or holds copies of")               \
+  X(held_copies, "Second copies of flows that this host holds for their receivers")    \
+  X(unrepaired_flows, "Flows whose two copies are being checked or rebuilt")           \
+  X(own_facts, "Statuses and parts of manifests that this host replicates")            \
+  X(witness_facts, "Those that it stores as a witness of other hosts")                 \
+  X(catching_up, "1 until this host has caught up with its witnesses")                 \
+  X(lagging_witnesses, "Witnesses of this host that are silent or not up to date")     \
+  X(commit_latency_ns, "Smoothed latency of a write to a majority of the witnesses")   \
   X(stored_bytes, "Bytes announced or received, and not released")                     \
   X(copy_memory_bytes, "Memory held by copies of sent flows")                          \
   X(running_gathers, "Gathers that this host leads")                                   \

@@ -16,8 +16,8 @@ namespace coflow {
 
 class Node {
  public:
-  // Replays `store`. The references must outlive the node.
-  Node(NodeOptions options, Environment& environment, Store& store, Policy& policy, Time now);
+  // Replays `store`. Without one, the node runs only gathers. The arguments must outlive the node.
+  Node(NodeOptions options, Environment& environment, Store* store, Policy& policy, Time now);
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
   ~Node();

@@ -30,7 +30,7 @@ void SerializeBody(Codec& codec, SpecRequest& request) { codec(request.spec); }
 
 template <typename Codec>
 void SerializeBody(Codec& codec, ReadRequest& request) {
-  codec(request.spec, request.flow_ids);
+  codec(request.spec, request.flow_ids, request.allow_unknown_status);
 }
 
 template <typename Codec>
@@ -40,7 +40,13 @@ void SerializeBody(Codec& codec, ReleaseRequest& request) {
 
 template <typename Codec>
 void SerializeBody(Codec& codec, ListRequest& request) {
-  codec(request.id);
+  CoflowFilter& filter = request.filter;
+  codec(filter.id, filter.owner_uid, filter.min_age, filter.is_running_only, request.first_key);
+}
+
+template <typename Codec>
+void SerializeBody(Codec& codec, MoveRequest& request) {
+  codec(request.spec, request.from_host, request.to_host);
 }
 
 template <typename Codec>
@@ -49,7 +55,8 @@ void SerializeBody(Codec& /*codec*/, Done& /*done*/) {}
 template <typename Codec>
 void SerializeBody(Codec& codec, StatusUpdate& update) {
   SerializeFlags(codec, update.at_risk, update.finished_late);
-  codec(update.status, update.miss_reason, update.deadline, update.late_flows);
+  codec(update.status, update.miss_reason, update.deadline, update.late_flows,
+        update.unreachable_host);
   codec.Require(update.status <= Status::kMissed);
 }
 
@@ -62,7 +69,7 @@ void SerializeBody(Codec& codec, FlowData& data) {
 template <typename Codec>
 void SerializeBody(Codec& codec, ReportList& list) {
   uint64_t report_count = list.reports.size();
-  codec(report_count);
+  codec(report_count, list.next_key);
   for (uint64_t index = 0; index < report_count; ++index) {
     if constexpr (Codec::kIsDecoder) {
       if (!codec.IsValid()) return;
@@ -74,12 +81,13 @@ void SerializeBody(Codec& codec, ReportList& list) {
     codec(report.spec, report.inbound_flow_count, report.verified_flow_count,
           report.announced_bytes, report.received_bytes, report.outbound_flow_count,
           report.outbound_bytes, report.sent_bytes, report.opened_after, report.admitted_after,
-          report.demoted_after, report.finished_after, report.demotion_cause);
+          report.demoted_after, report.finished_after, report.demotion_cause, report.age);
+    if (report.demotion_cause) codec(report.demotion_cause->bottleneck);
   }
 }
 
 // An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion.
-static_assert(std::variant_size_v<ClientRequest> == 12 && std::variant_size_v<NodeReply> == 8);
+static_assert(std::variant_size_v<ClientRequest> == 13 && std::variant_size_v<NodeReply> == 8);
 
 template <typename Variant>
 void EncodeVariant(FrameEncoder& encoder, const Variant& value) {

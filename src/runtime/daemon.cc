@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "client/session.h"
-#include "runtime/absent_store.h"
 #include "runtime/log.h"
 #include "runtime/process.h"
 
@@ -69,10 +68,7 @@ Result<> Daemon::LoadHost() {
 
 Result<> Daemon::OpenStorage() {
   executor_.emplace([this] { tasks_.Wake(); });
-  if (options_.data_directory.empty()) {
-    store_ = std::make_unique<AbsentStore>();
-    return {};
-  }
+  if (options_.data_directory.empty()) return {};
   auto file_system = OpenDataDirectory(options_.data_directory, config_, host_);
   if (!file_system) return tl::unexpected(file_system.error());
   file_system_ = *file_system;
@@ -115,7 +111,7 @@ Result<> Daemon::OpenNetwork() {
   node_options->socket_buffer_bytes = link_->GetReceiveCapacity();
   policy_ = CreateDeadlinePolicy();
   now_ = Clock::now();
-  node_.emplace(std::move(*node_options), static_cast<Environment&>(*this), *store_, *policy_,
+  node_.emplace(std::move(*node_options), static_cast<Environment&>(*this), store_.get(), *policy_,
                 now_);
   return {};
 }
@@ -163,7 +159,7 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {
     executor_->RunCompletions();
-    store_health_.LogChanges(*store_);
+    if (store_) store_health_.LogChanges(*store_);
     tasks_.RunTasks();
   }
 
@@ -218,10 +214,6 @@ Result<> Daemon::ShutDown(int abort_descriptor) {
 }
 
 void Daemon::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
-  if (options_.data_directory.empty() && FindSpec(request) != nullptr) {
-    return SendReply(handle, Error{ErrorCode::kInvalidArgument,
-                                   "stored coflows need a node with a data_directory"});
-  }
   // The spec can be newer than the start of the iteration.
   now_ = Clock::now();
   node_->HandleRequest(now_, handle, uid, std::move(request));

@@ -60,6 +60,9 @@ class Daemon final : private Environment, private RequestHandler {
   static bool HasToken(std::span<const epoll_event> events, uint64_t token);
 
  private:
+  [[nodiscard]] std::optional<std::string> GetStoreProblem() const {
+    return store_ ? DescribeStoreProblem(*store_) : std::nullopt;
+  }
   static constexpr ClientId kLocalClientId = ClientServer::kFirstToken;
 
   struct LoadedCluster {
@@ -135,7 +138,7 @@ class Daemon final : private Environment, private RequestHandler {
   std::shared_ptr<DiskFaults> disk_faults_;  // Null unless the link is shaped.
   std::optional<ThreadedExecutor> executor_;
   std::shared_ptr<FileSystem> file_system_;
-  std::unique_ptr<DiskStore> store_;
+  std::unique_ptr<DiskStore> store_;  // Null without a data directory.
   StoreHealthLogger store_health_;
   std::unique_ptr<Link> link_;
   Prober prober_;

@@ -102,7 +102,7 @@ Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
 }
 
 nlohmann::json Daemon::GetInfo() const {
-  const auto write_error = DescribeStoreProblem(*store_);
+  const auto write_error = GetStoreProblem();
   nlohmann::json info{
       {"version", COFLOWD_VERSION},
       {"host_name", host_.name},
@@ -124,9 +124,9 @@ nlohmann::json Daemon::GetInfo() const {
 }
 
 std::vector<Metric> Daemon::CollectMetrics() const {
-  return ListMetrics(node_->GetMetrics(), link_->GetCounters(), store_->GetMetrics(),
-                     {clients_->GetConnectionCount(), wakeup_count_, is_draining_,
-                      DescribeStoreProblem(*store_).has_value()});
+  return ListMetrics(
+      node_->GetMetrics(), link_->GetCounters(), store_ ? store_->GetMetrics() : StoreMetrics{},
+      {clients_->GetConnectionCount(), wakeup_count_, is_draining_, GetStoreProblem().has_value()});
 }
 
 Result<> Daemon::StartMetrics() {
@@ -136,7 +136,7 @@ Result<> Daemon::StartMetrics() {
     auto future = promise->get_future();
     tasks_.Post([this, promise] {
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
-                          is_draining_ ? "the host is draining" : DescribeStoreProblem(*store_),
+                          is_draining_ ? "the host is draining" : GetStoreProblem(),
                           iteration_seconds_});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;

@@ -13,10 +13,9 @@ struct Outcome {
   Status ending = Status::kPending;    // Pending, complete or missed.
   MissReason miss_reason = MissReason::kNone;
   bool finished_late = false;
-  // The incarnation of the lead that could decide is gone. The bytes may have been acknowledged,
-  // so receivers still collect them.
-  bool is_orphaned = false;
-  // The wait for evidence is over. Later evidence still replaces it.
+  // The incarnation of the lead that could decide is gone.
+  bool is_lead_lost = false;
+  // The lead has no record of the coflow, or has been silent for too long. A status replaces this.
   bool is_unknown = false;
 
   bool operator==(const Outcome&) const = default;
@@ -25,11 +24,11 @@ struct Outcome {
   [[nodiscard]] bool HasEnded() const { return ending != Status::kPending; }
   [[nodiscard]] bool IsDemoted() const { return decision == Status::kDemoted; }
   // Without its lead a coflow cannot complete, and a demotion may have been forgotten with it.
-  [[nodiscard]] bool HasLowPriority() const { return IsDemoted() || is_orphaned; }
+  [[nodiscard]] bool HasLowPriority() const { return IsDemoted() || is_lead_lost; }
   [[nodiscard]] bool IsSuccess() const { return ending == Status::kComplete || finished_late; }
   // The status by which the ports schedule the coflow.
   [[nodiscard]] Status GetDemandStatus() const {
-    return is_orphaned && !HasEnded() ? Status::kMissed : GetStatus();
+    return is_lead_lost && !HasEnded() ? Status::kMissed : GetStatus();
   }
   [[nodiscard]] StatusUpdate ToUpdate() const {
     return {.status = GetStatus(), .finished_late = finished_late, .miss_reason = miss_reason};
@@ -41,7 +40,7 @@ struct Outcome {
     return IsFinal(spec) && !IsSuccess();
   }
   // The statuses alone, without the sender's opinion of the lead.
-  [[nodiscard]] Outcome ToEvidence() const {
+  [[nodiscard]] Outcome GetStatuses() const {
     return {decision, ending, miss_reason, finished_late};
   }
 
@@ -52,7 +51,7 @@ struct Outcome {
     if (!HasEnded()) ending = other.ending;
     miss_reason = std::max(miss_reason, other.miss_reason);
     finished_late |= other.finished_late;
-    is_orphaned |= other.is_orphaned;
+    is_lead_lost |= other.is_lead_lost;
     is_unknown |= other.is_unknown;
     return *this != before;
   }
@@ -63,7 +62,7 @@ struct Outcome {
     uint32_t bits = static_cast<uint32_t>(decision) |
                     (HasEnded() ? static_cast<uint32_t>(ending) - 2 : 0) << 2 |
                     static_cast<uint32_t>(miss_reason) << 4 | uint32_t{finished_late} << 7 |
-                    uint32_t{is_orphaned} << 8 | uint32_t{is_unknown} << 9;
+                    uint32_t{is_lead_lost} << 8 | uint32_t{is_unknown} << 9;
     codec(bits);
     if constexpr (Codec::kIsDecoder) {
       const uint32_t ending_bits = (bits >> 2) & 3;
@@ -71,7 +70,7 @@ struct Outcome {
       ending = static_cast<Status>(ending_bits == 0 ? 0 : ending_bits + 2);
       miss_reason = static_cast<MissReason>((bits >> 4) & 7);
       finished_late = (bits & 1 << 7) != 0;
-      is_orphaned = (bits & 1 << 8) != 0;
+      is_lead_lost = (bits & 1 << 8) != 0;
       is_unknown = (bits & 1 << 9) != 0;
       codec.Require(decision <= Status::kDemoted && ending <= Status::kMissed &&
                     miss_reason <= MissReason::kRefused);
@@ -84,19 +83,5 @@ inline uint64_t ComputeFingerprint(FlowId flow_id, uint64_t checksum) {
   const std::array fields{flow_id, checksum};
   return ComputeChecksum(std::as_bytes(std::span(fields)));
 }
-
-// The exact set of attempts that one receiver accepted. A receiver that lost its disk checks the
-// flows that it pulls back against this.
-struct Manifest {
-  uint32_t flow_count = 0;
-  uint64_t digest = 0;  // The sum of the fingerprints.
-
-  bool operator==(const Manifest&) const = default;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(flow_count, Fixed64{digest});
-  }
-};
 
 }  // namespace coflow

@@ -4,156 +4,47 @@
 #include <variant>
 
 #include "store/store.h"
-#include "wire/outcome.h"
+#include "wire/legacy_records.h"
 
 namespace coflow {
 
-enum class GroupKind : uint8_t { kInbound, kTombstone, kCopy, kLead, kFlowList, kWitness };
+enum class GroupKind : uint8_t {
+  kInbound,
+  kLegacyTombstone,
+  kCopy,
+  kLegacyLead,
+  kFlowList,
+  kLegacyWitness,
+  kLeadFacts,
+  kReceiverFacts,
+  kReplica,
+  kAlternateReplica,
+};
 
 constexpr Group MakeGroup(uint64_t key, GroupKind kind) {
   return {key, static_cast<uint8_t>(kind)};
 }
 
-// A time that survives a restart of the daemon, but not a reboot.
-struct ClockTime {
-  uint64_t clock_id = 0;
-  Time time;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(Fixed64{clock_id}, time);
-  }
-};
-
-// kInbound: first, and again when the receiver has every flow or learns the outcome.
-struct InboundRecord {
-  CoflowSpec spec;
-  Outcome outcome;
-  std::optional<Manifest> manifest;
-  bool was_reported = false;  // The lead may have counted this receiver as synced.
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(spec, outcome, manifest, was_reported);
-  }
-};
-
 // kInbound: a small flow with its payload, or the durable prefix of a blob. The last one counts.
 struct FlowRecord {
-  FlowId flow_id = 0;
+  Attempt attempt;
   HostId sender = 0;
-  uint64_t size = 0;
-  uint64_t checksum = 0;
   uint64_t durable_size = 0;
-  BootId sender_boot_id = 0;
+  BootId sender_boot_id = 0;  // Only disk formats 1 and 2 use it.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(flow_id, sender, size, Fixed64{checksum}, durable_size, Fixed64{sender_boot_id});
-    codec.Require(durable_size <= size);
+    codec(attempt.flow_id, sender, attempt.size, Fixed64{attempt.checksum}, durable_size,
+          Fixed64{sender_boot_id});
+    codec.Require(durable_size <= attempt.size);
   }
 };
 
-// kInbound: some of the flows were released.
-struct ReleaseRecord {
-  std::vector<FlowId> flow_ids;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(flow_ids);
-  }
-};
-
-// kTombstone: a receiver has freed the coflow. The payload is the flows' fingerprints.
-struct TombstoneRecord {
-  Outcome outcome;
-  bool was_whole = false;
-  ClockTime expiry;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(outcome, was_whole, expiry);
-  }
-};
-
-// kCopy: a sender's copy of a flow, with its payload.
-struct CopyRecord {
-  CoflowSpec spec;
-  FlowId flow_id = 0;
-  HostId receiver = 0;
-  uint64_t checksum = 0;
-  bool was_stored = false;
-  Outcome outcome;
-  std::optional<Manifest> manifest;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(spec, flow_id, receiver, Fixed64{checksum}, was_stored, outcome, manifest);
-  }
-};
-
-struct HostManifest {
-  HostId host = 0;
-  Manifest manifest;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(host, manifest);
-  }
-};
-
-struct WitnessAnchor {
-  HostId host = 0;
-  std::optional<ClockTime> deadline;  // On the witness's clock; never later than the true one.
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(host, deadline);
-  }
-};
-
-// kLead: the last one counts. Its payload, if any, is the encoded list of HostManifest.
-struct LeadRecord {
-  CoflowSpec spec;
-  uint32_t epoch = 0;
-  Outcome decided;
-  Outcome announced;  // What may be repeated without asking the witnesses.
-  ClockTime deadline;
-  std::vector<WitnessAnchor> witnesses;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(spec, epoch, decided, announced, deadline, witnesses);
-  }
-};
-
-// kFlowList: the payload is the encoded list of ExpectedFlow of an unfinished bulk coflow.
+// kFlowList: the payload is an encoded list of ExpectedFlow. Together, the group's records list the
+// flows of an unfinished bulk coflow.
 struct FlowListRecord {
   template <typename Codec>
   void Serialize(Codec& /*codec*/) {}
-};
-
-// kWitness: the last one counts.
-struct WitnessRecord {
-  uint32_t epoch = 0;
-  Outcome outcome;
-  Duration retention{};
-  ClockTime expiry;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(epoch, outcome, retention, expiry);
-  }
-};
-
-// kInbound: cancels the flow's earlier FlowRecords.
-struct RemovalRecord {
-  FlowId flow_id = 0;
-
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(flow_id);
-  }
 };
 
 // kInbound: several small flows, as if each had a FlowRecord. The payload is their bytes, in order.
@@ -166,9 +57,58 @@ struct FlowBatchRecord {
   }
 };
 
+// kInbound: the first record of the group.
+struct SpecRecord {
+  CoflowSpec spec;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec);
+  }
+};
+
+// kCopy: the second copy of a flow that `receiver` has. Without a payload, it is the group's blob.
+struct CopyRecord {
+  CoflowSpec spec;
+  HostId receiver = 0;
+  Attempt attempt;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, receiver, attempt);
+  }
+};
+
+// kLeadFacts and kReceiverFacts: a fact, whose value is the payload. Without one, it is erased.
+struct FactRecord {
+  HostId owner = 0;
+  FactId id;
+  FactVersion version;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(owner, id, version);
+  }
+};
+
+// kReplica and kAlternateReplica: describes this host's replica of the facts of `owner`. The record
+// with the highest `number` counts.
+struct ReplicaRecord {
+  HostId owner = 0;
+  uint64_t number = 0;
+  WitnessSet witnesses;
+  FactVersion watermark;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(owner, number, witnesses, watermark);
+  }
+};
+
 // The order is the disk format: append only.
-using Record =
-    std::variant<InboundRecord, FlowRecord, ReleaseRecord, TombstoneRecord, CopyRecord, LeadRecord,
-                 FlowListRecord, WitnessRecord, RemovalRecord, FlowBatchRecord>;
+using Record = std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord,
+                            legacy::TombstoneRecord, legacy::CopyRecord, legacy::LeadRecord,
+                            FlowListRecord, legacy::WitnessRecord, legacy::RemovalRecord,
+                            FlowBatchRecord, SpecRecord, CopyRecord, FactRecord, ReplicaRecord>;
 
 }  // namespace coflow

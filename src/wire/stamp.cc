@@ -11,12 +11,14 @@ constexpr Duration kStampInterval = std::chrono::milliseconds(1);
 
 // This is the only part of the promise checker that depends on the frames and the queues.
 template <typename Message>
-std::optional<Stamp> DecodeStamp(const Message& frame, HostId /*destination*/, uint8_t queue) {
+std::optional<Stamp> DecodeStamp(const Message& frame, HostId destination, uint8_t queue) {
   if constexpr (std::is_same_v<Message, DataFrame> || std::is_same_v<Message, OfferFrame> ||
                 std::is_same_v<Message, ReplyFrame>) {
     if (frame.payload.empty()) return std::nullopt;
     const bool is_demoted = queue == kDemotedQueue;
     return Stamp{is_demoted ? StampKind::kDemoted : StampKind::kNormal, frame.key, queue};
+  } else if constexpr (std::is_same_v<Message, CopyOfferFrame>) {
+    return Stamp{StampKind::kCopy, ComputeKey(frame.spec), frame.attempt.flow_id, destination};
   } else if constexpr (std::is_same_v<Message, RequestFrame>) {
     if (frame.body) return Stamp{StampKind::kId, frame.gather.GetKey(), frame.body->coflow_id};
   }

@@ -144,7 +144,7 @@ TEST_P(BatchedDataDirectoryTest, ReturnsBatchedFlows) {
 }
 
 TEST_P(BatchedDataDirectoryTest, KeepsTheStoredFlowOfARunningShuffle) {
-  const Log log = GetHost(0).Submit(ListRequest{.id = LoadSpec("running").id});
+  const Log log = GetHost(0).Submit(ListRequest{{.id = LoadSpec("running").id}});
   const auto* list = Finish(log).GetLast<ReportList>();
   ASSERT_NE(list, nullptr);
   EXPECT_THAT(list->reports,

@@ -36,8 +36,8 @@ constexpr Outcome kOutcome{.decision = Status::kDemoted,
                            .finished_late = true,
                            .is_unknown = true};
 constexpr Outcome kOtherOutcome{
-    .decision = Status::kAdmitted, .ending = Status::kComplete, .is_orphaned = true};
-constexpr Manifest kManifest{.flow_count = 3, .digest = 0x3132333435363738};
+    .decision = Status::kAdmitted, .ending = Status::kComplete, .is_lead_lost = true};
+constexpr ManifestDigest kManifest{.flow_count = 3, .sum = 0x3132333435363738};
 constexpr ClockTime kClockTime{.clock_id = kNonce, .time = kTime};
 constexpr std::array kPayload{std::byte{'a'}, std::byte{'b'}, std::byte{'c'}};
 
@@ -84,43 +84,42 @@ TEST(ReleasedMessagesTest, LogRecords) {
     ExpectTagged<Record>(record, hex);
   };
   expect(
-      InboundRecord{
+      legacy::InboundRecord{
           .spec = kSpec, .outcome = kOutcome, .manifest = kManifest, .was_reported = true},
       "00e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a050103383736353433323101");
-  expect(FlowRecord{.flow_id = 3,
+  expect(FlowRecord{.attempt = {3, 2000, kChecksum},
                     .sender = 6,
-                    .size = 2000,
-                    .checksum = kChecksum,
                     .durable_size = 1000,
                     .sender_boot_id = kNonce},
          "010306d00f1817161514131211e8072827262524232221");
-  expect(ReleaseRecord{.flow_ids = {3, 4}}, "02020304");
-  expect(TombstoneRecord{.outcome = kOutcome, .was_whole = true, .expiry = kClockTime},
+  expect(legacy::ReleaseRecord{.flow_ids = {3, 4}}, "02020304");
+  expect(legacy::TombstoneRecord{.outcome = kOutcome, .was_whole = true, .expiry = kClockTime},
          "039a05012827262524232221e2a2f3ad07");
-  expect(CopyRecord{.spec = kSpec,
-                    .flow_id = 3,
-                    .receiver = 6,
-                    .checksum = kChecksum,
-                    .was_stored = true,
-                    .outcome = kOutcome,
-                    .manifest = kManifest},
+  expect(legacy::CopyRecord{.spec = kSpec,
+                            .flow_id = 3,
+                            .receiver = 6,
+                            .checksum = kChecksum,
+                            .was_stored = true,
+                            .outcome = kOutcome,
+                            .manifest = kManifest},
          "04e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040103061817161514131211019a0501033"
          "837363534333231");
-  expect(LeadRecord{.spec = kSpec,
-                    .epoch = 2,
-                    .decided = kOutcome,
-                    .announced = kOtherOutcome,
-                    .deadline = kClockTime,
-                    .witnesses = {{6, kClockTime}, {7}}},
+  expect(legacy::LeadRecord{.spec = kSpec,
+                            .epoch = 2,
+                            .decided = kOutcome,
+                            .announced = kOtherOutcome,
+                            .deadline = kClockTime,
+                            .witnesses = {{6, kClockTime}, {7}}},
          "05e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401029a0585022827262524232221e2a2f"
          "3ad070206012827262524232221e2a2f3ad070700");
   expect(FlowListRecord{}, "06");
-  expect(WitnessRecord{.epoch = 2, .outcome = kOutcome, .retention = 1h, .expiry = kClockTime},
-         "07029a058080c58bc6d1012827262524232221e2a2f3ad07");
-  expect(RemovalRecord{.flow_id = 3}, "0803");
+  expect(
+      legacy::WitnessRecord{.epoch = 2, .outcome = kOutcome, .retention = 1h, .expiry = kClockTime},
+      "07029a058080c58bc6d1012827262524232221e2a2f3ad07");
+  expect(legacy::RemovalRecord{.flow_id = 3}, "0803");
   // Since 0.2.0.
-  const FlowRecord first_flow{3, 6, 2000, kChecksum, 1000, kNonce};
-  const FlowRecord second_flow{4, 7, 100, kNonce, 50, kChecksum};
+  const FlowRecord first_flow{{3, 2000, kChecksum}, 6, 1000, kNonce};
+  const FlowRecord second_flow{{4, 100, kNonce}, 7, 50, kChecksum};
   expect(
       FlowBatchRecord{{first_flow, second_flow}},
       "09020306d00f1817161514131211e80728272625242322210407642827262524232221321817161514131211");
@@ -209,7 +208,7 @@ TEST(ReleasedMessagesTest, ClientRequests) {
                 "1f00000002c80105e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
   ExpectRequest(StatusRequest{kSpec},
                 "1f00000002c80106e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
-  ExpectRequest(ListRequest{.id = 4711}, "0600000002c8010701e724");
+  ExpectRequest(ListRequest{{.id = 4711}}, "0600000002c8010701e724");
 }
 
 TEST(ReleasedMessagesTest, ClientReplies) {

@@ -2,7 +2,6 @@
 #include <map>
 #include <random>
 
-#include "core/retention/flow_table.h"
 #include "core/scenario.h"
 #include "core/transfer/reassembly.h"
 
@@ -76,30 +75,6 @@ TEST(ReassemblyGrowthTest, WaitingFlowHoldsOnlyItsFirstBytes) {
   EXPECT_EQ(allocated_bytes, content.size);
   EXPECT_THAT(reassembly.TakeChunk()->GetResidentBytes(), testing::ElementsAreArray(bytes));
   EXPECT_EQ(allocated_bytes, 0);
-}
-
-TEST(FlowTableTest, MatchesAnOrderedMap) {
-  std::mt19937_64 random(1);
-  const auto token = std::make_shared<int>();
-  {
-    FlowTable<std::shared_ptr<int>> table;
-    std::map<FlowId, std::shared_ptr<int>*> expected;
-    for (int step = 0; step < 5000; ++step) {
-      if (step == 100) table.Reserve(300);
-      const FlowId id = random() % 2000;
-      const auto found = expected.find(id);
-      ASSERT_EQ(table.Find(id), found == expected.end() ? nullptr : found->second);
-      if (found == expected.end()) {
-        expected[id] = &table.Emplace(id, token);
-      } else {
-        table.Erase(id);
-        expected.erase(found);
-      }
-      ASSERT_EQ(token.use_count(), expected.size() + 1);
-    }
-    EXPECT_EQ(std::map(table.begin(), table.end()), expected);
-  }
-  EXPECT_EQ(token.use_count(), 1);
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ using RecoveryTest = ScenarioTest;
 
 template <typename Message>
 class LostFrameTest : public ScenarioTest {};
-using LostFrames = testing::Types<OfferFrame, DataFrame, GrantFrame, ReceiptFrame, ExpectFrame,
-                                  ReportFrame, VerdictFrame>;
+using LostFrames = testing::Types<OfferFrame, DataFrame, GrantFrame, ReceiptFrame, FlowListFrame,
+                                  ReportFrame, StatusFrame>;
 TYPED_TEST_SUITE(LostFrameTest, LostFrames);
 
 TYPED_TEST(LostFrameTest, CoflowStillCompletes) {

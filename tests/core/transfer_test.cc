@@ -82,7 +82,7 @@ TEST_F(TransferTest, OverloadedSenderProposesTheDemotion) {
   const Coflow large = Launch(1, {.timeout = 100ms, .flows = MakeFanIn(1, 0, 1)}, 900'000);
   const Coflow small = Launch(2, {.timeout = 101ms, .flows = MakeFanIn(2, 0, 1)}, 500'000);
   ExpectOnTime(small);
-  const Log list = GetHost(1).Submit(ListRequest{large.spec.id});
+  const Log list = GetHost(1).Submit(ListRequest{{large.spec.id}});
   const auto cause = Finish(list).GetLast<ReportList>()->reports.at(0).demotion_cause;
   ASSERT_TRUE(cause);
   EXPECT_EQ(cause->host, 0);

@@ -159,11 +159,17 @@ class FuzzRun {
         frame.checksum = FlowContent{.size = kFlowSizes[frame.checksum]}.ComputeChecksum();
       }
     }
+    if constexpr (requires { frame.attempt; }) {
+      if (frame.attempt.checksum < 3) {
+        frame.attempt.size = kFlowSizes[frame.attempt.checksum];
+        frame.attempt.checksum = FlowContent{.size = frame.attempt.size}.ComputeChecksum();
+      }
+    }
     if constexpr (std::is_same_v<Message, OfferFrame>) {
-      if (frame.detail) frame.detail->spec = spec;
-    } else if constexpr (std::is_same_v<Message, ReportFrame>) {
       if (frame.spec) frame.spec = spec;
-    } else if constexpr (std::is_same_v<Message, ExpectFrame>) {
+    } else if constexpr (std::is_same_v<Message, ReportFrame>) {
+      if (frame.query) frame.query->spec = spec;
+    } else if constexpr (requires { frame.spec; }) {
       frame.spec = spec;
     }
     EncodeTagged<Frame>(bytes, frame);

@@ -73,7 +73,7 @@ class IpcTest : public testing::Test {
         ReleaseRequest{kSpec, {7}, true},
         CancelRequest{kSpec},
         StatusRequest{kSpec},
-        ListRequest{8},
+        ListRequest{{8, 9, std::chrono::seconds(10), true}, 11},
         GatherRequest{"search", 1000, 9, Time(5s), 1s, 2, 1, {{1, 2}, {3}}, {payload}},
         ServeRequest{"search", {{1000, 1001}, true}},
         AnswerRequest{7, Time(4s), 8, payload},

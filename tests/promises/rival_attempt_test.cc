@@ -111,16 +111,8 @@ TEST_F(RivalAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWasLost)
   ASSERT_TRUE(GetHost(0).Start());
   cluster->RunFor(600ms);
   // Only the attempt that this host has just sent is heard of at first.
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    bool is_poll = false;
-    Decoder decoder(datagram.GetPlaintext());
-    while (decoder.GetRemainingSize() > 0) {
-      DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
-        if constexpr (std::is_same_v<Message, OfferFrame>) is_poll |= frame.is_poll;
-      });
-    }
-    return !is_poll;
-  });
+  cluster->GetFabric().SetFilter(
+      [&](const SimulatedDatagram& datagram) { return !HasFrame<CopyOfferFrame>(datagram); });
   cluster->GetFabric().HealPartitions();
   Send(coflow, coflow.flows[0], 101);
   cluster->RunFor(200ms);

@@ -20,7 +20,7 @@ class ConvergenceTest : public testing::TestWithParam<std::tuple<int, PartitionD
   int CountUndemotedSenders() {
     std::vector<std::shared_ptr<const ReplyLog>> logs;
     for (HostId host = 1; host <= kSenderCount; ++host) {
-      logs.push_back(cluster_.GetHost(host).Submit(ListRequest{.id = 1}));
+      logs.push_back(cluster_.GetHost(host).Submit(ListRequest{{.id = 1}}));
     }
     cluster_.RunFor(1ms);
     return std::ranges::count_if(logs, [](const auto& log) {

@@ -5,8 +5,9 @@
 
 namespace coflow {
 
-// The most that two hosts' clock rates are assumed to differ, which is twice NTP's slew limit.
-inline constexpr double kClockRateTolerance = 0.001;
+// The most by which one host's clock runs faster than another's. chrony slews CLOCK_MONOTONIC by up
+// to a twelfth in either direction, and (13/12) / (11/12) is 1.182.
+inline constexpr double kClockRateTolerance = 0.182;
 
 class PeerClock {
  public:

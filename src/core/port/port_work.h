@@ -30,4 +30,9 @@ inline PortWork ComputePayloadWork(const NodeServices& services, uint64_t size) 
   return {GetWireBytes(services.GetMaxPlaintextSize(), size), (size + capacity - 1) / capacity};
 }
 
+// The inverse, for any sum of such work.
+inline uint64_t ComputePayloadSize(const NodeServices& services, PortWork work) {
+  return work.wire_bytes - work.datagram_count * (ComputePayloadWork(services, 1).wire_bytes - 1);
+}
+
 }  // namespace coflow

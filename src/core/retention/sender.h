@@ -1,89 +1,67 @@
-// The life of outgoing flows: from Send, through the result, to the release of the copy.
+// The flows that this host's jobs send, from Send until their result. A flow whose receiver may
+// still need it then moves to the copy store.
 //
-// The sender holds the copy, so the sender asks when something is overdue; a receiver sends each
-// Receipt once.
+// A receiver sends each Receipt once, so the sender repeats its Offer when one is overdue.
 #pragma once
 
-#include "core/retention/outbound.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "core/retention/copy_store.h"
+#include "core/retention/sent_coflow.h"
+#include "core/status/lead.h"
 
 namespace coflow {
 
-Error MakeConflictError(const CoflowSpec& spec, FlowId flow_id, HostId receiver);
-
 class Sender {
  public:
-  using LeadOfferCallback = std::function<void(CoflowKey, HostId receiver)>;
+  Sender(Ports& ports, const LogWriter& log, const Timing& timing, Follower& follower, Lead& lead,
+         CopyStore& copies)
+      : services_(ports.GetServices()),
+        ports_(ports),
+        log_(log),
+        timing_(timing),
+        follower_(follower),
+        lead_(lead),
+        copies_(copies) {}
 
-  // `on_lead_offer` runs before the first Offer of each flow of a coflow that this host leads.
-  Sender(Context& context, Ports& ports, Follower& follower, LeadOfferCallback on_lead_offer);
-
-  void HandleSend(RequestHandle handle, const SendRequest& request);
-  // Keeps a copy of a flow within another host, and offers it only if that host lacks it. The reply
-  // comes when the copy is no longer needed. Incarnation `origin_boot_id` of that host took the
-  // Send.
-  void HandleBackup(RequestHandle handle, const SendRequest& request, BootId origin_boot_id);
-  // True if this host holds another attempt of the flow.
-  [[nodiscard]] bool HasOtherLocalAttempt(CoflowKey key, FlowId flow_id, uint64_t checksum);
-  void HandleGrant(HostId peer, const GrantFrame& frame);
+  Result<> HandleSend(RequestHandle handle, CoflowKey key, const SendRequest& request);
+  // Returns false if this host does not send the flow.
+  bool HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
-  void HandleDemote(HostId peer, const DemoteFrame& frame);
-  void HandleReleaseCheck(HostId peer, ReleaseCheckFrame frame);
-  void HandleDisconnect(ClientId client);
-  void HandleIncarnation(HostId peer, bool has_restarted);
-  void ApplyView(CoflowKey key);
-  void Restore(const CopyRecord& record, PayloadRef payload);
-  void SpillAll();
-  void HandleEvents();
+  void MergeOutcome(CoflowKey key, const Outcome& outcome);
+  void HandleIncarnation(HostId peer);
+  // Call after each Poll of the egress port.
+  void HandlePortEvents();
 
-  void Describe(const std::function<CoflowReport*(const CoflowSpec&)>& get_report) const;
+  [[nodiscard]] PayloadRef FindPayload(CoflowKey key, HostId receiver, const Attempt& attempt);
+  // Writes the flows that are in memory to the log, since their receivers may have stored them.
+  void SpillAllFlows();
+  void Describe(CoflowListing& listing) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
 
  private:
-  friend struct OutboundFlow;
-  friend struct OutboundCoflow;
+  friend class SentCoflow;
+  friend struct SentFlow;
 
-  OutboundFlow* FindFlow(CoflowKey key, FlowId flow_id, HostId receiver);
-  OutboundFlow& CreateFlow(const SendRequest& request, CoflowKey key);
-  // Schedules the flow's unsent bytes, until the deadline.
-  void StartFlow(OutboundFlow& flow);
-  // The unfinished flows only ask for their results, until a receiver grants their bytes again.
-  void StopFlows(OutboundCoflow& coflow);
-  [[nodiscard]] bool IsExpired(const OutboundCoflow& coflow) const;
-  // Ends the flow's requests with `reply`, and frees it; its coflow too if it was the last.
-  // `is_obsolete`: no receiver needs the flow, because the job released it or its coflow failed.
-  void RemoveFlow(OutboundFlow& flow, const NodeReply& reply, bool is_obsolete = false);
-  void AnswerRequests(OutboundFlow& flow, const NodeReply& reply);
-  // Returns false if the coflow has failed and is freed.
-  bool MergeOutcome(OutboundCoflow& coflow, Outcome outcome, Time deadline);
-  // The same, for the fields of a frame from receiver `peer`.
-  bool MergeAnswer(HostId peer, OutboundCoflow& coflow, Outcome outcome, Duration time_left);
-  void CheckLeadRestart(OutboundCoflow& coflow);
-  void UpdateDemand(OutboundCoflow& coflow);
-  void RepeatOffer(OutboundFlow& flow, bool with_payload);
-  void HandleFirstOffer(OutboundFlow& flow);
-  void Acknowledge(OutboundFlow& flow);
-  // The time by which the outcome should have arrived.
-  [[nodiscard]] Time GetOverdueTime(const OutboundFlow& flow) const;
-  void SchedulePoll(OutboundFlow& flow);
-  void Reoffer(OutboundFlow& flow);
-  void NoteLostOffer(OutboundFlow& flow);
-  void HandleFlowTimeout(OutboundFlow& flow);
-  void HandleDeadline(OutboundCoflow& coflow);
-  void HandleExpiry(OutboundCoflow& coflow);
-  void Spill(OutboundFlow& flow);
+  // Calls `action` if the coflow exists, and then frees it if it has no flows left.
+  template <typename Action>
+  void UpdateCoflow(CoflowKey key, Action action);
+  void HandleTimeout(CoflowKey key);
+  void RememberOutcome(CoflowKey key, const Outcome& outcome);
 
-  Context& context_;
-  Transmitter& transmitter_;
-  Peers& peers_;
-  Follower& follower_;
-  LeadOfferCallback on_lead_offer_;
+  NodeServices& services_;
   Ports& ports_;
+  const LogWriter& log_;
+  const Timing& timing_;
+  Follower& follower_;
+  Lead& lead_;
+  CopyStore& copies_;
   OutboundEvents events_;
-  std::unordered_map<CoflowKey, OutboundCoflow> coflows_;
+  std::map<CoflowKey, SentCoflow> coflows_;
   size_t flow_count_ = 0;
-  // A Bloom filter of the coflows of which this incarnation dropped a flow that was not obsolete.
-  // Empty until the first one. A false positive only withholds the proof of a release.
-  std::vector<bool> dropped_keys_;
+  // Of recent coflows with the demoted priority, so that a later Send does not raise it again. The
+  // first table replaces the second when it is full.
+  std::array<absl::flat_hash_map<CoflowKey, Outcome>, 2> recent_outcomes_;
 };
 
 }  // namespace coflow

@@ -1,112 +1,118 @@
-// This host's side of the exchange with each coflow's lead, shared by the receiver, the sender and
-// watching clients. The host's state goes to the lead in Reports; the outcome returns in Verdicts.
+// This host's side of the exchange with each coflow's lead. The host's state goes to the lead in
+// Reports, and the outcome returns in StatusFrames. The receiver, the sender and the clients'
+// requests share one view of a coflow, which exists while any of them holds it.
 #pragma once
 
-#include "core/context.h"
-#include "core/peer/peers.h"
+#include <map>
+
+#include "core/status/timing.h"
 
 namespace coflow {
 
 class Follower;
 
-class CoflowView {
+enum class ViewState : uint8_t {
+  kIdle,      // The lead knows this host's state. It is queried only if the outcome is overdue.
+  kQuerying,  // The state is repeated until the lead responds.
+  // The lead has been silent for too long after the deadline. Requests fail, and queries go on.
+  kLeadSilent,
+  kFinished,  // The outcome is final, or the lead has said that it does not know it.
+};
+
+constexpr bool IsValidTransition(ViewState from, ViewState to) {
+  return from != ViewState::kFinished || to == ViewState::kFinished;
+}
+
+class CoflowView : public std::enable_shared_from_this<CoflowView> {
  public:
   CoflowView(Follower& follower, const CoflowSpec& coflow_spec, CoflowKey coflow_key);
+  CoflowView(const CoflowView&) = delete;
+  CoflowView& operator=(const CoflowView&) = delete;
+  ~CoflowView();
 
-  // The lead's outcome; also unknown while the lead has been silent past the bounded wait.
-  [[nodiscard]] Outcome GetOutcome() const {
-    Outcome result = outcome_;
-    result.is_unknown = (result.is_unknown || is_abandoned_) && !outcome_.IsFinal(spec);
-    return result;
+  // What the lead has announced. It is also unknown while the lead is silent.
+  [[nodiscard]] Outcome GetOutcome() const;
+  [[nodiscard]] ViewState GetState() const { return state_; }
+  // The best estimate, for scheduling.
+  [[nodiscard]] Time GetDeadline() const { return deadline_; }
+  // Never later than the true deadline.
+  [[nodiscard]] std::optional<Time> GetSafeDeadline() const { return safe_deadline_; }
+  // The outcome is at least as recent as this time.
+  [[nodiscard]] Time GetResponseTime() const { return response_time_; }
+  // The lead's own response showed no time left.
+  [[nodiscard]] bool IsOverdue() const { return is_overdue_; }
+  // See StatusFrame.
+  [[nodiscard]] std::optional<uint32_t> GetFlowCount() const { return flow_count_; }
+  [[nodiscard]] std::optional<HostId> GetUnreachableReceiver() const {
+    return unreachable_receiver_;
   }
+
+  // Call one of these after changing `host_state`. The first requests a response. With the second,
+  // the outcome normally serves as one. The third sends nothing unless `delay` passes.
+  void QueryLead();
+  void ReportLazily();
+  void QueryLeadAfter(Duration delay);
+  // Cancels the effect of QueryLeadAfter.
+  void ScheduleNextQuery();
+  // Adds what the lead announced, however it was relayed.
+  void MergeOutcome(const Outcome& outcome, std::optional<Duration> time_left = std::nullopt);
 
   const CoflowSpec spec;
   const CoflowKey key;
-  Time deadline;  // The best estimate, for scheduling.
-  std::optional<Manifest> manifest;
-  HostState state;  // Call Follower::Publish after changing it.
+  HostState host_state;
 
  private:
   friend class Follower;
-  enum class WaiterKind : uint8_t { kWatch, kCancel, kStatus };
-  struct Waiter {
-    RequestHandle handle;
-    WaiterKind kind;
-    Time request_time;
-    std::optional<Outcome> reported;
-  };
 
+  void HandleLeadStatus(const StatusFrame& frame);
+  void AwaitResponse(Duration timeout);
+  void SendQuery();
+  void CheckSilence();
+
+  Follower& follower_;
+  ViewState state_ = ViewState::kIdle;
+  bool is_overdue_ = false;
   Outcome outcome_;
+  Time deadline_;
   std::optional<Time> safe_deadline_;
-  Time first_question_time_ = Time::max();
-  Time last_question_time_ = Time::min();
-  Time change_time_ = Time::min();  // Of the last change of `state`.
-  Time answer_time_ = Time::min();  // Of the last Report that a deciding lead answered.
+  std::optional<uint32_t> flow_count_;
+  std::optional<HostId> unreachable_receiver_;
+  Time first_query_time_ = Time::max();
+  Time last_query_time_ = Time::min();
+  Time change_time_ = Time::min();  // Of the last change of `host_state`.
+  Time response_time_ = Time::min();
   Time heard_time_;
-  std::vector<Waiter> waiters_;
   Retry retry_;
-  Timer abandon_timer_;
-  int reference_count_ = 0;
-  bool is_acknowledged_ = true;
-  bool is_abandoned_ = false;
+  Timer silence_timer_;
 };
+
+using ViewRef = std::shared_ptr<CoflowView>;
 
 class Follower {
  public:
-  enum class Delivery : uint8_t {
-    kPrompt,  // The lead answers at once.
-    kLazy,    // The outcome normally serves as the acknowledgement.
-  };
-  using LateFlowSource = std::function<std::vector<ExpectedFlow>(CoflowKey)>;
+  Follower(NodeServices& services, Transmitter& transmitter, Peers& peers, const Timing& timing)
+      : services_(services), transmitter_(transmitter), peers_(peers), timing_(timing) {}
 
-  Follower(Context& context, Transmitter& transmitter, Peers& peers, LateFlowSource get_late_flows);
+  // `known_outcome` is what this host has recorded.
+  ViewRef GetView(const CoflowSpec& spec, CoflowKey key, const Outcome& known_outcome = {});
+  [[nodiscard]] CoflowView* FindView(CoflowKey key);
 
-  CoflowView& Acquire(const CoflowSpec& spec, CoflowKey key);
-  void Release(CoflowView& view);
-  [[nodiscard]] CoflowView* Find(CoflowKey key);
-
-  void Publish(CoflowView& view, Delivery delivery);
-  // Asks the lead only if nothing else makes the question unnecessary within `delay`.
-  void PublishAfter(CoflowView& view, Duration delay);
-  // Call instead after changing only `needs_list`, which can wait.
-  void ScheduleQuestion(CoflowView& view);
-  void ProposeDemotion(CoflowView& view, DemotionCause cause);
-  // Adds what the lead announced, however it was relayed.
-  void MergeOutcome(CoflowView& view, const Outcome& outcome,
-                    std::optional<Duration> time_left = std::nullopt);
-
-  void HandleVerdict(HostId peer, const VerdictFrame& frame);
-  void HandleWatch(RequestHandle handle, const CoflowSpec& spec);
-  void HandleCancel(RequestHandle handle, const CoflowSpec& spec);
-  void HandleStatus(RequestHandle handle, const CoflowSpec& spec);
-  void HandleDisconnect(ClientId client);
-  void HandleIncarnation(HostId peer);
+  void HandleStatus(HostId peer, const StatusFrame& frame);
+  // The lead has lost what this host reported.
+  void HandleRestart(HostId lead);
 
   // The coflows whose view has changed since the last call.
-  std::vector<CoflowKey> TakeChangedKeys();
-  // Answers clients and frees unused views; called once the roles have seen every change.
-  void NotifyClients();
-  [[nodiscard]] size_t GetViewCount() const { return views_.size(); }
+  std::vector<CoflowKey> TakeChangedKeys() { return std::exchange(changed_keys_, {}); }
 
  private:
   friend class CoflowView;
-  using Waiter = CoflowView::Waiter;
-  using WaiterKind = CoflowView::WaiterKind;
 
-  CoflowView& AddWaiter(RequestHandle handle, const CoflowSpec& spec, WaiterKind kind);
-  void SendReport(CoflowView& view, bool is_question, Duration delay = {});
-  void CheckAbandonment(CoflowView& view);
-  // Returns true if the request has ended.
-  bool NotifyWaiter(CoflowView& view, Waiter& waiter);
-  void SendUpdate(const CoflowView& view, RequestHandle handle, const Outcome& outcome);
-
-  Context& context_;
+  NodeServices& services_;
   Transmitter& transmitter_;
   Peers& peers_;
-  LateFlowSource get_late_flows_;
-  std::unordered_map<CoflowKey, CoflowView> views_;
+  const Timing& timing_;
+  std::map<CoflowKey, CoflowView*> views_;
   std::vector<CoflowKey> changed_keys_;
-  std::vector<CoflowKey> unnotified_keys_;
 };
 
 Error MakeUnknownOutcomeError(const CoflowSpec& spec);

@@ -2,48 +2,144 @@
 
 namespace coflow {
 
-Witness::Entry::Entry(Witness& owner, CoflowKey key)
-    : expiry_timer(owner.context_.timers, [&owner, key] {
-        owner.context_.store.Drop(MakeGroup(key, GroupKind::kWitness));
-        owner.entries_.erase(key);
-      }) {}
+size_t BoundEncodedSize(const Fact& fact) {
+  constexpr size_t kMaxFactHeaderBytes = 36;
+  return fact.value.size() + kMaxFactHeaderBytes;
+}
 
-void Witness::HandleRequest(HostId peer, const WitnessRequestFrame& frame) {
-  if (frame.epoch > 0 && !entries_.contains(frame.key) &&
-      entries_.size() >= context_.options.max_coflow_count) {
-    return;
+size_t GetFactCapacity(const Transmitter& transmitter, HostId peer) {
+  constexpr size_t kMaxFactFrameBytes = 1190;
+  constexpr size_t kFrameHeaderBytes = 48;
+  return std::min(transmitter.GetMaxPlaintextSize(peer), kMaxFactFrameBytes) - kFrameHeaderBytes;
+}
+
+Witness::Replica::Replica(Witness& witness, HostId owner)
+    : table(witness.services_, witness.log_, owner),
+      ack_timer(witness.services_.timers,
+                [this, &witness, owner] {
+                  witness.transmitter_.Post(
+                      owner, WitnessAckFrame{session.id, WriteResult::kDurable,
+                                             session.durable_count, witness.services_.now});
+                }),
+      idle_timer(witness.services_.timers,
+                 [this, &witness, owner] { witness.HandleIdleTimeout(owner, *this); }),
+      discard_timer(witness.services_.timers, [this, &witness] { witness.DiscardFacts(*this); }) {
+  idle_timer.Set(witness.services_.now + witness.services_.options.host_loss_timeout);
+}
+
+// An owner with facts sends heartbeats to its witnesses, and dismisses any other host that writes.
+void Witness::HandleIdleTimeout(HostId owner, Replica& replica) {
+  if (replica.table.GetFacts().empty()) return;
+  transmitter_.Post(owner, WitnessAckFrame{.result = WriteResult::kNoSession});
+  replica.idle_timer.Set(services_.now + services_.options.host_loss_timeout);
+}
+
+Witness::Replica& Witness::GetReplica(HostId owner) {
+  return replicas_.try_emplace(owner, *this, owner).first->second;
+}
+
+Witness::Replica* Witness::FindSession(HostId owner, uint64_t session) {
+  Replica& replica = GetReplica(owner);
+  if (session != 0 && replica.session.id == session) return &replica;
+  transmitter_.Post(owner, WitnessAckFrame{session, WriteResult::kNoSession});
+  return nullptr;
+}
+
+void Witness::HandleOpen(HostId owner, const WitnessOpenFrame& frame) {
+  Replica& replica = GetReplica(owner);
+  if (!frame.witnesses || frame.witnesses->epoch < replica.table.GetWitnesses().epoch) {
+    return SendState(owner, frame.request_id);
   }
-  WitnessReplyFrame reply{
-      .key = frame.key, .request_time = frame.sent_time, .clock_id = context_.options.clock_id};
-  if (frame.epoch > 0 || entries_.contains(frame.key)) {
-    Entry& entry = entries_.try_emplace(frame.key, *this, frame.key).first->second;
-    if (frame.epoch > entry.epoch) entry.outcome = {};
-    if (frame.epoch >= entry.epoch &&
-        (entry.outcome.Merge(frame.outcome) || frame.epoch > entry.epoch)) {
-      entry.epoch = frame.epoch;
-      const Time expiry = RoundUpToSecond(context_.now + frame.retention);
-      entry.expiry_timer.Set(expiry);
-      context_.AppendRecord(
-          MakeGroup(frame.key, GroupKind::kWitness),
-          WitnessRecord{
-              entry.epoch, entry.outcome, frame.retention, {context_.options.clock_id, expiry}});
-    }
-    reply.epoch = entry.epoch;
-    reply.outcome = entry.outcome;
+  // The owner repeats the frame, and in the end replaces a witness that cannot write.
+  if (log_.GetStore().GetWriteError()) return;
+  if (frame.request_id != replica.session.request_id) {
+    const bool is_member = std::ranges::count(frame.witnesses->hosts, services_.options.host) > 0;
+    replica.session = {is_member ? services_.random() | 1 : 0, frame.request_id};
+    replica.is_verified &= is_member;
+    replica.ack_timer.Stop();
+    replica.discard_timer.Stop();
+    replica.table.SetWitnesses(*frame.witnesses);
   }
-  // A retransmission to a host whose disk has failed must not grow the queue of waiters.
-  if (context_.store.GetWriteError()) return;
-  context_.WaitUntilDurable(/*force_sync=*/true, [this, peer, reply]() mutable {
-    reply.witness_time = context_.now;
-    transmitter_.Post(peer, reply);
+  log_.WaitUntilDurable(0s, [this, &replica, owner, request_id = frame.request_id] {
+    if (replica.session.request_id != request_id) return;
+    if (replica.session.id == 0) DiscardFacts(replica);
+    SendState(owner, request_id);
   });
 }
 
-void Witness::Restore(CoflowKey key, const WitnessRecord& record) {
-  Entry& entry = entries_.try_emplace(key, *this, key).first->second;
-  entry.epoch = record.epoch;
-  entry.outcome = record.outcome;
-  entry.expiry_timer.Set(context_.RestoreTime(record.expiry, record.retention));
+void Witness::SendState(HostId owner, uint64_t request_id) {
+  const Replica& replica = GetReplica(owner);
+  const Session& session = replica.session;
+  transmitter_.Post(owner,
+                    WitnessStateFrame{.request_id = request_id,
+                                      .has_store = true,
+                                      .is_verified = replica.is_verified,
+                                      .witnesses = replica.table.GetWitnesses(),
+                                      .watermark = replica.table.GetWatermark(),
+                                      .session = session.request_id == request_id ? session.id : 0,
+                                      .clock = {services_.options.clock_id, services_.now}});
+}
+
+void Witness::DiscardFacts(Replica& replica) {
+  const FactTable::Map& facts = replica.table.GetFacts();
+  for (size_t count = 0; count < kSliceSize && !facts.empty(); ++count) {
+    const FactId id = facts.begin()->first;
+    replica.table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
+  }
+  if (!facts.empty()) replica.discard_timer.Set(services_.now + kSliceInterval);
+}
+
+void Witness::HandleWrite(HostId owner, const WitnessWriteFrame& frame) {
+  Replica* replica = FindSession(owner, frame.session);
+  if (replica == nullptr || log_.GetStore().GetWriteError()) return;
+  replica->idle_timer.Set(services_.now + services_.options.host_loss_timeout);
+  Session& session = replica->session;
+  if (frame.first_index > session.applied_count) {
+    if (std::exchange(session.reported_gap, session.applied_count) == session.applied_count) return;
+    return transmitter_.Post(owner, WitnessAckFrame{session.id, WriteResult::kGap,
+                                                    session.applied_count, services_.now});
+  }
+  for (; session.applied_count < frame.first_index + frame.changes.size();
+       ++session.applied_count) {
+    const Fact& fact = frame.changes[session.applied_count - frame.first_index];
+    replica->table.ApplyChange(fact.id, fact.version,
+                               fact.value.empty() ? nullptr : MemoryPayload::Copy(fact.value));
+  }
+  replica->table.AdvanceWatermark(frame.watermark);
+  replica->is_verified |= frame.watermark != FactVersion{};
+  log_.WaitUntilDurable(frame.sync_delay, [this, replica, written = session] {
+    if (replica->session.id != written.id) return;
+    replica->session.durable_count = written.applied_count;
+    replica->ack_timer.Set(services_.now);
+  });
+}
+
+void Witness::HandleScan(HostId owner, const WitnessScanFrame& frame) {
+  const Replica* replica = FindSession(owner, frame.session);
+  if (replica == nullptr) return;
+  WitnessPageFrame page{frame.session, frame.begin, frame.end};
+  if (replica->table.ComputeDigest(frame.begin, frame.end) != frame.digest) {
+    std::vector<Fact>& facts = page.facts.emplace();
+    const FactTable::Map& table = replica->table.GetFacts();
+    size_t size = 0;
+    for (auto entry = table.lower_bound(frame.begin);
+         entry != table.end() && entry->first < page.end; ++entry) {
+      const Fact fact{entry->first, entry->second.version, entry->second.value->GetResidentBytes()};
+      size += BoundEncodedSize(fact);
+      if (!facts.empty() && size > GetFactCapacity(transmitter_, owner)) {
+        page.end = fact.id;
+      } else {
+        facts.push_back(fact);
+      }
+    }
+  }
+  transmitter_.Post(owner, page);
+}
+
+size_t Witness::CountFacts() const {
+  size_t count = 0;
+  for (const auto& [owner, replica] : replicas_) count += replica.table.GetFacts().size();
+  return count;
 }
 
 }  // namespace coflow

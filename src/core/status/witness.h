@@ -1,32 +1,66 @@
-// Stores the statuses of other hosts' bulk coflows, so that a lead that returns with an old disk
-// cannot contradict what it announced.
+// Keeps replicas of other hosts' facts. A witness never interprets, expires or refuses a fact: each
+// owner bounds its own table, and erases what it no longer needs.
 #pragma once
 
-#include "core/context.h"
+#include <map>
+
 #include "core/peer/transmitter.h"
+#include "core/status/fact_table.h"
 
 namespace coflow {
 
 class Witness {
  public:
-  Witness(Context& context, Transmitter& transmitter)
-      : context_(context), transmitter_(transmitter) {}
+  Witness(NodeServices& services, Transmitter& transmitter, LogWriter& log)
+      : services_(services), transmitter_(transmitter), log_(log) {}
 
-  void HandleRequest(HostId peer, const WitnessRequestFrame& frame);
-  void Restore(CoflowKey key, const WitnessRecord& record);
+  // For the replay of the log.
+  FactTable& GetTable(HostId owner) { return GetReplica(owner).table; }
+
+  void HandleOpen(HostId owner, const WitnessOpenFrame& frame);
+  void HandleWrite(HostId owner, const WitnessWriteFrame& frame);
+  void HandleScan(HostId owner, const WitnessScanFrame& frame);
+
+  [[nodiscard]] size_t CountFacts() const;
 
  private:
-  struct Entry {
-    Entry(Witness& owner, CoflowKey key);
+  // Sessions are in memory only. So an owner notices every restart of its witness, and a delayed
+  // write of an earlier session cannot undo a later one.
+  struct Session {
+    uint64_t id = 0;
+    uint64_t request_id = 0;  // Of the frame that started it.
+    uint64_t applied_count = 0;
+    uint64_t durable_count = 0;
+    std::optional<uint64_t> reported_gap;
+  };
+  struct Replica {
+    Replica(Witness& witness, HostId owner);
 
-    uint32_t epoch = 0;
-    Outcome outcome;
-    Timer expiry_timer;
+    FactTable table;
+    Session session;
+    bool is_verified = false;  // See WitnessStateFrame.
+    Timer ack_timer;           // Lets the writes of one sync share an acknowledgement.
+    Timer idle_timer;          // Finds out whether the owner has replaced this witness.
+    Timer discard_timer;
   };
 
-  Context& context_;
+  Replica& GetReplica(HostId owner);
+  // Returns null, and tells the owner, unless `session` is current.
+  Replica* FindSession(HostId owner, uint64_t session);
+  void SendState(HostId owner, uint64_t request_id);
+  void HandleIdleTimeout(HostId owner, Replica& replica);
+  // Erases the facts of an owner that has replaced this witness.
+  void DiscardFacts(Replica& replica);
+
+  NodeServices& services_;
   Transmitter& transmitter_;
-  std::unordered_map<CoflowKey, Entry> entries_;
+  LogWriter& log_;
+  std::map<HostId, Replica> replicas_;
 };
+
+// An upper bound on the encoded size of `fact`.
+size_t BoundEncodedSize(const Fact& fact);
+// The room for facts in a frame to `peer`. A frame may always carry one fact.
+size_t GetFactCapacity(const Transmitter& transmitter, HostId peer);
 
 }  // namespace coflow

@@ -1,0 +1,152 @@
+#include "core/retention/copy_receiver.h"
+
+#include "core/retention/copy_sender.h"
+
+namespace coflow {
+namespace {
+
+// A source repeats its offer for as long as it sends the copy.
+constexpr Duration kCopyIdleTimeout = 10s;
+
+}  // namespace
+
+CopyReceiver::Sink::Sink(CopyReceiver& owner, InboundGroup& inbound_group, CoflowKey coflow_key,
+                         const CopyOfferFrame& copy_offer, Group store_group)
+    : FlowSink(owner.sinks_, inbound_group, copy_offer.attempt, store_group),
+      key(coflow_key),
+      offer(copy_offer),
+      group(store_group),
+      idle_timer(owner.ports_.GetServices().timers,
+                 [this] { owner_.FinishCopy(*this, std::nullopt); }),
+      owner_(owner) {}
+
+// The blob can have held another attempt, whose record must no longer count.
+void CopyReceiver::Sink::HandleProgress(uint64_t durable_size) {
+  if (durable_size > 0 || !owner_.IsOwnFlow(offer) ||
+      owner_.FindMissingFlow(key, offer.attempt) == nullptr)
+    return;
+  owner_.inventory_.FindHolding(key)->storage.LogProgress(offer.attempt, source, 0);
+}
+
+CopyReceiver::Sink* CopyReceiver::FindSink(CoflowKey key, FlowId flow_id) {
+  const auto found = inbound_copies_.find({key | 1, flow_id});
+  return found == inbound_copies_.end() ? nullptr : found->second.sink.get();
+}
+
+const ManifestFlow* CopyReceiver::FindMissingFlow(CoflowKey key, const Attempt& attempt) const {
+  const Holding* holding = inventory_.FindHolding(key);
+  if (holding == nullptr || !holding->NeedsCopies()) return nullptr;
+  const ManifestFlow* flow = holding->manifest->FindFlow(attempt.flow_id);
+  const bool is_missing = flow != nullptr && flow->attempt == attempt &&
+                          (flow->state == FlowState::kMissing || flow->state == FlowState::kLost);
+  return is_missing ? flow : nullptr;
+}
+
+void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer,
+                               bool is_held, bool is_draining) {
+  const Time now = ports_.GetServices().now;
+  const Attempt& attempt = offer.attempt;
+  if (Sink* sink = FindSink(key, attempt.flow_id)) {
+    if (!sink->idle_timer.IsSet()) return;
+    if (sink->source == peer && sink->offer.attempt == attempt &&
+        sink->offer.time_left.has_value() == offer.time_left.has_value()) {
+      return sink->idle_timer.Set(now + kCopyIdleTimeout);
+    }
+    if (sink->source != peer && !ports_.GetPeers().IsUnreachable(sink->source)) return;
+    FinishCopy(*sink, std::nullopt);
+  }
+  const auto respond = [&](CopyResult result) {
+    ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result});
+  };
+  const bool is_own = IsOwnFlow(offer);
+  if (is_own ? FindMissingFlow(key, attempt) == nullptr : is_held)
+    return respond(CopyResult::kStored);
+  if (log_.GetStore().GetWriteError() ||
+      (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative)))) {
+    return respond(CopyResult::kRefused);
+  }
+  const CoflowKey transfer_key = offer.GetTransferKey();
+  std::shared_ptr<InboundGroup>& group = groups_[transfer_key];
+  if (!group)
+    group = std::make_shared<InboundGroup>(ports_, transfer_key, sinks_.GetBuffers(), proposals_);
+  ScheduleCopy(*group, offer, now);
+  Copy& copy = inbound_copies_[{key | 1, attempt.flow_id}];
+  copy.group = group;
+  copy.sink = std::make_unique<Sink>(
+      *this, *group, key, offer,
+      is_own ? MakeGroup(key, GroupKind::kInbound) : GetCopyGroup(key, offer.receiver, attempt));
+  copy.sink->source = peer;
+  copy.sink->idle_timer.Set(now + kCopyIdleTimeout);
+  copy.sink->Start(peer, 0);
+  copy.sink->AcceptBytes(0, {});
+}
+
+void CopyReceiver::HandleData(HostId peer, const DataFrame& frame) {
+  Sink* sink = FindSink(~frame.key, frame.flow_id);
+  if (sink == nullptr || sink->source != peer || sink->IsReceived()) return;
+  if (Holding* holding = IsOwnFlow(sink->offer) ? inventory_.FindHolding(sink->key) : nullptr) {
+    holding->recovery_time = ports_.GetServices().now;
+  }
+  sink->AcceptBytes(frame.offset, frame.payload);
+}
+
+void CopyReceiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {
+  Sink* sink = FindSink(~frame.key, frame.flow_id);
+  if (sink != nullptr && sink->source == peer && !sink->IsReceived())
+    FinishCopy(*sink, std::nullopt);
+}
+
+// A blob must not be written after its group was dropped, nor by the receiver at the same time.
+void CopyReceiver::HandleChange(const Holding& holding) {
+  if (holding.state == HoldingState::kSealed || holding.state == HoldingState::kRetained) return;
+  auto entry = inbound_copies_.lower_bound({holding.key | 1, 0});
+  while (entry != inbound_copies_.end() && entry->second.sink->key == holding.key) {
+    Sink& sink = *(entry++)->second.sink;
+    if (IsOwnFlow(sink.offer)) FinishCopy(sink, CopyResult::kStored);
+  }
+}
+
+void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
+  const CoflowKey key = sink.key;
+  const Attempt attempt = sink.offer.attempt;
+  NodeMetrics& metrics = ports_.GetServices().metrics;
+  if (!IsOwnFlow(sink.offer)) {
+    const CopyRecord record{sink.offer.spec, sink.offer.receiver, attempt};
+    sink.idle_timer.Stop();
+    metrics.copies_rebuilt += !sink.offer.time_left;
+    payload = log_.AppendRecord(sink.group, record, std::move(payload));
+    return log_.WaitUntilDurable(0s, [this, &sink, record, payload] {
+      copies_.AddLoggedCopy(sink.key, record, sink.group, payload);
+      FinishCopy(sink, CopyResult::kStored);
+    });
+  }
+  if (const ManifestFlow* flow = FindMissingFlow(key, attempt)) {
+    Holding& holding = *inventory_.FindHolding(key);
+    holding.manifest->SetLocation(
+        *flow, holding.storage.AddFlow(attempt, sink.source, std::move(payload)));
+    holding.manifest->SetHolder(*flow, sink.source);
+    holding.manifest->WriteParts(/*includes_last_part=*/false);
+    log_.WaitUntilDurable(kLazyDelay, [] {});
+    inventory_.NoteChange(key);
+    ++metrics.flows_recovered;
+    on_recovered_(key, attempt.flow_id);
+  }
+  FinishCopy(sink, CopyResult::kStored);
+}
+
+void CopyReceiver::FinishCopy(Sink& sink, std::optional<CopyResult> result) {
+  if (result)
+    ports_.GetTransmitter().Post(sink.source,
+                                 CopyResultFrame{sink.key, sink.offer.attempt, *result});
+  const Group store_group = sink.group;
+  const bool leaves_blob = result != CopyResult::kStored && !IsOwnFlow(sink.offer) &&
+                           sink.GetSize() > kMaxLoggedFlowBytes &&
+                           !copies_.FindPayload(sink.key, sink.offer.receiver, sink.offer.attempt);
+  const auto found = inbound_copies_.find({sink.key | 1, sink.GetFlowId()});
+  const std::weak_ptr<InboundGroup> group = found->second.group;
+  inbound_copies_.erase(found);
+  if (group.use_count() == 1) groups_.erase(group.lock()->GetKey());
+  if (leaves_blob) log_.GetStore().Drop(store_group);
+}
+
+}  // namespace coflow

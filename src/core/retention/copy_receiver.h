@@ -1,0 +1,82 @@
+// The other end of CopySender. It stores a flow of this host in the inventory, but only the attempt
+// that the manifest lists; it stores a flow of another host in the copy store.
+#pragma once
+
+#include "core/retention/copy_store.h"
+#include "core/retention/flow_sink.h"
+#include "core/retention/inventory.h"
+
+namespace coflow {
+
+class CopyReceiver {
+ public:
+  // `on_recovered` runs when a missing flow is stored again.
+  CopyReceiver(Ports& ports, LogWriter& log, SinkPool& sinks, CopyStore& copies,
+               Inventory& inventory, std::function<void(CoflowKey, FlowId)> on_recovered)
+      : ports_(ports),
+        log_(log),
+        sinks_(sinks),
+        copies_(copies),
+        inventory_(inventory),
+        on_recovered_(std::move(on_recovered)) {}
+
+  // `is_held`: this host already holds the copy for its receiver.
+  void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_held,
+                   bool is_draining);
+  void HandleData(HostId peer, const DataFrame& frame);
+  void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
+  // Call after any change of the holding.
+  void HandleChange(const Holding& holding);
+  // Call after each Poll of the ingress port.
+  void HandlePortEvents() { proposals_.clear(); }
+
+ private:
+  using Id = std::pair<CoflowKey, FlowId>;  // The key has its lowest bit set, as in CopySender.
+
+  class Sink final : public FlowSink {
+   public:
+    Sink(CopyReceiver& owner, InboundGroup& inbound_group, CoflowKey coflow_key,
+         const CopyOfferFrame& copy_offer, Group store_group);
+
+    const CoflowKey key;
+    const CopyOfferFrame offer;
+    const Group group;
+    HostId source = kUnknownHost;
+    Timer idle_timer;  // Set until the copy is verified.
+
+   private:
+    void HandleVerified(PayloadRef payload) override {
+      owner_.StoreCopy(*this, std::move(payload));
+    }
+    void HandleCorruption() override { owner_.FinishCopy(*this, CopyResult::kCorrupt); }
+    void HandleProgress(uint64_t durable_size) override;
+
+    CopyReceiver& owner_;
+  };
+  struct Copy {
+    std::shared_ptr<InboundGroup> group;
+    std::unique_ptr<Sink> sink;
+  };
+
+  [[nodiscard]] bool IsOwnFlow(const CopyOfferFrame& offer) const {
+    return offer.receiver == ports_.GetServices().options.host;
+  }
+  Sink* FindSink(CoflowKey key, FlowId flow_id);
+  // The flow of the manifest, if it is `attempt` and this host lacks its bytes.
+  [[nodiscard]] const ManifestFlow* FindMissingFlow(CoflowKey key, const Attempt& attempt) const;
+  void StoreCopy(Sink& sink, PayloadRef payload);
+  // Destroys the sink, and sends `result` if there is one.
+  void FinishCopy(Sink& sink, std::optional<CopyResult> result);
+
+  Ports& ports_;
+  LogWriter& log_;
+  SinkPool& sinks_;
+  CopyStore& copies_;
+  Inventory& inventory_;
+  std::function<void(CoflowKey, FlowId)> on_recovered_;
+  std::vector<Proposal> proposals_;
+  std::map<CoflowKey, std::shared_ptr<InboundGroup>> groups_;  // By the transfer's key.
+  std::map<Id, Copy> inbound_copies_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,74 @@
+// Sends a stored attempt to another host. One mechanism serves three purposes: a receiver copies a
+// flow that it sent to itself, a receiver replaces a copy that its holder lost, and a holder
+// returns a flow that its receiver lost.
+#pragma once
+
+#include <map>
+
+#include "core/transfer/outbound_transfer.h"
+
+namespace coflow {
+
+// How the ports schedule the transfer of `offer`, at both ends.
+void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now);
+
+class CopySender {
+ public:
+  // `receiver` is that of the offer. The transfer is over by the time of the call.
+  using ResultCallback =
+      std::function<void(HostId destination, HostId receiver, const CopyResultFrame&)>;
+
+  CopySender(Ports& ports, ResultCallback on_result)
+      : ports_(ports), on_result_(std::move(on_result)) {}
+
+  // Does nothing if the same copy is under way. A copy with a deadline counts as refused as soon as
+  // its destination is unreachable; another one waits.
+  void StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
+                 PayloadRef payload);
+  void CancelCopy(HostId destination, CoflowKey key, FlowId flow_id);
+
+  // Returns false if the grant is not for a copy.
+  bool HandleGrant(HostId peer, const GrantFrame& frame);
+  void HandleResult(HostId peer, const CopyResultFrame& frame);
+  // Call after each Poll of the egress port.
+  void HandlePortEvents();
+
+ private:
+  // The keys of a coflow's two kinds of copies differ in the lowest bit, which the id sets.
+  using Id = std::tuple<CoflowKey, FlowId, HostId>;
+  static Id MakeId(CoflowKey key, FlowId flow_id, HostId host) { return {key | 1, flow_id, host}; }
+
+  class Group final : public OutboundGroup {
+   public:
+    using OutboundGroup::OutboundGroup;
+
+   private:
+    // The CopyOfferFrame announces the flow before its transfer exists.
+    Bytes EncodeAnnouncement(OutboundTransfer& /*transfer*/, uint64_t /*granted_size*/) override {
+      return {};
+    }
+  };
+  struct Copy {
+    Copy(CopySender& sender, const Id& id)
+        : retry(sender.ports_.GetPeers(), [&sender, id] { sender.RepeatOffer(id); }) {}
+
+    CoflowKey key = 0;
+    CopyOfferFrame offer;
+    Time start_time;
+    PayloadRef payload;
+    // These exist from the first grant, because the destination usually has the copy already.
+    std::shared_ptr<Group> group;
+    std::optional<OutboundTransfer> transfer;
+    Retry retry;
+  };
+
+  void RepeatOffer(const Id& id);
+
+  Ports& ports_;
+  ResultCallback on_result_;
+  OutboundEvents events_;
+  std::map<CoflowKey, std::shared_ptr<Group>> groups_;  // By the transfer's key.
+  std::map<Id, Copy> copies_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,78 @@
+// Receives one attempt and verifies its checksum. A small one is collected in memory; a large one
+// is streamed to a blob. The receiver and the transfer of copies both derive from FlowSink.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/status/log_writer.h"
+#include "core/transfer/inbound_transfer.h"
+
+namespace coflow {
+
+class FlowSink;
+
+// The sinks' common state. It slows their grants while the disk is behind.
+class SinkPool {
+ public:
+  SinkPool(NodeServices& services, Store& store)
+      : services_(services),
+        store_(store),
+        buffers_{.quota_bytes = services.options.memory_quota_bytes} {}
+
+  // Call before each Poll of the ingress port.
+  void Poll();
+  ReceiveBuffers& GetBuffers() { return buffers_; }
+
+ private:
+  friend class FlowSink;
+
+  NodeServices& services_;
+  Store& store_;
+  ReceiveBuffers buffers_;
+  absl::btree_map<uint64_t, FlowSink*> blob_sinks_;  // In the order of their creation.
+  uint64_t blob_count_ = 0;
+  std::optional<uint64_t> polled_blob_version_;
+  uint64_t buffered_blob_bytes_ = 0;
+};
+
+class FlowSink : public InboundTransfer {
+ public:
+  // A large attempt goes to the blob of `blob_group` that has the flow's id as its name.
+  FlowSink(SinkPool& pool, InboundGroup& group, const Attempt& attempt, Group blob_group)
+      : InboundTransfer(group, attempt.flow_id, attempt.size),
+        pool_(pool),
+        checksum_(attempt.checksum),
+        blob_group_(blob_group) {}
+  virtual ~FlowSink() { CloseBlob(); }
+
+  // Keeps the first `durable_size` bytes of the blob.
+  void ResumeBlob(uint64_t durable_size);
+  // Takes bytes from the sender. An empty flow needs one call too. It may destroy the sink.
+  void AcceptBytes(uint64_t offset, Bytes bytes);
+  [[nodiscard]] Attempt GetAttempt() const { return {GetFlowId(), GetSize(), checksum_}; }
+
+ protected:
+  // These two may destroy the sink. `payload` is null for a blob, which is durable by then.
+  virtual void HandleVerified(PayloadRef payload) = 0;
+  // The bytes have failed the checksum several times.
+  virtual void HandleCorruption() = 0;
+  virtual void HandleProgress(uint64_t /*durable_size*/) {}
+
+ private:
+  friend class SinkPool;
+
+  void OpenBlob(uint64_t resume_offset);
+  void CloseBlob();
+  void PollBlob();
+  void ReceiveAgain(bool is_checksum_failure);
+
+  SinkPool& pool_;
+  const uint64_t checksum_;
+  const Group blob_group_;
+  uint8_t checksum_failure_count_ = 0;
+  std::unique_ptr<BlobWriter> blob_;
+  uint64_t blob_number_ = 0;
+  uint64_t reported_size_ = 0;
+};
+
+}  // namespace coflow

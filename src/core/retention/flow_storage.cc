@@ -1,0 +1,106 @@
+#include "core/retention/flow_storage.h"
+
+namespace coflow {
+namespace {
+
+constexpr uint64_t kEarlySyncBytes = 256 << 10;
+// Above this size, a copy into a batch costs more than a record.
+constexpr uint64_t kMaxBatchedFlowBytes = 16 << 10;
+constexpr uint64_t kMaxBatchBytes = 128 << 10;
+constexpr size_t kMaxBatchFlowCount = 512;
+
+}  // namespace
+
+uint32_t FlowStorage::RestorePayload(PayloadRef payload) {
+  payloads_.push_back(payload ? std::move(payload) : MemoryPayload::Allocate(0));
+  return payloads_.size() - 1;
+}
+
+void FlowStorage::RestoreProgress(const FlowRecord& record) {
+  if (record.durable_size < record.attempt.size) {
+    restored_progress_[record.attempt.flow_id] = record;
+  } else {
+    restored_progress_.erase(record.attempt.flow_id);
+  }
+}
+
+template <typename Message>
+PayloadRef FlowStorage::AppendRecord(const Message& record, PayloadRef payload) {
+  if (!std::exchange(is_logged_, true)) log_.AppendRecord(group_, SpecRecord{spec_});
+  payload = log_.AppendRecord(group_, record, std::move(payload));
+  // Syncing as the flows arrive leaves little for the sync that the deadline waits for.
+  if (log_.GetStore().GetUnsyncedBytes() >= kEarlySyncBytes) log_.GetStore().RequestSync();
+  return payload;
+}
+
+bool FlowStorage::CanBatch(const Attempt& attempt) { return attempt.size <= kMaxBatchedFlowBytes; }
+
+FlowLocation FlowStorage::AddToBatch(const Attempt& attempt, HostId sender, Bytes bytes,
+                                     size_t flow_count) {
+  if (batch_ && (batch_->size + bytes.size() > batch_->buffer->GetSize() ||
+                 batch_->record.flows.size() == kMaxBatchFlowCount)) {
+    FlushBatch();
+  }
+  if (!batch_) {
+    // The other flows are assumed to resemble this one, with a margin.
+    constexpr uint64_t kMarginBytes = 256;
+    flow_count = std::clamp<size_t>(flow_count, 1, kMaxBatchFlowCount);
+    const uint64_t size = bytes.size() + (flow_count - 1) * (bytes.size() + kMarginBytes);
+    batch_ = std::make_unique<Batch>(*this);
+    batch_->flush_timer.SetLazily(services_.now + kBulkTimeout);
+    batch_->buffer = MemoryPayload::Allocate(std::min(size, kMaxBatchBytes));
+    batch_->record_index = payloads_.size();
+    batch_->record.flows.reserve(flow_count);
+    payloads_.emplace_back();
+  }
+  const FlowLocation location{batch_->record_index, batch_->size};
+  CopyBytes(bytes, batch_->buffer->GetMutableBytes().data() + batch_->size);
+  batch_->size += bytes.size();
+  batch_->record.flows.push_back({attempt, sender, attempt.size});
+  return location;
+}
+
+void FlowStorage::FlushBatch() {
+  const std::unique_ptr<Batch> batch = std::move(batch_);
+  if (!batch) return;
+  batch->buffer->Truncate(batch->size);
+  payloads_[batch->record_index] = AppendRecord(batch->record, std::move(batch->buffer));
+}
+
+FlowLocation FlowStorage::AddFlow(const Attempt& attempt, HostId sender, PayloadRef payload) {
+  const bool is_blob = payload == nullptr;
+  payload = AppendRecord(FlowRecord{attempt, sender, attempt.size}, std::move(payload));
+  return is_blob ? FlowLocation{} : FlowLocation{RestorePayload(std::move(payload))};
+}
+
+void FlowStorage::LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size) {
+  AppendRecord(FlowRecord{attempt, sender, durable_size}, nullptr);
+  if (durable_size > 0) log_.GetStore().RequestSync();
+}
+
+uint64_t FlowStorage::TakeProgress(const Attempt& attempt) {
+  const auto entry = restored_progress_.extract(attempt.flow_id);
+  return entry && entry.mapped().attempt == attempt ? entry.mapped().durable_size : 0;
+}
+
+PayloadRef FlowStorage::GetPayload(const ManifestFlow& flow, PayloadSlicer& slicer) {
+  COFLOW_CHECK(flow.state == FlowState::kStored);
+  const Attempt& attempt = flow.attempt;
+  if (flow.location.record_index == FlowLocation::kBlob) {
+    return log_.GetStore().GetBlob(group_, attempt.flow_id, attempt.size);
+  }
+  if (!payloads_.at(flow.location.record_index)) FlushBatch();
+  const PayloadRef& payload = payloads_[flow.location.record_index];
+  return payload->GetSize() == attempt.size
+             ? payload
+             : slicer.Slice(payload, flow.location.offset, attempt.size);
+}
+
+void FlowStorage::DropFlows() {
+  if (std::exchange(is_logged_, false)) log_.GetStore().Drop(group_);
+  payloads_ = std::vector<PayloadRef>();
+  batch_.reset();
+  restored_progress_.clear();
+}
+
+}  // namespace coflow

@@ -1,0 +1,65 @@
+// The bytes of the flows that this host has received for one coflow: the smallest in batches that
+// share a log record, others in records of their own, and large ones in blobs.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/retention/manifest.h"
+
+namespace coflow {
+
+class FlowStorage {
+ public:
+  // `spec` is read at the first write.
+  FlowStorage(NodeServices& services, LogWriter& log, const CoflowSpec& spec, CoflowKey key)
+      : services_(services), log_(log), spec_(spec), group_(MakeGroup(key, GroupKind::kInbound)) {}
+
+  // For the replay of the log. The first returns the record's index.
+  uint32_t RestorePayload(PayloadRef payload);
+  void RestoreProgress(const FlowRecord& record);
+  void MarkLogged() { is_logged_ = true; }
+
+  [[nodiscard]] static bool CanBatch(const Attempt& attempt);
+  // `flow_count` flows, this one included, are expected to follow.
+  FlowLocation AddToBatch(const Attempt& attempt, HostId sender, Bytes bytes, size_t flow_count);
+  void FlushBatch();
+  // `payload` is null if the flow is a finished blob.
+  FlowLocation AddFlow(const Attempt& attempt, HostId sender, PayloadRef payload);
+
+  // Records the durable prefix of a blob, so that a restart does not lose it.
+  void LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size);
+  // The prefix of `attempt` that an earlier incarnation left in its blob. Only the first call for a
+  // flow can find one.
+  uint64_t TakeProgress(const Attempt& attempt);
+
+  // A blob's payload can hold a descriptor, so it should not be kept.
+  PayloadRef GetPayload(const ManifestFlow& flow, PayloadSlicer& slicer);
+  [[nodiscard]] Group GetGroup() const { return group_; }
+  void DropFlows();
+
+ private:
+  struct Batch {
+    explicit Batch(FlowStorage& storage)
+        : flush_timer(storage.services_.timers, [&storage] { storage.FlushBatch(); }) {}
+
+    Timer flush_timer;  // Bounds the memory of stalled coflows.
+    FlowBatchRecord record;
+    std::shared_ptr<MemoryPayload> buffer;
+    uint32_t record_index = 0;
+    uint32_t size = 0;
+  };
+
+  template <typename Message>
+  PayloadRef AppendRecord(const Message& record, PayloadRef payload);
+
+  NodeServices& services_;
+  LogWriter& log_;
+  const CoflowSpec& spec_;
+  Group group_;
+  bool is_logged_ = false;
+  std::vector<PayloadRef> payloads_;  // Of the records, by FlowLocation::record_index.
+  std::unique_ptr<Batch> batch_;
+  absl::btree_map<FlowId, FlowRecord> restored_progress_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,272 @@
+#include "core/retention/inventory.h"
+
+#include "base/error.h"
+
+namespace coflow {
+
+Holding::Holding(Inventory& inventory, CoflowKey coflow_key)
+    : key(coflow_key),
+      manifest(inventory.CreateManifest(key)),
+      storage(inventory.services_, inventory.log_, spec, key),
+      deadline(inventory.services_.now),
+      end_time(inventory.services_.now),
+      expiry_timer(inventory.services_.timers,
+                   [this, &inventory] { inventory.HandleExpiry(*this); }) {}
+
+Holding* Inventory::FindHolding(CoflowKey key) const {
+  const auto found = holdings_.find(key);
+  return found == holdings_.end() ? nullptr : found->second.get();
+}
+
+const HoldingRef& Inventory::GetHolding(const CoflowSpec& spec, CoflowKey key) {
+  HoldingRef& holding = holdings_[key];
+  if (!holding) {
+    holding = std::make_shared<Holding>(*this, key);
+    holding->spec = spec;
+    ++usage_[spec.owner_uid].holding_count;
+    ++unreleased_count_;
+  }
+  return holding;
+}
+
+bool Inventory::IsKnown(CoflowKey key) const {
+  if (is_recovered_) return true;
+  const Holding* holding = FindHolding(key);
+  return holding != nullptr && holding->state != HoldingState::kRestored;
+}
+
+std::optional<Error> Inventory::GetRefusal(uint32_t owner_uid) const {
+  if (auto error = facts_.GetWriteError()) return error;
+  const NodeOptions& options = services_.options;
+  const uint64_t max_count = kIdleCoflowMultiple * options.max_coflow_count;
+  const auto check = [&](const Usage& usage, double share) -> std::optional<Error> {
+    if (static_cast<double>(usage.byte_count) <
+            share * static_cast<double>(options.storage_quota_bytes) &&
+        static_cast<double>(usage.holding_count) < share * static_cast<double>(max_count)) {
+      return std::nullopt;
+    }
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} holds {} unreleased bytes and {} unreleased or recent coflows{}; the "
+                     "limits are "
+                     "{}storage_quota_bytes {} and {} times max_coflow_count {}",
+                     options.host, usage.byte_count, usage.holding_count,
+                     share < 1 ? fmt::format(" of uid {}", owner_uid) : "",
+                     share < 1 ? fmt::format("user_quota_share {} of ", share) : "",
+                     options.storage_quota_bytes, kIdleCoflowMultiple, options.max_coflow_count)
+        .value();
+  };
+  if (auto error = check({services_.metrics.stored_bytes, holdings_.size()}, 1)) return error;
+  const auto found = usage_.find(owner_uid);
+  return found == usage_.end() ? std::nullopt : check(found->second, options.user_quota_share);
+}
+
+Result<> Inventory::ChargeBytes(Holding& holding, uint64_t size) {
+  const uint64_t quota = services_.options.storage_quota_bytes;
+  if (services_.metrics.stored_bytes + size > quota) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "a flow of {} bytes exceeds what is left of storage_quota_bytes {}", size,
+                     quota);
+  }
+  SetCharge(holding, holding.charged_bytes + size);
+  return {};
+}
+
+void Inventory::SetCharge(Holding& holding, uint64_t size) {
+  const uint64_t change = size - std::exchange(holding.charged_bytes, size);
+  services_.metrics.stored_bytes += change;
+  usage_[holding.spec.owner_uid].byte_count += change;
+}
+
+HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count) {
+  if (!IsKnown(key)) {
+    const auto fact = facts_.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0});
+    if (fact && (fact->is_released || fact->outcome.IsFinal(spec))) return nullptr;
+  }
+  const HoldingRef& holding = GetHolding(spec, key);
+  if (holding->state > HoldingState::kSealed || holding->outcome.is_unknown) return nullptr;
+  Manifest& manifest = *holding->manifest;
+  manifest.Reserve(flow_count);
+  if (holding->state == HoldingState::kOpen) return holding;
+  facts_.ClaimFacts(key, FactKind::kReceiver);
+  SetState(holding->state, HoldingState::kOpen);
+  holding->was_sealed = false;
+  holding->expiry_timer.Stop();
+  manifest.ForgetParts();
+  for (size_t index = manifest.GetFlows().size();
+       manifest.CountFlows(FlowState::kStored) < manifest.GetFlows().size();) {
+    const ManifestFlow& flow = manifest.GetFlows()[--index];
+    if (flow.state != FlowState::kStored) manifest.RemoveFlow(flow.attempt.flow_id);
+  }
+  SetCharge(*holding, manifest.GetTotalSize());
+  NoteChange(key);
+  return holding;
+}
+
+bool Inventory::SealHolding(Holding& holding) {
+  holding.storage.FlushBatch();
+  if (!holding.manifest->WriteParts(/*includes_last_part=*/true)) return false;
+  holding.was_sealed = true;
+  holding.digest = holding.manifest->GetDigest();
+  holding.end_time = services_.now;
+  EnterState(holding, HoldingState::kSealed);
+  WriteFact(holding);
+  return true;
+}
+
+void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
+  COFLOW_CHECK(holding.state != HoldingState::kRestored);
+  if (holding.outcome.IsFinal(holding.spec) || holding.outcome == outcome) return;
+  holding.outcome = outcome;
+  NoteChange(holding.key);
+  // The flows of a sealed manifest may have been acknowledged, so only their job frees them.
+  if (holding.state == HoldingState::kSealed && outcome.is_unknown) return ScheduleExpiry(holding);
+  if (holding.state < HoldingState::kSealed) {
+    // Nothing shows that the flows of an earlier incarnation were not released.
+    if (holding.state == HoldingState::kSuspended || outcome.IsSuccess()) {
+      holding.manifest = CreateManifest(holding.key);
+    }
+    holding.storage.FlushBatch();
+    while (!holding.manifest->WriteParts(/*includes_last_part=*/true)) {
+    }
+    holding.digest = holding.manifest->GetDigest();
+  }
+  if (holding.state <= HoldingState::kSealed) {
+    holding.end_time = services_.now;
+    EnterState(holding, holding.was_sealed && outcome.IsSuccess() ? HoldingState::kRetained
+                                                                  : HoldingState::kExpiring);
+  }
+  WriteFact(holding);
+}
+
+void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids) {
+  Manifest& manifest = *holding.manifest;
+  for (const FlowId flow_id : flow_ids) {
+    const ManifestFlow* flow = manifest.FindFlow(flow_id);
+    if (flow != nullptr && flow->state != FlowState::kReleased) {
+      manifest.SetFlowState(*flow, FlowState::kReleased);
+    }
+  }
+  if (holding.was_sealed &&
+      manifest.CountFlows(FlowState::kReleased) == holding.digest.flow_count) {
+    return ReleaseHolding(holding.spec, holding.key, holding.outcome);
+  }
+  while (!manifest.WriteParts(/*includes_last_part=*/true)) {
+  }
+  NoteChange(holding.key);
+}
+
+// The bytes are dropped before the fact is committed, so that a release frees a full disk.
+void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome) {
+  Holding& holding = *GetHolding(spec, key);
+  if (holding.state == HoldingState::kReleased) return;
+  if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
+  holding.end_time = std::max(holding.deadline, services_.now);
+  EnterState(holding, HoldingState::kReleased);
+  WriteFact(holding);
+}
+
+void Inventory::EnterState(Holding& holding, HoldingState state) {
+  SetState(holding.state, state);
+  if (state == HoldingState::kReleased) {
+    holding.storage.DropFlows();
+    holding.missing_flows = std::vector<FlowId>();
+    SetCharge(holding, 0);
+    --unreleased_count_;
+  }
+  ScheduleExpiry(holding);
+  NoteChange(holding.key);
+}
+
+void Inventory::WriteFact(const Holding& holding) {
+  // A short period may as well start again after a reboot.
+  std::vector<ClockTime> end_time = facts_.ExportTime(holding.end_time);
+  if (holding.state != HoldingState::kRetained) end_time.resize(1);
+  facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
+                   ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
+                                holding.state == HoldingState::kReleased, std::move(end_time)});
+}
+
+void Inventory::ScheduleExpiry(Holding& holding) {
+  const NodeOptions& options = services_.options;
+  Duration retention = holding.spec.retention;
+  if (holding.state == HoldingState::kReleased) {
+    retention = options.retry_period;
+  } else if (holding.state == HoldingState::kExpiring && retention == 0s) {
+    // A job that has waited long for its flows may need as long to use those that arrived.
+    retention =
+        std::max(options.missed_retention, std::min(holding.spec.timeout, options.copy_retention));
+  }
+  if (retention > 0s && (holding.state != HoldingState::kSealed || holding.outcome.is_unknown)) {
+    holding.expiry_timer.Set(RoundUpToSecond(holding.end_time + retention));
+  }
+}
+
+void Inventory::HandleExpiry(Holding& holding) {
+  if (holding.state != HoldingState::kReleased) {
+    return ReleaseHolding(holding.spec, holding.key, holding.outcome);
+  }
+  facts_.EraseFacts(holding.key, FactKind::kReceiver);
+  if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
+  holdings_.erase(CoflowKey{holding.key});
+}
+
+ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt& attempt) {
+  ReceiptFrame receipt{holding.key,
+                       attempt.flow_id,
+                       attempt.checksum,
+                       AttemptResult::kPending,
+                       /*is_released=*/holding.state >= HoldingState::kExpiring,
+                       holding.outcome};
+  if (holding.outcome.IsSuccess() && holding.was_sealed) receipt.result = AttemptResult::kAccepted;
+  return receipt;
+}
+
+ReceiptFrame Inventory::MakeReceipt(const Holding& holding, const Attempt& attempt) const {
+  ReceiptFrame receipt = MakeListedReceipt(holding, attempt);
+  if (receipt.result != AttemptResult::kAccepted) return receipt;
+  const Manifest* manifest = holding.manifest.get();
+  Manifest reread(facts_, holder_monitor_, holding.key);
+  if (manifest->GetFlows().empty()) {
+    while (!reread.ReadParts(holding.digest.flow_count, *manifest)) {
+    }
+    manifest = &reread;
+  }
+  const ManifestFlow* flow = manifest->FindFlow(attempt.flow_id);
+  if (manifest->GetDigest() != holding.digest) {
+    receipt.result = AttemptResult::kPending;
+  } else if (flow == nullptr || flow->attempt != attempt) {
+    receipt.result = flow == nullptr ? AttemptResult::kUnlisted : AttemptResult::kConflict;
+    receipt.is_released = true;
+  }
+  return receipt;
+}
+
+// Rereading a large manifest for each late sender would take too long.
+void Inventory::TrimHolding(Holding& holding) {
+  if (holding.digest.flow_count <= kSliceSize) holding.manifest = CreateManifest(holding.key);
+}
+
+void Inventory::Describe(CoflowListing& listing) const {
+  if (listing.IsRunningOnly()) return;
+  listing.VisitTable(holdings_, [&](CoflowKey key, const HoldingRef& holding) {
+    if (holding->state == HoldingState::kReleased) return;
+    if (CoflowReport* report = listing.AddReport(key, holding->spec))
+      DescribeHolding(*holding, *report);
+  });
+}
+
+void Inventory::DescribeHolding(const Holding& holding, CoflowReport& report) const {
+  const Manifest& manifest = *holding.manifest;
+  report.update = holding.outcome.ToUpdate();
+  report.outcome_unknown = holding.outcome.is_unknown;
+  report.inbound_flow_count = manifest.GetFlows().size() + holding.missing_flows.size();
+  report.verified_flow_count =
+      manifest.CountFlows(FlowState::kStored) + manifest.CountFlows(FlowState::kReleased);
+  report.announced_bytes = holding.charged_bytes;
+  report.received_bytes = manifest.GetTotalSize();
+  if (holding.state > HoldingState::kSealed || holding.outcome.is_unknown) {
+    report.age = services_.now - holding.end_time;
+  }
+}
+
+}  // namespace coflow

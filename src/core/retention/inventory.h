@@ -1,0 +1,137 @@
+// The flows that this host has received, from their verification until their release. A *holding*
+// is this host's part of one coflow. A holding that no longer receives has no view, no transfer and
+// no entry in the live tables: it costs storage under its owner's quota.
+#pragma once
+
+#include "core/retention/flow_storage.h"
+#include "core/status/coflow_listing.h"
+#include "core/status/timing.h"
+
+namespace coflow {
+
+enum class HoldingState : uint8_t {
+  kRestored,   // It was found in the log, and is not yet compared with the facts.
+  kSuspended,  // It has no sealed manifest. Its flows count only if the lead sends a new list.
+  kOpen,       // The receiver adds flows.
+  kSealed,     // The manifest lists every flow, so the lead may have decided on a success.
+  kRetained,   // The coflow has succeeded.
+  kExpiring,   // The coflow has not succeeded with these flows. They stay for a short time.
+  kReleased,   // The bytes are gone. It remains to answer late senders and readers.
+};
+
+constexpr bool IsValidTransition(HoldingState from, HoldingState to) {
+  using enum HoldingState;
+  if (to == kRetained) return from == kSealed || from == kRestored;
+  return to > from || (from == kSealed && to == kOpen);
+}
+
+class Inventory;
+
+struct Holding {
+  Holding(Inventory& inventory, CoflowKey coflow_key);
+
+  // Whether it takes no more flows, and can answer senders and readers.
+  [[nodiscard]] bool HasOutcome() const {
+    return state > HoldingState::kSealed || outcome.is_unknown;
+  }
+  // Whether the flows must have second copies.
+  [[nodiscard]] bool NeedsCopies() const {
+    return state >= HoldingState::kOpen && state <= HoldingState::kRetained;
+  }
+
+  const CoflowKey key;
+  CoflowSpec spec;
+  HoldingState state = HoldingState::kRestored;
+  HoldingState reported_state = HoldingState::kRestored;  // The last that holders were told of.
+  Outcome outcome;                                        // Final or unknown; until then, pending.
+  bool was_sealed = false;                                // As ReceiverFact::is_sealed.
+  ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
+  // Never null. A small one is emptied once the holders know of the release.
+  std::unique_ptr<Manifest> manifest;
+  FlowStorage storage;
+  std::vector<FlowId> missing_flows;  // Listed, and not stored when the coflow ended.
+  uint64_t charged_bytes = 0;
+  Time deadline;
+  Time end_time;       // See ReceiverFact.
+  Time recovery_time;  // When bytes of a missing flow last arrived.
+  Timer expiry_timer;
+};
+
+using HoldingRef = std::shared_ptr<Holding>;
+
+class Inventory {
+ public:
+  Inventory(NodeServices& services, LogWriter& log, FactLog& facts, PeerMonitor& holder_monitor)
+      : services_(services), log_(log), facts_(facts), holder_monitor_(holder_monitor) {}
+
+  [[nodiscard]] Holding* FindHolding(CoflowKey key) const;
+  [[nodiscard]] const std::map<CoflowKey, HoldingRef>& GetHoldings() const { return holdings_; }
+  // False while a restart leaves open what this host has of the coflow.
+  [[nodiscard]] bool IsKnown(CoflowKey key) const;
+
+  // The cause, if this host cannot take another coflow of this user.
+  [[nodiscard]] std::optional<Error> GetRefusal(uint32_t owner_uid) const;
+  // Reserves storage for a flow that is about to be received.
+  Result<> ChargeBytes(Holding& holding, uint64_t size);
+  void RefundBytes(Holding& holding, uint64_t size) {
+    SetCharge(holding, holding.charged_bytes - std::min(size, holding.charged_bytes));
+  }
+
+  // Call only with a flow list that the lead addressed to this incarnation. Returns null if this
+  // host has already recorded the end of the coflow.
+  HoldingRef OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count);
+  // Writes a slice of the facts that seal the manifest. Returns true after the last.
+  bool SealHolding(Holding& holding);
+  // `outcome` is final, or the lead does not know it.
+  void RecordOutcome(Holding& holding, const Outcome& outcome);
+  // These take effect at once, and survive the loss of the disk once the facts are committed.
+  void ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids);
+  void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
+
+  // The final result of `attempt`, for a holding that has an outcome or is released.
+  [[nodiscard]] ReceiptFrame MakeReceipt(const Holding& holding, const Attempt& attempt) const;
+  // The same, for an attempt of the manifest.
+  [[nodiscard]] static ReceiptFrame MakeListedReceipt(const Holding& holding,
+                                                      const Attempt& attempt);
+  // Frees the memory of a released holding's manifest.
+  void TrimHolding(Holding& holding);
+
+  // The coflows whose holding, or the state of one of its flows, has changed since the last call.
+  std::vector<CoflowKey> TakeChangedKeys() { return std::exchange(changed_keys_, {}); }
+  void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
+  void Describe(CoflowListing& listing) const;
+  void DescribeHolding(const Holding& holding, CoflowReport& report) const;
+  [[nodiscard]] size_t GetUnreleasedCount() const { return unreleased_count_; }
+
+ private:
+  friend struct Holding;
+  friend class InventoryLoader;
+
+  struct Usage {
+    uint64_t byte_count = 0;
+    uint64_t holding_count = 0;  // Released ones included.
+  };
+
+  [[nodiscard]] std::unique_ptr<Manifest> CreateManifest(CoflowKey key) const {
+    return std::make_unique<Manifest>(facts_, holder_monitor_, key);
+  }
+  const HoldingRef& GetHolding(const CoflowSpec& spec, CoflowKey key);
+  void SetCharge(Holding& holding, uint64_t size);
+  // Enters a state from kSealed on.
+  void EnterState(Holding& holding, HoldingState state);
+  void WriteFact(const Holding& holding);
+  void ScheduleExpiry(Holding& holding);
+  void HandleExpiry(Holding& holding);
+
+  NodeServices& services_;
+  LogWriter& log_;
+  FactLog& facts_;
+  PeerMonitor& holder_monitor_;
+  std::map<CoflowKey, HoldingRef> holdings_;
+  absl::flat_hash_map<uint32_t, Usage> usage_;  // By owner.
+  size_t unreleased_count_ = 0;
+  bool is_recovered_ = false;
+  std::vector<CoflowKey> changed_keys_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,99 @@
+#include "core/retention/inventory_loader.h"
+
+#include "core/transfer/reassembly.h"
+
+namespace coflow {
+
+void InventoryLoader::RestoreSpec(CoflowKey key, const CoflowSpec& spec) {
+  Holding& holding = *inventory_.GetHolding(spec, key);
+  holding.storage.MarkLogged();
+}
+
+void InventoryLoader::RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows,
+                                   const PayloadRef& payload) {
+  Holding* holding = inventory_.FindHolding(key);
+  if (holding == nullptr || flows.empty()) return;
+  FlowLocation location;
+  if (flows.front().attempt.size <= kMaxLoggedFlowBytes) {
+    location.record_index = holding->storage.RestorePayload(payload);
+  }
+  for (const FlowRecord& flow : flows) {
+    holding->manifest->RemoveFlow(flow.attempt.flow_id);
+    holding->storage.RestoreProgress(flow);
+    if (flow.durable_size < flow.attempt.size) continue;
+    holding->manifest->AddFlow({flow.attempt, location, flow.sender});
+    location.offset += flow.attempt.size;
+  }
+  inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
+}
+
+void InventoryLoader::RemoveFlow(CoflowKey key, FlowId flow_id) {
+  if (Holding* holding = inventory_.FindHolding(key)) {
+    holding->manifest->RemoveFlow(flow_id);
+    holding->storage.TakeProgress({flow_id});
+  }
+}
+
+void InventoryLoader::StartRecovery(std::function<void()> on_recovered) {
+  on_recovered_ = std::move(on_recovered);
+  LoadSlice();
+}
+
+// Visits every key that has facts or a holding.
+void InventoryLoader::LoadSlice() {
+  for (size_t work = 0; cursor_ && work < kSliceSize;) {
+    std::optional<CoflowKey> fact_cursor = cursor_;
+    std::optional<CoflowKey> key = inventory_.facts_.TakeNextKey(fact_cursor);
+    const auto holding = inventory_.holdings_.lower_bound(*cursor_);
+    if (holding != inventory_.holdings_.end() && (!key || holding->first < *key))
+      key = holding->first;
+    cursor_ = key;
+    if (!key || !LoadHolding(*key)) break;
+    manifest_.reset();
+    const Holding* loaded = inventory_.FindHolding(*key);
+    work += 4 + (loaded != nullptr ? loaded->manifest->GetFlows().size() : 0);
+    cursor_ = *key == kEndFactId.key ? std::nullopt : std::optional(*key + 1);
+  }
+  if (cursor_) return timer_.Set(inventory_.services_.now + kSliceInterval);
+  inventory_.is_recovered_ = true;
+  on_recovered_();
+}
+
+bool InventoryLoader::LoadHolding(CoflowKey key) {
+  FactLog& facts = inventory_.facts_;
+  Holding* holding = inventory_.FindHolding(key);
+  if (holding != nullptr && holding->state != HoldingState::kRestored) return true;
+  const auto fact = facts.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0});
+  if (fact) holding = inventory_.GetHolding(fact->spec, key).get();
+  if (!manifest_) manifest_ = inventory_.CreateManifest(key);
+  if (fact && (!fact->is_released || fact->digest.flow_count > kSliceSize)) {
+    manifest_->Reserve(std::min(fact->digest.flow_count, kMaxFlowCount));
+    if (!manifest_->ReadParts(fact->digest.flow_count, *holding->manifest)) return false;
+  }
+  // Parts that do not match the digest stem from an attempt to seal that was never committed.
+  const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
+  if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec))) {
+    facts.EraseFacts(key, FactKind::kReceiver);
+    if (holding == nullptr) return true;
+    SetState(holding->state, HoldingState::kSuspended);
+    inventory_.NoteChange(key);
+    return true;
+  }
+  holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(key);
+  holding->outcome = fact->outcome;
+  holding->digest = fact->digest;
+  holding->was_sealed = fact->is_sealed;
+  holding->end_time = facts.ImportTime(fact->end_time).value_or(inventory_.services_.now);
+  if (has_manifest) inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
+  HoldingState state = HoldingState::kExpiring;
+  if (fact->is_released) {
+    state = HoldingState::kReleased;
+  } else if (fact->is_sealed && !fact->outcome.IsFailure(fact->spec)) {
+    state = fact->outcome.IsSuccess() ? HoldingState::kRetained : HoldingState::kSealed;
+  }
+  holding->reported_state = state;
+  inventory_.EnterState(*holding, state);
+  return true;
+}
+
+}  // namespace coflow

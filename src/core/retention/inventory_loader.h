@@ -1,0 +1,37 @@
+// Rebuilds the inventory after a restart. The log supplies the bytes that this disk happens to
+// have. The facts, once caught up, say which attempts count: a flow that the manifest lists and the
+// disk lacks is missing, and one that the disk has and the manifest does not list is ignored.
+#pragma once
+
+#include "core/retention/inventory.h"
+
+namespace coflow {
+
+class InventoryLoader {
+ public:
+  explicit InventoryLoader(Inventory& inventory)
+      : inventory_(inventory), timer_(inventory.services_.timers, [this] { LoadSlice(); }) {}
+
+  // For the replay of the log.
+  void RestoreSpec(CoflowKey key, const CoflowSpec& spec);
+  // `payload` is the bytes of `flows`, in order.
+  void RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows, const PayloadRef& payload);
+  void RemoveFlow(CoflowKey key, FlowId flow_id);
+
+  // Call once the facts have caught up.
+  void StartRecovery(std::function<void()> on_recovered);
+
+ private:
+  void LoadSlice();
+  // Returns false if the holding needs another slice.
+  bool LoadHolding(CoflowKey key);
+
+  Inventory& inventory_;
+  std::optional<CoflowKey> cursor_ = 0;
+  // Of the coflow at the cursor, while it takes several slices.
+  std::unique_ptr<Manifest> manifest_;
+  std::function<void()> on_recovered_;
+  Timer timer_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,51 @@
+// Converts the records of disk formats 1 and 2 to facts. Those formats have only a digest of each
+// manifest, so the attempts on the disk become the manifest if they match it.
+#pragma once
+
+#include "core/retention/inventory.h"
+#include "core/status/lead.h"
+
+namespace coflow {
+
+class Migration {
+ public:
+  Migration(NodeServices& services, LogWriter& log, FactLog& facts, const Lead& lead,
+            Inventory& inventory)
+      : services_(services), log_(log), facts_(facts), lead_(lead), inventory_(inventory) {}
+
+  // For the replay of the log.
+  void Restore(CoflowKey key, const legacy::InboundRecord& record) {
+    coflows_[key].inbound = record;
+  }
+  void Restore(CoflowKey key, const legacy::ReleaseRecord& record);
+  void Restore(CoflowKey key, const legacy::TombstoneRecord& record);
+  void Restore(CoflowKey key, const legacy::LeadRecord& record, const PayloadRef& payload);
+  void Restore(CoflowKey key, const legacy::WitnessRecord& record);
+  void FinishReplay();
+
+  // Call once the facts have caught up, and before the lead and the inventory read them.
+  void WriteFacts();
+
+ private:
+  struct Coflow {
+    std::optional<legacy::InboundRecord> inbound;
+    std::vector<FlowId> released_flows;
+    std::optional<legacy::TombstoneRecord> tombstone;
+    std::optional<legacy::LeadRecord> lead;
+    std::vector<legacy::HostManifest> receivers;
+  };
+
+  void WriteLeadFacts(CoflowKey key, const legacy::LeadRecord& record, const Coflow& coflow);
+  void WriteReceiverFacts(CoflowKey key, const legacy::InboundRecord& record, const Coflow& coflow);
+  [[nodiscard]] bool HasFact(CoflowKey key, FactKind kind) const;
+
+  NodeServices& services_;
+  LogWriter& log_;
+  FactLog& facts_;
+  const Lead& lead_;
+  Inventory& inventory_;
+  std::map<CoflowKey, Coflow> coflows_;
+  absl::btree_set<Group> obsolete_groups_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,213 @@
+#include "core/retention/readers.h"
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+// How long a read waits without progress for lost flows, and a release for its commit, in outcome
+// timeouts.
+constexpr int kStorageTimeoutMultiple = 5;
+constexpr Duration kMaxListWait = 300ms;
+
+}  // namespace
+
+Readers::Operation::Operation(Readers& readers, Kind request_kind, ViewRef coflow_view)
+    : kind(request_kind),
+      view(std::move(coflow_view)),
+      timer(readers.services_.timers, [this, &readers] { readers.NoteChange(view->key); }) {}
+
+Readers::Operation& Readers::AddOperation(RequestHandle handle, Kind kind, const ViewRef& view) {
+  // The lead contacts a receiver by itself, unless the coflow is over or its lead has restarted.
+  if (view->GetState() == ViewState::kIdle && inventory_.FindHolding(view->key) == nullptr &&
+      !view->host_state.list_index && !view->host_state.is_watching) {
+    view->QueryLeadAfter(std::min<Duration>(view->spec.timeout, kMaxListWait));
+  }
+  NoteChange(view->key);
+  return operations_.Emplace(view->key, handle, *this, kind, view);
+}
+
+void Readers::HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view) {
+  std::vector<FlowId>& ids = request.flow_ids;
+  if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  AddOperation(handle, request.allow_unknown_status ? Kind::kReadAnyStatus : Kind::kRead, view)
+      .flow_ids = std::move(ids);
+}
+
+void Readers::HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view) {
+  AddOperation(handle, request.force_sync ? Kind::kSyncedRelease : Kind::kRelease, view).flow_ids =
+      std::move(request.flow_ids);
+}
+
+// A release takes effect even if its client has gone.
+void Readers::HandleDisconnect(ClientId client) {
+  operations_.EraseClient(
+      client, [](const Operation& operation) { return operation.kind < Kind::kRelease; });
+}
+
+void Readers::HandleRecovery() {
+  for (const CoflowKey key : std::exchange(unrecovered_keys_, {})) NoteChange(key);
+}
+
+bool Readers::AnswerRequests() {
+  if (changed_keys_.empty()) return false;
+  for (const CoflowKey key : std::exchange(changed_keys_, {})) {
+    operations_.EraseIf(key, [&](RequestHandle handle, Operation& operation) {
+      std::optional<NodeReply> reply = AdvanceOperation(handle, operation);
+      if (reply) services_.environment.SendReply(handle, std::move(*reply));
+      return reply.has_value();
+    });
+  }
+  return true;
+}
+
+bool Readers::KeepWaiting(Operation& operation, Duration timeout) {
+  if (operation.expiry == kNever) operation.expiry = services_.now + timeout;
+  if (services_.now >= operation.expiry) return false;
+  operation.timer.Set(operation.expiry);
+  return true;
+}
+
+std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operation& operation) {
+  const CoflowView& view = *operation.view;
+  Holding* holding = inventory_.FindHolding(view.key);
+  const bool has_ended = holding != nullptr && holding->HasOutcome();
+  if (!has_ended && view.GetState() < ViewState::kLeadSilent) return std::nullopt;
+  if (!inventory_.IsKnown(view.key)) {
+    unrecovered_keys_.insert(view.key);
+    if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
+      return std::nullopt;
+    return facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
+                                         "the flows of coflow {} are not available yet",
+                                         view.spec.id)
+                                   .value());
+  }
+  // The receiver is still recording the outcome.
+  if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
+    return std::nullopt;
+  return operation.kind < Kind::kRelease ? AdvanceRead(operation)
+                                         : AdvanceRelease(handle, operation);
+}
+
+std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation& operation) {
+  const CoflowView& view = *operation.view;
+  if (!operation.is_committing) {
+    Holding* holding = inventory_.FindHolding(view.key);
+    if (operation.flow_ids.empty()) {
+      inventory_.ReleaseHolding(view.spec, view.key, view.GetOutcome());
+    } else if (holding != nullptr && holding->state != HoldingState::kReleased) {
+      const auto ids = std::span(operation.flow_ids).subspan(operation.next_index);
+      inventory_.RecordOutcome(*holding, view.GetState() >= ViewState::kLeadSilent
+                                             ? view.GetOutcome()
+                                             : holding->outcome);
+      inventory_.ReleaseFlows(*holding, ids.first(std::min(ids.size(), kSliceSize)));
+      if (ids.size() > kSliceSize) {
+        operation.next_index += kSliceSize;
+        operation.timer.Set(services_.now + kSliceInterval);
+        return std::nullopt;
+      }
+    }
+    operation.is_committing = true;
+    operation.expiry = kNever;
+    facts_.WaitUntilCommitted(operation.kind == Kind::kSyncedRelease ? 0s : kLazySync,
+                              [this, handle, key = view.key] {
+                                if (operations_.Erase(key, handle))
+                                  services_.environment.SendReply(handle, Done{});
+                              });
+  }
+  if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
+    return std::nullopt;
+  return facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
+                                       "the release of coflow {} is not durable yet", view.spec.id)
+                                 .value());
+}
+
+std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
+  const CoflowView& view = *operation.view;
+  const CoflowSpec& spec = view.spec;
+  Holding* holding = inventory_.FindHolding(view.key);
+  const Outcome outcome =
+      holding != nullptr && holding->outcome.IsFinal(spec) ? holding->outcome : view.GetOutcome();
+  if (outcome.IsSuccess() && view.GetFlowCount() == 0U && operation.flow_ids.empty()) {
+    return FlowData{outcome.ending};
+  }
+  if (holding != nullptr ? holding->state == HoldingState::kReleased : outcome.IsSuccess()) {
+    return MakeError(ErrorCode::kNotFound,
+                     "the flows of coflow {} were released, or their retention has ended", spec.id)
+        .value();
+  }
+  if (outcome.IsFinal(spec)) {
+    operation.data.status = outcome.ending;
+  } else if (operation.kind != Kind::kReadAnyStatus) {
+    return facts_.ExplainError(MakeUnknownOutcomeError(spec));
+  }
+  if (holding == nullptr || holding->state == HoldingState::kSuspended) {
+    return FlowData{.status = operation.data.status,
+                    .missing_flows = std::move(operation.flow_ids)};
+  }
+  if (outcome.IsSuccess() &&
+      (!holding->was_sealed || holding->manifest->GetDigest() != holding->digest)) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "neither this host nor its witnesses have the manifest of coflow {}", spec.id)
+        .value();
+  }
+  return CollectFlows(operation, *holding);
+}
+
+std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& holding) {
+  const Manifest& manifest = *holding.manifest;
+  const bool is_success = holding.outcome.IsSuccess();
+  const bool reads_all = operation.flow_ids.empty();
+  const size_t count = reads_all ? manifest.GetFlows().size() : operation.flow_ids.size();
+  const size_t end = std::min(count, operation.next_index + 4 * kSliceSize);
+  FlowData& data = operation.data;
+  data.flows.reserve(count);
+  PayloadSlicer slicer(
+      manifest.CountFlows(FlowState::kMissing) > 0 ? 1 : std::min(count, 4 * kSliceSize));
+  for (size_t& index = operation.next_index; index < end; ++index) {
+    const ManifestFlow* flow =
+        reads_all ? &manifest.GetFlows()[index] : manifest.FindFlow(operation.flow_ids[index]);
+    const FlowId id = reads_all ? flow->attempt.flow_id : operation.flow_ids[index];
+    if (flow != nullptr && flow->state == FlowState::kStored) {
+      data.flows.push_back({id, flow->attempt.checksum, holding.storage.GetPayload(*flow, slicer)});
+      continue;
+    }
+    if (flow != nullptr ? flow->state == FlowState::kReleased : is_success) {
+      if (reads_all) continue;
+      return MakeError(ErrorCode::kNotFound,
+                       "flow {} of coflow {} was released, or is not received by this host", id,
+                       holding.spec.id)
+          .value();
+    }
+    if (flow != nullptr && holding.NeedsCopies()) {
+      // Another host may have a copy of a lost flow, and say so in its next heartbeat.
+      const size_t missing_count = manifest.CountFlows(FlowState::kMissing);
+      if (std::exchange(operation.missing_count, missing_count) != missing_count ||
+          services_.now < holding.recovery_time + services_.options.outcome_timeout) {
+        operation.expiry = kNever;
+      }
+      const int multiple = flow->state == FlowState::kMissing ? kStorageTimeoutMultiple : 1;
+      if (KeepWaiting(operation, multiple * services_.options.outcome_timeout)) return std::nullopt;
+    }
+    if (is_success) {
+      return MakeError(ErrorCode::kDataLoss,
+                       "this host lost flow {} of coflow {}, and host {} {} its copy", id,
+                       holding.spec.id, flow->holder,
+                       flow->state == FlowState::kLost ? "has lost" : "does not return")
+          .value();
+    }
+    data.missing_flows.push_back(id);
+  }
+  if (end < count) {
+    operation.timer.Set(services_.now + kSliceInterval);
+    return std::nullopt;
+  }
+  if (reads_all) {
+    data.missing_flows.insert(data.missing_flows.end(), holding.missing_flows.begin(),
+                              holding.missing_flows.end());
+  }
+  return std::move(data);
+}
+
+}  // namespace coflow

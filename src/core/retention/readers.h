@@ -1,0 +1,57 @@
+// Answers the clients' Read and Release requests. Both wait for the coflow's outcome, and for this
+// host to know what it has of the coflow. A read also waits for flows that are being recovered.
+#pragma once
+
+#include "core/retention/inventory.h"
+#include "core/status/follower.h"
+#include "core/status/request_table.h"
+
+namespace coflow {
+
+class Readers {
+ public:
+  Readers(NodeServices& services, FactLog& facts, Inventory& inventory)
+      : services_(services), facts_(facts), inventory_(inventory) {}
+
+  void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
+  void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
+  void HandleDisconnect(ClientId client);
+  void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
+  void HandleRecovery();
+  // Returns true if a request may have changed the inventory.
+  bool AnswerRequests();
+
+ private:
+  enum class Kind : uint8_t { kRead, kReadAnyStatus, kRelease, kSyncedRelease };
+  struct Operation {
+    Operation(Readers& readers, Kind request_kind, ViewRef coflow_view);
+
+    Kind kind;
+    ViewRef view;
+    std::vector<FlowId> flow_ids;  // Empty for all flows.
+    size_t next_index = 0;         // In those, or in the manifest.
+    FlowData data;
+    bool is_committing = false;
+    size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
+    Time expiry = kNever;      // Of the current wait.
+    Timer timer;
+  };
+
+  Operation& AddOperation(RequestHandle handle, Kind kind, const ViewRef& view);
+  // These return the reply, or nothing if the request goes on.
+  std::optional<NodeReply> AdvanceOperation(RequestHandle handle, Operation& operation);
+  std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
+  std::optional<NodeReply> AdvanceRead(Operation& operation);
+  std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
+  // Starts a wait unless one is running. Returns false once `timeout` has passed since its start.
+  bool KeepWaiting(Operation& operation, Duration timeout);
+
+  NodeServices& services_;
+  FactLog& facts_;
+  Inventory& inventory_;
+  RequestTable<Operation> operations_;
+  std::vector<CoflowKey> changed_keys_;
+  absl::btree_set<CoflowKey> unrecovered_keys_;
+};
+
+}  // namespace coflow

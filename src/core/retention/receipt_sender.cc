@@ -1,0 +1,62 @@
+#include "core/retention/receipt_sender.h"
+
+namespace coflow {
+
+void ReceiptSender::HandleChange(Holding& holding) {
+  if (!holding.HasOutcome() ||
+      std::exchange(holding.reported_state, holding.state) == holding.state)
+    return;
+  Pass& pass = passes_.try_emplace(holding.key, *this, holding.key).first->second;
+  pass.next_index = 0;
+  // A job usually releases a coflow right after its success, and one Receipt then reports both.
+  const Duration delay = holding.state == HoldingState::kRetained ? kLazyDelay : 0s;
+  pass.timer.SetIfEarlier(
+      std::clamp(pass.acknowledgement_time, services_.now, services_.now + delay));
+}
+
+void ReceiptSender::AddAcknowledgement(CoflowKey key, HostId sender, Time time) {
+  Pass& pass = passes_.try_emplace(key, *this, key).first->second;
+  pass.unacknowledged_senders.insert(sender);
+  pass.acknowledgement_time = time;
+}
+
+// How long a Receipt may wait for a datagram to share.
+Duration ReceiptSender::GetPostDelay(const Holding& holding) const {
+  constexpr Duration kSuccessDelayPerFlow = 1ms;
+  const CoflowSpec& spec = holding.spec;
+  const HostId host = services_.options.host;
+  Duration delay = timing_.GetSharingDelay(spec, host);
+  // Each Receipt wakes a daemon and its job, and those of a wide coflow compete with its Read.
+  if (holding.outcome.IsSuccess()) {
+    // Senders count their wait from the deadline, so the time left until then is free.
+    delay += std::clamp(holding.deadline - services_.now, Duration::zero(), 2 * delay);
+    delay = std::max(delay, std::min(kSuccessDelayPerFlow * (spec.flow_count - 1), kLazyDelay));
+  }
+  return std::max(delay, kPacedDelay);
+}
+
+void ReceiptSender::SendSlice(CoflowKey key) {
+  Holding* holding = inventory_.FindHolding(key);
+  if (holding != nullptr) {
+    Pass& pass = passes_.at(key);
+    const std::vector<ManifestFlow>& flows = holding->manifest->GetFlows();
+    const Duration delay = GetPostDelay(*holding);
+    const Duration acknowledgement_delay =
+        std::min(delay, timing_.GetAcknowledgementDelay(holding->spec, services_.options.host) / 2);
+    for (const size_t end = std::min(flows.size(), pass.next_index + kSliceSize);
+         pass.next_index < end; ++pass.next_index) {
+      const ManifestFlow& flow = flows[pass.next_index];
+      transmitter_.Post(
+          flow.holder, Inventory::MakeListedReceipt(*holding, flow.attempt),
+          pass.unacknowledged_senders.contains(flow.holder) ? acknowledgement_delay : delay);
+    }
+    if (pass.next_index < flows.size()) {
+      return pass.timer.Set(services_.now +
+                            std::max(kSliceInterval, 2 * transmitter_.GetLinkBacklog()));
+    }
+    if (holding->state == HoldingState::kReleased) inventory_.TrimHolding(*holding);
+  }
+  passes_.erase(key);
+}
+
+}  // namespace coflow

@@ -1,0 +1,219 @@
+// How a ReceivedCoflow chooses among the attempts of a flow, and stores one.
+#include "core/retention/receiver.h"
+
+namespace coflow {
+
+ReceivedCoflow::Sink::Sink(ReceivedCoflow& coflow, const Attempt& attempt)
+    : FlowSink(coflow.receiver_.sinks_, coflow, attempt, coflow.holding_->storage.GetGroup()),
+      coflow_(coflow) {}
+
+void ReceivedCoflow::Sink::HandleVerified(PayloadRef payload) {
+  if (!coflow_.IsStoring()) return;
+  const Bytes bytes = payload ? payload->GetResidentBytes() : Bytes();
+  coflow_.StoreFlow(*coflow_.FindFlow(GetFlowId()), GetAttempt(), bytes, std::move(payload));
+}
+
+void ReceivedCoflow::Sink::HandleCorruption() {
+  Flow& flow = *coflow_.FindFlow(GetFlowId());
+  coflow_.SendReceipt(flow.sender, flow.id, flow.checksum, AttemptResult::kCorrupt);
+  coflow_.AbandonAttempt(flow);
+}
+
+void ReceivedCoflow::Sink::HandleProgress(uint64_t durable_size) {
+  if (coflow_.IsStoring())
+    coflow_.holding_->storage.LogProgress(GetAttempt(), GetSender(), durable_size);
+}
+
+void ReceivedCoflow::HandleOffer(HostId peer, const OfferFrame& frame) {
+  if (frame.spec) RequestList(*frame.spec);
+  if (state_ == ReceiveState::kClosed) return SendFinalReceipt(peer, frame.attempt);
+  if (state_ > ReceiveState::kAwaitingList && state_ < ReceiveState::kClosing)
+    return AcceptOffer(peer, frame);
+  HoldOffer(peer, frame);
+  SetTimeout(offer_request_time_, services_.now + receiver_.timing_.GetRetransmissionTimeout());
+  const Attempt& attempt = frame.attempt;
+  if (frame.spec && waiting_offers_.contains({attempt.flow_id, peer})) {
+    SendReceipt(peer, attempt.flow_id, attempt.checksum, AttemptResult::kPending);
+  }
+}
+
+void ReceivedCoflow::HoldOffer(HostId peer, const OfferFrame& frame) {
+  const NodeOptions& options = services_.options;
+  if (receiver_.waiting_offer_count_ >= options.max_flow_count) return;
+  const auto [entry, is_new] = waiting_offers_.try_emplace({frame.attempt.flow_id, peer});
+  receiver_.waiting_offer_count_ += is_new;
+  WaitingOffer& offer = entry->second;
+  offer.sender_boot_id = receiver_.peers_.GetBootId(peer);
+  if (!is_new && offer.attempt == frame.attempt) return;
+  offer.attempt = frame.attempt;
+  const Bytes bytes =
+      state_ < ReceiveState::kReceiving && receiver_.waiting_bytes_ < options.memory_quota_bytes / 4
+          ? frame.payload
+          : Bytes();
+  receiver_.waiting_bytes_ += bytes.size() - offer.bytes.size();
+  offer.bytes.assign(bytes.begin(), bytes.end());
+}
+
+void ReceivedCoflow::TakeWaitingOffers() {
+  for (size_t count = 0; offer_cursor_ && state_ > ReceiveState::kAwaitingList; ++count) {
+    if (count == kSliceSize / 2) return timer_.SetIfEarlier(services_.now + kSliceInterval);
+    const auto next = waiting_offers_.lower_bound(*offer_cursor_);
+    if (next == waiting_offers_.end()) return offer_cursor_.reset();
+    const auto [flow_id, peer] = next->first;
+    const WaitingOffer offer = std::move(waiting_offers_.extract(next).mapped());
+    offer_cursor_ = {flow_id, peer + 1};
+    --receiver_.waiting_offer_count_;
+    receiver_.waiting_bytes_ -= offer.bytes.size();
+    if (offer.sender_boot_id != receiver_.peers_.GetBootId(peer)) continue;
+    AcceptOffer(peer, {GetKey(), offer.attempt, offer.bytes.size(), std::nullopt, offer.bytes});
+  }
+}
+
+void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
+  const Attempt& attempt = frame.attempt;
+  Flow* flow = FindFlow(attempt.flow_id);
+  if (flow == nullptr)
+    return SendReceipt(peer, attempt.flow_id, attempt.checksum, AttemptResult::kUnlisted);
+  if (flow->state != InboundFlowState::kStored && !IsStoring()) return;
+  if (!ChooseSender(*flow, peer, frame)) {
+    HoldOffer(peer, frame);
+    return SendReceipt(peer, attempt.flow_id, attempt.checksum,
+                       flow->state == InboundFlowState::kStored ? AttemptResult::kStored
+                                                                : AttemptResult::kStandby);
+  }
+  if (flow->state == InboundFlowState::kExpected) {
+    if (const auto charged = receiver_.inventory_.ChargeBytes(*holding_, attempt.size); !charged) {
+      HoldOffer(peer, frame);
+      return Refuse(charged.error());
+    }
+    StartAttempt(*flow, frame);
+  }
+  if (flow->state == InboundFlowState::kTransferring) {
+    if (!HasSender(*flow)) {
+      flow->sink->sender_boot_id = receiver_.peers_.GetBootId(peer);
+      flow->sink->Start(peer, frame.unscheduled_size);
+    }
+    flow->sink->AcceptBytes(0, frame.payload);
+  }
+  AcknowledgeOffer(*flow, /*is_urgent=*/frame.spec || demotion_time_);
+}
+
+bool ReceivedCoflow::HasSender(const Flow& flow) const {
+  return flow.sink->GetState() != InboundTransferState::kDetached &&
+         flow.sink->sender_boot_id == receiver_.peers_.GetBootId(flow.sender);
+}
+
+bool ReceivedCoflow::ChooseSender(Flow& flow, HostId peer, const OfferFrame& frame) {
+  const bool is_same_attempt = flow.sink ? flow.sink->GetAttempt() == frame.attempt
+                                         : flow.checksum == frame.attempt.checksum;
+  if (flow.state != InboundFlowState::kExpected) {
+    if (peer == flow.sender && is_same_attempt) return true;
+    if (flow.state == InboundFlowState::kStored || flow.sink->IsReceived()) return false;
+    // A job starts a duplicate because the first is slow, so its first Offer takes the flow over.
+    const bool is_abandoned =
+        !HasSender(flow) || peer == flow.sender || receiver_.peers_.IsUnreachable(flow.sender);
+    if (!is_abandoned && !(is_same_attempt && !frame.spec)) return false;
+    if (HasSender(flow) && peer != flow.sender) {
+      HoldOffer(flow.sender, {.attempt = flow.sink->GetAttempt()});
+      SendReceipt(flow.sender, flow.id, flow.checksum, AttemptResult::kStandby);
+    }
+    flow.sink->Detach();
+    if (!is_same_attempt) AbandonAttempt(flow);
+  }
+  flow.sender = peer;
+  return true;
+}
+
+void ReceivedCoflow::StartAttempt(Flow& flow, const OfferFrame& frame) {
+  const Attempt& attempt = frame.attempt;
+  flow.checksum = attempt.checksum;
+  offer_time_ = services_.now;
+  if (--expected_count_ > 0) {
+    SetTimeout(offer_request_time_, services_.now + receiver_.timing_.GetRetransmissionTimeout());
+  }
+  // A flow that arrives in one piece needs no transfer.
+  if (frame.payload.size() == attempt.size && FlowStorage::CanBatch(attempt) &&
+      !receiver_.sinks_.GetBuffers().is_paused &&
+      ComputeChecksum(frame.payload) == attempt.checksum) {
+    AddWholeFlow(attempt.size);
+    ++services_.metrics.flows_verified;
+    StoreFlow(flow, attempt, frame.payload, nullptr);
+  } else {
+    SetState(flow.state, InboundFlowState::kTransferring);
+    flow.sink = std::make_unique<Sink>(*this, attempt);
+    if (const uint64_t durable_size = holding_->storage.TakeProgress(attempt))
+      flow.sink->ResumeBlob(durable_size);
+  }
+  SetUnannouncedCount(expected_count_);
+}
+
+void ReceivedCoflow::AbandonAttempt(Flow& flow) {
+  receiver_.inventory_.RefundBytes(*holding_, flow.sink->GetSize());
+  SetState(flow.state, InboundFlowState::kExpected);
+  SetUnannouncedCount(++expected_count_);
+  flow.needs_ack = false;
+  flow.sink.reset();
+}
+
+// `attempt` and `bytes` can belong to the sink, which is destroyed last.
+void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
+                               PayloadRef payload) {
+  const std::unique_ptr<Sink> sink = std::move(flow.sink);
+  SetState(flow.state, InboundFlowState::kStored);
+  flow.needs_ack &= !sink || !sink->WasGranted();
+  Manifest& manifest = *holding_->manifest;
+  FlowStorage& storage = holding_->storage;
+  manifest.AddFlow({attempt,
+                    FlowStorage::CanBatch(attempt)
+                        ? storage.AddToBatch(attempt, flow.sender, bytes,
+                                             listed_count_ - manifest.GetFlows().size())
+                        : storage.AddFlow(attempt, flow.sender, std::move(payload)),
+                    flow.sender});
+  if (flow.sender == services_.options.host ||
+      (sink && sink->sender_boot_id != receiver_.peers_.GetBootId(flow.sender))) {
+    receiver_.repairer_.CheckFlow(*holding_, manifest.GetFlows().back());
+  }
+  manifest.WriteParts(/*includes_last_part=*/false);
+  SealIfComplete();
+}
+
+void ReceivedCoflow::HandleData(HostId peer, const DataFrame& frame) {
+  Flow* flow = FindFlow(frame.flow_id);
+  if (flow == nullptr || !flow->sink) {
+    const auto offer = waiting_offers_.find({frame.flow_id, peer});
+    if (state_ >= ReceiveState::kReceiving || offer == waiting_offers_.end()) return;
+    std::vector<std::byte>& bytes = offer->second.bytes;
+    if (bytes.empty() || frame.offset != bytes.size() ||
+        bytes.size() + frame.payload.size() >
+            std::min(offer->second.attempt.size, kMaxLoggedFlowBytes)) {
+      return;
+    }
+    receiver_.waiting_bytes_ += frame.payload.size();
+    bytes.insert(bytes.end(), frame.payload.begin(), frame.payload.end());
+    return;
+  }
+  if (flow->sender != peer || !IsStoring() || flow->sink->IsReceived()) return;
+  // A delayed Grant has made a restarted sender believe that its Offer arrived.
+  if (!HasSender(*flow)) return receiver_.transmitter_.Post(peer, GrantFrame{GetKey(), flow->id});
+  if (frame.status == Status::kDemoted && !demotion_time_)
+    view_->MergeOutcome({.decision = Status::kDemoted});
+  flow->sink->AcceptBytes(frame.offset, frame.payload);
+}
+
+void ReceivedCoflow::HandleWithdraw(HostId peer, FlowId flow_id) {
+  Flow* flow = FindFlow(flow_id);
+  if (flow == nullptr || !flow->sink || flow->sender != peer || flow->sink->IsReceived() ||
+      flow->sink->GetState() == InboundTransferState::kDetached) {
+    return;
+  }
+  flow->sink->Detach();
+  // The sender may have got the flow again since it sent the frame.
+  Transmitter& transmitter = receiver_.transmitter_;
+  transmitter.Post(peer, GrantFrame{GetKey(), flow_id});
+  for (auto offer = waiting_offers_.lower_bound({flow_id, 0});
+       offer != waiting_offers_.end() && offer->first.first == flow_id; ++offer) {
+    transmitter.Post(offer->first.second, GrantFrame{GetKey(), flow_id});
+  }
+}
+
+}  // namespace coflow

@@ -1,0 +1,243 @@
+#include "core/retention/received_coflow.h"
+
+#include "base/error.h"
+#include "core/retention/receiver.h"
+
+namespace coflow {
+
+ReceivedCoflow::ReceivedCoflow(Receiver& receiver, CoflowKey key)
+    : InboundGroup(receiver.ports_, key, receiver.sinks_.GetBuffers(), receiver.proposals_),
+      receiver_(receiver),
+      services_(receiver.services_),
+      expiry_(kNever),
+      timer_(services_.timers, [&receiver, key] { receiver.HandleTimeout(key); }) {
+  SetTimeout(expiry_, services_.now + services_.options.outcome_timeout);
+}
+
+ReceivedCoflow::~ReceivedCoflow() {
+  receiver_.flow_count_ -= listed_count_;
+  receiver_.waiting_offer_count_ -= waiting_offers_.size();
+  for (const auto& [key, offer] : waiting_offers_) receiver_.waiting_bytes_ -= offer.bytes.size();
+}
+
+void ReceivedCoflow::SetTimeout(Time& timeout, Time time) {
+  timeout = std::min(timeout, time);
+  timer_.SetIfEarlier(timeout);
+}
+
+ReceivedCoflow::Flow* ReceivedCoflow::FindFlow(FlowId flow_id) {
+  const uint64_t index = flows_.empty() ? 0 : flow_id - flows_.front().id;
+  if (index < flows_.size() && flows_[index].id == flow_id) return &flows_[index];
+  const auto found = positions_.find(flow_id);
+  return found == positions_.end() ? nullptr : &flows_[found->second];
+}
+
+void ReceivedCoflow::SetSpec(const CoflowSpec& spec) {
+  if (state_ != ReceiveState::kAnonymous) return;
+  SetState(state_, ReceiveState::kAwaitingList);
+  expiry_ = kNever;
+  view_ = receiver_.follower_.GetView(spec, GetKey());
+}
+
+void ReceivedCoflow::RequestList(const CoflowSpec& spec) {
+  SetSpec(spec);
+  if (state_ != ReceiveState::kAwaitingList || view_->host_state.list_index ||
+      view_->host_state.failure == MissReason::kRefused) {
+    return;
+  }
+  view_->host_state.list_index = flows_.size();
+  view_->QueryLead();
+  HandleChange();
+}
+
+void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
+  SetSpec(frame.spec);
+  view_->MergeOutcome(frame.outcome, frame.time_left);
+  HostState& host_state = view_->host_state;
+  if (view_->GetState() == ViewState::kFinished) return HandleChange();
+  if (state_ >= ReceiveState::kClosing || frame.first_index + frame.flows.size() <= flows_.size() ||
+      host_state.failure == MissReason::kRefused) {
+    return;
+  }
+  if (state_ > ReceiveState::kAwaitingList) SetState(state_, ReceiveState::kAwaitingList);
+  // After the deadline, an earlier incarnation may have given up on the lead and released the
+  // flows.
+  Inventory& inventory = receiver_.inventory_;
+  if (frame.incarnation != static_cast<uint32_t>(services_.options.boot_id) ||
+      frame.first_index > flows_.size() ||
+      (frame.outcome.HasEnded() && !inventory.IsKnown(GetKey()))) {
+    return RequestList(frame.spec);
+  }
+  if (frame.flow_count > listed_count_) {
+    if (const auto refusal = receiver_.GetRefusal(frame.spec, frame.flow_count);
+        refusal && inventory.FindHolding(GetKey()) == nullptr) {
+      return Refuse(*refusal);
+    }
+    HoldingRef holding = inventory.OpenHolding(frame.spec, GetKey(), frame.flow_count);
+    if (!holding) return;
+    holding_ = std::move(holding);
+    holding_->deadline = view_->GetDeadline();
+    receiver_.flow_count_ += frame.flow_count - std::exchange(listed_count_, frame.flow_count);
+    flows_.reserve(listed_count_);
+    is_sent_by_lead_ = frame.is_sent_by_lead;
+  }
+  for (const ListedFlow& listed :
+       std::span(frame.flows).subspan(flows_.size() - frame.first_index)) {
+    AddListedFlow(listed);
+  }
+  if (flows_.size() < listed_count_) {
+    host_state.list_index = flows_.size();
+    const bool is_slice_end = flows_.size() % kSliceSize == 0;
+    return view_->QueryLeadAfter(is_slice_end ? kSliceInterval
+                                              : receiver_.timing_.GetRetransmissionTimeout());
+  }
+  host_state.list_index.reset();
+  view_->ScheduleNextQuery();
+  SetState(state_, ReceiveState::kReceiving);
+  offer_cursor_ = OfferKey();
+  TakeWaitingOffers();
+  HandleChange();
+}
+
+void ReceivedCoflow::AddListedFlow(const ListedFlow& listed) {
+  if (!flows_.empty() && listed.id - flows_.front().id != flows_.size()) {
+    if (positions_.empty()) positions_.reserve(listed_count_);
+    positions_.emplace(listed.id, flows_.size());
+  }
+  Flow& flow = flows_.emplace_back(Flow{listed.id, listed.sender});
+  const ManifestFlow* restored = holding_->manifest->FindFlow(listed.id);
+  if (restored == nullptr) {
+    ++expected_count_;
+    return;
+  }
+  SetState(flow.state, InboundFlowState::kStored);
+  flow.sender = restored->holder;
+  flow.checksum = restored->attempt.checksum;
+  receiver_.repairer_.CheckFlow(*holding_, *restored);
+}
+
+void ReceivedCoflow::Refuse(const Error& cause) {
+  if (view_->host_state.failure != MissReason::kNone) return;
+  ++services_.metrics.coflows_refused;
+  services_.environment.LogWarning(
+      fmt::format("refused coflow {}: {}", view_->spec.id, cause.message));
+  view_->host_state.failure = MissReason::kRefused;
+  view_->host_state.list_index.reset();
+  view_->QueryLead();
+}
+
+void ReceivedCoflow::UpdateDemand() {
+  if (state_ >= ReceiveState::kSyncing) return Unschedule();
+  if (state_ < ReceiveState::kReceiving) return;
+  const Timing& timing = receiver_.timing_;
+  const CoflowSpec& spec = view_->spec;
+  SetUnannouncedCount(expected_count_);
+  Schedule(spec, {.deadline = view_->GetDeadline(),
+                  .completion_delay = timing.GetCompletionDelay(spec),
+                  .decision_deadline = timing.GetProposalDeadline(spec, view_->GetDeadline()),
+                  .status = view_->GetOutcome().GetDemandStatus()});
+}
+
+void ReceivedCoflow::HandleProposal(Proposal proposal) {
+  HostState& host_state = view_->host_state;
+  if (proposal.status == Status::kDemoted) {
+    if (host_state.proposal) return;
+    host_state.proposal = std::move(proposal.cause);
+    view_->QueryLead();
+  } else if (!is_sent_by_lead_ || IsBulk(view_->spec)) {
+    host_state.is_ingress_ready = true;
+    view_->ReportLazily();
+  }
+}
+
+void ReceivedCoflow::HandleChange() {
+  if (!view_ || state_ >= ReceiveState::kClosing) return;
+  Inventory& inventory = receiver_.inventory_;
+  const Holding* holding = inventory.FindHolding(GetKey());
+  const CoflowSpec& spec = view_->spec;
+  if (holding_) holding_->deadline = view_->GetDeadline();
+  if (inventory.IsKnown(GetKey())) {
+    // The job has moved this host's flows to another.
+    if (holding != nullptr && view_->GetFlowCount() == 0U)
+      inventory.ReleaseHolding(spec, GetKey(), {});
+    // Without this host's manifest, and past the deadline, the coflow cannot have succeeded.
+    const bool is_hopeless = view_->GetState() == ViewState::kLeadSilent &&
+                             (holding == nullptr || !(holding->was_sealed || spec.finish_late));
+    if (view_->GetState() == ViewState::kFinished || is_hopeless ||
+        (holding != nullptr && holding->state > HoldingState::kSealed)) {
+      SetState(state_, ReceiveState::kClosing);
+      view_->host_state.list_index.reset();
+      flow_cursor_ = 0;
+      informed_senders_.clear();
+      UpdateDemand();
+      return CloseSlice();
+    }
+  }
+  if (view_->GetFlowCount() > listed_count_ && state_ > ReceiveState::kAwaitingList) {
+    SetState(state_, ReceiveState::kAwaitingList);
+    return RequestList(spec);
+  }
+  if (view_->GetOutcome().HasLowPriority() && !demotion_time_) {
+    demotion_time_ = services_.now;
+    SetTimeout(relay_time_, services_.now);
+  }
+  SealIfComplete();
+  UpdateDemand();
+}
+
+void ReceivedCoflow::SealIfComplete() {
+  if (state_ != ReceiveState::kReceiving || !IsStoring() ||
+      holding_->manifest->GetFlows().size() != listed_count_ ||
+      receiver_.repairer_.HasUncopiedFlows(GetKey())) {
+    return;
+  }
+  if (!receiver_.inventory_.SealHolding(*holding_))
+    return timer_.SetIfEarlier(services_.now + kSliceInterval);
+  SetState(state_, ReceiveState::kSyncing);
+  const auto report = [&receiver = receiver_, key = GetKey(), flow_count = listed_count_] {
+    ReceivedCoflow* coflow = receiver.FindCoflow(key);
+    if (coflow == nullptr || coflow->state_ != ReceiveState::kSyncing ||
+        coflow->listed_count_ != flow_count)
+      return;
+    SetState(coflow->state_, ReceiveState::kSynced);
+    coflow->view_->host_state.synced_flow_count = flow_count;
+    coflow->view_->ReportLazily();
+  };
+  LogWriter& log = receiver_.log_;
+  // A lead on this host commits its decision after the manifest, and so commits both at once.
+  if (view_->spec.lead == services_.options.host) return log.WaitUntilDurable(0s, report);
+  receiver_.facts_.WaitUntilCommitted(log.ChooseSyncDelay(view_->spec, view_->GetDeadline()),
+                                      report);
+}
+
+void ReceivedCoflow::HandleTimeout() {
+  if (state_ == ReceiveState::kClosing) return CloseSlice();
+  if (state_ == ReceiveState::kClosed) return timer_.Set(expiry_);
+  const auto take_if_due = [&](Time& timeout) {
+    return timeout <= services_.now && std::exchange(timeout, kNever) != kNever;
+  };
+  if (take_if_due(relay_time_)) RelayDemotion();
+  if (take_if_due(ack_time_)) SendAcks();
+  if (take_if_due(offer_request_time_)) RequestOverdueOffers();
+  TakeWaitingOffers();
+  SealIfComplete();
+  timer_.SetIfEarlier(std::min({relay_time_, ack_time_, offer_request_time_, expiry_}));
+}
+
+void ReceivedCoflow::Describe(CoflowListing& listing) const {
+  CoflowReport* report = view_ ? listing.AddReport(GetKey(), view_->spec) : nullptr;
+  if (report == nullptr) return;
+  if (const Holding* holding = receiver_.inventory_.FindHolding(GetKey())) {
+    receiver_.inventory_.DescribeHolding(*holding, *report);
+  }
+  report->update = view_->GetOutcome().ToUpdate();
+  report->update.deadline = view_->GetDeadline();
+  report->outcome_unknown = view_->GetOutcome().is_unknown;
+  report->inbound_flow_count = std::max(report->inbound_flow_count, listed_count_);
+  const DemandSize size = MeasureSize();
+  report->received_bytes = report->announced_bytes -
+                           std::min(report->announced_bytes,
+                                    ComputePayloadSize(services_, size.remaining - size.estimated));
+}
+
+}  // namespace coflow

@@ -1,0 +1,156 @@
+// The flows of one running coflow at one of its receivers.
+//
+// For each listed flow it follows one sender, and adds the first attempt that it verifies to the
+// manifest. It never rejects another attempt: those wait as standbys, and learn their result from
+// the manifest once the coflow has succeeded. So nothing that it says is undone by a restart.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "core/retention/flow_sink.h"
+#include "core/retention/inventory.h"
+#include "core/status/follower.h"
+
+namespace coflow {
+
+class Receiver;
+
+enum class ReceiveState : uint8_t {
+  kAnonymous,     // Offers have named the key, and the spec is unknown.
+  kAwaitingList,  // Offers wait until the lead's flow list is complete.
+  kReceiving,
+  kSyncing,  // The manifest is sealed. The flows are being synced, and the manifest committed.
+  kSynced,   // The lead has been told.
+  kClosing,  // The outcome is known, and the senders are being told.
+  kClosed,
+};
+
+constexpr bool IsValidTransition(ReceiveState from, ReceiveState to) {
+  using enum ReceiveState;
+  // The list grows if the job moves flows to this host.
+  return static_cast<int>(to) == static_cast<int>(from) + 1 ||
+         (from < kClosing && (to == kClosing || to == kAwaitingList));
+}
+
+enum class InboundFlowState : uint8_t { kExpected, kTransferring, kStored };
+
+constexpr bool IsValidTransition(InboundFlowState from, InboundFlowState to) {
+  return from != InboundFlowState::kStored && from != to;
+}
+
+class ReceivedCoflow final : public InboundGroup {
+ public:
+  ReceivedCoflow(Receiver& receiver, CoflowKey key);
+  ~ReceivedCoflow() override;
+
+  // For a coflow of which the log has flows.
+  void RequestList(const CoflowSpec& spec);
+  void HandleList(const FlowListFrame& frame);
+  void HandleOffer(HostId peer, const OfferFrame& frame);
+  void HandleData(HostId peer, const DataFrame& frame);
+  void HandleWithdraw(HostId peer, FlowId flow_id);
+  void HandleProposal(Proposal proposal);
+  // Call after any change of the view or the holding.
+  void HandleChange();
+  void HandleTimeout();
+
+  [[nodiscard]] ReceiveState GetState() const { return state_; }
+  [[nodiscard]] bool IsExpired() const { return services_.now >= expiry_; }
+  void Describe(CoflowListing& listing) const;
+
+ private:
+  class Sink final : public FlowSink {
+   public:
+    Sink(ReceivedCoflow& coflow, const Attempt& attempt);
+
+    BootId sender_boot_id = 0;
+
+   private:
+    void HandleVerified(PayloadRef payload) override;
+    void HandleCorruption() override;
+    void HandleProgress(uint64_t durable_size) override;
+
+    ReceivedCoflow& coflow_;
+  };
+  struct Flow {
+    FlowId id = 0;
+    HostId sender = kUnknownHost;  // As listed, until an Offer arrives.
+    InboundFlowState state = InboundFlowState::kExpected;
+    bool needs_ack = false;  // The sender repeats its Offer unless a frame comes soon.
+    uint64_t checksum = 0;
+    std::unique_ptr<Sink> sink;
+  };
+  // An Offer that came before the list, or from another sender than the flow's.
+  struct WaitingOffer {
+    Attempt attempt;
+    BootId sender_boot_id = 0;
+    std::vector<std::byte> bytes;  // The first ones.
+  };
+  using OfferKey = std::pair<FlowId, HostId>;
+
+  [[nodiscard]] bool IsStoring() const {
+    return state_ < ReceiveState::kClosing && holding_ && holding_->state == HoldingState::kOpen;
+  }
+  Flow* FindFlow(FlowId flow_id);
+  void SetSpec(const CoflowSpec& spec);
+  void AddListedFlow(const ListedFlow& listed);
+  void Refuse(const Error& cause);
+  void UpdateDemand();
+  void SetTimeout(Time& timeout, Time time);
+
+  // Attempts; see received_attempts.cc.
+  void HoldOffer(HostId peer, const OfferFrame& frame);
+  void TakeWaitingOffers();
+  void AcceptOffer(HostId peer, const OfferFrame& frame);
+  // Returns true if `peer` is now the flow's sender.
+  bool ChooseSender(Flow& flow, HostId peer, const OfferFrame& frame);
+  void StartAttempt(Flow& flow, const OfferFrame& frame);
+  void AbandonAttempt(Flow& flow);
+  [[nodiscard]] bool HasSender(const Flow& flow) const;
+  void StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes, PayloadRef payload);
+  void SealIfComplete();
+
+  // Frames to senders; see received_notices.cc.
+  void SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum, AttemptResult result,
+                   Duration delay = kPacedDelay);
+  void SendFinalReceipt(HostId peer, const Attempt& attempt);
+  void AcknowledgeOffer(Flow& flow, bool is_urgent);
+  void SendAcks();
+  void RequestOverdueOffers();
+  void RelayStatus(HostId sender);
+  void RelayDemotion();
+  void CloseSlice();
+  void ReportLateFlows();
+
+  Receiver& receiver_;
+  NodeServices& services_;
+  ReceiveState state_ = ReceiveState::kAnonymous;
+  ViewRef view_;
+  HoldingRef holding_;  // From the first part of the list on.
+
+  std::vector<Flow> flows_;                          // In the order of the list.
+  absl::flat_hash_map<FlowId, uint32_t> positions_;  // Of the flows whose ids are not consecutive.
+  uint32_t listed_count_ = 0;
+  uint32_t expected_count_ = 0;  // In state kExpected.
+  bool is_sent_by_lead_ = false;
+  absl::btree_map<OfferKey, WaitingOffer> waiting_offers_;
+
+  // The positions of the passes that take several slices.
+  std::optional<OfferKey> offer_cursor_;
+  std::optional<size_t> flow_cursor_;
+  absl::flat_hash_set<HostId> informed_senders_;
+  std::vector<uint32_t> unacknowledged_flows_;
+  std::vector<FlowId> missing_flows_;
+
+  Time offer_time_;  // Of the last new flow.
+  int offer_request_count_ = 0;
+  // The timer fires at the earliest of these.
+  Time ack_time_ = kNever;
+  Time offer_request_time_ = kNever;
+  Time relay_time_ = kNever;
+  Time expiry_;
+  std::optional<Time> demotion_time_;
+  Timer timer_;
+};
+
+}  // namespace coflow

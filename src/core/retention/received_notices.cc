@@ -1,0 +1,199 @@
+// What a ReceivedCoflow tells its senders, apart from grants.
+#include "core/retention/receiver.h"
+
+namespace coflow {
+
+void ReceivedCoflow::SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum,
+                                 AttemptResult result, Duration delay) {
+  receiver_.transmitter_.Post(
+      peer,
+      ReceiptFrame{GetKey(), flow_id, checksum, result, /*is_released=*/false, view_->GetOutcome()},
+      delay);
+}
+
+void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
+  const Holding* holding = receiver_.inventory_.FindHolding(GetKey());
+  ReceiptFrame receipt{
+      GetKey(),
+      attempt.flow_id,
+      attempt.checksum,
+      view_->GetFlowCount() == 0U ? AttemptResult::kUnlisted : AttemptResult::kPending,
+      /*is_released=*/true,
+      view_->GetOutcome()};
+  if (holding != nullptr) receipt = receiver_.inventory_.MakeReceipt(*holding, attempt);
+  receiver_.transmitter_.Post(peer, receipt, kPacedDelay);
+}
+
+// An acknowledgement that is not urgent waits here, where a Grant or the outcome can replace it. It
+// then waits up to half of its delay for a datagram to share. A fast link needs little of that, and
+// the last quarter is a margin for a busy receiver.
+void ReceivedCoflow::AcknowledgeOffer(Flow& flow, bool is_urgent) {
+  if (flow.state == InboundFlowState::kExpected) return;
+  if (is_urgent) {
+    flow.needs_ack = false;
+    return SendReceipt(flow.sender, flow.id, flow.checksum,
+                       flow.sink ? AttemptResult::kPending : AttemptResult::kStored);
+  }
+  if (!std::exchange(flow.needs_ack, true)) unacknowledged_flows_.push_back(&flow - flows_.data());
+  if (ack_time_ != kNever) return;
+  const HostId host = services_.options.host;
+  const Duration delay = receiver_.timing_.GetAcknowledgementDelay(view_->spec, host);
+  SetTimeout(ack_time_,
+             services_.now + std::max(delay / 2, delay * 3 / 4 - receiver_.timing_.GetSharingDelay(
+                                                                     view_->spec, host)));
+}
+
+void ReceivedCoflow::SendAcks() {
+  const HostId host = services_.options.host;
+  const Duration delay =
+      std::clamp(receiver_.timing_.GetSharingDelay(view_->spec, host), kPacedDelay,
+                 receiver_.timing_.GetAcknowledgementDelay(view_->spec, host) / 2 + kPacedDelay);
+  for (size_t count = 0; !unacknowledged_flows_.empty(); ++count) {
+    if (count == kSliceSize) return SetTimeout(ack_time_, services_.now + kSliceInterval);
+    Flow& flow = flows_[unacknowledged_flows_.back()];
+    unacknowledged_flows_.pop_back();
+    if (!std::exchange(flow.needs_ack, false) || (flow.sink && flow.sink->WasGranted())) continue;
+    SendReceipt(flow.sender, flow.id, flow.checksum,
+                flow.sink ? AttemptResult::kPending : AttemptResult::kStored, delay);
+  }
+}
+
+// Acknowledgements are held for long, so a sender notices a lost Offer late. The receiver notices
+// it when the other Offers of the coflow have stopped coming.
+void ReceivedCoflow::RequestOverdueOffers() {
+  constexpr int kMaxOfferRequestCount = 3;
+  constexpr size_t kMinRequestedFlowCount = 4;
+  Transmitter& transmitter = receiver_.transmitter_;
+  // The list was lost, or the lead refused the coflow and sends none.
+  if (state_ == ReceiveState::kAwaitingList) return RequestList(view_->spec);
+  const Duration timeout = receiver_.timing_.GetRetransmissionTimeout();
+  const Time time =
+      offer_time_ + std::min(timeout * ((2 << offer_request_count_) - 1), kMaxUrgentBackoff);
+  if (services_.now < time) return SetTimeout(offer_request_time_, time);
+  if (state_ == ReceiveState::kAnonymous && !waiting_offers_.empty()) {
+    const auto [flow_id, sender] = waiting_offers_.begin()->first;
+    transmitter.Post(sender, GrantFrame{GetKey(), flow_id});
+  } else if (expected_count_ == 0 || flows_.size() > 4 * kSliceSize ||
+             expected_count_ > kMinRequestedFlowCount + flows_.size() / 4) {
+    // With that many absent, the senders are still computing.
+    return;
+  }
+  for (const Flow& flow : flows_) {
+    if (flow.state == InboundFlowState::kExpected && flow.sender != kUnknownHost) {
+      transmitter.Post(flow.sender, GrantFrame{GetKey(), flow.id}, kPacedDelay);
+    }
+  }
+  if (offer_request_count_ < kMaxOfferRequestCount) {
+    ++offer_request_count_;
+    SetTimeout(offer_request_time_, services_.now + timeout);
+  }
+}
+
+void ReceivedCoflow::RelayStatus(HostId sender) {
+  const CoflowSpec& spec = view_->spec;
+  if (sender == kUnknownHost || sender == spec.lead || !informed_senders_.insert(sender).second)
+    return;
+  Outcome outcome = view_->GetOutcome();
+  outcome.is_unknown = false;
+  // Senders stop by themselves after the deadline.
+  const Time end =
+      spec.finish_late
+          ? std::max(view_->GetDeadline(), services_.now) + services_.options.retry_period
+          : view_->GetDeadline() + Scale(spec.timeout, kClockRateTolerance);
+  receiver_.announcer_.AnnounceStatus(
+      sender, {GetKey(), outcome},
+      {.send_delay = kPacedDelay,
+       .ack_delay = outcome.HasEnded() ? kLazyDelay : 0s,
+       .urgency = outcome.IsSuccess() ? Urgency::kBackground : Urgency{end},
+       .expiry = end});
+}
+
+// Senders that have not offered may be losing their Offers at a congested port. But most of them
+// offer soon, and learn of the demotion in the response, so they are told in a second pass.
+void ReceivedCoflow::RelayDemotion() {
+  constexpr Duration kSilentSenderDelay = 50ms;
+  const Time second_pass_time =
+      demotion_time_.value_or(services_.now) + (IsBulk(view_->spec) ? 0ms : kSilentSenderDelay);
+  const size_t begin = flow_cursor_.value_or(0);
+  const size_t end = std::min(flows_.size(), begin + 4 * kSliceSize);
+  for (const Flow& flow : std::span(flows_).subspan(begin, end - begin)) {
+    if (flow.sink ||
+        (flow.state == InboundFlowState::kExpected && services_.now >= second_pass_time)) {
+      RelayStatus(flow.sender);
+    }
+  }
+  flow_cursor_ = end < flows_.size() ? std::optional(end) : std::nullopt;
+  if (flow_cursor_) SetTimeout(relay_time_, services_.now + kSliceInterval);
+  if (services_.now < second_pass_time) SetTimeout(relay_time_, second_pass_time);
+}
+
+// ReceiptSender answers the senders that are holders. This answers the others.
+void ReceivedCoflow::CloseSlice() {
+  constexpr Duration kMinRelayTime = 100ms;
+  const CoflowSpec& spec = view_->spec;
+  const Outcome outcome = view_->GetOutcome();
+  Inventory& inventory = receiver_.inventory_;
+  // A sender asks for a lost Receipt at the deadline. If that is far, the status must reach it.
+  const bool informs_all = outcome.IsFinal(spec) && (IsBulk(spec) || spec.finish_late);
+  const bool informs_unfinished =
+      outcome.IsFinal(spec) && view_->GetDeadline() > services_.now + kMinRelayTime;
+  const size_t begin = flow_cursor_.value_or(0);
+  flow_cursor_ = std::min(flows_.size(), begin + kSliceSize);
+  for (Flow& flow : std::span(flows_).subspan(begin, *flow_cursor_ - begin)) {
+    if (flow.state != InboundFlowState::kExpected &&
+        (informs_all || (flow.sink && informs_unfinished))) {
+      RelayStatus(flow.sender);
+    }
+    if (flow.sink) {
+      HoldOffer(flow.sender, {.attempt = flow.sink->GetAttempt()});
+      AbandonAttempt(flow);
+    }
+    if (flow.state == InboundFlowState::kExpected) {
+      missing_flows_.push_back(flow.id);
+    } else if (flow.sender == services_.options.host) {
+      if (const ManifestFlow* stored = holding_->manifest->FindFlow(flow.id))
+        HoldOffer(flow.sender, {.attempt = stored->attempt});
+    } else if (flow.needs_ack && holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {
+      receiver_.receipts_.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
+    }
+  }
+  timer_.Set(services_.now + kSliceInterval);
+  if (*flow_cursor_ < flows_.size()) return;
+  if (Holding* holding = inventory.FindHolding(GetKey())) {
+    if (!missing_flows_.empty()) {
+      ReportLateFlows();
+      holding->missing_flows = std::exchange(missing_flows_, {});
+    }
+    if (view_->GetState() == ViewState::kFinished || holding->state < HoldingState::kSealed) {
+      Outcome recorded = outcome;
+      recorded.is_unknown = !outcome.IsFinal(spec);
+      inventory.RecordOutcome(*holding, recorded);
+    }
+  }
+  for (size_t count = 0; !waiting_offers_.empty(); ++count) {
+    if (count == kSliceSize) return;
+    const auto offer = waiting_offers_.extract(waiting_offers_.begin());
+    --receiver_.waiting_offer_count_;
+    receiver_.waiting_bytes_ -= offer.mapped().bytes.size();
+    SendFinalReceipt(offer.key().second, offer.mapped().attempt);
+  }
+  SetState(state_, ReceiveState::kClosed);
+  // Without a holding, only this object can answer the other senders of a refused coflow.
+  expiry_ = inventory.FindHolding(GetKey()) != nullptr
+                ? services_.now
+                : std::min(view_->GetDeadline(), services_.now + kBulkTimeout);
+}
+
+// Without this report the lead counts every flow of this host as late.
+void ReceivedCoflow::ReportLateFlows() {
+  const HostId lead = view_->spec.lead;
+  if (missing_flows_.size() == listed_count_ || flows_.size() < listed_count_ ||
+      missing_flows_.size() >
+          (lead == services_.options.host ? 16 * kSliceSize : kMaxFlowsPerFrame)) {
+    return;
+  }
+  std::ranges::sort(missing_flows_);
+  receiver_.transmitter_.Post(lead, ReportFrame{GetKey(), {.late_flows = missing_flows_}});
+}
+
+}  // namespace coflow

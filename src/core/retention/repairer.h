@@ -1,0 +1,92 @@
+// Keeps two copies of every flow that this host has stored: its own, and one at the flow's holder.
+//
+// Nothing is checked while no host fails. When a holder restarts, or this host does, each flow that
+// they share is offered to the holder, which takes it if it lacks it, or is requested from the
+// holder if this host lacks it. A holder that is silent for host_loss_timeout is replaced. A flow
+// that this host sent to itself has no holder at first, and gets one in the same way.
+#pragma once
+
+#include "core/retention/copy_sender.h"
+#include "core/retention/inventory.h"
+
+namespace coflow {
+
+class Repairer {
+ public:
+  Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers,
+           const WitnessGroup& witnesses, Inventory& inventory, CopySender& copy_sender);
+
+  // Call once the inventory is recovered.
+  void Start();
+  // `holder` may have lost its copies. For this host itself: the flows without a holder may get
+  // one.
+  void CheckHolder(HostId holder);
+  void ReplaceHolder(HostId holder);
+
+  // Gives a flow of a running coflow its first holder, with the coflow's deadline.
+  void CopyLocalFlow(Holding& holding, const ManifestFlow& flow);
+  // The same, or a check of its holder, for a flow that an earlier incarnation stored.
+  void CheckFlow(Holding& holding, const ManifestFlow& flow);
+  [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
+  // `peer` has copies of the coflow, which may include flows whose holder has lost them.
+  void RequestLostFlows(HostId peer, const Holding& holding);
+
+  // Of a copy that this host sent or requested as the flow's receiver.
+  void HandleResult(HostId peer, const CopyResultFrame& frame);
+  void FinishTask(CoflowKey key, FlowId flow_id);
+  // Call after any change of the holding.
+  void HandleChange(const Holding& holding);
+
+  [[nodiscard]] size_t CountPendingFlows() const;
+
+ private:
+  using Id = std::pair<CoflowKey, FlowId>;
+  struct QueuedFlow {
+    Id id;
+    uint32_t refusal_count = 0;
+  };
+  struct HolderQueue {
+    std::deque<QueuedFlow> flows;
+    size_t task_count = 0;
+  };
+  // An offer to the holder, or a request from it.
+  struct Task {
+    Task(Repairer& repairer, Id id)
+        : retry(repairer.peers_, [&repairer, id] { repairer.HandleTimeout(id); }) {}
+
+    HostId holder = kUnknownHost;
+    uint32_t refusal_count = 0;
+    Retry retry;  // Repeats a request, or delays the next offer after a refusal.
+  };
+  // One pass over the manifests, for the holders that had an event before it began.
+  struct Sweep {
+    absl::btree_map<HostId, bool> is_holder_lost;
+    CoflowKey key = 0;
+    size_t flow_index = 0;
+  };
+
+  [[nodiscard]] std::pair<Holding*, const ManifestFlow*> FindFlow(Id id) const;
+  void AdvanceWork();
+  void SweepSlice();
+  void AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count);
+  void EnqueueFlow(HostId holder, QueuedFlow flow);
+  void StartTask(HostId holder, QueuedFlow queued);
+  void HandleTimeout(Id id);
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  const WitnessGroup& witnesses_;
+  Inventory& inventory_;
+  CopySender& copy_sender_;
+  bool is_started_ = false;
+  Sweep sweep_;
+  Sweep next_sweep_;
+  std::map<HostId, HolderQueue> queues_;
+  absl::btree_set<HostId> ready_holders_;  // Their queues may be able to start a task.
+  std::map<Id, Task> tasks_;
+  absl::btree_set<Id> uncopied_flows_;  // Those of CopyLocalFlow.
+  Timer timer_;
+};
+
+}  // namespace coflow

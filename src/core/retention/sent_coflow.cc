@@ -1,0 +1,372 @@
+#include "core/retention/sent_coflow.h"
+
+#include "base/error.h"
+#include "core/retention/sender.h"
+#include "core/transfer/unscheduled_grant.h"
+
+namespace coflow {
+namespace {
+
+// Spreads the Offers of all the senders of a coflow whose result is overdue.
+constexpr Duration kPollJitter = 40ms;
+// Above this multiple of the memory quota, a flow is written to the log before it is sent.
+constexpr uint64_t kSpillQuotaMultiple = 8;
+constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
+
+}  // namespace
+
+SentFlow::SentFlow(SentCoflow& sent_coflow, const SendRequest& request)
+    : OutboundTransfer(sent_coflow, request.flow_id, request.receiver, request.payload),
+      coflow(sent_coflow),
+      checksum(request.checksum),
+      is_in_memory(!request.payload->IsOnDisk()),
+      retry(coflow.sender_.ports_.GetPeers(), [this] { coflow.RepeatOffer(*this); }) {}
+
+Result<> SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
+  if (request.checksum != checksum || request.payload->GetSize() != GetSize()) {
+    return tl::unexpected(
+        MakeFlowError(ErrorCode::kConflict, "this host is sending an attempt with other bytes"));
+  }
+  handles.push_back(handle);
+  coflow.progress_time_ = coflow.services_.now;
+  return {};
+}
+
+Error SentFlow::MakeFlowError(ErrorCode code, std::string_view cause) const {
+  return MakeError(code, "flow {} of coflow {} to host {}: {}", GetFlowId(), coflow.spec.id,
+                   GetReceiver(), cause)
+      .value();
+}
+
+SentCoflow::SentCoflow(Sender& sender, const CoflowSpec& coflow_spec, CoflowKey key)
+    : OutboundGroup(sender.ports_, key, sender.events_),
+      spec(coflow_spec),
+      sender_(sender),
+      services_(sender.services_),
+      deadline_(sender.ports_.GetPeers().BoundDeadline(spec)),
+      latest_deadline_(sender.ports_.GetPeers().ConvertToLocalTime(spec.lead, spec.lead_boot_id,
+                                                                   Time(Duration(spec.rank)))),
+      timer_(services_.timers, [&sender, key] { sender.HandleTimeout(key); }) {
+  if (spec.lead != services_.options.host) return;
+  view_ = sender.follower_.GetView(spec, key);
+  deadline_ = view_->GetDeadline();
+  if (IsCurrentLead(services_, spec)) latest_deadline_ = deadline_;
+  MergeOutcome(view_->GetOutcome());
+}
+
+SentFlow* SentCoflow::FindFlow(HostId receiver, FlowId flow_id) {
+  const auto found = flows_.find({receiver, flow_id});
+  return found == flows_.end() ? nullptr : found->second.get();
+}
+
+Time SentCoflow::GetExpiry() const {
+  if (spec.finish_late) return deadline_ + services_.options.copy_retention;
+  return std::min(latest_deadline_, deadline_ + Scale(spec.timeout, kClockRateTolerance));
+}
+
+bool SentCoflow::IsOver() const { return outcome_.IsFinal(spec) || services_.now >= GetExpiry(); }
+
+Time SentCoflow::GetResultDeadline() const {
+  return (outcome_.IsFinal(spec) ? progress_time_ : std::max(deadline_, progress_time_)) +
+         3 * services_.options.outcome_timeout;
+}
+
+void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
+  SentFlow& flow =
+      *(flows_[{request.receiver, request.flow_id}] = std::make_unique<SentFlow>(*this, request));
+  flow.handles.push_back(handle);
+  ++sender_.flow_count_;
+  total_size_ += flow.GetSize();
+  progress_time_ = services_.now;
+  if (flow.is_in_memory) services_.metrics.copy_memory_bytes += flow.GetSize();
+  UpdateDemand();
+  if (IsOver()) return CheckFlow(flow);
+  if (services_.metrics.copy_memory_bytes >
+      kSpillQuotaMultiple * services_.options.memory_quota_bytes) {
+    SpillFlow(flow);
+  }
+  flow.Announce(ComputeUnscheduledGrant(sender_.ports_, *this, flow));
+}
+
+void SentCoflow::UpdateDemand() {
+  const bool is_over = IsOver();
+  if (!sweep_cursor_) {
+    const Time result_deadline = std::max(GetResultDeadline(), services_.now + kBulkTimeout);
+    timer_.SetLazily(is_over ? result_deadline : std::min(GetExpiry(), result_deadline));
+  }
+  if (is_over) {
+    // The flows that are not yet offered must ask for their results.
+    if (IsScheduled() && GetUnfinishedCount() > 0) StartSweep();
+    return Unschedule();
+  }
+  const Timing& timing = sender_.timing_;
+  // Only then does the lead's decision depend on the egress port's agreement.
+  const bool is_sole_sender = view_ && flows_.size() == spec.flow_count;
+  Schedule(spec, {.deadline = deadline_,
+                  .completion_delay = timing.GetCompletionDelay(spec) +
+                                      sender_.ports_.GetTransmitter().GetRtt().GetBase() / 2,
+                  .decision_deadline =
+                      is_sole_sender ? timing.GetProposalDeadline(spec, deadline_) : kNever,
+                  .status = outcome_.GetDemandStatus()});
+}
+
+void SentCoflow::MergeOutcome(Outcome outcome, Time deadline) {
+  constexpr Duration kMinDeadlineChange = 100us;
+  outcome.is_unknown = false;
+  const bool has_changed = outcome_.Merge(outcome);
+  const bool is_earlier =
+      deadline < deadline_ - kMinDeadlineChange && !IsCurrentLead(services_, spec);
+  if (!has_changed && !is_earlier) return;
+  if (is_earlier) deadline_ = deadline;
+  if (has_changed && outcome_.IsFinal(spec)) {
+    progress_time_ = services_.now;
+    // The flows of a short coflow ask for a missing result soon enough.
+    if (!outcome_.IsSuccess() || IsBulk(spec) || spec.finish_late) StartSweep();
+  }
+  UpdateDemand();
+  if (CoflowView* view = has_changed ? sender_.follower_.FindView(GetKey()) : nullptr) {
+    view->MergeOutcome(outcome_.GetStatuses());
+  }
+}
+
+void SentCoflow::StartSweep() {
+  sweep_cursor_ = FlowKey();
+  timer_.Set(services_.now);
+}
+
+void SentCoflow::HandleTimeout() {
+  if (!sweep_cursor_) sweep_cursor_ = FlowKey();
+  UpdateDemand();
+  for (size_t count = 0; count < kSliceSize / 2 && sweep_cursor_; ++count) {
+    const auto entry = flows_.lower_bound(*sweep_cursor_);
+    sweep_cursor_.reset();
+    if (entry == flows_.end()) break;
+    if (const auto next = std::next(entry); next != flows_.end()) sweep_cursor_ = next->first;
+    CheckFlow(*entry->second);
+  }
+  if (sweep_cursor_) return timer_.Set(services_.now + kSliceInterval);
+  UpdateDemand();
+}
+
+void SentCoflow::CheckFlow(SentFlow& flow) {
+  if (outcome_.IsFailure(spec)) {
+    return RemoveFlow(flow,
+                      MakeError(ErrorCode::kMissed, "coflow {} is missed: {}", spec.id,
+                                GetName(outcome_.miss_reason))
+                          .value(),
+                      /*keeps_copy=*/false);
+  }
+  if (services_.now >= GetResultDeadline()) {
+    if (IsOver()) return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
+    // The receiver may return, and the flow then goes on without its job.
+    AnswerRequests(flow, MakeUnknownOutcomeError(spec));
+  }
+  if (flow.state == SendState::kQueued
+          ? IsOver()
+          : flow.receiver_boot_id != sender_.ports_.GetPeers().GetBootId(flow.GetReceiver())) {
+    OfferAgainSoon(flow);
+  } else if (flow.state == SendState::kAcknowledged && outcome_.IsSuccess() &&
+             flow.retry.GetAttemptCount() == 0) {
+    flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(kBulkTimeout),
+                           Urgency::kBackground);
+  }
+}
+
+Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) {
+  auto& flow = static_cast<SentFlow&>(transfer);
+  OfferFrame frame{GetKey(), flow.GetAttempt(), granted_size};
+  if (flow.state == SendState::kQueued) {
+    SetState(flow.state, SendState::kOffered);
+    const HostId receiver = flow.GetReceiver();
+    const Timing& timing = sender_.timing_;
+    flow.receiver_boot_id = sender_.ports_.GetPeers().GetBootId(receiver);
+    flow.retry.AwaitAnswer(
+        receiver,
+        timing.GetAcknowledgementDelay(spec, receiver) + 2 * timing.GetRetransmissionTimeout(),
+        GetUrgency(spec, deadline_));
+    if (spec.lead == services_.options.host) sender_.lead_.PrepareOffer(GetKey(), receiver);
+  } else {
+    frame.spec = spec;
+  }
+  return sender_.ports_.GetTransmitter().EncodeFrame(frame);
+}
+
+// An acknowledged flow is offered without payload, because this host may have missed a demotion.
+void SentCoflow::OfferAgainSoon(SentFlow& flow) {
+  if (flow.state == SendState::kQueued) SetState(flow.state, SendState::kOffered);
+  flow.receiver_boot_id = sender_.ports_.GetPeers().GetBootId(flow.GetReceiver());
+  flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(IsOver() ? kPollJitter : 4ms),
+                         GetUrgency(spec, deadline_));
+}
+
+void SentCoflow::RepeatOffer(SentFlow& flow) {
+  constexpr size_t kMaxOfferHeaderBytes = 150;
+  constexpr uint64_t kMaxSmallOfferBytes = 350;
+  constexpr uint8_t kLossesBeforeProbing = 3;
+  ++services_.metrics.offers_retransmitted;
+  Transmitter& transmitter = sender_.ports_.GetTransmitter();
+  const HostId receiver = flow.GetReceiver();
+  // Past the deadline an Offer only asks for the result. With its payload, it would keep an
+  // overloaded receiver overloaded.
+  if (flow.state == SendState::kAcknowledged || IsOver() ||
+      (services_.now > deadline_ && !spec.finish_late)) {
+    return transmitter.SendWithPayload(receiver, kControlQueue,
+                                       OfferFrame{GetKey(), flow.GetAttempt(), 0, spec}, {});
+  }
+  // Only a large Offer can exceed the path's MTU. A full port drops Offers too, and the probes of
+  // all their senders would keep it full, so they wait for more losses than a burst causes.
+  flow.offer_loss_count += flow.offer_loss_count < kLossesBeforeProbing;
+  if (flow.offer_loss_count == kLossesBeforeProbing && flow.GetSentSize() > kMaxSmallOfferBytes) {
+    sender_.ports_.GetPeers().CheckPathMtu(receiver);
+  }
+  // One datagram tests the path without risking an incast.
+  flow.Announce(
+      {std::min<uint64_t>(ComputeUnscheduledGrant(sender_.ports_, *this, flow).size,
+                          transmitter.GetMaxPlaintextSize(receiver) - kMaxOfferHeaderBytes)});
+}
+
+void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {
+  constexpr int kMaxPollDoublingCount = 5;
+  constexpr Duration kFirstPollInterval = 100ms;
+  const Time now = services_.now;
+  const HostId receiver = flow.GetReceiver();
+  const Timing& timing = sender_.timing_;
+  SetState(flow.state, SendState::kAcknowledged);
+  progress_time_ = now;
+  Duration delay = deadline_ - now + kLazyDelay + timing.GetSharingDelay(spec, receiver) +
+                   4 * timing.GetRetransmissionTimeout() + services_.AddJitter(kPollJitter);
+  // A standby polls, because its Offer is what makes the receiver abandon a dead sender.
+  if (is_standby || now > deadline_ || outcome_.IsSuccess()) {
+    flow.poll_count += flow.retry.GetAttemptCount() > 0 && flow.poll_count < kMaxPollDoublingCount;
+    delay = std::min(
+        services_.AddJitter((is_standby ? 1 : 8) * kFirstPollInterval * (1 << flow.poll_count)),
+        services_.options.outcome_timeout);
+  }
+  flow.retry.AwaitAnswer(receiver, delay, Urgency::kBackground);
+}
+
+void SentCoflow::HandleGrant(SentFlow& flow, const GrantFrame& frame) {
+  if (flow.state == SendState::kQueued) return;
+  if (frame.RequestsAnnouncement()) {
+    return flow.state == SendState::kOffered ? RepeatOffer(flow) : OfferAgainSoon(flow);
+  }
+  sender_.ports_.GetPeers().NoteTimeLeft(flow.GetReceiver(), spec, frame.time_left);
+  // A grant's status is the one by which its port schedules, so only a decision is the lead's.
+  MergeOutcome(
+      IsTerminal(frame.status) ? Outcome{.is_lead_lost = true} : Outcome{.decision = frame.status},
+      services_.now + frame.time_left);
+  // A grant can be addressed to an earlier incarnation of this host. The receiver then asks for the
+  // Offer when the bytes arrive.
+  Acknowledge(flow);
+  if (!IsOver()) flow.HandleGrant(frame);
+}
+
+void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
+  MergeOutcome(frame.outcome);
+  progress_time_ = services_.now;
+  if (outcome_.IsFailure(spec)) return CheckFlow(flow);
+  const auto fail = [&](ErrorCode code, std::string_view cause) {
+    RemoveFlow(flow, flow.MakeFlowError(code, cause), /*keeps_copy=*/false);
+  };
+  switch (frame.result) {
+    case AttemptResult::kAccepted:
+      return RemoveFlow(flow, Done{}, /*keeps_copy=*/!frame.is_released);
+    case AttemptResult::kConflict:
+      return fail(ErrorCode::kConflict, kConflictCause);
+    case AttemptResult::kUnlisted:
+      return fail(ErrorCode::kInvalidArgument, "Open did not list this flow for this receiver");
+    case AttemptResult::kNoStore:
+      return fail(ErrorCode::kUnavailable, "the receiver's node has no data_directory");
+    case AttemptResult::kCorrupt:
+      return fail(ErrorCode::kDataLoss,
+                  "the bytes do not match the checksum; the source changed after Send, or the path "
+                  "corrupts them");
+    case AttemptResult::kStored:
+    case AttemptResult::kStandby:
+    case AttemptResult::kPending:
+      break;
+  }
+  if (frame.is_released || frame.outcome.is_unknown) {
+    return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/!frame.is_released);
+  }
+  if (flow.state == SendState::kQueued) return;
+  if (frame.result != AttemptResult::kPending) flow.Stop();
+  Acknowledge(flow, /*is_standby=*/frame.result == AttemptResult::kStandby);
+}
+
+void SentCoflow::HandleIncarnation(HostId peer) {
+  Peers& peers = sender_.ports_.GetPeers();
+  if (peer == spec.lead) {
+    // A Send that directly followed this host's start preceded the first reading of that clock.
+    latest_deadline_ =
+        std::min(latest_deadline_,
+                 peers.ConvertToLocalTime(peer, spec.lead_boot_id, Time(Duration(spec.rank))));
+    // A short coflow does not resume, and its lead has lost the list of those whom it could tell.
+    MergeOutcome({.is_lead_lost = !IsBulk(spec) && peers.IsReplaced(peer, spec.lead_boot_id)},
+                 latest_deadline_);
+    UpdateDemand();
+  }
+  const auto flow = flows_.lower_bound({peer, 0});
+  if (flow != flows_.end() && flow->first.first == peer) StartSweep();
+}
+
+void SentCoflow::HandleProposal(Proposal proposal) {
+  if (proposal.status == Status::kAdmitted) {
+    view_->host_state.is_egress_ready = true;
+    return view_->ReportLazily();
+  }
+  // The lead has decided by then, so a later proposal is only load.
+  if (services_.now >= sender_.timing_.GetDemotionDeadline(spec, deadline_)) return;
+  if (!view_) view_ = sender_.follower_.GetView(spec, GetKey());
+  if (view_->host_state.proposal) return;
+  view_->host_state.proposal = std::move(proposal.cause);
+  view_->QueryLead();
+}
+
+void SentCoflow::HandleSourceFailure(const SourceFailure& failure) {
+  SentFlow* flow = FindFlow(failure.receiver, failure.flow_id);
+  if (flow == nullptr) return;
+  sender_.ports_.GetTransmitter().Post(failure.receiver, WithdrawFrame{GetKey(), failure.flow_id});
+  RemoveFlow(*flow, flow->MakeFlowError(failure.error.code, failure.error.message),
+             /*keeps_copy=*/false);
+}
+
+void SentCoflow::SpillFlow(SentFlow& flow) {
+  if (!std::exchange(flow.is_in_memory, false)) return;
+  services_.metrics.copy_memory_bytes -= flow.GetSize();
+  flow.SetPayload(sender_.copies_.SpillCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
+                                            flow.GetPayload()));
+}
+
+void SentCoflow::SpillAllFlows() {
+  for (auto& [key, flow] : flows_) {
+    if (flow->IsFinished()) SpillFlow(*flow);
+  }
+}
+
+void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
+  for (const RequestHandle handle : flow.handles) services_.environment.SendReply(handle, reply);
+  flow.handles.clear();
+}
+
+void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy) {
+  AnswerRequests(flow, reply);
+  if (flow.is_in_memory) services_.metrics.copy_memory_bytes -= flow.GetSize();
+  // The second copy of a flow within this host is on another one.
+  if (keeps_copy && flow.GetReceiver() != services_.options.host) {
+    sender_.copies_.AddSentCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
+                                flow.GetPayload());
+  }
+  --sender_.flow_count_;
+  total_size_ -= flow.GetSize();
+  flows_.erase(FlowKey(flow.GetReceiver(), flow.GetFlowId()));
+}
+
+void SentCoflow::Describe(CoflowReport& report) const {
+  report.update = outcome_.ToUpdate();
+  report.outbound_flow_count += flows_.size();
+  report.outbound_bytes += total_size_;
+  report.sent_bytes += total_size_ - ComputePayloadSize(services_, MeasureSize().remaining);
+}
+
+}  // namespace coflow

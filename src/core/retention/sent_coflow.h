@@ -1,0 +1,101 @@
+// The flows of one coflow at one of its senders.
+#pragma once
+
+#include "base/requests.h"
+#include "core/status/follower.h"
+#include "core/transfer/outbound_transfer.h"
+
+namespace coflow {
+
+class Sender;
+class SentCoflow;
+
+enum class SendState : uint8_t {
+  kQueued,        // The first Offer waits for its turn.
+  kOffered,       // The Offer is repeated until the receiver responds.
+  kAcknowledged,  // The receiver knows of the flow. The Offer is repeated if the result is overdue.
+};
+
+constexpr bool IsValidTransition(SendState /*from*/, SendState to) {
+  return to != SendState::kQueued;
+}
+
+struct SentFlow : OutboundTransfer {
+  SentFlow(SentCoflow& sent_coflow, const SendRequest& request);
+
+  // Adds a repeated Send, which fails unless it has the same attempt.
+  Result<> AddRequest(RequestHandle handle, const SendRequest& request);
+  [[nodiscard]] Attempt GetAttempt() const { return {GetFlowId(), GetSize(), checksum}; }
+  [[nodiscard]] Error MakeFlowError(ErrorCode code, std::string_view cause) const;
+
+  SentCoflow& coflow;
+  const uint64_t checksum;
+  SendState state = SendState::kQueued;
+  bool is_in_memory;
+  uint8_t offer_loss_count = 0;
+  uint8_t poll_count = 0;
+  BootId receiver_boot_id = 0;  // As of the last Offer.
+  absl::InlinedVector<RequestHandle, 1> handles;
+  Retry retry;
+};
+
+class SentCoflow final : public OutboundGroup {
+ public:
+  SentCoflow(Sender& sender, const CoflowSpec& coflow_spec, CoflowKey key);
+
+  void AddFlow(RequestHandle handle, const SendRequest& request);
+  [[nodiscard]] SentFlow* FindFlow(HostId receiver, FlowId flow_id);
+  [[nodiscard]] bool HasFlows() const { return !flows_.empty(); }
+  [[nodiscard]] const Outcome& GetOutcome() const { return outcome_; }
+
+  void MergeOutcome(Outcome outcome, Time deadline = kNever);
+  void HandleGrant(SentFlow& flow, const GrantFrame& frame);
+  void HandleReceipt(SentFlow& flow, const ReceiptFrame& frame);
+  void HandleIncarnation(HostId peer);
+  void HandleProposal(Proposal proposal);
+  void HandleSourceFailure(const SourceFailure& failure);
+  void HandleTimeout();
+
+  void SpillAllFlows();
+  void Describe(CoflowReport& report) const;
+
+  const CoflowSpec spec;
+
+ private:
+  friend struct SentFlow;
+  using FlowKey = std::pair<HostId, FlowId>;
+
+  Bytes EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) override;
+
+  // Never before the true deadline, whatever the rates of the clocks.
+  [[nodiscard]] Time GetExpiry() const;
+  // Later bytes would be useless, and would compete with those of live coflows.
+  [[nodiscard]] bool IsOver() const;
+  [[nodiscard]] Time GetResultDeadline() const;
+  void UpdateDemand();
+  // Makes the timer apply CheckFlow to every flow.
+  void StartSweep();
+  void CheckFlow(SentFlow& flow);
+
+  void OfferAgainSoon(SentFlow& flow);
+  void RepeatOffer(SentFlow& flow);
+  void Acknowledge(SentFlow& flow, bool is_standby = false);
+  void SpillFlow(SentFlow& flow);
+  void AnswerRequests(SentFlow& flow, const NodeReply& reply);
+  void RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy);
+
+  Sender& sender_;
+  NodeServices& services_;
+  Outcome outcome_;
+  Time deadline_;  // The best estimate, for scheduling.
+  Time latest_deadline_;
+  Time progress_time_;  // Of the last Send or response.
+  ViewRef view_;        // Only on the lead, or after a proposal.
+  // A flow has one receiver; the key includes it so that a wrong one gets the receiver's error.
+  absl::btree_map<FlowKey, std::unique_ptr<SentFlow>> flows_;
+  uint64_t total_size_ = 0;
+  std::optional<FlowKey> sweep_cursor_;
+  Timer timer_;
+};
+
+}  // namespace coflow

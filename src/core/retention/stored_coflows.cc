@@ -1,0 +1,369 @@
+#include "core/retention/stored_coflows.h"
+
+#include "base/error.h"
+#include "base/overloaded.h"
+
+namespace coflow {
+
+StoredCoflows::StoredCoflows(Ports& ports, Store& store)
+    : services_(ports.GetServices()),
+      transmitter_(ports.GetTransmitter()),
+      peers_(ports.GetPeers()),
+      log_(services_, store),
+      witness_(services_, transmitter_, log_),
+      facts_(services_, transmitter_, peers_, log_, [this] { HandleCaughtUp(); }),
+      timing_(services_, transmitter_.GetRtt(), log_, facts_),
+      announcer_(services_, transmitter_, peers_),
+      lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_),
+      follower_(services_, transmitter_, peers_, timing_),
+      watchers_(services_, facts_, lead_),
+      holder_monitor_(services_, peers_, services_.options.host_loss_timeout,
+                      [this](HostId holder) { repairer_.ReplaceHolder(holder); }),
+      inventory_(services_, log_, facts_, holder_monitor_),
+      loader_(inventory_),
+      migration_(services_, log_, facts_, lead_, inventory_),
+      readers_(services_, facts_, inventory_),
+      receipts_(services_, transmitter_, timing_, inventory_),
+      sinks_(services_, store),
+      receiver_monitor_(services_, peers_, services_.options.host_loss_timeout,
+                        [this](HostId host) { mirror_.HandleSilence(host); }),
+      copies_(services_, transmitter_, log_, receiver_monitor_),
+      copy_sender_(ports, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
+      copy_receiver_(ports, log_, sinks_, copies_, inventory_,
+                     [this](CoflowKey key, FlowId flow_id) { repairer_.FinishTask(key, flow_id); }),
+      mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
+              copy_sender_),
+      repairer_(services_, transmitter_, peers_, facts_.GetWitnessGroup(), inventory_,
+                copy_sender_),
+      sender_(ports, log_, timing_, follower_, lead_, copies_),
+      receiver_(ports, log_, facts_, timing_, announcer_, follower_, sinks_, inventory_, receipts_,
+                repairer_) {
+  ReplayLog();
+  facts_.GetWitnessGroup().Start();
+}
+
+void StoredCoflows::ReplayLog() {
+  const auto get_table = [&](HostId owner) -> FactTable& {
+    return owner == services_.options.host ? facts_.GetTable() : witness_.GetTable(owner);
+  };
+  log_.GetStore().Replay([&](Group group, Bytes bytes, const PayloadRef& payload) {
+    const CoflowKey key = group.key;
+    const auto restore_copy = [&](const CopyRecord& record) {
+      copies_.AddLoggedCopy(ComputeKey(record.spec), record, group,
+                            record.attempt.size == 0 ? MemoryPayload::Allocate(0) : payload);
+    };
+    Decoder decoder(bytes);
+    DecodeTagged<Record>(
+        decoder,
+        Overloaded{
+            [&](const SpecRecord& record) { loader_.RestoreSpec(key, record.spec); },
+            [&](const FlowRecord& record) {
+              loader_.RestoreFlows(key, {&record, 1}, payload);
+            },
+            [&](const FlowBatchRecord& record) {
+              loader_.RestoreFlows(key, record.flows, payload);
+            },
+            [&](const FlowListRecord& /*record*/) { lead_.RestoreFlowList(key, payload); },
+            [&](const FactRecord& record) { get_table(record.owner).Restore(record, payload); },
+            [&](const ReplicaRecord& record) {
+              get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
+            },
+            restore_copy,
+            [&](const legacy::CopyRecord& record) {
+              restore_copy({record.spec,
+                            record.receiver,
+                            {record.flow_id, payload ? payload->GetSize() : 0, record.checksum}});
+            },
+            [&](const legacy::InboundRecord& record) {
+              loader_.RestoreSpec(key, record.spec);
+              migration_.Restore(key, record);
+            },
+            [&](const legacy::RemovalRecord& record) { loader_.RemoveFlow(key, record.flow_id); },
+            [&](const legacy::LeadRecord& record) { migration_.Restore(key, record, payload); },
+            [&](const auto& legacy_record) { migration_.Restore(key, legacy_record); }});
+    if (!decoder.IsValid()) {
+      services_.environment.LogWarning(
+          fmt::format("the log record of {} bytes in group {:x}/{} does not decode", bytes.size(),
+                      key, group.kind));
+    }
+  });
+  migration_.FinishReplay();
+}
+
+void StoredCoflows::HandleCaughtUp() {
+  migration_.WriteFacts();
+  lead_.StartRecovery([this] { follower_.HandleRestart(services_.options.host); });
+  loader_.StartRecovery([this] {
+    receiver_.HandleRecovery();
+    readers_.HandleRecovery();
+    repairer_.Start();
+  });
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const GrantFrame& frame) {
+  if (!sender_.HandleGrant(peer, frame) && !copy_sender_.HandleGrant(peer, frame) &&
+      !frame.RequestsAnnouncement()) {
+    transmitter_.Post(peer, WithdrawFrame{frame.key, frame.flow_id});
+  }
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const DataFrame& frame) {
+  if (!receiver_.HandleData(peer, frame)) copy_receiver_.HandleData(peer, frame);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const ReceiptFrame& frame) {
+  sender_.HandleReceipt(peer, frame);
+  copies_.HandleReceipt(peer, frame);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const WithdrawFrame& frame) {
+  receiver_.HandleWithdraw(peer, frame);
+  copy_receiver_.HandleWithdraw(peer, frame);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
+  follower_.HandleStatus(peer, frame);
+  sender_.MergeOutcome(frame.key, frame.outcome);
+  if (!frame.needs_ack) return;
+  const auto acknowledge = [this, peer,
+                            ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {
+    transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
+  };
+  if (!frame.outcome.IsSuccess()) return acknowledge();
+  // The lead forgets a success that its receivers have acknowledged, so they commit it first.
+  if (!inventory_.IsKnown(frame.key)) return;
+  Holding* holding = inventory_.FindHolding(frame.key);
+  if (holding == nullptr) return acknowledge();
+  const bool was_recorded = holding->outcome.IsSuccess();
+  receiver_.HandleChange(frame.key);
+  if (!receiver_.HasCoflow(frame.key))
+    inventory_.RecordOutcome(*holding, frame.outcome.GetStatuses());
+  if (holding->outcome.IsFinal(holding->spec) && !facts_.GetWriteError()) {
+    facts_.WaitUntilCommitted(was_recorded || IsBulk(holding->spec) ? kLazyDelay : kLazySync,
+                              acknowledge);
+  }
+}
+
+PayloadRef StoredCoflows::FindHeldCopy(CoflowKey key, HostId receiver, const Attempt& attempt) {
+  PayloadRef payload = copies_.FindPayload(key, receiver, attempt);
+  return payload ? payload : sender_.FindPayload(key, receiver, attempt);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
+  const CoflowKey key = ComputeKey(frame.spec);
+  if (frame.receiver != peer && frame.receiver != services_.options.host)
+    mirror_.HandleOffer(peer, frame.receiver, key);
+  copy_receiver_.HandleOffer(peer, key, frame,
+                             FindHeldCopy(key, frame.receiver, frame.attempt) != nullptr,
+                             receiver_.IsDraining());
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
+  const CoflowKey key = ComputeKey(frame.spec);
+  if (PayloadRef payload = FindHeldCopy(key, peer, frame.attempt)) {
+    copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, std::move(payload));
+  } else {
+    transmitter_.Post(peer, CopyResultFrame{key, frame.attempt, CopyResult::kAbsent});
+  }
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const CopyResultFrame& frame) {
+  if (frame.result == CopyResult::kAbsent) return repairer_.HandleResult(peer, frame);
+  copy_sender_.HandleResult(peer, frame);
+}
+
+void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
+                                     const CopyResultFrame& frame) {
+  if (receiver == services_.options.host) return repairer_.HandleResult(destination, frame);
+  if (destination != receiver) mirror_.HandleResult(destination, receiver, frame);
+  if (frame.result == CopyResult::kCorrupt) {
+    copies_.EraseCopy(frame.key, receiver, frame.attempt.flow_id, frame.attempt.checksum);
+  }
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
+  ObsoleteCopiesFrame response{{frame.time}};
+  for (const CoflowKey key : frame.keys) {
+    const Holding* holding = inventory_.FindHolding(key);
+    if (holding != nullptr) repairer_.RequestLostFlows(peer, *holding);
+    if (holding != nullptr ? holding->state >= HoldingState::kExpiring
+                           : inventory_.IsKnown(key) && !receiver_.HasCoflow(key)) {
+      response.keys.push_back(key);
+    }
+  }
+  if (!response.keys.empty()) transmitter_.Post(peer, response);
+}
+
+Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
+  if (uid != 0 && uid != spec.owner_uid) {
+    return MakeError(ErrorCode::kPermissionDenied, "coflow {} belongs to uid {}, not to uid {}",
+                     spec.id, spec.owner_uid, uid);
+  }
+  // Flows stay readable after their lead is removed from the cluster.
+  if (!services_.options.membership->Contains(spec.lead) && inventory_.IsKnown(ComputeKey(spec)) &&
+      inventory_.FindHolding(ComputeKey(spec)) == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument, "lead {} of coflow {} is not in the cluster",
+                     spec.lead, spec.id);
+  }
+  if (IsCurrentLead(services_, spec) &&
+      Time(Duration(spec.rank)) > services_.now + spec.timeout + 1s) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "rank {} of coflow {} is later than its timeout allows", spec.rank, spec.id);
+  }
+  return ValidateSpec(spec);
+}
+
+ViewRef StoredCoflows::GetView(const CoflowSpec& spec) {
+  const CoflowKey key = ComputeKey(spec);
+  const Holding* holding = inventory_.FindHolding(key);
+  return follower_.GetView(spec, key,
+                           holding != nullptr ? holding->outcome.GetStatuses() : Outcome{});
+}
+
+void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
+  Environment& environment = services_.environment;
+  Result<> result = std::visit(
+      [&](const auto& body) {
+        if constexpr (requires { body.spec; }) return Authorize(body.spec, uid);
+        return Result<>();
+      },
+      request);
+  using enum Watchers::Kind;
+  const Overloaded dispatch{
+      [&](OpenRequest& open) { HandleOpen(handle, std::move(open)); },
+      [&](SendRequest& send) { result = HandleSend(handle, std::move(send)); },
+      [&](WatchRequest& watch) { watchers_.AddRequest(handle, kWatch, GetView(watch.spec)); },
+      [&](CancelRequest& cancel) { watchers_.AddRequest(handle, kCancel, GetView(cancel.spec)); },
+      [&](StatusRequest& status) { watchers_.AddRequest(handle, kStatus, GetView(status.spec)); },
+      [&](ReadRequest& read) {
+        const ViewRef view = GetView(read.spec);
+        readers_.HandleRead(handle, std::move(read), view);
+      },
+      [&](ReleaseRequest& release) {
+        const ViewRef view = GetView(release.spec);
+        readers_.HandleRelease(handle, std::move(release), view);
+      },
+      [&](MoveRequest& move) {
+        lead_.MoveReceiver(
+            move.spec, {move.from_host, move.to_host}, [&environment, handle](Result<> moved) {
+              environment.SendReply(handle, moved ? NodeReply(Done{}) : std::move(moved.error()));
+            });
+      },
+      [&](ListRequest& list) { environment.SendReply(handle, ListCoflows(list, uid)); },
+      [&](auto& /*gather_message*/) { COFLOW_CHECK(false); }};
+  if (result) std::visit(dispatch, request);
+  if (!result) environment.SendReply(handle, std::move(result.error()));
+}
+
+void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
+  lead_.Open(request.spec, std::move(request.flows), receiver_.GetRefusal(request.spec, 0),
+             [this, handle, spec = request.spec, watch = request.watch](Result<> opened) {
+               if (opened && watch)
+                 return watchers_.AddRequest(handle, Watchers::Kind::kWatch, GetView(spec));
+               services_.environment.SendReply(
+                   handle, opened ? NodeReply(Done{}) : std::move(opened.error()));
+             });
+}
+
+Result<> StoredCoflows::HandleSend(RequestHandle handle, SendRequest request) {
+  if (request.receiver == kUnknownHost) request.receiver = request.spec.lead;
+  if (!services_.options.membership->Contains(request.receiver)) {
+    return MakeError(ErrorCode::kInvalidArgument, "receiver {} of flow {} is not in the cluster",
+                     request.receiver, request.flow_id);
+  }
+  if (request.payload->GetSize() > kMaxFlowBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "flow {} has {} bytes; the limit is {}",
+                     request.flow_id, request.payload->GetSize(), kMaxFlowBytes);
+  }
+  return sender_.HandleSend(handle, ComputeKey(request.spec), request);
+}
+
+ReportList StoredCoflows::ListCoflows(const ListRequest& request, uint32_t uid) const {
+  CoflowListing listing(request, uid);
+  copies_.Describe(listing);
+  sender_.Describe(listing);
+  inventory_.Describe(listing);
+  receiver_.Describe(listing);
+  lead_.Describe(listing);
+  return listing.TakePage();
+}
+
+// The client's Sends are not searched for. They end by themselves, and the driver drops the
+// replies.
+void StoredCoflows::HandleDisconnect(ClientId client) {
+  watchers_.HandleDisconnect(client);
+  readers_.HandleDisconnect(client);
+}
+
+void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
+  facts_.GetWitnessGroup().HandleIncarnation(peer, has_restarted);
+  lead_.HandleRestart(peer);
+  follower_.HandleRestart(peer);
+  repairer_.CheckHolder(peer);
+  mirror_.HandleIncarnation(peer);
+  sender_.HandleIncarnation(peer);
+}
+
+void StoredCoflows::HandleMembership() {
+  facts_.GetWitnessGroup().HandleMembership();
+  repairer_.CheckHolder(services_.options.host);
+}
+
+bool StoredCoflows::PropagateChanges() {
+  const std::vector<CoflowKey> holding_keys = inventory_.TakeChangedKeys();
+  for (const CoflowKey key : holding_keys) {
+    if (Holding* holding = inventory_.FindHolding(key)) {
+      if (CoflowView* view = follower_.FindView(key))
+        view->MergeOutcome(holding->outcome.GetStatuses());
+      receipts_.HandleChange(*holding);
+      copy_receiver_.HandleChange(*holding);
+      repairer_.HandleChange(*holding);
+    }
+    receiver_.HandleChange(key);
+    readers_.NoteChange(key);
+  }
+  const std::vector<CoflowKey> view_keys = follower_.TakeChangedKeys();
+  for (const CoflowKey key : view_keys) {
+    if (const CoflowView* view = follower_.FindView(key))
+      sender_.MergeOutcome(key, view->GetOutcome());
+    receiver_.HandleChange(key);
+    readers_.NoteChange(key);
+    watchers_.NoteChange(key);
+  }
+  return !holding_keys.empty() || !view_keys.empty();
+}
+
+bool StoredCoflows::AnswerClients() {
+  lead_.RecordOutcomes();
+  watchers_.SendUpdates();
+  return readers_.AnswerRequests();
+}
+
+void StoredCoflows::HandleIngressEvents() {
+  receiver_.HandlePortEvents();
+  copy_receiver_.HandlePortEvents();
+}
+
+void StoredCoflows::HandleEgressEvents() {
+  sender_.HandlePortEvents();
+  copy_sender_.HandlePortEvents();
+}
+
+void StoredCoflows::PrepareShutdown() {
+  sender_.SpillAllFlows();
+  copies_.SpillAllCopies();
+  log_.GetStore().RequestSync();
+}
+
+void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
+  metrics.lead_coflows = lead_.GetCoflowCount();
+  metrics.inbound_coflows = inventory_.GetUnreleasedCount();
+  metrics.receiving_coflows = receiver_.GetCoflowCount();
+  metrics.outbound_coflows = sender_.GetCoflowCount() + copies_.GetCoflowCount();
+  metrics.unrepaired_flows = repairer_.CountPendingFlows();
+  metrics.witness_facts = witness_.CountFacts();
+  metrics.sync_latency_ns = log_.GetSyncLatency().count();
+  facts_.AddGauges(metrics);
+}
+
+}  // namespace coflow

@@ -1,0 +1,115 @@
+// Everything that a node with a store does for stored coflows. It owns the classes of core/status
+// and core/retention, routes frames, requests and log records to them, and passes on their events.
+// docs/state-machines.md explains how they work together.
+#pragma once
+
+#include "core/retention/copy_mirror.h"
+#include "core/retention/copy_receiver.h"
+#include "core/retention/inventory_loader.h"
+#include "core/retention/migration.h"
+#include "core/retention/readers.h"
+#include "core/retention/receiver.h"
+#include "core/retention/sender.h"
+#include "core/status/watchers.h"
+#include "core/status/witness.h"
+
+namespace coflow {
+
+class StoredCoflows {
+ public:
+  // Replays `store`, and starts to catch up.
+  StoredCoflows(Ports& ports, Store& store);
+
+  void HandleFrame(HostId peer, const OfferFrame& frame) { receiver_.HandleOffer(peer, frame); }
+  void HandleFrame(HostId peer, const GrantFrame& frame);
+  void HandleFrame(HostId peer, const DataFrame& frame);
+  void HandleFrame(HostId peer, const ReceiptFrame& frame);
+  void HandleFrame(HostId peer, const WithdrawFrame& frame);
+  void HandleFrame(HostId peer, const FlowListFrame& frame) { receiver_.HandleList(peer, frame); }
+  void HandleFrame(HostId peer, const ReportFrame& frame) { lead_.HandleReport(peer, frame); }
+  void HandleFrame(HostId peer, const StatusFrame& frame);
+  void HandleFrame(HostId peer, const StatusAckFrame& frame) { announcer_.HandleAck(peer, frame); }
+  void HandleFrame(HostId peer, const CopyOfferFrame& frame);
+  void HandleFrame(HostId peer, const CopyRequestFrame& frame);
+  void HandleFrame(HostId peer, const CopyResultFrame& frame);
+  void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
+  void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
+    copies_.HandleObsoleteCopies(peer, frame);
+  }
+  void HandleFrame(HostId peer, const WitnessOpenFrame& frame) { witness_.HandleOpen(peer, frame); }
+  void HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
+    witness_.HandleWrite(peer, frame);
+  }
+  void HandleFrame(HostId peer, const WitnessScanFrame& frame) { witness_.HandleScan(peer, frame); }
+  void HandleFrame(HostId peer, const WitnessStateFrame& frame) {
+    facts_.GetWitnessGroup().HandleState(peer, frame);
+  }
+  void HandleFrame(HostId peer, const WitnessAckFrame& frame) {
+    facts_.GetWitnessGroup().HandleAck(peer, frame);
+  }
+  void HandleFrame(HostId peer, const WitnessPageFrame& frame) {
+    facts_.GetWitnessGroup().HandlePage(peer, frame);
+  }
+
+  void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request);
+  void HandleDisconnect(ClientId client);
+  void HandleIncarnation(HostId peer, bool has_restarted);
+  void HandleMembership();
+
+  // The steps of Node::Poll. Those that return a value return true if they did anything.
+  bool RunDurableCallbacks() { return log_.RunCallbacks(); }
+  // Shows the changes of views and holdings to the classes that depend on them.
+  bool PropagateChanges();
+  bool AnswerClients();
+  void PrepareIngress() { sinks_.Poll(); }
+  void HandleIngressEvents();
+  void HandleEgressEvents();
+
+  void SetDraining(bool is_draining) { receiver_.SetDraining(is_draining); }
+  void PrepareShutdown();
+  void AddGauges(NodeMetrics& metrics) const;
+
+ private:
+  void ReplayLog();
+  void HandleCaughtUp();
+  void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
+  // The payload of a copy that this host holds for `receiver`, or null.
+  PayloadRef FindHeldCopy(CoflowKey key, HostId receiver, const Attempt& attempt);
+
+  Result<> Authorize(const CoflowSpec& spec, uint32_t uid) const;
+  ViewRef GetView(const CoflowSpec& spec);
+  void HandleOpen(RequestHandle handle, OpenRequest request);
+  Result<> HandleSend(RequestHandle handle, SendRequest request);
+  [[nodiscard]] ReportList ListCoflows(const ListRequest& request, uint32_t uid) const;
+
+  // Each class depends only on those above it.
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  LogWriter log_;
+  Witness witness_;
+  FactLog facts_;
+  Timing timing_;
+  StatusAnnouncer announcer_;
+  Lead lead_;
+  Follower follower_;
+  Watchers watchers_;
+
+  PeerMonitor holder_monitor_;
+  Inventory inventory_;
+  InventoryLoader loader_;
+  Migration migration_;
+  Readers readers_;
+  ReceiptSender receipts_;
+  SinkPool sinks_;
+  PeerMonitor receiver_monitor_;
+  CopyStore copies_;
+  CopySender copy_sender_;
+  CopyReceiver copy_receiver_;
+  CopyMirror mirror_;
+  Repairer repairer_;
+  Sender sender_;
+  Receiver receiver_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,119 @@
+// This host's facts: a small key-value table that survives the loss of its disk.
+//
+// A change is committed once this host and a write quorum of its witnesses have synced it. An old
+// disk looks like an intact one, so every starting node catches up:
+//   1. It compares its table with those of a read quorum, and adopts the newest version of each
+//      fact. That includes every committed change.
+//   2. It commits each fact that differed again. A change that an earlier incarnation left
+//      uncommitted is thus adopted for good, and cannot appear in one incarnation only.
+// After that, the same comparison repairs the replica of a witness that restarts or is new.
+#pragma once
+
+#include "core/status/witness_group.h"
+
+namespace coflow {
+
+enum class CatchUpState : uint8_t { kMerging, kRewriting, kCommitting, kCaughtUp };
+
+constexpr bool IsValidTransition(CatchUpState from, CatchUpState to) {
+  return static_cast<int>(to) == static_cast<int>(from) + 1;
+}
+
+class FactLog final : private WitnessGroup::Delegate {
+ public:
+  // `on_caught_up` runs once, from a timer.
+  FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
+          std::function<void()> on_caught_up);
+
+  [[nodiscard]] FactTable& GetTable() { return table_; }
+  [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
+
+  [[nodiscard]] bool IsCaughtUp() const { return state_ == CatchUpState::kCaughtUp; }
+  // The caller knows that nothing depends on what earlier incarnations wrote under this key and
+  // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
+  void ClaimFacts(CoflowKey key, FactKind kind);
+
+  template <typename Value>
+  void WriteFact(const FactId& id, const Value& value) {
+    ApplyChange(id, MemoryPayload::Copy(Encode(value)));
+  }
+  void EraseFacts(CoflowKey key, FactKind kind);
+  // Returns the first key with facts from `cursor` on, and advances `cursor`, or resets it at the
+  // end.
+  std::optional<CoflowKey> TakeNextKey(std::optional<CoflowKey>& cursor) const;
+  template <typename Value>
+  [[nodiscard]] std::optional<Value> ReadFact(const FactId& id) const {
+    const auto found = table_.GetFacts().find(id);
+    if (found == table_.GetFacts().end()) return std::nullopt;
+    return DecodeValue<Value>(found->second.value->GetResidentBytes());
+  }
+  // Calls `callback` from a timer, once the changes so far are committed and everything else in
+  // this host's log is durable. All the syncs run in parallel, and start within `sync_delay`.
+  void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
+
+  // The smoothed latency of a commit without a sync delay.
+  [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_; }
+  // The cause, if new coflows should be refused because their facts could not be committed.
+  [[nodiscard]] std::optional<Error> GetWriteError() const;
+  // For a request that has timed out: adds a cause on this host, if there is one.
+  [[nodiscard]] Error ExplainError(Error error) const;
+
+  void AddGauges(NodeMetrics& metrics) const;
+
+  // `time` on this host's clock and on the witnesses' clocks.
+  [[nodiscard]] std::vector<ClockTime> ExportTime(Time time) const;
+  // The reverse, which errs on the early side. Fails if all of those hosts have rebooted.
+  [[nodiscard]] std::optional<Time> ImportTime(const std::vector<ClockTime>& times) const;
+
+ private:
+  struct Waiter {
+    uint64_t sequence;
+    Time start_time;
+    bool is_latency_sample;
+    std::function<void()> callback;
+  };
+
+  void HandleSession(WitnessLink& link) override;
+  void HandleDifference(WitnessLink& link, const WitnessPageFrame& page) override;
+  void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
+  [[nodiscard]] FactVersion GetCompleteVersion() const override;
+
+  void ApplyChange(const FactId& id, PayloadRef value);
+  [[nodiscard]] FactChange GetCurrentValue(const FactId& id) const;
+  // `fact` is null if the witness lacks it.
+  void MergeFact(const WitnessLink& link, const FactId& id, const Fact* fact);
+  void RequestWitnessSyncs(Duration sync_delay);
+  void HedgeCommit();
+  void AdvanceCommit();
+  void AdvanceCatchUp();
+  bool HasReadQuorum();
+  [[nodiscard]] std::string DescribeWitnesses() const;
+
+  NodeServices& services_;
+  LogWriter& log_;
+  std::function<void()> on_caught_up_;
+  FactTable table_;
+  WitnessGroup group_;
+
+  CatchUpState state_ = CatchUpState::kMerging;
+  absl::btree_set<std::pair<CoflowKey, FactKind>> claims_;
+  absl::btree_set<FactId> differing_ids_;
+  Time unverified_quorum_time_ = kNever;
+  uint64_t rewritten_sequence_ = 0;
+  LogSequence rewritten_log_sequence_ = 0;
+
+  std::vector<std::function<void()>> deferred_calls_;  // Made before there was an epoch.
+  uint64_t last_sequence_ = 0;
+  uint64_t awaited_sequence_ = 0;
+  uint64_t committed_sequence_ = 0;
+  std::deque<FactChange> uncommitted_changes_;
+  std::deque<Waiter> waiters_;  // They wait only for the witnesses.
+  // When the spare witness is asked to sync too, unless the sequence is committed by then.
+  absl::btree_set<std::pair<Time, uint64_t>> hedge_times_;
+  HostId spare_witness_ = kUnknownHost;
+  Duration commit_latency_;
+  Timer progress_timer_;
+  Timer hedge_timer_;
+};
+
+}  // namespace coflow

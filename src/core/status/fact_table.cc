@@ -1,0 +1,118 @@
+#include "core/status/fact_table.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kWatermarkSaveInterval = 5s;
+constexpr size_t kMaxReplicaRecordCount = 16;
+
+Group GetFactGroup(HostId owner, const FactId& id) {
+  return MakeGroup(id.key ^ ComputeFingerprint(owner, 0),
+                   id.kind == FactKind::kLead ? GroupKind::kLeadFacts : GroupKind::kReceiverFacts);
+}
+
+}  // namespace
+
+FactTable::FactTable(NodeServices& services, LogWriter& log, HostId owner)
+    : services_(services),
+      log_(log),
+      record_{.owner = owner},
+      watermark_timer_(services.timers, [this] { SaveWatermark(); }) {}
+
+void FactTable::Restore(const FactRecord& record, const PayloadRef& payload) {
+  if (payload) {
+    facts_[record.id] = {record.version, LoadPayload(payload)};
+  } else {
+    EraseFromMemory(record.id);
+  }
+}
+
+void FactTable::Restore(GroupKind kind, const ReplicaRecord& record) {
+  if (record.number < record_.number) return;
+  record_ = record;
+  watermark_ = record.watermark;
+  record_count_ = kind == record_kind_ ? record_count_ + 1 : 1;
+  record_kind_ = kind;
+}
+
+bool FactTable::EraseFromMemory(const FactId& id) {
+  if (id.index != FactId::kAllIndexes) return facts_.erase(id) > 0;
+  const size_t count = facts_.size();
+  facts_.erase(facts_.lower_bound({id.key, id.kind, 0}), facts_.lower_bound(id));
+  return facts_.size() < count;
+}
+
+// A replaced value stays in its group. Dropping it would be unsafe on a full disk, where a drop can
+// become durable before the record that precedes it.
+void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef value) {
+  const Group group = GetFactGroup(record_.owner, id);
+  const FactRecord record{record_.owner, id, version};
+  if (value) {
+    Entry& entry = facts_[id];
+    if (entry.value && entry.version == version) return;
+    log_.AppendRecord(group, record, value);
+    entry = {version, std::move(value)};
+  } else if (EraseFromMemory(id)) {
+    const auto next = facts_.lower_bound({id.key, id.kind, 0});
+    if (next != facts_.end() && next->first.key == id.key && next->first.kind == id.kind) {
+      log_.AppendRecord(group, record);
+    } else {
+      log_.GetStore().Drop(group);
+    }
+  }
+}
+
+uint64_t FactTable::ComputeDigest(const FactId& begin, const FactId& end) const {
+  uint64_t digest = 0;
+  size_t count = 0;
+  // An owner's ranges are shorter than a slice, so a longer one differs from it anyway.
+  for (auto fact = facts_.lower_bound(begin);
+       fact != facts_.end() && fact->first < end && count < kSliceSize; ++fact, ++count) {
+    const auto& [id, entry] = *fact;
+    const std::array<uint64_t, 5> fields{id.key, static_cast<uint64_t>(id.kind), id.index,
+                                         entry.version.epoch, entry.version.sequence};
+    digest += ComputeChecksum(std::as_bytes(std::span(fields)));
+  }
+  return digest;
+}
+
+void FactTable::AdvanceWatermark(FactVersion watermark) {
+  if (watermark <= watermark_) return;
+  watermark_ = watermark;
+  if (!watermark_timer_.IsSet()) {
+    watermark_timer_.Set(RoundUpToSecond(services_.now + kWatermarkSaveInterval));
+  }
+}
+
+// A watermark that became durable before its facts would make them look erased.
+void FactTable::SaveWatermark() {
+  log_.WaitUntilDurable(kLazySync, [this, watermark = watermark_, number = record_.number] {
+    if (number != record_.number) return SaveWatermark();
+    record_.watermark = watermark;
+    AppendReplicaRecord();
+  });
+}
+
+void FactTable::SetWitnesses(WitnessSet witnesses) {
+  const HostId host = services_.options.host;
+  if (host != record_.owner && std::ranges::count(witnesses.hosts, host) == 0) {
+    record_.watermark = watermark_ = {};
+  }
+  record_.witnesses = std::move(witnesses);
+  AppendReplicaRecord();
+}
+
+// The records alternate between two groups, so that the last one is never dropped.
+void FactTable::AppendReplicaRecord() {
+  const GroupKind previous_kind = record_kind_;
+  if (++record_count_ > kMaxReplicaRecordCount) {
+    record_kind_ =
+        record_kind_ == GroupKind::kReplica ? GroupKind::kAlternateReplica : GroupKind::kReplica;
+    record_count_ = 1;
+  }
+  ++record_.number;
+  log_.AppendRecord(MakeGroup(record_.owner, record_kind_), record_);
+  if (record_kind_ != previous_kind) log_.GetStore().Drop(MakeGroup(record_.owner, previous_kind));
+}
+
+}  // namespace coflow

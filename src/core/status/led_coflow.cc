@@ -1,0 +1,558 @@
+#include "core/status/led_coflow.h"
+
+#include "base/error.h"
+#include "core/outcome_record.h"
+#include "core/status/lead.h"
+
+namespace coflow {
+namespace {
+
+constexpr size_t kReceiversPerFact = 128;
+// A receiver commits a success lazily before it acknowledges it.
+constexpr Duration kSuccessAckDelay = 2500ms;
+constexpr size_t kMaxDescribedLateFlowCount = 1000;
+
+}  // namespace
+
+LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)
+    : lead_(lead),
+      spec_(spec),
+      key_(key),
+      deadline_(Duration(spec.rank)),
+      timer_(GetServices().timers, [this] { HandleTimeout(); }) {
+  lead_.running_keys_.insert(key);
+}
+
+LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
+    : LedCoflow(lead, fact.spec, key) {
+  // If every clock that knew the deadline is gone, the coflow cannot be shown to be on time.
+  deadline_ = lead_.facts_.ImportTime(fact.deadline).value_or(GetServices().now);
+  decided_ = announced_ = fact.outcome;
+  is_acknowledged_ = fact.is_acknowledged;
+  list_.digest = fact.flow_list_digest;
+  moves_ = fact.moves;
+  if (!announced_.IsFinal(spec_) && IsResumable()) {
+    // The new version supersedes any decision that the earlier incarnation left uncommitted.
+    state_ = LeadState::kResuming;
+    decided_.Merge({.decision = Status::kDemoted});
+    WriteFact();
+    AwaitCommit([](LedCoflow& coflow) {
+      SetState(coflow.state_, LeadState::kUnopened);
+      coflow.AnnounceOutcome(coflow.decided_);
+      if (!coflow.list_.receivers.empty()) coflow.StartRunning();
+      coflow.Decide();
+    });
+    return;
+  }
+  state_ = LeadState::kCommitting;
+  if (!announced_.IsFinal(spec_)) announced_.Merge({.is_lead_lost = true, .is_unknown = true});
+  if (announced_.IsSuccess()) ReadReceiverFacts();
+  Finish();
+  if (is_acknowledged_) return;
+  for (const auto& [receiver, flows] : list_.receivers) AnnounceTo(receiver);
+}
+
+NodeServices& LedCoflow::GetServices() const { return lead_.services_; }
+
+Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
+  NodeServices& services = GetServices();
+  const bool is_new = list_.digest == 0;
+  if (!is_new && list_.digest != list.digest) {
+    return MakeError(ErrorCode::kConflict, "coflow {} is open with another list of flows",
+                     spec_.id);
+  }
+  if (!is_new && (state_ > LeadState::kUnopened || !list_.receivers.empty())) return {};
+  const bool is_refused = is_new && refusal && !decided_.HasEnded();
+  if (is_new && IsCurrentLead(services, spec_)) {
+    ++services.metrics.coflows_opened;
+    opened_after_ = services.now - (deadline_ - spec_.timeout);
+  }
+  // These precede the list, because only a coflow with a list has to commit its miss.
+  if (is_refused) {
+    ++services.metrics.coflows_refused;
+    DecideMissed(MissReason::kRefused);
+  }
+  Decide();
+  list_ = std::move(list);
+  for (const ReceiverMove move : moves_) list_.MoveFlows(move);
+  if (is_refused) return tl::unexpected(*refusal);
+  if (state_ != LeadState::kUnopened) return {};
+  StartRunning();
+  if (is_new && IsResumable()) {
+    // The first commit yields fresh readings of the witnesses' clocks, for the deadline.
+    WriteFact();
+    AwaitCommit([](LedCoflow& coflow) {
+      if (coflow.state_ != LeadState::kRunning) return;
+      coflow.WriteFact();
+      coflow.AwaitCommit([](LedCoflow& /*coflow*/) {});
+    });
+  }
+  Decide();
+  return {};
+}
+
+void LedCoflow::StartRunning() {
+  SetState(state_, LeadState::kRunning);
+  ++GetServices().metrics.running_lead_coflows;
+  SetMonitoring(true);
+  CountReceivers();
+  list_cursor_ = {0, 0};
+  DistributeList();
+}
+
+// A short coflow is over before a silent receiver could be noticed.
+void LedCoflow::SetMonitoring(bool is_monitoring) {
+  if (!IsBulk(spec_)) return;
+  PeerMonitor& monitor = lead_.receiver_monitor_;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    is_monitoring ? monitor.AddHost(receiver) : monitor.RemoveHost(receiver);
+  }
+}
+
+Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
+  constexpr size_t kMaxMoveCount = 32;
+  if (std::ranges::count(moves_, move) > 0) {
+    return uncommitted_move_count_ == 0 &&
+           (state_ > LeadState::kRunning || !lead_.announcer_.IsAnnouncing(key_, move.to));
+  }
+  if (state_ < LeadState::kRunning || (state_ == LeadState::kRunning && list_cursor_)) return false;
+  if (state_ > LeadState::kRunning) {
+    return MakeError(ErrorCode::kConflict, "coflow {} is already {}", spec_.id,
+                     GetName(decided_.ending));
+  }
+  if (!list_.receivers.contains(move.from)) {
+    return MakeError(ErrorCode::kInvalidArgument, "from_host {} receives no flow of coflow {}",
+                     move.from, spec_.id);
+  }
+  if (move.to == move.from || std::ranges::count(moves_, move.to, &ReceiverMove::from) > 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "to_host {} is a host from which flows of coflow {} are moved", move.to,
+                     spec_.id);
+  }
+  if (moves_.size() == kMaxMoveCount) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "coflow {} has had {} receivers moved, which is the limit", spec_.id,
+                     kMaxMoveCount);
+  }
+  SetMonitoring(false);
+  moves_.push_back(move);
+  list_.MoveFlows(move);
+  SetMonitoring(true);
+  CountReceivers();
+  if (unreachable_receiver_ == move.from) unreachable_receiver_.reset();
+  WriteFact();
+  // No host may learn of a move that a later incarnation might not know.
+  ++uncommitted_move_count_;
+  AwaitCommit([](LedCoflow& coflow) {
+    if (--coflow.uncommitted_move_count_ > 0) return;
+    for (const ReceiverMove committed : coflow.moves_) {
+      coflow.participants_.try_emplace(committed.to);
+      coflow.AnnounceTo(committed.from);
+      coflow.AnnounceTo(committed.to);
+    }
+  });
+  return false;
+}
+
+void LedCoflow::DistributeList() {
+  const bool is_logged = IsResumable() && IsCurrentLead(GetServices(), spec_);
+  std::vector<ExpectedFlow> logged_flows;
+  for (size_t count = 0; count < kSliceSize && list_cursor_;) {
+    const auto entry = list_.receivers.lower_bound(list_cursor_->first);
+    if (entry == list_.receivers.end()) {
+      list_cursor_.reset();
+      break;
+    }
+    const auto& [receiver, flows] = *entry;
+    const size_t begin = list_cursor_->second;
+    const size_t end = std::min(flows.size(), begin + kSliceSize);
+    // The list of a short fan-out shares a datagram with its Offer; see ContactReceiver.
+    if (begin == 0 && (!list_.is_sent_by_lead || IsBulk(spec_) || receiver == spec_.lead ||
+                       participants_.contains(receiver))) {
+      SendList(receiver, 0);
+    }
+    for (size_t index = begin; is_logged && index < end; ++index) {
+      logged_flows.push_back({flows[index].id, receiver, flows[index].sender});
+    }
+    count += end - begin;
+    list_cursor_ = {receiver + 1, 0};
+    if (is_logged && end < flows.size()) list_cursor_ = {receiver, end};
+  }
+  if (logged_flows.empty()) return;
+  lead_.log_.AppendRecord(MakeGroup(key_, GroupKind::kFlowList), FlowListRecord{},
+                          MemoryPayload::Copy(Encode(logged_flows)));
+}
+
+// One slice is sent, once. The receiver requests the next one, or one that was lost.
+void LedCoflow::SendList(HostId receiver, size_t first_index) {
+  const std::span<const ListedFlow> flows = list_.GetFlows(receiver);
+  if (state_ != LeadState::kRunning || flows.empty() || uncommitted_move_count_ > 0) return;
+  participants_.try_emplace(receiver);
+  const NodeServices& services = GetServices();
+  const bool is_local = receiver == services.options.host;
+  FlowListFrame frame{.spec = spec_,
+                      .incarnation = static_cast<uint32_t>(
+                          is_local ? services.options.boot_id : lead_.peers_.GetBootId(receiver)),
+                      .outcome = announced_,
+                      .time_left = deadline_ - services.now,
+                      .flow_count = static_cast<uint32_t>(flows.size()),
+                      .is_sent_by_lead = list_.is_sent_by_lead};
+  const size_t end = std::min(flows.size(), (first_index / kSliceSize + 1) * kSliceSize);
+  for (size_t index = first_index; index < end; index += frame.flows.size()) {
+    const auto part =
+        flows.subspan(index, std::min(end - index, is_local ? kSliceSize : kMaxFlowsPerFrame));
+    frame.first_index = index;
+    frame.flows.assign(part.begin(), part.end());
+    lead_.transmitter_.Post(receiver, frame);
+  }
+}
+
+void LedCoflow::ContactReceiver(HostId receiver) {
+  if (!participants_.contains(receiver)) SendList(receiver, 0);
+}
+
+bool LedCoflow::IsSynced(HostId receiver) const {
+  const auto found = participants_.find(receiver);
+  return found != participants_.end() &&
+         found->second.synced_flow_count == list_.GetFlows(receiver).size();
+}
+
+bool LedCoflow::IsReady(HostId receiver) const {
+  const auto found = participants_.find(receiver);
+  return found != participants_.end() && found->second.is_ready;
+}
+
+void LedCoflow::CountReceivers() {
+  unready_count_ = unsynced_count_ = 0;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    unready_count_ += !IsReady(receiver);
+    unsynced_count_ += !IsSynced(receiver);
+  }
+}
+
+void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
+  const HostState& state = frame.state;
+  if (state_ != LeadState::kFinished) {
+    if (!state.list_index) ContactReceiver(peer);
+    const bool was_ready = IsReady(peer);
+    const bool was_synced = IsSynced(peer);
+    Participant& participant = participants_[peer];
+    if (frame.query) participant.query_time = frame.query->time;
+    participant.is_watching |= state.is_watching;
+    participant.is_ready |= state.is_ingress_ready || state.synced_flow_count > 0;
+    participant.synced_flow_count =
+        std::max(participant.synced_flow_count, state.synced_flow_count);
+    is_egress_ready_ |= peer == spec_.lead && state.is_egress_ready;
+    if (state_ == LeadState::kRunning && list_.receivers.contains(peer)) {
+      unready_count_ -= int{IsReady(peer)} - int{was_ready};
+      unsynced_count_ -= int{IsSynced(peer)} - int{was_synced};
+    }
+  } else if (state.late_flows && !announced_.IsSuccess()) {
+    participants_[peer].late_flows = state.late_flows;
+  }
+  if (state_ == LeadState::kUnopened || state_ == LeadState::kRunning) {
+    if (state.failure != MissReason::kNone) DecideMissed(state.failure);
+    if (state.proposal && decided_.decision == Status::kPending) {
+      demotion_cause_ = state.proposal;
+      ApplyDecision({.decision = Status::kDemoted});
+    }
+    Decide();
+  }
+  if (!frame.query) return;
+  StatusFrame response = MakeStatusFrame(peer);
+  response.query_time = frame.query->time;
+  lead_.transmitter_.Post(peer, response);
+  if (state.list_index) SendList(peer, *state.list_index);
+}
+
+// The receiver's disk may be old, so its manifest no longer counts. It reports a new one.
+void LedCoflow::HandleRestart(HostId peer) {
+  const auto found = participants_.find(peer);
+  if (found == participants_.end() || state_ > LeadState::kRunning) return;
+  if (list_.receivers.contains(peer) && IsSynced(peer)) ++unsynced_count_;
+  found->second.synced_flow_count = 0;
+  found->second.query_time.reset();
+  SendList(peer, 0);
+}
+
+void LedCoflow::HandleSilentReceiver(HostId receiver) {
+  if (state_ != LeadState::kRunning || MakeStatusFrame(receiver).unreachable_receiver ||
+      !list_.receivers.contains(receiver)) {
+    return;
+  }
+  unreachable_receiver_ = receiver;
+  GetServices().environment.LogWarning(fmt::format(
+      "coflow {} is at risk: its receiver, host {}, does not respond", spec_.id, receiver));
+  for (const auto& [host, participant] : participants_) {
+    if (participant.is_watching || host == spec_.lead) AnnounceTo(host);
+  }
+}
+
+void LedCoflow::Decide() {
+  if (state_ != LeadState::kUnopened && state_ != LeadState::kRunning) return;
+  const NodeServices& services = GetServices();
+  const Time now = services.now;
+  const bool is_running = state_ == LeadState::kRunning;
+  const bool is_synced = is_running && unsynced_count_ == 0;
+  // A decision to complete must leave time for its commit. But only the true deadline makes a
+  // coflow that is already synced late.
+  const Time cutoff = deadline_ - lead_.timing_.GetAnnouncementDelay(spec_);
+  const Time late_cutoff = deadline_ + services.options.copy_retention;
+  if (now >= (is_synced ? deadline_ : cutoff)) DecideMissed(MissReason::kDeadline);
+  if (now >= late_cutoff) DecideMissed(MissReason::kFlowFailed);
+  if (is_synced) {
+    ApplyDecision({.decision = Status::kAdmitted,
+                   .ending = Status::kComplete,
+                   .finished_late = decided_.HasEnded()});
+  }
+  if (decided_.IsFinal(spec_)) return;
+
+  const Time demotion_deadline = lead_.timing_.GetDemotionDeadline(spec_, deadline_);
+  const bool is_ready =
+      list_.is_sent_by_lead && !IsBulk(spec_) ? is_egress_ready_ : unready_count_ == 0;
+  if (now >= demotion_deadline) ApplyDecision({.decision = Status::kDemoted});
+  if (is_running && is_ready) ApplyDecision({.decision = Status::kAdmitted});
+
+  Time timeout = decided_.HasEnded() ? late_cutoff : cutoff;
+  if (decided_.decision == Status::kPending) timeout = demotion_deadline;
+  if (list_cursor_) {
+    const Duration delay = std::max(kSliceInterval, lead_.transmitter_.GetLinkBacklog());
+    timer_.SetIfEarlier(std::min(timeout, now + delay));
+  } else if (timer_.GetTime() != timeout) {
+    timer_.Set(timeout);
+  }
+}
+
+void LedCoflow::DecideMissed(MissReason reason) {
+  ApplyDecision({.decision = Status::kDemoted, .ending = Status::kMissed, .miss_reason = reason});
+}
+
+void LedCoflow::ApplyDecision(const Outcome& outcome) {
+  const Status previous_decision = decided_.decision;
+  if (decided_.IsFinal(spec_) || !decided_.Merge(outcome)) return;
+  NodeServices& services = GetServices();
+  // A pending coflow that misses passes through demoted, but no scheduler demoted it.
+  if (previous_decision == Status::kPending && outcome.ending != Status::kMissed) {
+    ++(decided_.IsDemoted() ? services.metrics.coflows_demoted : services.metrics.coflows_admitted);
+    decided_after_ = services.now - (deadline_ - spec_.timeout);
+  }
+  if (decided_.IsFinal(spec_)) {
+    if (state_ == LeadState::kRunning) {
+      --services.metrics.running_lead_coflows;
+      SetMonitoring(false);
+    }
+    SetState(state_, LeadState::kCommitting);
+    timer_.Stop();
+  }
+  const bool is_demotion = !outcome.HasEnded() && outcome.IsDemoted();
+  const bool needs_commit = decided_.IsSuccess() || (IsResumable() && !is_demotion);
+  if (decided_.IsSuccess()) WriteReceiverFacts();
+  if (needs_commit || decided_.HasEnded()) WriteFact();
+  if (!needs_commit) return AnnounceOutcome(decided_);
+  AwaitCommit([decided = decided_](LedCoflow& coflow) { coflow.AnnounceOutcome(decided); });
+}
+
+void LedCoflow::WriteFact() {
+  FactLog& facts = lead_.facts_;
+  std::vector<ClockTime> deadline = facts.ExportTime(deadline_);
+  // Only a coflow that can resume needs the deadline after a reboot.
+  if (decided_.IsFinal(spec_)) deadline.resize(1);
+  facts.ClaimFacts(key_, FactKind::kLead);
+  facts.WriteFact({key_, FactKind::kLead, 0},
+                  LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_});
+}
+
+void LedCoflow::WriteReceiverFacts() {
+  lead_.facts_.ClaimFacts(key_, FactKind::kLead);
+  FactId id{key_, FactKind::kLead, 1};
+  std::vector<HostId> hosts;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    hosts.push_back(receiver);
+    if (hosts.size() < kReceiversPerFact && receiver != list_.receivers.rbegin()->first) continue;
+    lead_.facts_.WriteFact(id, std::exchange(hosts, {}));
+    ++id.index;
+  }
+}
+
+void LedCoflow::ReadReceiverFacts() {
+  FactId id{key_, FactKind::kLead, 1};
+  for (; const auto hosts = lead_.facts_.ReadFact<std::vector<HostId>>(id); ++id.index) {
+    for (const HostId receiver : *hosts) list_.receivers.try_emplace(receiver);
+  }
+}
+
+void LedCoflow::AwaitCommit(std::function<void(LedCoflow&)> action) {
+  lead_.facts_.WaitUntilCommitted(0s, [&lead = lead_, key = key_, action = std::move(action)] {
+    if (LedCoflow* coflow = lead.FindCoflow(key)) action(*coflow);
+  });
+}
+
+void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
+  const bool had_ended = announced_.HasEnded();
+  if (!announced_.Merge(outcome)) return;
+  participants_.try_emplace(spec_.lead);
+  for (const auto& [host, participant] : participants_) {
+    // A change of priority alone is not sent to a receiver that has synced its flows. Nor is an
+    // admission sent to the receivers of a short fan-out, which do not propose it.
+    const bool is_needless =
+        !announced_.HasEnded() && !participant.is_watching && host != spec_.lead &&
+        ((participant.synced_flow_count > 0 && IsSynced(host)) ||
+         (list_.is_sent_by_lead && !participant.is_ready && !announced_.IsDemoted()));
+    if (!is_needless) AnnounceTo(host);
+  }
+  if (announced_.HasEnded() && !had_ended) {
+    NodeServices& services = GetServices();
+    ++(announced_.ending == Status::kComplete ? services.metrics.coflows_completed
+                                              : services.metrics.coflows_missed);
+    finished_after_ = services.now - (deadline_ - spec_.timeout);
+    lead_.ended_keys_.push_back(key_);
+  }
+  if (announced_.IsFinal(spec_)) Finish();
+}
+
+void LedCoflow::AnnounceTo(HostId host) {
+  const NodeServices& services = GetServices();
+  // Without the outcome, a receiver could not deliver its flows. So it is told however late.
+  const bool is_essential = announced_.IsSuccess() && list_.receivers.contains(host);
+  if (host == spec_.lead && !is_essential) {
+    return lead_.transmitter_.Post(host, MakeStatusFrame(host));
+  }
+  const auto found = participants_.find(host);
+  const bool is_watching = found != participants_.end() && found->second.is_watching;
+  // A synced receiver of a short coflow queries the lead if the success is overdue.
+  const bool is_urgent = !announced_.IsSuccess() || is_watching || IsBulk(spec_);
+  const Time end = std::max(deadline_, services.now);
+  lead_.announcer_.AnnounceStatus(
+      host, MakeStatusFrame(host),
+      {.send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s,
+       .ack_delay = is_urgent ? (announced_.HasEnded() ? kLazyDelay : 0s) : kSuccessAckDelay,
+       .urgency = announced_.IsSuccess()
+                      ? Urgency::kBackground
+                      : GetUrgency(spec_, end + services.options.outcome_timeout),
+       .expiry = is_essential ? kNever : end + services.options.retry_period});
+}
+
+StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
+  const NodeServices& services = GetServices();
+  StatusFrame frame{.key = key_, .outcome = announced_};
+  const bool is_deciding =
+      state_ == LeadState::kFinished
+          ? IsCurrentLead(services, spec_) || finished_after_
+          : state_ != LeadState::kResuming && (services.now < deadline_ || announced_ == decided_);
+  if (is_deciding) frame.time_left = deadline_ - services.now;
+  if (const auto found = participants_.find(host);
+      found != participants_.end() && found->second.is_watching) {
+    frame.query_time = found->second.query_time;
+  }
+  if (announced_.IsSuccess()
+          ? !list_.receivers.contains(host)
+          : state_ == LeadState::kRunning && !moves_.empty() && uncommitted_move_count_ == 0) {
+    frame.flow_count = list_.GetFlows(host).size();
+  }
+  if (unreachable_receiver_ &&
+      services.now - lead_.peers_.GetLastHeardTime(*unreachable_receiver_) >
+          services.options.outcome_timeout / 2) {
+    frame.unreachable_receiver = unreachable_receiver_;
+  }
+  return frame;
+}
+
+void LedCoflow::Finish() {
+  const NodeServices& services = GetServices();
+  SetState(state_, LeadState::kFinished);
+  lead_.running_keys_.erase(key_);
+  if (announced_.IsSuccess()) {
+    for (auto& [receiver, flows] : list_.receivers) flows = std::vector<ListedFlow>();
+    participants_.clear();
+  }
+  const bool is_restored = !IsCurrentLead(services, spec_) && !finished_after_;
+  if (IsResumable()) lead_.log_.GetStore().Drop(MakeGroup(key_, GroupKind::kFlowList));
+  // Repeated restarts must not keep a coflow forever.
+  const Time end =
+      is_restored && !spec_.finish_late ? deadline_ : std::max(deadline_, services.now);
+  expiry_ = RoundUpToSecond(end + services.options.retry_period);
+  timer_.Set(announced_.IsSuccess() ? RoundUpToSecond(services.now + kSuccessAckDelay) : expiry_);
+}
+
+void LedCoflow::HandleTimeout() {
+  if (state_ != LeadState::kFinished) {
+    if (list_cursor_) DistributeList();
+    return Decide();
+  }
+  const NodeServices& services = GetServices();
+  const bool needs_acks = announced_.IsSuccess() && !is_acknowledged_;
+  if (needs_acks && lead_.announcer_.IsAnnouncing(key_)) {
+    return timer_.Set(RoundUpToSecond(services.now + services.options.retry_period / 4));
+  }
+  if (services.now >= expiry_) return lead_.ForgetCoflow(key_);
+  if (needs_acks) {
+    is_acknowledged_ = true;
+    if (list_.receivers.size() > list_.receivers.count(spec_.lead)) WriteFact();
+  }
+  timer_.Set(expiry_);
+}
+
+std::vector<ExpectedFlow> LedCoflow::ListLateFlows(size_t max_count) const {
+  std::vector<ExpectedFlow> late_flows;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    if (IsSynced(receiver)) continue;
+    const auto found = participants_.find(receiver);
+    const std::vector<FlowId>* late_ids = found != participants_.end() && found->second.late_flows
+                                              ? &*found->second.late_flows
+                                              : nullptr;
+    for (const ListedFlow& flow : flows) {
+      if (late_flows.size() == max_count) return late_flows;
+      if (late_ids == nullptr || std::ranges::binary_search(*late_ids, flow.id)) {
+        late_flows.push_back({flow.id, receiver, flow.sender});
+      }
+    }
+  }
+  return late_flows;
+}
+
+void LedCoflow::RecordEnding() {
+  const bool is_complete = announced_.ending == Status::kComplete;
+  OutcomeRecord record{.id = spec_.id,
+                       .owner_uid = spec_.owner_uid,
+                       .timeout = spec_.timeout,
+                       .weight = spec_.weight,
+                       .status = announced_.ending,
+                       .miss_reason = announced_.miss_reason,
+                       .finished_after = finished_after_.value_or(0s),
+                       .demotion_cause = demotion_cause_ ? &*demotion_cause_ : nullptr,
+                       .flow_count = spec_.flow_count,
+                       .delivered_flow_count = is_complete ? spec_.flow_count : 0};
+  (announced_.IsDemoted() ? record.demoted_after : record.admitted_after) = decided_after_;
+  for (const auto& [host, participant] : participants_) {
+    const size_t count = list_.GetFlows(host).size();
+    record.delivered_flow_count += participant.late_flows
+                                       ? count - std::min(count, participant.late_flows->size())
+                                       : participant.synced_flow_count;
+  }
+  std::vector<SlowFlow> slow_flows;
+  for (const ExpectedFlow& flow : ListLateFlows(kMaxSlowFlowCount)) {
+    const HostId remote_host = flow.receiver == spec_.lead ? flow.sender : flow.receiver;
+    slow_flows.push_back({.id = flow.id,
+                          .sender = flow.sender,
+                          .receiver = flow.receiver,
+                          .is_host_unreachable = lead_.peers_.IsUnreachable(remote_host)});
+  }
+  record.slow_flows = slow_flows;
+  GetServices().environment.RecordOutcome(record);
+}
+
+void LedCoflow::Describe(CoflowReport& report) const {
+  report.is_lead = true;
+  report.update = announced_.ToUpdate();
+  report.update.deadline = deadline_;
+  report.outcome_unknown = false;
+  if (report.update.status == Status::kMissed) {
+    report.update.late_flows = ListLateFlows(kMaxDescribedLateFlowCount);
+  }
+  report.demotion_cause = demotion_cause_;
+  report.opened_after = opened_after_;
+  (announced_.IsDemoted() ? report.demoted_after : report.admitted_after) = decided_after_;
+  report.finished_after = finished_after_;
+}
+
+}  // namespace coflow

@@ -1,0 +1,125 @@
+// One coflow at its lead: collects the participants' reports, and alone decides the status.
+//
+// A decision is announced at once if no later incarnation of the lead could contradict it, and
+// otherwise once it is a committed fact:
+//   - A success is always committed first, and is remembered until every receiver has recorded it.
+//   - No later incarnation decides about a short coflow, so its other statuses need not wait.
+//   - A bulk coflow resumes, so its admission and its miss are committed first. It resumes as
+//     demoted unless it was admitted, so its demotion need not wait.
+#pragma once
+
+#include "core/status/flow_list.h"
+#include "core/status/peer_monitor.h"
+#include "core/status/status_announcer.h"
+#include "core/status/timing.h"
+
+namespace coflow {
+
+class Lead;
+
+enum class LeadState : uint8_t {
+  kResuming,    // This incarnation is committing its own version of an earlier one's fact.
+  kUnopened,    // The flow list is not known yet.
+  kRunning,     // Receivers get their lists, and their reports count.
+  kCommitting,  // The final outcome is decided, and not yet announced.
+  kFinished,    // The coflow is kept to answer queries.
+};
+
+constexpr bool IsValidTransition(LeadState from, LeadState to) {
+  return static_cast<int>(to) == static_cast<int>(from) + 1 ||
+         (from == LeadState::kUnopened && to == LeadState::kCommitting);
+}
+
+class LedCoflow {
+ public:
+  // A coflow of this incarnation, which may not have been opened yet.
+  LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key);
+  // A coflow of an earlier incarnation.
+  LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key);
+  LedCoflow(const LedCoflow&) = delete;
+  LedCoflow& operator=(const LedCoflow&) = delete;
+
+  // `refusal`: why this host cannot take a new coflow.
+  Result<> Open(FlowList list, const std::optional<Error>& refusal);
+  // Returns true once the new receiver knows of the move. Repeating the call is harmless.
+  Result<bool> MoveReceiver(ReceiverMove move);
+  void HandleReport(HostId peer, const ReportFrame& frame);
+  void HandleRestart(HostId peer);
+  void HandleSilentReceiver(HostId receiver);
+  // Sends the start of the list, unless `receiver` has had it.
+  void ContactReceiver(HostId receiver);
+  void RecordEnding();
+
+  [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
+  [[nodiscard]] bool HasEnded() const { return announced_.HasEnded(); }
+  [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(size_t max_count) const;
+  void Describe(CoflowReport& report) const;
+
+ private:
+  // A receiver that has been sent its list, or any host that has sent a Report.
+  struct Participant {
+    std::optional<Time> query_time;
+    uint32_t synced_flow_count = 0;
+    bool is_watching = false;
+    bool is_ready = false;  // Its ingress port agrees to admission.
+    std::optional<std::vector<FlowId>> late_flows;
+  };
+
+  [[nodiscard]] NodeServices& GetServices() const;
+  // Whether the coflow resumes after a restart of the lead.
+  [[nodiscard]] bool IsResumable() const { return IsBulk(spec_) && list_.digest != 0; }
+  [[nodiscard]] bool IsSynced(HostId receiver) const;
+  [[nodiscard]] bool IsReady(HostId receiver) const;
+  void CountReceivers();
+  void StartRunning();
+  void SetMonitoring(bool is_monitoring);
+  // Logs and sends the next slice of the flow list.
+  void DistributeList();
+  void SendList(HostId receiver, size_t first_index);
+
+  // Takes every decision that the state and the time allow, and sets the timer for the next.
+  void Decide();
+  void DecideMissed(MissReason reason);
+  void ApplyDecision(const Outcome& outcome);
+  void WriteFact();
+  void WriteReceiverFacts();
+  void ReadReceiverFacts();
+  // Calls `action` once the facts so far are committed, unless the coflow is gone by then.
+  void AwaitCommit(std::function<void(LedCoflow&)> action);
+
+  void AnnounceOutcome(const Outcome& outcome);
+  void AnnounceTo(HostId host);
+  [[nodiscard]] StatusFrame MakeStatusFrame(HostId host) const;
+  void Finish();
+  void HandleTimeout();
+
+  Lead& lead_;
+  const CoflowSpec spec_;
+  const CoflowKey key_;
+  LeadState state_ = LeadState::kUnopened;
+  Time deadline_;
+  Outcome decided_;
+  Outcome announced_;
+  bool is_acknowledged_ = false;  // See LeadFact.
+
+  FlowList list_;  // After a success it names only the receivers.
+  std::vector<ReceiverMove> moves_;
+  size_t uncommitted_move_count_ = 0;
+  // The receiver and the position in its list that DistributeList has reached.
+  std::optional<std::pair<HostId, size_t>> list_cursor_;
+  absl::btree_map<HostId, Participant> participants_;
+  size_t unready_count_ = 0;
+  size_t unsynced_count_ = 0;
+  bool is_egress_ready_ = false;
+  std::optional<HostId> unreachable_receiver_;
+
+  std::optional<DemotionCause> demotion_cause_;
+  // From the creation of the spec.
+  std::optional<Duration> opened_after_;
+  std::optional<Duration> decided_after_;
+  std::optional<Duration> finished_after_;
+  Time expiry_;
+  Timer timer_;
+};
+
+}  // namespace coflow

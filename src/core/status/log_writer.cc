@@ -1,0 +1,65 @@
+#include "core/status/log_writer.h"
+
+namespace coflow {
+
+LogWriter::LogWriter(NodeServices& services, Store& store)
+    : services_(services),
+      store_(store),
+      sync_timer_(services.timers, [this] { WaitUntilDurable(0s, [] {}); }) {}
+
+void LogWriter::WaitUntilDurable(std::optional<Duration> sync_delay,
+                                 std::function<void()> callback) {
+  std::optional<Time> sync_time;
+  if (sync_delay && store_.GetDurableSequence() < store_.GetAppendedSequence()) {
+    if (*sync_delay > 0s) {
+      sync_timer_.SetIfEarlier(services_.now + *sync_delay);
+    } else {
+      sync_timer_.Stop();
+      store_.RequestSync();
+      sync_time = services_.now;
+    }
+  }
+  waiters_.push_back({store_.GetAppendedSequence(), sync_time, std::move(callback)});
+}
+
+bool LogWriter::RunCallbacks() {
+  bool has_run = false;
+  while (!waiters_.empty() && waiters_.front().sequence <= store_.GetDurableSequence()) {
+    const Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    if (waiter.sync_time) AddSyncSample(services_.now - *waiter.sync_time);
+    waiter.callback();
+    has_run = true;
+  }
+  return has_run;
+}
+
+// A coflow with many receivers needs a sync from each, which saturates storage that they share. So
+// while syncs queue at the device, those with time to spare wait for one another. See
+// journal/shared-disks.md.
+Duration LogWriter::ChooseSyncDelay(const CoflowSpec& spec, Time deadline) {
+  constexpr uint32_t kMinReceiverCount = 16;
+  constexpr Duration kMinQueueingTime = 300us;
+  constexpr int kDelayPerQueueingTime = 64;
+  constexpr Duration kMaxDelay = 120ms;
+  const Duration queueing_time = sync_latency_ - 2 * min_sync_latency_ - kMinQueueingTime;
+  const Duration delay = std::min({kDelayPerQueueingTime * queueing_time,
+                                   (deadline - services_.now) / 2 - 2 * sync_latency_, kMaxDelay});
+  const bool is_delayed =
+      delay > sync_latency_ && spec.flow_count >= uint64_t{kMinReceiverCount} * spec.max_fan_in;
+  return is_delayed ? services_.AddJitter(delay) : Duration::zero();
+}
+
+void LogWriter::AddSyncSample(Duration latency) {
+  sync_latency_ += (std::min<Duration>(latency, 4 * sync_latency_ + 100us) - sync_latency_) / 8;
+  // The minimum rises slowly, to follow a device that has become slower.
+  min_sync_latency_ = std::min(latency, min_sync_latency_ + min_sync_latency_ / 1024);
+}
+
+PayloadRef LoadPayload(const PayloadRef& payload) {
+  auto copy = MemoryPayload::Allocate(payload ? payload->GetSize() : 0);
+  if (payload && !payload->Read(0, copy->GetMutableBytes())) copy->Truncate(0);
+  return copy;
+}
+
+}  // namespace coflow

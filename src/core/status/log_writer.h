@@ -1,0 +1,75 @@
+// Appends the core's records to the store, and runs callbacks once they are durable.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/check.h"
+#include "core/services.h"
+#include "store/store.h"
+#include "wire/records.h"
+#include "wire/tagged.h"
+
+namespace coflow {
+
+// Work in proportion to a table or to a large coflow is done in slices of this many entries or
+// flows, with a pause between them in which the event loop serves other coflows.
+inline constexpr size_t kSliceSize = 1024;
+inline constexpr Duration kSliceInterval = 200us;
+
+// The sync delay of a write that nobody waits for. The store syncs it within a second.
+inline constexpr std::optional<Duration> kLazySync;
+
+class LogWriter {
+ public:
+  LogWriter(NodeServices& services, Store& store);
+
+  template <typename Message>
+  PayloadRef AppendRecord(Group group, const Message& record, PayloadRef payload = nullptr) {
+    record_buffer_.clear();
+    EncodeTagged<Record>(record_buffer_, record);
+    return store_.Append(group, record_buffer_, std::move(payload));
+  }
+  // Starts a sync within `sync_delay`, and calls `callback` from a later RunCallbacks, once
+  // everything appended so far is durable.
+  void WaitUntilDurable(std::optional<Duration> sync_delay, std::function<void()> callback);
+  // Returns true if a callback ran.
+  bool RunCallbacks();
+
+  // How long the sync of this host's part of a coflow should wait for others to share it.
+  Duration ChooseSyncDelay(const CoflowSpec& spec, Time deadline);
+  [[nodiscard]] Duration GetSyncLatency() const { return sync_latency_; }
+  [[nodiscard]] Store& GetStore() const { return store_; }
+
+ private:
+  struct Waiter {
+    LogSequence sequence;
+    std::optional<Time> sync_time;
+    std::function<void()> callback;
+  };
+
+  void AddSyncSample(Duration latency);
+
+  NodeServices& services_;
+  Store& store_;
+  std::deque<Waiter> waiters_;
+  Duration sync_latency_ = 300us;
+  Duration min_sync_latency_ = 1s;
+  Timer sync_timer_;
+  std::vector<std::byte> record_buffer_;
+};
+
+// Returns nothing unless `bytes` start with a valid value.
+template <typename Value>
+std::optional<Value> DecodeValue(Bytes bytes) {
+  Value value{};
+  Decoder decoder(bytes);
+  decoder(value);
+  return decoder.IsValid() ? std::optional(std::move(value)) : std::nullopt;
+}
+
+// A copy in memory of a record's payload; empty if there is none or it cannot be read. It reads the
+// disk, so it is for use while the log is replayed.
+PayloadRef LoadPayload(const PayloadRef& payload);
+
+}  // namespace coflow

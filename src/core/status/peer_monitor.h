@@ -1,0 +1,46 @@
+// Sends heartbeats to the hosts on which this host depends, and reports those that stay silent. A
+// heartbeat is a Ping, so it also reveals a restart. A host that sends anything else needs none.
+#pragma once
+
+#include "core/peer/peers.h"
+
+namespace coflow {
+
+// The time between heartbeats to each of `host_count` hosts, given the silence that must be
+// noticed.
+Duration ComputeHeartbeatInterval(size_t host_count, Duration timeout);
+
+class PeerMonitor {
+ public:
+  // `on_silence` runs after each `timeout` for which a monitored host has been silent.
+  PeerMonitor(NodeServices& services, Peers& peers, Duration timeout,
+              std::function<void(HostId)> on_silence);
+
+  // A host is monitored while it has been added more often than removed.
+  void AddHost(HostId host);
+  void RemoveHost(HostId host);
+
+ private:
+  struct Host {
+    uint32_t reference_count = 0;
+    // A sum of intervals, so that a pause of this host does not look like silence of the others.
+    Duration silence{};
+  };
+
+  void ScheduleHeartbeats();
+  void CheckHosts();
+  void SendProbes();
+
+  NodeServices& services_;
+  Peers& peers_;
+  Duration timeout_;
+  std::function<void(HostId)> on_silence_;
+  std::vector<Host> hosts_;  // By id.
+  size_t host_count_ = 0;
+  Duration interval_{};
+  std::vector<HostId> unprobed_hosts_;
+  Timer timer_;
+  Timer probe_timer_;
+};
+
+}  // namespace coflow

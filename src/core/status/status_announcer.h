@@ -1,0 +1,54 @@
+// Repeats a StatusFrame to a host until that host acknowledges it. The lead announces its decisions
+// with it, and a receiver relays them to its senders. An announcement outlives the state of its
+// coflow, because a job can release a cancelled coflow before the senders have heard.
+#pragma once
+
+#include <map>
+
+#include "core/peer/peers.h"
+#include "core/peer/retry.h"
+#include "core/peer/transmitter.h"
+
+namespace coflow {
+
+class StatusAnnouncer {
+ public:
+  struct Schedule {
+    Duration send_delay{};  // See Transmitter::Post.
+    Duration ack_delay{};   // How long the destination may hold its acknowledgement.
+    Urgency urgency = Urgency::kUrgent;
+    Time expiry = kNever;
+  };
+
+  StatusAnnouncer(NodeServices& services, Transmitter& transmitter, Peers& peers)
+      : services_(services), transmitter_(transmitter), peers_(peers) {}
+
+  // Merges with an unacknowledged announcement of the same coflow to `host`.
+  void AnnounceStatus(HostId host, StatusFrame frame, const Schedule& schedule);
+  void HandleAck(HostId peer, const StatusAckFrame& frame);
+
+  [[nodiscard]] bool IsAnnouncing(CoflowKey key, HostId host) const {
+    return announcements_.contains({key, host});
+  }
+  [[nodiscard]] bool IsAnnouncing(CoflowKey key) const;
+
+ private:
+  using Id = std::pair<CoflowKey, HostId>;
+  struct Announcement {
+    Announcement(StatusAnnouncer& announcer, Id id)
+        : retry(announcer.peers_, [&announcer, id] { announcer.HandleTimeout(id); }) {}
+
+    StatusFrame frame;
+    Time expiry = Time::min();
+    Retry retry;
+  };
+
+  void HandleTimeout(Id id);
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  std::map<Id, Announcement> announcements_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,58 @@
+#include "core/status/timing.h"
+
+#include "core/port/port_planner.h"
+
+namespace coflow {
+namespace {
+
+constexpr Duration kMaxSharingDelay = 100ms;
+
+}  // namespace
+
+Duration Timing::GetAnnouncementDelay(const CoflowSpec& spec) const {
+  return std::min(facts_.GetCommitLatency(), spec.timeout / 8);
+}
+
+// The lead's own manifest is committed together with its decision.
+Duration Timing::GetCompletionDelay(const CoflowSpec& spec) const {
+  const Duration report_delay = spec.lead == services_.options.host
+                                    ? log_.GetSyncLatency()
+                                    : facts_.GetCommitLatency() + rtt_.GetBase() / 2;
+  return std::min(report_delay + facts_.GetCommitLatency(), spec.timeout / 8);
+}
+
+Time Timing::GetDemotionDeadline(const CoflowSpec& spec, Time deadline) const {
+  // Covers the timer and the client's wake-up.
+  constexpr Duration kMinGuard = 1500us;
+  constexpr Duration kBulkGuard = 100ms;
+  constexpr Duration kDeliveryAllowance = 500us;
+  const Duration lateness = 2 * services_.timer_lateness;
+  const Duration guard = IsBulk(spec) ? kBulkGuard : kMinGuard + lateness + rtt_.GetBase();
+  const Duration client_guard = GetMinRiskGuard(spec.timeout) + kDeliveryAllowance + lateness;
+  return deadline - std::max(GetAnnouncementDelay(spec) + std::min(guard, spec.timeout / 4),
+                             std::min(client_guard, spec.timeout / 4));
+}
+
+Time Timing::GetProposalDeadline(const CoflowSpec& spec, Time deadline) const {
+  const Duration delay = kMinPlanExpiry + services_.GetWakeUpAllowance() + rtt_.GetBase();
+  return GetDemotionDeadline(spec, deadline) - std::min(delay, spec.timeout / 4);
+}
+
+Duration Timing::GetSharingDelay(const CoflowSpec& spec, HostId host) const {
+  constexpr uint64_t kControlDatagramBytes = 130;
+  constexpr uint64_t kDelayPerPortTime = 48;
+  return std::min(ComputeWireTime(spec.flow_count * kControlDatagramBytes * kDelayPerPortTime,
+                                  services_.GetLinkMbps(host)),
+                  kMaxSharingDelay);
+}
+
+Duration Timing::GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const {
+  const Duration timeout = std::min<Duration>(spec.timeout, 400ms);
+  // The receiver of a wide coflow notices a lost Offer among the others, and requests it.
+  constexpr uint32_t kMinWideFanIn = 32;
+  const Duration delay =
+      spec.max_fan_in >= kMinWideFanIn ? kMaxSharingDelay : GetSharingDelay(spec, receiver);
+  return std::clamp(delay, timeout / 8, timeout * 2 / 5);
+}
+
+}  // namespace coflow

@@ -1,0 +1,54 @@
+// The delays and the internal deadlines of a stored coflow. Both ends of an exchange compute them,
+// so that one waits for as long as the other may hold its response.
+#pragma once
+
+#include "core/status/fact_log.h"
+
+namespace coflow {
+
+// The longest that a frame off the critical path waits for a datagram to share.
+inline constexpr Duration kLazyDelay = 20ms;
+// A delay for Transmitter::Post that only subjects the frame to pacing.
+inline constexpr Duration kPacedDelay = 1ns;
+// A table holds at most this many times max_coflow_count coflows that are no longer running.
+inline constexpr size_t kIdleCoflowMultiple = 10;
+
+// Whether this incarnation created the spec, so that its rank is a time on this host's clock.
+inline bool IsCurrentLead(const NodeServices& services, const CoflowSpec& spec) {
+  return spec.lead == services.options.host && spec.lead_boot_id == services.options.boot_id;
+}
+
+class Timing {
+ public:
+  Timing(const NodeServices& services, const RttEstimator& rtt, const LogWriter& log,
+         const FactLog& facts)
+      : services_(services), rtt_(rtt), log_(log), facts_(facts) {}
+
+  [[nodiscard]] Duration GetRetransmissionTimeout() const {
+    return rtt_.GetRetransmissionTimeout();
+  }
+  // The time from the lead's decision that a coflow is complete to its announcement.
+  [[nodiscard]] Duration GetAnnouncementDelay(const CoflowSpec& spec) const;
+  // The time from the last byte of a coflow on this host to that announcement.
+  [[nodiscard]] Duration GetCompletionDelay(const CoflowSpec& spec) const;
+  // When the lead demotes a coflow that is still pending, so that its job learns of it before the
+  // client raises at_risk. On another host this is an estimate, from that host's own delays.
+  [[nodiscard]] Time GetDemotionDeadline(const CoflowSpec& spec, Time deadline) const;
+  // The last time at which a port's proposal to admit a coflow reaches the lead before that.
+  [[nodiscard]] Time GetProposalDeadline(const CoflowSpec& spec, Time deadline) const;
+
+  // How long a frame that nobody waits for may wait for a datagram to share. It grows with the
+  // port time that one datagram for each flow would take, so it is negligible on a fast link.
+  [[nodiscard]] Duration GetSharingDelay(const CoflowSpec& spec, HostId host) const;
+  // The longest that `receiver` holds the acknowledgement of an Offer, for a Grant or the outcome
+  // to replace it.
+  [[nodiscard]] Duration GetAcknowledgementDelay(const CoflowSpec& spec, HostId receiver) const;
+
+ private:
+  const NodeServices& services_;
+  const RttEstimator& rtt_;
+  const LogWriter& log_;
+  const FactLog& facts_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,114 @@
+#include "core/status/watchers.h"
+
+#include "base/error.h"
+
+namespace coflow {
+
+Watchers::Watcher::Watcher(Watchers& watchers, Kind request_kind, ViewRef coflow_view)
+    : kind(request_kind),
+      view(std::move(coflow_view)),
+      start_time(watchers.services_.now),
+      was_running(!view->GetOutcome().HasEnded() &&
+                  !watchers.lead_.MayHaveEnded(view->spec, view->key)),
+      timer(watchers.services_.timers, [this, &watchers] { watchers.NoteChange(view->key); }) {}
+
+void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view) {
+  Watcher& watcher = watchers_.Emplace(view->key, handle, *this, kind, view);
+  NoteChange(view->key);
+  if (kind == Kind::kWatch) {
+    if (IsCurrentLead(services_, view->spec)) {
+      // The client knows this much from the spec.
+      watcher.last_update = {.deadline = view->GetSafeDeadline()};
+    } else if (!std::exchange(view->host_state.is_watching, true)) {
+      view->QueryLead();
+    }
+    return;
+  }
+  if (kind == Kind::kCancel) view->host_state.failure = MissReason::kCancelled;
+  watcher.timer.Set(services_.now +
+                    (kind == Kind::kCancel ? 5 : 2) * services_.options.outcome_timeout);
+  view->QueryLead();
+}
+
+// A cancellation takes effect even if its client has gone.
+void Watchers::HandleDisconnect(ClientId client) {
+  watchers_.EraseClient(client,
+                        [](const Watcher& watcher) { return watcher.kind != Kind::kCancel; });
+}
+
+void Watchers::SendUpdates() {
+  for (const CoflowKey key : changed_keys_) {
+    watchers_.EraseIf(key, [&](RequestHandle handle, Watcher& watcher) {
+      return watcher.kind == Kind::kWatch ? UpdateWatch(handle, watcher)
+                                          : AnswerRequest(handle, watcher);
+    });
+  }
+  changed_keys_.clear();
+}
+
+StatusUpdate Watchers::MakeUpdate(const CoflowView& view) const {
+  StatusUpdate update = view.GetOutcome().ToUpdate();
+  update.deadline = view.GetSafeDeadline();
+  if (update.status == Status::kMissed) update.late_flows = lead_.ListLateFlows(view.key);
+  if (!IsTerminal(update.status)) {
+    update.unreachable_host = view.GetUnreachableReceiver().value_or(kUnknownHost);
+    update.at_risk = update.unreachable_host != kUnknownHost;
+  }
+  return update;
+}
+
+bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
+  const CoflowView& view = *watcher.view;
+  const Outcome outcome = view.GetOutcome();
+  Environment& environment = services_.environment;
+  if (outcome.is_unknown) {
+    environment.SendReply(handle, facts_.ExplainError(MakeUnknownOutcomeError(view.spec)));
+    return true;
+  }
+  // Without a deciding lead, an unfinished status may be older than one already announced.
+  if (!outcome.HasEnded() && (!view.GetSafeDeadline() || outcome.is_lead_lost)) return false;
+  const std::optional<StatusUpdate>& last = watcher.last_update;
+  const bool is_final = outcome.IsFinal(view.spec);
+  if (!is_final && last && last->status == outcome.GetStatus() &&
+      (outcome.HasEnded() ||
+       (last->deadline == view.GetSafeDeadline() &&
+        last->unreachable_host == view.GetUnreachableReceiver().value_or(kUnknownHost)))) {
+    return false;
+  }
+  // The decision and the ending can arrive together, and the watcher still sees both steps.
+  const bool lacks_decision =
+      watcher.was_running && (last ? last->status == Status::kPending : !view.IsOverdue());
+  if (outcome.HasEnded() && lacks_decision) {
+    environment.SendReply(
+        handle, StatusUpdate{.status = outcome.decision, .deadline = view.GetSafeDeadline()});
+  }
+  StatusUpdate update = MakeUpdate(view);
+  watcher.last_update = {.status = update.status,
+                         .deadline = update.deadline,
+                         .unreachable_host = update.unreachable_host};
+  environment.SendReply(handle, std::move(update));
+  return is_final;
+}
+
+bool Watchers::AnswerRequest(RequestHandle handle, const Watcher& watcher) {
+  const CoflowView& view = *watcher.view;
+  const Outcome outcome = view.GetOutcome();
+  NodeReply reply;
+  if (outcome.is_unknown && !outcome.HasEnded()) {
+    reply = facts_.ExplainError(MakeUnknownOutcomeError(view.spec));
+  } else if (outcome.is_unknown || outcome.IsFinal(view.spec) ||
+             (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) {
+    reply = MakeUpdate(view);
+  } else if (!watcher.timer.IsSet()) {
+    reply = facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
+                                          "lead {} of coflow {} does not answer", view.spec.lead,
+                                          view.spec.id)
+                                    .value());
+  } else {
+    return false;
+  }
+  services_.environment.SendReply(handle, std::move(reply));
+  return true;
+}
+
+}  // namespace coflow

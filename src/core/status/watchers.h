@@ -1,0 +1,47 @@
+// Answers the clients' Watch, Cancel and GetStatus requests from this host's views.
+#pragma once
+
+#include "core/status/follower.h"
+#include "core/status/lead.h"
+#include "core/status/request_table.h"
+
+namespace coflow {
+
+class Watchers {
+ public:
+  enum class Kind : uint8_t { kWatch, kCancel, kStatus };
+
+  Watchers(NodeServices& services, const FactLog& facts, const Lead& lead)
+      : services_(services), facts_(facts), lead_(lead) {}
+
+  void AddRequest(RequestHandle handle, Kind kind, const ViewRef& view);
+  void HandleDisconnect(ClientId client);
+  void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
+  // Call once the other roles have seen every change, so that a miss names its late flows.
+  void SendUpdates();
+
+ private:
+  struct Watcher {
+    Watcher(Watchers& watchers, Kind request_kind, ViewRef coflow_view);
+
+    Kind kind;
+    ViewRef view;
+    Time start_time;
+    bool was_running;  // The view had not ended at `start_time`.
+    std::optional<StatusUpdate> last_update;
+    Timer timer;  // Bounds a Cancel or a GetStatus.
+  };
+
+  // These return true if the request has ended.
+  bool UpdateWatch(RequestHandle handle, Watcher& watcher);
+  bool AnswerRequest(RequestHandle handle, const Watcher& watcher);
+  [[nodiscard]] StatusUpdate MakeUpdate(const CoflowView& view) const;
+
+  NodeServices& services_;
+  const FactLog& facts_;
+  const Lead& lead_;
+  RequestTable<Watcher> watchers_;
+  std::vector<CoflowKey> changed_keys_;
+};
+
+}  // namespace coflow

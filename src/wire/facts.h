@@ -1,0 +1,103 @@
+// The values of facts (see witness_frames.h). They are stored, so they are part of the disk format.
+#pragma once
+
+#include "wire/outcome.h"
+#include "wire/witness_frames.h"
+
+namespace coflow {
+
+// One version of a flow's bytes.
+struct Attempt {
+  FlowId flow_id = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const Attempt&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(flow_id, size, Fixed64{checksum});
+    codec.Require(size <= kMaxFlowBytes);
+  }
+};
+
+// The job gave the flows of receiver `from` to receiver `to`.
+struct ReceiverMove {
+  HostId from = kUnknownHost;
+  HostId to = kUnknownHost;
+
+  bool operator==(const ReceiverMove&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(from, to);
+  }
+};
+
+// FactKind::kLead, index 0: what the lead has decided. After a success, the later indexes list the
+// receivers, each as a std::vector<HostId>.
+struct LeadFact {
+  CoflowSpec spec;
+  Outcome outcome;
+  uint64_t flow_list_digest = 0;  // 0 if the coflow was not opened.
+  // Every receiver has recorded the success, so the lead need not repeat it.
+  bool is_acknowledged = false;
+  // On the lead's clock and on its witnesses' clocks, so that it survives a reboot of the lead.
+  std::vector<ClockTime> deadline;
+  std::vector<ReceiverMove> moves;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
+    codec.Require(ValidateSpec(spec).has_value());
+  }
+};
+
+// Summarizes a set of attempts, in any order.
+struct ManifestDigest {
+  uint32_t flow_count = 0;
+  uint64_t sum = 0;  // Of the fingerprints.
+
+  bool operator==(const ManifestDigest&) const = default;
+
+  void Add(const Attempt& attempt) {
+    ++flow_count;
+    sum += ComputeFingerprint(attempt.flow_id, attempt.checksum);
+  }
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(flow_count, Fixed64{sum});
+  }
+};
+
+// FactKind::kReceiver, index 0. The later indexes are the manifest: the attempts that the receiver
+// stored, each index as a std::vector<ManifestEntry>.
+struct ReceiverFact {
+  CoflowSpec spec;
+  Outcome outcome;
+  ManifestDigest digest;   // The manifest counts only if it has this digest.
+  bool is_sealed = false;  // The manifest has an attempt of every flow of this receiver.
+  bool is_released = false;
+  // When the coflow ended or was released, from which its retention counts. On several clocks.
+  std::vector<ClockTime> end_time;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, outcome, digest, is_sealed, is_released, end_time);
+    codec.Require(ValidateSpec(spec).has_value());
+  }
+};
+
+struct ManifestEntry {
+  Attempt attempt;
+  HostId holder = kUnknownHost;  // The host that keeps the second copy.
+  bool is_released = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(attempt, holder, is_released);
+  }
+};
+
+}  // namespace coflow

@@ -1,0 +1,242 @@
+// The frames of stored coflows. docs/state-machines.md describes the exchanges.
+#pragma once
+
+#include "wire/facts.h"
+#include "wire/key.h"
+#include "wire/transfer_frames.h"
+
+namespace coflow {
+
+inline constexpr size_t kMaxFlowsPerFrame = 32;
+
+// Sender to receiver: announces an attempt, with its first bytes. Repeated, it requests a Receipt.
+struct OfferFrame {
+  CoflowKey key = 0;
+  Attempt attempt;
+  uint64_t unscheduled_size = 0;   // The prefix that is sent without a grant.
+  std::optional<CoflowSpec> spec;  // Only when repeated, since the receiver may not know the key.
+  Bytes payload;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, attempt, unscheduled_size, spec);
+    SerializeTail(codec, payload);
+    codec.Require(unscheduled_size <= attempt.size && payload.size() <= unscheduled_size &&
+                  (!spec || (ValidateSpec(*spec) && ComputeKey(*spec) == key)));
+  }
+};
+
+enum class AttemptResult : uint8_t {
+  kPending,  // The receiver knows of the attempt, and grants its bytes in their turn.
+  kStored,   // The receiver has the bytes.
+  kStandby,  // The receiver uses another sender of the flow. This one may yet take over.
+  // The others are final.
+  kAccepted,  // The coflow has succeeded with this attempt in the manifest.
+  kConflict,  // It has succeeded with another attempt.
+  kUnlisted,  // Open did not list the flow for this receiver.
+  kNoStore,   // The receiver has no data directory.
+  kCorrupt,   // The bytes repeatedly failed the checksum.
+};
+
+// Receiver to sender, or to another holder of a copy: the state of one attempt.
+struct ReceiptFrame {
+  CoflowKey key = 0;
+  FlowId flow_id = 0;
+  uint64_t checksum = 0;
+  AttemptResult result = AttemptResult::kPending;
+  bool is_released = false;  // The receiver will never need a copy of the attempt.
+  Outcome outcome;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, flow_id, Fixed64{checksum}, result, is_released, outcome);
+    codec.Require(result <= AttemptResult::kCorrupt);
+  }
+};
+
+// The response to a grant of bytes that this host does not have.
+struct WithdrawFrame {
+  CoflowKey key = 0;
+  FlowId flow_id = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, flow_id);
+  }
+};
+
+struct ListedFlow {
+  FlowId id = 0;
+  HostId sender = kUnknownHost;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(id, sender);
+  }
+};
+
+// Lead to receiver: part of the receiver's list of flows.
+struct FlowListFrame {
+  CoflowSpec spec;
+  // The low bits of the receiver's boot id. The lead counts no manifest of an earlier incarnation,
+  // so this one may store any attempts.
+  uint32_t incarnation = 0;
+  Outcome outcome;
+  Duration time_left{};
+  uint32_t flow_count = 0;
+  uint32_t first_index = 0;
+  bool is_sent_by_lead = false;  // The lead is the coflow's only sender.
+  std::vector<ListedFlow> flows;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, incarnation, outcome, time_left, flow_count, first_index, is_sent_by_lead, flows);
+    codec.Require(ValidateSpec(spec).has_value() && flow_count <= spec.flow_count &&
+                  !flows.empty() && first_index + flows.size() <= flow_count);
+  }
+};
+
+// What a host tells the lead about its part of a coflow.
+struct HostState {
+  bool is_watching = false;
+  bool is_ingress_ready = false;  // The port agrees to admission.
+  bool is_egress_ready = false;
+  std::optional<uint32_t> list_index;  // The host needs its flow list from this position.
+  // The number of flows in the host's manifest, once they are durable and that is committed.
+  uint32_t synced_flow_count = 0;
+  std::optional<DemotionCause> proposal;
+  MissReason failure = MissReason::kNone;
+  // After a miss: the flows that had not arrived, sorted, if they fit in a frame.
+  std::optional<std::vector<FlowId>> late_flows;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    SerializeFlags(codec, is_watching, is_ingress_ready, is_egress_ready);
+    codec(list_index, synced_flow_count, proposal, failure, late_flows);
+    if (proposal) codec(proposal->bottleneck);
+    codec.Require(failure <= MissReason::kRefused &&
+                  (!proposal || proposal->bottleneck <= Bottleneck::kHandler));
+  }
+};
+
+// Any host to the lead.
+struct ReportFrame {
+  // Requests a StatusFrame.
+  struct Query {
+    CoflowSpec spec;
+    Time time;
+
+    template <typename Codec>
+    void Serialize(Codec& codec) {
+      codec(spec, time);
+    }
+  };
+
+  CoflowKey key = 0;
+  HostState state;
+  std::optional<Query> query;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, state, query);
+    codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
+  }
+};
+
+// Carries a status from the lead to any participant, and from a receiver to its senders. Only the
+// lead sets the optional fields.
+struct StatusFrame {
+  CoflowKey key = 0;
+  Outcome outcome;
+  bool needs_ack = false;  // The frame is repeated until a StatusAckFrame covers it.
+  std::optional<Duration> time_left;
+  std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
+  std::optional<uint32_t> flow_count;  // The flows that the destination receives.
+  std::optional<HostId> unreachable_receiver;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, outcome, needs_ack, time_left, query_time, flow_count,
+          unreachable_receiver);
+  }
+};
+
+// Echoes a StatusFrame. A receiver acknowledges a success only once it has committed it.
+struct StatusAckFrame {
+  CoflowKey key = 0;
+  Outcome outcome;
+  std::optional<uint32_t> flow_count;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, outcome, flow_count);
+  }
+};
+
+// Asks the destination to keep a durable copy of an attempt. Unless it has one, it grants the bytes
+// under the key that GetTransferKey returns. Repeated until a CopyResultFrame arrives.
+struct CopyOfferFrame {
+  CoflowSpec spec;
+  HostId receiver = kUnknownHost;  // Of the flow. It is the source or the destination of the copy.
+  Attempt attempt;
+  // Present if the coflow's completion waits for the copy. Otherwise it gets leftover bandwidth.
+  std::optional<Duration> time_left;
+  bool has_alternative = false;  // Another host could keep the copy, so a draining one refuses.
+
+  [[nodiscard]] CoflowKey GetTransferKey() const {
+    return ~ComputeKey(spec) ^ CoflowKey { time_left.has_value() };
+  }
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, receiver, attempt, time_left, has_alternative);
+    codec.Require(ValidateSpec(spec).has_value());
+  }
+};
+
+// Receiver to holder: requests a CopyOfferFrame for an attempt that the receiver has lost.
+struct CopyRequestFrame {
+  CoflowSpec spec;
+  Attempt attempt;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, attempt);
+    codec.Require(ValidateSpec(spec).has_value());
+  }
+};
+
+enum class CopyResult : uint8_t {
+  kStored,   // The destination has the copy, or no longer needs it.
+  kRefused,  // It cannot store the copy now.
+  kCorrupt,  // The source's bytes are unreadable, or fail the checksum.
+  kAbsent,   // The response to a CopyRequestFrame from a host without the copy.
+};
+
+struct CopyResultFrame {
+  CoflowKey key = 0;
+  Attempt attempt;
+  CopyResult result = CopyResult::kStored;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, attempt, result);
+    codec.Require(result <= CopyResult::kAbsent);
+  }
+};
+
+// Holder to receiver: a heartbeat, with some of the coflows of which the holder has idle copies.
+struct HeldCopiesFrame {
+  Time time;
+  std::vector<CoflowKey> keys;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(time, keys);
+  }
+};
+
+// The response: those coflows whose copies the receiver does not need.
+struct ObsoleteCopiesFrame : HeldCopiesFrame {};
+
+}  // namespace coflow
