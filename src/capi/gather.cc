@@ -63,7 +63,7 @@ Result<std::span<const T>> ViewArray(std::string_view name, const T* elements, s
   return std::span(elements, count);
 }
 
-Result<Buffer> CopyBytes(std::string_view name, coflow_bytes bytes, size_t max_size) {
+Result<Buffer> CopyBoundedBytes(std::string_view name, coflow_bytes bytes, size_t max_size) {
   return ViewArray(name, static_cast<const std::byte*>(bytes.data), bytes.size, max_size)
       .map([](std::span<const std::byte> view) { return Buffer(view); });
 }
@@ -73,7 +73,7 @@ Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) 
     return MakeError(ErrorCode::kInvalidArgument, "service must not be NULL");
   const auto shards = ViewArray("shards", source.shards, source.shard_count, kMaxShardCount);
   if (!shards) return tl::unexpected(shards.error());
-  Result<Buffer> request = CopyBytes("request", source.request, kMaxRequestBytes);
+  Result<Buffer> request = CopyBoundedBytes("request", source.request, kMaxRequestBytes);
   if (!request) return tl::unexpected(request.error());
   GatherOptions options{.service = source.service,
                         .request = *request,
@@ -91,7 +91,8 @@ Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) 
     if (!replicas) return tl::unexpected(replicas.error());
     options.shards.emplace_back(replicas->begin(), replicas->end());
     if (source.shard_requests == nullptr) continue;
-    request = CopyBytes("each of shard_requests", source.shard_requests[index], kMaxRequestBytes);
+    request =
+        CopyBoundedBytes("each of shard_requests", source.shard_requests[index], kMaxRequestBytes);
     if (!request) return tl::unexpected(request.error());
     options.shard_requests.push_back(*request);
   }
@@ -178,7 +179,7 @@ coflow_error coflow_stop_serving(coflow_client* client, const char* service) {
 coflow_error coflow_reply(coflow_request* request, const void* data, size_t size) {
   return RunCall({{"request", request}}, [&] {
     const coflow::Request source = coflow::FreeRequest(request);
-    return coflow::CopyBytes("data", {data, size}, coflow::kMaxReplyBytes)
+    return coflow::CopyBoundedBytes("data", {data, size}, coflow::kMaxReplyBytes)
         .map([&](const coflow::Buffer& payload) { source.Reply(payload); })
         .or_else([&](const coflow::Error& error) { source.Fail(error); });
   });
