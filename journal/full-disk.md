@@ -54,3 +54,17 @@ A disk smaller than two segments of 32 MiB can still wedge at this write rate: 2
 segment held more tombstones and unreleased flows than the reserve, and the backlog did not fit
 either. Limiting the segment size by the free space is the next thing to try; `FileSystem` does not
 report it.
+
+## Copy-on-write file systems
+
+The reserve assumes that overwriting allocated bytes needs no free space. On btrfs it does. After another
+process had filled a 256 MiB btrfs image, 0.3.0 failed `test_releases_free_a_disk_that_another_process_filled`,
+which it passes on ext4.
+
+The daemon now sets `FS_NOCOW_FL` on its directory, so new files are overwritten in place, and the test
+passes with flows in the log and in blobs. btrfs then keeps no checksums of those files; the log and the
+flows have their own. The flag cannot be added to a file that has data, so segments that existed at the
+start are deleted when they retire, and not recycled.
+
+A ballast file that is deleted on `ENOSPC` was not built: the other process can take the freed space first.
+It is the remaining option for ZFS, which has no such flag and was not tested.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace coflow {
 namespace {
@@ -50,7 +51,10 @@ class PayloadReader::ChunkCache {
       const size_t overlap = std::min(max_read_size_, chunk->size);
       FindOrLoadChunk(end - overlap, overlap + 1, chunk.get());
     }
-    return (*chunk->bytes)->GetResidentBytes().subspan(offset - chunk->offset, size);
+    // Another core wrote the chunk, so the next read's cache lines are requested now.
+    const Bytes rest = (*chunk->bytes)->GetResidentBytes().subspan(offset - chunk->offset);
+    PrefetchForReading(rest.subspan(size, std::min(size, rest.size() - size)));
+    return rest.first(size);
   }
 
  private:
