@@ -46,10 +46,11 @@ struct ReceiptFrame {
   AttemptResult result = AttemptResult::kPending;
   bool is_released = false;  // The receiver will never need a copy of the attempt.
   Outcome outcome;
+  std::optional<Duration> time_left;  // From the lead, it shows the sender the lead's clock.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, flow_id, Fixed64{checksum}, result, is_released, outcome);
+    codec(Fixed64{key}, flow_id, Fixed64{checksum}, result, is_released, outcome, time_left);
     codec.Require(result <= AttemptResult::kCorrupt);
   }
 };
@@ -150,13 +151,14 @@ struct StatusFrame {
   Outcome outcome;
   bool needs_ack = false;  // The frame is repeated until a StatusAckFrame covers it.
   std::optional<Duration> time_left;
+  std::optional<Duration> time_since_end;
   std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
   std::optional<uint32_t> flow_count;  // The flows that the destination receives.
   std::optional<HostId> unreachable_receiver;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, outcome, needs_ack, time_left, query_time, flow_count,
+    codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
           unreachable_receiver);
   }
 };

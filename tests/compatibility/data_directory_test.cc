@@ -22,7 +22,7 @@ struct Release {
     return std::filesystem::path(RELEASES_DIRECTORY) / version;
   }
 };
-constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}};
+constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}, Release{"0.3.0", 10}};
 
 void PrintTo(const Release& release, std::ostream* stream) { *stream << release.version; }
 
@@ -121,8 +121,31 @@ TEST_P(ReleasedDataDirectoryTest, KeepsReleasedFlowsReleased) {
   EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{LoadSpec("released")})), ErrorCode::kNotFound);
 }
 
-TEST_P(ReleasedDataDirectoryTest, OffersItsCopyToAReceiverWithAnEmptyDisk) {
-  EXPECT_THAT(ReadFlows(1, "sent"), ElementsAre(Pair(0, 5000)));
+TEST_P(ReleasedDataDirectoryTest, ReturnsItsCopyToAReceiverThatRequestsIt) {
+  const std::string text = MakeFlowText(0, 5000);
+  const CopyOfferFrame offer{LoadSpec("sent"), 1, {0, text.size(), ComputeChecksum(std::as_bytes(std::span(text)))}};
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().verified_peers == 2; }));
+  std::string received(text.size(), ' ');
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    HasFrame<DataFrame>(datagram, [&](const DataFrame& frame) {
+      std::memcpy(received.data() + frame.offset, frame.payload.data(), frame.payload.size());
+      return true;
+    });
+    return false;
+  });
+  std::vector<std::byte> request;
+  EncodeTagged<Frame>(request, CopyRequestFrame{offer.spec, offer.attempt});
+  EncodeTagged<Frame>(request, GrantFrame{offer.GetTransferKey(), 0, {0, text.size()}});
+  GetHost(0).GetNode().HandleDatagram(GetHost(0).GetLocalTime(), {1, GetHost(1).GetBootId(), GetHost(1).TakeSequence(0)}, request);
+  GetHost(0).Wake();
+  cluster->RunFor(100ms);
+  EXPECT_TRUE(received == text);
+}
+
+TEST_P(ReleasedDataDirectoryTest, ConvertedFlowsSurviveTheLossOfTheDisk) {
+  cluster->RunFor(2s);
+  Restart(0, /*wipe_disk=*/true);
+  ExpectUnreleasedFlows();
 }
 
 TEST_P(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {

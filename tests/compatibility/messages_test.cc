@@ -201,14 +201,14 @@ TEST(ReleasedMessagesTest, ClientRequests) {
   ExpectRequest(WatchRequest{kSpec},
                 "1f00000002c80102e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
   ExpectRequest(ReadRequest{.spec = kSpec, .flow_ids = {3, 4}},
-                "2200000002c80103e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401020304");
+                "2300000002c80103e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040102030400");
   ExpectRequest(ReleaseRequest{.spec = kSpec, .flow_ids = {3, 4}, .force_sync = true},
                 "2300000002c80104e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040101020304");
   ExpectRequest(CancelRequest{kSpec},
                 "1f00000002c80105e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
   ExpectRequest(StatusRequest{kSpec},
                 "1f00000002c80106e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
-  ExpectRequest(ListRequest{{.id = 4711}}, "0600000002c8010701e724");
+  ExpectRequest(ListRequest{{.id = 4711}}, "0a00000002c8010701e72400000000");
 }
 
 TEST(ReleasedMessagesTest, ClientReplies) {
@@ -234,12 +234,11 @@ TEST(ReleasedMessagesTest, ClientReplies) {
                             .demotion_cause = MakeCause()};
   ExpectReply(Error{ErrorCode::kUnavailable, "abc"}, "0800000003c801000903616263");
   ExpectReply(Done{}, "0300000003c80101");
-  ExpectReply(update, "1000000003c8010201040201e2a2f3ad0701030607");
+  ExpectReply(update, "1300000003c8010201040201e2a2f3ad0701030607ffff03");
   ExpectReply(FlowData{.status = Status::kMissed, .missing_flows = {3, 4}},
               "0800000003c801030104020304");
   ExpectReply(ReportList{{report}},
-              "4300000003c801040101040201e2a2f3ad070103060701e724ac020807060504030201e80780c2d72f88"
-              "b4e4f4cb0307050401010203040506070110011201140116010201020809");
+              "4900000003c80104010001040201e2a2f3ad0701030607ffff0301e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504010102030405060701100112011401160102010208090000");
 }
 
 TEST(ReleasedMessagesTest, AdminRequest) {

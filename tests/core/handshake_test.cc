@@ -50,6 +50,7 @@ TEST_F(HandshakeTest, FirstBootIdCountsOnlyWithTheNonce) {
 }
 
 TEST_F(HandshakeTest, DuplicateDatagramIsDropped) {
+  node_.RunFor(std::chrono::milliseconds(1));
   const DatagramOrigin origin = node_.TakeOrigin(1);
   node_.Feed(origin, PingFrame{.nonce = 5});
   EXPECT_THAT(node_.ListOutput(), ElementsAre("PongFrame to 1"));

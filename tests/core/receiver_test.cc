@@ -19,10 +19,11 @@ class ReceiverTest : public ScenarioTest {
     }
     return flows;
   }
-  // No sender is left to pull the flows back from.
-  void RebootWithoutSenders() {
+  // The senders lose their copies, so only the receiver's disk has the flows.
+  void RebootAllHosts() {
     for (HostId host = 0; host < 4; ++host) GetHost(host).LosePower();
-    ASSERT_TRUE(GetHost(0).Start());
+    for (HostId host = 0; host < 4; ++host) ASSERT_TRUE(GetHost(host).Start());
+    ASSERT_EQ(cluster->SumMetrics().held_copies, 0U);
   }
 };
 
@@ -31,7 +32,7 @@ TEST_F(ReceiverTest, BatchedFlowsSurviveAPowerLoss) {
     Start({.host_count = 4, .fabric = {.link_mbps = 1000}});
     const Coflow coflow = Launch(0, {.timeout = 300ms, .flows = MakeWideFanIn(600)}, flow_size);
     ExpectOnTime(coflow);
-    RebootWithoutSenders();
+    RebootAllHosts();
     EXPECT_THAT(ReadVerified(coflow, 0, flow_size), SizeIs(600));
   }
 }
@@ -50,7 +51,7 @@ TEST_F(ReceiverTest, MissAppendsTheOpenBatch) {
   for (size_t index = 0; index < 6; ++index) Send(coflow, coflow.flows[index], 500);
   EXPECT_THAT(ReadVerified(coflow, 0, 500), SizeIs(6));
   cluster->RunFor(1s);
-  RebootWithoutSenders();
+  RebootAllHosts();
   EXPECT_THAT(ReadVerified(coflow, 0, 500), SizeIs(6));
 }
 

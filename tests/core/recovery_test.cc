@@ -146,7 +146,12 @@ TEST_F(RecoveryTest, ShortCoflowOfARestartedLeadHasAnUnknownOutcome) {
   Restart(0);
   EXPECT_EQ(GetError(coflow.watch), ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kOutcomeUnknown);
-  EXPECT_THAT(ReadVerified(coflow, 0, 900'000), SizeIs(2));
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+  const Log read = GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true});
+  const auto* data = Finish(read).GetLast<FlowData>();
+  ASSERT_NE(data, nullptr);
+  EXPECT_EQ(data->status, std::nullopt);
+  EXPECT_THAT(data->flows, SizeIs(0));
 }
 
 TEST_F(RecoveryTest, DeadWitnessDoesNotDelayABulkCoflow) {

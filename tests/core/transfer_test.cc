@@ -107,7 +107,7 @@ TEST_F(TransferTest, CancelFromASenderEndsTheCoflow) {
   EXPECT_EQ(GetError(coflow.sends[1]), ErrorCode::kMissed);
 }
 
-TEST_F(TransferTest, OneAttemptIsAcceptedAndItsTwinSucceeds) {
+TEST_F(TransferTest, OneAttemptIsAcceptedAndItsDuplicateSucceeds) {
   Coflow coflow = Create(0, {.timeout = 100ms, .flows = MakeFanIn(0, 1, 2)});
   Open(coflow);
   Send(coflow, coflow.flows[0], 20'000);
@@ -157,11 +157,15 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesTheNetworkSilent) {
   Finish(GetHost(0).Submit(ReleaseRequest{coflow.spec}));
   EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
   cluster->RunFor(5s);
+  EXPECT_EQ(cluster->SumMetrics().held_copies + cluster->SumMetrics().stored_bytes, 0U);
+  // The witnesses keep the status and the release for retry_period.
+  cluster->RunFor(60s);
   const uint64_t datagram_count = cluster->SumMetrics().control_datagrams_sent;
   cluster->RunFor(70s);
   const NodeMetrics metrics = cluster->SumMetrics();
   EXPECT_EQ(metrics.control_datagrams_sent, datagram_count);
   EXPECT_EQ(metrics.lead_coflows + metrics.inbound_coflows + metrics.outbound_coflows, 0U);
+  EXPECT_EQ(metrics.own_facts + metrics.witness_facts, 0U);
   EXPECT_EQ(metrics.stored_bytes + metrics.copy_memory_bytes + metrics.granted_bytes, 0U);
 }
 

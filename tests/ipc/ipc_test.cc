@@ -162,7 +162,7 @@ TEST_F(IpcTest, EveryMessageEncodesToTheSameBytesAfterDecoding) {
   })));
   EXPECT_EQ(TakeWrittenBytes(), bytes);
   for (size_t read_size = 1; read_size < 100; ++read_size)
-    EXPECT_EQ(DecodeAll(bytes, read_size), 13);
+    EXPECT_EQ(DecodeAll(bytes, read_size), 20);
 }
 
 TEST_F(IpcTest, TruncatedAndExtendedBodiesAreRefused) {

@@ -46,8 +46,9 @@ void ReceiptSender::SendSlice(CoflowKey key) {
     for (const size_t end = std::min(flows.size(), pass.next_index + kSliceSize);
          pass.next_index < end; ++pass.next_index) {
       const ManifestFlow& flow = flows[pass.next_index];
-      transmitter_.Post(
-          flow.holder, Inventory::MakeListedReceipt(*holding, flow.attempt),
+      ReceiptFrame receipt = Inventory::MakeListedReceipt(*holding, flow.attempt);
+      if (IsCurrentLead(services_, holding->spec)) receipt.time_left = holding->deadline - services_.now;
+      transmitter_.Post(flow.holder, receipt,
           pass.unacknowledged_senders.contains(flow.holder) ? acknowledgement_delay : delay);
     }
     if (pass.next_index < flows.size()) {

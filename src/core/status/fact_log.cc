@@ -74,6 +74,7 @@ std::optional<CoflowKey> FactLog::TakeNextKey(std::optional<CoflowKey>& cursor) 
 
 void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
                                  std::function<void()> callback) {
+  if (sync_delay) group_.RepeatRequests();
   if (!deferred_calls_.empty()) {
     deferred_calls_.emplace_back([=, this] { WaitUntilCommitted(sync_delay, callback); });
     return;

@@ -39,8 +39,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   [[nodiscard]] std::optional<Time> GetSafeDeadline() const { return safe_deadline_; }
   // The outcome is at least as recent as this time.
   [[nodiscard]] Time GetResponseTime() const { return response_time_; }
-  // The lead's own response showed no time left.
-  [[nodiscard]] bool IsOverdue() const { return is_overdue_; }
+  // The coflow ended no later than this; kNever until the lead itself has said so.
+  [[nodiscard]] Time GetLatestEndTime() const { return latest_end_time_; }
   // See StatusFrame.
   [[nodiscard]] std::optional<uint32_t> GetFlowCount() const { return flow_count_; }
   [[nodiscard]] std::optional<HostId> GetUnreachableReceiver() const {
@@ -71,7 +71,6 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
 
   Follower& follower_;
   ViewState state_ = ViewState::kIdle;
-  bool is_overdue_ = false;
   Outcome outcome_;
   Time deadline_;
   std::optional<Time> safe_deadline_;
@@ -82,6 +81,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   Time change_time_ = Time::min();  // Of the last change of `host_state`.
   Time response_time_ = Time::min();
   Time heard_time_;
+  Time latest_end_time_ = kNever;
   Retry retry_;
   Timer silence_timer_;
 };

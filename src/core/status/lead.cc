@@ -203,12 +203,6 @@ void Lead::RecoverSlice() {
   on_recovered_();
 }
 
-bool Lead::MayHaveEnded(const CoflowSpec& spec, CoflowKey key) const {
-  const auto found = coflows_.find(key);
-  if (found != coflows_.end()) return found->second.HasEnded();
-  return spec.lead == services_.options.host && !IsCurrentLead(services_, spec);
-}
-
 std::vector<ExpectedFlow> Lead::ListLateFlows(CoflowKey key) const {
   const auto found = coflows_.find(key);
   return found == coflows_.end() ? std::vector<ExpectedFlow>()

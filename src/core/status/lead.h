@@ -31,8 +31,6 @@ class Lead {
   // Reports the coflows that have ended. Call once this host's receiver has named its late flows.
   void RecordOutcomes();
 
-  // Whether this host, in any incarnation, may have announced the end of the coflow.
-  [[nodiscard]] bool MayHaveEnded(const CoflowSpec& spec, CoflowKey key) const;
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(CoflowKey key) const;
   void Describe(CoflowListing& listing) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }

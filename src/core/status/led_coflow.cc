@@ -342,7 +342,7 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
       SetMonitoring(false);
     }
     SetState(state_, LeadState::kCommitting);
-    timer_.Stop();
+    timer_.Set(GetResumptionEnd());
   }
   const bool is_demotion = !outcome.HasEnded() && outcome.IsDemoted();
   const bool needs_commit = decided_.IsSuccess() || (IsResumable() && !is_demotion);
@@ -440,6 +440,9 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
           ? IsCurrentLead(services, spec_) || finished_after_
           : state_ != LeadState::kResuming && (services.now < deadline_ || announced_ == decided_);
   if (is_deciding) frame.time_left = deadline_ - services.now;
+  if (announced_.HasEnded()) {
+    frame.time_since_end = finished_after_ ? services.now - (deadline_ - spec_.timeout + *finished_after_) : kMaxTimeout;
+  }
   if (const auto found = participants_.find(host);
       found != participants_.end() && found->second.is_watching) {
     frame.query_time = found->second.query_time;
@@ -474,7 +477,16 @@ void LedCoflow::Finish() {
   timer_.Set(announced_.IsSuccess() ? RoundUpToSecond(services.now + kSuccessAckDelay) : expiry_);
 }
 
+Time LedCoflow::GetResumptionEnd() const {
+  const Duration span = spec_.timeout + (spec_.finish_late ? GetServices().options.copy_retention : 0s);
+  return deadline_ - spec_.timeout + Scale(span, 1 + kClockRateTolerance);
+}
+
 void LedCoflow::HandleTimeout() {
+  if (state_ == LeadState::kCommitting) {
+    if (!decided_.IsSuccess()) AnnounceOutcome(decided_);
+    return;
+  }
   if (state_ != LeadState::kFinished) {
     if (list_cursor_) DistributeList();
     return Decide();

@@ -51,7 +51,6 @@ class LedCoflow {
   void RecordEnding();
 
   [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
-  [[nodiscard]] bool HasEnded() const { return announced_.HasEnded(); }
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(size_t max_count) const;
   void Describe(CoflowReport& report) const;
 
@@ -90,6 +89,8 @@ class LedCoflow {
   void AnnounceOutcome(const Outcome& outcome);
   void AnnounceTo(HostId host);
   [[nodiscard]] StatusFrame MakeStatusFrame(HostId host) const;
+  // After this time no later incarnation can decide on a success, so a miss needs no commit.
+  [[nodiscard]] Time GetResumptionEnd() const;
   void Finish();
   void HandleTimeout();
 

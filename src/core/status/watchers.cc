@@ -8,8 +8,7 @@ Watchers::Watcher::Watcher(Watchers& watchers, Kind request_kind, ViewRef coflow
     : kind(request_kind),
       view(std::move(coflow_view)),
       start_time(watchers.services_.now),
-      was_running(!view->GetOutcome().HasEnded() &&
-                  !watchers.lead_.MayHaveEnded(view->spec, view->key)),
+      was_running(!view->GetOutcome().HasEnded()),
       timer(watchers.services_.timers, [this, &watchers] { watchers.NoteChange(view->key); }) {}
 
 void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view) {
@@ -76,8 +75,9 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
     return false;
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
-  const bool lacks_decision =
-      watcher.was_running && (last ? last->status == Status::kPending : !view.IsOverdue());
+  const Time end_time = view.GetLatestEndTime();
+  const bool lacks_decision = watcher.was_running && watcher.start_time < end_time &&
+                              (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
   if (outcome.HasEnded() && lacks_decision) {
     environment.SendReply(
         handle, StatusUpdate{.status = outcome.decision, .deadline = view.GetSafeDeadline()});

@@ -37,6 +37,7 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
       table_(table),
       delegate_(delegate),
       candidate_request_id_(services.random()),
+      search_timer_(services.timers, [this] { FinishQueryIfReady(); }),
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
 void WitnessGroup::Start() {
@@ -113,9 +114,31 @@ void WitnessGroup::HandleMembership() {
 void WitnessGroup::FinishQueryIfReady() {
   const size_t response_count =
       std::ranges::count(links_, WitnessState::kIdle, &WitnessLink::state);
-  if (response_count < GetWriteQuorum()) return;
+  if (response_count < GetWriteQuorum() || (witnesses_.epoch == 0 && !FinishSearch())) return;
   is_querying_ = false;
+  search_timer_.Stop();
+  candidate_request_id_ = services_.random();
   StartEpoch();
+}
+
+// A host of which no witness has a record is usually new. But it may have lost its disk while hosts
+// were added behind it, so more hosts are queried: the next ones, and those with the lowest ids.
+bool WitnessGroup::FinishSearch() {
+  constexpr size_t kSearchedHostCount = 16;
+  constexpr int kMaxSearchRoundCount = 3;
+  if (search_round_count_ == 0) {
+    std::vector<HostId> hosts = ListCandidates(kUnknownHost);
+    const size_t count = std::min(hosts.size(), kSearchedHostCount);
+    searched_hosts_.insert(hosts.begin(), hosts.begin() + count);
+    std::ranges::partial_sort(hosts, hosts.begin() + count / 2);
+    searched_hosts_.insert(hosts.begin(), hosts.begin() + count / 2);
+  }
+  if (searched_hosts_.empty()) return true;
+  if (search_timer_.IsSet()) return false;
+  if (search_round_count_++ == kMaxSearchRoundCount) return true;
+  for (const HostId host : searched_hosts_) transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_});
+  search_timer_.Set(services_.now + transmitter_.GetRtt().GetRetransmissionTimeout());
+  return false;
 }
 
 void WitnessGroup::StartEpoch(HostId new_host) {
@@ -160,6 +183,15 @@ void WitnessGroup::StartRequest(WitnessLink& link) {
   SendRequest(link);
 }
 
+void WitnessGroup::RepeatRequests() {
+  const size_t session_count = std::ranges::count_if(links_, &WitnessLink::HasSession);
+  if (session_count >= GetWriteQuorum() || services_.now < next_repeat_time_) return;
+  next_repeat_time_ = services_.now + transmitter_.GetRtt().GetRetransmissionTimeout();
+  for (WitnessLink& link : links_) {
+    if (link.retry.IsRunning()) SendRequest(link);
+  }
+}
+
 void WitnessGroup::SendRequest(WitnessLink& link) {
   if (!link.HasSession()) {
     WitnessOpenFrame frame{link.request_id};
@@ -177,11 +209,13 @@ void WitnessGroup::SendRequest(WitnessLink& link) {
 void WitnessGroup::HandleState(HostId peer, const WitnessStateFrame& frame) {
   WitnessLink* link = FindLink(peer);
   if (frame.request_id != (link != nullptr ? link->request_id : candidate_request_id_)) return;
+  searched_hosts_.erase(peer);
+  if (is_querying_ && frame.witnesses.epoch > witnesses_.epoch) witnesses_ = frame.witnesses;
   if (!frame.has_store) {
     storeless_hosts_.insert(peer);
     return HandleMembership();
   }
-  if (link == nullptr) return HandleCandidate(peer);
+  if (link == nullptr) return is_querying_ ? HandleMembership() : HandleCandidate(peer);
   if (link->state != WitnessState::kQuerying && link->state != WitnessState::kOpening) return;
   link->response = frame;
   link->clock_offset = frame.clock.time - services_.now;
@@ -189,7 +223,6 @@ void WitnessGroup::HandleState(HostId peer, const WitnessStateFrame& frame) {
   if (link->state == WitnessState::kQuerying) {
     SetState(link->state, WitnessState::kIdle);
     link->retry.Stop();
-    if (is_querying_ && frame.witnesses.epoch > witnesses_.epoch) witnesses_ = frame.witnesses;
     HandleMembership();
   } else if (frame.session == 0) {
     // An earlier incarnation left a higher epoch at fewer hosts than a quorum.

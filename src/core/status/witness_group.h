@@ -68,6 +68,8 @@ class WitnessGroup {
   void Start();
   // Monitors the witnesses until the table is empty.
   void StartHeartbeats();
+  // A coflow waits for a commit, so requests for a session should not wait for their backoff.
+  void RepeatRequests();
   void HandleState(HostId peer, const WitnessStateFrame& frame);
   void HandleAck(HostId peer, const WitnessAckFrame& frame);
   void HandlePage(HostId peer, const WitnessPageFrame& frame);
@@ -94,6 +96,8 @@ class WitnessGroup {
   // Returns true if they changed.
   bool UpdateLinks();
   void FinishQueryIfReady();
+  // Returns true once the search for an earlier set is over.
+  bool FinishSearch();
   // Stores the set under the next epoch. `new_host` gets it only once the others have.
   void StartEpoch(HostId new_host = kUnknownHost);
   void AdoptEpochIfStored();
@@ -118,6 +122,10 @@ class WitnessGroup {
   uint64_t epoch_ = 0;
   uint64_t candidate_request_id_;
   absl::btree_set<HostId> storeless_hosts_;
+  Time next_repeat_time_;
+  absl::btree_set<HostId> searched_hosts_;  // That have not responded.
+  int search_round_count_ = 0;
+  Timer search_timer_;
   Timer tick_timer_;
 };
 

@@ -5,12 +5,12 @@ namespace coflow {
 namespace {
 
 using testing::ElementsAre;
-using RivalAttemptTest = ScenarioTest;
+using ConflictingAttemptTest = ScenarioTest;
 
 constexpr uint64_t kLocalSize = 200'000;
 constexpr uint64_t kRemoteSize = 200'001;
 
-TEST_F(RivalAttemptTest, AttemptThatIsBeingCopiedIsNotRefusedForALaterOne) {
+TEST_F(ConflictingAttemptTest, AttemptThatIsBeingCopiedIsNotRefusedForALaterOne) {
   Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 0, 1)});
   Open(coflow);
   const Log local = Send(coflow, {0, 0, 0}, kLocalSize);
@@ -21,7 +21,7 @@ TEST_F(RivalAttemptTest, AttemptThatIsBeingCopiedIsNotRefusedForALaterOne) {
   EXPECT_THAT(ReadVerified(coflow, 0, kLocalSize), ElementsAre(0));
 }
 
-TEST_F(RivalAttemptTest, AttemptIsNotCopiedWhileAnEarlierOneArrives) {
+TEST_F(ConflictingAttemptTest, AttemptIsNotCopiedWhileAnEarlierOneArrives) {
   Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 1)});
   Open(coflow);
   const Log remote = Send(coflow, {0, 0, 1}, kRemoteSize);
@@ -33,29 +33,29 @@ TEST_F(RivalAttemptTest, AttemptIsNotCopiedWhileAnEarlierOneArrives) {
   EXPECT_THAT(ReadVerified(coflow, 0, kRemoteSize), ElementsAre());
 }
 
-TEST_F(RivalAttemptTest, AcknowledgedBlobIsNotReplacedWhileItIsReadBack) {
+TEST_F(ConflictingAttemptTest, AcknowledgedBlobIsNotReplacedWhileItIsReadBack) {
   constexpr uint64_t kBlobSize = 8 << 20;
   Coflow coflow = Launch(0, {.timeout = 5s, .flows = MakeFanIn(1, 2, 1)}, kBlobSize);
   ExpectOnTime(coflow);
   // The receiver has not synced the outcome, and the sender's copy is gone.
   GetHost(1).LosePower();
   GetHost(2).Kill();
-  const Log rival = Send(coflow, {0, 1, 3}, 1000);
+  const Log conflicting = Send(coflow, {0, 1, 3}, 1000);
   cluster->RunFor(10ms);
   ASSERT_TRUE(GetHost(1).Start());
   EXPECT_THAT(ReadVerified(coflow, 1, kBlobSize), ElementsAre(0));
-  EXPECT_EQ(GetError(rival), ErrorCode::kConflict);
+  EXPECT_EQ(GetError(conflicting), ErrorCode::kConflict);
 }
 
-TEST_F(RivalAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne) {
+TEST_F(ConflictingAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne) {
   constexpr uint64_t kAcceptedSize = 900'000;
   Coflow coflow = Create(0, {.timeout = 10s, .flows = MakeFanIn(0, 1, 1)});
   Open(coflow);
   Send(coflow, {0, 0, 1}, kAcceptedSize);
   cluster->RunFor(10ms);
-  std::vector<SimulatedDatagram> rival_datagrams;
+  std::vector<SimulatedDatagram> conflicting_datagrams;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    if (datagram.source == 2) rival_datagrams.push_back(datagram);
+    if (datagram.source == 2) conflicting_datagrams.push_back(datagram);
     return true;
   });
   ASSERT_EQ(GetError(Send(coflow, {0, 0, 2}, kRemoteSize)), ErrorCode::kConflict);
@@ -65,7 +65,7 @@ TEST_F(RivalAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne)
   GetHost(1).LosePower();
   ASSERT_TRUE(GetHost(1).Start());
   cluster->RunFor(20ms);
-  for (const SimulatedDatagram& datagram : rival_datagrams) {
+  for (const SimulatedDatagram& datagram : conflicting_datagrams) {
     cluster->GetFabric().Inject(cluster->GetTime(), datagram);
   }
   cluster->RunFor(1ms);
@@ -76,7 +76,7 @@ TEST_F(RivalAttemptTest, StaleOfferOfARefusedAttemptDoesNotRefuseTheAcceptedOne)
   EXPECT_THAT(ReadVerified(coflow, 0, kAcceptedSize), ElementsAre(0));
 }
 
-TEST_F(RivalAttemptTest, ReceiverWithoutTheListRefusesNoAttempt) {
+TEST_F(ConflictingAttemptTest, ReceiverWithoutTheListRefusesNoAttempt) {
   Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(1, 2, 1)});
   Open(coflow);
   // The sender hears nothing, and the receiver loses its disk once the coflow is complete.
@@ -89,17 +89,17 @@ TEST_F(RivalAttemptTest, ReceiverWithoutTheListRefusesNoAttempt) {
   GetHost(2).Pause();
   Restart(1, /*wipe_disk=*/true);
   cluster->GetFabric().SetFilter([](const SimulatedDatagram& /*datagram*/) { return true; });
-  const Log rival = Send(coflow, {0, 1, 3}, 101);
+  const Log conflicting = Send(coflow, {0, 1, 3}, 101);
   cluster->RunFor(10ms);
   GetHost(2).Resume();
   cluster->RunFor(200ms);
   GetHost(0).Resume();
   EXPECT_THAT(ReadVerified(coflow, 1, 100), ElementsAre(0));
   EXPECT_EQ(GetError(accepted), std::nullopt);
-  EXPECT_EQ(GetError(rival), ErrorCode::kConflict);
+  EXPECT_EQ(GetError(conflicting), ErrorCode::kConflict);
 }
 
-TEST_F(RivalAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWasLost) {
+TEST_F(ConflictingAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWasLost) {
   Coflow coflow = Create(0, {.timeout = 500ms, .flows = MakeFanIn(0, 0, 1)});
   Open(coflow);
   Send(coflow, coflow.flows[0], 100);
@@ -120,18 +120,18 @@ TEST_F(RivalAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWasLost)
   EXPECT_THAT(ReadVerified(coflow, 0, 100), ElementsAre(0));
 }
 
-TEST_F(RivalAttemptTest, AttemptSentAfterBothCopiesWereLostIsNotRead) {
+TEST_F(ConflictingAttemptTest, AttemptSentAfterBothCopiesWereLostIsNotRead) {
   for (const Duration timeout : {Duration(500ms), Duration(5s)}) {
-    for (const HostId rival_host : {0, 2}) {
+    for (const HostId conflicting_host : {0, 2}) {
       Coflow coflow = Launch(0, {.timeout = timeout, .flows = MakeFanIn(0, 1, 1)}, 100);
       ExpectOnTime(coflow);
       Restart(1);
       Restart(0, /*wipe_disk=*/true);
       cluster->RunFor(100ms);
-      const Log rival = Send(coflow, {0, 0, rival_host}, 101);
+      const Log conflicting = Send(coflow, {0, 0, conflicting_host}, 101);
       cluster->RunFor(50ms);
-      EXPECT_THAT(ReadVerified(coflow, 0, 100), testing::IsEmpty());
-      EXPECT_EQ(GetError(rival), ErrorCode::kOutcomeUnknown);
+      EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kDataLoss);
+      EXPECT_EQ(GetError(conflicting), ErrorCode::kConflict);
     }
   }
 }
