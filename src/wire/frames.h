@@ -15,11 +15,11 @@ namespace coflow {
 
 // The order is the wire format: append only.
 using Frame =
-    std::variant<PingFrame, PongFrame, OfferFrame, DataFrame, GrantFrame, RequestFrame, ReplyFrame,
-                 CallProgressFrame, GatherStatusFrame, GatherProposalFrame, ReceiptFrame,
-                 WithdrawFrame, FlowListFrame, ReportFrame, StatusFrame, StatusAckFrame,
-                 CopyOfferFrame, CopyRequestFrame, CopyResultFrame, HeldCopiesFrame,
-                 ObsoleteCopiesFrame, WitnessOpenFrame, WitnessStateFrame, WitnessWriteFrame,
-                 WitnessAckFrame, WitnessScanFrame, WitnessPageFrame>;
+    std::variant<PingFrame, PongFrame, QueueProbeFrame, OfferFrame, DataFrame, GrantFrame,
+                 RequestFrame, ReplyFrame, CallProgressFrame, GatherStatusFrame,
+                 GatherProposalFrame, ReceiptFrame, WithdrawFrame, FlowListFrame, ReportFrame,
+                 StatusFrame, StatusAckFrame, CopyOfferFrame, CopyRequestFrame, CopyResultFrame,
+                 HeldCopiesFrame, ObsoleteCopiesFrame, WitnessOpenFrame, WitnessStateFrame,
+                 WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame, WitnessPageFrame>;
 
 }  // namespace coflow

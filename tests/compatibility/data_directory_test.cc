@@ -123,7 +123,8 @@ TEST_P(ReleasedDataDirectoryTest, KeepsReleasedFlowsReleased) {
 
 TEST_P(ReleasedDataDirectoryTest, ReturnsItsCopyToAReceiverThatRequestsIt) {
   const std::string text = MakeFlowText(0, 5000);
-  const CopyOfferFrame offer{LoadSpec("sent"), 1, {0, text.size(), ComputeChecksum(std::as_bytes(std::span(text)))}};
+  const CopyOfferFrame offer{
+      LoadSpec("sent"), 1, {0, text.size(), ComputeChecksum(std::as_bytes(std::span(text)))}};
   ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().verified_peers == 2; }));
   std::string received(text.size(), ' ');
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
@@ -136,7 +137,8 @@ TEST_P(ReleasedDataDirectoryTest, ReturnsItsCopyToAReceiverThatRequestsIt) {
   std::vector<std::byte> request;
   EncodeTagged<Frame>(request, CopyRequestFrame{offer.spec, offer.attempt});
   EncodeTagged<Frame>(request, GrantFrame{offer.GetTransferKey(), 0, {0, text.size()}});
-  GetHost(0).GetNode().HandleDatagram(GetHost(0).GetLocalTime(), {1, GetHost(1).GetBootId(), GetHost(1).TakeSequence(0)}, request);
+  GetHost(0).GetNode().HandleDatagram(
+      GetHost(0).GetLocalTime(), {1, GetHost(1).GetBootId(), GetHost(1).TakeSequence(0)}, request);
   GetHost(0).Wake();
   cluster->RunFor(100ms);
   EXPECT_TRUE(received == text);

@@ -147,7 +147,8 @@ TEST_F(RecoveryTest, ShortCoflowOfARestartedLeadHasAnUnknownOutcome) {
   EXPECT_EQ(GetError(coflow.watch), ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
-  const Log read = GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true});
+  const Log read =
+      GetHost(0).Submit(ReadRequest{.spec = coflow.spec, .allow_unknown_status = true});
   const auto* data = Finish(read).GetLast<FlowData>();
   ASSERT_NE(data, nullptr);
   EXPECT_EQ(data->status, std::nullopt);

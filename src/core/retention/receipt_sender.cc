@@ -47,8 +47,10 @@ void ReceiptSender::SendSlice(CoflowKey key) {
          pass.next_index < end; ++pass.next_index) {
       const ManifestFlow& flow = flows[pass.next_index];
       ReceiptFrame receipt = Inventory::MakeListedReceipt(*holding, flow.attempt);
-      if (IsCurrentLead(services_, holding->spec)) receipt.time_left = holding->deadline - services_.now;
-      transmitter_.Post(flow.holder, receipt,
+      if (IsCurrentLead(services_, holding->spec))
+        receipt.time_left = holding->deadline - services_.now;
+      transmitter_.Post(
+          flow.holder, receipt,
           pass.unacknowledged_senders.contains(flow.holder) ? acknowledgement_delay : delay);
     }
     if (pass.next_index < flows.size()) {

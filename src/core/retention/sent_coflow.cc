@@ -208,8 +208,10 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
   const HostId receiver = flow.GetReceiver();
   // Past the deadline an Offer only asks for the result. With its payload, it would keep an
   // overloaded receiver overloaded.
-  const Time earliest_deadline = std::min(deadline_, latest_deadline_ - Scale(spec.timeout, kClockRateTolerance));
-  if (flow.state == SendState::kAcknowledged || IsOver() || (services_.now > earliest_deadline && !spec.finish_late)) {
+  const Time earliest_deadline =
+      std::min(deadline_, latest_deadline_ - Scale(spec.timeout, kClockRateTolerance));
+  if (flow.state == SendState::kAcknowledged || IsOver() ||
+      (services_.now > earliest_deadline && !spec.finish_late)) {
     return transmitter.SendWithPayload(receiver, kControlQueue,
                                        OfferFrame{GetKey(), flow.GetAttempt(), 0, spec}, {});
   }
@@ -262,7 +264,8 @@ void SentCoflow::HandleGrant(SentFlow& flow, const GrantFrame& frame) {
 }
 
 void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
-  if (frame.time_left) sender_.ports_.GetPeers().NoteTimeLeft(flow.GetReceiver(), spec, *frame.time_left);
+  if (frame.time_left)
+    sender_.ports_.GetPeers().NoteTimeLeft(flow.GetReceiver(), spec, *frame.time_left);
   MergeOutcome(frame.outcome);
   progress_time_ = services_.now;
   if (outcome_.IsFailure(spec)) return CheckFlow(flow);

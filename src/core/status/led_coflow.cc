@@ -441,7 +441,9 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
           : state_ != LeadState::kResuming && (services.now < deadline_ || announced_ == decided_);
   if (is_deciding) frame.time_left = deadline_ - services.now;
   if (announced_.HasEnded()) {
-    frame.time_since_end = finished_after_ ? services.now - (deadline_ - spec_.timeout + *finished_after_) : kMaxTimeout;
+    frame.time_since_end = finished_after_
+                               ? services.now - (deadline_ - spec_.timeout + *finished_after_)
+                               : kMaxTimeout;
   }
   if (const auto found = participants_.find(host);
       found != participants_.end() && found->second.is_watching) {
@@ -478,7 +480,8 @@ void LedCoflow::Finish() {
 }
 
 Time LedCoflow::GetResumptionEnd() const {
-  const Duration span = spec_.timeout + (spec_.finish_late ? GetServices().options.copy_retention : 0s);
+  const Duration span =
+      spec_.timeout + (spec_.finish_late ? GetServices().options.copy_retention : 0s);
   return deadline_ - spec_.timeout + Scale(span, 1 + kClockRateTolerance);
 }
 

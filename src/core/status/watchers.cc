@@ -76,8 +76,9 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
   const Time end_time = view.GetLatestEndTime();
-  const bool lacks_decision = watcher.was_running && watcher.start_time < end_time &&
-                              (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
+  const bool lacks_decision =
+      watcher.was_running && watcher.start_time < end_time &&
+      (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
   if (outcome.HasEnded() && lacks_decision) {
     environment.SendReply(
         handle, StatusUpdate{.status = outcome.decision, .deadline = view.GetSafeDeadline()});

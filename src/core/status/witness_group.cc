@@ -136,7 +136,8 @@ bool WitnessGroup::FinishSearch() {
   if (searched_hosts_.empty()) return true;
   if (search_timer_.IsSet()) return false;
   if (search_round_count_++ == kMaxSearchRoundCount) return true;
-  for (const HostId host : searched_hosts_) transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_});
+  for (const HostId host : searched_hosts_)
+    transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_});
   search_timer_.Set(services_.now + transmitter_.GetRtt().GetRetransmissionTimeout());
   return false;
 }
