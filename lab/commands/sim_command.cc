@@ -160,6 +160,7 @@ class SimCommand final : public Command {
   std::string campaign_seeds_;
   std::map<std::string, FaultMix> fault_mixes_{{"standard", FaultMix::kStandard},
                                                {"power-loss", FaultMix::kPowerLoss},
+                                               {"long-outages", FaultMix::kLongOutages},
                                                {"many-disks", FaultMix::kManyDisks}};
   std::string fault_mix_name_ = "standard";
   std::optional<unsigned> thread_count_;

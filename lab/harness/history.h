@@ -32,6 +32,8 @@ enum class EventKind : uint8_t {
   kStatusResult,
   kCancel,
   kCancelResult,
+  kMove,  // MoveReceiver, or a Send to the receiver that it replaces.
+  kMoveResult,
   kClientStop,  // The host's job lost its unfinished requests.
   kKey,         // Datagrams name the coflow by the key `detail`. Must precede its stamps.
   // Recorded by the driver. A stamp has Stamp::value in `value`, the key in `detail`, and no
@@ -60,6 +62,7 @@ enum EventFlag : uint16_t {
   kCanFinishLateFlag = 256,
   kFinishedLateFlag = 512,
   kWrongResultFlag = 1024,  // A gather's result contradicts the replies that the caller got.
+  kAnyStatusFlag = 2048,    // A read with allow_unknown_status.
 };
 
 struct Event {

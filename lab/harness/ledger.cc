@@ -57,6 +57,12 @@ void Ledger::Record(const Event& event) {
     case EventKind::kGetStatus:
     case EventKind::kCancel:
       return CountRequest(event, 1);
+    case EventKind::kMove:
+      stamps_.RecordSend(event);
+      return CountRequest(event, 1);
+    case EventKind::kMoveResult:
+      // It may fail in any way, for example because the coflow has missed its deadline.
+      return CountRequest(event, -1);
     case EventKind::kDelivery:
       return RecordDelivery(event);
     case EventKind::kReadResult:
@@ -192,7 +198,7 @@ void Ledger::RecordReadResult(const Event& event) {
   FinishRequest(event);
   const std::optional<FlowId> flow_id = GetSelectedFlow(event);
   const ReleaseState release = GetReleaseState(event, flow_id);
-  if (!event.error && !event.status) {
+  if (!event.error && !event.status && !event.HasFlag(kAnyStatusFlag)) {
     summary_.violations.Add("P1/read-without-status", event, "Read succeeded without a status");
   } else if (release == ReleaseState::kReleased &&
              (event.value > 0 || event.status == Status::kComplete)) {
@@ -201,8 +207,7 @@ void Ledger::RecordReadResult(const Event& event) {
   }
   if (CheckBytes(event) || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
   if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
-  summary_.failed_reads.push_back(
-      {event.coflow, event.host, event.time, flow_id, event.error.has_value()});
+  summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, !event.status});
 }
 
 void Ledger::RecordDelivery(const Event& event) {

@@ -95,7 +95,7 @@ struct FailedRead {
   HostId host = 0;
   Duration time{};
   std::optional<FlowId> flow_id;  // Absent: the job read all the flows of its host.
-  bool has_error = false;
+  bool has_error = false;         // Or it has no status, which the job had allowed.
 
   template <typename Codec>
   void Serialize(Codec& codec) {

@@ -20,8 +20,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
     : options_(std::move(options)),
       shard_count_(shard.count),
       fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
-  options_.node.membership = std::make_shared<Membership>(
-      Membership{std::vector(options_.host_count, options_.fabric.link_mbps)});
+  SetMemberCount(options_.host_count);
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
   for (size_t host = shard.index; host < options_.host_count; host += shard.count) {
@@ -31,6 +30,16 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
   for (SimulatedHost& host : hosts_) {
     host.policy_ = policy_.get();
     if (!host.Start()) std::abort();  // An empty disk always opens.
+  }
+}
+
+void SimulatedCluster::SetMemberCount(size_t member_count) {
+  options_.node.membership = std::make_shared<Membership>(
+      Membership{std::vector(member_count, options_.fabric.link_mbps)});
+  for (SimulatedHost& host : hosts_) {
+    if (!host.IsRunning()) continue;
+    host.GetNode().SetMembership(host.GetLocalTime(), options_.node.membership);
+    host.Wake();
   }
 }
 

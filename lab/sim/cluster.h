@@ -36,6 +36,9 @@ class SimulatedCluster {
   // The sum of each metric over all hosts.
   [[nodiscard]] NodeMetrics SumMetrics() const;
 
+  // Makes the first `member_count` hosts the cluster, as a reload of the cluster file does.
+  void SetMemberCount(size_t member_count);
+
   void RunFor(Duration duration);
   // Tests `condition` after each event. Returns false if `timeout` passes first.
   bool RunUntil(const std::function<bool()>& condition, Duration timeout = kDefaultTimeout);

@@ -23,7 +23,10 @@ constexpr Duration kTableRecoveryTime = 400s;
 
 class ScenarioGenerator {
  public:
-  explicit ScenarioGenerator(uint64_t seed) : seed_(seed), sampler_(HashValues(seed, 0)) {}
+  ScenarioGenerator(uint64_t seed, FaultMix fault_mix)
+      : seed_(seed), sampler_(HashValues(seed, 0)) {
+    scenario_.fault_mix = fault_mix;
+  }
 
   Scenario Generate() {
     DrawCluster();
@@ -35,6 +38,7 @@ class ScenarioGenerator {
     }
     scenario_.trace.Normalize();
     DrawFaults();
+    if (scenario_.fault_mix == FaultMix::kLongOutages) ProlongFaults();
     for (int index = 0; index < kScriptedCoflowCount; ++index) DrawScriptedCoflow();
     AddRecoveryCoflow(scenario_.last_heal + kRecoveryTime, 900ms);
     DrawOperatingConditions();
@@ -49,6 +53,11 @@ class ScenarioGenerator {
     // With the default thresholds few of these gathers would use relays or hold requests back.
     if (DrawChance(0.5)) scenario_.cluster.node.gather.min_relayed_datagram_count = 3;
     if (DrawChance(0.3)) scenario_.cluster.node.gather.sample_size = 2;
+    for (ScriptedCoflow& coflow : scenario_.scripted_coflows) {
+      coflow.allows_unknown_status = DrawChance(0.4);
+      if (coflow.options.timeout > kBulkTimeout && !coflow.options.finish_late && DrawChance(0.4))
+        DrawMove(coflow);
+    }
     return std::move(scenario_);
   }
 
@@ -75,7 +84,8 @@ class ScenarioGenerator {
   void DrawCluster() {
     SimulatedClusterOptions& cluster = scenario_.cluster;
     cluster.seed = seed_;
-    cluster.host_count = 3 + sampler_.DrawIndex(8);
+    cluster.host_count =
+        (scenario_.fault_mix == FaultMix::kLongOutages ? 2 : 3) + sampler_.DrawIndex(8);
     cluster.fabric.link_mbps = std::array{20, 100, 100, 1000}[sampler_.DrawIndex(4)];
     cluster.fabric.rtt = DrawDuration(50us, 3ms);
     cluster.fabric.port_buffer_bytes = DrawChance(0.3) ? 32 << 10 : 128 << 10;
@@ -136,6 +146,23 @@ class ScenarioGenerator {
       }
       if (IsPartition(fault.kind) && DrawChance(0.5)) AimPartition(fault);
       scenario_.last_heal = std::max(scenario_.last_heal, fault.start + fault.duration);
+    }
+  }
+
+  // Prolongs up to two faults, and removes the later ones that would collide with them.
+  void ProlongFaults() {
+    // The replay of a trace gives up on a read after a few seconds.
+    scenario_.trace.coflows.clear();
+    std::vector<Fault>& faults = scenario_.faults;
+    for (uint64_t count = 1 + sampler_.DrawIndex(2); count > 0 && !faults.empty(); --count) {
+      Fault& drawn = faults[sampler_.DrawIndex(faults.size())];
+      drawn.duration = DrawDuration(5s, 100s);
+      scenario_.last_heal = std::max(scenario_.last_heal, drawn.start + drawn.duration);
+      std::erase_if(faults, [outage = drawn](const Fault& fault) {
+        return fault.start > outage.start &&
+               ((IsPartition(fault.kind) && IsPartition(outage.kind)) ||
+                std::ranges::find_first_of(fault.hosts, outage.hosts) != fault.hosts.end());
+      });
     }
   }
 
@@ -229,6 +256,28 @@ class ScenarioGenerator {
     coflow.is_retained = DrawChance(0.3);
   }
 
+  // Opens the coflow with another host as one of its receivers. One of that host's flows is not
+  // sent before the move, so the coflow cannot complete without it.
+  void DrawMove(ScriptedCoflow& coflow) {
+    const std::vector<ExpectedFlow>& flows = coflow.options.flows;
+    const HostId old_receiver = DrawHost();
+    if (std::ranges::count(flows, old_receiver, &ExpectedFlow::receiver) > 0) return;
+    const ExpectedFlow& withheld_flow = flows[sampler_.DrawIndex(flows.size())];
+    coflow.old_receiver = old_receiver;
+    coflow.new_receiver = withheld_flow.receiver;
+    std::vector<ScriptedStep> added_steps{
+        {Action::kMove, coflow.lead, DrawDuration(1ms, coflow.options.timeout)}};
+    for (ScriptedStep& step : coflow.steps) {
+      const bool is_moved_send =
+          step.flow_id && flows[*step.flow_id].receiver == coflow.new_receiver;
+      if (is_moved_send && step.flow_id != withheld_flow.id)
+        added_steps.emplace_back(step).is_to_old_receiver = true;
+      step.is_after_move =
+          is_moved_send || (step.action == Action::kRead && step.host == coflow.new_receiver);
+    }
+    coflow.steps.insert(coflow.steps.end(), added_steps.begin(), added_steps.end());
+  }
+
   // Two seconds, plus the time that all the retained bytes need at half of one link's rate.
   void SetRepairTime() {
     uint64_t retained_bytes = 0;
@@ -277,7 +326,8 @@ class ScenarioGenerator {
     ScriptedShard shard{.reply = DrawContentUpTo(max_reply_bytes),
                         .handler_time = DrawDuration(10us, max_handler_time)};
     const HostId first_host = DrawHost();
-    for (uint64_t index = 0; index < replica_count; ++index) {
+    for (uint64_t index = 0;
+         index < std::min<uint64_t>(replica_count, scenario_.cluster.host_count); ++index) {
       shard.replicas.push_back((first_host + index) % scenario_.cluster.host_count);
     }
     using enum ScriptedShard::Behavior;
@@ -401,8 +451,7 @@ void AddDiskLosses(Scenario& scenario, Sampler& sampler) {
 }  // namespace
 
 Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix) {
-  Scenario scenario = ScenarioGenerator(seed).Generate();
-  scenario.fault_mix = fault_mix;
+  Scenario scenario = ScenarioGenerator(seed, fault_mix).Generate();
   Sampler sampler(seed);
   if (fault_mix == FaultMix::kPowerLoss) ReplaceFaultsWithPowerLosses(scenario, sampler);
   if (fault_mix == FaultMix::kManyDisks) AddDiskLosses(scenario, sampler);

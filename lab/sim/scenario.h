@@ -10,15 +10,17 @@ namespace coflow {
 
 // One request. Its delay counts from the creation of the spec.
 struct ScriptedStep {
-  enum class Action : uint8_t { kOpen, kWatch, kSend, kCancel, kGetStatus, kRead, kRelease };
+  enum class Action : uint8_t { kOpen, kWatch, kSend, kCancel, kGetStatus, kRead, kRelease, kMove };
 
   Action action = Action::kOpen;
   HostId host = 0;
   Duration delay{};
   // An index in ScriptedCoflow::options.flows. Absent for a read or a release of all flows.
   std::optional<FlowId> flow_id;
-  FlowContent content;   // For kSend.
-  bool is_file = false;  // For kSend: the source is a file, not memory.
+  FlowContent content;              // For kSend.
+  bool is_file = false;             // For kSend: the source is a file, not memory.
+  bool is_to_old_receiver = false;  // For kSend: see ScriptedCoflow::old_receiver.
+  bool is_after_move = false;       // The delay counts from the reply to the kMove step instead.
 };
 
 // A coflow that uses the parts of the API that a trace cannot express.
@@ -30,6 +32,10 @@ struct ScriptedCoflow {
   Duration reread_delay{};                    // From its release.
   std::optional<FlowId> first_released_flow;  // Released by itself, before the others.
   bool is_retained = false;                   // Released only in the audit.
+  bool allows_unknown_status = false;         // In all reads but a receiver's first.
+  // The coflow is opened with this host in the place of `new_receiver`, until its kMove step.
+  HostId old_receiver = kUnknownHost;
+  HostId new_receiver = kUnknownHost;
   bool must_complete = false;
   std::vector<ScriptedStep> steps;
 };
@@ -49,6 +55,9 @@ enum class FaultMix : uint8_t {
   // Beyond the fault model: several hosts lose their disks at once. Requests may then fail, and
   // releases may be forgotten, but no job may get wrong bytes.
   kManyDisks,
+  // Some faults last up to 100 s, which is longer than the protocol's timeouts. Some clusters have
+  // only two hosts.
+  kLongOutages,
 };
 
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,

@@ -19,20 +19,21 @@ struct ActionEvents {
   EventKind reply;
 };
 
-ActionEvents GetEventKinds(Action action) {
+ActionEvents GetEventKinds(const ScriptedStep& step) {
   using enum EventKind;
-  constexpr std::array<ActionEvents, 7> kKinds{{{kOpen, kUpdate},
+  constexpr std::array<ActionEvents, 8> kKinds{{{kOpen, kUpdate},
                                                 {kWatch, kUpdate},
                                                 {kSend, kSendResult},
                                                 {kCancel, kCancelResult},
                                                 {kGetStatus, kStatusResult},
                                                 {kRead, kReadResult},
-                                                {kRelease, kReleaseResult}}};
-  return kKinds.at(static_cast<size_t>(action));
+                                                {kRelease, kReleaseResult},
+                                                {kMove, kMoveResult}}};
+  return kKinds.at(static_cast<size_t>(step.is_to_old_receiver ? Action::kMove : step.action));
 }
 
 bool IsSendOf(const ScriptedStep& step, FlowId flow_id) {
-  return step.action == Action::kSend && step.flow_id == flow_id;
+  return step.action == Action::kSend && step.flow_id == flow_id && !step.is_to_old_receiver;
 }
 
 // The sender of a flow is that of its first attempt.
@@ -71,7 +72,7 @@ bool NeedsRetry(Action action, const CoflowSpec& spec, std::optional<ErrorCode> 
   if (action == Action::kRead && error == ErrorCode::kOutcomeUnknown) return true;
   if (error != ErrorCode::kUnavailable && error != ErrorCode::kResourceExhausted) return false;
   // With finish_late the coflow waits until its flows are sent or it is cancelled.
-  return action == Action::kRead || action == Action::kRelease ||
+  return action == Action::kRead || action == Action::kRelease || action == Action::kMove ||
          (spec.finish_late && (action == Action::kSend || action == Action::kCancel));
 }
 
@@ -126,7 +127,12 @@ void ScriptedJob::StartCoflow(Coflow& coflow) {
                 .host = entry.lead,
                 .coflow = coflow.index,
                 .detail = ComputeKey(coflow.spec)});
+  StartSteps(coflow, /*is_after_move=*/false);
+}
+
+void ScriptedJob::StartSteps(Coflow& coflow, bool is_after_move) {
   for (const ScriptedStep& step : coflow.script.steps) {
+    if (step.is_after_move != is_after_move) continue;
     AddTask(coflow, step.action == Action::kRead ? ListReceiverSteps(coflow.script, step)
                                                  : std::deque{step});
   }
@@ -163,6 +169,7 @@ bool ScriptedJob::RetryStep(Task& task) {
 
 void ScriptedJob::FinishStep(Task& task) {
   task.has_read |= task.steps.front().action == Action::kRead;
+  if (task.steps.front().action == Action::kMove) StartSteps(task.coflow, /*is_after_move=*/true);
   task.steps.pop_front();
   task.failure_count = 0;
   task.is_retry = false;
@@ -188,8 +195,14 @@ void ScriptedJob::HandleClientStart(HostId host) {
 
 ClientRequest ScriptedJob::MakeRequest(const Task& task) {
   const CoflowSpec& spec = task.coflow.spec;
-  const std::vector<ExpectedFlow>& flows = task.coflow.script.options.flows;
+  const ScriptedCoflow& script = task.coflow.script;
+  std::vector<ExpectedFlow> flows = script.options.flows;
   const ScriptedStep& step = task.steps.front();
+  for (ExpectedFlow& flow : flows) {
+    if (flow.receiver == script.new_receiver &&
+        (step.action == Action::kOpen || step.is_to_old_receiver))
+      flow.receiver = script.old_receiver;
+  }
   std::vector<FlowId> flow_ids;
   if (step.flow_id) flow_ids.push_back(*step.flow_id);
   switch (step.action) {
@@ -205,7 +218,9 @@ ClientRequest ScriptedJob::MakeRequest(const Task& task) {
     case Action::kGetStatus:
       return StatusRequest{spec};
     case Action::kRead:
-      return ReadRequest{spec, flow_ids};
+      return ReadRequest{spec, flow_ids, task.AllowsUnknownStatus()};
+    case Action::kMove:
+      return MoveRequest{spec, script.old_receiver, script.new_receiver};
     case Action::kRelease:
       break;
   }
@@ -247,7 +262,7 @@ void ScriptedJob::IssueStep(Task& task) {
   SimulatedHost& host = cluster_.GetHost(step.host);
   task.state = host.IsClientRunning() ? TaskState::kIssued : TaskState::kDeferred;
   if (task.state == TaskState::kDeferred) return;
-  Event event = MakeEvent(task, GetEventKinds(step.action).request);
+  Event event = MakeEvent(task, GetEventKinds(step).request);
   event.SetFlagIf(kRetryFlag, std::exchange(task.is_retry, true));
   if (step.action == Action::kOpen) {
     event.value = checked_trace_.coflows[event.coflow].GetDeadline().count();
@@ -261,7 +276,7 @@ void ScriptedJob::IssueStep(Task& task) {
 void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
   const ScriptedStep step = task.steps.front();
   const CoflowSpec& spec = task.coflow.spec;
-  Event event = MakeEvent(task, GetEventKinds(step.action).reply);
+  Event event = MakeEvent(task, GetEventKinds(step).reply);
   bool is_last_reply = true;
   if (const auto* update = std::get_if<StatusUpdate>(&reply)) {
     event.status = update->status;
@@ -320,6 +335,7 @@ void ScriptedJob::VerifyFlows(const Task& task, const FlowData& data, Event& res
   result.status = data.status;
   result.value = checksums.size();
   result.SetFlagIf(kRereadFlag, task.has_read);
+  result.SetFlagIf(kAnyStatusFlag, task.AllowsUnknownStatus());
   std::set<FlowId> absent_flows = ListUnreleasedFlows(task);
   for (const auto& [flow_id, checksum] : checksums) {
     absent_flows.erase(flow_id);

@@ -47,9 +47,14 @@ class ScriptedJob final : public SimulatedJob {
     bool has_read = false;
     Task* parent = nullptr;  // Its current step ends when its last child has finished.
     size_t child_count = 0;
+
+    [[nodiscard]] bool AllowsUnknownStatus() const {
+      return coflow.script.allows_unknown_status && (failure_count > 0 || has_read);
+    }
   };
 
   void StartCoflow(Coflow& coflow);
+  void StartSteps(Coflow& coflow, bool is_after_move);
   Task& AddTask(Coflow& coflow, std::deque<ScriptedStep> steps);
   void ScheduleStep(Task& task, Time time);
   void IssueStep(Task& task);

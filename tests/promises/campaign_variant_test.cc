@@ -7,21 +7,27 @@
 namespace coflow {
 namespace {
 
-TEST(ManyDisksTest, NoJobGetsWrongBytesBeyondTheFaultModel) {
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
-    const SeedReport report = RunScenario(GenerateScenario(seed, FaultMix::kManyDisks));
-    EXPECT_THAT(report.violations.counts, testing::IsEmpty()) << "seed " << seed;
-  }
-}
-
-TEST(PowerLossTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
+void ExpectNoViolations(FaultMix fault_mix) {
+  constexpr uint64_t kSeedCount = 40;
   uint64_t complete_count = 0;
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
-    const SeedReport report = RunScenario(GenerateScenario(seed, FaultMix::kPowerLoss));
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
     EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
     complete_count += report.complete_count;
   }
-  EXPECT_GT(complete_count, 40U * 5);
+  EXPECT_GT(complete_count, kSeedCount * 5);
+}
+
+TEST(ManyDisksTest, NoJobGetsWrongBytesBeyondTheFaultModel) {
+  ExpectNoViolations(FaultMix::kManyDisks);
+}
+
+TEST(LongOutageTest, EveryPromiseHoldsWhenFaultsOutlastTheTimeouts) {
+  ExpectNoViolations(FaultMix::kLongOutages);
+}
+
+TEST(PowerLossTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
+  ExpectNoViolations(FaultMix::kPowerLoss);
 }
 
 }  // namespace

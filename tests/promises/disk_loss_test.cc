@@ -93,6 +93,39 @@ TEST_P(DiskLossTest, FlowsOfAnAbsentReceiverSurviveTheLossOfTheirSender) {
   EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0, 1, 2));
 }
 
+TEST_P(DiskLossTest, FlowsSurviveALossWhileTheClusterGrows) {
+  constexpr HostId kGrownHostCount = 20;
+  constexpr HostId kLastHost = kHostCount - 1;
+  Start({.host_count = kGrownHostCount});
+  for (HostId host = kHostCount; host < kGrownHostCount; ++host) GetHost(host).Kill();
+  cluster->SetMemberCount(kHostCount);
+  cluster->RunFor(1s);
+  TakeSnapshots();
+  const Coflow coflow = Launch(1, {.timeout = 500ms, .flows = {{0, kLastHost, 3}}}, kFlowBytes);
+  ExpectOnTime(coflow);
+  cluster->RunFor(100s);
+  KillAndLoseDisk(kLastHost);
+  cluster->SetMemberCount(kGrownHostCount);
+  for (HostId host = kHostCount; host < kGrownHostCount; ++host) ASSERT_TRUE(GetHost(host).Start());
+  cluster->RunFor(5s);
+  ASSERT_TRUE(GetHost(kLastHost).Start());
+  EXPECT_THAT(ReadVerified(coflow, kLastHost, kFlowBytes), ElementsAre(0));
+}
+
+TEST_P(DiskLossTest, FlowsSurviveALossAfterSeveralHostsHaveDiedInTurn) {
+  Start({.host_count = 9});
+  cluster->RunFor(1s);
+  TakeSnapshots();
+  const Coflow coflow = StoreCoflow();
+  for (const HostId host : {1, 2, 3}) {
+    GetHost(host).LosePower();
+    cluster->RunFor(100s);
+  }
+  LoseDisk(0);
+  cluster->RunFor(100s);
+  EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0, 1, 2));
+}
+
 TEST_P(DiskLossTest, LossOfBothCopiesFailsOnlyReadsOfThatFlow) {
   const Coflow coflow = StoreCoflow();
   LoseDisk(5);
