@@ -30,9 +30,10 @@ void WriteAbortMessage(int /*signal_number*/) {
   std::ignore = write(STDERR_FILENO, abort_message.data(), abort_message.size());
 }
 
-// Beyond the fault model these checks no longer apply. All the others still do.
+// Beyond the fault model these checks no longer apply. All the others still do. A lead that returns
+// to an old disk together with all its witnesses cannot know that it has already ended a coflow.
 void RemoveLossViolations(Violations& violations) {
-  for (const std::string check : {"P1/lost-data", "P1/read-after-release", "leak"}) {
+  for (const std::string check : {"P1/lost-data", "P1/read-after-release", "P2/conflict", "leak"}) {
     violations.counts.erase(check);
     std::erase_if(violations.examples,
                   [&](const std::string& example) { return example.starts_with(check); });

@@ -53,7 +53,7 @@ enum class FaultMix : uint8_t {
   // so only what was synced in time does.
   kPowerLoss,
   // Beyond the fault model: several hosts lose their disks at once. Requests may then fail, and
-  // releases may be forgotten, but no job may get wrong bytes.
+  // statuses and releases may be forgotten, but no job may get wrong bytes.
   kManyDisks,
   // Some faults last up to 100 s, which is longer than the protocol's timeouts. Some clusters have
   // only two hosts.

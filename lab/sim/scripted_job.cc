@@ -69,8 +69,10 @@ std::deque<ScriptedStep> ListReceiverSteps(const ScriptedCoflow& script, const S
 
 // Whether a job repeats the request after `error`.
 bool NeedsRetry(Action action, const CoflowSpec& spec, std::optional<ErrorCode> error) {
-  if (action == Action::kRead && error == ErrorCode::kOutcomeUnknown) return true;
-  if (error != ErrorCode::kUnavailable && error != ErrorCode::kResourceExhausted) return false;
+  if (error != ErrorCode::kUnavailable && error != ErrorCode::kResourceExhausted &&
+      error != ErrorCode::kOutcomeUnknown) {
+    return false;
+  }
   // With finish_late the coflow waits until its flows are sent or it is cancelled.
   return action == Action::kRead || action == Action::kRelease || action == Action::kMove ||
          (spec.finish_late && (action == Action::kSend || action == Action::kCancel));

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Plants one bug at a time and checks that the simulator's history checker reports it.
+"""Plants one bug at a time, and checks that the promise checker reports it in the fault campaign.
 
-Each bug is applied to a temporary copy of one source file in the build directory. The exit code
-is nonzero if an edit does not apply, a bug goes unreported, or the unmodified code has violations.
+Each bug of mutants.py is applied to a temporary copy of its source files in the build directory,
+which must be configured with UNITY=OFF. The exit code is nonzero if an edit does not apply, a bug
+goes unreported, or the unmodified code has violations.
 """
 
 import argparse
@@ -10,112 +11,68 @@ import os
 import re
 import subprocess
 import sys
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from mutants import MUTANTS, Mutant
+
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
-
-
-@dataclass(frozen=True)
-class Mutant:
-    name: str
-    promise: str  # The promise that the checker must name.
-    path: str
-    anchor: str  # Must occur exactly once; whitespace is ignored.
-    insertion: str  # Goes before the anchor.
-
-
-MUTANTS = [
-    Mutant(
-        "announce-before-sync",
-        "P1",
-        "core/context.cc",
-        "bool has_run = false;",
-        "for (DurableWaiter& waiter : durable_waiters_) waiter.sequence = 0;",
-    ),
-    Mutant(
-        "deliver-twice",
-        "P1",
-        "core/retention/receiver_clients.cc",
-        "return data;",
-        "if (data.flows.size() > 2) data.flows.push_back(data.flows.front());",
-    ),
-    Mutant(
-        "move-status-backward",
-        "P2",
-        "client/session.cc",
-        "const bool has_advanced =",
-        "if (watch.status != Status::kPending) deliveries_.push_back({entry.handler, "
-        "StatusUpdate{}});",
-    ),
-    Mutant(
-        "contradict-after-restart",
-        "P2",
-        "core/status/lead_durability.cc",
-        "Announce(coflow, {.is_orphaned = true});",
-        "if (!coflow.announced.HasEnded()) Announce(coflow, {.ending = Status::kMissed, "
-        ".miss_reason = MissReason::kDeadline});",
-    ),
-    Mutant(
-        "drop-demotion",
-        "P3",
-        "core/retention/sender.cc",
-        "outcome.is_unknown = false;",
-        "if (context_.options.host % 2 == 0) outcome.decision = Status::kPending;",
-    ),
-    Mutant(
-        "forget-unfinished-flow",
-        "P4",
-        "core/retention/sender.cc",
-        "flow->is_fresh &= !has_restarted;",
-        "if (flow->receiver == peer && !flow->is_finished) flow->handles.clear();",
-    ),
-]
+SEED_TIMEOUT_S = 60
 
 
 def apply_mutant(mutant: Mutant) -> str:
-    source = (SOURCE_DIRECTORY / mutant.path).read_text()
-    pattern = r"\s*".join(re.escape(token) for token in mutant.anchor.split())
-    offsets = [match.start() for match in re.finditer(pattern, source)]
-    if len(offsets) != 1:
-        sys.exit(
-            f"{mutant.name}: {mutant.anchor!r} occurs {len(offsets)} times in "
-            f"src/{mutant.path}; expected once"
-        )
-    return f"{source[:offsets[0]]}{mutant.insertion}\n{source[offsets[0]:]}"
+    """Returns the modified source files, concatenated."""
+    sources: dict[str, str] = {}
+    for path, original, replacement in mutant.edits:
+        source = sources.get(path) or (SOURCE_DIRECTORY / path).read_text()
+        pattern = r"\s*".join(re.escape(token) for token in original.split())
+        sources[path], match_count = re.subn(pattern, replacement, source)
+        if match_count != 1:
+            sys.exit(
+                f"{mutant.name}: {original!r} occurs {match_count} times in src/{path}; "
+                "expected once"
+            )
+    return "\n".join(sources.values())
 
 
-def run_campaign(source: str, arguments: argparse.Namespace) -> list[tuple[str, str]]:
-    """Returns the scenario's name and the description of each violation."""
-    directory = arguments.build_directory / "tests" / "mutants"
-    jobs = str(arguments.jobs)
-    build_command = ["cmake", "--build", arguments.build_directory, "-j", jobs]
+def build_campaign(source: str, arguments: argparse.Namespace) -> Path:
+    """Returns the path of a campaign program in which `source` replaces the library's code."""
+    directory: Path = arguments.build_directory / "tests" / "mutants"
+    command = ["cmake", "--build", arguments.build_directory, "-j", str(arguments.jobs)]
     (directory / "mutant.cc").write_text(source)
     try:
         build = subprocess.run(
-            [*build_command, "--target", "mutant_campaign"], capture_output=True, text=True
+            [*command, "--target", "mutant_campaign"], capture_output=True, text=True
         )
     finally:
         (directory / "mutant.cc").write_text("")
     if build.returncode != 0:
         sys.exit(f"the build failed:\n{build.stdout}{build.stderr}")
-    output = subprocess.check_output(
-        [directory / "mutant_campaign", str(arguments.seed_count), jobs], text=True
-    )
-    fields = (line.partition(" ") for line in output.splitlines())
-    return [(scenario, description) for scenario, _, description in fields]
+    return directory / "mutant_campaign"
 
 
-def check_mutant(mutant: Mutant, arguments: argparse.Namespace) -> bool:
-    violations = run_campaign(apply_mutant(mutant), arguments)
-    matches = [entry for entry in violations if entry[1].startswith(mutant.promise)]
-    if not matches:
-        print(f"{mutant.name}: NOT CAUGHT as {mutant.promise}; other violations: {violations[:1]}")
-        return False
-    scenario_count = len({scenario for scenario, _ in matches})
-    print(f"{mutant.name}: caught in {scenario_count} scenarios")
-    print(f"  {matches[0][0]}: {matches[0][1]}", flush=True)
-    return True
+def run_seed(program: Path, seed: int) -> list[str]:
+    """Returns the violations. A crash or a timeout is one too, but not one of any check."""
+    try:
+        run = subprocess.run(
+            [program, str(seed)], capture_output=True, text=True, timeout=SEED_TIMEOUT_S
+        )
+    except subprocess.TimeoutExpired:
+        return [f"timeout: {SEED_TIMEOUT_S} s"]
+    return run.stdout.splitlines() + ([f"crash: {run.stderr}"] if run.returncode != 0 else [])
+
+
+def find_violation(source: str, check: str, arguments: argparse.Namespace) -> str | None:
+    """Describes the first violation of a check whose name starts with `check`."""
+    program = build_campaign(source, arguments)
+    seeds = range(1, arguments.seed_count + 1)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for seed, violations in zip(seeds, executor.map(run_seed, [program] * len(seeds), seeds)):
+            for violation in violations:
+                if violation.startswith(check):
+                    executor.shutdown(cancel_futures=True)
+                    return f"seed {seed}: {violation}"
+    return None
 
 
 def main() -> int:
@@ -123,18 +80,25 @@ def main() -> int:
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--seed-count", type=int, default=300)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--only", choices=[mutant.name for mutant in MUTANTS])
+    names = ["unmodified", *(mutant.name for mutant in MUTANTS)]
+    parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME")
     arguments = parser.parse_args()
     if not (arguments.build_directory / "tests" / "mutants").is_dir():
         parser.error(f"--build-directory {arguments.build_directory} is not configured with tests")
 
-    mutants = [mutant for mutant in MUTANTS if arguments.only in (None, mutant.name)]
-    for mutant in mutants:
-        apply_mutant(mutant)
-    violations = run_campaign("", arguments)
-    print(f"unmodified: {len(violations)} violations", *violations[:3], sep="\n  ", flush=True)
-    results = [check_mutant(mutant, arguments) for mutant in mutants]
-    return 0 if all(results) and not violations else 1
+    sources = [
+        (mutant, apply_mutant(mutant)) for mutant in MUTANTS if mutant.name in arguments.only
+    ]
+    has_failed = False
+    if "unmodified" in arguments.only:
+        violation = find_violation("", "", arguments)
+        print(f"unmodified: {violation or 'no violations'}", flush=True)
+        has_failed = violation is not None
+    for mutant, source in sources:
+        violation = find_violation(source, mutant.check, arguments)
+        print(f"{mutant.name}: {violation or f'NOT CAUGHT by {mutant.check}'}", flush=True)
+        has_failed |= violation is None
+    return 1 if has_failed else 0
 
 
 if __name__ == "__main__":

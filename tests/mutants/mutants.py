@@ -1,0 +1,295 @@
+"""The planted bugs: at least one for each check of docs/promise-checks.md that a campaign makes."""
+
+from dataclasses import dataclass
+
+# A path under src/, a text that occurs there exactly once apart from whitespace, and its
+# replacement, in which \g<0> stands for that text.
+Edit = tuple[str, str, str]
+
+
+@dataclass(frozen=True)
+class Mutant:
+    name: str
+    check: str  # The check that must report the bug.
+    edits: list[Edit]
+
+
+def insert_before(path: str, anchor: str, code: str) -> Edit:
+    return (path, anchor, code + r" \g<0>")
+
+
+SESSION = "client/session.cc"
+GATHER_VIEW = "client/gather_view.cc"
+CALL_SERVER = "core/gather/call_server.cc"
+INVENTORY = "core/retention/inventory.cc"
+READERS = "core/retention/readers.cc"
+SENT_COFLOW = "core/retention/sent_coflow.cc"
+STORED_COFLOWS = "core/retention/stored_coflows.cc"
+LED_COFLOW = "core/status/led_coflow.cc"
+WATCHERS = "core/status/watchers.cc"
+TRANSFER = "core/transfer/outbound_transfer.cc"
+
+MUTANTS = [
+    Mutant(
+        "wrong-stored-checksum",
+        "P1/wrong-bytes",
+        [(READERS, "{id, flow->attempt.checksum,", "{id, flow->attempt.checksum + (id == 7),")],
+    ),
+    Mutant(
+        "combine-handler-runs",
+        "P1/wrong-bytes",
+        [
+            (
+                "core/gather/gather.cc",
+                "shard->receiver->GetTransfer().GetSender() == peer) { AcceptData",
+                "true) { AcceptData",
+            ),
+            ("core/gather/message_receiver.cc", "? message : nullptr", "? message : message"),
+        ],
+    ),
+    Mutant(
+        "deliver-twice",
+        "P1/duplicate",
+        [
+            insert_before(
+                READERS,
+                "return std::move(data);",
+                "if (data.flows.size() > 2) data.flows.push_back(data.flows.front());",
+            )
+        ],
+    ),
+    Mutant(
+        "omit-flow-under-repair",
+        "P1/incomplete",
+        [
+            insert_before(
+                READERS, "if (flow != nullptr && holding.NeedsCopies())", "if (reads_all) continue;"
+            )
+        ],
+    ),
+    Mutant(
+        "complete-at-minimum-count",
+        "P1/incomplete",
+        [(GATHER_VIEW, "if (state_.reply_count < shards_.size())", "if (false)")],
+    ),
+    Mutant(
+        "announce-before-sync",
+        "P1/lost-data",
+        [
+            insert_before(
+                "core/status/log_writer.cc",
+                "bool has_run = false;",
+                "for (Waiter& waiter : waiters_) waiter.sequence = 0;",
+            )
+        ],
+    ),
+    Mutant(
+        "no-repair-after-restart",
+        "P1/lost-data",
+        [(STORED_COFLOWS, "repairer_.CheckHolder(peer);", "")],
+    ),
+    Mutant(
+        "no-repair-after-host-loss",
+        "P1/lost-data",
+        [(STORED_COFLOWS, "repairer_.ReplaceHolder(holder);", "std::ignore = holder;")],
+    ),
+    Mutant(
+        "acknowledge-any-attempt",
+        "P1/two-attempts",
+        [(INVENTORY, "flow == nullptr || flow->attempt != attempt", "flow == nullptr")],
+    ),
+    Mutant(
+        "forget-partial-release",
+        "P1/read-after-release",
+        [(INVENTORY, "manifest.SetFlowState(*flow, FlowState::kReleased);", "")],
+    ),
+    Mutant(
+        "release-only-in-memory",
+        "P1/read-after-release",
+        [
+            (
+                INVENTORY,
+                "EnterState(holding, HoldingState::kReleased); WriteFact(holding);",
+                "EnterState(holding, HoldingState::kReleased);",
+            )
+        ],
+    ),
+    Mutant(
+        "read-any-status",
+        "P1/read-without-status",
+        [(READERS, "request.allow_unknown_status ?", "true ?")],
+    ),
+    Mutant(
+        "move-status-backward",
+        "P2/backward",
+        [
+            insert_before(
+                SESSION,
+                "const bool has_advanced =",
+                "if (watch.status != Status::kPending) "
+                "deliveries_.push_back({entry.handler, StatusUpdate{}});",
+            )
+        ],
+    ),
+    Mutant(
+        "forget-status-at-restart",
+        "P2/conflict",
+        [(LED_COFLOW, "decided_ = announced_ = fact.outcome;", "")],
+    ),
+    Mutant(
+        "skip-decision",
+        "P2/skipped-step",
+        [(WATCHERS, "outcome.HasEnded() && lacks_decision", "false && lacks_decision")],
+    ),
+    Mutant(
+        "ignore-clock-slew",
+        "P2/late-notice",
+        [
+            (
+                "core/status/follower.cc",
+                "deadline -= Scale(span, kClockRateTolerance);",
+                "deadline -= Scale(span, 0.001);",
+            )
+        ],
+    ),
+    Mutant(
+        "no-gather-timer-notice",
+        "P2/late-notice",
+        [insert_before(GATHER_VIEW, "state_.at_risk = true;", "return std::nullopt;")],
+    ),
+    Mutant(
+        "error-without-notice",
+        "P2/no-notice",
+        [(SESSION, "error->code == ErrorCode::kOutcomeUnknown", "false")],
+    ),
+    Mutant(
+        "deliver-late-demotion",
+        "P2/late-demoted",
+        [(SESSION, "if (update.status == Status::kDemoted &&", "if (false &&")],
+    ),
+    Mutant(
+        "complete-after-deadline",
+        "P2/late-complete",
+        [(LED_COFLOW, "now >= (is_synced ? deadline_ : cutoff)", "now >= cutoff + spec_.timeout")],
+    ),
+    Mutant(
+        "answer-cancel-early",
+        "P2/undecided-cancel",
+        [(WATCHERS, "watcher.kind == Kind::kStatus &&", "")],
+    ),
+    Mutant(
+        "ignore-demotion",
+        "P3/split",
+        [
+            (
+                SENT_COFLOW,
+                "outcome_.GetDemandStatus()",
+                r"services_.options.host == 1 ? Status::kPending : \g<0>",
+            )
+        ],
+    ),
+    Mutant(
+        "ignore-gather-demotion",
+        "P3/split",
+        [
+            (
+                CALL_SERVER,
+                "TrySendQueryDatagram(lead, call.status,",
+                "TrySendQueryDatagram(lead, Status::kPending,",
+            )
+        ],
+    ),
+    Mutant(
+        "forget-demotion-of-gather",
+        "P3/reversal",
+        [
+            (
+                CALL_SERVER,
+                "call.status = sender_.MergeStatus(key, call.status);",
+                "if (shard_index % 2 == 1) call.status = Status::kPending;",
+            )
+        ],
+    ),
+    Mutant(
+        "queue-by-lane",
+        "P3/mixed-queues",
+        [
+            insert_before(
+                TRANSFER,
+                "return GetPayloadQueue(",
+                "if (lane == Lane::kScavenger) return kBulkQueue;",
+            )
+        ],
+    ),
+    Mutant(
+        "forget-unfinished-flow",
+        "P4/unfinished",
+        [
+            (
+                SENT_COFLOW,
+                "void SentCoflow::OfferAgainSoon(SentFlow& flow) {",
+                r"\g<0> flow.handles.clear();",
+            )
+        ],
+    ),
+    Mutant(
+        "acknowledge-stored-flow",
+        "P4/false-success",
+        [
+            (
+                SENT_COFLOW,
+                "case AttemptResult::kStored:",
+                r"\g<0> return RemoveFlow(flow, Done{}, true);",
+            )
+        ],
+    ),
+    Mutant(
+        "conflict-for-duplicate",
+        "api/unexpected-error",
+        [
+            (
+                SENT_COFLOW,
+                "case AttemptResult::kStandby:",
+                r"break; \g<0> return fail(ErrorCode::kConflict, kConflictCause);",
+            )
+        ],
+    ),
+    Mutant(
+        "omit-failed-shards",
+        "api/wrong-result",
+        [
+            (
+                GATHER_VIEW,
+                "shards_[index] != ShardState::kReplied",
+                "shards_[index] == ShardState::kAbsent",
+            )
+        ],
+    ),
+    Mutant(
+        "free-reply-early",
+        "api/repeated-handler",
+        [
+            insert_before(
+                CALL_SERVER,
+                "const auto found = calls_.find(key);",
+                "if (frame.is_retry && calls_.contains(key)) EraseCall(calls_.at(key));",
+            )
+        ],
+    ),
+    Mutant(
+        "drain-forever",
+        "progress",
+        [
+            (
+                "core/node.cc",
+                "void Node::SetDraining(bool is_draining) {",
+                r"\g<0> is_draining = true;",
+            )
+        ],
+    ),
+    Mutant(
+        "keep-facts",
+        "leak",
+        [(INVENTORY, "facts_.EraseFacts(holding.key, FactKind::kReceiver);", "")],
+    ),
+]
