@@ -77,7 +77,7 @@ struct GatherTuning {
   uint64_t unscheduled_request_bytes = 16 << 10;
   // A lead hedges at most this share of its requests, and saves up at most this many hedges.
   double hedge_share = 0.04;
-  uint32_t hedge_burst_count = 64;
+  uint32_t hedge_burst_count = 256;
 };
 
 struct NodeOptions {

@@ -65,7 +65,7 @@ bool Gather::HasSilentSenders() const {
          table_.GetCount(ShardState::kRunning) > 0 || table_.GetCount(ShardState::kFailed) > 0;
 }
 
-bool Gather::CanGrantUnannounced(Lane lane) const {
+bool Gather::CanGrantUnannounced(Lane /*lane*/) const {
   return phase_ == Phase::kRunning && scheduler_.GetNextGrantTime() <= services_.now;
 }
 

@@ -11,15 +11,15 @@ namespace coflow {
 class HedgeBudget {
  public:
   explicit HedgeBudget(const GatherTuning& tuning)
-      : tuning_(tuning), token_count_(tuning.hedge_burst_count) {}
+      : tuning_(tuning), token_count_(tuning.hedge_burst_count / 4.0) {}
 
   void AddRequests(size_t request_count) {
     token_count_ =
-        std::min<double>(token_count_ + tuning_.hedge_share * request_count,
-                         tuning_.hedge_burst_count + tuning_.hedge_share * request_count);
+        std::min<double>(token_count_, tuning_.hedge_burst_count) + tuning_.hedge_share * request_count;
   }
-  bool TryTakeToken() {
-    if (token_count_ < 1) return false;
+  // The last tokens are kept for gathers whose deadline is near.
+  bool TryTakeToken(bool is_urgent) {
+    if (token_count_ < 1 + (is_urgent ? 0 : tuning_.hedge_burst_count / 5.0)) return false;
     --token_count_;
     return true;
   }

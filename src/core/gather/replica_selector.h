@@ -18,23 +18,26 @@ class ReplicaSelector {
 
   // The index of the best replica that is not in `excluded`, if there is one.
   std::optional<uint8_t> Select(const ReplicaList& replicas, ReplicaSet excluded);
-  // Zero for a healthy host; otherwise larger is worse.
+  // How much later than other hosts `host` is expected to respond; very large if it is silent.
   Duration GetPenalty(HostId host);
 
-  // `host` has not responded to a request in the usual time.
-  void NoteSlow(HostId host);
-  void NoteFast(HostId host);
+  // `host` responded `lateness` later than other hosts did.
+  void NoteResponse(HostId host, Duration lateness);
+  // The same for a host that has not responded yet. It is avoided until it is heard from.
+  void NoteSilence(HostId host, Duration lateness);
 
  private:
-  struct SlowHost {
-    Time slow_time;
-    // The host is avoided for this long after `slow_time`. It doubles while the host stays slow.
-    Duration backoff{};
+  struct HostRecord {
+    Duration lateness{};  // A moving average, as of `sample_time`.
+    Time sample_time;
+    bool is_silent = false;
   };
+
+  [[nodiscard]] Duration GetLateness(const HostRecord& record) const;
 
   const NodeServices& services_;
   Peers& peers_;
-  absl::flat_hash_map<HostId, SlowHost> slow_hosts_;
+  std::vector<HostRecord> hosts_;  // Indexed by HostId.
 };
 
 }  // namespace coflow

@@ -48,14 +48,12 @@ size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
 }
 
 // A slow relay would delay its whole group, and the lead gains nothing by relaying for itself.
+// Small differences are ignored, so that healthy hosts take turns.
 HostId RequestWriter::ChooseRelay(const TargetList& targets) {
   if (targets.front().host == targets.back().host) return targets.front().host;
-  return std::find_if(targets.rbegin(), targets.rend() - 1,
-                      [&](const CallTarget& target) {
-                        return target.host != id_.lead &&
-                               selector_.GetPenalty(target.host) == Duration::zero();
-                      })
-      ->host;
+  return std::ranges::min(targets, {}, [&](const CallTarget& target) {
+   return target.host == id_.lead ? Duration::max() : std::chrono::floor<std::chrono::milliseconds>(selector_.GetPenalty(target.host));
+ }).host;
 }
 
 RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
@@ -68,13 +66,15 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
           .min_announced_size = grant.min_announced_size};
 }
 
-void RequestWriter::SendFrame(RequestFrame& frame, bool has_body) {
+HostId RequestWriter::SendFrame(RequestFrame& frame, bool has_body) {
   PayloadRef payload;
   if (has_body) {
     payload = GetPayload(frame.targets.front().shard_index);
     frame.body.emplace(body_).payload = payload->GetResidentBytes();
   }
-  router_.Send(ChooseRelay(frame.targets), frame, payload, request_.deadline);
+  const HostId relay = ChooseRelay(frame.targets);
+  router_.Send(relay, frame, payload, request_.deadline);
+  return relay;
 }
 
 void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGrant& grant) {
@@ -86,7 +86,11 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
   RequestFrame frame = MakeFrame(grant);
   for (std::span rest(targets_); !rest.empty(); rest = rest.subspan(frame.targets.size())) {
     frame.targets.assign(rest.data(), rest.data() + (is_shared ? CountGroup(rest) : 1));
-    SendFrame(frame, has_body);
+    const HostId relay = SendFrame(frame, has_body);
+    for (Shard* shard : shards.last(rest.size()).first(frame.targets.size())) {
+      shard->group_index = rest.front().shard_index;
+      shard->is_relayed = shard->host != relay;
+    }
   }
 }
 

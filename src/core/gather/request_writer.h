@@ -40,7 +40,8 @@ class RequestWriter {
   [[nodiscard]] size_t CountGroup(std::span<const CallTarget> targets) const;
   HostId ChooseRelay(const TargetList& targets);
   [[nodiscard]] RequestFrame MakeFrame(const ReplyGrant& grant) const;
-  void SendFrame(RequestFrame& frame, bool has_body);
+  // Returns the host to which it went.
+  HostId SendFrame(RequestFrame& frame, bool has_body);
   [[nodiscard]] const PayloadRef& GetPayload(uint16_t shard_index) const {
     return request_.requests[request_.requests.size() > 1 ? shard_index : 0];
   }

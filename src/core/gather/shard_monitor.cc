@@ -5,17 +5,19 @@ namespace {
 
 // A shard is hedged, or asked again, this many mean deviations after the usual response time.
 constexpr int kHedgeDeviationCount = 4;
-constexpr int kUrgentHedgeDeviationCount = 1;
+constexpr int kUrgentHedgeDeviationCount = 0;
 constexpr int kRetryDeviationCount = 6;
 constexpr Duration kMinResponseTimeout = 500us;
 // Each check visits every shard, so checks are at least this far apart.
 constexpr Duration kMinCheckInterval = 250us;
 // Retries also renew grants, so they are more frequent than those expire.
 constexpr Duration kMaxRetryBackoff = 50ms;
+// A host that returns an error, or whose egress port is busy, counts as this late.
+constexpr Duration kUnhealthyLateness = 20ms;
 constexpr double kRetriesPerResponse = 0.25;
 constexpr double kRetriesWithoutResponse = 4;
-// If more than this share of the shards is late, the cause is not those hosts.
-constexpr double kMaxLateShare = 0.125;
+// If late shards exceed this share of those that have responded, the cause is not those hosts.
+constexpr double kMaxLateShare = 0.25;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
       upload_time_(upload_time),
       has_replicas_(std::ranges::any_of(table.GetShards(), [&](const Shard& shard) {
         return table.HasReplicaOutside(shard, shard.chosen_replicas);
-      })) {}
+      })), group_delays_(table.GetSize()) {}
 
 ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const {
   const Duration rtt = ports_.GetTransmitter().GetRtt().GetSmoothed();
@@ -83,12 +85,24 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
 
 ShardMonitor::Timeouts ShardMonitor::ComputeHedgeTimeouts() const {
   // On a busy port, the bytes of a second reply can cost another coflow its deadline.
-  if (!has_replicas_ || scheduler_.IsPortBusy()) return ComputeRetryTimeouts();
-  // Near the deadline, a hedge is useful only if it is early.
-  const Timeouts timeouts = ComputeTimeouts(kHedgeDeviationCount);
-  const bool is_urgent =
-      request_.deadline - services_.now < 3 * (timeouts.handler + timeouts.network);
-  return is_urgent ? ComputeTimeouts(kUrgentHedgeDeviationCount) : timeouts;
+  if (scheduler_.IsPortBusy() || IsBackground(demand_.GetLane())) return ComputeRetryTimeouts();
+  return ComputeTimeouts(IsUrgent() ? kUrgentHedgeDeviationCount : kHedgeDeviationCount);
+}
+
+// Near the deadline, a hedge is useful only if it is early.
+bool ShardMonitor::IsUrgent() const {
+  return request_.deadline - services_.now < ComputeResponseBound() * 3 / 2;
+}
+
+// No shard of the group has responded, so probably none has the request.
+bool ShardMonitor::IsRelayLate(const Shard& shard) const {
+  return shard.state == ShardState::kAwaited && shard.request_count == 1 && shard.is_relayed &&
+         !group_delays_[shard.group_index];
+}
+
+void ShardMonitor::NoteSilence(const Shard& shard) {
+  const Time usual_time = ComputeTimeouts(0).GetDueTime(shard);
+  model_.selector.NoteSilence(shard.host, std::max(services_.now - usual_time, Duration::zero()));
 }
 
 void ShardMonitor::NoteRequests() {
@@ -105,19 +119,19 @@ void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_
   if (is_first) NoteRequests();
   if (shard.state != ShardState::kAwaited || shard.request_count > 1) return;
   const Time ready_time = std::max(shard.start_time + upload_time_ + handler_time, shard.wait_time);
-  model_.network_delay.AddSample(std::max(services_.now - ready_time, Duration::zero()));
-  const Duration usual_time = handler_time_.GetMean() + model_.network_delay.GetMean();
-  if (services_.now - ready_time + handler_time > 2 * usual_time + 4 * kMinResponseTimeout) {
-    model_.selector.NoteSlow(host);
-  } else {
-    model_.selector.NoteFast(host);
-  }
+  const Duration delay = std::max(services_.now - ready_time, Duration::zero());
+  model_.network_delay.AddSample(delay);
+  // A delay that the whole group shares is not the fault of this host.
+  if (is_first) first_delay_ = delay;
+  std::optional<Duration>& group_delay = group_delays_[shard.group_index];
+  model_.selector.NoteResponse(host, std::max(delay - group_delay.value_or(first_delay_) + handler_time - handler_time_.GetMean(), Duration::zero()));
+  if (!group_delay) group_delay = delay;
 }
 
 void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
   if (shard.state != ShardState::kAwaited) return;
   const bool is_sending = shard.receiver && shard.receiver->GetTransfer().GetSender() == shard.host;
-  if (progress == CallProgress::kQueued) model_.selector.NoteSlow(shard.host);
+  if (progress == CallProgress::kQueued) model_.selector.NoteResponse(shard.host, kUnhealthyLateness);
   table_.SetState(shard, is_sending                          ? ShardState::kReceiving
                          : progress == CallProgress::kQueued ? ShardState::kQueued
                                                              : ShardState::kRunning);
@@ -135,9 +149,9 @@ bool ShardMonitor::FailOver(Shard& shard, HostId host, ErrorCode code) {
   shard.failed_replicas |= table_.GetReplicaSet(shard, host);
   if (host != shard.host) return true;
   if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
-  model_.selector.NoteSlow(host);
+  model_.selector.NoteResponse(host, kUnhealthyLateness);
   // Moving all the work of an overloaded replica would overload the next one.
-  if (code == ErrorCode::kResourceExhausted && !model_.hedge_budget.TryTakeToken()) return false;
+  if (code == ErrorCode::kResourceExhausted && !model_.hedge_budget.TryTakeToken(/*is_urgent=*/true)) {return false;}
   table_.SwitchReplica(shard, shard.failed_replicas);
   ++services_.metrics.requests_failed_over;
   scheduler_.QueueRetry(shard);
@@ -154,10 +168,10 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
 
 bool ShardMonitor::TryHedge(Shard& shard) {
   if (IsBackground(demand_.GetLane()) || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
-      !model_.hedge_budget.TryTakeToken()) {
+      !model_.hedge_budget.TryTakeToken(IsUrgent())) {
     return false;
   }
-  model_.selector.NoteSlow(shard.host);
+  NoteSilence(shard);
   table_.SwitchReplica(shard, shard.chosen_replicas);
   ++hedge_count_;
   ++services_.metrics.requests_hedged;
@@ -169,7 +183,7 @@ void ShardMonitor::Retry(Shard& shard) {
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
   // A host that ignores a direct retry too is dead or cut off, so another replica adds no load.
   if (shard.timeout_count > 1) {
-    model_.selector.NoteSlow(shard.host);
+    NoteSilence(shard);
     if (request_.requests.size() > 1 || request_.requests.front()->GetSize() > 256) {
       ports_.GetPeers().CheckPathMtu(shard.host);
     }
@@ -186,7 +200,7 @@ void ShardMonitor::CheckShards() {
   const Time now = services_.now;
   const Timeouts retry_timeouts = ComputeRetryTimeouts();
   const Timeouts hedge_timeouts = ComputeHedgeTimeouts();
-  const bool is_hedging = has_replicas_ && HasFewLateShards(hedge_timeouts);
+  const bool is_hedging = HasFewLateShards(hedge_timeouts);
   if (now >= next_probe_time_) {
     retry_credit_ = std::max(retry_credit_, kRetriesWithoutResponse);
     const Duration age = now - (request_.deadline - request_.timeout);
@@ -201,11 +215,15 @@ void ShardMonitor::CheckShards() {
     } else if (shard.state < ShardState::kAwaited || shard.state > ShardState::kQueued) {
       continue;
     }
-    if (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas)) {
+    const bool is_relay_late = IsRelayLate(shard);
+ if (is_relay_late || (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas))) {
       const Time hedge_time = hedge_timeouts.GetDueTime(shard);
       if (hedge_time > now || !is_hedging) {
         next_time = std::min(next_time, std::max(hedge_time, now + (now - hedge_time) / 4));
-      } else if (TryHedge(shard)) {
+      } else if (is_relay_late && retry_credit_ >= 1) {
+ Retry(shard);
+ continue;
+ } else if (!is_relay_late && TryHedge(shard)) {
         continue;
       }
     }

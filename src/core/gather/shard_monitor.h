@@ -64,6 +64,9 @@ class ShardMonitor {
   [[nodiscard]] Timeouts ComputeHedgeTimeouts() const;
   [[nodiscard]] Time ComputeRetryTime(const Shard& shard, Timeouts timeouts) const;
   [[nodiscard]] bool HasFewLateShards(const Timeouts& timeouts) const;
+  [[nodiscard]] bool IsUrgent() const;
+  [[nodiscard]] bool IsRelayLate(const Shard& shard) const;
+  void NoteSilence(const Shard& shard);
   bool TryHedge(Shard& shard);
   void Retry(Shard& shard);
 
@@ -77,6 +80,9 @@ class ShardMonitor {
   LatencyEstimator& handler_time_;
   const Duration upload_time_;
   const bool has_replicas_;
+  // The network delay of the first response of the gather, and of each group by its index.
+  Duration first_delay_{};
+  std::vector<std::optional<Duration>> group_delays_;
   Time check_time_ = kNever;
   Time next_probe_time_;  // When retries get credit without a response.
   double retry_credit_ = 0;
