@@ -1,0 +1,1 @@
+coflow_add_test(gather_core_test coflow_sim)

@@ -1,0 +1,77 @@
+// Retries, relays, hedging and failover.
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+TEST_F(GatherTest, RetriesBypassARelayThatForwardsNothing) {
+  Start({.host_count = 101, .fabric = {.link_mbps = 10'000}});
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source == 0 || datagram.destination == 0;
+  });
+  ExpectComplete(Launch({.timeout = 100ms, .shards = MakeShards(100)}));
+  EXPECT_EQ(calls.size(), 100);
+}
+
+TEST_F(GatherTest, SlowHandlersAreNotPolledOnceTheirLatencyIsKnown) {
+  Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
+  handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 60ms}; };
+  ExpectComplete(Launch({.timeout = 200ms, .shards = MakeShards(40)}));
+  const uint64_t retry_count = GetLeadMetrics().requests_retried;
+  ExpectComplete(Launch({.timeout = 200ms, .shards = MakeShards(40)}));
+  EXPECT_EQ(GetLeadMetrics().requests_retried, retry_count);
+}
+
+TEST_F(GatherTest, StalledReplicaIsHedgedAndThenAvoided) {
+  Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host == 5 ? 500ms : 1ms};
+  };
+  for (int round = 0; round < 30; ++round) {
+    Observation& seen = Launch({.timeout = 50ms, .shards = MakeShards(20, 2)});
+    ExpectComplete(seen);
+    EXPECT_EQ(seen.results.at(4).host, 25);
+  }
+  EXPECT_THAT(GetLeadMetrics().requests_hedged, testing::AllOf(testing::Ge(1), testing::Le(6)));
+}
+
+TEST_F(GatherTest, DeadReplicaIsAvoidedUntilItReturns) {
+  Start({.host_count = 3, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+  const GatherRequest request{.timeout = 200ms, .shards = {{1, 2}}};
+  ExpectComplete(Launch(request));
+  cluster->GetHost(1).Kill();
+  for (int round = 0; round < 5; ++round) ExpectComplete(Launch(request));
+  EXPECT_EQ(GetLeadMetrics().requests_failed_over, 1);
+
+  ASSERT_TRUE(cluster->GetHost(1).Start());
+  cluster->RunFor(60s);
+  EXPECT_EQ(RunGather(request).results.at(0).host, 1);
+}
+
+TEST_F(GatherTest, SlowdownOfEveryReplicaAddsLittleLoad) {
+  Start({.host_count = 121, .fabric = {.link_mbps = 10'000}});
+  const GatherRequest request{.timeout = 100ms, .shards = MakeShards(40, 3)};
+  for (int round = 0; round < 5; ++round) ExpectComplete(Launch(request));
+  calls.clear();
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), calls.size() * 7919 % 200 * 1ms};
+  };
+  for (int round = 0; round < 200; ++round) RunGather(request);
+  EXPECT_LE(calls.size(), 200 * 40 * 1.05);
+}
+
+TEST_F(GatherTest, CutOffLeadSendsFewRetriesAndResumesAfterTheHeal) {
+  Start({.host_count = 401, .fabric = {.link_mbps = 10'000}});
+  const GatherRequest request{.timeout = 900ms, .shards = MakeShards(400)};
+  ExpectComplete(Launch(request));
+  cluster->GetFabric().Partition({0});
+  Observation& seen = Launch(request);
+  cluster->RunFor(500ms);
+  EXPECT_LT(GetLeadMetrics().requests_retried, 200);
+  cluster->GetFabric().HealPartitions();
+  ExpectComplete(seen);
+  EXPECT_LT(seen.update_delays.back(), 600ms);
+}
+
+}  // namespace
+}  // namespace coflow

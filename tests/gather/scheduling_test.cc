@@ -1,0 +1,79 @@
+// How gathers share the ports of their lead and of their senders.
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+// At 100 Mbps, 100 replies of 10 KB take 87 ms.
+TEST_F(GatherTest, GatherThatDoesNotFitIsDemotedAfterOnlyItsSample) {
+  Start({.host_count = 101});
+  reply_size = 10'000;
+  Observation& first = Launch({.id = 1, .timeout = 110ms, .shards = MakeShards(100)});
+  cluster->RunFor(20ms);
+  const Observation& second = Launch({.id = 2, .timeout = 100ms, .shards = MakeShards(100)});
+  cluster->RunFor(20ms);
+  ASSERT_EQ(second.updates.size(), 1);
+  EXPECT_EQ(second.updates.front().status, Status::kDemoted);
+  EXPECT_EQ(std::ranges::count(calls, 2, [](const auto& entry) { return entry.call.coflow_id; }),
+            GatherTuning().sample_size);
+  ExpectComplete(first);
+}
+
+TEST_F(GatherTest, EarlierDeadlineOvertakesARunningGather) {
+  Start({.host_count = 101});
+  reply_size = 10'000;
+  Observation& large = Launch({.timeout = 300ms, .shards = MakeShards(100)});
+  cluster->RunFor(10ms);
+  ExpectComplete(Launch({.timeout = 25ms, .shards = MakeShards(20)}));
+  EXPECT_FALSE(large.HasEnded());
+  ExpectComplete(large);
+}
+
+TEST_F(GatherTest, SenderProposesDemotionWhenItsOwnPortIsFull) {
+  Start({.host_count = 3});
+  reply_size = 1'000'000;
+  SimulatedHost& other_caller = cluster->GetHost(2);
+  other_caller.Submit(GatherRequest{.service = kTestService,
+                                    .deadline = other_caller.GetLocalTime() + 100ms,
+                                    .timeout = 100ms,
+                                    .shards = {{1}},
+                                    .requests = {MakeTestPayload(0, 10)}});
+  cluster->RunFor(10ms);
+  const Observation& seen = RunGather({.timeout = 120ms, .shards = {{1}}});
+  EXPECT_EQ(seen.updates.front().status, Status::kDemoted);
+  EXPECT_LT(seen.update_delays.front(), 5ms);
+  EXPECT_EQ(other_caller.GetMetrics().gathers_completed, 1);
+}
+
+TEST_F(GatherTest, SlowHandlersComputeWhileTheGatherWaitsForItsTurn) {
+  Start({.host_count = 101});
+  reply_size = 10'000;
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), call.coflow_id == 1 && host % 10 == 0 ? 120ms : 0ms};
+  };
+  ExpectComplete(Launch({.id = 1, .timeout = 400ms, .shards = MakeShards(100)}));
+  Observation& first = Launch({.id = 0, .timeout = 110ms, .shards = MakeShards(100)});
+  cluster->RunFor(5ms);
+  ExpectComplete(Launch({.id = 1, .timeout = 200ms, .shards = MakeShards(100)}));
+  ExpectComplete(first);
+}
+
+TEST_F(GatherTest, HandlersThatEndTogetherOverflowThePortAtMostOnce) {
+  Start({.host_count = 401, .fabric = {.link_mbps = 1000}});
+  reply_size = 12'000;
+  Time end_time;
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), std::max(end_time - cluster->GetTime(), Duration::zero())};
+  };
+  uint64_t first_drop_count = 0;
+  for (int round = 0; round < 6; ++round) {
+    end_time = cluster->GetTime() + 60ms;
+    ExpectComplete(Launch({.timeout = 300ms, .shards = MakeShards(400)}));
+    if (round == 0) first_drop_count = GetFabricCounters().port_drops;
+  }
+  EXPECT_LT(first_drop_count, 400);
+  EXPECT_EQ(GetFabricCounters().port_drops, first_drop_count);
+}
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,201 @@
+// The frames that one node sends in answer to the frames of a gather.
+#include "core/transcript.h"
+
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The node serves, and host 1 is the lead.
+class SenderTranscriptTest : public testing::Test {
+ protected:
+  static constexpr HostId kLead = 1;
+
+  void SetUp() override {
+    transcript.GetHost().Submit(ServeRequest{kTestService}, [this](const NodeReply& reply) {
+      if (const auto* call = std::get_if<ServiceCall>(&reply)) calls.push_back(*call);
+    });
+    transcript.RunFor(1ms);
+  }
+  RequestFrame MakeRequest(uint64_t sequence = 1) {
+    SimulatedHost& lead = transcript.GetPeer(kLead);
+    return {.gather = {kLead, lead.GetBootId(), sequence},
+            .issue_time = lead.GetLocalTime(),
+            .time_left = 900ms,
+            .granted_size = 1000,
+            .targets = {{Transcript::kSelf, 0}},
+            .body = RequestBody{.service = AsBytes(kTestService),
+                                .service_owner_uid = kSimulatedUid,
+                                .caller_uid = kSimulatedUid,
+                                .timeout = 900ms}};
+  }
+  void Answer(size_t call_index, uint64_t size) {
+    const PayloadRef reply = MakeTestPayload(call_index, size);
+    SimulatedHost& host = transcript.GetHost();
+    host.Submit(AnswerRequest{calls.at(call_index).call_id, host.GetLocalTime(),
+                              ComputePayloadChecksum(reply), reply},
+                nullptr);
+    transcript.RunFor(1ms);
+  }
+  // The payload sizes of the ReplyFrames of the last step.
+  [[nodiscard]] std::vector<size_t> ListSentSizes() const {
+    std::vector<size_t> sizes;
+    for (const auto& frame : transcript.ListFrames<ReplyFrame>(kLead)) {
+      sizes.push_back(frame.payload.size());
+    }
+    return sizes;
+  }
+
+  std::vector<ServiceCall> calls;
+  Transcript transcript;
+};
+
+TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
+  RequestFrame request = MakeRequest();
+  transcript.Feed(kLead, request);
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+
+  request.is_retry = true;
+  transcript.Feed(kLead, request);
+  EXPECT_EQ(transcript.ListFrames<CallProgressFrame>(kLead).at(0).progress, CallProgress::kRunning);
+
+  Answer(0, 500);
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("ReplyFrame to 1"));
+  transcript.Feed(kLead, request);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(500));
+
+  transcript.RunFor(2s);
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+  transcript.Feed(kLead, request);  // Its deadline has passed.
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(SenderTranscriptTest, OnlyTheLeadsOwnFrameIsRelayed) {
+  RequestFrame request = MakeRequest();
+  request.targets = {{2, 5}, {2, 6}, {Transcript::kSelf, 0}, {3, 7}};
+  transcript.Feed(kLead, request);
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("RequestFrame to 2", "RequestFrame to 3"));
+  EXPECT_THAT(transcript.ListFrames<RequestFrame>(2).at(0).targets,
+              ElementsAre(CallTarget{2, 5}, CallTarget{2, 6}));
+  transcript.Feed(4, request);
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+}
+
+TEST_F(SenderTranscriptTest, WithoutAGrantOnlyALargeReplyIsAnnounced) {
+  RequestFrame request = MakeRequest();
+  request.granted_size = 0;
+  request.min_announced_size = 6000;
+  request.targets = {{Transcript::kSelf, 0}, {Transcript::kSelf, 1}};
+  transcript.Feed(kLead, request);
+  Answer(0, 500);
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+  Answer(1, 50'000);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(0));
+
+  RequestFrame grant = MakeRequest();
+  grant.body.reset();
+  transcript.Feed(kLead, grant);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(500));
+
+  grant.targets = {{Transcript::kSelf, 2}};
+  transcript.Feed(kLead, grant);
+  EXPECT_EQ(transcript.ListFrames<CallProgressFrame>(kLead).at(0).progress, CallProgress::kUnknown);
+}
+
+TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
+  transcript.Feed(kLead, MakeRequest(1));
+  transcript.RunFor(5s);
+  const RequestFrame request = MakeRequest(2);
+  transcript.RunFor(101ms);
+  transcript.Feed(2, request);
+  Answer(1, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(0));
+
+  transcript.Feed(kLead,
+                  GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 797ms});
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
+}
+
+TEST_F(SenderTranscriptTest, DemotionOutranksARequestThatArrivesAfterIt) {
+  const RequestFrame request = MakeRequest();
+  transcript.Feed(kLead, GatherStatusFrame{request.gather, Status::kDemoted, request.targets});
+  transcript.Feed(2, request);
+  Answer(0, 500);
+  ASSERT_THAT(ListSentSizes(), ElementsAre(500));
+  EXPECT_EQ(transcript.GetDatagrams().front().queue, kDemotedQueue);
+}
+
+TEST_F(SenderTranscriptTest, RelayedRequestOfAnotherIncarnationIsDropped) {
+  RequestFrame request = MakeRequest();
+  ++request.gather.lead_boot_id;
+  transcript.Feed(2, request);
+  EXPECT_THAT(calls, IsEmpty());
+}
+
+// The node leads a gather of one shard, whose replicas are hosts 1 and 2.
+class LeadTranscriptTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    SimulatedHost& host = transcript.GetHost();
+    host.Submit(GatherRequest{.service = kTestService,
+                              .deadline = host.GetLocalTime() + 500ms,
+                              .timeout = 500ms,
+                              .shards = {{1, 2}},
+                              .requests = {MakeTestPayload(0, 10)}},
+                [this](const NodeReply& reply) {
+                  std::ranges::copy(std::get<GatherProgress>(reply).results,
+                                    std::back_inserter(results));
+                });
+    transcript.RunFor(100us);
+    ASSERT_THAT(transcript.ListOutput(), ElementsAre("RequestFrame to 1"));
+    key = transcript.ListFrames<RequestFrame>(1).front().gather.GetKey();
+  }
+  [[nodiscard]] ReplyFrame MakeReply(std::string_view text) const {
+    return {.key = key,
+            .size = text.size(),
+            .checksum = ComputeChecksum(AsBytes(text)),
+            .payload = AsBytes(text)};
+  }
+
+  std::vector<ShardResult> results;
+  Transcript transcript;
+  CoflowKey key = 0;
+};
+
+TEST_F(LeadTranscriptTest, IgnoresAHostThatItDidNotAsk) {
+  transcript.Feed(2, MakeReply("unrequested"));
+  transcript.Feed(3, MakeReply("unrequested"));
+  EXPECT_THAT(results, IsEmpty());
+  transcript.Feed(1, MakeReply("requested"));
+  EXPECT_EQ(results.size(), 1);
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+}
+
+TEST_F(LeadTranscriptTest, CorruptRepliesFailOverAndAreNeverDelivered) {
+  ReplyFrame corrupt = MakeReply("reply");
+  ++corrupt.checksum;
+  transcript.Feed(1, corrupt);
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("RequestFrame to 2"));
+
+  corrupt.payload = AsBytes("re");
+  transcript.Feed(2, corrupt);
+  transcript.Feed(2, DataFrame{.key = key, .offset = 2, .payload = AsBytes("ply")});
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results.front().result.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(LeadTranscriptTest, ProposalDemotesOnceAndLaterGrantsSaySo) {
+  transcript.Feed(1, GatherProposalFrame{key, {.host = 1, .side = PortSide::kEgress}});
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("GatherStatusFrame to 1"));
+  transcript.Feed(1, GatherProposalFrame{key, {.host = 1, .side = PortSide::kEgress}});
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+  transcript.Feed(1, ReplyFrame{.key = key, .size = 2000, .ungranted_size = 2000});
+  EXPECT_EQ(transcript.ListFrames<GrantFrame>(1).at(0).status, Status::kDemoted);
+}
+
+}  // namespace
+}  // namespace coflow
