@@ -15,6 +15,7 @@ class SimulatedCluster;
 enum class StoreKind : uint8_t {
   kDisk,    // The real store, over a MemoryFileSystem.
   kTiming,  // A TimingStore: a restarted host has an empty disk.
+  kNone,    // No store, as in an embedded node without a data directory: only gathers work.
 };
 
 struct SimulatedClusterOptions {

@@ -158,7 +158,7 @@ Result<> SimulatedHost::Start() {
   }
   if (options_.store_kind == StoreKind::kTiming) {
     store_ = std::make_unique<TimingStore>(disk_);
-  } else {
+  } else if (options_.store_kind == StoreKind::kDisk) {
     StoreOptions store_options = options_.store;
     store_options.seed = node_options.boot_id;
     auto store = OpenStore(file_system_, disk_, store_options);

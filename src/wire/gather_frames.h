@@ -152,6 +152,7 @@ inline constexpr size_t kMaxReplyHeaderBytes = 28;
 
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.
+  kStarted,  // A retry has started the call, so the first request was lost or is delayed.
   kRunning,  // The request is arriving, waits for its handler, or is being handled.
   kQueued,   // The reply waits for its turn at the egress port, or for a GrantFrame.
   kFailed,

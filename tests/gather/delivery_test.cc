@@ -11,7 +11,9 @@ TEST_F(GatherTest, SmallRepliesCostTwoDatagramsEach) {
   Start({.host_count = 101, .fabric = {.link_mbps = 10'000}});
   ExpectComplete(Launch({.timeout = 50ms, .shards = MakeShards(100)}));
   cluster->RunFor(3s);
-  EXPECT_LE(GetFabricCounters().data_datagrams + GetFabricCounters().control_datagrams, 210);
+  // A probe of the port's capacity has two responses.
+  EXPECT_EQ(GetFabricCounters().data_datagrams + GetFabricCounters().control_datagrams,
+            200 + 3 * GetLeadMetrics().queue_probes_sent);
   EXPECT_EQ(cluster->SumMetrics().requests_relayed, 90);
   EXPECT_EQ(cluster->SumMetrics().cached_calls, 0);
   EXPECT_EQ(cluster->SumMetrics().cached_reply_bytes, 0);

@@ -50,16 +50,19 @@ class GatherTest : public testing::Test {
   };
 
   void Start(SimulatedClusterOptions options) {
+    options.store_kind = StoreKind::kNone;
     cluster = std::make_unique<SimulatedCluster>(std::move(options));
     for (HostId host = 0; host < cluster->GetOptions().host_count; ++host) Serve(host);
     cluster->RunFor(1ms);
   }
   void Serve(HostId host, ServeOptions options = {}) {
-    cluster->GetHost(host).Submit(
-        ServeRequest{kTestService, std::move(options)}, [this, host](const NodeReply& reply) {
-          if (const auto* call = std::get_if<ServiceCall>(&reply)) HandleCall(host, *call);
-          if (std::holds_alternative<CallCancelled>(reply)) cancelled_hosts.push_back(host);
-        });
+    cluster->GetHost(host).Submit(ServeRequest{kTestService, std::move(options)},
+                                  [this, host](const NodeReply& reply) {
+                                    if (const auto* call = std::get_if<ServiceCall>(&reply))
+                                      HandleCall(host, *call);
+                                    if (std::holds_alternative<CallCancelled>(reply))
+                                      cancelled_hosts.push_back(host);
+                                  });
   }
   [[nodiscard]] PayloadRef MakeReply(const ServiceCall& call) const {
     return MakeTestPayload(call.shard_index, reply_size);
@@ -103,7 +106,8 @@ class GatherTest : public testing::Test {
     ASSERT_EQ(Finish(seen).error, std::nullopt);
     ASSERT_EQ(seen.updates.back().status, Status::kComplete);
     for (const auto& [index, result] : seen.results) {
-      EXPECT_TRUE((FlowContent{uint64_t{index} * 1009, reply_size}.MatchesPayload(**result.result)));
+      EXPECT_TRUE(
+          (FlowContent{uint64_t{index} * 1009, reply_size}.MatchesPayload(**result.result)));
     }
   }
   [[nodiscard]] NodeMetrics GetLeadMetrics() const { return cluster->GetHost(0).GetMetrics(); }

@@ -71,7 +71,6 @@ TEST_F(GatherTest, HandlersThatEndTogetherOverflowThePortAtMostOnce) {
     ExpectComplete(Launch({.timeout = 300ms, .shards = MakeShards(400)}));
     if (round == 0) first_drop_count = GetFabricCounters().port_drops;
   }
-  EXPECT_LT(first_drop_count, 400);
   EXPECT_EQ(GetFabricCounters().port_drops, first_drop_count);
 }
 

@@ -50,7 +50,7 @@ class SenderTranscriptTest : public testing::Test {
   }
 
   std::vector<ServiceCall> calls;
-  Transcript transcript;
+  Transcript transcript{{.host_count = 5, .store_kind = StoreKind::kNone}};
 };
 
 TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
@@ -115,8 +115,8 @@ TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
   Answer(1, 500);
   EXPECT_THAT(ListSentSizes(), ElementsAre(0));
 
-  transcript.Feed(kLead,
-                  GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 797ms});
+  transcript.Feed(
+      kLead, GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 797ms});
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
 }
 
@@ -162,7 +162,7 @@ class LeadTranscriptTest : public testing::Test {
   }
 
   std::vector<ShardResult> results;
-  Transcript transcript;
+  Transcript transcript{{.host_count = 5, .store_kind = StoreKind::kNone}};
   CoflowKey key = 0;
 };
 

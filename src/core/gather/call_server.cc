@@ -95,26 +95,28 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
   const auto found = calls_.find(key);
-  if (found == calls_.end() && !frame.body) {
+  const bool is_new = found == calls_.end();
+  if (is_new && !frame.body) {
     const bool is_arriving = router_.IsDownloading(key.first, shard_index);
     return transmitter_.Post(
         lead, CallProgressFrame{key.first, shard_index,
                                 is_arriving ? CallProgress::kRunning : CallProgress::kUnknown});
   }
-  const Result<Call*> started =
-      found != calls_.end() ? &found->second : StartCall(frame, key, deadline, payload);
+  const Result<Call*> started = is_new ? StartCall(frame, key, deadline, payload) : &found->second;
   if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
   Call& call = **started;
   call.status = std::max(call.status, frame.status);
   // A relayed request without a grant can arrive after the grant that followed it.
-  if (found != calls_.end() && frame.min_announced_size > 0) return;
+  if (!is_new && frame.min_announced_size > 0) return;
   call.min_announced_size = frame.min_announced_size;
   // A retry grants little, but does not revoke a grant that is still unused.
   const uint64_t unused_size = call.state == CallState::kRunning ? call.grant.size : 0;
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .lane = frame.lane,
                 .expiry = issue_time + kGrantLifetime};
-  frame.is_retry ? RespondToRetry(call) : Respond(call);
+  if (!frame.is_retry) return Respond(call);
+  if (!is_new) return RespondToRetry(call);
+  transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kStarted});
 }
 
 void CallServer::RespondToRetry(Call& call) {

@@ -14,8 +14,8 @@ class HedgeBudget {
       : tuning_(tuning), token_count_(tuning.hedge_burst_count / 4.0) {}
 
   void AddRequests(size_t request_count) {
-    token_count_ =
-        std::min<double>(token_count_, tuning_.hedge_burst_count) + tuning_.hedge_share * request_count;
+    token_count_ = std::min<double>(token_count_, tuning_.hedge_burst_count) +
+                   tuning_.hedge_share * request_count;
   }
   // The last tokens are kept for gathers whose deadline is near.
   bool TryTakeToken(bool is_urgent) {

@@ -51,9 +51,14 @@ size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
 // Small differences are ignored, so that healthy hosts take turns.
 HostId RequestWriter::ChooseRelay(const TargetList& targets) {
   if (targets.front().host == targets.back().host) return targets.front().host;
-  return std::ranges::min(targets, {}, [&](const CallTarget& target) {
-   return target.host == id_.lead ? Duration::max() : std::chrono::floor<std::chrono::milliseconds>(selector_.GetPenalty(target.host));
- }).host;
+  return std::ranges::min(targets, {},
+                          [&](const CallTarget& target) {
+                            return target.host == id_.lead
+                                       ? Duration::max()
+                                       : std::chrono::floor<std::chrono::milliseconds>(
+                                             selector_.GetPenalty(target.host));
+                          })
+      .host;
 }
 
 RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {

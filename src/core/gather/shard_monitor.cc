@@ -14,6 +14,8 @@ constexpr Duration kMinCheckInterval = 250us;
 constexpr Duration kMaxRetryBackoff = 50ms;
 // A host that returns an error, or whose egress port is busy, counts as this late.
 constexpr Duration kUnhealthyLateness = 20ms;
+// As in a slow start, retries multiply while they bring replies.
+constexpr double kRetriesPerUsefulRetry = 1.5;
 constexpr double kRetriesPerResponse = 0.25;
 constexpr double kRetriesWithoutResponse = 4;
 // If late shards exceed this share of those that have responded, the cause is not those hosts.
@@ -33,9 +35,12 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
       model_(model),
       handler_time_(handler_time),
       upload_time_(upload_time),
-      has_replicas_(std::ranges::any_of(table.GetShards(), [&](const Shard& shard) {
-        return table.HasReplicaOutside(shard, shard.chosen_replicas);
-      })), group_delays_(table.GetSize()) {}
+      has_replicas_(std::ranges::any_of(table.GetShards(),
+                                        [&](const Shard& shard) {
+                                          return table.HasReplicaOutside(shard,
+                                                                         shard.chosen_replicas);
+                                        })),
+      group_delays_(table.GetSize()) {}
 
 ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const {
   const Duration rtt = ports_.GetTransmitter().GetRtt().GetSmoothed();
@@ -111,9 +116,17 @@ void ShardMonitor::NoteRequests() {
   check_time_ = std::min(check_time_, services_.now + handler_time + timeouts.network);
 }
 
+void ShardMonitor::AddRetryCredit(double credit) {
+  const bool was_exhausted = retry_count_ > 0 && retry_credit_ < 1;
+  retry_credit_ += credit;
+  if (was_exhausted && retry_credit_ >= 1) {
+    check_time_ = std::min(check_time_, services_.now + kMinCheckInterval);
+  }
+}
+
 void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_time) {
   const bool is_first = response_count_++ == 0;
-  retry_credit_ += shard.timeout_count > 0 ? 1 : kRetriesPerResponse;
+  AddRetryCredit(shard.timeout_count > 0 ? kRetriesPerUsefulRetry : kRetriesPerResponse);
   shard.timeout_count = 0;
   handler_time_.AddSample(handler_time);
   if (is_first) NoteRequests();
@@ -124,14 +137,23 @@ void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_
   // A delay that the whole group shares is not the fault of this host.
   if (is_first) first_delay_ = delay;
   std::optional<Duration>& group_delay = group_delays_[shard.group_index];
-  model_.selector.NoteResponse(host, std::max(delay - group_delay.value_or(first_delay_) + handler_time - handler_time_.GetMean(), Duration::zero()));
+  model_.selector.NoteResponse(host, std::max(delay - group_delay.value_or(first_delay_) +
+                                                  handler_time - handler_time_.GetMean(),
+                                              Duration::zero()));
   if (!group_delay) group_delay = delay;
 }
 
 void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
   if (shard.state != ShardState::kAwaited) return;
+  if (progress == CallProgress::kStarted) {
+    AddRetryCredit(kRetriesPerUsefulRetry);
+    shard.start_time = services_.now;
+    shard.timeout_count = 0;
+    return;
+  }
   const bool is_sending = shard.receiver && shard.receiver->GetTransfer().GetSender() == shard.host;
-  if (progress == CallProgress::kQueued) model_.selector.NoteResponse(shard.host, kUnhealthyLateness);
+  if (progress == CallProgress::kQueued)
+    model_.selector.NoteResponse(shard.host, kUnhealthyLateness);
   table_.SetState(shard, is_sending                          ? ShardState::kReceiving
                          : progress == CallProgress::kQueued ? ShardState::kQueued
                                                              : ShardState::kRunning);
@@ -151,7 +173,10 @@ bool ShardMonitor::FailOver(Shard& shard, HostId host, ErrorCode code) {
   if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
   model_.selector.NoteResponse(host, kUnhealthyLateness);
   // Moving all the work of an overloaded replica would overload the next one.
-  if (code == ErrorCode::kResourceExhausted && !model_.hedge_budget.TryTakeToken(/*is_urgent=*/true)) {return false;}
+  if (code == ErrorCode::kResourceExhausted &&
+      !model_.hedge_budget.TryTakeToken(/*is_urgent=*/true)) {
+    return false;
+  }
   table_.SwitchReplica(shard, shard.failed_replicas);
   ++services_.metrics.requests_failed_over;
   scheduler_.QueueRetry(shard);
@@ -216,14 +241,15 @@ void ShardMonitor::CheckShards() {
       continue;
     }
     const bool is_relay_late = IsRelayLate(shard);
- if (is_relay_late || (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas))) {
+    if (is_relay_late ||
+        (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas))) {
       const Time hedge_time = hedge_timeouts.GetDueTime(shard);
       if (hedge_time > now || !is_hedging) {
         next_time = std::min(next_time, std::max(hedge_time, now + (now - hedge_time) / 4));
       } else if (is_relay_late && retry_credit_ >= 1) {
- Retry(shard);
- continue;
- } else if (!is_relay_late && TryHedge(shard)) {
+        Retry(shard);
+        continue;
+      } else if (!is_relay_late && TryHedge(shard)) {
         continue;
       }
     }

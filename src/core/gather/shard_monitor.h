@@ -66,6 +66,7 @@ class ShardMonitor {
   [[nodiscard]] bool HasFewLateShards(const Timeouts& timeouts) const;
   [[nodiscard]] bool IsUrgent() const;
   [[nodiscard]] bool IsRelayLate(const Shard& shard) const;
+  void AddRetryCredit(double credit);
   void NoteSilence(const Shard& shard);
   bool TryHedge(Shard& shard);
   void Retry(Shard& shard);

@@ -33,13 +33,13 @@ struct Shard {
   [[nodiscard]] bool HasResult() const { return state >= ShardState::kDelivered; }
 
   uint16_t index = 0;
-  uint16_t group_index = 0;  // The first shard of the frame that carried the first grant.
+  uint16_t group_index = 0;    // The first shard of the frame that carried the first grant.
   HostId host = kUnknownHost;  // The replica that gets the next request, or sends the reply.
   ShardState state = ShardState::kHeld;
   ReplicaSet chosen_replicas = 0;  // All that have been `host`.
   ReplicaSet failed_replicas = 0;
   bool is_relayed = false;  // The first grant went through another host.
-  bool needs_body = true;  // `host` is not known to have been sent the request's body.
+  bool needs_body = true;   // `host` is not known to have been sent the request's body.
   CallProgress last_progress = CallProgress::kUnknown;  // What `host` has last said.
   uint8_t request_count = 0;                            // Saturates.
   uint8_t timeout_count = 0;  // Since `host` was chosen or last responded; saturates.

@@ -114,7 +114,7 @@ std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(Lan
       next.emplace(key.first, transfer);
     }
   }
-  if (unannounced_count_ > 0 && CanGrantUnannounced(lane)) {
+  if (CanGrantUnannounced(lane)) {
     const int64_t rank = ports_.GetPolicy().RankFlow({.default_rank = INT64_MAX});
     if (!next || rank < next->first) next.emplace(rank, nullptr);
   }
