@@ -31,8 +31,8 @@ first host to open it adopts it: a swap during the upgrade itself is not detecte
 ## Is the data still there?
 
 After `rm data/*`, writes and syncs of the open log kept succeeding, and acknowledged flows were gone
-at the next start. 0.3.0 fails the test for all seven ways of damaging the directory, with small flows
-and with blobs.
+at the next start. The test damages the directory in seven ways, with small flows and with blobs;
+0.3.0 acknowledged the flow in 12 of those 14 cases.
 
 | Option | Result |
 |---|---|
@@ -47,7 +47,8 @@ Three cases needed more:
   before each write.
 - `cp backup/* data/` keeps the inode, and a prewritten segment keeps its size. So the log reads back
   the header of its previous frame. That is a hit in the page cache. A log that writes directly, from
-  64 MiB/s, skips it, and so does a sealed segment.
+  64 MiB/s, does it only once for each segment. The first version forgot the previous frame at a rotation,
+  and the test caught that only in its second run. An overwrite of only an older segment is not detected.
 - After `mv data old; mkdir data`, the store would have created and removed files in a directory that
   it had not locked. It now resolves names against the locked descriptor.
 

@@ -26,17 +26,24 @@ uint64_t Log::WriteTask::GetEnd() const {
 
 // Copying an old backup over the segment changes neither its inode nor its size. A recovery would
 // stop at the end of the backup, and never reach the frames that are written afterwards.
-Result<> Log::WriteTask::VerifyPreviousFrame() const {
-  if (!previous_frame_offset) return {};
-  const uint64_t offset = *previous_frame_offset;
+Result<> Log::WriteTask::VerifyEarlierWrites() const {
+  const auto make_error = [](uint64_t index, uint64_t offset) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "{} is overwritten, truncated or unreadable at offset {}, so a restart would "
+                     "not find new data. Restart the daemon",
+                     FormatSegmentName(index), offset);
+  };
+  const bool is_first_frame = frame.offset == kSegmentHeaderBytes;
+  if (is_first_frame && ReadSegmentHeader(*file, "", segment_index) != frame.header.salt) {
+    return make_error(segment_index, 0);
+  }
+  // Without the page cache, the check would add a read from the device to every write.
+  if (!previous_frame || (previous_frame->segment.is_direct && !is_first_frame)) return {};
+  const auto& [segment, offset] = *previous_frame;
   const auto headers =
-      FindFrameHeaders(*file, frame.header.salt, offset, offset + kFrameHeaderBytes);
+      FindFrameHeaders(*segment.file, segment.salt, offset, offset + kFrameHeaderBytes);
   if (headers && !headers->empty()) return {};
-  return MakeError(ErrorCode::kDataLoss,
-                   "the frame at offset {} of {} is damaged ({}), so a restart would not find new "
-                   "data. Restart the daemon",
-                   offset, FormatSegmentName(segment_index),
-                   headers ? "it was overwritten" : headers.error().message);
+  return make_error(segment.index, offset);
 }
 
 Result<> Log::WriteTask::Write() {
@@ -60,7 +67,7 @@ Result<> Log::WriteTask::Write() {
 }
 
 void Log::WriteTask::Run() {
-  result = VerifyPreviousFrame();
+  result = VerifyEarlierWrites();
   if (!result) return;
   result = Write();
   if (!result && new_file_size > old_file_size) std::ignore = file->Truncate(old_file_size);
@@ -90,6 +97,8 @@ Log::Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const Stor
       frame_number_(recovered.last_frame_number),
       appended_sequence_(recovered.last_sequence),
       durable_sequence_(recovered.last_sequence) {
+  if (recovered.last_frame_offset)
+    last_synced_frame_ = FrameLocation{active_, *recovered.last_frame_offset};
   if (index_.GetSegments().size() > 1 || NeedsRotation()) ScheduleTick();
 }
 
@@ -201,8 +210,7 @@ std::shared_ptr<Log::WriteTask> Log::BeginFrame() {
   auto task = std::make_shared<WriteTask>();
   task->file = active_.file;
   task->segment_index = active_.index;
-  // Without the page cache, the check would add a read from the device to every write.
-  if (!active_.is_direct) task->previous_frame_offset = last_synced_frame_offset_;
+  task->previous_frame = last_synced_frame_;
   task->old_file_size = segment.file_size;
   task->frame.offset = write_offset_;
   task->frame.header = {active_.salt, frame_number_ + 1, segment.end};
@@ -263,8 +271,9 @@ void Log::FinishWrite(const WriteTask& task) {
     if (!task.keeps_error) write_error_.reset();
     if (task.keeps_error && !task.is_reclaiming)
       retry_frame_bytes_ = std::min(kMaxFrameBytes, 2 * task.frame.header.GetFrameSize());
-    if (task.should_sync && !task.frame.entries.empty())
-      last_synced_frame_offset_ = task.frame.offset;
+    if (task.should_sync && !task.frame.entries.empty()) {
+      last_synced_frame_ = FrameLocation{active_, task.frame.offset};
+    }
     if (task.should_sync) CommitUnsynced();
     is_reclaim_due_ |= task.keeps_error;
     is_retry_due_ |= task.keeps_error;

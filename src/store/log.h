@@ -54,10 +54,15 @@ class Log {
     std::vector<Change> changes;
   };
 
+  struct FrameLocation {
+    WritableSegment segment;
+    uint64_t offset = 0;
+  };
+
   struct WriteTask {
     FileRef file;
-    OutputFrame frame;                              // Not written if it has no entries.
-    std::optional<uint64_t> previous_frame_offset;  // If set, that frame is verified first.
+    OutputFrame frame;                            // Not written if it has no entries.
+    std::optional<FrameLocation> previous_frame;  // If set, that frame is verified first.
     uint64_t segment_index = 0;
     uint64_t old_file_size = 0;
     uint64_t new_file_size = 0;
@@ -70,7 +75,7 @@ class Log {
     Result<> result;
 
     [[nodiscard]] uint64_t GetEnd() const;
-    [[nodiscard]] Result<> VerifyPreviousFrame() const;
+    [[nodiscard]] Result<> VerifyEarlierWrites() const;
     Result<> Write();
     void Run();
   };
@@ -132,7 +137,7 @@ class Log {
   uint64_t write_offset_;
   uint64_t frame_number_;
   uint64_t segment_sync_count_ = 0;
-  std::optional<uint64_t> last_synced_frame_offset_;  // In the active segment.
+  std::optional<FrameLocation> last_synced_frame_;  // The last one that has entries.
 
   std::deque<Change> queue_;
   Unsynced unsynced_;

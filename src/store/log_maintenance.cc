@@ -97,7 +97,6 @@ void Log::RotateSegment() {
       active_.file_size};
   write_offset_ = kSegmentHeaderBytes;
   segment_sync_count_ = 0;
-  last_synced_frame_offset_.reset();
   SelectVictims();
 }
 

@@ -59,6 +59,10 @@ class Recovery {
     segment_ends_.erase(segment_ends_.lower_bound(active_index), segment_ends_.end());
     segment_ends_[active_index] = scan->end;
     COFLOW_STORE_TRY(LoadSegments());
+    for (uint64_t offset = kSegmentHeaderBytes; const ScannedFrame& scanned : scan->frames) {
+      if (!scanned.frame.entries.empty()) log_.last_frame_offset = offset;
+      offset += scanned.frame.header.GetFrameSize();
+    }
 
     COFLOW_STORE_TRY(SyncTail(*scan));
     // A crash may have interrupted CreateSegment between the rename and this sync.

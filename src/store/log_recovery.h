@@ -10,6 +10,7 @@ struct RecoveredLog {
   WritableSegment active_segment;
   LogSequence last_sequence = 0;
   uint64_t last_frame_number = 0;
+  std::optional<uint64_t> last_frame_offset;  // Of the active segment's last frame with entries.
 };
 
 // Rebuilds the index from `files`, or creates an empty log. Everything returned is durable, and

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 import socket
 import subprocess
@@ -203,7 +204,7 @@ def test_disk_fault_is_reported_and_calls_end(cluster, cluster_directory, sender
                 lead.open_and_watch(spec, [0])
                 send = senders[0].send(spec, 0, SMALL_DATA)
                 wait_until(lambda: "event=store_failing" in log_path.read_text(), 30)
-                assert "coflow_store_is_failing 1" in cluster.run_cli(0, "metrics").stdout
+                assert re.search(r"store_is_failing +1 ", cluster.run_cli(0, "metrics").stdout)
                 assert "cannot write" in cluster.run_cli(0, "doctor").stdout
                 assert lead.read(old_spec).flows[0] == SMALL_DATA
                 # run_cli raises an exception if a call does not end.

@@ -101,6 +101,28 @@ TEST_F(LogTest, VerifiesOldPayloadsOnlyWhenTheyAreRead) {
   EXPECT_THAT(Restart(), HasSubstr(kFirstSegment + " is corrupt at offset 40"));
 }
 
+// The history's length decides whether the next write is a segment's first, or follows a restart.
+TEST_F(LogTest, CommitsNothingAfterItsFilesAreOverwritten) {
+  for (uint64_t record_count = 0; record_count < 12; ++record_count) {
+    executor.DiscardAll();
+    store = nullptr;
+    disk->Wipe();
+    ASSERT_EQ(Restart(), "");
+    for (uint64_t key = 0; key < record_count; ++key) {
+      Append(key, "", MakeText(20'000, key));
+      ASSERT_TRUE(Sync());
+    }
+    ASSERT_EQ(record_count % 4 == 1 ? Restart() : "", "");
+    for (const auto files = disk->ListFiles().value(); const FileInfo& file : files) {
+      const uint64_t begin = record_count == 0 ? 0 : kSegmentHeaderBytes;
+      ASSERT_TRUE(
+          WriteZeros(*disk->Open(file.name, OpenMode::kReadWrite).value(), begin, file.size));
+    }
+    Append(1, "new");
+    EXPECT_FALSE(Sync()) << record_count;
+  }
+}
+
 TEST_F(LogTest, ReportsAStalledWriteUntilItFinishes) {
   Append(1, "record");
   store->RequestSync();
