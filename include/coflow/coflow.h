@@ -1,6 +1,7 @@
 /* The C API. It mirrors coflow::Client; see docs/c-api.md.
  *
- * The ABI is stable within a SOVERSION: structures never change, and enumerations only gain values.
+ * The ABI is stable within a SOVERSION: structures keep their size and their fields, and
+ * enumerations only gain values.
  * Every function is thread-safe, except that a handle must not be in use when it is freed.
  * A function that returns coflow_error writes its output parameters only on COFLOW_OK.
  */
@@ -20,8 +21,11 @@ extern "C" {
 #define COFLOW_UNKNOWN_HOST 0xFFFF
 /* Keep transferring after a miss; the status stays missed. */
 #define COFLOW_FINISH_LATE 1u
-/* Each flow is sent from its listed sender. See CoflowOptions::has_fixed_senders in client.h. */
+/* Has no effect. Use a gather for a query fan-out. */
 #define COFLOW_FIXED_SENDERS 2u
+/* For coflow_read_with_flags: if the status cannot be established, return the flows that this host
+ * has verified, which may be only a part of the coflow, and not COFLOW_ERROR_OUTCOME_UNKNOWN. */
+#define COFLOW_ALLOW_UNKNOWN_STATUS 1u
 
 typedef int32_t coflow_error;
 enum {
@@ -40,7 +44,7 @@ enum {
 
 typedef int32_t coflow_status;
 enum {
-  COFLOW_STATUS_UNKNOWN = -1, /* Only in coflow_read_result. */
+  COFLOW_STATUS_UNKNOWN = -1, /* Only in coflow_read_result and coflow_report. */
   COFLOW_STATUS_PENDING = 0,
   COFLOW_STATUS_ADMITTED = 1,
   COFLOW_STATUS_DEMOTED = 2,
@@ -81,6 +85,8 @@ typedef struct coflow_update {
   uint8_t at_risk;       /* The status may not be known before the deadline. */
   uint8_t finished_late; /* Missed with COFLOW_FINISH_LATE, and now wholly synced. */
   uint8_t is_final;      /* No update follows. */
+  /* With at_risk: a receiver that has stopped responding, or COFLOW_UNKNOWN_HOST. */
+  uint16_t unreachable_host;
 } coflow_update;
 
 typedef struct coflow_flow {
@@ -97,6 +103,30 @@ typedef struct coflow_read_result {
   const uint64_t* missing_flow_ids;
   size_t missing_flow_count;
 } coflow_read_result;
+
+/* Selects coflows by every field that is not zero or NULL. */
+typedef struct coflow_filter {
+  const uint64_t* coflow_id;
+  const uint32_t* owner_uid;
+  int64_t min_age_ns; /* See coflow_report. */
+  uint8_t is_running_only;
+} coflow_filter;
+
+/* What this host knows of a stored coflow. */
+typedef struct coflow_report {
+  coflow_spec spec;
+  coflow_update update;
+  uint64_t coflow_id;
+  uint64_t received_bytes;
+  int64_t age_ns; /* The time since it ended, if this host has unreleased flows; otherwise -1. */
+  uint32_t owner_uid;
+} coflow_report;
+
+/* `reports` stays valid until coflow_free_report_list. */
+typedef struct coflow_report_list {
+  const coflow_report* reports;
+  size_t report_count;
+} coflow_report_list;
 
 /* Runs on a thread of the client, never during another callback, and must not block. `update` is
  * NULL unless `error` is COFLOW_OK. The last call has an error or `is_final`. */
@@ -251,6 +281,9 @@ void coflow_free_gather_handle(coflow_gather_handle* handle);
 coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
                                 size_t flow_count, coflow_spec* spec);
+/* The same, and each receiver releases its flows `retention_seconds` after the coflow has ended. */
+coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
+    uint32_t weight, uint32_t flags, int64_t retention_seconds, const coflow_expected_flow* flows, size_t flow_count, coflow_spec* spec);
 /* Opens the coflow on the host that created `spec`, with the same `flows`. */
 coflow_error coflow_open(coflow_client* client, const char* spec, const coflow_expected_flow* flows,
                          size_t flow_count);
@@ -277,17 +310,29 @@ coflow_error coflow_watch(coflow_client* client, const char* spec, coflow_update
 /* Blocks until the final update. */
 coflow_error coflow_wait(coflow_client* client, const char* spec, coflow_update* update);
 coflow_error coflow_get_status(coflow_client* client, const char* spec, coflow_update* update);
+/* At the lead: makes `to_host` the receiver of the flows of `from_host`. Then send them again. */
+coflow_error coflow_move_receiver(coflow_client* client, const char* spec, uint16_t from_host, uint16_t to_host);
 /* Returns the terminal status, which can be complete. */
 coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_update* update);
 
 /* Waits for the outcome, then returns this host's flows; all of them if `flow_id_count` is 0. */
 coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                          size_t flow_id_count, coflow_read_result** result);
+/* `flags` is 0 or COFLOW_ALLOW_UNKNOWN_STATUS. */
+coflow_error coflow_read_with_flags(coflow_client* client, const char* spec, const uint64_t* flow_ids,
+                         size_t flow_id_count, uint32_t flags, coflow_read_result** result);
 /* Accepts NULL. */
 void coflow_free_read_result(coflow_read_result* result);
 /* Durably frees this host's flows and the senders' copies; all if `flow_id_count` is 0. */
 coflow_error coflow_release(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                             size_t flow_id_count);
+
+/* Lists the caller's stored coflows (root: everyone's) that this host knows and that match. */
+coflow_error coflow_find_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list);
+/* Releases this host's flows of the ended coflows that match, and lists those coflows. */
+coflow_error coflow_release_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list);
+/* Accepts NULL. */
+void coflow_free_report_list(coflow_report_list* list);
 
 /* NOLINTEND(readability-identifier-naming) */
 

@@ -51,6 +51,19 @@ groups:
         annotations:
           summary: The node cannot write. `coflow status` on the host names the cause.
 
+      - alert: CoflowDataLost
+        expr: increase(coflow_flows_lost_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Both copies of a stored flow are lost. Its job must compute it again.
+
+      - alert: CoflowRedundancyReduced
+        expr: coflow_unrepaired_flows + coflow_lagging_witnesses + coflow_catching_up > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Stored coflows may not survive the loss of another host. Run `coflow doctor`.
+
       - alert: CoflowCapacityLimited
         expr: avg_over_time(coflow_bottleneck{resource!="link"}[15m]) > 0.5
         for: 10m

@@ -120,3 +120,28 @@ tests:
           - exp_labels: {severity: warning, instance: bad}
             exp_annotations:
               summary: The node stalls for milliseconds. Check the host's CPU load and limits.
+
+  - name: redundancy
+    interval: 1m
+    input_series:
+      - {series: 'coflow_flows_lost_total{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_flows_lost_total{instance="bad"}', values: 0+1x30}
+      - {series: 'coflow_unrepaired_flows{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_unrepaired_flows{instance="bad"}', values: 5+0x30}
+      - {series: 'coflow_lagging_witnesses{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_lagging_witnesses{instance="bad"}', values: 0+0x30}
+      - {series: 'coflow_catching_up{instance="good"}', values: 0+0x30}
+      - {series: 'coflow_catching_up{instance="bad"}', values: 0+0x30}
+    alert_rule_test:
+      - alertname: CoflowDataLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad}
+            exp_annotations:
+              summary: Both copies of a stored flow are lost. Its job must compute it again.
+      - alertname: CoflowRedundancyReduced
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations:
+              summary: Stored coflows may not survive the loss of another host. Run `coflow doctor`.

@@ -17,7 +17,7 @@ from coflow._errors import (
 from coflow._gather import AsyncGather, Gather, GatherUpdate, Reply
 from coflow._native import VERSION, Spec
 from coflow._serving import Request
-from coflow._values import ExpectedFlow, MissReason, ReadResult, Status, StatusUpdate
+from coflow._values import CoflowReport, ExpectedFlow, MissReason, ReadResult, Status, StatusUpdate
 
 __version__ = VERSION
 
@@ -27,6 +27,7 @@ __all__ = [
     "AsyncSendHandle",
     "Client",
     "CoflowError",
+    "CoflowReport",
     "ConflictError",
     "DataLossError",
     "ExpectedFlow",

@@ -9,9 +9,11 @@ from coflow._native import Connection, Operation, RequestQueue, Spec
 from coflow._serving import Handler, LoopService
 from coflow._values import (
     Buffer,
+    CoflowReport,
     ReadResult,
     StatusUpdate,
     decode_read_result,
+    decode_reports,
     decode_update,
     encode_flow_ids,
 )
@@ -141,14 +143,28 @@ class AsyncClient(BaseClient[AsyncGather]):
         """See `Client.wait`."""
         return [update async for update in self.watch(spec)][-1]
 
-    async def read(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> ReadResult:
+    async def read(self, spec: Spec, flow_ids: Iterable[int] | None = None, *, allow_unknown_status: bool = False) -> ReadResult:
         """See `Client.read`."""
-        operation = self._connection.read(spec, encode_flow_ids(flow_ids))
+        operation = self._connection.read(spec, encode_flow_ids(flow_ids), allow_unknown_status)
         return decode_read_result(await self._wait_for_reply(operation))
 
     async def release(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
         """See `Client.release`."""
         await self._wait_for_reply(self._start_release(spec, flow_ids, force_sync=True))
+
+    async def find_coflows(self, *, coflow_id: int | None = None, owner_uid: int | None = None, min_age: float | None = None, running_only: bool = False) -> list[CoflowReport]:
+        """See `Client.find_coflows`."""
+        operation = self._start_find(coflow_id, owner_uid, min_age, running_only)
+        return decode_reports(await self._wait_for_reply(operation))
+
+    async def release_coflows(self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None) -> list[CoflowReport]:
+        """See `Client.release_coflows`."""
+        operation = self._start_find(coflow_id, owner_uid, min_age, should_release=True)
+        return decode_reports(await self._wait_for_reply(operation))
+
+    async def move_receiver(self, spec: Spec, from_host: int, to_host: int) -> None:
+        """See `Client.move_receiver`."""
+        await self._wait_for_reply(self._start_move(spec, from_host, to_host))
 
     async def cancel(self, spec: Spec) -> StatusUpdate:
         """See `Client.cancel`."""

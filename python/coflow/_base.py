@@ -13,6 +13,7 @@ from coflow._values import (
     Buffer,
     ExpectedFlow,
     check_integer,
+    encode_age,
     encode_flow,
     encode_flow_ids,
     encode_host,
@@ -119,11 +120,13 @@ class BaseClient(Generic[GatherType]):
         weight: int = 1,
         finish_late: bool = False,
         has_fixed_senders: bool = False,
+        retention: float = 0,
     ) -> Spec:
         """Starts `timeout`, in seconds. An int in `flows` is the id of a flow to this host.
 
         With `finish_late` a missed coflow keeps transferring; its status stays missed.
-        `has_fixed_senders` promises that each flow is sent from its listed sender.
+        With a `retention`, each receiver releases its flows that many seconds after the coflow has
+        ended. `has_fixed_senders` has no effect.
         """
         return self._connection.create_spec(
             check_integer("coflow_id", coflow_id),
@@ -131,6 +134,7 @@ class BaseClient(Generic[GatherType]):
             check_integer("weight", weight, 2**32),
             finish_late,
             has_fixed_senders,
+            encode_age("retention", retention),
             list(map(encode_flow, flows)),
         )
 
@@ -148,6 +152,18 @@ class BaseClient(Generic[GatherType]):
         self, spec: Spec, flow_ids: Iterable[int] | None, force_sync: bool
     ) -> Operation:
         return self._connection.release(spec, encode_flow_ids(flow_ids), force_sync)
+
+    def _start_move(self, spec: Spec, from_host: int, to_host: int) -> Operation:
+        return self._connection.move_receiver(spec, encode_host("from_host", from_host), encode_host("to_host", to_host))
+
+    def _start_find(self, coflow_id: int | None, owner_uid: int | None, min_age: float | None, running_only: bool = False, should_release: bool = False) -> Operation:
+        return self._connection.find_coflows(
+            None if coflow_id is None else check_integer("coflow_id", coflow_id),
+            None if owner_uid is None else check_integer("owner_uid", owner_uid, 2**32),
+            None if min_age is None else encode_age("min_age", min_age),
+            running_only,
+            should_release,
+        )
 
     def _start_open(self, spec: Spec, flows: Flows) -> Operation:
         return self._connection.open(spec, list(map(encode_flow, flows)))

@@ -10,9 +10,11 @@ from coflow._native import Connection, Operation, RequestQueue, Spec
 from coflow._serving import MAX_THREAD_COUNT, Handler, ThreadService
 from coflow._values import (
     Buffer,
+    CoflowReport,
     ReadResult,
     StatusUpdate,
     decode_read_result,
+    decode_reports,
     decode_update,
     encode_flow_ids,
 )
@@ -156,14 +158,32 @@ class Client(BaseClient[Gather]):
         *_, final_update = self.watch(spec)
         return final_update
 
-    def read(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> ReadResult:
-        """Waits for the outcome, then returns this host's flows; all of them by default."""
-        operation = self._connection.read(spec, encode_flow_ids(flow_ids))
+    def read(self, spec: Spec, flow_ids: Iterable[int] | None = None, *, allow_unknown_status: bool = False) -> ReadResult:
+        """Waits for the outcome, then returns this host's flows; all of them by default.
+
+        If the status cannot be established, it raises OutcomeUnknownError, or with
+        `allow_unknown_status` returns what this host has verified, which may be only a part.
+        """
+        operation = self._connection.read(spec, encode_flow_ids(flow_ids), allow_unknown_status)
         return decode_read_result(wait_for_reply(operation))
 
     def release(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
         """Durably frees this host's flows and the senders' copies; all of them by default."""
         wait_for_reply(self._start_release(spec, flow_ids, force_sync=True))
+
+    def find_coflows(self, *, coflow_id: int | None = None, owner_uid: int | None = None, min_age: float | None = None, running_only: bool = False) -> list[CoflowReport]:
+        """Lists the caller's stored coflows (root: everyone's) on this host that match."""
+        operation = self._start_find(coflow_id, owner_uid, min_age, running_only)
+        return decode_reports(wait_for_reply(operation))
+
+    def release_coflows(self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None) -> list[CoflowReport]:
+        """Releases this host's flows of the ended coflows that match, and lists those coflows."""
+        operation = self._start_find(coflow_id, owner_uid, min_age, should_release=True)
+        return decode_reports(wait_for_reply(operation))
+
+    def move_receiver(self, spec: Spec, from_host: int, to_host: int) -> None:
+        """At the lead: gives the flows of `from_host` to `to_host`. Then send them again."""
+        wait_for_reply(self._start_move(spec, from_host, to_host))
 
     def cancel(self, spec: Spec) -> StatusUpdate:
         """Asks the lead to end the coflow. The returned status can be complete."""

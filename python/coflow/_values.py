@@ -7,9 +7,11 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from coflow._errors import InvalidArgumentError
+from coflow._native import Spec
 
 _UNKNOWN_HOST = 0xFFFF
 _MAX_TIMEOUT_SECONDS = 24 * 3600
+_MAX_AGE_SECONDS = 365 * 24 * 3600
 
 # Any C-contiguous object with the buffer protocol; Python 3.11 has no static type for it.
 Buffer = Any
@@ -62,6 +64,21 @@ class StatusUpdate:
     """Missed, at the lead: the flows that no receiver had confirmed."""
     is_final: bool
     """No update follows."""
+    unreachable_host: int | None = None
+    """With `at_risk`: a receiver that has stopped responding to the lead."""
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class CoflowReport:
+    """What this host knows of a stored coflow."""
+
+    spec: Spec
+    update: StatusUpdate | None
+    """None if the outcome is unknown."""
+    received_bytes: int
+    sent_bytes: int
+    age: float | None
+    """The seconds since it ended, if this host has unreleased flows of it."""
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -94,6 +111,12 @@ def encode_timeout(name: str, seconds: float) -> int:
     return round(seconds * 1e9)
 
 
+def encode_age(name: str, seconds: float) -> int:
+    if not 0 <= seconds <= _MAX_AGE_SECONDS:
+        raise InvalidArgumentError(f"{name} must be 0 to {_MAX_AGE_SECONDS} s, got {seconds}")
+    return round(seconds * 1e9)
+
+
 def encode_host(name: str, host_id: int | None) -> int:
     return _UNKNOWN_HOST if host_id is None else check_integer(name, host_id, _UNKNOWN_HOST)
 
@@ -123,7 +146,7 @@ def _decode_host(host_id: int) -> int | None:
 
 
 def decode_update(reply: Any) -> StatusUpdate:
-    status, at_risk, finished_late, miss_reason, deadline, late_flows, is_final = reply
+    status, at_risk, finished_late, miss_reason, deadline, late_flows, is_final, host = reply
     return StatusUpdate(
         Status(status),
         at_risk,
@@ -135,7 +158,12 @@ def decode_update(reply: Any) -> StatusUpdate:
             for flow_id, receiver, sender in late_flows
         ),
         is_final,
+        _decode_host(host),
     )
+
+
+def decode_reports(reply: Any) -> list[CoflowReport]:
+    return [CoflowReport(spec, update and decode_update(update), *rest) for spec, update, *rest in reply]
 
 
 def decode_read_result(reply: Any) -> ReadResult:

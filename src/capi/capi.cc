@@ -17,9 +17,14 @@ static_assert(COFLOW_ERROR_INVALID_ARGUMENT == static_cast<int>(ErrorCode::kInva
 static_assert(COFLOW_ERROR_MISSED == static_cast<int>(ErrorCode::kMissed));
 static_assert(COFLOW_ERROR_INTERNAL == static_cast<int>(ErrorCode::kInternal));
 static_assert(COFLOW_STATUS_MISSED == static_cast<int>(Status::kMissed));
+static_assert(sizeof(coflow_update) == 24, "programs allocate it, so its size is fixed");
 
 // A fixed buffer, so that reporting a failed allocation does not allocate.
 thread_local char error_message[1024];
+
+struct OwnedReportList : coflow_report_list {
+  std::vector<coflow_report> storage;
+};
 
 struct OwnedReadResult : coflow_read_result {
   ReadResult source;
@@ -62,7 +67,7 @@ coflow_update ConvertUpdate(const CoflowSpec& spec, const StatusUpdate& update) 
           .deadline_ns = update.deadline ? update.deadline->time_since_epoch().count() : -1,
           .at_risk = update.at_risk,
           .finished_late = update.finished_late,
-          .is_final = IsFinalUpdate(spec, update)};
+          .is_final = IsFinalUpdate(spec, update), .unreachable_host = update.unreachable_host};
 }
 
 coflow_read_result* ConvertReadResult(ReadResult source) {
@@ -78,6 +83,37 @@ coflow_read_result* ConvertReadResult(ReadResult source) {
   owned->missing_flow_ids = owned->source.missing_flows.data();
   owned->missing_flow_count = owned->source.missing_flows.size();
   return owned.release();
+}
+
+coflow_report ConvertReport(const CoflowReport& source) {
+  coflow_report report{.update = ConvertUpdate(source.spec, source.update),
+                       .coflow_id = source.spec.id,
+                       .received_bytes = source.received_bytes,
+                       .age_ns = source.age ? source.age->count() : -1,
+                       .owner_uid = source.spec.owner_uid};
+  EncodeSpec(source.spec).copy(report.spec.text, sizeof(report.spec.text) - 1);
+  if (source.outcome_unknown) report.update.status = COFLOW_STATUS_UNKNOWN;
+  return report;
+}
+
+template <typename Method>
+coflow_error RunFilterCall(coflow_client* handle, const coflow_filter* source, coflow_report_list** list, Method method) {
+  return RunCall({{"client", handle}, {"filter", source}, {"list", list}}, [&] {
+    CoflowFilter filter{.is_running_only = source->is_running_only != 0};
+    if (source->coflow_id != nullptr) filter.id = *source->coflow_id;
+    if (source->owner_uid != nullptr) filter.owner_uid = *source->owner_uid;
+    if (source->min_age_ns != 0) filter.min_age = Duration(source->min_age_ns);
+    if (source->min_age_ns < 0) {
+      return Result<>(MakeError(ErrorCode::kInvalidArgument, "min_age_ns must not be negative, got {}", source->min_age_ns));
+    }
+    return std::invoke(method, *handle->client, filter).map([&](const auto& reports) {
+      auto owned = std::make_unique<OwnedReportList>();
+      std::ranges::transform(reports, std::back_inserter(owned->storage), ConvertReport);
+      owned->reports = owned->storage.data();
+      owned->report_count = owned->storage.size();
+      *list = owned.release();
+    });
+  });
 }
 
 template <typename SourceFactory>
@@ -172,6 +208,11 @@ coflow_error coflow_find_host(coflow_client* client, const char* name, uint16_t*
 coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
                                 size_t flow_count, coflow_spec* spec) {
+  return coflow_create_spec_with_retention(client, coflow_id, timeout_ns, weight, flags, 0, flows, flow_count, spec);
+}
+
+coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
+    uint32_t weight, uint32_t flags, int64_t retention_seconds, const coflow_expected_flow* flows, size_t flow_count, coflow_spec* spec) {
   return RunCall(
       {{"client", client}, {"flows", flows, flow_count > 0}, {"spec", spec}}, [&]() -> Result<> {
         if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_FIXED_SENDERS)) != 0) {
@@ -188,7 +229,7 @@ coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64
                    .weight = weight,
                    .finish_late = (flags & COFLOW_FINISH_LATE) != 0,
                    .flows = std::move(converted),
-                   .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0});
+                   .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0, .retention = std::chrono::seconds(retention_seconds)});
             })
             .map([&](const CoflowSpec& created) {
               *spec = {};
@@ -269,11 +310,20 @@ coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_updat
 
 coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                          size_t flow_id_count, coflow_read_result** result) {
+  return coflow_read_with_flags(client, spec, flow_ids, flow_id_count, 0, result);
+}
+
+coflow_error coflow_read_with_flags(coflow_client* client, const char* spec, const uint64_t* flow_ids,
+                         size_t flow_id_count, uint32_t flags, coflow_read_result** result) {
   return RunSpecCall(
       client, spec, {{"flow_ids", flow_ids, flow_id_count > 0}, {"result", result}},
-      [&](Client& connection, const CoflowSpec& decoded) {
+      [&](Client& connection, const CoflowSpec& decoded) -> Result<> {
+        if (flags > COFLOW_ALLOW_UNKNOWN_STATUS) {
+          return MakeError(ErrorCode::kInvalidArgument, "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS, got {:#x}", flags);
+        }
+        const coflow::ReadOptions options{.allow_unknown_status = flags != 0};
         return coflow::ConvertFlowIds(flow_ids, flow_id_count)
-            .and_then([&](auto ids) { return connection.Read(decoded, std::move(ids)); })
+            .and_then([&](auto ids) { return connection.Read(decoded, std::move(ids), options); })
             .map([&](coflow::ReadResult read) {
               *result = coflow::ConvertReadResult(std::move(read));
             });
@@ -293,4 +343,22 @@ coflow_error coflow_release(coflow_client* client, const char* spec, const uint6
           return connection.Release(decoded, std::move(ids));
         });
       });
+}
+
+coflow_error coflow_move_receiver(coflow_client* client, const char* spec, uint16_t from_host, uint16_t to_host) {
+  return RunSpecCall(client, spec, {}, [&](Client& connection, const CoflowSpec& decoded) {
+    return connection.MoveReceiver(decoded, from_host, to_host);
+  });
+}
+
+coflow_error coflow_find_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list) {
+  return coflow::RunFilterCall(client, filter, list, &Client::FindCoflows);
+}
+
+coflow_error coflow_release_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list) {
+  return coflow::RunFilterCall(client, filter, list, &Client::ReleaseCoflows);
+}
+
+void coflow_free_report_list(coflow_report_list* list) {
+  delete static_cast<coflow::OwnedReportList*>(list);
 }

@@ -92,6 +92,7 @@ nlohmann::json ToJson(const CoflowSpec& spec, const HostNames& hosts) {
           {"weight", spec.weight},
           {"flow_count", spec.flow_count},
           {"finish_late", spec.finish_late},
+          {"retention_ms", ConvertToMilliseconds(spec.retention)},
           {"has_fixed_senders", spec.has_fixed_senders}};
 }
 
@@ -110,6 +111,7 @@ nlohmann::json ToJson(const CoflowSpec& spec, const StatusUpdate& update, const 
   json.update({{"status", GetName(update.status)},
                {"miss_reason", GetName(update.miss_reason)},
                {"at_risk", update.at_risk},
+               {"unreachable_host", get_name(update.unreachable_host)},
                {"finished_late", update.finished_late},
                {"remaining_ms", ConvertToMilliseconds(GetRemainingTime(update))},
                {"late_flows", std::move(late_flows)}});
@@ -127,6 +129,7 @@ nlohmann::json ToJson(const CoflowReport& report, const HostNames& hosts) {
                {"outbound_flow_count", report.outbound_flow_count},
                {"outbound_bytes", report.outbound_bytes},
                {"sent_bytes", report.sent_bytes},
+               {"age_ms", ConvertToMilliseconds(report.age)},
                {"opened_after_ms", ConvertToMilliseconds(report.opened_after)},
                {"admitted_after_ms", ConvertToMilliseconds(report.admitted_after)},
                {"demoted_after_ms", ConvertToMilliseconds(report.demoted_after)},
@@ -144,6 +147,9 @@ ExitCode PrintStatus(const Output& output, const CoflowSpec& spec, const StatusU
   std::string text = fmt::format("coflow {}: {}", spec.id, DescribeStatus(update));
   if (const auto remaining = GetRemainingTime(update)) {
     text += fmt::format(", {} until the deadline", FormatDuration(*remaining));
+  }
+  if (update.unreachable_host != kUnknownHost) {
+    text += fmt::format("; receiver {} is unreachable", hosts.GetName(update.unreachable_host));
   }
   std::vector<FlowId> late_ids;
   late_ids.reserve(update.late_flows.size());

@@ -166,6 +166,9 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
     return {"It was opened after its deadline. The timeout counts from the creation of the spec."};
   }
   std::vector<std::string> causes;
+  if (!coflow["unreachable_host"].is_null()) {
+    causes.push_back(fmt::format("Receiver {} is unreachable. If it is lost, see `coflow move`.", GetText(coflow["unreachable_host"])));
+  }
   if (reason == "enough_replies") causes.emplace_back("It stopped at its minimum reply count.");
   if (reason == "flow_failed")
     causes.emplace_back("A flow could not be delivered. See its sender's error.");

@@ -25,6 +25,7 @@ class OpenOptions {
  private:
   std::string id_;
   Duration timeout_ = std::chrono::minutes(5);
+  Duration retention_{};
   uint32_t weight_ = 1;
   bool finish_late_ = false;
   bool has_fixed_senders_ = false;

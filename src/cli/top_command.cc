@@ -86,7 +86,7 @@ class TopCommand final : public DaemonCommand {
       if (index > 0) std::this_thread::sleep_for(interval_);
       const auto info = ExecuteAdmin(admin, AdminCommand::kGetInfo);
       if (!info) return tl::unexpected(info.error());
-      auto reports = connection->client->ListCoflows();
+      auto reports = connection->client->FindCoflows({.is_running_only = !shows_finished_});
       if (!reports) return tl::unexpected(reports.error());
       PrintSample(*info, previous, *reports, connection->hosts, is_live, output);
       previous = *info;
@@ -98,7 +98,7 @@ class TopCommand final : public DaemonCommand {
                    std::vector<CoflowReport>& reports, const HostNames& hosts, bool is_live,
                    const Output& output) const {
     const size_t running_count = std::ranges::count_if(reports, IsRunning);
-    const size_t finished_count = reports.size() - running_count;
+    const std::string finished_text = shows_finished_ ? fmt::format(", {} finished", reports.size() - running_count) : "";
     std::ranges::sort(reports, {}, [](const CoflowReport& report) {
       return std::tuple(!IsRunning(report), report.update.deadline.value_or(Time::max()),
                         report.spec.id);
@@ -119,9 +119,9 @@ class TopCommand final : public DaemonCommand {
       }
     }
     output.PrintResult({{"host", info.at("host_name")}, {"coflows", std::move(items)}},
-                       fmt::format("{}{}coflows here: {} running, {} finished\n\n{}",
+                       fmt::format("{}{}stored coflows here: {} running{}\n\n{}",
                                    is_live ? kClearScreen : "", DescribeRates(info, previous),
-                                   running_count, finished_count, FormatTable(rows)));
+                                   running_count, finished_text, FormatTable(rows)));
   }
 
   bool shows_finished_ = false;

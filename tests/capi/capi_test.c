@@ -89,6 +89,32 @@ static void test_sends_a_byte_range(coflow_client* lead, coflow_client* sender) 
   coflow_free_read_result(result);
 }
 
+static void test_moves_finds_and_releases_a_coflow(coflow_client* lead, coflow_client* other) {
+  const uint64_t coflow_id = 70;
+  coflow_spec spec;
+  EXPECT_ERROR(coflow_create_spec_with_retention(lead, 1, kTimeoutNs, 1, 0, -1, kFlows, 1, &spec), COFLOW_ERROR_INVALID_ARGUMENT, "retention");
+  EXPECT_OK(coflow_create_spec_with_retention(lead, coflow_id, kTimeoutNs, 1, 0, 600, kFlows, 1, &spec));
+  EXPECT_OK(coflow_open(lead, spec.text, kFlows, 1));
+  EXPECT_OK(coflow_move_receiver(lead, spec.text, 0, 1));
+  coflow_send* send;
+  EXPECT_OK(coflow_send_bytes(lead, spec.text, 7, 1, "moved", 5, &send));
+  EXPECT_OK(coflow_finish_send(send));
+  coflow_read_result* result;
+  EXPECT_OK(coflow_read_with_flags(other, spec.text, NULL, 0, COFLOW_ALLOW_UNKNOWN_STATUS, &result));
+  EXPECT(result->status == COFLOW_STATUS_COMPLETE && result->flow_count == 1);
+  coflow_free_read_result(result);
+
+  const coflow_filter filter = {.coflow_id = &coflow_id};
+  coflow_report_list* list;
+  EXPECT_OK(coflow_find_coflows(other, &filter, &list));
+  EXPECT(list->report_count == 1 && strcmp(list->reports[0].spec.text, spec.text) == 0);
+  EXPECT(list->reports[0].received_bytes == 5 && list->reports[0].age_ns >= 0);
+  coflow_free_report_list(list);
+  EXPECT_OK(coflow_release_coflows(other, &filter, &list));
+  coflow_free_report_list(list);
+  EXPECT(coflow_read(other, spec.text, NULL, 0, &result) == COFLOW_ERROR_NOT_FOUND);
+}
+
 static void test_cancel_fails_sends(coflow_client* lead, coflow_client* sender) {
   const coflow_spec spec = open_coflow(lead, 2);
   coflow_update update;
@@ -196,6 +222,7 @@ int main(int argc, char** argv) {
 
   test_delivers_bytes_file_and_empty_flow(lead, sender);
   test_sends_a_byte_range(lead, sender);
+  test_moves_finds_and_releases_a_coflow(lead, sender);
   test_cancel_fails_sends(lead, sender);
   test_fixed_senders_flag(lead, sender);
   test_finds_hosts(sender);

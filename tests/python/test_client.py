@@ -13,6 +13,7 @@ import time
 import tracemalloc
 
 import pytest
+from conftest import wait_until
 
 import coflow
 
@@ -40,6 +41,37 @@ def test_fan_in_delivers_every_byte(lead, senders, size):
 
     assert (result.status, result.missing_flows) == (coflow.Status.COMPLETE, [])
     assert {key: bytes(view) for key, view in result.flows.items()} == dict(enumerate(payloads))
+
+
+def test_coflows_are_found_and_released_by_owner_and_age(lead, senders):
+    spec, running_spec = open_coflow(lead, [0]), open_coflow(lead, [0])
+    senders[0].send(spec, 0, b"data").wait()
+    lead.read(spec)
+    [report] = lead.find_coflows(owner_uid=spec.owner_uid, min_age=0)
+    assert (report.spec, report.update.status, report.received_bytes) == (spec, "complete", 4)
+    assert [report.spec for report in lead.find_coflows(running_only=True)] == [running_spec]
+    assert lead.release_coflows(min_age=3600) == []
+    assert lead.release_coflows(min_age=0, owner_uid=spec.owner_uid + 1) == []
+    assert [report.spec for report in lead.release_coflows(min_age=0)] == [spec]
+    with pytest.raises(coflow.NotFoundError):
+        lead.read(spec, allow_unknown_status=True)
+
+
+def test_retention_releases_the_flows(lead, senders):
+    spec = open_coflow(lead, [0], retention=0.5)
+    assert spec.retention == 1
+    senders[0].send(spec, 0, b"data").wait()
+    with pytest.raises(coflow.NotFoundError):
+        wait_until(lambda: not lead.read(spec))
+
+
+def test_flows_of_a_lost_receiver_are_moved(cluster, lead, senders):
+    spec = open_coflow(lead, [coflow.ExpectedFlow(0, receiver=2)])
+    cluster.kill_host(2)
+    assert next(update for update in lead.watch(spec) if update.at_risk).unreachable_host == 2
+    lead.move_receiver(spec, 2, 1)
+    lead.send(spec, 0, b"moved", receiver=1).wait()
+    assert senders[0].read(spec).flows == {0: b"moved"}
 
 
 def test_byte_ranges_of_a_file(lead, senders, tmp_path):

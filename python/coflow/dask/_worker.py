@@ -14,6 +14,8 @@ _client: Client | None = None
 _sends_by_spec: defaultdict[Spec, list[SendHandle]] = defaultdict(list)
 
 _SEND_POLL_SECONDS = 0.02
+# Frees the flows of a run whose Dask scheduler has crashed.
+_RETENTION_SECONDS = 7 * 24 * 3600
 
 
 def get_coflow_client() -> Client:
@@ -38,7 +40,7 @@ def open_run(plan: ShufflePlan, receivers: tuple[int, ...], group_order: list[in
     client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
     flows = {group: list(plan.list_flows(group, receivers)) for group in group_order}
     specs = {
-        group: client.create_spec(secrets.randbits(48), flows[group], **vars(plan.options))
+        group: client.create_spec(secrets.randbits(48), flows[group], retention=_RETENTION_SECONDS, **vars(plan.options))
         for group in group_order
     }
     for group in group_order:
