@@ -137,7 +137,6 @@ nlohmann::json ToJson(const CoflowReport& report, const HostNames& hosts) {
                {"demotion_cause", ConvertDemotionCause(report.demotion_cause)}});
   if (const auto& cause = report.demotion_cause) {
     json["demotion_cause"]["host"] = hosts.GetName(cause->host);
-    json["demotion_cause"].erase("bottleneck");  // A report does not carry it; an outcome does.
   }
   return json;
 }

@@ -139,7 +139,7 @@ std::string DescribeStage(CoflowJson& flow, bool is_gather) {
                        receiver);
   if (stage == "syncing") return fmt::format("the disk of {} had not synced it", receiver);
   return is_gather ? "nothing came back, so the node was short of CPU or the path lost datagrams"
-                   : "nothing arrived, so its job sent it late or never, or its node was stalled";
+                   : "its receiver had not confirmed it";
 }
 
 std::string DescribeSlowFlow(CoflowJson& flow, bool is_gather) {
@@ -180,14 +180,7 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   if (reason == "deadline" && !coflow["demotion_cause"].is_null()) {
     causes.emplace_back("It was demoted, and leftover capacity did not suffice.");
   }
-  for (CoflowJson& flow : coflow["slow_flows"])
-    causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
-  if (reason == "deadline" && causes.empty()) {
-    causes.emplace_back(coflow["late_flows"].empty()
-                            ? "Every flow arrived, but the last sync or confirmation did not."
-                            : "No port rejected it, and no receiver confirmed the late flows.");
-    causes.emplace_back("Run `coflow doctor` on the receivers.");
-  }
+  for (CoflowJson& flow : coflow["slow_flows"]) causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
   return causes;
 }
 

@@ -173,6 +173,7 @@ TEST_F(CliTransferTest, ExplainsALateSender) {
   EXPECT_THAT(result, Succeeds());
   EXPECT_THAT(result.output, HasSubstr("Timeline"));
   EXPECT_THAT(result.output, testing::ContainsRegex("host2 +host0 +3-4"));
+  EXPECT_THAT(result.output, HasSubstr("No sender announced"));
   EXPECT_THAT(RunOn(0, {"explain", "6"}), FailsWith(ExitCode::kNotFound, "id 6"));
 }
 

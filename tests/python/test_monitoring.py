@@ -125,6 +125,11 @@ def test_path_slower_than_link_mbps_is_named(cluster, cluster_directory, fetch_p
     ):
         shard.serve("search", lambda request: bytes(8_000_000))
         assert lead.gather("search", [0], timeout=3, coflow_id=7).wait().status == "missed"
+        assert 'coflow_bottleneck{side="egress",resource="path"} 1' in fetch_page("/metrics")[1]
+        spec = lead.create_spec(8, [0], timeout=3)
+        lead.open(spec, [0])
+        shard.send(spec, 0, bytes(8_000_000))
+        assert lead.wait(spec).status == "missed"
+    assert "the path did not deliver" in cluster.run_cli(1, "explain", "8").stdout
     explanation = cluster.run_cli(1, "explain", "7").stdout
     assert re.search("limited by the host's path|the path from host0", explanation)
-    assert 'coflow_bottleneck{side="egress",resource="path"} 1' in fetch_page("/metrics")[1]
