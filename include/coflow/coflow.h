@@ -282,8 +282,11 @@ coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
                                 size_t flow_count, coflow_spec* spec);
 /* The same, and each receiver releases its flows `retention_seconds` after the coflow has ended. */
-coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
-    uint32_t weight, uint32_t flags, int64_t retention_seconds, const coflow_expected_flow* flows, size_t flow_count, coflow_spec* spec);
+coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t coflow_id,
+                                               int64_t timeout_ns, uint32_t weight, uint32_t flags,
+                                               int64_t retention_seconds,
+                                               const coflow_expected_flow* flows, size_t flow_count,
+                                               coflow_spec* spec);
 /* Opens the coflow on the host that created `spec`, with the same `flows`. */
 coflow_error coflow_open(coflow_client* client, const char* spec, const coflow_expected_flow* flows,
                          size_t flow_count);
@@ -311,7 +314,8 @@ coflow_error coflow_watch(coflow_client* client, const char* spec, coflow_update
 coflow_error coflow_wait(coflow_client* client, const char* spec, coflow_update* update);
 coflow_error coflow_get_status(coflow_client* client, const char* spec, coflow_update* update);
 /* At the lead: makes `to_host` the receiver of the flows of `from_host`. Then send them again. */
-coflow_error coflow_move_receiver(coflow_client* client, const char* spec, uint16_t from_host, uint16_t to_host);
+coflow_error coflow_move_receiver(coflow_client* client, const char* spec, uint16_t from_host,
+                                  uint16_t to_host);
 /* Returns the terminal status, which can be complete. */
 coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_update* update);
 
@@ -319,8 +323,9 @@ coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_updat
 coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                          size_t flow_id_count, coflow_read_result** result);
 /* `flags` is 0 or COFLOW_ALLOW_UNKNOWN_STATUS. */
-coflow_error coflow_read_with_flags(coflow_client* client, const char* spec, const uint64_t* flow_ids,
-                         size_t flow_id_count, uint32_t flags, coflow_read_result** result);
+coflow_error coflow_read_with_flags(coflow_client* client, const char* spec,
+                                    const uint64_t* flow_ids, size_t flow_id_count, uint32_t flags,
+                                    coflow_read_result** result);
 /* Accepts NULL. */
 void coflow_free_read_result(coflow_read_result* result);
 /* Durably frees this host's flows and the senders' copies; all if `flow_id_count` is 0. */
@@ -328,9 +333,11 @@ coflow_error coflow_release(coflow_client* client, const char* spec, const uint6
                             size_t flow_id_count);
 
 /* Lists the caller's stored coflows (root: everyone's) that this host knows and that match. */
-coflow_error coflow_find_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list);
+coflow_error coflow_find_coflows(coflow_client* client, const coflow_filter* filter,
+                                 coflow_report_list** list);
 /* Releases this host's flows of the ended coflows that match, and lists those coflows. */
-coflow_error coflow_release_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list);
+coflow_error coflow_release_coflows(coflow_client* client, const coflow_filter* filter,
+                                    coflow_report_list** list);
 /* Accepts NULL. */
 void coflow_free_report_list(coflow_report_list* list);
 

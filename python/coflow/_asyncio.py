@@ -143,7 +143,13 @@ class AsyncClient(BaseClient[AsyncGather]):
         """See `Client.wait`."""
         return [update async for update in self.watch(spec)][-1]
 
-    async def read(self, spec: Spec, flow_ids: Iterable[int] | None = None, *, allow_unknown_status: bool = False) -> ReadResult:
+    async def read(
+        self,
+        spec: Spec,
+        flow_ids: Iterable[int] | None = None,
+        *,
+        allow_unknown_status: bool = False,
+    ) -> ReadResult:
         """See `Client.read`."""
         operation = self._connection.read(spec, encode_flow_ids(flow_ids), allow_unknown_status)
         return decode_read_result(await self._wait_for_reply(operation))
@@ -152,12 +158,21 @@ class AsyncClient(BaseClient[AsyncGather]):
         """See `Client.release`."""
         await self._wait_for_reply(self._start_release(spec, flow_ids, force_sync=True))
 
-    async def find_coflows(self, *, coflow_id: int | None = None, owner_uid: int | None = None, min_age: float | None = None, running_only: bool = False) -> list[CoflowReport]:
+    async def find_coflows(
+        self,
+        *,
+        coflow_id: int | None = None,
+        owner_uid: int | None = None,
+        min_age: float | None = None,
+        running_only: bool = False,
+    ) -> list[CoflowReport]:
         """See `Client.find_coflows`."""
         operation = self._start_find(coflow_id, owner_uid, min_age, running_only)
         return decode_reports(await self._wait_for_reply(operation))
 
-    async def release_coflows(self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None) -> list[CoflowReport]:
+    async def release_coflows(
+        self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None
+    ) -> list[CoflowReport]:
         """See `Client.release_coflows`."""
         operation = self._start_find(coflow_id, owner_uid, min_age, should_release=True)
         return decode_reports(await self._wait_for_reply(operation))

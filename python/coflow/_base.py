@@ -154,9 +154,18 @@ class BaseClient(Generic[GatherType]):
         return self._connection.release(spec, encode_flow_ids(flow_ids), force_sync)
 
     def _start_move(self, spec: Spec, from_host: int, to_host: int) -> Operation:
-        return self._connection.move_receiver(spec, encode_host("from_host", from_host), encode_host("to_host", to_host))
+        return self._connection.move_receiver(
+            spec, encode_host("from_host", from_host), encode_host("to_host", to_host)
+        )
 
-    def _start_find(self, coflow_id: int | None, owner_uid: int | None, min_age: float | None, running_only: bool = False, should_release: bool = False) -> Operation:
+    def _start_find(
+        self,
+        coflow_id: int | None,
+        owner_uid: int | None,
+        min_age: float | None,
+        running_only: bool = False,
+        should_release: bool = False,
+    ) -> Operation:
         return self._connection.find_coflows(
             None if coflow_id is None else check_integer("coflow_id", coflow_id),
             None if owner_uid is None else check_integer("owner_uid", owner_uid, 2**32),

@@ -158,7 +158,13 @@ class Client(BaseClient[Gather]):
         *_, final_update = self.watch(spec)
         return final_update
 
-    def read(self, spec: Spec, flow_ids: Iterable[int] | None = None, *, allow_unknown_status: bool = False) -> ReadResult:
+    def read(
+        self,
+        spec: Spec,
+        flow_ids: Iterable[int] | None = None,
+        *,
+        allow_unknown_status: bool = False,
+    ) -> ReadResult:
         """Waits for the outcome, then returns this host's flows; all of them by default.
 
         If the status cannot be established, it raises OutcomeUnknownError, or with
@@ -171,12 +177,21 @@ class Client(BaseClient[Gather]):
         """Durably frees this host's flows and the senders' copies; all of them by default."""
         wait_for_reply(self._start_release(spec, flow_ids, force_sync=True))
 
-    def find_coflows(self, *, coflow_id: int | None = None, owner_uid: int | None = None, min_age: float | None = None, running_only: bool = False) -> list[CoflowReport]:
+    def find_coflows(
+        self,
+        *,
+        coflow_id: int | None = None,
+        owner_uid: int | None = None,
+        min_age: float | None = None,
+        running_only: bool = False,
+    ) -> list[CoflowReport]:
         """Lists the caller's stored coflows (root: everyone's) on this host that match."""
         operation = self._start_find(coflow_id, owner_uid, min_age, running_only)
         return decode_reports(wait_for_reply(operation))
 
-    def release_coflows(self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None) -> list[CoflowReport]:
+    def release_coflows(
+        self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None
+    ) -> list[CoflowReport]:
         """Releases this host's flows of the ended coflows that match, and lists those coflows."""
         operation = self._start_find(coflow_id, owner_uid, min_age, should_release=True)
         return decode_reports(wait_for_reply(operation))

@@ -163,7 +163,9 @@ def decode_update(reply: Any) -> StatusUpdate:
 
 
 def decode_reports(reply: Any) -> list[CoflowReport]:
-    return [CoflowReport(spec, update and decode_update(update), *rest) for spec, update, *rest in reply]
+    return [
+        CoflowReport(spec, update and decode_update(update), *rest) for spec, update, *rest in reply
+    ]
 
 
 def decode_read_result(reply: Any) -> ReadResult:

@@ -75,10 +75,11 @@ class Connection {
   }
 
   [[nodiscard]] CoflowSpec CreateSpec(CoflowId id, int64_t timeout_ns, uint32_t weight,
-                                      bool finish_late, bool has_fixed_senders, int64_t retention_ns,
-                                      const FlowTuples& flows) const {
+                                      bool finish_late, bool has_fixed_senders,
+                                      int64_t retention_ns, const FlowTuples& flows) const {
     return GetValueOrRaise(GetClient()->CreateSpec(
-        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows), has_fixed_senders, std::chrono::ceil<std::chrono::seconds>(Duration(retention_ns))}));
+        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows), has_fixed_senders,
+         std::chrono::ceil<std::chrono::seconds>(Duration(retention_ns))}));
   }
 
   [[nodiscard]] OperationRef Open(const CoflowSpec& spec, const FlowTuples& flows) const {
@@ -129,9 +130,11 @@ class Connection {
     });
   }
 
-  [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids, bool allow_unknown_status) const {
+  [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                                  bool allow_unknown_status) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
-      client.ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation), {.allow_unknown_status = allow_unknown_status});
+      client.ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation),
+                       {.allow_unknown_status = allow_unknown_status});
     });
   }
 
@@ -142,14 +145,17 @@ class Connection {
     });
   }
 
-  [[nodiscard]] OperationRef MoveReceiver(const CoflowSpec& spec, HostId from_host, HostId to_host) const {
+  [[nodiscard]] OperationRef MoveReceiver(const CoflowSpec& spec, HostId from_host,
+                                          HostId to_host) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
       client.MoveReceiverAsync(spec, from_host, to_host, MakeCallback<>(operation));
     });
   }
 
-  [[nodiscard]] OperationRef FindCoflows(std::optional<CoflowId> id, std::optional<uint32_t> owner_uid,
-                                         std::optional<int64_t> min_age_ns, bool is_running_only, bool should_release) const {
+  [[nodiscard]] OperationRef FindCoflows(std::optional<CoflowId> id,
+                                         std::optional<uint32_t> owner_uid,
+                                         std::optional<int64_t> min_age_ns, bool is_running_only,
+                                         bool should_release) const {
     const CoflowFilter filter{id, owner_uid, std::optional<Duration>(min_age_ns), is_running_only};
     return StartInThread([filter, should_release, client = GetClient()] {
       return should_release ? client->ReleaseCoflows(filter) : client->FindCoflows(filter);
@@ -212,7 +218,8 @@ struct ReplyConverter {
     std::optional<double> deadline;
     if (value.deadline) deadline = ConvertToSeconds(value.deadline->time_since_epoch());
     return py::make_tuple(GetName(value.status), value.at_risk, value.finished_late,
-                          GetName(value.miss_reason), deadline, late_flows, update.is_final, value.unreachable_host);
+                          GetName(value.miss_reason), deadline, late_flows, update.is_final,
+                          value.unreachable_host);
   }
 
   py::object operator()(const ReadResult& result) const {
@@ -229,9 +236,10 @@ struct ReplyConverter {
     py::list values;
     for (const CoflowReport& report : reports) {
       const Update update{report.update, IsFinalUpdate(report.spec, report.update)};
-      values.append(py::make_tuple(report.spec, report.outcome_unknown ? py::none() : (*this)(update),
-                                   report.received_bytes, report.sent_bytes,
-                                   report.age ? std::optional(ConvertToSeconds(*report.age)) : std::nullopt));
+      values.append(
+          py::make_tuple(report.spec, report.outcome_unknown ? py::none() : (*this)(update),
+                         report.received_bytes, report.sent_bytes,
+                         report.age ? std::optional(ConvertToSeconds(*report.age)) : std::nullopt));
     }
     return values;
   }
@@ -268,7 +276,8 @@ void DefineSpec(py::module_& module) {
       .def_property_readonly("timeout",
                              [](const CoflowSpec& spec) { return ConvertToSeconds(spec.timeout); })
       .def_readonly("owner_uid", &CoflowSpec::owner_uid)
-      .def_property_readonly("retention", [](const CoflowSpec& spec) { return spec.retention.count(); })
+      .def_property_readonly("retention",
+                             [](const CoflowSpec& spec) { return spec.retention.count(); })
       .def("__str__", &EncodeSpec)
       .def("__repr__", [](const CoflowSpec& spec) { return "Spec('" + EncodeSpec(spec) + "')"; })
       .def("__hash__", &ComputeSpecChecksum)

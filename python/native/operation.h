@@ -42,8 +42,8 @@ struct ShardReply {
 };
 
 using OperationReply =
-    std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>, std::vector<CoflowReport>,
-                 std::shared_ptr<Client>, ShardReply, GatherUpdate>;
+    std::variant<std::monostate, Error, Update, ReadResult, std::vector<HostInfo>,
+                 std::vector<CoflowReport>, std::shared_ptr<Client>, ShardReply, GatherUpdate>;
 
 // The replies to one request. They are kept, so any number of threads can wait for them.
 class Operation {

@@ -67,7 +67,8 @@ coflow_update ConvertUpdate(const CoflowSpec& spec, const StatusUpdate& update) 
           .deadline_ns = update.deadline ? update.deadline->time_since_epoch().count() : -1,
           .at_risk = update.at_risk,
           .finished_late = update.finished_late,
-          .is_final = IsFinalUpdate(spec, update), .unreachable_host = update.unreachable_host};
+          .is_final = IsFinalUpdate(spec, update),
+          .unreachable_host = update.unreachable_host};
 }
 
 coflow_read_result* ConvertReadResult(ReadResult source) {
@@ -97,14 +98,16 @@ coflow_report ConvertReport(const CoflowReport& source) {
 }
 
 template <typename Method>
-coflow_error RunFilterCall(coflow_client* handle, const coflow_filter* source, coflow_report_list** list, Method method) {
+coflow_error RunFilterCall(coflow_client* handle, const coflow_filter* source,
+                           coflow_report_list** list, Method method) {
   return RunCall({{"client", handle}, {"filter", source}, {"list", list}}, [&] {
     CoflowFilter filter{.is_running_only = source->is_running_only != 0};
     if (source->coflow_id != nullptr) filter.id = *source->coflow_id;
     if (source->owner_uid != nullptr) filter.owner_uid = *source->owner_uid;
     if (source->min_age_ns != 0) filter.min_age = Duration(source->min_age_ns);
     if (source->min_age_ns < 0) {
-      return Result<>(MakeError(ErrorCode::kInvalidArgument, "min_age_ns must not be negative, got {}", source->min_age_ns));
+      return Result<>(MakeError(ErrorCode::kInvalidArgument,
+                                "min_age_ns must not be negative, got {}", source->min_age_ns));
     }
     return std::invoke(method, *handle->client, filter).map([&](const auto& reports) {
       auto owned = std::make_unique<OwnedReportList>();
@@ -208,11 +211,15 @@ coflow_error coflow_find_host(coflow_client* client, const char* name, uint16_t*
 coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
                                 size_t flow_count, coflow_spec* spec) {
-  return coflow_create_spec_with_retention(client, coflow_id, timeout_ns, weight, flags, 0, flows, flow_count, spec);
+  return coflow_create_spec_with_retention(client, coflow_id, timeout_ns, weight, flags, 0, flows,
+                                           flow_count, spec);
 }
 
-coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
-    uint32_t weight, uint32_t flags, int64_t retention_seconds, const coflow_expected_flow* flows, size_t flow_count, coflow_spec* spec) {
+coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t coflow_id,
+                                               int64_t timeout_ns, uint32_t weight, uint32_t flags,
+                                               int64_t retention_seconds,
+                                               const coflow_expected_flow* flows, size_t flow_count,
+                                               coflow_spec* spec) {
   return RunCall(
       {{"client", client}, {"flows", flows, flow_count > 0}, {"spec", spec}}, [&]() -> Result<> {
         if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_FIXED_SENDERS)) != 0) {
@@ -229,7 +236,8 @@ coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t c
                    .weight = weight,
                    .finish_late = (flags & COFLOW_FINISH_LATE) != 0,
                    .flows = std::move(converted),
-                   .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0, .retention = std::chrono::seconds(retention_seconds)});
+                   .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0,
+                   .retention = std::chrono::seconds(retention_seconds)});
             })
             .map([&](const CoflowSpec& created) {
               *spec = {};
@@ -313,13 +321,15 @@ coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t
   return coflow_read_with_flags(client, spec, flow_ids, flow_id_count, 0, result);
 }
 
-coflow_error coflow_read_with_flags(coflow_client* client, const char* spec, const uint64_t* flow_ids,
-                         size_t flow_id_count, uint32_t flags, coflow_read_result** result) {
+coflow_error coflow_read_with_flags(coflow_client* client, const char* spec,
+                                    const uint64_t* flow_ids, size_t flow_id_count, uint32_t flags,
+                                    coflow_read_result** result) {
   return RunSpecCall(
       client, spec, {{"flow_ids", flow_ids, flow_id_count > 0}, {"result", result}},
       [&](Client& connection, const CoflowSpec& decoded) -> Result<> {
         if (flags > COFLOW_ALLOW_UNKNOWN_STATUS) {
-          return MakeError(ErrorCode::kInvalidArgument, "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS, got {:#x}", flags);
+          return MakeError(ErrorCode::kInvalidArgument,
+                           "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS, got {:#x}", flags);
         }
         const coflow::ReadOptions options{.allow_unknown_status = flags != 0};
         return coflow::ConvertFlowIds(flow_ids, flow_id_count)
@@ -345,17 +355,20 @@ coflow_error coflow_release(coflow_client* client, const char* spec, const uint6
       });
 }
 
-coflow_error coflow_move_receiver(coflow_client* client, const char* spec, uint16_t from_host, uint16_t to_host) {
+coflow_error coflow_move_receiver(coflow_client* client, const char* spec, uint16_t from_host,
+                                  uint16_t to_host) {
   return RunSpecCall(client, spec, {}, [&](Client& connection, const CoflowSpec& decoded) {
     return connection.MoveReceiver(decoded, from_host, to_host);
   });
 }
 
-coflow_error coflow_find_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list) {
+coflow_error coflow_find_coflows(coflow_client* client, const coflow_filter* filter,
+                                 coflow_report_list** list) {
   return coflow::RunFilterCall(client, filter, list, &Client::FindCoflows);
 }
 
-coflow_error coflow_release_coflows(coflow_client* client, const coflow_filter* filter, coflow_report_list** list) {
+coflow_error coflow_release_coflows(coflow_client* client, const coflow_filter* filter,
+                                    coflow_report_list** list) {
   return coflow::RunFilterCall(client, filter, list, &Client::ReleaseCoflows);
 }
 

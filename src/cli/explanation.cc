@@ -167,7 +167,8 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   }
   std::vector<std::string> causes;
   if (!coflow["unreachable_host"].is_null()) {
-    causes.push_back(fmt::format("Receiver {} is unreachable. If it is lost, see `coflow move`.", GetText(coflow["unreachable_host"])));
+    causes.push_back(fmt::format("Receiver {} is unreachable. If it is lost, see `coflow move`.",
+                                 GetText(coflow["unreachable_host"])));
   }
   if (reason == "enough_replies") causes.emplace_back("It stopped at its minimum reply count.");
   if (reason == "flow_failed")
@@ -180,7 +181,8 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   if (reason == "deadline" && !coflow["demotion_cause"].is_null()) {
     causes.emplace_back("It was demoted, and leftover capacity did not suffice.");
   }
-  for (CoflowJson& flow : coflow["slow_flows"]) causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
+  for (CoflowJson& flow : coflow["slow_flows"])
+    causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
   return causes;
 }
 

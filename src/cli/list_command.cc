@@ -7,11 +7,12 @@
 namespace coflow {
 namespace {
 
-class ListCommand : public Command {
+class ListCoflowsCommand : public Command {
  public:
   void AddOptions(CLI::App& app) override {
     app.add_option("--owner", filter_.owner_uid, "Only the coflows of this user")->type_name("UID");
-    age_option_ = AddDurationOption(app, "--older-than", min_age_, "Only unreleased coflows that ended at least this long ago");
+    age_option_ = AddDurationOption(app, "--older-than", min_age_,
+                                    "Only unreleased coflows that ended at least this long ago");
     AddSocketOption(app, socket_path_);
     app.footer("It covers the caller's coflows (root: everyone's) on this host only.");
   }
@@ -27,20 +28,24 @@ class ListCommand : public Command {
   }
 
  private:
-  virtual Result<std::vector<CoflowReport>> ApplyFilter(Client& client, const CoflowFilter& filter) {
+  virtual Result<std::vector<CoflowReport>> ApplyFilter(Client& client,
+                                                        const CoflowFilter& filter) {
     return client.FindCoflows(filter);
   }
 
-  static void PrintReports(const std::vector<CoflowReport>& reports, const HostNames& hosts, const Output& output) {
+  static void PrintReports(const std::vector<CoflowReport>& reports, const HostNames& hosts,
+                           const Output& output) {
     if (output.IsJson()) {
       for (const CoflowReport& report : reports) output.PrintResult(ToJson(report, hosts), "");
       return;
     }
-    std::vector<std::vector<std::string>> rows{{"ID", "OWNER", "STATUS", "LEAD", "AGE", "RECEIVED"}};
+    std::vector<std::vector<std::string>> rows{
+        {"ID", "OWNER", "STATUS", "LEAD", "AGE", "RECEIVED"}};
     for (const CoflowReport& report : reports) {
       rows.push_back({std::to_string(report.spec.id), std::to_string(report.spec.owner_uid),
                       report.outcome_unknown ? "outcome unknown" : DescribeStatus(report.update),
-                      hosts.GetName(report.spec.lead), report.age ? FormatDuration(*report.age) : "-",
+                      hosts.GetName(report.spec.lead),
+                      report.age ? FormatDuration(*report.age) : "-",
                       FormatSize(report.received_bytes)});
     }
     output.PrintResult({}, FormatTable(rows));
@@ -52,21 +57,24 @@ class ListCommand : public Command {
   std::string socket_path_;
 };
 
-class PruneCommand final : public ListCommand {
+class PruneCommand final : public ListCoflowsCommand {
   void AddOptions(CLI::App& app) override {
-    ListCommand::AddOptions(app);
+    ListCoflowsCommand::AddOptions(app);
     app.get_option("--older-than")->required();
     // CLI11 would take an empty value, as from an unset shell variable, for no filter at all.
     app.get_option("--owner")->check(CLI::NonNegativeNumber.description(""));
   }
 
-  Result<std::vector<CoflowReport>> ApplyFilter(Client& client, const CoflowFilter& filter) override {
+  Result<std::vector<CoflowReport>> ApplyFilter(Client& client,
+                                                const CoflowFilter& filter) override {
     return client.ReleaseCoflows(filter);
   }
 };
 
-const CommandRegistrar<ListCommand> kList("list", CommandGroup::kInspection, "List stored coflows by owner and age");
-const CommandRegistrar<PruneCommand> kPrune("prune", CommandGroup::kAdministration, "Release the stored coflows that `list` selects");
+const CommandRegistrar<ListCoflowsCommand> kListCoflows("list", CommandGroup::kInspection,
+                                                        "List stored coflows by owner and age");
+const CommandRegistrar<PruneCommand> kPrune("prune", CommandGroup::kAdministration,
+                                            "Release the stored coflows that `list` selects");
 
 }  // namespace
 }  // namespace coflow

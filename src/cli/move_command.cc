@@ -15,7 +15,8 @@ class MoveCommand final : public CoflowCommand {
   }
 
  private:
-  Result<ExitCode> RunOnCoflow(const Connection& connection, const CoflowSpec& spec, const Output& output) override {
+  Result<ExitCode> RunOnCoflow(const Connection& connection, const CoflowSpec& spec,
+                               const Output& output) override {
     const Result<HostId> from = connection.hosts.Resolve(from_host_);
     if (!from) return tl::unexpected(from.error());
     const Result<HostId> to = connection.hosts.Resolve(to_host_);
@@ -23,7 +24,8 @@ class MoveCommand final : public CoflowCommand {
     return connection.client->MoveReceiver(spec, *from, *to).map([&] {
       const std::string receiver = connection.hosts.GetName(*to);
       output.PrintResult({{"id", spec.id}, {"receiver", receiver}},
-                         fmt::format("coflow {}: {} now receives the flows of {}", spec.id, receiver, connection.hosts.GetName(*from)));
+                         fmt::format("coflow {}: {} now receives the flows of {}", spec.id,
+                                     receiver, connection.hosts.GetName(*from)));
       return ExitCode::kSuccess;
     });
   }
@@ -32,7 +34,8 @@ class MoveCommand final : public CoflowCommand {
   std::string to_host_;
 };
 
-const CommandRegistrar<MoveCommand> kMove("move", CommandGroup::kTransfer, "Give the flows of a lost receiver to another host");
+const CommandRegistrar<MoveCommand> kMove("move", CommandGroup::kTransfer,
+                                          "Give the flows of a lost receiver to another host");
 
 }  // namespace
 }  // namespace coflow

@@ -87,7 +87,8 @@ std::vector<CLI::Option*> OpenOptions::AddOptions(CLI::App& app) {
       AddWeightOption(app, weight_),
       app.add_flag("--finish-late", finish_late_,
                    "Keep transferring after the deadline; the status stays missed"),
-      AddDurationOption(app, "--retention", retention_, "Release the flows this long after the coflow has ended"),
+      AddDurationOption(app, "--retention", retention_,
+                        "Release the flows this long after the coflow has ended"),
       app.add_flag("--fixed-senders", has_fixed_senders_, "Has no effect")};
 }
 
@@ -98,7 +99,8 @@ Result<CoflowOptions> OpenOptions::Resolve(const HostNames& hosts) const {
                         .timeout = timeout_,
                         .weight = weight_,
                         .finish_late = finish_late_,
-                        .has_fixed_senders = has_fixed_senders_, .retention = std::chrono::ceil<std::chrono::seconds>(retention_)};
+                        .has_fixed_senders = has_fixed_senders_,
+                        .retention = std::chrono::ceil<std::chrono::seconds>(retention_)};
   if (flows_.empty()) {
     for (FlowId flow_id = 0; flow_id < flow_count_; ++flow_id) options.flows.push_back({flow_id});
   }

@@ -58,9 +58,10 @@ class RecvCommand final : public Command {
 
     const auto promise = std::make_shared<std::promise<Result<ReadResult>>>();
     auto future = promise->get_future();
-    connection->client->ReadAsync(*spec, *flow_ids, [promise](Result<ReadResult> read) {
-      promise->set_value(std::move(read));
-    }, {.allow_unknown_status = partial_});
+    connection->client->ReadAsync(
+        *spec, *flow_ids,
+        [promise](Result<ReadResult> read) { promise->set_value(std::move(read)); },
+        {.allow_unknown_status = partial_});
     TransferMonitor monitor(*connection, *spec, PortSide::kIngress, output);
     const Result<ReadResult> read = monitor.WaitFor(std::move(future));
     if (!read) return tl::unexpected(read.error());

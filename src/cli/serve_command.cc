@@ -139,7 +139,7 @@ class ServeCommand final : public Command {
       if (!bytes) return tl::unexpected(bytes.error());
       fixed_reply = std::move(*bytes);
     }
-    const auto handle_request = [this, fixed_reply](const Request& request) {
+    const auto handle_request = [this, &fixed_reply](const Request& request) {
       const Result<Buffer> reply = command_.empty() ? fixed_reply.value_or(request.GetPayload())
                                                     : RunProgram(command_, request);
       reply ? request.Reply(*reply) : request.Fail(reply.error());

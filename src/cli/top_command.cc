@@ -98,7 +98,8 @@ class TopCommand final : public DaemonCommand {
                    std::vector<CoflowReport>& reports, const HostNames& hosts, bool is_live,
                    const Output& output) const {
     const size_t running_count = std::ranges::count_if(reports, IsRunning);
-    const std::string finished_text = shows_finished_ ? fmt::format(", {} finished", reports.size() - running_count) : "";
+    const std::string finished_text =
+        shows_finished_ ? fmt::format(", {} finished", reports.size() - running_count) : "";
     std::ranges::sort(reports, {}, [](const CoflowReport& report) {
       return std::tuple(!IsRunning(report), report.update.deadline.value_or(Time::max()),
                         report.spec.id);

@@ -26,7 +26,8 @@ void WarningPrinter::HandleUpdate(const StatusUpdate& update) {
     PrintWarning("missed its deadline and is finishing late");
   } else if (update.unreachable_host != kUnknownHost) {
     is_at_risk_held_ = false;
-    PrintWarning(fmt::format("is at risk: the receiver with id {} is unreachable", update.unreachable_host));
+    PrintWarning(
+        fmt::format("is at risk: the receiver with id {} is unreachable", update.unreachable_host));
   } else if (update.at_risk) {
     ReleaseHeldWarning();
   } else if (update.status == Status::kDemoted) {

@@ -92,15 +92,18 @@ static void test_sends_a_byte_range(coflow_client* lead, coflow_client* sender) 
 static void test_moves_finds_and_releases_a_coflow(coflow_client* lead, coflow_client* other) {
   const uint64_t coflow_id = 70;
   coflow_spec spec;
-  EXPECT_ERROR(coflow_create_spec_with_retention(lead, 1, kTimeoutNs, 1, 0, -1, kFlows, 1, &spec), COFLOW_ERROR_INVALID_ARGUMENT, "retention");
-  EXPECT_OK(coflow_create_spec_with_retention(lead, coflow_id, kTimeoutNs, 1, 0, 600, kFlows, 1, &spec));
+  EXPECT_ERROR(coflow_create_spec_with_retention(lead, 1, kTimeoutNs, 1, 0, -1, kFlows, 1, &spec),
+               COFLOW_ERROR_INVALID_ARGUMENT, "retention");
+  EXPECT_OK(
+      coflow_create_spec_with_retention(lead, coflow_id, kTimeoutNs, 1, 0, 600, kFlows, 1, &spec));
   EXPECT_OK(coflow_open(lead, spec.text, kFlows, 1));
   EXPECT_OK(coflow_move_receiver(lead, spec.text, 0, 1));
   coflow_send* send;
   EXPECT_OK(coflow_send_bytes(lead, spec.text, 7, 1, "moved", 5, &send));
   EXPECT_OK(coflow_finish_send(send));
   coflow_read_result* result;
-  EXPECT_OK(coflow_read_with_flags(other, spec.text, NULL, 0, COFLOW_ALLOW_UNKNOWN_STATUS, &result));
+  EXPECT_OK(
+      coflow_read_with_flags(other, spec.text, NULL, 0, COFLOW_ALLOW_UNKNOWN_STATUS, &result));
   EXPECT(result->status == COFLOW_STATUS_COMPLETE && result->flow_count == 1);
   coflow_free_read_result(result);
 

@@ -141,7 +141,8 @@ TEST_F(CliTransferTest, MovesListsAndPrunesACoflow) {
   EXPECT_THAT(RunOn(0, {"move", spec, "host1", "host2"}), Succeeds());
   EXPECT_THAT(StartSend(0, spec, 0, "moved", {"--to", "host2"}).Wait(), Succeeds());
   EXPECT_THAT(RunOn(2, {"prune"}), FailsWith(ExitCode::kUsage, "--older-than"));
-  EXPECT_THAT(RunOn(2, {"prune", "--older-than", "0s", "--owner", ""}), FailsWith(ExitCode::kUsage, "--owner"));
+  EXPECT_THAT(RunOn(2, {"prune", "--older-than", "0s", "--owner", ""}),
+              FailsWith(ExitCode::kUsage, "--owner"));
   EXPECT_THAT(RunOn(2, {"prune", "--older-than", "1h"}).output, Not(HasSubstr("4711")));
   EXPECT_THAT(RunOn(2, {"recv", spec, "-o", "out", "--keep"}), Succeeds());
   EXPECT_EQ(RunOn(2, {"list", "--older-than", "0s", "--json"}).ParseJson()["retention_ms"], 3.6e6);
@@ -181,7 +182,8 @@ TEST_F(CliTransferTest, ExplainsASlowDisk) {
   ExpectTransfer();
   ASSERT_TRUE(cluster_->BeginFault({.kind = FaultKind::kSlowDisk, .hosts = {2}, .intensity = 6}));
   const std::string spec = OpenOn(0, {"--timeout", "4s", "--flow", "0:host2:host1"});
-  EXPECT_THAT(StartSend(1, spec, 0, "unsynced", {"--to", "host2"}).Wait(), ExitsWith(ExitCode::kMissed));
+  EXPECT_THAT(StartSend(1, spec, 0, "unsynced", {"--to", "host2"}).Wait(),
+              ExitsWith(ExitCode::kMissed));
   EXPECT_THAT(RunOn(0, {"status", spec, "--wait"}), ExitsWith(ExitCode::kMissed));
   EXPECT_THAT(RunOn(0, {"explain", spec}).output, HasSubstr("the disk of host2"));
 }

@@ -40,7 +40,9 @@ def open_run(plan: ShufflePlan, receivers: tuple[int, ...], group_order: list[in
     client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
     flows = {group: list(plan.list_flows(group, receivers)) for group in group_order}
     specs = {
-        group: client.create_spec(secrets.randbits(48), flows[group], retention=_RETENTION_SECONDS, **vars(plan.options))
+        group: client.create_spec(
+            secrets.randbits(48), flows[group], retention=_RETENTION_SECONDS, **vars(plan.options)
+        )
         for group in group_order
     }
     for group in group_order:
