@@ -1,6 +1,5 @@
 #include "daemon/main_loop.h"
 
-#include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -13,8 +12,6 @@
 namespace coflow {
 namespace {
 
-constexpr int kTimerSlackNanoseconds = 1000;
-
 // Blocks SIGHUP, SIGINT and SIGTERM, and returns their signalfd.
 Result<ipc::Descriptor> OpenSignalDescriptor() {
   // Writes report these conditions as EPIPE and EFBIG instead.
@@ -26,21 +23,6 @@ Result<ipc::Descriptor> OpenSignalDescriptor() {
   ipc::Descriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!descriptor.IsOpen()) return ipc::MakeSystemError(errno, "signalfd");
   return descriptor;
-}
-
-Result<std::span<const epoll_event>> WaitForEvents(int epoll, std::span<epoll_event> events,
-                                                   Time timeout) {
-  Duration delay{};
-  if (timeout != kNever) delay = std::max(timeout - Clock::now(), Duration::zero());
-  // The kernel adds a slack of 0.1% of the delay (0.5% if niced), so a long wait ends early.
-  if (delay > std::chrono::milliseconds(50)) delay -= delay / 128;
-  const timespec limit = ipc::MakeTimespec(delay);
-  const int event_count = epoll_pwait2(epoll, events.data(), static_cast<int>(events.size()),
-                                       timeout == kNever ? nullptr : &limit, nullptr);
-  if (event_count < 0 && errno != EINTR) {
-    return ipc::MakeSystemError(errno, "epoll_pwait2 (Linux 5.11 or later)");
-  }
-  return events.first(std::max(event_count, 0));
 }
 
 // Returns true at a signal to stop. A further signal then stays pending.
@@ -76,16 +58,16 @@ Result<> RunMainLoop(DaemonOptions options) {
   Daemon daemon(std::move(options), epoll.Get());
   if (auto started = daemon.Start(); !started) return started;
   startup_monitor.reset();
-  prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
   NotifyServiceManager("READY=1");
 
   std::array<epoll_event, 64> event_buffer{};
-  for (Time timeout = daemon.RunIteration({});;) {
-    const auto events = WaitForEvents(epoll.Get(), event_buffer, timeout);
-    if (!events) return tl::unexpected(events.error());
-    timeout = daemon.RunIteration(*events);
-    if (Daemon::HasToken(*events, Daemon::kDriverToken) && HandleSignals(signals->Get(), daemon))
+  for (std::span<const epoll_event> events;;) {
+    daemon.RunIteration(events);
+    if (Daemon::HasToken(events, Daemon::kDriverToken) && HandleSignals(signals->Get(), daemon))
       break;
+    const int event_count = epoll_wait(epoll.Get(), event_buffer.data(), event_buffer.size(), -1);
+    if (event_count < 0 && errno != EINTR) return ipc::MakeSystemError(errno, "epoll_wait");
+    events = std::span(event_buffer).first(std::max(event_count, 0));
   }
   NotifyServiceManager("STOPPING=1");
   IgnoreReloadSignal(signals->Get());

@@ -10,7 +10,7 @@
 namespace coflow {
 namespace {
 
-enum Token : uint64_t { kLinkToken = Daemon::kDriverToken + 1, kTaskToken };
+enum Token : uint64_t { kLinkToken = Daemon::kDriverToken + 1, kTaskToken, kTimerToken };
 
 // Clients yield to the link and the timers after this long.
 constexpr Duration kClientTimeSlice = std::chrono::microseconds(300);
@@ -40,7 +40,9 @@ Result<> Daemon::Start() {
 
 Result<> Daemon::OpenEventSources() {
   epoll_event task_event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTaskToken}};
-  if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, tasks_.GetDescriptor(), &task_event) != 0) {
+  epoll_event timer_event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTimerToken}};
+  if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, tasks_.GetDescriptor(), &task_event) != 0 ||
+      epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, timer_.GetDescriptor(), &timer_event) != 0) {
     return ipc::MakeSystemError(errno, "cannot create the event loop");
   }
   return GenerateBootId().map([this](BootId boot_id) { boot_id_ = boot_id; });
@@ -144,9 +146,10 @@ bool Daemon::HasToken(std::span<const epoll_event> events, uint64_t token) {
                              [&](const epoll_event& event) { return event.data.u64 == token; });
 }
 
-Time Daemon::RunIteration(std::span<const epoll_event> events) {
+void Daemon::RunIteration(std::span<const epoll_event> events) {
   ++wakeup_count_;
   const Time start_time = now_ = Clock::now();
+  if (!events.empty()) timer_.NoteWakeUp(start_time);
   link_->Receive(now_, HasToken(events, kLinkToken), [this](const ReceivedDatagram& datagram) {
     if (Prober::IsProbe(datagram.plaintext)) return prober_.HandleDatagram(*link_, datagram);
     // The time must not precede the datagram's departure, or the time_left in a lead's answer would
@@ -169,12 +172,15 @@ Time Daemon::RunIteration(std::span<const epoll_event> events) {
   const Time link_timeout = link_->Flush(Clock::now());
   const size_t connection_count = clients_->GetConnectionCount();
   const Time client_timeout = clients_->Flush();
-  const Duration busy_time = Clock::now() - start_time;
+  const Time end_time = Clock::now();
+  const Duration busy_time = end_time - start_time;
   node_->NoteBusyTime(busy_time);
   iteration_seconds_.AddValue(std::chrono::duration<double>(busy_time).count());
+  const Time timeout = std::min({node_timeout_, link_timeout, client_timeout});
   // A disconnection is an input, which a Poll must follow.
-  if (clients_->GetConnectionCount() != connection_count) return now_;
-  return std::min({node_timeout_, link_timeout, client_timeout});
+  if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
+    return tasks_.Wake();
+  timer_.SetTimeout(end_time, timeout);
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.

@@ -20,6 +20,7 @@
 #include "runtime/payload_loader.h"
 #include "runtime/stamp_log.h"
 #include "runtime/task_queue.h"
+#include "runtime/wake_timer.h"
 #include "store/threaded_executor.h"
 
 namespace coflow {
@@ -38,9 +39,9 @@ class Daemon final : private Environment, private RequestHandler {
 
   // Recovers the data directory and opens the sockets.
   Result<> Start();
-  // Handles `events`, which may be empty, and the due timers. Returns the time at which the next
-  // call is due even without an event, or kNever.
-  Time RunIteration(std::span<const epoll_event> events);
+  // Handles `events`, which may be empty, and the due timers. The next call is due at the next
+  // event.
+  void RunIteration(std::span<const epoll_event> events);
   // Reads the cluster file again, in the background. `requester` gets the result.
   void RequestReload(std::optional<RequestHandle> requester = std::nullopt);
   // Disconnects the clients and waits until the state is durable. It fails earlier if
@@ -133,6 +134,7 @@ class Daemon final : private Environment, private RequestHandler {
   OutcomeHistory outcome_history_;
 
   // Members are destroyed in reverse: each after those that use it.
+  WakeTimer timer_;
   TaskQueue tasks_;
   PayloadLoader payload_loader_{tasks_};
   std::shared_ptr<DiskFaults> disk_faults_;  // Null unless the link is shaped.

@@ -8,8 +8,6 @@
 #include "runtime/embedded_node.h"
 
 #include <sys/socket.h>
-#include <sys/timerfd.h>
-#include <unistd.h>
 
 #include "base/signal_mask.h"
 #include "client/client_impl.h"
@@ -25,15 +23,10 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
       : dispatcher_(std::move(dispatcher)) {}
 
   Result<> Start(DaemonOptions options) {
-    const int epoll = dispatcher_->GetEpollDescriptor();
-    epoll_event timer_event{.events = EPOLLIN | EPOLLET, .data = {.u64 = Daemon::kDriverToken}};
-    if (!timer_.IsOpen() || epoll_ctl(epoll, EPOLL_CTL_ADD, timer_.Get(), &timer_event) != 0) {
-      return ipc::MakeSystemError(errno, "cannot create the node's timer");
-    }
     AttachToLoop();
     const NodeLock lock(*this);
     const ScopedSignalBlock signal_block;
-    auto started = daemon_.emplace(std::move(options), epoll).Start();
+    auto started = daemon_.emplace(std::move(options), dispatcher_->GetEpollDescriptor()).Start();
     if (!started) daemon_.reset();
     return started;
   }
@@ -148,18 +141,10 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     requests_.Drain([this](QueuedRequest& queued) {
       if (daemon_) daemon_->HandleLocalRequest(queued.request_id, std::move(queued.request));
     });
-    if (!daemon_) return;
-    if (Daemon::HasToken(events, Daemon::kDriverToken)) timer_time_ = kNever;
-    const Time timeout = daemon_->RunIteration(events);
-    if (std::exchange(timer_time_, timeout) == timeout) return;
-    // A zero value disarms the timer.
-    const Duration time = std::max(timeout.time_since_epoch(), Duration(1));
-    const itimerspec value{.it_value = timeout == kNever ? timespec{} : ipc::MakeTimespec(time)};
-    timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &value, nullptr);
+    if (daemon_) daemon_->RunIteration(events);
   }
 
   const std::shared_ptr<EventDispatcher> dispatcher_;
-  const ipc::Descriptor timer_{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)};
   Inbox<QueuedRequest> requests_;
   std::atomic<bool> is_held_ = false;
   std::atomic<bool> is_iteration_scheduled_ = false;
@@ -167,7 +152,6 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
 
   // Used only under a NodeLock.
   std::optional<Daemon> daemon_;  // Absent after Stop.
-  Time timer_time_ = kNever;
 
   std::vector<ipc::ReplyMessage> replies_;  // Used only by the loop's thread.
 };
