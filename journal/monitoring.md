@@ -55,6 +55,12 @@ that scrape a running daemon noticed.
 The first test of a slow path slowed both hosts and expected the receiver's ingress to be named. The queue
 forms at the first slow hop, so the node rightly named the sender's egress.
 
+For stored coflows, `explain` first inferred the cause from the reports: a slow disk if no flow was listed
+as late, and a slow path if announced bytes were absent. Tests on real daemons refuted both. A receiver
+that lacks nothing sends no list, and a miss drops the partial flows with their sizes, so the command blamed
+the sender for a slow path, just as 0.3.0 had. Now each receiver tells the lead, after a miss, the stage of
+its least advanced flow. That report is not repeated; if it is lost, the command says that it has none.
+
 ## Limits
 
 If nothing comes back from a reachable shard, the lead cannot tell a starved node from lost datagrams, and

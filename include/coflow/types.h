@@ -127,6 +127,24 @@ struct StatusUpdate {
   HostId unreachable_host = kUnknownHost;
 };
 
+// How far a flow had come when its coflow ended. The stage of a late flow says what to blame.
+enum class FlowStage : uint8_t {
+  kNotRequested,    // The lead held the request: its own port was busy, or it shed the coflow.
+  kNoResponse,      // The lead heard nothing of the flow.
+  kHandlerRunning,  // The sender said that the request was queued for, or running in, its handler.
+  kQueuedAtSender,  // The sender had the bytes, and its egress port served other coflows first.
+  kTransferring,    // Some of the bytes had arrived, or their size was known.
+  kSyncing,         // The receiver had verified the bytes, and its disk had not synced them.
+  kFailed,          // The sender or the receiver returned an error.
+  kDelivered,
+};
+
+// What a receiver was waiting for when a stored coflow missed.
+struct LateReceiver {
+  HostId host = kUnknownHost;
+  FlowStage stage = FlowStage::kNoResponse;  // That of its least advanced flow.
+};
+
 // What a daemon knows of a coflow, for `coflow status`, `top` and `explain`.
 struct CoflowReport {
   CoflowSpec spec;
@@ -148,6 +166,7 @@ struct CoflowReport {
   std::optional<DemotionCause> demotion_cause;
   // If this host has unreleased flows of a coflow that has ended: the time since it ended.
   std::optional<Duration> age;
+  std::vector<LateReceiver> late_receivers;  // At the lead; at most 8.
 };
 
 // Selects coflows by every field that is set.

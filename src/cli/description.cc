@@ -135,6 +135,10 @@ nlohmann::json ToJson(const CoflowReport& report, const HostNames& hosts) {
                {"demoted_after_ms", ConvertToMilliseconds(report.demoted_after)},
                {"finished_after_ms", ConvertToMilliseconds(report.finished_after)},
                {"demotion_cause", ConvertDemotionCause(report.demotion_cause)}});
+  nlohmann::json& receivers = json["late_receivers"] = nlohmann::json::array();
+  for (const auto& [host, stage] : report.late_receivers) {
+    receivers.push_back({{"host", hosts.GetName(host)}, {"stage", GetStageName(stage)}});
+  }
   if (const auto& cause = report.demotion_cause) {
     json["demotion_cause"]["host"] = hosts.GetName(cause->host);
   }

@@ -120,8 +120,8 @@ std::string DescribeLateFlows(CoflowJson& coflow) {
   return text;
 }
 
-// Says what the stage that a flow had reached implies about the cause.
-std::string DescribeStage(CoflowJson& flow, bool is_gather) {
+// Says what the stage that a shard had reached implies about the cause.
+std::string DescribeStage(CoflowJson& flow) {
   const std::string stage = flow["stage"];
   const std::string sender = GetText(flow["sender"]);
   const std::string receiver = GetText(flow["receiver"]);
@@ -137,17 +137,25 @@ std::string DescribeStage(CoflowJson& flow, bool is_gather) {
   if (stage == "transferring")
     return fmt::format("the path from {} to {} did not deliver its bytes in time", sender,
                        receiver);
-  if (stage == "syncing") return fmt::format("the disk of {} had not synced it", receiver);
-  return is_gather ? "nothing came back, so the node was short of CPU or the path lost datagrams"
-                   : "its receiver had not confirmed it";
+  return "nothing came back, so the node was short of CPU or the path lost datagrams";
 }
 
-std::string DescribeSlowFlow(CoflowJson& flow, bool is_gather) {
-  const std::string stage = DescribeStage(flow, is_gather);
-  if (!is_gather) {
-    return fmt::format("Flow {} from {} to {}: {}.", GetText(flow["id"]), GetText(flow["sender"]),
-                       GetText(flow["receiver"]), stage);
+std::string DescribeLateReceiver(CoflowJson& receiver) {
+  const std::string host = GetText(receiver["host"]);
+  if (receiver["stage"] == "syncing") {
+    return fmt::format(
+        "Every flow had arrived, but the disk of {}, or its witnesses, had not synced.", host);
   }
+  if (receiver["stage"] == "transferring") {
+    return fmt::format(
+        "The flows to {} were sent, but the ports or the path did not deliver them in time.", host);
+  }
+  return fmt::format("No sender announced some flows to {}. Check the senders' jobs and nodes.",
+                     host);
+}
+
+std::string DescribeSlowShard(CoflowJson& flow) {
+  const std::string stage = DescribeStage(flow);
   std::string text =
       fmt::format("Shard {} on {}: {}", GetText(flow["id"]), GetText(flow["sender"]), stage);
   if (flow["requested_after_ms"].is_null()) return text + ".";
@@ -181,8 +189,23 @@ std::vector<std::string> ListCauses(CoflowJson& coflow) {
   if (reason == "deadline" && !coflow["demotion_cause"].is_null()) {
     causes.emplace_back("It was demoted, and leftover capacity did not suffice.");
   }
-  for (CoflowJson& flow : coflow["slow_flows"])
-    causes.push_back(DescribeSlowFlow(flow, IsGather(coflow)));
+  for (CoflowJson& flow : coflow["slow_flows"]) {
+    if (IsGather(coflow)) {
+      causes.push_back(DescribeSlowShard(flow));
+    } else if (flow["is_host_unreachable"]) {
+      causes.push_back(fmt::format("Flow {} from {} to {}: a host was unreachable.",
+                                   GetText(flow["id"]), GetText(flow["sender"]),
+                                   GetText(flow["receiver"])));
+    }
+  }
+  for (CoflowJson& receiver : coflow["late_receivers"])
+    causes.push_back(DescribeLateReceiver(receiver));
+  if (reason == "deadline" && causes.empty()) {
+    causes.emplace_back(
+        IsGather(coflow)
+            ? "The last reply arrived just after the deadline."
+            : "The lead has no report from the receivers. Run `coflow doctor` on them.");
+  }
   return causes;
 }
 

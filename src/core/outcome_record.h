@@ -8,18 +8,6 @@
 
 namespace coflow {
 
-// How far a flow had come when its coflow ended. The stage of a late flow says what to blame.
-enum class FlowStage : uint8_t {
-  kNotRequested,    // The lead held the request: its own port was busy, or it shed the coflow.
-  kNoResponse,      // The lead heard nothing of the flow.
-  kHandlerRunning,  // The sender said that the request was queued for, or running in, its handler.
-  kQueuedAtSender,  // The sender had the bytes, and its egress port served other coflows first.
-  kTransferring,    // Some of the bytes had arrived, or their size was known.
-  kSyncing,         // The receiver had verified the bytes, and its disk had not synced them.
-  kFailed,          // The sender or the receiver returned an error.
-  kDelivered,
-};
-
 // Times count from the start of the coflow's timeout.
 struct SlowFlow {
   FlowId id = 0;  // In a gather: the shard's index.

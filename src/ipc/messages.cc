@@ -83,6 +83,10 @@ void SerializeBody(Codec& codec, ReportList& list) {
           report.outbound_bytes, report.sent_bytes, report.opened_after, report.admitted_after,
           report.demoted_after, report.finished_after, report.demotion_cause, report.age);
     if (report.demotion_cause) codec(report.demotion_cause->bottleneck);
+    auto receiver_count = static_cast<uint8_t>(report.late_receivers.size());
+    codec(receiver_count);
+    report.late_receivers.resize(receiver_count);
+    for (LateReceiver& receiver : report.late_receivers) codec(receiver.host, receiver.stage);
   }
 }
 

@@ -7,7 +7,29 @@
 
 namespace coflow {
 
-// Both return null for an absent value.
+inline std::string_view GetStageName(FlowStage stage) {
+  switch (stage) {
+    case FlowStage::kNotRequested:
+      return "not_requested";
+    case FlowStage::kNoResponse:
+      return "no_response";
+    case FlowStage::kHandlerRunning:
+      return "handler_running";
+    case FlowStage::kQueuedAtSender:
+      return "queued_at_sender";
+    case FlowStage::kTransferring:
+      return "transferring";
+    case FlowStage::kSyncing:
+      return "syncing";
+    case FlowStage::kFailed:
+      return "failed";
+    case FlowStage::kDelivered:
+      break;
+  }
+  return "delivered";
+}
+
+// These two return null for an absent value.
 
 inline nlohmann::json ConvertToMilliseconds(const std::optional<Duration>& duration) {
   if (!duration) return nullptr;

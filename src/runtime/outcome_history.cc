@@ -6,31 +6,6 @@
 #include "ipc/report_json.h"
 
 namespace coflow {
-namespace {
-
-std::string_view GetStageName(FlowStage stage) {
-  switch (stage) {
-    case FlowStage::kNotRequested:
-      return "not_requested";
-    case FlowStage::kNoResponse:
-      return "no_response";
-    case FlowStage::kHandlerRunning:
-      return "handler_running";
-    case FlowStage::kQueuedAtSender:
-      return "queued_at_sender";
-    case FlowStage::kTransferring:
-      return "transferring";
-    case FlowStage::kSyncing:
-      return "syncing";
-    case FlowStage::kFailed:
-      return "failed";
-    case FlowStage::kDelivered:
-      break;
-  }
-  return "delivered";
-}
-
-}  // namespace
 
 void OutcomeHistory::AddOutcome(Time now, const OutcomeRecord& record) {
   const bool is_failure = !IsSuccess(record) && record.miss_reason != MissReason::kCancelled;

@@ -109,11 +109,12 @@ struct HostState {
   MissReason failure = MissReason::kNone;
   // After a miss: the flows that had not arrived, sorted, if they fit in a frame.
   std::optional<std::vector<FlowId>> late_flows;
+  std::optional<FlowStage> late_stage;  // After a miss; see LateReceiver.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     SerializeFlags(codec, is_watching, is_ingress_ready, is_egress_ready);
-    codec(list_index, synced_flow_count, proposal, failure, late_flows);
+    codec(list_index, synced_flow_count, proposal, failure, late_flows, late_stage);
     if (proposal) codec(proposal->bottleneck);
     codec.Require(failure <= MissReason::kRefused &&
                   (!proposal || proposal->bottleneck <= Bottleneck::kHandler));

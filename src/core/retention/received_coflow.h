@@ -141,6 +141,7 @@ class ReceivedCoflow final : public InboundGroup {
   absl::flat_hash_set<HostId> informed_senders_;
   std::vector<uint32_t> unacknowledged_flows_;
   std::vector<FlowId> missing_flows_;
+  FlowStage late_stage_ = FlowStage::kSyncing;  // The least advanced flow that CloseSlice has seen.
 
   Time offer_time_;  // Of the last new flow.
   int offer_request_count_ = 0;

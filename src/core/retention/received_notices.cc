@@ -144,6 +144,10 @@ void ReceivedCoflow::CloseSlice() {
         (informs_all || (flow.sink && informs_unfinished))) {
       RelayStatus(flow.sender);
     }
+    if (flow.state != InboundFlowState::kStored) {
+      late_stage_ =
+          std::min(late_stage_, flow.sink ? FlowStage::kTransferring : FlowStage::kNoResponse);
+    }
     if (flow.sink) {
       HoldOffer(flow.sender, {.attempt = flow.sink->GetAttempt()});
       AbandonAttempt(flow);
@@ -160,6 +164,10 @@ void ReceivedCoflow::CloseSlice() {
   timer_.Set(services_.now + kSliceInterval);
   if (*flow_cursor_ < flows_.size()) return;
   if (Holding* holding = inventory.FindHolding(GetKey())) {
+    if (outcome.miss_reason == MissReason::kDeadline && flows_.size() == listed_count_ &&
+        !flows_.empty()) {
+      receiver_.transmitter_.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
+    }
     if (!missing_flows_.empty()) {
       ReportLateFlows();
       holding->missing_flows = std::exchange(missing_flows_, {});

@@ -250,6 +250,8 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   } else if (state.late_flows && !announced_.IsSuccess()) {
     participants_[peer].late_flows = state.late_flows;
   }
+  if (state.late_stage && list_.receivers.contains(peer))
+    participants_[peer].late_stage = state.late_stage;
   if (state_ == LeadState::kUnopened || state_ == LeadState::kRunning) {
     if (state.failure != MissReason::kNone) DecideMissed(state.failure);
     if (state.proposal && decided_.decision == Status::kPending) {
@@ -563,6 +565,11 @@ void LedCoflow::Describe(CoflowReport& report) const {
   report.outcome_unknown = false;
   if (report.update.status == Status::kMissed) {
     report.update.late_flows = ListLateFlows(kMaxDescribedLateFlowCount);
+    for (const auto& [host, participant] : participants_) {
+      if (report.late_receivers.size() == kMaxSlowFlowCount) break;
+      if (participant.late_stage && !IsSynced(host))
+        report.late_receivers.push_back({host, *participant.late_stage});
+    }
   }
   report.demotion_cause = demotion_cause_;
   report.opened_after = opened_after_;

@@ -62,6 +62,7 @@ class LedCoflow {
     bool is_watching = false;
     bool is_ready = false;  // Its ingress port agrees to admission.
     std::optional<std::vector<FlowId>> late_flows;
+    std::optional<FlowStage> late_stage;
   };
 
   [[nodiscard]] NodeServices& GetServices() const;
