@@ -49,6 +49,7 @@ struct SimulatedDatagram {
   uint8_t queue = 0;
   bool has_payload = false;
   uint32_t size = 0;
+  Time arrival_time;  // In the socket of its destination.
   std::vector<std::byte> buffer;
 
   [[nodiscard]] Bytes GetPlaintext() const { return Bytes(buffer).first(size); }

@@ -242,6 +242,7 @@ void SimulatedHost::RunDaemon() {
     socket_buffer_bytes_ -= GetWireBytes(*datagram);
     if (options_.on_stamp)
       stamp_decoder_.DecodeReceived(queue_.GetTime(), datagram->GetPlaintext());
+    node_->NoteSocketDelay(now, queue_.GetTime() - datagram->arrival_time);
     node_->HandleDatagram(now, {datagram->source, datagram->boot_id, datagram->sequence},
                           datagram->GetPlaintext());
     fabric_.Free(datagram);
@@ -267,6 +268,7 @@ void SimulatedHost::Receive(SimulatedDatagram* datagram) {
     fabric_.Free(datagram);
     return;
   }
+  datagram->arrival_time = queue_.GetTime();
   socket_buffer_.push_back(datagram);
   socket_buffer_bytes_ += GetWireBytes(*datagram);
   RunDaemon();

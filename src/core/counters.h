@@ -28,12 +28,13 @@ namespace coflow {
   X(coflows_demoted, "Coflows demoted by this lead")                               \
   X(coflows_completed, "Coflows that this lead announced complete")                \
   X(coflows_missed, "Coflows that this lead announced missed")                     \
+  X(coflows_shed, "Coflows that this lead shed for a host's overload")             \
   X(coflows_refused, "Coflows refused for a full quota or disk")                   \
   X(outcomes_unknown, "Coflows whose outcome could not be established")            \
   X(gathers_started, "Gathers that callers on this host started")                  \
   X(gathers_admitted, "Gathers admitted by this lead")                             \
   X(gathers_demoted, "Gathers demoted by this lead, shed ones included")           \
-  X(gathers_shed, "Gathers demoted for another host's overload")                   \
+  X(gathers_shed, "Gathers that this lead shed for a host's overload")             \
   X(gathers_completed, "Gathers that got every reply before the deadline")         \
   X(gathers_missed, "Gathers that reached their deadline")                         \
   X(gathers_stopped, "Gathers cancelled, stopped early or ended by errors")        \

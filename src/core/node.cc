@@ -33,6 +33,7 @@ struct Node::Impl {
           peers.HandlePong(origin, frame);
           ports.HandlePong(frame);
         },
+        [&](const ThresholdFrame& frame) { ports.GetShedder().HandleThreshold(peer, frame); },
         [&](const QueueProbeFrame& frame) { ports.HandleQueueProbe(peer, frame); },
         [&](const DataFrame& frame) {
           if (!gathers.HandleData(peer, frame)) handle_stored_frame(frame);
@@ -151,7 +152,12 @@ Time Node::Poll(Time now) {
   return impl_->Poll();
 }
 
-void Node::NoteBusyTime(Duration time) { impl_->ports.GetCpuMeter().NoteBusyTime(time); }
+void Node::NoteBusyTime(Duration time) { impl_->ports.NoteBusyTime(time); }
+
+void Node::NoteSocketDelay(Time now, Duration delay) {
+  impl_->services.now = now;
+  impl_->ports.NoteSocketDelay(delay);
+}
 
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {
   impl_->services.now = now;

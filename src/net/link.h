@@ -103,7 +103,7 @@ struct ReceivedDatagram {
   BootId boot_id = 0;
   uint64_t sequence = 0;
   Bytes plaintext;  // Valid until the handler returns.
-  Time arrival;     // Set only for the shaped link.
+  Time arrival;     // In the socket; with shaping, out of the modelled switch port.
 };
 
 class Link {

@@ -48,8 +48,10 @@ class ShapedPort {
     clock_ = std::max(clock_, now);
     if (timing_.max_lag) port_.StallUntil(clock_ - *timing_.max_lag);
     while (port_.HasWaiting() && port_.GetNextDeparture() <= clock_ + timing_.lookahead) {
+      const Time start_time = port_.GetNextDeparture();
       port_.Dequeue();
       Held& held = port_.GetCurrent();
+      if constexpr (requires { held.metadata.arrival; }) held.metadata.arrival = start_time;
       release(held.metadata, held.plaintext);
       Recycle(held);
     }

@@ -92,7 +92,7 @@ Result<> UdpSocket::Configure(const LinkOptions& options) {
   calls_.SetOption(*exclusive, SOL_SOCKET, SO_REUSEPORT, 1);
   const Result<int> shared = OpenSocket({{SOL_SOCKET, SO_REUSEPORT, 1},
                                          {SOL_SOCKET, SO_RCVBUF, buffer_bytes_},
-                                         {SOL_SOCKET, SO_TIMESTAMPNS, options.shaping.has_value()},
+                                         {SOL_SOCKET, SO_TIMESTAMPNS, 1},
                                          {IPPROTO_IP, IP_RECVTOS, 1},
                                          {IPPROTO_IPV6, IPV6_RECVTCLASS, 1}});
   close(*exclusive);

@@ -156,6 +156,7 @@ void Daemon::RunIteration(std::span<const epoll_event> events) {
     // put a watcher's deadline too late. This thread can be descheduled within a batch.
     now_ = Clock::now();
     if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.plaintext);
+    node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
     node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},
                           datagram.plaintext);
   });

@@ -42,12 +42,13 @@ struct GrantFrame {
   Lane lane = Lane::kDeadline;       // The lane in which the receiver's port serves the bytes.
   Status status = Status::kPending;  // The status by which the receiver schedules the coflow.
   Duration time_left{};              // Until the deadline.
+  uint32_t path_mbps = 0;  // The measured rate of the receiver's path, or 0 if it is its link's.
 
   [[nodiscard]] bool RequestsAnnouncement() const { return range.begin == range.end; }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, flow_id, range.begin, range.end, lane, status, time_left);
+    codec(Fixed64{key}, flow_id, range.begin, range.end, lane, status, time_left, path_mbps);
     codec.Require(range.begin <= range.end && lane <= Lane::kScavenger &&
                   status <= Status::kMissed);
   }

@@ -34,6 +34,7 @@ struct Call {
 
   uint64_t call_id = 0;  // See ServiceCall.
   Time arrival_time;
+  uint32_t handler_resource = 0;  // See HashServiceName.
   uint32_t handler_time_us = 0;
   uint8_t retry_count = 0;
   ErrorCode error_code = ErrorCode::kInternal;

@@ -66,6 +66,8 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   const Time latest_issue_time = BoundIssueTime(peer, frame);
   const Time issue_time = clock_.ConvertRequestTime(gather.lead, gather.lead_boot_id,
                                                     frame.issue_time, latest_issue_time);
+  if (peer != services_.options.host)
+    ports_.GetShedder().NoteDelay(kPathResource, services_.now - issue_time);
   const Time deadline = latest_issue_time + frame.time_left;
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;
@@ -143,6 +145,16 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
   if (!service) return tl::unexpected(service.error());
+  // The lead did not know this host's threshold. The error carries it.
+  LoadShedder& shedder = ports_.GetShedder();
+  const uint32_t handler = HashServiceName(body.service_owner_uid, AsText(body.service));
+  if (shedder.HasThresholds()) {
+    if (const auto cause = shedder.FindCause(
+            services_.options.host, body.caller_uid,
+            ComputeSheddingRank(key.first, body.weight) - kRefusalMargin, handler)) {
+      return tl::unexpected(MakeOverloadError(*cause));
+    }
+  }
   if (!MakeRoom(1, 0)) {
     return MakeError(ErrorCode::kResourceExhausted, "host {} already has {} unfinished calls",
                      services_.options.host, calls_.size());
@@ -151,6 +163,8 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.key = key;
   call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
   call.deadline = deadline;
+  call.handler_resource = handler;
+  shedder.NoteQuery(call.spec, handler);
   call.call_id = ++last_call_id_;
   call.arrival_time = services_.now;
   calls_by_deadline_.emplace(deadline, key);
@@ -193,6 +207,9 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (found == running_calls_.end() || found->second.service.client != client) return;
   Call& call = *found->second.call;
   running_calls_.erase(found);
+  ports_.GetShedder().NoteDelay(
+      call.handler_resource,
+      std::clamp(answer.start_time, call.arrival_time, services_.now) - call.arrival_time);
   if (services_.now >= call.deadline) return SetState(call.state, CallState::kCancelled);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return FailCall(call, reply.error());

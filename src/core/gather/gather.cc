@@ -52,7 +52,12 @@ PortWork Gather::EstimateUnannouncedWork() const {
 
 bool Gather::IsEstimateReliable() const {
   const bool may_hide_outlier = history_->HasOutliers() && table_.GetCount(ShardState::kHeld) > 0;
-  return GetUnannouncedCount() <= GetAnnouncedCount() && !may_hide_outlier && !HasSilentSenders() &&
+  // Once every request has left, the last replies are those of the slowest hosts.
+  const bool awaits_stragglers = GetUnannouncedCount() > 0 &&
+                                 table_.GetCount(ShardState::kHeld) == 0 &&
+                                 table_.GetCount(ShardState::kUngranted) == 0;
+  return GetUnannouncedCount() <= GetAnnouncedCount() && !awaits_stragglers && !may_hide_outlier &&
+         !HasSilentSenders() &&
          services_.now + kAdmissionResponseCount * monitor_.ComputeResponseBound() <
              request_.deadline;
 }
@@ -62,7 +67,8 @@ bool Gather::HasSilentSenders() const {
       services_.now + monitor_.ComputeResponseBound() > request_.deadline)
     return true;
   return GetAnnouncedCount() == 0 || monitor_.HasSilentShards() ||
-         table_.GetCount(ShardState::kRunning) > 0 || table_.GetCount(ShardState::kFailed) > 0;
+         table_.GetCount(ShardState::kRunning) > 0 || table_.GetCount(ShardState::kQueued) > 0 ||
+         table_.GetCount(ShardState::kFailed) > 0;
 }
 
 bool Gather::CanGrantUnannounced(Lane /*lane*/) const {
@@ -289,16 +295,48 @@ void Gather::HandleTimeout() {
   RequestPoll();
 }
 
+std::optional<DemotionCause> Gather::AvoidOverloadedHosts() {
+  const LoadShedder& shedder = resources_.ports.GetShedder();
+  if (!shedder.HasThresholds()) return std::nullopt;
+  const uint32_t uid = GetSpec().owner_uid;
+  const double rank = ComputeSheddingRank(GetKey(), request_.weight);
+  if (auto cause = shedder.FindCause(services_.options.host, uid, rank, kIngressResource))
+    return cause;
+  const uint32_t handler =
+      HashServiceName(request_.service_owner_uid.value_or(uid), request_.service);
+  uint32_t spare_count =
+      request_.min_reply_count == 0 ? 0 : table_.GetSize() - request_.min_reply_count;
+  for (Shard& shard : table_.GetShards()) {
+    while (auto cause = shedder.FindCause(shard.host, uid, rank, handler)) {
+      if (table_.SwitchReplica(shard, shard.chosen_replicas)) continue;
+      if (spare_count-- == 0) return cause;
+      break;
+    }
+    shard.failed_replicas = shard.chosen_replicas & ~table_.GetReplicaSet(shard, shard.host);
+  }
+  return std::nullopt;
+}
+
+void Gather::Launch() {
+  if (auto cause = AvoidOverloadedHosts()) {
+    ++services_.metrics.gathers_shed;
+    Unschedule();
+    Demote(std::move(cause));
+    return Stop(MissReason::kRefused);
+  }
+  SetState(phase_, Phase::kRunning);
+  resources_.ports.GetShedder().NoteQuery(GetSpec(), kIngressResource);
+  if (GetStatus() != Status::kDemoted) {
+    scheduler_.SendFirstRequests(history_->IsSynchronized() ? Duration::zero()
+                                                            : monitor_.ComputeResponseDeviation());
+  }
+  monitor_.NoteRequests();
+}
+
 bool Gather::Poll() {
   if (services_.now >= request_.deadline) Stop(MissReason::kDeadline);
+  if (phase_ == Phase::kPlanning) Launch();
   is_poll_due_ = false;
-  if (phase_ == Phase::kPlanning) {
-    SetState(phase_, Phase::kRunning);
-    if (GetStatus() != Status::kDemoted)
-      scheduler_.SendFirstRequests(
-          history_->IsSynchronized() ? Duration::zero() : monitor_.ComputeResponseDeviation());
-    monitor_.NoteRequests();
-  }
   if (phase_ == Phase::kEnded) {
     if (progress_.update) {
       services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});

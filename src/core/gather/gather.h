@@ -56,6 +56,10 @@ class Gather final : private InboundGroup {
     return services_.now - (request_.deadline - request_.timeout);
   }
   Shard* FindUnfinishedShard(uint64_t index, HostId peer);
+  // Moves the shards away from replicas that shed the gather. Returns the cause if the gather
+  // cannot do without such a host.
+  std::optional<DemotionCause> AvoidOverloadedHosts();
+  void Launch();
   void RequestPoll();
   void HandleTimeout();
   void UpdateDemand();

@@ -57,7 +57,9 @@ PortWork RequestScheduler::EstimateGrantWork(uint32_t granted_size) const {
 
 PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
   return HasSample() ? sample_.EstimateWork(reply_count, kSampleMargin)
-                     : ComputeReplyWork(services_, 0) * reply_count;
+                     : ComputeReplyWork(services_,
+                                        history_.HasStableSize() ? history_.GetTypicalSize() : 0) *
+                           reply_count;
 }
 
 bool RequestScheduler::IsSlowHandler(Duration handler_time) const {
@@ -92,6 +94,15 @@ void RequestScheduler::SendFirstRequests(Duration response_deviation) {
   if (planned_time - ingress_.GetPortTime(EstimateWork(table_.GetSize())) >
           Scale(request_.timeout, kContendedTimeoutShare) &&
       !history_.IsSynchronized()) {
+    // A header costs a CPU almost as much as a full datagram, so a sample is no cheaper than a
+    // turn.
+    if (ingress_.GetCapacity().GetBottleneck(
+            ComputeReplyWork(services_, history_.GetTypicalSize())) == Bottleneck::kCpu) {
+      blind_grant_size_ = divide(ingress_.GetLimits().window_size, sample_size);
+      return history_.HasStableSize()
+                 ? void()
+                 : GrantOutOfTurn(sample_size, options.mtu - kDatagramOverheadBytes);
+    }
     // These bytes arrive out of turn, so they must take little time from the other coflows, which
     // also make better use of the port until the sample has arrived.
     const double size =

@@ -85,6 +85,11 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
   timeouts.network =
       std::max(timeouts.network, std::min({backoff, (request_.deadline - shard.wait_time) / 2,
                                            std::max(kMaxRetryBackoff, request_.timeout / 32)}));
+  // The second retry of a shard with replicas goes to another host.
+  if (!has_replicas_ || shard.timeout_count == 0) {
+    timeouts.network =
+        std::max(timeouts.network, model_.backoff.GetTimeout(shard.host, services_.now));
+  }
   return timeouts.GetDueTime(shard);
 }
 
@@ -133,6 +138,7 @@ void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_
   if (shard.state != ShardState::kAwaited || shard.request_count > 1) return;
   const Time ready_time = std::max(shard.start_time + upload_time_ + handler_time, shard.wait_time);
   const Duration delay = std::max(services_.now - ready_time, Duration::zero());
+  model_.backoff.NoteResponse(host, delay);
   model_.network_delay.AddSample(delay);
   // A delay that the whole group shares is not the fault of this host.
   if (is_first) first_delay_ = delay;
@@ -205,6 +211,7 @@ bool ShardMonitor::TryHedge(Shard& shard) {
 }
 
 void ShardMonitor::Retry(Shard& shard) {
+  model_.backoff.NoteRetry(shard.host, services_.now);
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
   // A host that ignores a direct retry too is dead or cut off, so another replica adds no load.
   if (shard.timeout_count > 1) {
@@ -259,7 +266,9 @@ void ShardMonitor::CheckShards() {
     } else {
       next_time = std::min(next_time, retry_time > now ? retry_time : next_probe_time_);
     }
-    has_silent_shards_ |= shard.timeout_count > 1;
+    has_silent_shards_ |= shard.timeout_count > 1 ||
+                          (shard.timeout_count > 0 && retry_time > request_.deadline) ||
+                          (retry_timeouts.GetDueTime(shard) < now && retry_time > now);
   }
   check_time_ = std::max(next_time, now + kMinCheckInterval);
 }

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "core/gather/hedge_budget.h"
+#include "core/gather/host_backoff.h"
 #include "core/gather/request_scheduler.h"
 
 namespace coflow {
@@ -18,6 +19,7 @@ struct ResponseModel {
   HedgeBudget hedge_budget;
   // The part of a response time that is neither the handler's nor a planned wait at the port.
   LatencyEstimator network_delay;
+  HostBackoff backoff;
 };
 
 class ShardMonitor {

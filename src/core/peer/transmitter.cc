@@ -40,6 +40,11 @@ size_t Transmitter::GetMaxPlaintextSize(HostId peer) const {
   return GetPathMtu(peer) - kIpUdpBytes - kEnvelopeBytes;
 }
 
+// Control datagrams stay within 1,280 bytes, so that they pass a tunnel that drops full ones.
+size_t Transmitter::GetMaxControlSize(HostId peer) const {
+  return std::min(GetMaxPlaintextSize(peer), 1280 - kIpUdpBytes - kEnvelopeBytes);
+}
+
 size_t Transmitter::GetDueSize(HostId peer) const {
   const auto found = outboxes_.find(peer);
   return found != outboxes_.end() && found->second->is_due ? found->second->frames.size() : 0;
@@ -58,11 +63,7 @@ void Transmitter::PostBytes(HostId peer, Bytes frame, Duration delay) {
     outbox->peer = peer;
     outbox->is_due = false;
   }
-  // Control datagrams stay within 1,280 bytes, so that they pass a tunnel that drops full ones.
-  const size_t limit =
-      std::min(GetMaxPlaintextSize(peer),
-               1280 - services_.options.extra_ip_header_bytes - kIpUdpBytes - kEnvelopeBytes);
-  if (outbox->frames.size() + frame.size() > limit) {
+  if (outbox->frames.size() + frame.size() > GetMaxControlSize(peer)) {
     SendControl({.peer = peer, .queue = kControlQueue}, outbox->frames);
     outbox->frames.clear();
   }
@@ -88,6 +89,10 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
   auto entry = outboxes_.extract(peer);
   if (entry.empty()) return;
   Outbox& outbox = *entry.mapped();
+  if (!outbox.frames.empty() &&
+      outbox.frames.size() + piggyback_frames_.size() <= GetMaxControlSize(peer)) {
+    outbox.frames.insert(outbox.frames.begin(), piggyback_frames_.begin(), piggyback_frames_.end());
+  }
   SendControl({.peer = peer, .queue = queue}, outbox.frames);
   outbox.frames.clear();
   outbox.timer.Stop();
@@ -125,10 +130,12 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
       FlushOutbox(peer, kControlQueue);
     }
   }
+  const size_t size = posted.size() + frame.size() + payload.size();
+  const Bytes piggyback =
+      size + piggyback_frames_.size() <= GetMaxControlSize(peer) ? piggyback_frames_ : Bytes();
   std::byte* output = Reserve(peer).data();
-  for (const Bytes part : {posted, frame, payload}) output = CopyBytes(part, output);
-  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()},
-         posted.size() + frame.size() + payload.size());
+  for (const Bytes part : {piggyback, posted, frame, payload}) output = CopyBytes(part, output);
+  Commit({.peer = peer, .queue = queue, .has_payload = !payload.empty()}, piggyback.size() + size);
   if (posted.empty()) return;
   found->second->frames.clear();
   FlushOutbox(peer, queue);

@@ -55,6 +55,8 @@ class Transmitter {
     return frame_buffer_;
   }
 
+  // These encoded frames precede the others in every datagram that has room for them.
+  void SetPiggybackFrames(std::vector<std::byte> frames) { piggyback_frames_ = std::move(frames); }
   void FlushPosted();
   // Moves the next loopback datagram to `datagram`; returns false if there is none.
   bool TakeLoopback(std::vector<std::byte>& datagram);
@@ -99,6 +101,7 @@ class Transmitter {
   [[nodiscard]] bool IsOverloaded() const {
     return GetLinkBacklog() > 2 * rtt_.GetRetransmissionTimeout();
   }
+  [[nodiscard]] size_t GetMaxControlSize(HostId peer) const;
   void PostBytes(HostId peer, Bytes frame, Duration delay);
   [[nodiscard]] Duration GetBurstTime() const;
   void FlushOutbox(HostId peer, uint8_t queue);
@@ -113,6 +116,7 @@ class Transmitter {
   std::vector<HostId> due_peers_;
   std::deque<HostId> lazy_peers_;
   absl::flat_hash_map<HostId, PathMtu> path_mtus_;
+  std::vector<std::byte> piggyback_frames_;
   std::vector<std::byte> frame_buffer_;
   std::vector<std::byte> loopback_buffer_;
   std::deque<std::vector<std::byte>> loopback_;

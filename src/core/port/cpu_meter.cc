@@ -4,24 +4,30 @@ namespace coflow {
 namespace {
 
 constexpr Duration kCpuPeriod = 10ms;
+constexpr std::chrono::duration<double> kUtilizationWindow = 100ms;
 constexpr double kSaturatedUtilization = 0.8;
-// A period with less payload was a stall or other work, and says nothing about the cost of payload.
+// A period with less traffic was a stall or other work, and says nothing about the cost of
+// datagrams.
 constexpr uint64_t kMinPeriodCostBytes = 40'000;
+constexpr Duration kBusyMemory = 100ms;
 constexpr Duration kCpuEstimateLifetime = 1s;
 
 }  // namespace
 
 void CpuMeter::NoteBusyTime(Duration time) {
   period_.busy_time += time;
-  const Duration elapsed = services_.now - start_time_;
+  const Duration elapsed = std::max(services_.now - start_time_, period_.busy_time);
   if (elapsed < kCpuPeriod) return;
   start_time_ = services_.now;
   const Period period = std::exchange(period_, {});
-  utilization_ = std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
-  if (utilization_ < kSaturatedUtilization) {
+  const double utilization =
+      std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
+  utilization_ += (utilization - utilization_) * (elapsed / (elapsed + kUtilizationWindow));
+  if (utilization < kSaturatedUtilization) {
     saturated_count_ = 0;
     return;
   }
+  busy_expiry_ = services_.now + kBusyMemory;
   if (period.cost_bytes < kMinPeriodCostBytes) return;
   samples_[saturated_count_++ % kSampleCount] = period;
   if (saturated_count_ < kSampleCount) return;

@@ -1,8 +1,8 @@
-// Measures what payload costs the event loop, which both ports share.
+// Measures what datagrams cost the event loop, which both ports share.
 //
 // An idle loop handles each datagram in a wake-up of its own, at many times the cost that it has in
 // a batch. So the cost is known only while the loop is nearly always busy. It includes all else
-// that the loop does at that time, such as control frames and the clients' requests. See
+// that the loop does at that time, such as the clients' requests. See
 // journal/measured-capacity.md.
 #pragma once
 
@@ -17,13 +17,15 @@ class CpuMeter {
   explicit CpuMeter(const NodeServices& services)
       : services_(services), start_time_(services.now) {}
 
-  // Call for all payload that is sent or accepted.
-  void NotePayload(PortWork work) { period_.cost_bytes += ComputeCostBytes(work); }
+  // Call for all datagrams that are sent or received.
+  void NoteDatagrams(PortWork work) { period_.cost_bytes += ComputeCostBytes(work); }
   // The loop ran, or waited for a core, for `time`.
   void NoteBusyTime(Duration time);
 
-  // The share of the last period in which the loop was busy.
+  // The share of about the last 100 ms in which the loop was busy.
   [[nodiscard]] double GetUtilization() const { return utilization_; }
+  // Datagrams may be waiting for the loop, so their delay says nothing about the network.
+  [[nodiscard]] bool IsBusy() const { return services_.now < busy_expiry_; }
   // The loop's time for `work`, or zero unless the loop has recently been saturated.
   [[nodiscard]] Duration GetTime(PortWork work) const {
     if (services_.now >= expiry_) return {};
@@ -50,6 +52,7 @@ class CpuMeter {
   uint32_t saturated_count_ = 0;  // Of consecutive periods.
   double utilization_ = 0;
   double nanoseconds_per_byte_ = 0;
+  Time busy_expiry_ = Time::min();
   Time expiry_ = Time::min();
 };
 

@@ -111,6 +111,7 @@ class Demand {
   Status proposed_status_ = Status::kPending;
   bool is_scheduled_ = false;
   bool has_work_ = false;
+  bool is_waste_counted_ = false;
   bool is_planned_ = false;
   std::unique_ptr<CongestionControl> congestion_;
 };

@@ -27,6 +27,7 @@ void DrainMeter::SetBacklog(Time now, uint64_t backlog_bytes) {
   const Duration time = now - std::exchange(batch_start_time_, now);
   // The minimum rises slowly, to follow a device that has become slower.
   min_batch_time_ = std::clamp<Duration>(time, 20us, min_batch_time_ + min_batch_time_ / 256);
+  last_batch_time_ = was_backlogged_ ? time : Duration();
   // A batch that starts without a backlog behind it may have waited for more bytes.
   if (std::exchange(was_backlogged_, backlog_bytes >= kMinBatchBytes)) {
     AddBatch(now, previous_bytes - backlog_bytes + received_bytes, time);
@@ -47,6 +48,12 @@ void DrainMeter::AddBatch(Time now, uint64_t size, Duration time) {
   if (batch_count_ < kMinBatchCount) return;
   nanoseconds_per_byte_ = busy_nanoseconds_ / drained_bytes_;
   expiry_ = now + kDrainEstimateLifetime + 2 * GetBacklogTime();
+}
+
+Duration DrainMeter::GetQueueingDelay(Time now) const {
+  if (backlog_bytes_ < kMinFullBacklogBytes) return GetBacklogTime();
+  return std::max({GetBacklogTime(), now - batch_start_time_, last_batch_time_}) -
+         2 * min_batch_time_;
 }
 
 bool DrainMeter::IsFull() const {

@@ -21,6 +21,8 @@ class DrainMeter {
     return Duration(static_cast<int64_t>(size * nanoseconds_per_byte_));
   }
   [[nodiscard]] Duration GetBacklogTime() const { return GetTime(backlog_bytes_); }
+  // For how long bytes wait for the consumer, beyond its fixed latency.
+  [[nodiscard]] Duration GetQueueingDelay(Time now) const;
   // More bytes would only wait for the consumer, where they cannot be reordered.
   [[nodiscard]] bool IsFull() const;
 
@@ -31,7 +33,8 @@ class DrainMeter {
   uint64_t received_bytes_ = 0;  // Since the last SetBacklog.
   Time batch_start_time_;
   bool was_backlogged_ = false;  // At that time.
-  Duration min_batch_time_ = 1ms;
+  Duration min_batch_time_ = 50ms;
+  Duration last_batch_time_{};
   // Sums over the recent long batches, with exponential forgetting.
   double busy_nanoseconds_ = 0;
   double drained_bytes_ = 0;

@@ -22,12 +22,12 @@ void EgressDemand::SetNextTurn(std::optional<EgressTurn> turn) {
 }
 
 EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                       CongestionTable& congestion_table, CpuMeter& cpu)
+                       CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder)
     : services_(services),
       transmitter_(transmitter),
       congestion_table_(congestion_table),
       capacity_(services, transmitter, cpu, PortSide::kEgress),
-      planner_(services, policy, congestion_table, capacity_) {}
+      planner_(services, policy, congestion_table, capacity_, shedder) {}
 
 std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
   EgressDemand* unprotected_demand = nullptr;
@@ -57,6 +57,13 @@ void EgressPort::UpdateSlowdown() {
 void EgressPort::ProbeIfDue() {
   capacity_.ProbeIfDue(transmitter_.GetSentBytes(),
                        planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
+}
+
+void EgressPort::CountSentDatagrams() {
+  const NodeMetrics& metrics = services_.metrics;
+  const PortWork sent_work{transmitter_.GetSentBytes(),
+                           metrics.data_datagrams_sent + metrics.control_datagrams_sent};
+  capacity_.NoteDatagrams(sent_work - std::exchange(sent_work_, sent_work));
 }
 
 void EgressPort::Poll() {

@@ -46,8 +46,10 @@ class EgressDemand : public Demand {
 class EgressPort {
  public:
   EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-             CongestionTable& congestion_table, CpuMeter& cpu);
+             CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder);
 
+  // Tells the CPU meter what has been sent since the last call.
+  void CountSentDatagrams();
   // Plans if that is due, and serves demands while the link has room.
   void Poll();
 
@@ -59,7 +61,6 @@ class EgressPort {
     transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status, Lane::kDeadline),
                                  frame, payload);
     services_.metrics.payload_bytes_sent += payload.size();
-    capacity_.NotePayload({payload.size(), 1});
     congestion_table_.query_time = services_.now;
     return true;
   }
@@ -84,7 +85,9 @@ class EgressPort {
   PortPlanner planner_;
   absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;
   int64_t demand_count_ = 0;
-  uint64_t control_datagram_count_ = 0;  // Sent as of the last Poll.
+  // What the host had sent at the last count.
+  PortWork sent_work_;
+  uint64_t control_datagram_count_ = 0;
 };
 
 }  // namespace coflow

@@ -27,11 +27,12 @@ IngressDemand::IngressDemand(IngressPort& port, CoflowKey key, std::vector<Propo
     : Demand(port.GetPlanner(), key, proposals) {}
 
 IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                         CongestionTable& congestion_table, CpuMeter& cpu)
+                         CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder)
     : services_(services),
       rtt_(transmitter.GetRtt()),
+      shedder_(shedder),
       capacity_(services, transmitter, cpu, PortSide::kIngress),
-      planner_(services, policy, congestion_table, capacity_),
+      planner_(services, policy, congestion_table, capacity_, shedder),
       uplink_monitor_(services, capacity_),
       leftover_window_(services, transmitter),
       pacer_timer_(services.timers, [] {}),
@@ -122,6 +123,7 @@ Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
 
 void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
   last_sender_ = sender;
+  capacity_.NoteDatagrams({plaintext_size + kDatagramOverheadBytes, 1});
   const Duration time = GetPacingTime({plaintext_size + kDatagramOverheadBytes, 1});
   received_bytes_ += plaintext_size + kDatagramOverheadBytes;
   unscheduled_time_ += time;
@@ -133,7 +135,6 @@ void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size
   const uint64_t charged_size = std::min(size, charge.size);
   Uncharge(charge, charged_size);
   planner_.NoteProgress();
-  capacity_.NotePayload({size, 1});
   if (sender == services_.options.host) return;
   unscheduled_time_ -= GetPayloadTime(charged_size);
   // Granted bytes that come late delay the pacer, but they are part of the plan.
@@ -177,6 +178,7 @@ void IngressPort::UpdatePacer() {
 }
 
 void IngressPort::Poll() {
+  shedder_.Poll();
   UpdatePacer();
   const double overload_level = uplink_monitor_.GetOverloadLevel();
   if (planner_.HasRecentQueries()) {

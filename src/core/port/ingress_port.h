@@ -10,6 +10,7 @@
 
 #include "core/port/burst_limit.h"
 #include "core/port/leftover_window.h"
+#include "core/port/load_shedder.h"
 #include "core/port/port_meter.h"
 #include "core/port/port_planner.h"
 #include "core/port/uplink_monitor.h"
@@ -53,7 +54,7 @@ class IngressPort {
   };
 
   IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-              CongestionTable& congestion_table, CpuMeter& cpu);
+              CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder);
 
   // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
   // unless NoteArrival or ReleaseReservation follows.
@@ -119,6 +120,7 @@ class IngressPort {
 
   NodeServices& services_;
   RttEstimator& rtt_;
+  LoadShedder& shedder_;
   PortCapacity capacity_;
   PortPlanner planner_;
   UplinkMonitor uplink_monitor_;

@@ -48,7 +48,7 @@ void LeftoverWindow::HandleResponse(const QueueProbeFrame& frame, Duration busy_
   if (!response_timer_.IsSet() || frame.sent_time != probe_time_) return;
   response_timer_.Stop();
   granted_bytes_ -= probed_bytes_;
-  const Duration idle_time = services_.now - probe_time_ - busy_time;
+  const Duration idle_time = services_.now - probe_time_ - frame.hold_time - busy_time;
   if (idle_time < GetMaxUnqueuedRtt(services_) + busy_time / 4) {
     size_multiple_ = std::min(2 * size_multiple_, kMaxLeftoverMultiple);
     return;

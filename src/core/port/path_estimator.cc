@@ -35,14 +35,16 @@ uint64_t PathEstimator::GetMinProbeSpacing() const {
       kMinSpacingDatagrams * options.mtu);
 }
 
-bool PathEstimator::StartProbe(uint64_t byte_count, uint64_t max_spacing) {
-  if (byte_count - probed_bytes_ < GetMinProbeSpacing() * std::min(spacing_multiple_, max_spacing))
-    return false;
+bool PathEstimator::StartProbe(uint64_t byte_count, uint64_t max_spacing, bool is_cpu_busy) {
+  const uint64_t spacing =
+      is_cpu_busy ? kMaxUnlimitedSpacing : std::min(spacing_multiple_, max_spacing);
+  if (byte_count - probed_bytes_ < GetMinProbeSpacing() * spacing) return false;
   probed_bytes_ = byte_count;
   return true;
 }
 
-void PathEstimator::HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count) {
+void PathEstimator::HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count,
+                                   bool is_cpu_busy) {
   const Time now = services_.now;
   const uint64_t passed_bytes = side_ == PortSide::kIngress ? byte_count : frame.byte_count;
   // A response that a later one has overtaken waited at its responder.
@@ -50,9 +52,9 @@ void PathEstimator::HandleResponse(const QueueProbeFrame& frame, uint64_t byte_c
       frame.byte_count > byte_count || passed_bytes < last_.passed_bytes) {
     return;
   }
-  const Duration rtt = now - frame.sent_time;
+  const Duration rtt = now - frame.sent_time - frame.hold_time;
   const Duration base_rtt = services_.options.initial_rtt;
-  const bool is_delayed = rtt > GetMaxUnqueuedRtt(services_);
+  const bool is_delayed = !is_cpu_busy && rtt > GetMaxUnqueuedRtt(services_);
   const Observation current{frame.sent_time, now, passed_bytes,
                             is_delayed ? rtt - base_rtt : Duration::zero()};
   if (const std::optional<Sample> sample = FindBusySample(frame, current)) {

@@ -21,7 +21,7 @@ namespace coflow {
 // The longest round trip of a probe that meets no queue. A responder is assumed to wake up about as
 // late as this host does.
 inline Duration GetMaxUnqueuedRtt(const NodeServices& services) {
-  return 2 * services.options.initial_rtt + 4 * services.timer_lateness;
+  return Scale(services.options.initial_rtt, 2.5) + 4 * services.timer_lateness;
 }
 
 class PathEstimator {
@@ -30,8 +30,9 @@ class PathEstimator {
 
   // `byte_count` is the total of the wire bytes that this host has received, or has sent. Returns
   // true if a probe should be sent now. `max_spacing` is a multiple of the least spacing of probes.
-  bool StartProbe(uint64_t byte_count, uint64_t max_spacing);
-  void HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count);
+  // While `is_cpu_busy`, probes are rare, and their delay does not count.
+  bool StartProbe(uint64_t byte_count, uint64_t max_spacing, bool is_cpu_busy);
+  void HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count, bool is_cpu_busy);
 
   // Absent while the path is not known to be slower than the link.
   [[nodiscard]] std::optional<double> GetMbps() const { return mbps_; }

@@ -38,7 +38,7 @@ Bottleneck PortCapacity::GetBottleneck(PortWork work) const {
 
 // A random responder is seldom one of the port's busy peers, whose own queues are not this port's.
 void PortCapacity::ProbeIfDue(uint64_t byte_count, uint8_t queue, uint64_t max_spacing) {
-  if (!path_.StartProbe(byte_count, max_spacing)) return;
+  if (!path_.StartProbe(byte_count, max_spacing, cpu_.IsBusy())) return;
   const Membership& membership = *services_.options.membership;
   const size_t id_count = membership.link_mbps.size();
   const size_t first_id = services_.random() % id_count;

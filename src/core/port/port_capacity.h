@@ -17,6 +17,7 @@ class PortCapacity {
         path_(services, side) {}
 
   [[nodiscard]] PortSide GetSide() const { return side_; }
+  [[nodiscard]] std::optional<double> GetPathMbps() const { return path_.GetMbps(); }
   // The time that `work` takes at the configured rate.
   [[nodiscard]] Duration GetLinkTime(PortWork work) const;
   // The same at the rate of the path, which is at most that.
@@ -29,12 +30,12 @@ class PortCapacity {
   [[nodiscard]] Duration GetPacingTime(PortWork work) const;
   [[nodiscard]] Bottleneck GetBottleneck(PortWork work) const;
 
-  void NotePayload(PortWork work) { cpu_.NotePayload(work); }
+  void NoteDatagrams(PortWork work) { cpu_.NoteDatagrams(work); }
   // Sends a probe of switch queue `queue`, if one is due. See PathEstimator for the other
   // parameters.
   void ProbeIfDue(uint64_t byte_count, uint8_t queue, uint64_t max_spacing = UINT64_MAX);
   void HandleProbeResponse(const QueueProbeFrame& frame, uint64_t byte_count) {
-    path_.HandleResponse(frame, byte_count);
+    path_.HandleResponse(frame, byte_count, cpu_.IsBusy());
   }
 
  private:

@@ -11,17 +11,21 @@ constexpr Duration kPlanIntervalPerCoflow = 4us;
 constexpr std::chrono::duration<double> kOverheadWindow = 200ms;
 constexpr std::chrono::duration<double> kSustainedWindow = 1s;
 constexpr Duration kMaxSustainedStep = 20ms;
+// A rejection costs at least this for each flow of a sample: its announcement, and a notice.
+constexpr uint32_t kMaxSampledFlowCount = 16;
+constexpr PortWork kRejectionWork{280, 2};
 constexpr double kMaxOverheadShare = 0.9;
 constexpr Duration kProtectedBurst = 1ms;
 
 }  // namespace
 
 PortPlanner::PortPlanner(NodeServices& services, Policy& policy, CongestionTable& congestion_table,
-                         const PortCapacity& capacity)
+                         const PortCapacity& capacity, LoadShedder& shedder)
     : services_(services),
       policy_(policy),
       congestion_table_(congestion_table),
       capacity_(capacity),
+      shedder_(shedder),
       side_(capacity.GetSide()),
       user_loads_(services),
       timer_(services.timers, [this] { has_change_ = true; }),
@@ -35,7 +39,10 @@ void PortPlanner::Add(Demand& demand) {
 
 void PortPlanner::Remove(Demand& demand) {
   if (!std::exchange(demand.is_planned_, false)) return;
-  if (!demand.has_work_) CountUserLoad(demand, demand.counted_total_, demand.counted_total_);
+  if (!demand.has_work_) {
+    CountUserLoad(demand, demand.counted_total_, demand.counted_total_);
+    CountWaste(demand, /*is_rejected=*/false);
+  }
   std::erase(demands_, &demand);
   has_progress_ = true;
   if (demands_.empty()) timer_.Stop();
@@ -56,6 +63,21 @@ void PortPlanner::CountUserLoad(Demand& demand, PortWork total, PortWork service
   };
   user_loads_.NoteQuery(demand.spec_.owner_uid, take_increase(demand.counted_total_, total),
                         take_increase(demand.counted_service_, service), weight);
+}
+
+void PortPlanner::CountWaste(Demand& demand, bool is_rejected) {
+  if (IsBulk(demand.spec_) || HasSeveralReceivers(demand.spec_) ||
+      std::exchange(demand.is_waste_counted_, true))
+    return;
+  std::optional<Duration> wasted_time;
+  if (is_rejected)
+    wasted_time =
+        std::max(capacity_.GetTime(demand.counted_service_),
+                 capacity_.GetTime(kRejectionWork * std::min(demand.MeasureSize().flow_count,
+                                                             kMaxSampledFlowCount)));
+  shedder_.NotePressure(side_ == PortSide::kIngress ? kIngressResource : kEgressResource,
+                        waste_meter_.AddQuery(services_.now, wasted_time),
+                        capacity_.GetBottleneck(demand.counted_total_));
 }
 
 // A demotion is final, so a bulk coflow must not be demoted for a brief drop of the capacity.
@@ -102,6 +124,12 @@ void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
     demand.order_ = job.order;
     demand.HandleScheduleChange();
   }
+  if (job.status != Status::kDemoted && IsBackground(job.lane))
+    CountWaste(demand, /*is_rejected=*/true);
+  if (job.lane == Lane::kDeadline &&
+      capacity_.GetBottleneck(demand.counted_total_) == Bottleneck::kCpu) {
+    cpu_backlog_ += job.remaining_work;
+  }
   const bool proposes_admission = job.propose_admission && job.decision_deadline != kNever;
   if (job.status != Status::kPending || !(job.propose_demotion || proposes_admission)) return;
   Proposal proposal{.key = job.key,
@@ -146,6 +174,7 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
     jobs_.back().uplink_overload_level = overload_level;
   }
   const PortPlan plan = policy_.PlanPort(services_.options.host, side_, services_.now, jobs_);
+  cpu_backlog_ = {};
   protected_share_ = plan.protected_share;
   for (size_t index = 0; index < jobs_.size(); ++index) {
     Demand& demand = *entries_[index].second;

@@ -2,8 +2,10 @@
 #pragma once
 
 #include "core/port/demand.h"
+#include "core/port/load_shedder.h"
 #include "core/port/port_capacity.h"
 #include "core/port/user_loads.h"
+#include "core/port/waste_meter.h"
 
 namespace coflow {
 
@@ -13,7 +15,7 @@ inline constexpr Duration kMinPlanExpiry = 500us;
 class PortPlanner {
  public:
   PortPlanner(NodeServices& services, Policy& policy, CongestionTable& congestion_table,
-              const PortCapacity& capacity);
+              const PortCapacity& capacity, LoadShedder& shedder);
 
   void Add(Demand& demand);
   void Remove(Demand& demand);
@@ -30,6 +32,10 @@ class PortPlanner {
   [[nodiscard]] bool HasRecentQueries() const {
     return congestion_table_.HasRecentQueries(services_.now);
   }
+  // The CPU time that the queries of the last plan need, if the CPU is the bottleneck.
+  [[nodiscard]] Duration GetCpuBacklog() const {
+    return demands_.empty() ? Duration() : cpu_backlog_;
+  }
   // Sorted by lane and order as of the last plan, followed by the demands added since.
   [[nodiscard]] const std::vector<Demand*>& GetDemands() const { return demands_; }
   std::unique_ptr<CongestionControl> CreateCongestionControl();
@@ -41,6 +47,7 @@ class PortPlanner {
  private:
   void CountUserLoad(Demand& demand, PortWork total, PortWork service);
   PortJob DescribeJob(Demand& demand);
+  void CountWaste(Demand& demand, bool is_rejected);
   void UpdateSustainedShare();
   void ApplyJob(Demand& demand, const PortJob& job);
   // The largest coflows of the same user that the port keeps ahead of `job`.
@@ -50,6 +57,8 @@ class PortPlanner {
   Policy& policy_;
   CongestionTable& congestion_table_;
   const PortCapacity& capacity_;
+  LoadShedder& shedder_;
+  WasteMeter waste_meter_;
   PortSide side_;
   UserLoads user_loads_;
   std::vector<Demand*> demands_;
@@ -57,6 +66,7 @@ class PortPlanner {
   std::vector<PortJob> jobs_;
   Timer timer_;
   Timer share_timer_;
+  Duration cpu_backlog_{};
   Time next_plan_time_;
   Time protected_time_;
   double protected_share_ = 0;

@@ -8,8 +8,9 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
       peers_(peers),
       policy_(policy),
       cpu_meter_(services),
-      ingress_(services, transmitter, policy, congestion_table_, cpu_meter_),
-      egress_(services, transmitter, policy, congestion_table_, cpu_meter_) {}
+      shedder_(services, transmitter, cpu_meter_),
+      ingress_(services, transmitter, policy, congestion_table_, cpu_meter_, shedder_),
+      egress_(services, transmitter, policy, congestion_table_, cpu_meter_, shedder_) {}
 
 void Ports::HandlePong(const PongFrame& frame) {
   CongestionControl* control = congestion_table_.Find(frame);
@@ -21,7 +22,15 @@ void Ports::HandlePong(const PongFrame& frame) {
       control->GetWindowSize(control->GetMode(Lane::kBulk));
 }
 
+// The ports pace at the CPU's rate, so a part of its queue waits in their plans.
+void Ports::NoteSocketDelay(Duration delay) {
+  socket_delay_ = delay;
+  shedder_.NoteDelay(kCpuResource, delay + ingress_.GetPlanner().GetCpuBacklog() +
+                                       egress_.GetPlanner().GetCpuBacklog());
+}
+
 void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
+  frame.hold_time = std::min<Duration>(frame.hold_time, 1h) + socket_delay_;
   if (frame.role == ProbeRole::kRequest) {
     frame.role = ProbeRole::kResponse;
     SendQueueProbe(transmitter_, peer, frame);
@@ -32,6 +41,21 @@ void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
   }
   if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);
   egress_.GetCapacity().HandleProbeResponse(frame, transmitter_.GetSentBytes());
+}
+
+void Ports::NotePeerPath(HostId peer, uint32_t path_mbps) {
+  constexpr Duration kLifetime = 10s;
+  if (path_mbps > 0) {
+    slow_peer_paths_[peer] = {path_mbps, services_.now + kLifetime};
+  } else if (!slow_peer_paths_.empty()) {
+    slow_peer_paths_.erase(peer);
+  }
+}
+
+double Ports::GetPeerMbps(HostId peer) const {
+  const auto found = slow_peer_paths_.find(peer);
+  const bool is_slow = found != slow_peer_paths_.end() && services_.now < found->second.expiry;
+  return is_slow ? found->second.mbps : services_.GetLinkMbps(peer);
 }
 
 void Ports::CollectMetrics(NodeMetrics& metrics) {

@@ -17,10 +17,21 @@ class Ports {
   // Call for every Pong. Congestion control measures the network's queues with Pings.
   void HandlePong(const PongFrame& frame);
   void HandleQueueProbe(HostId peer, QueueProbeFrame frame);
+  // See the methods of Node.
+  void NoteSocketDelay(Duration delay);
+  void NoteBusyTime(Duration time) {
+    egress_.CountSentDatagrams();
+    cpu_meter_.NoteBusyTime(time);
+  }
+  // See GrantFrame::path_mbps.
+  void NotePeerPath(HostId peer, uint32_t path_mbps);
+  // The rate at which `peer` can receive, as far as this host knows.
+  [[nodiscard]] double GetPeerMbps(HostId peer) const;
   // Fills in the gauges of the ports.
   void CollectMetrics(NodeMetrics& metrics);
 
-  CpuMeter& GetCpuMeter() { return cpu_meter_; }
+  LoadShedder& GetShedder() { return shedder_; }
+
   IngressPort& GetIngress() { return ingress_; }
   EgressPort& GetEgress() { return egress_; }
   // A number that is larger than any returned before, and positive. See FlowTurn.
@@ -33,14 +44,22 @@ class Ports {
   [[nodiscard]] const Policy& GetPolicy() const { return policy_; }
 
  private:
+  struct PeerPath {
+    uint32_t mbps;
+    Time expiry;
+  };
+
   NodeServices& services_;
   Transmitter& transmitter_;
   Peers& peers_;
   Policy& policy_;
   CongestionTable congestion_table_;
   CpuMeter cpu_meter_;
+  LoadShedder shedder_;
   IngressPort ingress_;
   EgressPort egress_;
+  absl::flat_hash_map<HostId, PeerPath> slow_peer_paths_;
+  Duration socket_delay_{};  // Of the datagram being handled.
   int64_t sequence_ = 0;
 };
 

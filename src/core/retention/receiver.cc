@@ -73,6 +73,7 @@ void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   if (peer != frame.spec.lead || FindClosedHolding(key) != nullptr ||
       !CreateCoflow(key, &frame.spec))
     return;
+  if (CanShed(frame.spec)) ports_.GetShedder().NoteQuery(frame.spec, kDiskResource);
   UpdateCoflow(key, [&](ReceivedCoflow& coflow) { coflow.HandleList(frame); });
 }
 
@@ -120,6 +121,8 @@ void Receiver::HandleTimeout(CoflowKey key) {
 }
 
 void Receiver::HandlePortEvents() {
+  ports_.GetShedder().NoteDelay(kDiskResource,
+                                sinks_.GetBuffers().drain.GetQueueingDelay(services_.now));
   for (Proposal& proposal : std::exchange(proposals_, {})) {
     if (ReceivedCoflow* coflow = FindCoflow(proposal.key))
       coflow->HandleProposal(std::move(proposal));

@@ -48,6 +48,18 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
         "{} copies, and {} bytes in memory",
         flow_count_, coflows_.size(), services_.metrics.held_copies, pinned_bytes);
   }
+  // The lead has almost certainly shed the coflow, and an Offer would only add to the overload.
+  LoadShedder& shedder = ports_.GetShedder();
+  const CoflowSpec& spec = request.spec;
+  if (found == coflows_.end() && shedder.HasThresholds() && CanShed(spec)) {
+    const double rank = ComputeSheddingRank(key, spec.weight) - kRefusalMargin;
+    for (const auto& cause :
+         {shedder.FindCause(request.receiver, spec.owner_uid, rank, kDiskResource),
+          shedder.FindCause(options.host, spec.owner_uid, rank, kEgressResource)}) {
+      if (cause) return tl::unexpected(MakeOverloadError(*cause));
+    }
+  }
+  if (CanShed(spec)) shedder.NoteQuery(spec, kEgressResource);
   ++services_.metrics.flows_sent;
   const bool is_new = coflows_.try_emplace(key, *this, request.spec, key).second;
   UpdateCoflow(key, [&](SentCoflow& coflow) {

@@ -19,6 +19,7 @@ SentFlow::SentFlow(SentCoflow& sent_coflow, const SendRequest& request)
     : OutboundTransfer(sent_coflow, request.flow_id, request.receiver, request.payload),
       coflow(sent_coflow),
       checksum(request.checksum),
+      send_time(coflow.services_.now),
       is_in_memory(!request.payload->IsOnDisk()),
       retry(coflow.sender_.ports_.GetPeers(), [this] { coflow.RepeatOffer(*this); }) {}
 
@@ -207,10 +208,12 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
   Transmitter& transmitter = sender_.ports_.GetTransmitter();
   const HostId receiver = flow.GetReceiver();
   // Past the deadline an Offer only asks for the result. With its payload, it would keep an
-  // overloaded receiver overloaded.
+  // overloaded receiver overloaded. And a sender that has long been without a response may have
+  // missed a demotion.
   const Time earliest_deadline =
       std::min(deadline_, latest_deadline_ - Scale(spec.timeout, kClockRateTolerance));
-  if (flow.state == SendState::kAcknowledged || IsOver() ||
+  if (flow.state == SendState::kAcknowledged ||
+      services_.now > flow.send_time + kMaxUrgentTimeout || IsOver() ||
       (services_.now > earliest_deadline && !spec.finish_late)) {
     return transmitter.SendWithPayload(receiver, kControlQueue,
                                        OfferFrame{GetKey(), flow.GetAttempt(), 0, spec}, {});

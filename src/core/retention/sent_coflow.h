@@ -30,6 +30,7 @@ struct SentFlow : OutboundTransfer {
 
   SentCoflow& coflow;
   const uint64_t checksum;
+  const Time send_time;
   SendState state = SendState::kQueued;
   bool is_in_memory;
   uint8_t offer_loss_count = 0;

@@ -14,7 +14,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       facts_(services_, transmitter_, peers_, log_, [this] { HandleCaughtUp(); }),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
-      lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_),
+      lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
       follower_(services_, transmitter_, peers_, timing_),
       watchers_(services_, facts_, lead_),
       holder_monitor_(services_, peers_, services_.options.host_loss_timeout,

@@ -15,7 +15,7 @@ Result<> CheckIsLead(const NodeServices& services, const CoflowSpec& spec, const
 }  // namespace
 
 Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-           FactLog& facts, const Timing& timing, StatusAnnouncer& announcer)
+           FactLog& facts, const Timing& timing, StatusAnnouncer& announcer, LoadShedder& shedder)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
@@ -23,6 +23,7 @@ Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWr
       facts_(facts),
       timing_(timing),
       announcer_(announcer),
+      shedder_(shedder),
       receiver_monitor_(services, peers, services.options.outcome_timeout,
                         [this](HostId receiver) { HandleSilentReceiver(receiver); }),
       operation_timer_(services.timers,

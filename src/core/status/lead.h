@@ -1,6 +1,7 @@
 // The table of the stored coflows that this host leads; see led_coflow.h.
 #pragma once
 
+#include "core/port/load_shedder.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/led_coflow.h"
 
@@ -11,7 +12,7 @@ class Lead {
   using ResultCallback = std::function<void(Result<>)>;
 
   Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-       FactLog& facts, const Timing& timing, StatusAnnouncer& announcer);
+       FactLog& facts, const Timing& timing, StatusAnnouncer& announcer, LoadShedder& shedder);
 
   void RestoreFlowList(CoflowKey key, const PayloadRef& payload);
   // FlowList::digest of a restored list, or 0.
@@ -62,6 +63,7 @@ class Lead {
   FactLog& facts_;
   const Timing& timing_;
   StatusAnnouncer& announcer_;
+  LoadShedder& shedder_;
   PeerMonitor receiver_monitor_;
   absl::btree_set<CoflowKey> running_keys_;  // Of the coflows that are not finished.
   std::map<CoflowKey, LedCoflow> coflows_;

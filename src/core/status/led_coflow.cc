@@ -12,6 +12,22 @@ constexpr size_t kReceiversPerFact = 128;
 constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
 
+std::optional<DemotionCause> FindSheddingCause(const LoadShedder& shedder, const CoflowSpec& spec,
+                                               CoflowKey key, const FlowList& list) {
+  if (!shedder.HasThresholds() || !CanShed(spec)) return std::nullopt;
+  const double rank = ComputeSheddingRank(key, spec.weight);
+  size_t checked_count = 0;
+  for (const auto& [receiver, flows] : list.receivers) {
+    if (auto cause = shedder.FindCause(receiver, spec.owner_uid, rank, kDiskResource)) return cause;
+    for (const ListedFlow& flow : flows) {
+      if (auto cause = shedder.FindCause(flow.sender, spec.owner_uid, rank, kEgressResource))
+        return cause;
+      if (++checked_count == kSliceSize) return std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)
@@ -70,6 +86,12 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
   // These precede the list, because only a coflow with a list has to commit its miss.
   if (is_refused) {
     ++services.metrics.coflows_refused;
+    DecideMissed(MissReason::kRefused);
+  } else if (auto cause = is_new && !decided_.HasEnded()
+                              ? FindSheddingCause(lead_.shedder_, spec_, key_, list)
+                              : std::nullopt) {
+    ++services.metrics.coflows_shed;
+    demotion_cause_ = std::move(cause);
     DecideMissed(MissReason::kRefused);
   }
   Decide();

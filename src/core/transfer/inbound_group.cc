@@ -33,7 +33,6 @@ void InboundGroup::SetUnannouncedCount(uint32_t count) {
 void InboundGroup::AddWholeFlow(uint64_t size) {
   AddAnnouncedFlow(size);
   buffers_.drain.NoteReceived(size);
-  ports_.GetIngress().GetCapacity().NotePayload({size, 1});
   ports_.GetServices().metrics.payload_bytes_received += size;
 }
 

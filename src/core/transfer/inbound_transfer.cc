@@ -225,8 +225,10 @@ void InboundTransfer::PostGrant(Range range, Lane lane) {
   const DemandTerms& terms = group_.GetTerms();
   ++GetServices().metrics.grants_sent;
   group_.ports_.GetTransmitter().Post(
-      sender_, GrantFrame{group_.GetKey(), flow_id_, range, lane, terms.status,
-                          terms.deadline - GetServices().now});
+      sender_,
+      GrantFrame{group_.GetKey(), flow_id_, range, lane, terms.status,
+                 terms.deadline - GetServices().now,
+                 static_cast<uint32_t>(GetPort().GetCapacity().GetPathMbps().value_or(0))});
 }
 
 void InboundTransfer::HandleTimeout() {

@@ -99,6 +99,7 @@ void OutboundTransfer::Announce(const InitialGrant& grant) {
 
 void OutboundTransfer::HandleGrant(const GrantFrame& frame, Time expiry) {
   group_.MergeStatus(frame.status);
+  group_.ports_.NotePeerPath(receiver_, frame.path_mbps);
   const Range range = frame.range;
   if (range.begin == range.end || range.end > size_) return;
   if (range.begin < sent_size_ && std::exchange(last_resend_offset_, range.begin) == range.begin) {
@@ -211,7 +212,6 @@ std::optional<Bytes> OutboundTransfer::ReadRange(Range range) {
 void OutboundTransfer::NoteSent(Range range) {
   const uint64_t size = range.end - range.begin;
   if (size > 0) pending_.TakeFront(size);
-  group_.ports_.GetEgress().GetCapacity().NotePayload(ComputePayloadWork(GetServices(), size));
   NodeMetrics& metrics = GetServices().metrics;
   metrics.payload_bytes_sent += size;
   metrics.payload_bytes_retransmitted +=

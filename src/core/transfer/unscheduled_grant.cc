@@ -27,7 +27,7 @@ uint64_t ComputeUnscheduledSize(const Ports& ports, const CoflowSpec& spec,
       HasSeveralReceivers(spec) ? kMinShuffleUnscheduledTime
                                 : std::max(kMinUnscheduledTime, transmitter.GetRtt().GetBase()));
   const double budget =
-      std::min(static_cast<double>(budget_time.count()) * services.GetLinkMbps(receiver) / 8000,
+      std::min(static_cast<double>(budget_time.count()) * ports.GetPeerMbps(receiver) / 8000,
                buffer_bytes * transport.unscheduled_buffer_count);
   // A sole sender cannot cause an incast, and its own port already orders the bytes.
   const auto allowance = static_cast<uint64_t>(
@@ -57,7 +57,7 @@ InitialGrant ComputeUnscheduledGrant(const Ports& ports, const OutboundGroup& gr
       spec.max_fan_in * ComputePayloadWork(services, size + kAnnouncementExtraBytes).wire_bytes;
   if (spec.max_fan_in <= 1 || incast_bytes <= services.options.port_buffer_bytes / 8) return {size};
   const Duration incast_time =
-      ComputeWireTime(incast_bytes, services.GetLinkMbps(transfer.GetReceiver()));
+      ComputeWireTime(incast_bytes, ports.GetPeerMbps(transfer.GetReceiver()));
   const Duration window = std::clamp(
       Scale(spec.timeout, transport.spread_timeout_share),
       Scale(incast_time, 1 / kMaxSpreadPortShare),

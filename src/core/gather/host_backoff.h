@@ -1,0 +1,56 @@
+// Backs off the retries to a host across all the gathers of one lead.
+//
+// If each gather started again with a short timeout, a host with a queue of 50 ms would get about
+// ten retries for each request, and those alone would keep it overloaded. See journal/shedding.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "core/services.h"
+
+namespace coflow {
+
+class HostBackoff {
+ public:
+  // The least time for which a request to `host` must be unanswered before it is repeated.
+  [[nodiscard]] Duration GetTimeout(HostId host, Time now) const {
+    if (entries_.empty()) return {};
+    const auto found = entries_.find(host);
+    const bool is_current = found != entries_.end() && now < found->second.retry_time + kLifetime;
+    if (!is_current) return {};
+    // The other shards that are overdue at the same time are repeated with the first.
+    return now == found->second.retry_time ? found->second.previous_timeout : found->second.timeout;
+  }
+
+  void NoteRetry(HostId host, Time now) {
+    const Duration timeout = GetTimeout(host, now);
+    entries_[host] = {now, timeout, std::clamp(kGrowthFactor * timeout, kMinTimeout, kMaxTimeout)};
+  }
+
+  // `host` has answered a request that was not repeated, `delay` later than planned.
+  void NoteResponse(HostId host, Duration delay) {
+    if (entries_.empty()) return;
+    const auto found = entries_.find(host);
+    if (found == entries_.end()) return;
+    if (delay < kMinTimeout / kGrowthFactor) return entries_.erase(found);
+    found->second.timeout =
+        std::min(found->second.timeout, std::max(found->second.timeout / 2, kGrowthFactor * delay));
+  }
+
+ private:
+  static constexpr Duration kMinTimeout = 8ms;
+  // Below the lifetime of a grant, which a retry renews.
+  static constexpr Duration kMaxTimeout = 80ms;
+  static constexpr int kGrowthFactor = 4;
+  static constexpr Duration kLifetime = 1s;
+
+  struct Entry {
+    Time retry_time;
+    Duration previous_timeout;
+    Duration timeout;
+  };
+
+  absl::flat_hash_map<HostId, Entry> entries_;
+};
+
+}  // namespace coflow

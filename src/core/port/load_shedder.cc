@@ -1,0 +1,112 @@
+#include "core/port/load_shedder.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace coflow {
+namespace {
+
+constexpr Duration kThresholdInterval = 5ms;
+constexpr Duration kMaxThresholdStep = 150ms;
+// The tolerable queueing delay, as a share of the mean timeout of the host's queries.
+constexpr double kTolerableTimeoutShare = 0.125;
+constexpr double kFullUtilizationPressure = 0.9;
+// Shedding may not shorten a delay on the path, so a longer one is tolerated there.
+constexpr int kPathDelayMultiple = 2;
+
+absl::InlinedVector<uint32_t, 4> ListResources(uint32_t resource) {
+  const bool is_handler = resource % 2 == 1;
+  if (is_handler) return {kCpuResource, kPathResource, kEgressResource, resource};
+  if (resource == kDiskResource) return {kCpuResource, kPathResource, kIngressResource, resource};
+  return {kCpuResource, kPathResource, resource};
+}
+
+}  // namespace
+
+double ComputeSheddingRank(CoflowKey key, uint32_t weight) {
+  const uint64_t hash = ComputeChecksum(std::as_bytes(std::span(&key, 1))) | 1;
+  return std::log(static_cast<double>(hash) * 0x1p-64 / weight);
+}
+
+uint32_t HashServiceName(uint32_t owner_uid, std::string_view name) {
+  return (ComputeChecksum(std::as_bytes(std::span(name))) + 2 * owner_uid) | 1;
+}
+
+Error MakeOverloadError(const DemotionCause& cause) {
+  return {ErrorCode::kResourceExhausted,
+          fmt::format("host {} sheds this coflow, because its {} is overloaded", cause.host,
+                      GetName(cause.bottleneck))};
+}
+
+void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource) {
+  mean_timeout_ += (spec.timeout - mean_timeout_) / 64;
+  if (resources_.empty()) return;
+  for (const uint32_t id : ListResources(resource)) {
+    const auto found = resources_.find(id);
+    if (found != resources_.end())
+      found->second.controller.NoteQuery(spec, *services_.options.membership);
+  }
+}
+
+void LoadShedder::NoteDelay(uint32_t resource, Duration delay) {
+  const double pressure =
+      delay / (mean_timeout_ * kTolerableTimeoutShare + services_.options.initial_rtt);
+  if (resource == kPathResource)
+    return NotePressure(resource, pressure / kPathDelayMultiple, Bottleneck::kPath);
+  NotePressure(resource, pressure,
+               resource == kCpuResource    ? Bottleneck::kCpu
+               : resource == kDiskResource ? Bottleneck::kDisk
+                                           : Bottleneck::kHandler);
+}
+
+void LoadShedder::NotePressure(uint32_t resource, double pressure, Bottleneck bottleneck) {
+  if (pressure <= 1 && !resources_.contains(resource)) return;
+  Resource& entry = resources_[resource];
+  entry.bottleneck = bottleneck;
+  entry.detector.AddSample(services_.now, pressure);
+}
+
+void LoadShedder::Poll() {
+  const Time now = services_.now;
+  if (now < update_time_ + kThresholdInterval) return;
+  const Duration elapsed = std::min(now - std::exchange(update_time_, now), kMaxThresholdStep);
+  if (resources_.empty() && table_.IsEmpty()) return;
+  const HostId self = services_.options.host;
+  for (auto& entry : resources_) {
+    Resource& resource = entry.second;
+    double pressure = resource.detector.GetPressure(now);
+    // A delay appears only at saturation, so the utilization slows a threshold that rises towards
+    // it.
+    if (entry.first == kCpuResource) {
+      pressure = std::max(pressure, kFullUtilizationPressure * std::pow(cpu_.GetUtilization(), 2));
+    }
+    resource.controller.Update(elapsed, pressure, resource.detector.IsOverloaded(now));
+    resource.controller.VisitThresholds([&](uint32_t uid, double threshold) {
+      table_.Add(self, {.scope = {self, uid, entry.first},
+                        .bottleneck = resource.bottleneck,
+                        .threshold = static_cast<int32_t>(threshold * kThresholdScale),
+                        .issue_time = now});
+    });
+  }
+  absl::erase_if(resources_, [&](const auto& entry) {
+    return !entry.second.controller.HasThresholds() && entry.second.detector.IsCalm(now);
+  });
+  table_.Update();
+}
+
+std::optional<DemotionCause> LoadShedder::FindCause(HostId host, uint32_t uid, double rank,
+                                                    uint32_t resource) const {
+  for (const uint32_t id : ListResources(resource)) {
+    if (const auto bottleneck = table_.FindBottleneck({host, uid, id}, rank)) {
+      return DemotionCause{.host = host,
+                           .side = resource == kIngressResource || resource == kDiskResource
+                                       ? PortSide::kIngress
+                                       : PortSide::kEgress,
+                           .bottleneck = *bottleneck};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace coflow
