@@ -1,1 +1,1 @@
-coflow_add_test(client_test coflow_client coflow_runtime)
+coflow_add_test(client_test coflow_runtime)
