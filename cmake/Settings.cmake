@@ -30,8 +30,9 @@ if(COFLOW_BUILD_FUZZERS)
   add_compile_options(-fsanitize=fuzzer-no-link)
   add_link_options(-fsanitize=fuzzer-no-link)
 endif()
-# coflowd is linked with LTO, which makes a wake-up a tenth cheaper (journal/wake-up-cost.md). The
-# objects also hold ordinary code, so that every other target links as fast as without it.
+# coflowd and libcoflow are linked with LTO, which makes a wake-up up to a tenth cheaper
+# (journal/wake-up-cost.md). The objects also hold ordinary code, so that every other target links
+# as fast as without it.
 # GNU ld reports multiple definitions if such a library is twice on a link line, so list a target's
 # libraries before their dependencies.
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_BUILD_TYPE STREQUAL "Release")

@@ -5,7 +5,7 @@ add_library(coflow::coflow ALIAS coflow_shared)
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(coflow_shared PROPERTIES
   OUTPUT_NAME coflow EXPORT_NAME coflow VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
-  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib LINK_DEPENDS ${exports})
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib LINK_DEPENDS ${exports} COFLOW_USES_LTO ON)
 target_compile_definitions(coflow_shared PRIVATE COFLOW_VERSION="${PROJECT_VERSION}")
 target_compile_features(coflow_shared INTERFACE cxx_std_20)
 target_include_directories(coflow_shared PUBLIC

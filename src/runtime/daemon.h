@@ -53,6 +53,8 @@ class Daemon final : private Environment, private RequestHandler {
   void HandleLocalRequest(uint64_t request_id, ClientRequest request) {
     HandleRequest({kLocalClientId, request_id}, local_uid_, std::move(request));
   }
+  // The client's callbacks share the event loop, so their time counts against its capacity.
+  void NoteCallbackTime(Duration time) { node_->NoteBusyTime(time); }
   [[nodiscard]] bool HasLocalReplies() const { return !local_replies_.empty(); }
   // `replies` must be empty.
   void TakeLocalReplies(std::vector<ipc::ReplyMessage>& replies) { replies.swap(local_replies_); }

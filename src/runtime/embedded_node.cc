@@ -128,12 +128,15 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   void RunOnLoop(std::span<const epoll_event> events) {
     {
       const NodeLock lock(*this);
+      if (daemon_) daemon_->NoteCallbackTime(std::exchange(callback_time_, {}));
       RunIteration(events);
       if (!daemon_ || !daemon_->HasLocalReplies()) return;
       daemon_->TakeLocalReplies(replies_);
     }
+    const Time start_time = Clock::now();
     receiver_(replies_);
     replies_.clear();
+    callback_time_ = Clock::now() - start_time;
   }
 
   // Needs a NodeLock.
@@ -153,7 +156,9 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   // Used only under a NodeLock.
   std::optional<Daemon> daemon_;  // Absent after Stop.
 
-  std::vector<ipc::ReplyMessage> replies_;  // Used only by the loop's thread.
+  // Used only by the loop's thread.
+  std::vector<ipc::ReplyMessage> replies_;
+  Duration callback_time_{};  // Of the last batch of replies.
 };
 
 }  // namespace
