@@ -68,7 +68,8 @@ struct GatherProgress {
 };
 
 struct ServiceCall {
-  // Nonzero. Later incarnations of the node do not reuse it, because an answer can outlive one.
+  // Nonzero and increasing. Later incarnations of the node do not reuse it, because an answer can
+  // outlive one.
   uint64_t call_id = 0;
   CoflowId coflow_id = 0;
   uint32_t shard_index = 0;

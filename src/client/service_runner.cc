@@ -73,8 +73,11 @@ void ServiceRunner::EnqueueCall(ServiceCall call) {
   const std::lock_guard lock(mutex_);
   // The node fails the unanswered calls of a service when it is unregistered.
   if (is_stopped_) return;
-  queue_.push_back(std::make_shared<Request::State>(shared_from_this(), std::move(call)));
-  unanswered_calls_[queue_.back()->header.call_id] = queue_.back().get();
+  const uint64_t call_id = call.call_id;
+  const auto [position, is_new] = queue_.try_emplace(call_id);
+  if (!is_new) return;
+  position->second = std::make_shared<Request::State>(shared_from_this(), std::move(call));
+  unanswered_calls_[call_id] = position->second.get();
   if (runner_count_ == thread_count_) return;
   ++runner_count_;
   connection_->GetDispatcher().StartBlockingTask(shared_from_this());
@@ -82,8 +85,13 @@ void ServiceRunner::EnqueueCall(ServiceCall call) {
 
 void ServiceRunner::CancelCalls(uint64_t call_id) {
   std::vector<std::function<void()>> callbacks;
+  std::vector<std::shared_ptr<Request::State>> dequeued_calls;  // Their destructors answer them.
   const auto cancel = [&](Request::State& call) {
     call.is_cancelled = true;
+    if (auto queued = queue_.extract(call.header.call_id)) {
+      call.start_time = Clock::now();
+      dequeued_calls.push_back(std::move(queued.mapped()));
+    }
     std::ranges::move(std::exchange(call.cancel_callbacks, {}), std::back_inserter(callbacks));
   };
   std::unique_lock lock(mutex_);
@@ -107,8 +115,7 @@ void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()
 void ServiceRunner::Run() {
   std::unique_lock lock(mutex_);
   while (!queue_.empty()) {
-    std::shared_ptr<Request::State> call = std::move(queue_.front());
-    queue_.pop_front();
+    std::shared_ptr<Request::State> call = std::move(queue_.extract(queue_.begin()).mapped());
     lock.unlock();
     RunHandler(call);
     call.reset();

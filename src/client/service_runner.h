@@ -1,8 +1,9 @@
 // One registered service of a client: the queue of its calls, and the runs of its handler.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 
 #include "client/connection.h"
@@ -55,8 +56,9 @@ class ServiceRunner final : public BlockingTask,
   std::condition_variable handler_destroyed_;
   std::atomic<bool> is_stopped_ = false;
   uint32_t runner_count_ = 0;  // Calls of Run that are scheduled or running.
-  // The node's limit on unanswered calls bounds these two.
-  std::deque<std::shared_ptr<Request::State>> queue_;
+  // By call id, which is the order of arrival. The node cancels a call at its deadline, which
+  // removes it, so the node's limit on calls bounds the queue even if the handler never returns.
+  absl::btree_map<uint64_t, std::shared_ptr<Request::State>> queue_;
   absl::flat_hash_map<uint64_t, Request::State*> unanswered_calls_;
 };
 

@@ -204,6 +204,27 @@ TEST_P(GatherApiTest, ABlockedHandlerStopsNeitherItsClientNorItsNode) {
   GetClient(0).StopServing("blocking");
 }
 
+TEST_P(GatherApiTest, ARequestThatIsCancelledInTheQueueNeverReachesTheHandler) {
+  std::latch released(1);
+  std::atomic<int> run_count = 0;
+  Serve(0, [&](const Request& request) {
+    ++run_count;
+    released.wait();
+    request.Reply("reply");
+  });
+  Serve(0, EchoRequest, "other");
+  const GatherOptions other{.service = "other", .timeout = kGatherTimeout, .shards = {{0}}};
+  GatherLog cancelled(GetClient(0), MakeGather({{0}, {0}, {0}}));
+  EXPECT_TRUE(WaitUntil([&] { return run_count == 1; }));
+  cancelled.handle.Cancel();
+  cancelled.WaitForEnd();
+  EXPECT_TRUE(IsOk(GetClient(0).Gather(other, nullptr)));  // Its call follows the cancellations.
+  released.count_down();
+  EXPECT_EQ(GetClient(0).Gather(MakeGather({{0}}), nullptr).value().status, Status::kComplete);
+  GetClient(0).StopServing("test");
+  EXPECT_EQ(run_count, 2);
+}
+
 TEST_P(GatherApiTest, RunsThreadCountHandlersAtOnce) {
   std::latch running(4);
   const auto handler = [&](const Request& request) {
