@@ -55,6 +55,20 @@ Three cases needed more:
 The daemon does not exit: it reports a write error, as for a full disk. Gathers need no disk, `doctor`
 can name the cause, and renaming the directory back resumes the writes.
 
+## A single damaged flow
+
+A missing blob does not prevent a start, so it must not stop the whole store either. But the core never
+learned of one, nor of a bad block: every `Read` gave `data_loss` while the sender still had the copy.
+
+- Reporting missing blobs from the directory monitor would have needed a new event through `Store`, and
+  would have missed bad bytes, which only the client's checksum sees.
+- Letting the client name the damaged flow needs a round for each flow of a damaged segment.
+
+So the client repeats a failed `Read` with `verify_storage`, and the node's `Scrubber` verifies those
+flows itself. It also reads the last byte of 256 blobs a second. Both reuse the payload read as their only
+effect: the payload is a list of results, and reading it runs the checks. A damaged flow becomes
+`kMissing`, from where the repair after a lost disk takes over. Holders do not check their copies.
+
 ## Start time
 
 A start read and verified the whole log on one thread. `recovery_bench DIRECTORY 6` writes 6 GiB in

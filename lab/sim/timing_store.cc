@@ -13,8 +13,8 @@ constexpr uint64_t kBlobSyncIntervalBytes = uint64_t{16} << 20;
 }  // namespace
 
 Result<> DigestPayload::Read(uint64_t offset, MutableBytes /*destination*/) const {
-  return MakeError(ErrorCode::kDataLoss, "the timing store keeps no blob bytes; read at offset {}",
-                   offset);
+  return MakeError(ErrorCode::kUnavailable,
+                   "the timing store keeps no blob bytes; read at offset {}", offset);
 }
 
 struct TimingStore::Blob {

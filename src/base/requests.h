@@ -45,6 +45,8 @@ struct ReadRequest {
   CoflowSpec spec;
   std::vector<FlowId> flow_ids;
   bool allow_unknown_status = false;
+  // The node first verifies the stored bytes, and recovers the flows that are damaged.
+  bool verify_storage = false;
 };
 
 // Reply: Done, once the release is durable.

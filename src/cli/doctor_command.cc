@@ -111,6 +111,7 @@ class DoctorCommand final : public DaemonCommand {
     if (!peer_findings) return tl::unexpected(peer_findings.error());
     std::ranges::copy(CheckDisk(info.at("data_directory").get<std::string>()),
                       std::back_inserter(findings));
+    std::ranges::copy(CheckCapacity(info), std::back_inserter(findings));
     std::ranges::copy(*peer_findings, std::back_inserter(findings));
     return PrintFindings(findings, output);
   }

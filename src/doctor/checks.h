@@ -32,6 +32,9 @@ std::vector<Finding> CheckDaemon(const nlohmann::json& info);
 // What the host's network stack and its peers' releases do to the node; from the same result.
 std::vector<Finding> CheckNetwork(const nlohmann::json& info);
 
+// The use of the storage quota and of the coflow tables, and whether the disk can hold the quota.
+std::vector<Finding> CheckCapacity(const nlohmann::json& info);
+
 // Durability, free space and sync latency. Writes 128 KiB to an unnamed file.
 std::vector<Finding> CheckDisk(const std::filesystem::path& data_directory);
 

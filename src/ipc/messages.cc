@@ -30,7 +30,8 @@ void SerializeBody(Codec& codec, SpecRequest& request) { codec(request.spec); }
 
 template <typename Codec>
 void SerializeBody(Codec& codec, ReadRequest& request) {
-  codec(request.spec, request.flow_ids, request.allow_unknown_status);
+  codec(request.spec, request.flow_ids);
+  SerializeFlags(codec, request.allow_unknown_status, request.verify_storage);
 }
 
 template <typename Codec>

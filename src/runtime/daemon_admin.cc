@@ -115,6 +115,8 @@ nlohmann::json Daemon::GetInfo() const {
       {"link_mbps", host_.link_mbps},
       {"mtu", config_.node.mtu},
       {"data_directory", options_.data_directory},
+      {"storage_quota_bytes", config_.node.storage_quota_bytes},
+      {"max_coflow_count", config_.node.max_coflow_count},
       {"is_shaped", config_.shaping.enabled},
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
       {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},

@@ -36,6 +36,22 @@ TEST(DoctorTest, NamesThePeerBehindWhichDscpIsCleared) {
                                               "host33: DSCP arrives (there/here) 8 as 0/8")));
 }
 
+TEST(DoctorTest, ReportsAnOversizedOrFullQuotaAndUnreleasedCoflows) {
+  nlohmann::json info = R"({
+    "data_directory": ".", "storage_quota_bytes": 1000, "max_coflow_count": 100,
+    "node": {"stored_bytes": 10, "inbound_coflows": 1, "running_lead_coflows": 0,
+             "receiving_coflows": 0}})"_json;
+  EXPECT_THAT(CheckCapacity(info), testing::Each(Field(&Finding::severity, Severity::kOk)));
+  info["node"]["stored_bytes"] = 1000;
+  info["node"]["inbound_coflows"] = 100;
+  EXPECT_THAT(CheckCapacity(info),
+              testing::ElementsAre(MatchFinding("quota", Severity::kFailure, "refused"),
+                                   MatchFinding("coflows", Severity::kWarning, "100 unreleased")));
+  info["storage_quota_bytes"] = uint64_t{1} << 60;
+  EXPECT_THAT(CheckCapacity(info),
+              Contains(MatchFinding("quota", Severity::kWarning, "the disk has only")));
+}
+
 TEST(DoctorTest, ReportsACappedSocketBufferAndAWriteError) {
   const std::vector<Finding> findings = CheckDaemon(R"({
     "version": "1", "host_name": "a", "is_draining": false, "write_error": "No space left",

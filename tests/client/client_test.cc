@@ -235,6 +235,12 @@ TEST_F(ClientTest, VerifiesEveryLargeReadAndMayCloseMeanwhile) {
     }
   };
   start_reads();
+  // Each corrupt read is repeated once.
+  EXPECT_TRUE(ServeUntil([&] { return requests_.size() == kReadCount / 2; }));
+  for (const auto& [handle, request] : std::exchange(requests_, {})) {
+    EXPECT_TRUE(std::get<ReadRequest>(request).verify_storage);
+    server_->SendReply(handle, FlowData{Status::kComplete, {{0, checksum + 1, payload}}});
+  }
   EXPECT_TRUE(ServeUntil([&] { return result_count == kReadCount; }));
   EXPECT_EQ(verified_count, kReadCount / 2);
   EXPECT_EQ(corrupt_count, kReadCount / 2);

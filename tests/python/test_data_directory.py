@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 from conftest import wait_until
-from host_support import FaultyMount, mount_new_disk, store_flow
+from host_support import FaultyMount, mount_new_disk, open_coflow, store_flow
 
 import coflow
 
@@ -166,6 +166,55 @@ def test_read_error_under_a_blob_is_data_loss_or_recovered(
         assert lead.read(spec).flows[0] == BLOB_DATA
 
 
+def flip_byte(path, offset=1000):
+    with open(path, "r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)
+        os.pwrite(file.fileno(), bytes([byte[0] ^ 0xFF]), offset)
+
+
+def truncate_file(path):
+    os.truncate(path, 1000)
+
+
+@pytest.mark.parametrize("damage_file", [os.unlink, truncate_file, flip_byte])
+def test_read_recovers_a_damaged_blob(cluster, lead, senders, damage_file):
+    spec = store_flow(lead, senders[0], BLOB_DATA)
+    damage_file(*cluster.get_data_directory(0).glob("blob-*"))
+    assert lead.read(spec).flows[0] == BLOB_DATA
+
+
+def test_read_recovers_a_damaged_flow_in_the_log(cluster, lead, senders):
+    spec = store_flow(lead, senders[0], BLOB_DATA[:500_000])
+    cluster.restart_host(0)  # This empties the daemon's cache.
+    for path in list_segments(cluster.get_data_directory(0)):
+        if (offset := path.read_bytes().find(BLOB_DATA[:100])) >= 0:
+            flip_byte(path, offset)
+    assert lead.read(spec).flows[0] == BLOB_DATA[:500_000]
+    assert re.search(r"flows_recovered +1 ", cluster.run_cli(0, "metrics").stdout)
+
+
+@pytest.mark.parametrize("is_deleted_before_completion", [True, False])
+def test_deleted_blob_is_rebuilt_without_a_read(
+    cluster, lead, senders, is_deleted_before_completion
+):
+    spec = open_coflow(lead, 2)
+    send = senders[0].send(spec, 0, BLOB_DATA)
+    wait_until(lambda: re.search(r"flows_verified +1 ", cluster.run_cli(0, "metrics").stdout))
+    (blob_path,) = cluster.get_data_directory(0).glob("blob-*")
+    if is_deleted_before_completion:
+        blob_path.unlink()
+    senders[1].send(spec, 1, SMALL_DATA).wait(60)
+    send.wait(60)
+    if not is_deleted_before_completion:
+        blob_path.unlink()
+    wait_until(lambda: re.search(r"flows_recovered +1 ", cluster.run_cli(0, "metrics").stdout))
+    cluster.kill_host(1)
+    shutil.rmtree(cluster.get_data_directory(1))
+    cluster.restart_host(0)
+    cluster.start_host(1)
+    assert lead.read(spec).flows[0] == BLOB_DATA
+
+
 def test_flow_stays_readable_after_its_blob_is_truncated(cluster, lead, senders):
     flow = lead.read(store_flow(lead, senders[0], BLOB_DATA)).flows[0]
     (blob_path,) = cluster.get_data_directory(0).glob("blob-*")
@@ -204,7 +253,7 @@ def test_disk_fault_is_reported_and_calls_end(cluster, cluster_directory, sender
                 lead.open_and_watch(spec, [0])
                 send = senders[0].send(spec, 0, SMALL_DATA)
                 wait_until(lambda: "event=store_failing" in log_path.read_text(), 30)
-                assert re.search(r"store_is_failing +1 ", cluster.run_cli(0, "metrics").stdout)
+                assert re.search(r"store.is_failing +1 ", cluster.run_cli(0, "metrics").stdout)
                 assert "cannot write" in cluster.run_cli(0, "doctor").stdout
                 assert lead.read(old_spec).flows[0] == SMALL_DATA
                 # run_cli raises an exception if a call does not end.

@@ -12,13 +12,14 @@ namespace coflow {
 
 enum class FlowState : uint8_t {
   kStored,
-  kMissing,  // The bytes were lost with a disk, and are requested from the holder.
+  kMissing,  // The bytes were lost or damaged, and are requested from the holder.
   kLost,     // The holder lacks them too.
   kReleased,
 };
 
 constexpr bool IsValidTransition(FlowState from, FlowState to) {
-  return from != FlowState::kReleased && (from != FlowState::kStored || to == FlowState::kReleased);
+  return from != FlowState::kReleased &&
+         (from != FlowState::kStored || to == FlowState::kMissing || to == FlowState::kReleased);
 }
 
 // Where a stored flow's bytes are.

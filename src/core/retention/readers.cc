@@ -31,8 +31,10 @@ void Readers::HandleRead(RequestHandle handle, ReadRequest request, const ViewRe
   std::vector<FlowId>& ids = request.flow_ids;
   if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  AddOperation(handle, request.allow_unknown_status ? Kind::kReadAnyStatus : Kind::kRead, view)
-      .flow_ids = std::move(ids);
+  Operation& operation =
+      AddOperation(handle, request.allow_unknown_status ? Kind::kReadAnyStatus : Kind::kRead, view);
+  operation.flow_ids = std::move(ids);
+  if (request.verify_storage) operation.verification = Verification::kRequested;
 }
 
 void Readers::HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view) {
@@ -54,12 +56,31 @@ bool Readers::AnswerRequests() {
   if (changed_keys_.empty()) return false;
   for (const CoflowKey key : std::exchange(changed_keys_, {})) {
     operations_.EraseIf(key, [&](RequestHandle handle, Operation& operation) {
+      if (operation.verification == Verification::kRunning) return false;
       std::optional<NodeReply> reply = AdvanceOperation(handle, operation);
+      FlowData* data = reply ? std::get_if<FlowData>(&*reply) : nullptr;
+      if (data != nullptr && operation.verification == Verification::kRequested) {
+        StartVerification(handle, operation, std::move(*data));
+        return false;
+      }
       if (reply) services_.environment.SendReply(handle, std::move(*reply));
       return reply.has_value();
     });
   }
   return true;
+}
+
+void Readers::StartVerification(RequestHandle handle, Operation& operation, FlowData data) {
+  operation.verification = Verification::kRunning;
+  operation.data = {};
+  operation.next_index = 0;
+  operation.expiry = kNever;
+  const CoflowKey key = operation.view->key;
+  scrubber_.VerifyFlows(key, std::move(data.flows), [this, key, handle] {
+    if (Operation* waiting = operations_.Find(key, handle))
+      waiting->verification = Verification::kNone;
+    NoteChange(key);
+  });
 }
 
 bool Readers::KeepWaiting(Operation& operation, Duration timeout) {

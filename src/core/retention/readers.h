@@ -2,7 +2,7 @@
 // host to know what it has of the coflow. A read also waits for flows that are being recovered.
 #pragma once
 
-#include "core/retention/inventory.h"
+#include "core/retention/scrubber.h"
 #include "core/status/follower.h"
 #include "core/status/request_table.h"
 
@@ -10,8 +10,8 @@ namespace coflow {
 
 class Readers {
  public:
-  Readers(NodeServices& services, FactLog& facts, Inventory& inventory)
-      : services_(services), facts_(facts), inventory_(inventory) {}
+  Readers(NodeServices& services, FactLog& facts, Inventory& inventory, Scrubber& scrubber)
+      : services_(services), facts_(facts), inventory_(inventory), scrubber_(scrubber) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
@@ -23,6 +23,7 @@ class Readers {
 
  private:
   enum class Kind : uint8_t { kRead, kReadAnyStatus, kRelease, kSyncedRelease };
+  enum class Verification : uint8_t { kNone, kRequested, kRunning };
   struct Operation {
     Operation(Readers& readers, Kind request_kind, ViewRef coflow_view);
 
@@ -31,6 +32,7 @@ class Readers {
     std::vector<FlowId> flow_ids;  // Empty for all flows.
     size_t next_index = 0;         // In those, or in the manifest.
     FlowData data;
+    Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
     size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
     Time expiry = kNever;      // Of the current wait.
@@ -43,12 +45,15 @@ class Readers {
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
+  // Has the collected flows verified, and then collects them again.
+  void StartVerification(RequestHandle handle, Operation& operation, FlowData data);
   // Starts a wait unless one is running. Returns false once `timeout` has passed since its start.
   bool KeepWaiting(Operation& operation, Duration timeout);
 
   NodeServices& services_;
   FactLog& facts_;
   Inventory& inventory_;
+  Scrubber& scrubber_;
   RequestTable<Operation> operations_;
   std::vector<CoflowKey> changed_keys_;
   absl::btree_set<CoflowKey> unrecovered_keys_;

@@ -22,7 +22,11 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       inventory_(services_, log_, facts_, holder_monitor_),
       loader_(inventory_),
       migration_(services_, log_, facts_, lead_, inventory_),
-      readers_(services_, facts_, inventory_),
+      scrubber_(services_, inventory_,
+                [this](Holding& holding, const ManifestFlow& flow) {
+                  repairer_.CheckFlow(holding, flow);
+                }),
+      readers_(services_, facts_, inventory_, scrubber_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
       receiver_monitor_(services_, peers_, services_.options.host_loss_timeout,
@@ -318,6 +322,7 @@ bool StoredCoflows::PropagateChanges() {
       receipts_.HandleChange(*holding);
       copy_receiver_.HandleChange(*holding);
       repairer_.HandleChange(*holding);
+      scrubber_.HandleChange(*holding);
     }
     receiver_.HandleChange(key);
     readers_.NoteChange(key);

@@ -99,6 +99,7 @@ class StoredCoflows {
   Inventory inventory_;
   InventoryLoader loader_;
   Migration migration_;
+  Scrubber scrubber_;
   Readers readers_;
   ReceiptSender receipts_;
   SinkPool sinks_;

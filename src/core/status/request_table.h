@@ -38,6 +38,11 @@ class RequestTable {
     }
   }
 
+  Value* Find(CoflowKey key, RequestHandle handle) {
+    const auto found = requests_.find(Id{key, handle.client, handle.request_id});
+    return found == requests_.end() ? nullptr : &found->second;
+  }
+
   // Returns true if the request was present.
   bool Erase(CoflowKey key, RequestHandle handle) {
     client_index_.erase(Id{handle.client, key, handle.request_id});

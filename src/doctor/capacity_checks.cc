@@ -1,0 +1,57 @@
+#include <fmt/format.h>
+
+#include "doctor/checks.h"
+
+namespace coflow {
+namespace {
+
+constexpr const char* kPruneRemedy =
+    "Jobs may have crashed before releasing. Find their coflows with `coflow list`, and release "
+    "them with `coflow prune`.";
+
+Finding CheckStorageQuota(const nlohmann::json& info, double free_bytes) {
+  const auto quota_bytes = info.at("storage_quota_bytes").get<double>();
+  const auto stored_bytes = info.at("node").at("stored_bytes").get<double>();
+  const std::string usage =
+      fmt::format("unreleased flows hold {:.3g} GB of storage_quota_bytes, {:.4g} GB",
+                  stored_bytes / 1e9, quota_bytes / 1e9);
+  if (stored_bytes >= quota_bytes) {
+    return {"quota", Severity::kFailure, usage + ", so new coflows are refused", kPruneRemedy};
+  }
+  if (2 * stored_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kPruneRemedy};
+  if (quota_bytes - stored_bytes <= free_bytes) return {"quota", Severity::kOk, usage};
+  return {"quota", Severity::kWarning,
+          usage + fmt::format(", but the disk has only {:.3g} GB free, so one user can fill it",
+                              free_bytes / 1e9),
+          fmt::format("Set storage_quota_bytes to about {:.3g} GB. The rest is for the copies of "
+                      "sent flows and for the log's compaction.",
+                      (stored_bytes + free_bytes) / 3e9)};
+}
+
+Finding CheckCoflowCount(const nlohmann::json& info) {
+  const auto limit = info.at("max_coflow_count").get<uint64_t>();
+  const nlohmann::json& node = info.at("node");
+  const auto running_count = std::max(node.at("running_lead_coflows").get<uint64_t>(),
+                                      node.at("receiving_coflows").get<uint64_t>());
+  const auto unreleased_count = node.at("inbound_coflows").get<uint64_t>();
+  const std::string usage =
+      fmt::format("{} running and {} unreleased stored coflows; max_coflow_count is {}",
+                  running_count, unreleased_count, limit);
+  if (2 * running_count >= limit) {
+    return {"coflows", running_count >= limit ? Severity::kFailure : Severity::kWarning, usage,
+            "Find their owner with `coflow top`, and end abandoned ones with `coflow cancel`."};
+  }
+  if (2 * unreleased_count >= limit) return {"coflows", Severity::kWarning, usage, kPruneRemedy};
+  return {"coflows", Severity::kOk, usage};
+}
+
+}  // namespace
+
+std::vector<Finding> CheckCapacity(const nlohmann::json& info) {
+  // After an error the free space is the largest value, and CheckDisk reports the error.
+  std::error_code error;
+  const auto space = std::filesystem::space(info.at("data_directory").get<std::string>(), error);
+  return {CheckStorageQuota(info, static_cast<double>(space.available)), CheckCoflowCount(info)};
+}
+
+}  // namespace coflow
