@@ -171,7 +171,7 @@ class Checker {
 
   void CheckLateNotice(const LateNotice& notice) {
     const Duration lateness = notice.time - notice.due_time;
-    if (lateness <= notice.stall) {
+    if (lateness < notice.stall) {
       ++result_.stalled_watcher_count;
       return;
     }

@@ -125,8 +125,8 @@ void WatchLedger::CheckError(Watcher& watcher, const Event& event, ErrorCode err
 }
 
 void WatchLedger::RecordNotice(Watcher& watcher, const Event& event) {
-  if (!std::exchange(watcher.needs_notice, false) || event.time <= watcher.deadline) return;
-  if (event.time <= watcher.notice_due_time) {
+  if (!std::exchange(watcher.needs_notice, false) || event.time < watcher.deadline) return;
+  if (event.time < watcher.notice_due_time) {
     ++summary_.late_watch_count;
   } else {
     summary_.late_notices.push_back(

@@ -73,7 +73,9 @@ bool NeedsRetry(Action action, const CoflowSpec& spec, std::optional<ErrorCode> 
       error != ErrorCode::kOutcomeUnknown) {
     return false;
   }
-  // With finish_late the coflow waits until its flows are sent or it is cancelled.
+  // With finish_late the coflow waits until it is opened and its flows are sent, or it is
+  // cancelled.
+  if (action == Action::kOpen) return spec.finish_late && error == ErrorCode::kOutcomeUnknown;
   return action == Action::kRead || action == Action::kRelease || action == Action::kMove ||
          (spec.finish_late && (action == Action::kSend || action == Action::kCancel));
 }
@@ -297,7 +299,8 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
   const bool expects_error = step.action == Action::kRead && ListUnreleasedFlows(task).empty();
   if (!expects_error && NeedsRetry(step.action, spec, event.error))
     is_last_reply = !RetryStep(task);
-  event.SetFlagIf(kFinalFlag, is_last_reply && !expects_error);
+  event.SetFlagIf(kFinalFlag, (is_last_reply && !expects_error) ||
+                                  (event.kind == EventKind::kUpdate && event.error));
   sink_.Record(event);
   if (!is_last_reply) return;
   if (step.action != Action::kRead || step.flow_id || expects_error ||

@@ -170,7 +170,11 @@ MUTANTS = [
     Mutant(
         "complete-after-deadline",
         "P2/late-complete",
-        [(LED_COFLOW, "now >= (is_synced ? deadline_ : cutoff)", "now >= cutoff + spec_.timeout")],
+        [
+            insert_before(
+                LED_COFLOW, "lead_.running_keys_.insert(key);", "deadline_ += spec.timeout;"
+            )
+        ],
     ),
     Mutant(
         "answer-cancel-early",
