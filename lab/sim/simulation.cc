@@ -14,6 +14,7 @@ constexpr Duration kProgressInterval = 10ms;
 constexpr Duration kCompletionTimeout = 120s;
 // Lets the last releases reach their senders, so that their datagrams count.
 constexpr Duration kSettlingTime = 100ms;
+constexpr Duration kStartupTime = 100ms;
 constexpr double kClockSkewWithFaults = 100e-6;
 constexpr size_t kShardCount = 16;
 // With less work, a round's synchronization costs more than threads gain.
@@ -84,6 +85,15 @@ Result<size_t> SelectShardCount(const SimulationOptions& options, const Trace& t
   return is_divisible && datagram_count >= kMinDatagramsPerRound * round_count ? kShardCount : 1;
 }
 
+// New nodes find their witnesses, which is not part of the workload. `bench` waits for that, but
+// here run time starts with the nodes. So an idle cluster shows how many datagrams it takes.
+uint64_t CountStartupDatagrams(SimulatedClusterOptions options) {
+  options.create_policy = nullptr;
+  SimulatedCluster cluster(std::move(options));
+  cluster.RunFor(kStartupTime);
+  return cluster.GetFabric().GetCounters().control_datagrams;
+}
+
 void AddSimulatorKeys(const SimulationOptions& options, const ShardTotals& totals, Time end_time,
                       nlohmann::ordered_json& json) {
   json["mode"] = "sim";
@@ -109,6 +119,7 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
   const auto shard_count = SelectShardCount(options, trace);
   if (!shard_count) return tl::unexpected(shard_count.error());
 
+  const uint64_t startup_datagram_count = CountStartupDatagrams(*cluster_options);
   std::deque<Ledger> ledgers;
   std::vector<EventSink*> sinks;
   for (size_t index = 0; index < *shard_count; ++index)
@@ -159,12 +170,14 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
     result.summary.violations.Add("progress", error);
   }
   const ShardTotals totals = replay.SumCounters();
-  result.json =
-      BuildResult(options.workload, trace, result.summary,
-                  {.data_datagrams = totals.fabric.data_datagrams,
-                   .control_datagrams = totals.fabric.control_datagrams,
-                   .dropped_datagrams = totals.fabric.port_drops + totals.fabric.socket_drops});
+  result.json = BuildResult(
+      options.workload, trace, result.summary,
+      {.data_datagrams = totals.fabric.data_datagrams,
+       .control_datagrams = totals.fabric.control_datagrams -
+                            std::min(totals.fabric.control_datagrams, startup_datagram_count),
+       .dropped_datagrams = totals.fabric.port_drops + totals.fabric.socket_drops});
   AddSimulatorKeys(options, totals, replay.GetTime(), result.json);
+  result.json["startup_datagrams"] = startup_datagram_count;
   result.json["shard_count"] = *shard_count;
   return result;
 }
