@@ -19,7 +19,7 @@ class HedgeBudget {
   }
   // The last tokens are kept for gathers whose deadline is near.
   bool TryTakeToken(bool is_urgent) {
-    if (token_count_ < 1 + (is_urgent ? 0 : tuning_.hedge_burst_count / 5.0)) return false;
+    if (token_count_ < 1 + (is_urgent ? 0 : tuning_.hedge_burst_count / 8.0)) return false;
     --token_count_;
     return true;
   }

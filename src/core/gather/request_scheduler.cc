@@ -7,7 +7,7 @@ namespace {
 constexpr double kGrantFactor = 4;
 constexpr uint32_t kMinGrantBytes = 256;
 // Unannounced replies are estimated this many standard errors below the sample's mean.
-constexpr double kSampleMargin = 1;
+constexpr double kSampleMargin = 0.5;
 // Most responses arrive within this many mean deviations of each other.
 constexpr int kSpreadDeviationCount = 3;
 // The port is contended if other coflows need it for this share of the gather's timeout, and busy
@@ -56,7 +56,8 @@ PortWork RequestScheduler::EstimateGrantWork(uint32_t granted_size) const {
 }
 
 PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
-  return HasSample() ? sample_.EstimateWork(reply_count, kSampleMargin)
+  const bool is_partial = sample_.GetCount() < services_.options.gather.sample_size;
+  return HasSample() ? sample_.EstimateWork(reply_count, (is_partial ? 2 : 1) * kSampleMargin)
                      : ComputeReplyWork(services_,
                                         history_.HasStableSize() ? history_.GetTypicalSize() : 0) *
                            reply_count;
@@ -117,9 +118,12 @@ void RequestScheduler::SendFirstRequests(Duration response_deviation) {
       (history_.HasStableSize() ? 1 : kGrantFactor) * history_.GetTypicalSize()) {
     return GrantOutOfTurn(order_.size(), std::max(blind_grant_size_, ComputeGrantSize()));
   }
-  // The port paces the requests. Their grants are large enough to make a second one rare.
-  blind_grant_size_ = std::min<double>(2 * history_.GetLargeSize(),
-                                       divide(ingress_.GetLimits().window_size, sample_size));
+  // The port paces the requests after the sample. Their grants are large enough to make a second
+  // one rare.
+  blind_grant_size_ = std::min<double>(
+      2 * history_.GetLargeSize(),
+      divide(std::max<double>(burst_size, ingress_.GetLimits().queue_size), sample_size));
+  if (!IsSizeKnown()) GrantOutOfTurn(sample_size, blind_grant_size_);
 }
 
 void RequestScheduler::GrantOutOfTurn(size_t count, uint32_t granted_size) {
@@ -171,12 +175,13 @@ Time RequestScheduler::GetNextGrantTime() const {
 bool RequestScheduler::GrantNext(Lane lane) {
   if (table_.GetCount(ShardState::kRetrying) > 0) return GrantRetry(lane);
   const ReplyGrant grant{ComputeGrantSize(), lane};
-  const PortWork work = EstimateGrantWork(grant.size);
+  // Until the size is known, every reply may use its whole grant.
+  const PortWork work =
+      IsSizeKnown() ? EstimateGrantWork(grant.size) : ComputeReplyWork(services_, grant.size);
   // The replies to one frame arrive together.
-  const size_t count =
-      std::clamp<size_t>(ingress_.GetLimits().queue_size * 3 / 4 / work.wire_bytes, 1,
-                         std::min(writer_.GetRelayGroupSize(), CountUngranted()));
-  const double headroom = ComputeHeadroom(work, grant.size) * count;
+  const size_t count = std::clamp<size_t>(ingress_.GetLimits().queue_size / 2 / work.wire_bytes, 1,
+                                          std::min(writer_.GetRelayGroupSize(), CountUngranted()));
+  const double headroom = ComputeHeadroom(work) * count;
   const PortWork spare_work{static_cast<uint64_t>(work.wire_bytes * headroom), 0};
   const std::optional<Duration> port_delay = ingress_.TryReserve(work * count + spare_work, lane);
   if (!port_delay) return false;
@@ -185,13 +190,9 @@ bool RequestScheduler::GrantNext(Lane lane) {
   return true;
 }
 
-double RequestScheduler::ComputeHeadroom(PortWork work, uint32_t granted_size) const {
+double RequestScheduler::ComputeHeadroom(PortWork work) const {
   const uint64_t buffer_size = services_.options.port_buffer_bytes;
-  if (!IsSizeKnown()) {
-    // Every reply may use its whole grant.
-    return 1.0 * ComputeReplyWork(services_, granted_size).wire_bytes / work.wire_bytes - 1;
-  }
-  if (table_.GetCount(ShardState::kHeld) == 0 ||
+  if (!IsSizeKnown() || table_.GetCount(ShardState::kHeld) == 0 ||
       ingress_.GetReservedWork().wire_bytes < buffer_size * 3 / 4) {
     return 0;
   }

@@ -58,7 +58,7 @@ class RequestScheduler {
   // The expected work of one reply's first `granted_size` bytes.
   [[nodiscard]] PortWork EstimateGrantWork(uint32_t granted_size) const;
   // The spare port time to leave after a grant, as a multiple of its expected `work`.
-  [[nodiscard]] double ComputeHeadroom(PortWork work, uint32_t granted_size) const;
+  [[nodiscard]] double ComputeHeadroom(PortWork work) const;
   [[nodiscard]] double ConvertToBytes(Duration port_time) const;
   void GrantOutOfTurn(size_t count, uint32_t granted_size);
   bool GrantRetry(Lane lane);

@@ -70,7 +70,8 @@ Duration ShardMonitor::ComputeResponseBound() const {
 
 Duration ShardMonitor::ComputeResponseDeviation() const {
   if (model_.network_delay.HasSamples()) {
-    return std::max(handler_time_.GetDeviation(), model_.network_delay.GetDeviation());
+    // Handler times are skewed: most lie closer together than their deviation suggests.
+    return std::max(handler_time_.GetDeviation() / 2, model_.network_delay.GetDeviation());
   }
   const RttEstimator& rtt = ports_.GetTransmitter().GetRtt();
   return std::max(rtt.GetUpperBound() - rtt.GetSmoothed(), rtt.GetBase()) / 4;

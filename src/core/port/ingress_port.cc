@@ -165,7 +165,7 @@ void IngressPort::UpdatePacer() {
   const Duration idle_time =
       std::max(now - GetByteTime(services_.options.mtu + kFramingBytes) - arrival_clock_, {});
   arrival_clock_ = std::min(arrival_clock_ + idle_time, latest_time);
-  if (GetChargedSize() == 0 && reserved_work_.wire_bytes == 0) return;
+  if (GetChargedSize() == 0 && reserved_work_.wire_bytes == 0 && unscheduled_time >= 0s) return;
   // Unscheduled bytes delayed the granted bytes queued at the port. An idle port means that granted
   // bytes wait at busy senders; they count as unscheduled when they arrive. On a path that
   // holds about as much as the port buffer, grants in their place could overflow it. Reserved
