@@ -41,7 +41,6 @@ int RunDaemon(int argc, char** argv) {
   }
 
   umask(022);  // Other users must reach the socket; private files have explicit modes.
-  coflow::ReserveDescriptorTable(coflow::RaiseDescriptorLimit());
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
   // The daemon unlocks its data directory and closes its sockets before the last line is logged.
   const auto result = coflow::RunMainLoop(std::move(options));
@@ -56,9 +55,10 @@ int RunDaemon(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  coflow::ConfigureHeap();
+  coflow::ReserveDescriptorTable(coflow::RaiseDescriptorLimit());
   std::atexit(coflow::FlushLog);
   try {
+    coflow::ConfigureHeap();
     return RunDaemon(argc, argv);
   } catch (const std::exception& error) {  // No memory, or no thread.
     coflow::LogEvent(spdlog::level::err, "failed", error.what());

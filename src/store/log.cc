@@ -11,6 +11,9 @@ namespace {
 // Writing starts at this backlog without a sync request, which shortens the next sync.
 constexpr uint64_t kEarlyWriteBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxFrameBytes = uint64_t{8} << 20;
+// These bound the work of one turn of the store's thread: to build a frame, and to index a commit.
+constexpr uint64_t kMaxFrameEntryBytes = uint64_t{128} << 10;
+constexpr size_t kIndexSliceSize = 256;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{16} << 20;
 // Relocation per sync, when changes wait for that sync and when none do.
 constexpr uint64_t kForegroundRelocationBytes = uint64_t{128} << 10;
@@ -186,6 +189,9 @@ void Log::StartOrdinaryWrite(bool should_sync) {
   const uint64_t retry_limit =
       std::max(retry_frame_bytes_, allocated_bytes - std::min(allocated_bytes, GetReserveBytes()));
   for (; !queue_.empty() && frame.header.GetFrameSize() < kMaxFrameBytes; queue_.pop_front()) {
+    if (!write_error_ && frame.header.entry_bytes >= kMaxFrameEntryBytes &&
+        !unsynced_.changes.empty())
+      break;
     if (IsDiskFull() && !unsynced_.changes.empty() &&
         frame.header.GetFrameSize() + queue_.front().GetStoredSize() > retry_limit) {
       break;
@@ -256,10 +262,35 @@ void Log::SubmitFrame(const std::shared_ptr<WriteTask>& task) {
   is_writing_ = true;
   write_start_tick_ = tick_;
   executor_.Submit(IoLane::kLog, {.work = [task] { task->Run(); },
-                                  .completion = [this, task] { FinishWrite(*task); },
+                                  .completion = [this, task] { IndexCommit(task); },
                                   .byte_count = task->GetEnd() - task->frame.offset,
                                   .sync_count = task->should_sync ? 1U : 0U});
   PrepareNextSegment();
+}
+
+// One sync can cover 100,000 small records. An empty job between slices of them lets the store's
+// thread do its other work; the write counts as running until the last slice.
+void Log::IndexCommit(const std::shared_ptr<WriteTask>& task) {
+  if (!task->result || !task->should_sync) return FinishWrite(*task);
+  const size_t relocation_count = unsynced_.relocations.size();
+  const size_t total_count = relocation_count + unsynced_.changes.size();
+  const size_t end = std::min(total_count, unsynced_.indexed_count + kIndexSliceSize);
+  for (size_t& index = unsynced_.indexed_count; index < end; ++index) {
+    const bool is_relocation = index < relocation_count;
+    Change& change =
+        is_relocation ? unsynced_.relocations[index] : unsynced_.changes[index - relocation_count];
+    if (is_relocation) counters_.relocated_bytes += change.GetStoredSize();
+    if (change.record) {
+      index_.AddRecord(std::move(change.record), active_.index, change.payload_offset,
+                       change.block_seed);
+    } else {
+      index_.DropGroup(change.group, change.sequence, active_.index);
+      on_drop_(change.group, change.sequence);
+    }
+  }
+  if (end == total_count) return FinishWrite(*task);
+  executor_.Submit(IoLane::kLog,
+                   {.work = [] {}, .completion = [this, task] { IndexCommit(task); }});
 }
 
 void Log::FinishWrite(const WriteTask& task) {
@@ -288,21 +319,7 @@ void Log::FinishWrite(const WriteTask& task) {
 void Log::CommitUnsynced() {
   Segment& segment = GetActiveSegment();
   segment.end = write_offset_;
-  for (Change& change : unsynced_.relocations) {
-    counters_.relocated_bytes += change.GetStoredSize();
-    index_.AddRecord(std::move(change.record), active_.index, change.payload_offset,
-                     change.block_seed);
-  }
   std::ranges::copy(unsynced_.relocated_drops, std::back_inserter(segment.drops));
-  for (Change& change : unsynced_.changes) {
-    if (change.record) {
-      index_.AddRecord(std::move(change.record), active_.index, change.payload_offset,
-                       change.block_seed);
-    } else {
-      index_.DropGroup(change.group, change.sequence, active_.index);
-      on_drop_(change.group, change.sequence);
-    }
-  }
   for (const uint64_t segment_index : unsynced_.retired_segments) RetireSegment(segment_index);
   if (write_error_) ReleaseSpares();
   unsynced_ = {};

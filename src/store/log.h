@@ -52,6 +52,7 @@ class Log {
     std::vector<DropEntry> relocated_drops;
     std::vector<uint64_t> retired_segments;
     std::vector<Change> changes;
+    size_t indexed_count = 0;  // Of `relocations` and then `changes`, once they are synced.
   };
 
   struct FrameLocation {
@@ -91,6 +92,7 @@ class Log {
   void AddChange(OutputFrame& frame, Change change);
   void MarkWritten(Change change);
   void SubmitFrame(const std::shared_ptr<WriteTask>& task);
+  void IndexCommit(const std::shared_ptr<WriteTask>& task);
   void FinishWrite(const WriteTask& task);
   void CommitUnsynced();
   void RollBackUnsynced(const WriteTask& task);

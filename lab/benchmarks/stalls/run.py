@@ -102,7 +102,7 @@ class Run:
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(duration_s)
         process.kill()
-        results = (re.sub(r"\d+", "N", result) for _, _, result in read_outcomes(path))
+        results = (result for _, _, result in read_outcomes(path))
         self.result["job"] = collections.Counter(results)
         self.result["job_s"] = round(time.monotonic() - start, 1)
 
@@ -137,6 +137,8 @@ class Run:
             offered_count = int((end - min(first_start, start)) * 100) + 1
             on_time_count = sum(latency <= QUERY_TIMEOUT_S for latency in latencies)
             self.result[f"{api}_on_time_percent"] = round(100 * on_time_count / offered_count, 2)
+            if failures := [result for _, _, result in outcomes if result != "complete"]:
+                self.result[f"{api}_failures"] = collections.Counter(failures)
         for name, share in (("p99.9", 0.999), ("max", 1)):
             self.result[f"iteration_{name}_ms"] = [
                 find_quantile_ms(initial_counts[host], self.fetch_iteration_counts(host), share)
@@ -148,7 +150,10 @@ class Run:
 
 def read_outcomes(path: Path) -> list[tuple[float, float, str]]:
     rows = (line.split(" ", 2) for line in path.read_text().split("\n")[:-1])
-    return [(float(start), float(latency), result) for start, latency, result in rows]
+    return [
+        (float(start), float(latency), re.sub(r"\d+", "N", result))
+        for start, latency, result in rows
+    ]
 
 
 def find_quantile_ms(before: dict[float, float], after: dict[float, float], share: float) -> float:
