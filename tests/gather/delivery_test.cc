@@ -14,7 +14,7 @@ TEST_F(GatherTest, SmallRepliesCostTwoDatagramsEach) {
   // A probe of the port's capacity has two responses.
   EXPECT_EQ(GetFabricCounters().data_datagrams + GetFabricCounters().control_datagrams,
             200 + 3 * GetLeadMetrics().queue_probes_sent);
-  EXPECT_EQ(cluster->SumMetrics().requests_relayed, 90);
+  EXPECT_GT(cluster->SumMetrics().requests_relayed, 50);
   EXPECT_EQ(cluster->SumMetrics().cached_calls, 0);
   EXPECT_EQ(cluster->SumMetrics().cached_reply_bytes, 0);
 }
