@@ -150,8 +150,11 @@ void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) 
   } else {
     // An error is no notice, unless it refuses the request.
     const auto* error = std::get_if<Error>(&reply);
-    if (error != nullptr && error->code == ErrorCode::kOutcomeUnknown)
+    const std::optional<WatchState>& watch = position->second.watch;
+    if (error != nullptr && watch &&
+        (watch->has_update || error->code == ErrorCode::kOutcomeUnknown)) {
       RaiseAtRisk(position->second);
+    }
     if (error != nullptr && error->code == ErrorCode::kDataLoss && RepeatFailedRead(position))
       return;
     Finish(position, std::move(reply));
@@ -178,6 +181,7 @@ void ClientSession::HandleUpdate(Time now, RequestMap::iterator position, Status
   WatchState& watch = *entry.watch;
   const CoflowSpec& spec = *FindSpec(entry.request);
   const bool is_first_deadline = !watch.deadline && update.deadline;
+  watch.has_update = true;
   if (update.deadline) watch.deadline = update.deadline;
   update.deadline = watch.deadline;
 

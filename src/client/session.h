@@ -97,6 +97,7 @@ class ClientSession {
     Status status = Status::kPending;
     std::optional<Time> deadline;
     // The watcher has had complete, demoted, missed or at_risk.
+    bool has_update = false;
     bool is_notified = false;
   };
   struct Entry {

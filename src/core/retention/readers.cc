@@ -212,10 +212,11 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
       if (KeepWaiting(operation, multiple * services_.options.outcome_timeout)) return std::nullopt;
     }
     if (is_success) {
-      return MakeError(ErrorCode::kDataLoss,
+      const bool is_lost =
+          flow->state == FlowState::kLost || !services_.options.membership->Contains(flow->holder);
+      return MakeError(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                        "this host lost flow {} of coflow {}, and host {} {} its copy", id,
-                       holding.spec.id, flow->holder,
-                       flow->state == FlowState::kLost ? "has lost" : "does not return")
+                       holding.spec.id, flow->holder, is_lost ? "has lost" : "has not returned")
           .value();
     }
     data.missing_flows.push_back(id);

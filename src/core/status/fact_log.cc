@@ -273,7 +273,7 @@ Error FactLog::ExplainError(Error error) const {
     error.message += fmt::format("; host {} cannot write to its disk: {}", host, cause->message);
   } else if (!IsCaughtUp()) {
     error.message +=
-        fmt::format("; host {} has restarted, and has not caught up with a majority of {}", host,
+        fmt::format("; host {} has restarted, and has not caught up with a majority of {}, of which a permanently lost one must be removed from the cluster file", host,
                     DescribeWitnesses());
   } else if (!waiters_.empty() &&
              services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {

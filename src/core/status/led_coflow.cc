@@ -414,6 +414,13 @@ void LedCoflow::AwaitCommit(std::function<void(LedCoflow&)> action) {
 void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
   const bool had_ended = announced_.HasEnded();
   if (!announced_.Merge(outcome)) return;
+  if (announced_.HasEnded() && !had_ended) {
+    NodeServices& services = GetServices();
+    ++(announced_.ending == Status::kComplete ? services.metrics.coflows_completed
+                                              : services.metrics.coflows_missed);
+    finished_after_ = services.now - (deadline_ - spec_.timeout);
+    lead_.ended_keys_.push_back(key_);
+  }
   participants_.try_emplace(spec_.lead);
   for (const auto& [host, participant] : participants_) {
     // A change of priority alone is not sent to a receiver that has synced its flows. Nor is an
@@ -423,13 +430,6 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
         ((participant.synced_flow_count > 0 && IsSynced(host)) ||
          (list_.is_sent_by_lead && !participant.is_ready && !announced_.IsDemoted()));
     if (!is_needless) AnnounceTo(host);
-  }
-  if (announced_.HasEnded() && !had_ended) {
-    NodeServices& services = GetServices();
-    ++(announced_.ending == Status::kComplete ? services.metrics.coflows_completed
-                                              : services.metrics.coflows_missed);
-    finished_after_ = services.now - (deadline_ - spec_.timeout);
-    lead_.ended_keys_.push_back(key_);
   }
   if (announced_.IsFinal(spec_)) Finish();
 }

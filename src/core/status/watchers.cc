@@ -75,10 +75,11 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
     return false;
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
-  const Time end_time = view.GetLatestEndTime();
+  // A first update after the deadline may be for a restarted job, which has seen the ending.
   const bool lacks_decision =
-      watcher.was_running && watcher.start_time < end_time &&
-      (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
+      watcher.was_running && watcher.start_time < view.GetLatestEndTime() &&
+      (last ? last->status == Status::kPending
+            : (is_final || view.GetSafeDeadline()) && !outcome.is_lead_lost && services_.now < view.GetDeadline());
   if (outcome.HasEnded() && lacks_decision) {
     environment.SendReply(
         handle, StatusUpdate{.status = outcome.decision, .deadline = view.GetSafeDeadline()});

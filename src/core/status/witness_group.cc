@@ -38,10 +38,16 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
       delegate_(delegate),
       candidate_request_id_(services.random()),
       search_timer_(services.timers, [this] { FinishQueryIfReady(); }),
+      silence_timer_(services.timers,
+                     [this] {
+                       QueryHosts(ListFormerCandidates());
+                       silence_timer_.Set(services_.now + services_.options.outcome_timeout);
+                     }),
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
 void WitnessGroup::Start() {
   witnesses_ = table_.GetWitnesses();
+  silence_timer_.Set(services_.now + services_.options.outcome_timeout / 4);
   HandleMembership();
 }
 
@@ -59,15 +65,13 @@ size_t WitnessGroup::GetDistance(HostId host) const {
   return static_cast<HostId>(host - services_.options.host);
 }
 
-// A tiny cluster has no replacement for a lost witness. That host is then the one total loss that
-// the fault model allows, so the other disks are trusted.
-size_t WitnessGroup::LimitQuorum(size_t quorum) const {
-  return std::min(quorum, links_.size() - (std::ranges::any_of(links_, IsWitnessLost) ? 1 : 0));
+// A host whose only possible witness is lost goes on alone.
+size_t WitnessGroup::GetWriteQuorum() const {
+  return links_.size() == 1 && IsWitnessLost(links_.front()) ? 0 : (links_.size() + 1) / 2;
 }
 
-size_t WitnessGroup::GetWriteQuorum() const { return LimitQuorum((links_.size() + 1) / 2); }
-
-size_t WitnessGroup::GetReadQuorum() const { return LimitQuorum(links_.size() / 2 + 1); }
+// A silent witness counts, because it may be paused while this host's own disk is the lost one.
+size_t WitnessGroup::GetReadQuorum() const { return links_.empty() ? 0 : links_.size() / 2 + 1; }
 
 std::vector<HostId> WitnessGroup::ListCandidates(size_t count) const {
   const Membership& membership = *services_.options.membership;
@@ -117,27 +121,34 @@ void WitnessGroup::FinishQueryIfReady() {
   if (response_count < GetWriteQuorum() || (witnesses_.epoch == 0 && !FinishSearch())) return;
   is_querying_ = false;
   search_timer_.Stop();
+  silence_timer_.Stop();
   candidate_request_id_ = services_.random();
   StartEpoch();
 }
 
-// A host of which no witness has a record is usually new. But it may have lost its disk while hosts
-// were added behind it, so more hosts are queried: the next ones, and those with the lowest ids.
-bool WitnessGroup::FinishSearch() {
+absl::btree_set<HostId> WitnessGroup::ListFormerCandidates() const {
   constexpr size_t kSearchedHostCount = 16;
+  std::vector<HostId> hosts = ListCandidates(kUnknownHost);
+  const auto count = static_cast<ptrdiff_t>(std::min(hosts.size(), kSearchedHostCount));
+  absl::btree_set<HostId> candidates(hosts.begin(), hosts.begin() + count);
+  std::ranges::partial_sort(hosts, hosts.begin() + count / 2);
+  candidates.insert(hosts.begin(), hosts.begin() + count / 2);
+  return candidates;
+}
+
+void WitnessGroup::QueryHosts(const absl::btree_set<HostId>& hosts) {
+  for (const HostId host : hosts) transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_});
+}
+
+// A host of which no witness has a record is usually new. But it may have lost its disk while hosts
+// were added behind it, so more hosts are queried.
+bool WitnessGroup::FinishSearch() {
   constexpr int kMaxSearchRoundCount = 3;
-  if (search_round_count_ == 0) {
-    std::vector<HostId> hosts = ListCandidates(kUnknownHost);
-    const size_t count = std::min(hosts.size(), kSearchedHostCount);
-    searched_hosts_.insert(hosts.begin(), hosts.begin() + count);
-    std::ranges::partial_sort(hosts, hosts.begin() + count / 2);
-    searched_hosts_.insert(hosts.begin(), hosts.begin() + count / 2);
-  }
+  if (search_round_count_ == 0) searched_hosts_ = ListFormerCandidates();
   if (searched_hosts_.empty()) return true;
   if (search_timer_.IsSet()) return false;
   if (search_round_count_++ == kMaxSearchRoundCount) return true;
-  for (const HostId host : searched_hosts_)
-    transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_});
+  QueryHosts(searched_hosts_);
   search_timer_.Set(services_.now + transmitter_.GetRtt().GetRetransmissionTimeout());
   return false;
 }
@@ -240,7 +251,7 @@ void WitnessGroup::HandleState(HostId peer, const WitnessStateFrame& frame) {
 
 void WitnessGroup::HandleAck(HostId peer, const WitnessAckFrame& frame) {
   WitnessLink* link = FindLink(peer);
-  if (link == nullptr) return SendDismissal(peer);
+  if (link == nullptr) return is_querying_ ? QueryHosts({peer}) : SendDismissal(peer);
   if (!link->HasSession() || frame.session != link->stream.GetSession()) return;
   if (frame.result == WriteResult::kNoSession) return OpenSession(*link);
   link->clock_offset = frame.time - services_.now;

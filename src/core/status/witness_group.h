@@ -89,12 +89,14 @@ class WitnessGroup {
 
   WitnessLink* FindLink(HostId host);
   [[nodiscard]] size_t GetDistance(HostId host) const;
-  [[nodiscard]] size_t LimitQuorum(size_t quorum) const;
   // The nearest hosts that could be added to the set.
   [[nodiscard]] std::vector<HostId> ListCandidates(size_t count) const;
   // Removes the hosts that cannot be witnesses from `witnesses_`, fills it, and updates the links.
   // Returns true if they changed.
   bool UpdateLinks();
+  // The hosts that may have been witnesses, while nearer ones were lost or not yet members.
+  [[nodiscard]] absl::btree_set<HostId> ListFormerCandidates() const;
+  void QueryHosts(const absl::btree_set<HostId>& hosts);
   void FinishQueryIfReady();
   // Returns true once the search for an earlier set is over.
   bool FinishSearch();
@@ -126,6 +128,7 @@ class WitnessGroup {
   absl::btree_set<HostId> searched_hosts_;  // That have not responded.
   int search_round_count_ = 0;
   Timer search_timer_;
+  Timer silence_timer_;  // Searches while the queried hosts are silent, as they may be replaced.
   Timer tick_timer_;
 };
 
