@@ -38,6 +38,8 @@ struct SendRequest {
 // first update comes when the lead has answered, and carries the deadline.
 struct WatchRequest {
   CoflowSpec spec;
+  // When the job made the call, on the node's clock. A stalled node reads the request much later.
+  std::optional<Time> start_time = std::nullopt;
 };
 
 // Reply: FlowData, once the outcome is final.

@@ -101,6 +101,9 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   if (IsWatch(entry.request)) {
     entry.handler = ShareHandler(std::move(entry.handler));
     entry.watch = WatchState{};
+    if (auto* watch = std::get_if<WatchRequest>(&entry.request)) {
+      watch->start_time = now + node_clock_offset_;
+    }
     if (is_lead) entry.watch->deadline = entry.latest_deadline;
   }
 

@@ -96,8 +96,8 @@ class ClientSession {
   struct WatchState {
     Status status = Status::kPending;
     std::optional<Time> deadline;
+    bool has_update = false;  // From the node.
     // The watcher has had complete, demoted, missed or at_risk.
-    bool has_update = false;
     bool is_notified = false;
   };
   struct Entry {

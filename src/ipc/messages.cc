@@ -24,9 +24,14 @@ void SerializeBody(Codec& codec, SendRequest& request) {
 }
 
 template <typename Codec, typename SpecRequest>
-requires std::same_as<SpecRequest, WatchRequest> || std::same_as<SpecRequest, CancelRequest> ||
+requires std::same_as<SpecRequest, CancelRequest> ||
     std::same_as<SpecRequest, StatusRequest>
 void SerializeBody(Codec& codec, SpecRequest& request) { codec(request.spec); }
+
+template <typename Codec>
+void SerializeBody(Codec& codec, WatchRequest& request) {
+  codec(request.spec, request.start_time);
+}
 
 template <typename Codec>
 void SerializeBody(Codec& codec, ReadRequest& request) {

@@ -199,7 +199,7 @@ TEST(ReleasedMessagesTest, ClientRequests) {
                 "2d00000002c80101e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504010306181716"
                 "151413121103616263");
   ExpectRequest(WatchRequest{kSpec},
-                "1f00000002c80102e724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
+                "2000000002c80102e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040100");
   ExpectRequest(ReadRequest{.spec = kSpec, .flow_ids = {3, 4}},
                 "2300000002c80103e724ac020807060504030201e80780c2d72f88b4e4f4cb030705040102030400");
   ExpectRequest(ReleaseRequest{.spec = kSpec, .flow_ids = {3, 4}, .force_sync = true},

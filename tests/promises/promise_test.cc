@@ -57,8 +57,9 @@ TEST_F(PromiseTest, BulkCoflowEndsAlthoughItsWitnessesNeverReturn) {
 TEST_F(PromiseTest, SenderThatReturnsLateDoesNotReviveAReleasedBulkCoflow) {
   const Coflow coflow = Launch(0, {.timeout = 5s, .flows = MakeFanIn(0, 1, 1)}, 500'000);
   ExpectOnTime(coflow);
-  cluster->RunFor(15s);
-  ASSERT_EQ(GetHost(1).GetMetrics().copies_spilled, 1U);
+  Restart(1, /*wipe_disk=*/false);  // The receiver then gives it a copy on its disk.
+  cluster->RunFor(5s);
+  ASSERT_EQ(GetHost(1).GetMetrics().held_copies, 1U);
   GetHost(1).Kill();
   Finish(GetHost(0).Submit(ReleaseRequest{coflow.spec}));
   cluster->RunFor(300s);

@@ -114,7 +114,8 @@ void CopyStore::HandleTimeout(CoflowKey key, HostId receiver) {
   Store& store = log_.GetStore();
   const bool is_due = now >= set.change_time + kSpillAge ||
                       services_.metrics.copy_memory_bytes > services_.options.memory_quota_bytes;
-  if (!is_due || store.GetWriteError()) return set.timer.Set(RoundUpToSecond(now + kSpillAge));
+  if (!is_due) return set.timer.Set(RoundUpToSecond(set.change_time + kSpillAge));
+  if (store.GetWriteError()) return set.timer.Set(RoundUpToSecond(now + kSpillAge));
   if (store.GetUnsyncedBytes() > kMaxUnsyncedSpillBytes) {
     store.RequestSync();
     return set.timer.Set(now + services_.AddJitter(kSpillRetryDelay + sets_.size() * 10us));

@@ -17,7 +17,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
       follower_(services_, transmitter_, peers_, timing_),
       watchers_(services_, facts_, lead_),
-      holder_monitor_(services_, peers_, services_.options.host_loss_timeout,
+      holder_monitor_(services_, peers_, GetSilenceLimit(services_),
                       [this](HostId holder) { repairer_.ReplaceHolder(holder); }),
       inventory_(services_, log_, facts_, holder_monitor_),
       loader_(inventory_),
@@ -29,7 +29,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       readers_(services_, facts_, inventory_, scrubber_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
-      receiver_monitor_(services_, peers_, services_.options.host_loss_timeout,
+      receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
                         [this](HostId host) { mirror_.HandleSilence(host); }),
       copies_(services_, transmitter_, log_, receiver_monitor_),
       copy_sender_(ports, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
@@ -236,7 +236,7 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
   const Overloaded dispatch{
       [&](OpenRequest& open) { HandleOpen(handle, std::move(open)); },
       [&](SendRequest& send) { result = HandleSend(handle, std::move(send)); },
-      [&](WatchRequest& watch) { watchers_.AddRequest(handle, kWatch, GetView(watch.spec)); },
+      [&](WatchRequest& watch) { watchers_.AddRequest(handle, kWatch, GetView(watch.spec), watch.start_time.value_or(kNever)); },
       [&](CancelRequest& cancel) { watchers_.AddRequest(handle, kCancel, GetView(cancel.spec)); },
       [&](StatusRequest& status) { watchers_.AddRequest(handle, kStatus, GetView(status.spec)); },
       [&](ReadRequest& read) {

@@ -304,7 +304,7 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
   for (const WitnessLink& link : group_.GetLinks()) {
     const ClockTime& clock = link.response.clock;
     if (link.HasSession() && std::ranges::count(times, clock.clock_id, &ClockTime::clock_id) == 0) {
-      times.push_back({clock.clock_id, time + link.clock_offset});
+      times.push_back({clock.clock_id, link.ConvertTime(time, services_.now)});
     }
   }
   return times;

@@ -6,6 +6,11 @@
 
 namespace coflow {
 
+// A host is then lost within host_loss_timeout, even if this host's clock is slow.
+inline Duration GetSilenceLimit(const NodeServices& services) {
+  return Scale(services.options.host_loss_timeout, 1 - kClockRateTolerance);
+}
+
 // The time between heartbeats to each of `host_count` hosts, given the silence that must be
 // noticed.
 Duration ComputeHeartbeatInterval(size_t host_count, Duration timeout);

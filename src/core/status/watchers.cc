@@ -7,12 +7,12 @@ namespace coflow {
 Watchers::Watcher::Watcher(Watchers& watchers, Kind request_kind, ViewRef coflow_view)
     : kind(request_kind),
       view(std::move(coflow_view)),
-      start_time(watchers.services_.now),
       was_running(!view->GetOutcome().HasEnded()),
       timer(watchers.services_.timers, [this, &watchers] { watchers.NoteChange(view->key); }) {}
 
-void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view) {
+void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, Time start_time) {
   Watcher& watcher = watchers_.Emplace(view->key, handle, *this, kind, view);
+  watcher.start_time = std::min(start_time, services_.now);
   NoteChange(view->key);
   if (kind == Kind::kWatch) {
     if (IsCurrentLead(services_, view->spec)) {
@@ -66,6 +66,7 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   }
   // Without a deciding lead, an unfinished status may be older than one already announced.
   if (!outcome.HasEnded() && (!view.GetSafeDeadline() || outcome.is_lead_lost)) return false;
+  watcher.has_seen_running |= !outcome.HasEnded() && view.GetResponseTime() != Time::min();
   const std::optional<StatusUpdate>& last = watcher.last_update;
   const bool is_final = outcome.IsFinal(view.spec);
   if (!is_final && last && last->status == outcome.GetStatus() &&
@@ -75,11 +76,14 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
     return false;
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
-  // A first update after the deadline may be for a restarted job, which has seen the ending.
+  // But a watch that starts late gets only the ending, which a restarted job may already have seen.
+  const bool is_late =
+      !watcher.has_seen_running &&
+      (services_.now >= view.GetDeadline() ||
+       (view.spec.finish_late && outcome.ending == Status::kMissed && !view.GetSafeDeadline()));
   const bool lacks_decision =
-      watcher.was_running && watcher.start_time < view.GetLatestEndTime() &&
-      (last ? last->status == Status::kPending
-            : (is_final || view.GetSafeDeadline()) && !outcome.is_lead_lost && services_.now < view.GetDeadline());
+      watcher.was_running && watcher.start_time < view.GetLatestEndTime() && !is_late &&
+      (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
   if (outcome.HasEnded() && lacks_decision) {
     environment.SendReply(
         handle, StatusUpdate{.status = outcome.decision, .deadline = view.GetSafeDeadline()});

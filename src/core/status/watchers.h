@@ -14,7 +14,7 @@ class Watchers {
   Watchers(NodeServices& services, const FactLog& facts, const Lead& lead)
       : services_(services), facts_(facts), lead_(lead) {}
 
-  void AddRequest(RequestHandle handle, Kind kind, const ViewRef& view);
+  void AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, Time start_time = kNever);
   void HandleDisconnect(ClientId client);
   void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
   // Call once the other roles have seen every change, so that a miss names its late flows.
@@ -28,6 +28,7 @@ class Watchers {
     ViewRef view;
     Time start_time;
     bool was_running;  // The view had not ended at `start_time`.
+    bool has_seen_running = false;  // The lead had confirmed that, too.
     std::optional<StatusUpdate> last_update;
     Timer timer;  // Bounds a Cancel or a GetStatus.
   };

@@ -28,6 +28,15 @@ WitnessLink::WitnessLink(WitnessGroup& group, HostId witness)
         group.SendRequest(*this);
       }) {}
 
+Time WitnessLink::ConvertTime(Time time, Time now) const {
+  constexpr Duration kOffsetNoise = 100us;
+  const Duration lag = first_clock_offset - clock_offset;
+  if (time <= now || lag <= kOffsetNoise) return time + clock_offset;
+  const double lag_rate = std::chrono::duration<double>(lag) / (clock_offset_time - request_time);
+  return time + clock_offset -
+         Scale(time - clock_offset_time, std::min(lag_rate, kClockRateTolerance));
+}
+
 WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Peers& peers,
                            LogWriter& log, FactTable& table, Delegate& delegate)
     : services_(services),
@@ -230,7 +239,8 @@ void WitnessGroup::HandleState(HostId peer, const WitnessStateFrame& frame) {
   if (link == nullptr) return is_querying_ ? HandleMembership() : HandleCandidate(peer);
   if (link->state != WitnessState::kQuerying && link->state != WitnessState::kOpening) return;
   link->response = frame;
-  link->clock_offset = frame.clock.time - services_.now;
+  link->first_clock_offset = link->clock_offset = frame.clock.time - services_.now;
+  link->clock_offset_time = services_.now;
   link->silent_tick_count = 0;
   if (link->state == WitnessState::kQuerying) {
     SetState(link->state, WitnessState::kIdle);
@@ -255,6 +265,7 @@ void WitnessGroup::HandleAck(HostId peer, const WitnessAckFrame& frame) {
   if (!link->HasSession() || frame.session != link->stream.GetSession()) return;
   if (frame.result == WriteResult::kNoSession) return OpenSession(*link);
   link->clock_offset = frame.time - services_.now;
+  link->clock_offset_time = services_.now;
   link->silent_tick_count = 0;
   link->stream.HandleAck(frame);
   delegate_.HandleProgress();

@@ -34,6 +34,8 @@ struct WitnessLink {
   WitnessLink(WitnessGroup& group, HostId witness);
 
   [[nodiscard]] bool HasSession() const { return state >= WitnessState::kScanning; }
+  // `time` on the witness's clock. It errs on the early side, also if that clock is the slower one.
+  [[nodiscard]] Time ConvertTime(Time time, Time now) const;
 
   const HostId host;
   WitnessState state = WitnessState::kQuerying;
@@ -41,6 +43,8 @@ struct WitnessLink {
   Time request_time;
   WitnessStateFrame response;
   Duration clock_offset{};  // A recent lower bound on the witness's clock less this host's.
+  Time clock_offset_time;
+  Duration first_clock_offset{};  // The same, just after `request_time`.
   int silent_tick_count = 0;
   FactId scan_cursor;  // The facts before it have been compared.
   ChangeStream stream;
