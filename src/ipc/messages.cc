@@ -24,8 +24,7 @@ void SerializeBody(Codec& codec, SendRequest& request) {
 }
 
 template <typename Codec, typename SpecRequest>
-requires std::same_as<SpecRequest, CancelRequest> ||
-    std::same_as<SpecRequest, StatusRequest>
+requires std::same_as<SpecRequest, CancelRequest> || std::same_as<SpecRequest, StatusRequest>
 void SerializeBody(Codec& codec, SpecRequest& request) { codec(request.spec); }
 
 template <typename Codec>

@@ -24,7 +24,9 @@ struct Outcome {
   [[nodiscard]] bool HasEnded() const { return ending != Status::kPending; }
   [[nodiscard]] bool IsDemoted() const { return decision == Status::kDemoted; }
   // Without its lead a coflow cannot complete, and a demotion may have been forgotten with it.
-  [[nodiscard]] bool HasLowPriority() const { return IsDemoted() || ending == Status::kMissed || is_lead_lost; }
+  [[nodiscard]] bool HasLowPriority() const {
+    return IsDemoted() || ending == Status::kMissed || is_lead_lost;
+  }
   [[nodiscard]] bool IsSuccess() const { return ending == Status::kComplete || finished_late; }
   // The status by which the ports schedule the coflow.
   [[nodiscard]] Status GetDemandStatus() const {

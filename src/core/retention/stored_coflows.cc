@@ -236,7 +236,10 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
   const Overloaded dispatch{
       [&](OpenRequest& open) { HandleOpen(handle, std::move(open)); },
       [&](SendRequest& send) { result = HandleSend(handle, std::move(send)); },
-      [&](WatchRequest& watch) { watchers_.AddRequest(handle, kWatch, GetView(watch.spec), watch.start_time.value_or(kNever)); },
+      [&](WatchRequest& watch) {
+        watchers_.AddRequest(handle, kWatch, GetView(watch.spec),
+                             watch.start_time.value_or(kNever));
+      },
       [&](CancelRequest& cancel) { watchers_.AddRequest(handle, kCancel, GetView(cancel.spec)); },
       [&](StatusRequest& status) { watchers_.AddRequest(handle, kStatus, GetView(status.spec)); },
       [&](ReadRequest& read) {

@@ -272,9 +272,10 @@ Error FactLog::ExplainError(Error error) const {
   if (const auto cause = log_.GetStore().GetWriteError()) {
     error.message += fmt::format("; host {} cannot write to its disk: {}", host, cause->message);
   } else if (!IsCaughtUp()) {
-    error.message +=
-        fmt::format("; host {} has restarted, and has not caught up with a majority of {}, of which a permanently lost one must be removed from the cluster file", host,
-                    DescribeWitnesses());
+    error.message += fmt::format(
+        "; host {} has restarted, and has not caught up with a majority of {}, of which a "
+        "permanently lost one must be removed from the cluster file",
+        host, DescribeWitnesses());
   } else if (!waiters_.empty() &&
              services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {
     error.message +=

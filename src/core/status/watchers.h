@@ -27,7 +27,7 @@ class Watchers {
     Kind kind;
     ViewRef view;
     Time start_time;
-    bool was_running;  // The view had not ended at `start_time`.
+    bool was_running;               // The view had not ended at `start_time`.
     bool has_seen_running = false;  // The lead had confirmed that, too.
     std::optional<StatusUpdate> last_update;
     Timer timer;  // Bounds a Cancel or a GetStatus.
