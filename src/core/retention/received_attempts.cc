@@ -145,6 +145,7 @@ void ReceivedCoflow::StartAttempt(Flow& flow, const OfferFrame& frame) {
       flow.sink->ResumeBlob(durable_size);
   }
   SetUnannouncedCount(expected_count_);
+  if (!IsScheduled()) UpdateDemand();
 }
 
 void ReceivedCoflow::AbandonAttempt(Flow& flow) {

@@ -15,9 +15,20 @@ ReceivedCoflow::ReceivedCoflow(Receiver& receiver, CoflowKey key)
 }
 
 ReceivedCoflow::~ReceivedCoflow() {
-  receiver_.flow_count_ -= listed_count_;
+  SetListedCount(0);
   receiver_.waiting_offer_count_ -= waiting_offers_.size();
   for (const auto& [key, offer] : waiting_offers_) receiver_.waiting_bytes_ -= offer.bytes.size();
+}
+
+void ReceivedCoflow::SetListedCount(uint32_t flow_count) {
+  const uint32_t previous_count = std::exchange(listed_count_, flow_count);
+  if (flow_count == previous_count) return;
+  const size_t change = size_t{flow_count} - previous_count;
+  receiver_.flow_count_ += change;
+  Receiver::Usage& usage = receiver_.usage_[view_->spec.owner_uid];
+  usage.flow_count += change;
+  usage.coflow_count += previous_count == 0;
+  if (flow_count == 0 && --usage.coflow_count == 0) receiver_.usage_.erase(view_->spec.owner_uid);
 }
 
 void ReceivedCoflow::SetTimeout(Time& timeout, Time time) {
@@ -77,7 +88,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     if (!holding) return;
     holding_ = std::move(holding);
     holding_->deadline = view_->GetDeadline();
-    receiver_.flow_count_ += frame.flow_count - std::exchange(listed_count_, frame.flow_count);
+    SetListedCount(frame.flow_count);
     flows_.reserve(listed_count_);
     is_sent_by_lead_ = frame.is_sent_by_lead;
   }
@@ -132,6 +143,9 @@ void ReceivedCoflow::UpdateDemand() {
   const Timing& timing = receiver_.timing_;
   const CoflowSpec& spec = view_->spec;
   SetUnannouncedCount(expected_count_);
+  // A bulk coflow can be open for long before its first Send, and must not slow each plan
+  // meanwhile.
+  if (IsBulk(spec) && expected_count_ == listed_count_ && !IsScheduled()) return;
   Schedule(spec, {.deadline = view_->GetDeadline(),
                   .completion_delay = timing.GetCompletionDelay(spec),
                   .decision_deadline = timing.GetProposalDeadline(spec, view_->GetDeadline()),

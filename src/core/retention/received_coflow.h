@@ -93,6 +93,7 @@ class ReceivedCoflow final : public InboundGroup {
   }
   Flow* FindFlow(FlowId flow_id);
   void SetSpec(const CoflowSpec& spec);
+  void SetListedCount(uint32_t flow_count);
   void AddListedFlow(const ListedFlow& listed);
   void Refuse(const Error& cause);
   void UpdateDemand();

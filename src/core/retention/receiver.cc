@@ -65,6 +65,20 @@ std::optional<Error> Receiver::GetRefusal(const CoflowSpec& spec, size_t flow_co
                      options.host, flow_count_, flow_count, options.max_flow_count)
         .value();
   }
+  const auto exceeds_share = [&](size_t count, size_t limit) {
+    return static_cast<double>(count) >= options.user_quota_share * static_cast<double>(limit);
+  };
+  if (const auto usage = usage_.find(spec.owner_uid);
+      flow_count > 0 && usage != usage_.end() &&
+      (exceeds_share(usage->second.coflow_count, options.max_coflow_count) ||
+       exceeds_share(usage->second.flow_count, options.max_flow_count))) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} is receiving {} flows of {} coflows of uid {}, which is its "
+                     "user_quota_share {} of max_flow_count or max_coflow_count",
+                     options.host, usage->second.flow_count, usage->second.coflow_count,
+                     spec.owner_uid, options.user_quota_share)
+        .value();
+  }
   return inventory_.GetRefusal(spec.owner_uid);
 }
 

@@ -39,6 +39,11 @@ class Receiver {
  private:
   friend class ReceivedCoflow;
 
+  struct Usage {
+    size_t coflow_count = 0;
+    size_t flow_count = 0;
+  };
+
   ReceivedCoflow* FindCoflow(CoflowKey key);
   // Returns false if the table is full, and then tells the lead if `spec` names it.
   bool CreateCoflow(CoflowKey key, const CoflowSpec* spec);
@@ -64,6 +69,7 @@ class Receiver {
   Repairer& repairer_;
   bool is_draining_ = false;
   size_t flow_count_ = 0;
+  absl::btree_map<uint32_t, Usage> usage_;  // By owner_uid.
   size_t waiting_offer_count_ = 0;
   uint64_t waiting_bytes_ = 0;
   std::vector<Proposal> proposals_;
