@@ -16,6 +16,15 @@ uint64_t GetWireBytes(const SimulatedDatagram& datagram) {
   return datagram.size + kEnvelopeBytes + kFramingBytes;
 }
 
+// A clock's skew, as a share of the maximum, and its first reading.
+std::pair<double, Time> DrawClock(uint64_t clock_id) {
+  Sampler sampler(clock_id);
+  const double skew_share = sampler.DrawUniform(-1, 1);
+  // Log-uniform, so that a reboot often moves the clock backward.
+  const double initial = sampler.DrawLogUniform(kMinInitialClock.count(), kMaxInitialClock.count());
+  return {skew_share, Time(Duration(static_cast<int64_t>(initial)))};
+}
+
 }  // namespace
 
 SimulatedHost::SimulatedHost(HostId id, const SimulatedClusterOptions& options, EventQueue& queue,
@@ -36,12 +45,9 @@ uint64_t SimulatedHost::DrawRandom() { return HashValues(options_.seed, id_, ++r
 
 void SimulatedHost::ResetClock() {
   clock_id_ = DrawRandom() | 1;
-  Sampler sampler(clock_id_);
-  clock_skew_ = sampler.DrawUniform(-1, 1) * options_.max_clock_skew;
-  // Log-uniform, so that a reboot often moves the clock backward.
-  const Duration initial(static_cast<int64_t>(
-      sampler.DrawLogUniform(kMinInitialClock.count(), kMaxInitialClock.count())));
-  clock_offset_ += Time(initial) - GetLocalTime();
+  const auto [skew_share, initial_time] = DrawClock(clock_id_);
+  clock_skew_ = skew_share * options_.max_clock_skew;
+  clock_offset_ += initial_time - GetLocalTime();
 }
 
 Time SimulatedHost::ConvertToLocalTime(Time simulated_time) const {
@@ -153,6 +159,9 @@ Result<> SimulatedHost::Start() {
   if (boot_id_ == 0) {
     node_options.get_verified_boot_id = [seed = options_.seed](HostId host) {
       return HashValues(seed, host, 2) | 1;  // Its second DrawRandom.
+    };
+    node_options.get_handshake_time = [seed = options_.seed](HostId host) {
+      return DrawClock(HashValues(seed, host, 1) | 1).second;  // Its first DrawRandom.
     };
     node_options.boot_id = node_options.get_verified_boot_id(id_);
   }

@@ -89,6 +89,8 @@ struct NodeOptions {
   // If set, this node has already completed a handshake with that incarnation of each peer. It
   // lets a simulation of thousands of hosts begin in the steady state.
   std::function<BootId(HostId)> get_verified_boot_id;
+  // Set with it: what the clock of any host, this one included, showed during those handshakes.
+  std::function<Time(HostId)> get_handshake_time;
 
   // Sizes in the core assume an IPv4 header. With IPv6, `mtu` is the configured value less the
   // `extra_ip_header_bytes`.

@@ -31,12 +31,13 @@ struct PongFrame {
   // The responder has recently seen two running nodes with the requester's host id.
   bool is_host_duplicated = false;
   std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
+  Time sent_time;                 // On the responder's clock.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{nonce}, ping_time);
     SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated);
-    codec(ping);
+    codec(ping, sent_time);
   }
 };
 

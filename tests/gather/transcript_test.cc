@@ -107,17 +107,30 @@ TEST_F(SenderTranscriptTest, WithoutAGrantOnlyALargeReplyIsAnnounced) {
 }
 
 TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
-  transcript.Feed(kLead, MakeRequest(1));
   transcript.RunFor(5s);
-  const RequestFrame request = MakeRequest(2);
+  const RequestFrame request = MakeRequest();
   transcript.RunFor(101ms);
   transcript.Feed(2, request);
-  Answer(1, 500);
+  Answer(0, 500);
   EXPECT_THAT(ListSentSizes(), ElementsAre(0));
 
   transcript.Feed(
       kLead, GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 797ms});
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
+}
+
+TEST_F(SenderTranscriptTest, AfterALongSilenceOneRoundTripRestoresGrantsInRequests) {
+  transcript.RunFor(1h);
+  const RequestFrame request = MakeRequest(1);
+  transcript.Feed(kLead, request);
+  Answer(0, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(0));
+  transcript.Feed(
+      kLead, GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = 899ms});
+
+  transcript.Feed(kLead, MakeRequest(2));
+  Answer(1, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(500));
 }
 
 TEST_F(SenderTranscriptTest, DemotionOutranksARequestThatArrivesAfterIt) {

@@ -63,12 +63,11 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     ++services_.metrics.stale_datagrams;
     return;
   }
-  const Time latest_issue_time = BoundIssueTime(peer, frame);
-  const Time issue_time = clock_.ConvertRequestTime(gather.lead, gather.lead_boot_id,
-                                                    frame.issue_time, latest_issue_time);
+  const auto [issue_time, grant_expiry] =
+      clock_.ConvertRequestTime(gather.lead, gather.lead_boot_id, frame.issue_time);
   if (peer != services_.options.host)
     ports_.GetShedder().NoteDelay(kPathResource, services_.now - issue_time);
-  const Time deadline = latest_issue_time + frame.time_left;
+  const Time deadline = BoundIssueTime(peer, frame) + frame.time_left;
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;
     return;
@@ -84,7 +83,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   for (const auto [host, shard_index] : frame.targets) {
     if (host != services_.options.host) continue;
     if (download) {
-      HandleTarget(frame, shard_index, issue_time, deadline, payload);
+      HandleTarget(frame, shard_index, grant_expiry, deadline, payload);
     } else {
       SendError(gather.lead, {gather.GetKey(), shard_index}, download.error().code,
                 AsBytes(download.error().message));
@@ -92,7 +91,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   }
 }
 
-void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time,
+void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
                               Time deadline, PayloadRef& payload) {
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
@@ -115,7 +114,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   const uint64_t unused_size = call.state == CallState::kRunning ? call.grant.size : 0;
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .lane = frame.lane,
-                .expiry = issue_time + kGrantLifetime};
+                .expiry = grant_expiry};
   if (!frame.is_retry) return Respond(call);
   if (!is_new) return RespondToRetry(call);
   transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kStarted});

@@ -41,8 +41,8 @@ class CallServer {
 
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
-  void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time issue_time, Time deadline,
-                    PayloadRef& payload);
+  void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
+                    Time deadline, PayloadRef& payload);
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                           PayloadRef& payload);
   // Frees calls whose replies have been sent, until the table has room for `call_count` more calls

@@ -12,7 +12,8 @@ namespace coflow {
 class GatherLayer {
  public:
   explicit GatherLayer(Ports& ports)
-      : sender_(ports, clock_),
+      : clock_(ports.GetServices(), ports.GetPeers()),
+        sender_(ports, clock_),
         router_(ports, sender_),
         server_(ports, router_, sender_, clock_),
         lead_(ports, router_) {}

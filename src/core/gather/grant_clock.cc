@@ -4,32 +4,51 @@ namespace coflow {
 namespace {
 
 // Requests of one lead can be seconds apart, so only the drift of unslewed clocks is allowed for.
-// Grants follow each other closely, and must keep up with any slew.
-constexpr double kRequestRateTolerance = 0.001;
-constexpr double kGrantRateTolerance = 0.2;
+// After the second interval, that drift could extend a grant by 100 ms.
+constexpr double kRequestRateTolerance = 0.0002;
+constexpr Duration kMaxReadingAge = 500s;
 
 }  // namespace
 
-Time GrantClock::Convert(HostId lead, const Reading& latest, Time earliest_time,
-                         double rate_tolerance) {
+GrantClock::Reading& GrantClock::GetReading(HostId lead, BootId lead_boot_id, Time issue_time) {
   Reading& reading = readings_[lead];
-  if (reading.lead_boot_id != latest.lead_boot_id) reading = latest;
-  const Duration distance = latest.lead_time - reading.lead_time;
+  if (lead == services_.options.host) {
+    reading = {lead_boot_id, issue_time, issue_time, true};
+  } else if (reading.lead_boot_id != lead_boot_id) {
+    const auto [local_time, lead_time] = peers_.GetClock(lead).GetSample();
+    reading = local_time == kNever ? Reading{lead_boot_id, issue_time, services_.now}
+                                   : Reading{lead_boot_id, lead_time, local_time, true};
+  }
+  return reading;
+}
+
+Time GrantClock::Advance(Reading& reading, Time issue_time, Time earliest_time,
+                         double rate_tolerance) const {
+  const Duration distance = issue_time - reading.lead_time;
   const Time estimate =
       reading.local_time + distance + Scale(std::chrono::abs(distance), rate_tolerance);
-  const Time local_time = std::min(std::max(estimate, earliest_time), latest.local_time);
-  if (distance >= Duration::zero()) reading = {latest.lead_boot_id, latest.lead_time, local_time};
+  const Time local_time = std::min(std::max(estimate, earliest_time), services_.now);
+  if (distance >= Duration::zero()) {
+    reading.lead_time = issue_time;
+    reading.local_time = local_time;
+  }
   return local_time;
 }
 
-Time GrantClock::ConvertRequestTime(HostId lead, BootId lead_boot_id, Time issue_time,
-                                    Time latest_time) {
-  return Convert(lead, {lead_boot_id, issue_time, latest_time}, Time::min(), kRequestRateTolerance);
+GrantClock::RequestTimes GrantClock::ConvertRequestTime(HostId lead, BootId lead_boot_id,
+                                                        Time issue_time) {
+  Reading& reading = GetReading(lead, lead_boot_id, issue_time);
+  if (issue_time - reading.lead_time > kMaxReadingAge) reading.is_accurate = false;
+  const Time local_time = Advance(reading, issue_time, Time::min(), kRequestRateTolerance);
+  return {local_time, reading.is_accurate ? local_time + kGrantLifetime : Time::min()};
 }
 
-Time GrantClock::ConvertGrantTime(HostId lead, BootId lead_boot_id, Time issue_time,
-                                  Time earliest_time, Time latest_time) {
-  return Convert(lead, {lead_boot_id, issue_time, latest_time}, earliest_time, kGrantRateTolerance);
+// Grants follow each other closely, and must keep up with any slew.
+Time GrantClock::ComputeGrantExpiry(HostId lead, BootId lead_boot_id, Time issue_time,
+                                    Time earliest_time) {
+  Reading& reading = GetReading(lead, lead_boot_id, issue_time);
+  reading.is_accurate |= services_.now < earliest_time + kGrantLifetime;
+  return Advance(reading, issue_time, earliest_time, kClockRateTolerance) + kGrantLifetime;
 }
 
 }  // namespace coflow

@@ -1,14 +1,15 @@
 // Tells when the grants of each lead expire on this host's clock.
 //
-// A frame carries the time of its issue on the lead's clock. The frame that has arrived fastest
-// shows the offset between the two clocks, and so by how much any other frame was delayed. If a
-// clock is being slewed, a frame can seem older than it is. That is safe: the sender then announces
-// its reply, and the GrantFrame that answers the announcement corrects the offset.
+// A frame carries the time of its issue on the lead's clock. The handshake, or a frame that arrived
+// faster, shows the offset between the two clocks, and so by how much any other frame was delayed.
+// A request grants nothing if it seems too old, or if the offset is too old to tell. The sender
+// then only announces its reply, and the GrantFrame that answers the announcement corrects the
+// offset.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "core/services.h"
+#include "core/peer/peers.h"
 
 namespace coflow {
 
@@ -18,11 +19,18 @@ inline constexpr Duration kGrantLifetime = 90ms;
 
 class GrantClock {
  public:
-  // Both return the local time at which `lead` issued a frame at its `issue_time`. The
-  // caller knows that this is no later than `latest_time`, and no earlier than `earliest_time`.
-  Time ConvertRequestTime(HostId lead, BootId lead_boot_id, Time issue_time, Time latest_time);
-  Time ConvertGrantTime(HostId lead, BootId lead_boot_id, Time issue_time, Time earliest_time,
-                        Time latest_time);
+  // On this host's clock.
+  struct RequestTimes {
+    Time issue_time;
+    Time grant_expiry;
+  };
+
+  GrantClock(const NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
+
+  // In both methods, `issue_time` is on the lead's clock.
+  RequestTimes ConvertRequestTime(HostId lead, BootId lead_boot_id, Time issue_time);
+  // For a GrantFrame, which the lead cannot have issued before the local `earliest_time`.
+  Time ComputeGrantExpiry(HostId lead, BootId lead_boot_id, Time issue_time, Time earliest_time);
 
  private:
   // Simultaneous readings of the two clocks.
@@ -30,10 +38,15 @@ class GrantClock {
     BootId lead_boot_id = 0;
     Time lead_time;
     Time local_time;
+    bool is_accurate = false;  // A round trip has confirmed it, with no long silence since.
   };
 
-  Time Convert(HostId lead, const Reading& latest, Time earliest_time, double rate_tolerance);
+  Reading& GetReading(HostId lead, BootId lead_boot_id, Time issue_time);
+  // Returns the local time of `issue_time`, and moves `reading` there.
+  Time Advance(Reading& reading, Time issue_time, Time earliest_time, double rate_tolerance) const;
 
+  const NodeServices& services_;
+  Peers& peers_;
   absl::flat_hash_map<HostId, Reading> readings_;
 };
 

@@ -76,13 +76,12 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   const auto found = group->messages.find({peer, frame.flow_id});
   if (found == group->messages.end()) return true;
   const CoflowSpec& spec = group->GetSpec();
-  const Time now = ports_.GetServices().now;
-  const Time issue_time = peer == spec.lead
-                              ? clock_.ConvertGrantTime(peer, spec.lead_boot_id,
-                                                        Time(Duration(spec.rank)) - frame.time_left,
-                                                        found->second.creation_time, now)
-                              : now;
-  found->second.HandleGrant(frame, issue_time + kGrantLifetime);
+  const Time expiry = peer == spec.lead
+                          ? clock_.ComputeGrantExpiry(peer, spec.lead_boot_id,
+                                                      Time(Duration(spec.rank)) - frame.time_left,
+                                                      found->second.creation_time)
+                          : ports_.GetServices().now + kGrantLifetime;
+  found->second.HandleGrant(frame, expiry);
   // A grant for a gather that is still pending suggests that the proposal was lost.
   if (group->proposal && group->GetTerms().status == Status::kPending) {
     ports_.GetTransmitter().Post(spec.lead, *group->proposal);

@@ -28,6 +28,9 @@ class PeerClock {
     return sample_time_ + distance + Scale(std::chrono::abs(distance), kClockRateTolerance);
   }
 
+  // The local time of the best sample, or kNever, and what the peer's clock had reached by then.
+  [[nodiscard]] std::pair<Time, Time> GetSample() const { return {sample_time_, peer_time_}; }
+
  private:
   Time sample_time_ = kNever;
   Time peer_time_;

@@ -31,6 +31,8 @@ Peers::Peer& Peers::GetPeer(HostId peer) {
   if (is_new && services_.options.get_verified_boot_id) {
     entry.boot_id = entry.first_answered_boot_id = services_.options.get_verified_boot_id(peer);
     entry.state = HandshakeState::kEstablished;
+    const auto& get_time = services_.options.get_handshake_time;
+    entry.clock.AddSample(get_time(services_.options.host), get_time(peer));
   }
   return entry;
 }
@@ -171,6 +173,7 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   entry.state =
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
   entry.unanswered_ping_count = 0;
+  entry.clock.AddSample(services_.now, frame.sent_time);
   if (frame.is_host_duplicated) ReportDuplicateHost(services_.options.host);
   if (frame.ping) HandlePing(origin, *frame.ping);
   if (is_new_incarnation) on_incarnation_(origin.peer, has_restarted);

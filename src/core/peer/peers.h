@@ -56,7 +56,10 @@ class Peers final : private HandshakePacer::Delegate {
   }
   // The clock of incarnation `boot_id` has reached `peer_time`. Ignored unless that is current.
   void NoteClock(HostId peer, BootId boot_id, Time peer_time);
-  // A local time at which that clock has certainly reached `peer_time`; kNever if it is unknown.
+  // The clock of the current incarnation of `peer`.
+  const PeerClock& GetClock(HostId peer) { return GetPeer(peer).clock; }
+  // A local time at which the clock of `boot_id` has certainly reached `peer_time`; kNever if it is
+  // unknown.
   [[nodiscard]] Time ConvertToLocalTime(HostId peer, BootId boot_id, Time peer_time) const;
   // `peer` sent a frame of this coflow with `time_left`. If it is the lead, that shows its clock.
   void NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left);
