@@ -1,5 +1,7 @@
 # Who decides, and what a restart may say
 
+Since 0.4.0, [witnessed manifests](witnessed-manifests.md) replace the recovery that this entry describes.
+
 **Problem.** One status for each coflow, never contradicted, with no election, no wall clock, and
 disks that can silently return old. These choices were made by reasoning, and checked by the fault
 campaign ([fault-simulation.md](fault-simulation.md)); the rejected options were not built.

@@ -1,5 +1,7 @@
 # Rival attempts of one flow
 
+Since 0.4.0, [witnessed manifests](witnessed-manifests.md) replace the recovery that this entry describes.
+
 All seeds are from the simulator's campaign, at bbaf7fb unless stated. Seeds 113566 to 227131 gave violations in 17
 seeds; the list of only the last 6 was kept, and the ones about P1 are below.
 

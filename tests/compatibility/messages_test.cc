@@ -79,6 +79,26 @@ TEST(ReleasedMessagesTest, SpecAndKey) {
   EXPECT_EQ(ComputeFingerprint(3, kChecksum), 0x982ecf34781622d3);
 }
 
+TEST(ReleasedMessagesTest, FactsAndTheirRecords) {
+  const Attempt attempt{3, 2000, kChecksum};
+  ExpectTagged<Record>(SpecRecord{kSpec},
+                       "0ae724ac020807060504030201e80780c2d72f88b4e4f4cb0307050401");
+  ExpectTagged<Record>(
+      CopyRecord{kSpec, 6, attempt},
+      "0be724ac020807060504030201e80780c2d72f88b4e4f4cb03070504010603d00f1817161514131211");
+  ExpectTagged<Record>(FactRecord{6, {kNonce, FactKind::kReceiver, 2}, {3, 4}},
+                       "0c06282726252423222101020304");
+  ExpectTagged<Record>(ReplicaRecord{6, 2, {3, {7, 8}}, {3, 4}}, "0d0602030207080304");
+  EXPECT_EQ(FormatHex(Encode(LeadFact{kSpec, kOutcome, kNonce, true, {kClockTime}, {{1, 2}}})),
+            "e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a0528272625242322210101282726"
+            "2524232221e2a2f3ad07010102");
+  EXPECT_EQ(
+      FormatHex(Encode(ReceiverFact{kSpec, kOutcome, {3, kNonce}, true, false, {kClockTime}})),
+      "e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a0503282726252423222101000128272625"
+      "24232221e2a2f3ad07");
+  EXPECT_EQ(FormatHex(Encode(ManifestEntry{attempt, 6, true})), "03d00f18171615141312110601");
+}
+
 TEST(ReleasedMessagesTest, LogRecords) {
   const auto expect = [](const auto& record, const char* hex) {
     ExpectTagged<Record>(record, hex);

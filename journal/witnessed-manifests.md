@@ -1,0 +1,33 @@
+# Manifests, statuses and releases at witnesses
+
+**Problem.** Up to 0.3.0, a receiver that lost its disk inferred its state from what the senders remembered: a digest,
+flags on each attempt, a subset-sum search, and a Bloom filter of releases. Each fix left a rarer way to deliver a
+wrong attempt or to revive released data ([rival-attempts.md](rival-attempts.md)), and every unreleased flow polled
+its receiver. The [state machines](../docs/state-machines.md) describe the replacement.
+
+## One replicated table for each host
+
+These options were compared by reasoning; only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which witnesses | The next three hosts by id, so that all of a host's writes share datagrams and syncs | Three hosts by a hash of the coflow: a restarted host would have to ask every host what it owns |
+| When to catch up | The whole table at each start, by range digests | For each coflow on demand: a round trip on every first read, and no way to find lost flows before a read |
+| How to erase | A watermark for each replica | Tombstones: they expire, so a disk that is older than they are revives data |
+| What a witness acknowledges | A sync | Its memory: a power loss of all hosts plus one lost disk would lose a manifest |
+| How many sync at once | Two. The third gets the changes within 200 ms, or at once if the commit is overdue | All three: half as many datagrams again at the busiest hosts |
+| When to report a conflict | After the success | At the second Offer: a restart can make the refused attempt the only one left |
+
+A lead that is also the receiver first syncs the data, and then commits the manifest and the status together. Overlapping
+those two steps would save a sync, but the witnesses could then hold `complete` for bytes that a power loss took.
+
+## Wrong guesses
+
+All were found by the simulator's campaign or by black-box tests.
+
+| Guess | Counterexample | Now |
+|---|---|---|
+| Only the receiver needs to repair | The receiver is down for a minute and the sender then loses its copy: 40 of 1,500 seeds | Holders copy their flows while the receiver is silent |
+| In a cluster of two or three, a silent witness is the one loss, so the own disk can be trusted | The witness was only paused, and the own disk was the lost one | The read quorum never shrinks. This costs availability until an operator removes the host |
+| A host with an empty disk finds its facts at the next three hosts | Hosts were added behind it, or those three were replaced long ago | It also queries the next 16 hosts and the 8 lowest ids |
+| A witness's clock can stand in for a rebooted lead's | At 8% skew a flow sent 137 ms after the deadline was complete | The exported deadline allows for the measured rate |
