@@ -123,12 +123,15 @@ class SeedRun final : private EventSink {
 
   // Returns false if a request does not end.
   bool RunUntilIdle() {
+    // Old disks can revive a finish_late coflow, which then waits copy_retention for its flows.
+    const Duration revival_time =
+        scenario_.fault_mix == FaultMix::kManyDisks ? scenario_.cluster.node.copy_retention : 0s;
     return cluster_.RunUntil(
         [&] {
           return trace_job_.IsIdle() && gather_job_.IsIdle() &&
                  scripted_job_.IsIdle(scenario_.audit_time);
         },
-        Scenario::kCompletionTimeout);
+        Scenario::kCompletionTimeout + revival_time);
   }
 
   bool RunAudit() {
