@@ -185,21 +185,10 @@ MUTANTS = [
         "ignore-demotion",
         "P3/split",
         [
-            (
-                SENT_COFLOW,
-                "outcome_.GetDemandStatus()",
-                r"services_.options.host == 1 ? Status::kPending : \g<0>",
-            )
-        ],
-    ),
-    Mutant(
-        "ignore-gather-demotion",
-        "P3/split",
-        [
-            (
-                CALL_SERVER,
-                "TrySendQueryDatagram(lead, call.status,",
-                "TrySendQueryDatagram(lead, Status::kPending,",
+            insert_before(
+                TRANSFER,
+                "group_.GetTerms().status, lane);",
+                "GetServices().options.host == 1 ? Status::kPending :",
             )
         ],
     ),
