@@ -82,3 +82,36 @@ to 24 ms in C++ too. The receiver had the bytes after about 4 ms, and the rest w
 confirmation. That matches `kLazyDelay`, the 20 ms for which a frame off the critical path waits to
 share a datagram. The benchmark now times the receiver and checks the senders' results after each
 round.
+
+## Gathers and services
+
+The rule that no thread of the library takes the GIL also holds for gathers. A C++ handler only queues the
+request and writes an eventfd; Python threads, or the asyncio loop, take it from there. Calling the Python
+handler directly from the library's handler thread would save that wake-up. It was not built: asyncio
+needs the queue anyway, the saving is at most the 0.07 to 0.15 ms by which a Python shard trails a C++ one,
+and a handler that still ran at interpreter exit would block the exit. A caller takes all the replies that
+have arrived in one call, so a wide gather costs a few wake-ups and not one for each reply.
+
+`lab/benchmarks/interfaces/gathers.py`, processes on one busy machine, with a development build. Each figure
+is the median time as a multiple of C++ in the same run; the two runs did not alternate.
+
+| Replies | Changed end | First version | Second version | Change |
+|---|---|---|---|---|
+| 8 x 100 B | CLI caller | 11.9 | 10.9 | None |
+| 256 x 1 KB | asyncio shards | 1.83 | 1.40 | Below |
+| 8 x 4 MB | Python caller | 1.43 | 1.64; 1.24 with `zero_copy` | Below |
+
+- **The CLI** has the largest ratio, but `coflow gather --help` already takes 3.4 of its 5.0 ms, and
+  `/bin/true` 1.5 ms. [cli-start.md](cli-start.md) has taken what that offers.
+- **asyncio shards** paid, for each request, a task, a done callback in a second turn of the loop, and a
+  subscription to its cancellation. Now the task itself replies, and only tasks that are still running after
+  their first step subscribe. The two changes were not timed apart.
+- **Large replies** are copied into `bytes`, whose fresh pages fault. `zero_copy` delivers memoryviews. It is
+  not the default, because `json.loads` and `decode` need bytes, and because a view costs more than a small
+  copy: 1.35 against 1.04 for 256 x 1 KB.
+
+The asyncio change introduced a bug. It identified a task by the address of its request, and Python reuses an
+address at once, so a cancellation that was read after its task had ended cancelled a later request. Every
+test passed. A stress run that mixed cancelled and normal gathers failed 9 of 4,778 normal ones. Tokens now
+come from a counter. A hand-ordered regression test passed on the faulty code too, so the test is a seeded mix
+of gathers, which fails on it.
