@@ -101,7 +101,7 @@ def print_phases(task_records: list[dict]) -> None:
     phases = tasks.groupby("name").agg({"start": "min", "stop": "max", "duration": "sum"})
     origin = tasks.start.min()
     for name, start, stop, duration in (
-        phases[phases.duration >= 0.1].sort_values("start").itertuples()
+        phases[phases.duration >= 1].sort_values("start").itertuples()
     ):
         print(f"  {name[:16]} {start - origin:.1f}-{stop - origin:.1f} s, sum {duration:.1f} s")
 
