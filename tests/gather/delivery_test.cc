@@ -155,6 +155,26 @@ TEST_F(GatherTest, ReplyCacheStaysWithinTheMemoryQuota) {
   }
 }
 
+TEST_F(GatherTest, UnansweredRequestsStayWithinTheMemoryQuota) {
+  Start({.host_count = 2, .node = {.memory_quota_bytes = 100'000}});
+  handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 1h}; };
+  const GatherRequest request{
+      .timeout = 30s, .shards = {{1}}, .requests = {MakeTestPayload(0, 60'000)}};
+  Launch(request);
+  cluster->RunFor(100ms);
+  EXPECT_EQ(RunGather(request).results.at(0).result.error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(GatherTest, SlewedClocksNeitherShedNorStallGathers) {
+  Start({.host_count = 9, .max_clock_skew = 0.083});
+  for (int round = 0; round < 1000; ++round) {
+    ExpectComplete(Launch({.timeout = 50ms, .shards = MakeShards(8)}));
+    cluster->RunFor(2ms);
+  }
+  reply_size = 4'000'000;
+  ExpectComplete(Launch({.timeout = 4s, .shards = MakeShards(8)}));
+}
+
 TEST_F(GatherTest, StoppedServiceFailsOverAtOnce) {
   Start({.host_count = 3, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
   handler = [&](HostId host, const ServiceCall& call) {

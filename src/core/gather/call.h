@@ -39,7 +39,7 @@ struct Call {
   uint8_t retry_count = 0;
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;
-  PayloadRef payload;  // The reply, or the message of the error.
+  PayloadRef payload;  // The request while it runs; then the reply, or the message of the error.
 };
 
 }  // namespace coflow

@@ -63,11 +63,13 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     ++services_.metrics.stale_datagrams;
     return;
   }
-  const auto [issue_time, grant_expiry] =
-      clock_.ConvertRequestTime(gather.lead, gather.lead_boot_id, frame.issue_time);
+  const Time grant_expiry =
+      clock_.ComputeRequestExpiry(gather.lead, gather.lead_boot_id, frame.issue_time);
+  // Only a delay that no slew of a clock can explain may shed load or shorten the deadline.
+  const Time issue_time = BoundIssueTime(peer, frame);
   if (peer != services_.options.host)
     ports_.GetShedder().NoteDelay(kPathResource, services_.now - issue_time);
-  const Time deadline = BoundIssueTime(peer, frame) + frame.time_left;
+  const Time deadline = issue_time + frame.time_left;
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;
     return;
@@ -154,9 +156,10 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
       return tl::unexpected(MakeOverloadError(*cause));
     }
   }
-  if (!MakeRoom(1, 0)) {
-    return MakeError(ErrorCode::kResourceExhausted, "host {} already has {} unfinished calls",
-                     services_.options.host, calls_.size());
+  if (!MakeRoom(1, body.payload.size())) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "host {} already has {} unfinished calls with {} bytes",
+                     services_.options.host, calls_.size(), cached_bytes_);
   }
   Call& call = calls_[key];
   call.key = key;
@@ -171,6 +174,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   min_running_deadline_ = std::min(min_running_deadline_, deadline);
   ++services_.metrics.calls_started;
   if (!payload) payload = MemoryPayload::Copy(body.payload);
+  SetPayload(call, payload);
   services_.environment.SendReply((*service)->handle, ServiceCall{.call_id = call.call_id,
                                                                   .coflow_id = body.coflow_id,
                                                                   .shard_index = key.second,
@@ -210,12 +214,13 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
       call.handler_resource,
       std::clamp(answer.start_time, call.arrival_time, services_.now) - call.arrival_time);
   if (services_.now >= call.deadline) return SetState(call.state, CallState::kCancelled);
+  SetPayload(call, nullptr);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return FailCall(call, reply.error());
   if (const uint64_t size = (*reply)->GetSize(); !MakeRoom(0, size)) {
     return FailCall(call, {ErrorCode::kResourceExhausted,
                            fmt::format("a reply of {} bytes exceeds what memory_quota leaves on "
-                                       "host {}, which holds {} bytes of replies",
+                                       "host {}, which holds {} bytes of other calls",
                                        size, services_.options.host, cached_bytes_)});
   }
   SetState(call.state, CallState::kAnswered);
@@ -241,7 +246,8 @@ void CallServer::FailCall(Call& call, const Error& error) {
 void CallServer::Respond(Call& call) {
   if (call.state == CallState::kFailed) {
     SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes());
-  } else if (call.payload && call.payload->GetSize() >= call.min_announced_size) {
+  } else if (call.state != CallState::kRunning && call.payload &&
+             call.payload->GetSize() >= call.min_announced_size) {
     SendReply(call);
   }
 }

@@ -35,12 +35,11 @@ Time GrantClock::Advance(Reading& reading, Time issue_time, Time earliest_time,
   return local_time;
 }
 
-GrantClock::RequestTimes GrantClock::ConvertRequestTime(HostId lead, BootId lead_boot_id,
-                                                        Time issue_time) {
+Time GrantClock::ComputeRequestExpiry(HostId lead, BootId lead_boot_id, Time issue_time) {
   Reading& reading = GetReading(lead, lead_boot_id, issue_time);
   if (issue_time - reading.lead_time > kMaxReadingAge) reading.is_accurate = false;
   const Time local_time = Advance(reading, issue_time, Time::min(), kRequestRateTolerance);
-  return {local_time, reading.is_accurate ? local_time + kGrantLifetime : Time::min()};
+  return reading.is_accurate ? local_time + kGrantLifetime : Time::min();
 }
 
 // Grants follow each other closely, and must keep up with any slew.

@@ -19,16 +19,10 @@ inline constexpr Duration kGrantLifetime = 90ms;
 
 class GrantClock {
  public:
-  // On this host's clock.
-  struct RequestTimes {
-    Time issue_time;
-    Time grant_expiry;
-  };
-
   GrantClock(const NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
 
-  // In both methods, `issue_time` is on the lead's clock.
-  RequestTimes ConvertRequestTime(HostId lead, BootId lead_boot_id, Time issue_time);
+  // In both methods, `issue_time` is on the lead's clock and the result on this host's.
+  Time ComputeRequestExpiry(HostId lead, BootId lead_boot_id, Time issue_time);
   // For a GrantFrame, which the lead cannot have issued before the local `earliest_time`.
   Time ComputeGrantExpiry(HostId lead, BootId lead_boot_id, Time issue_time, Time earliest_time);
 
