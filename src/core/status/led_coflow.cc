@@ -44,6 +44,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   // If every clock that knew the deadline is gone, the coflow cannot be shown to be on time.
   deadline_ = lead_.facts_.ImportTime(fact.deadline).value_or(GetServices().now);
   decided_ = announced_ = fact.outcome;
+  end_time_ = GetServices().now;
   is_acknowledged_ = fact.is_acknowledged;
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
@@ -419,6 +420,7 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
     ++(announced_.ending == Status::kComplete ? services.metrics.coflows_completed
                                               : services.metrics.coflows_missed);
     finished_after_ = services.now - (deadline_ - spec_.timeout);
+    end_time_ = services.now;
     lead_.ended_keys_.push_back(key_);
   }
   participants_.try_emplace(spec_.lead);
@@ -464,11 +466,7 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
           ? IsCurrentLead(services, spec_) || finished_after_
           : state_ != LeadState::kResuming && (services.now < deadline_ || announced_ == decided_);
   if (is_deciding) frame.time_left = deadline_ - services.now;
-  if (announced_.HasEnded()) {
-    frame.time_since_end = finished_after_
-                               ? services.now - (deadline_ - spec_.timeout + *finished_after_)
-                               : kMaxTimeout;
-  }
+  if (announced_.HasEnded()) frame.time_since_end = services.now - end_time_;
   if (const auto found = participants_.find(host);
       found != participants_.end() && found->second.is_watching) {
     frame.query_time = found->second.query_time;

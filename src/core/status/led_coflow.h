@@ -120,6 +120,7 @@ class LedCoflow {
   std::optional<Duration> opened_after_;
   std::optional<Duration> decided_after_;
   std::optional<Duration> finished_after_;
+  Time end_time_;  // Of the announcement, or of the recovery if that was in an earlier incarnation.
   Time expiry_;
   Timer timer_;
 };
