@@ -100,7 +100,8 @@ bool Watchers::AnswerRequest(RequestHandle handle, const Watcher& watcher) {
   const CoflowView& view = *watcher.view;
   const Outcome outcome = view.GetOutcome();
   NodeReply reply;
-  if (outcome.is_unknown && !outcome.HasEnded()) {
+  // A missed coflow with finish_late still runs, so its status does not confirm a cancellation.
+  if (outcome.is_unknown && (!outcome.HasEnded() || watcher.kind == Kind::kCancel)) {
     reply = facts_.ExplainError(MakeUnknownOutcomeError(view.spec));
   } else if (outcome.is_unknown || outcome.IsFinal(view.spec) ||
              (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) {
