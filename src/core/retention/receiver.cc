@@ -135,8 +135,11 @@ void Receiver::HandleTimeout(CoflowKey key) {
 }
 
 void Receiver::HandlePortEvents() {
-  ports_.GetShedder().NoteDelay(kDiskResource,
-                                sinks_.GetBuffers().drain.GetQueueingDelay(services_.now));
+  // A failing disk refuses coflows anyway, and a threshold would outlast the failure.
+  if (const Duration delay = sinks_.GetBuffers().drain.GetQueueingDelay(services_.now);
+      delay <= 0s || !log_.GetStore().GetWriteError()) {
+    ports_.GetShedder().NoteDelay(kDiskResource, delay);
+  }
   for (Proposal& proposal : std::exchange(proposals_, {})) {
     if (ReceivedCoflow* coflow = FindCoflow(proposal.key))
       coflow->HandleProposal(std::move(proposal));

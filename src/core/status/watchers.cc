@@ -82,7 +82,8 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
                         (view.spec.finish_late && outcome.miss_reason == MissReason::kDeadline &&
                          !view.GetSafeDeadline()));
   const bool lacks_decision =
-      watcher.was_running && watcher.start_time < view.GetLatestEndTime() && !is_late &&
+      watcher.was_running &&
+      (watcher.has_seen_running || watcher.start_time < view.GetLatestEndTime()) && !is_late &&
       (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
   if (outcome.HasEnded() && lacks_decision) {
     environment.SendReply(
