@@ -157,16 +157,16 @@ class Checker {
   // Even then the read must fail with an error.
   void CheckFailedRead(const FailedRead& read) {
     if (!IsAcknowledged(read.coflow)) return;
-    for (FlowId id = 0; read.has_error && id < trace_.coflows[read.coflow].flow_count; ++id) {
+    for (FlowId id = 0; !read.status && id < trace_.coflows[read.coflow].flow_count; ++id) {
       if (read.flow_id.value_or(id) != id || !HasLostBothCopies(read, id)) continue;
       ++result_.exempt_read_failure_count;
       return;
     }
     AddViolation(
-        read.has_error ? "P1/lost-data" : "P1/incomplete", read.coflow,
+        read.status == Status::kComplete ? "P1/incomplete" : "P1/lost-data", read.coflow,
         fmt::format("acknowledged, but Read of {} on host {} {} at {:.6f} s",
                     read.flow_id ? fmt::format("flow {}", *read.flow_id) : "all flows", read.host,
-                    read.has_error ? "failed" : "lacked flows", ToSeconds(read.time)));
+                    read.status ? "lacked flows" : "failed", ToSeconds(read.time)));
   }
 
   void CheckLateNotice(const LateNotice& notice) {

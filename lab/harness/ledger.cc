@@ -207,7 +207,7 @@ void Ledger::RecordReadResult(const Event& event) {
   }
   if (CheckBytes(event) || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
   if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
-  summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, !event.status});
+  summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, event.status});
 }
 
 void Ledger::RecordDelivery(const Event& event) {

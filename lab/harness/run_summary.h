@@ -95,11 +95,11 @@ struct FailedRead {
   HostId host = 0;
   Duration time{};
   std::optional<FlowId> flow_id;  // Absent: the job read all the flows of its host.
-  bool has_error = false;         // Or it has no status, which the job had allowed.
+  std::optional<Status> status;   // Absent after an error, or with allow_unknown_status.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, host, time, flow_id, has_error);
+    codec(coflow, host, time, flow_id, status);
   }
 };
 
