@@ -377,8 +377,9 @@ class ScenarioGenerator {
                           .weight = kMaxWeight,
                           .must_complete = !HasSmallTables(),
                           .requests = {DrawContent(200)}};
-    for (HostId host = 0; host < scenario_.cluster.host_count; ++host) {
-      gather.shards.push_back({.replicas = {host}, .reply = DrawContent(2000)});
+    for (size_t host = 0; host < scenario_.cluster.host_count; ++host) {
+      gather.shards.push_back(
+          {.replicas = {static_cast<HostId>(host)}, .reply = DrawContent(2000)});
     }
     scenario_.gathers.push_back(std::move(gather));
   }

@@ -20,7 +20,7 @@ ScriptedGatherJob::ScriptedGatherJob(SimulatedCluster& cluster, const Scenario& 
       sink_(sink),
       first_index_(checked_trace.coflows.size()),
       unfinished_count_(scenario.gathers.size()) {
-  for (HostId host = 0; host < checked_trace.host_count; ++host) HandleClientStart(host);
+  for (uint32_t host = 0; host < checked_trace.host_count; ++host) HandleClientStart(host);
   for (const ScriptedGather& script : scenario.gathers) {
     const Event result{.kind = EventKind::kGatherResult,
                        .host = script.caller,

@@ -203,6 +203,7 @@ TEST_F(CheckerTest, FindsADemotionAfterTheDeadline) {
 
 TEST_F(CheckerTest, FindsAWatcherThatSkipsAStepOfTheLead) {
   AddEvent(0, {.kind = kWatch, .host = 1});
+  AddUpdate(1, Status::kPending, 1);
   AddUpdate(10, Status::kAdmitted);
   AddUpdate(800, Status::kComplete, 1);
   AddCompletion();
