@@ -23,6 +23,13 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
   SetMemberCount(options_.host_count);
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
+  auto clock_times = std::make_shared<std::vector<Time>>();
+  for (size_t host = 0; host < options_.host_count; ++host) {
+    clock_times->push_back(SimulatedHost::ComputeFirstClockTime(options_.seed, host));
+  }
+  options_.node.get_handshake_time = [clock_times](HostId host) {
+    return host < clock_times->size() ? (*clock_times)[host] : Time();
+  };
   for (size_t host = shard.index; host < options_.host_count; host += shard.count) {
     hosts_.emplace_back(static_cast<HostId>(host), options_, queue_, fabric_);
   }

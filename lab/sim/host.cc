@@ -43,6 +43,10 @@ SimulatedHost::SimulatedHost(HostId id, const SimulatedClusterOptions& options, 
 
 uint64_t SimulatedHost::DrawRandom() { return HashValues(options_.seed, id_, ++random_counter_); }
 
+Time SimulatedHost::ComputeFirstClockTime(uint64_t seed, HostId host) {
+  return DrawClock(HashValues(seed, host, 1) | 1).second;  // Its first DrawRandom.
+}
+
 void SimulatedHost::ResetClock() {
   clock_id_ = DrawRandom() | 1;
   const auto [skew_share, initial_time] = DrawClock(clock_id_);
@@ -159,9 +163,6 @@ Result<> SimulatedHost::Start() {
   if (boot_id_ == 0) {
     node_options.get_verified_boot_id = [seed = options_.seed](HostId host) {
       return HashValues(seed, host, 2) | 1;  // Its second DrawRandom.
-    };
-    node_options.get_handshake_time = [seed = options_.seed](HostId host) {
-      return DrawClock(HashValues(seed, host, 1) | 1).second;  // Its first DrawRandom.
     };
     node_options.boot_id = node_options.get_verified_boot_id(id_);
   }

@@ -96,6 +96,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void Receive(SimulatedDatagram* datagram) override;
 
   uint64_t DrawRandom();
+  static Time ComputeFirstClockTime(uint64_t seed, HostId host);
   void ResetClock();
   void ConnectClient();
   void SkipStolenPeriod();

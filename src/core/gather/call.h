@@ -24,6 +24,10 @@ constexpr bool IsValidTransition(CallState from, CallState to) {
 using CallKey = std::pair<CoflowKey, uint16_t>;
 
 struct Call {
+  [[nodiscard]] bool HasReply() const {
+    return state == CallState::kAnswered || state == CallState::kAnnounced;
+  }
+
   CallKey key;
   CoflowSpec spec;
   Time deadline;  // This host's estimate, which is never early.

@@ -210,11 +210,11 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (found == running_calls_.end() || found->second.service.client != client) return;
   Call& call = *found->second.call;
   running_calls_.erase(found);
+  SetPayload(call, nullptr);
   ports_.GetShedder().NoteDelay(
       call.handler_resource,
       std::clamp(answer.start_time, call.arrival_time, services_.now) - call.arrival_time);
   if (services_.now >= call.deadline) return SetState(call.state, CallState::kCancelled);
-  SetPayload(call, nullptr);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return FailCall(call, reply.error());
   if (const uint64_t size = (*reply)->GetSize(); !MakeRoom(0, size)) {
@@ -246,8 +246,7 @@ void CallServer::FailCall(Call& call, const Error& error) {
 void CallServer::Respond(Call& call) {
   if (call.state == CallState::kFailed) {
     SendError(call.spec.lead, call.key, call.error_code, call.payload->GetResidentBytes());
-  } else if (call.state != CallState::kRunning && call.payload &&
-             call.payload->GetSize() >= call.min_announced_size) {
+  } else if (call.HasReply() && call.payload->GetSize() >= call.min_announced_size) {
     SendReply(call);
   }
 }
