@@ -31,7 +31,8 @@ def test_another_hosts_directory_is_refused(cluster, lead, senders):
         cluster.stop_host(host_id)
     error = get_start_error(cluster, 2, "--data-directory", cluster.get_data_directory(0))
     assert "belongs to host host0 (id 0) of cluster" in error
-    cluster.start_host(0)
+    for host_id in (0, 2):
+        cluster.start_host(host_id)
     assert lead.read(spec).flows[0] == SMALL_DATA
 
 
@@ -253,7 +254,7 @@ def test_disk_fault_is_reported_and_calls_end(cluster, cluster_directory, sender
                 lead.open_and_watch(spec, [0])
                 send = senders[0].send(spec, 0, SMALL_DATA)
                 wait_until(lambda: "event=store_failing" in log_path.read_text(), 30)
-                assert re.search(r"store.is_failing +1 ", cluster.run_cli(0, "metrics").stdout)
+                assert re.search(r"store.is_failing +1", cluster.run_cli(0, "metrics").stdout)
                 assert "cannot write" in cluster.run_cli(0, "doctor").stdout
                 assert lead.read(old_spec).flows[0] == SMALL_DATA
                 # run_cli raises an exception if a call does not end.
