@@ -7,8 +7,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <span>
 #include <thread>
+#include <utility>
 
 #include "base/signal_mask.h"
 
@@ -25,13 +28,15 @@ constexpr size_t kSmallPageHeapBytes = 16 << 20;
 // host must also supply the memory. So a growing heap has its next block ready, and another thread
 // touches it in advance. See journal/event-loop-stalls.md.
 constexpr size_t kSpareBlockBytes = 16 << 20;
+// The rest of a larger block may be capacity that is never used.
+constexpr size_t kMaxPopulatedBytes = 64 << 20;
 
 // tcmalloc calls it with its page heap locked.
 class HugePageAllocator final : public SysAllocator {
  public:
   explicit HugePageAllocator(SysAllocator& base) : base_(base) {
     const ScopedSignalBlock signal_block;
-    std::thread([this] { PopulateSpareBlocks(); }).detach();
+    std::thread([this] { PopulateNewBlocks(); }).detach();
   }
 
   void* Alloc(size_t size, size_t* actual_size, size_t alignment) override {
@@ -45,8 +50,8 @@ class HugePageAllocator final : public SysAllocator {
       return AllocateHugePages(size, actual_size, alignment);
     }
     *actual_size = spare_size_;
-    void* address = spare_block_.exchange(AllocateHugePages(kSpareBlockBytes, &spare_size_, 0));
-    spare_block_.notify_one();
+    void* address =
+        std::exchange(spare_block_, AllocateHugePages(kSpareBlockBytes, &spare_size_, 0));
     return address != nullptr ? address : AllocateHugePages(size, actual_size, alignment);
   }
 
@@ -54,27 +59,38 @@ class HugePageAllocator final : public SysAllocator {
   void* AllocateHugePages(size_t size, size_t* actual_size, size_t alignment) {
     void* address = base_.Alloc(std::max(size, kHugePageBytes), actual_size,
                                 std::max(alignment, kHugePageBytes));
-    if (address != nullptr) madvise(address, *actual_size, MADV_HUGEPAGE);  // Only a hint.
+    if (address == nullptr) return nullptr;
+    madvise(address, *actual_size, MADV_HUGEPAGE);  // Only a hint.
+    const uint32_t index = new_block_count_;
+    if (index - populated_block_count_ < new_blocks_.size()) {
+      new_blocks_[index % new_blocks_.size()] = {static_cast<std::byte*>(address),
+                                                 std::min(*actual_size, kMaxPopulatedBytes)};
+      ++new_block_count_;
+      new_block_count_.notify_one();
+    }
     return address;
   }
 
-  // The block may be in use by now, which is safe because populating changes no byte.
-  [[noreturn]] void PopulateSpareBlocks() {
+  // A block may be in use by now, which is safe because populating changes no byte.
+  [[noreturn]] void PopulateNewBlocks() {
     pthread_setname_np(pthread_self(), "coflow-heap");
-    for (void* block = nullptr;;) {
-      spare_block_.wait(block);
-      block = spare_block_;
-      for (size_t offset = 0; block != nullptr && offset < kSpareBlockBytes;
-           offset += kHugePageBytes) {
-        madvise(static_cast<std::byte*>(block) + offset, kHugePageBytes, MADV_POPULATE_WRITE);
+    for (;; ++populated_block_count_) {
+      new_block_count_.wait(populated_block_count_);
+      const std::span<std::byte> block = new_blocks_[populated_block_count_ % new_blocks_.size()];
+      for (size_t offset = 0; offset < block.size(); offset += kHugePageBytes) {
+        madvise(&block[offset], kHugePageBytes, MADV_POPULATE_WRITE);
       }
     }
   }
 
   SysAllocator& base_;
   size_t heap_bytes_ = 0;
-  std::atomic<void*> spare_block_ = nullptr;
+  void* spare_block_ = nullptr;
   size_t spare_size_ = 0;
+  // A ring of the blocks to populate. An allocator cannot use a container that allocates.
+  std::array<std::span<std::byte>, 8> new_blocks_;
+  std::atomic<uint32_t> new_block_count_ = 0;
+  std::atomic<uint32_t> populated_block_count_ = 0;
 };
 
 }  // namespace

@@ -2,11 +2,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/statfs.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
+#include <csignal>
 #include <cstring>
 
 #include "doctor/checks.h"
@@ -84,6 +88,45 @@ Finding CheckSyncLatency(const std::filesystem::path& directory) {
   return finding;
 }
 
+// A write to a frozen or hung file system cannot be interrupted, and its process cannot even exit.
+// So a child process measures, and is abandoned after a timeout.
+Finding CheckSyncLatencyWithTimeout(const std::filesystem::path& directory) {
+  constexpr int kTimeoutMs = 10'000;
+  std::array<int, 2> pipe_ends{-1, -1};
+  const pid_t child = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
+  if (child == 0) {
+    // The child must not keep the caller's output or its connection open.
+    dup2(pipe_ends[1], STDOUT_FILENO);
+    close_range(STDERR_FILENO, ~0U, 0);
+    const Finding finding = CheckSyncLatency(directory);
+    const std::string text = fmt::format("{}\n{}", finding.remedy, finding.message);
+    _exit(write(STDOUT_FILENO, text.data(), text.size()) < 0 ? EXIT_FAILURE : EXIT_SUCCESS);
+  }
+  close(pipe_ends[1]);
+  const absl::Cleanup closer = [&] { close(pipe_ends[0]); };
+  if (child < 0) {
+    return {"sync_latency", Severity::kWarning, "cannot start a process to measure it",
+            "Check this user's limits on processes and open files."};
+  }
+  pollfd entry{.fd = pipe_ends[0], .events = POLLIN};
+  std::string text(PIPE_BUF, '\0');
+  const ssize_t size =
+      poll(&entry, 1, kTimeoutMs) > 0 ? read(entry.fd, text.data(), text.size()) : 0;
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, size > 0 ? 0 : WNOHANG);
+  if (size <= 0) {
+    return {
+        "sync_latency", Severity::kFailure,
+        fmt::format("{} syncs in {} did not finish within {} ms", kSyncCount, directory.string(),
+                    kTimeoutMs),
+        "The file system is frozen, or its disk is stalled or overloaded; see the kernel's log."};
+  }
+  text.resize(size);
+  const size_t remedy_size = text.find('\n');
+  return {"sync_latency", remedy_size == 0 ? Severity::kOk : Severity::kWarning,
+          text.substr(remedy_size + 1), text.substr(0, remedy_size)};
+}
+
 }  // namespace
 
 std::vector<Finding> CheckDaemon(const nlohmann::json& info) {
@@ -121,7 +164,7 @@ std::vector<Finding> CheckDisk(const std::filesystem::path& data_directory) {
     disk.severity = Severity::kWarning;
     disk.remedy = "Free space, or release complete coflows; a full disk refuses new ones.";
   }
-  return {disk, CheckSyncLatency(data_directory)};
+  return {disk, CheckSyncLatencyWithTimeout(data_directory)};
 }
 
 }  // namespace coflow
