@@ -18,7 +18,7 @@ Duration Timing::GetCompletionDelay(const CoflowSpec& spec) const {
   const Duration report_delay = spec.lead == services_.options.host
                                     ? log_.GetSyncLatency()
                                     : facts_.GetCommitLatency() + rtt_.GetBase() / 2;
-  return std::min(report_delay + facts_.GetCommitLatency(), spec.timeout / 8);
+  return std::min(report_delay + facts_.GetCommitLatency(), spec.timeout / 3);
 }
 
 Time Timing::GetDemotionDeadline(const CoflowSpec& spec, Time deadline) const {
