@@ -12,8 +12,6 @@ constexpr Duration kStallWindow = std::chrono::milliseconds(20);
 // The library waits for the lead's answer for a quarter of the timeout, and at most this long.
 constexpr Duration kMaxLeadWait = std::chrono::milliseconds(250);
 
-constexpr Duration kMaxRoundTrip = std::chrono::milliseconds(10);
-
 // Allows for a lead's clock that is 8.3% fast while the watcher's is 8.3% slow.
 Duration ComputeLeadWait(Duration timeout) { return std::min(timeout / 4, kMaxLeadWait) * 6 / 5; }
 
@@ -109,9 +107,8 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
     summary_.late_notices.push_back(
         {event.coflow, event.host, watcher.deadline, event.time, status});
   }
-  // A host that long gets no answer from the lead cannot tell whether the watch preceded the end.
-  const bool has_contact = watcher.has_update || event.host == trace_.coflows[event.coflow].lead ||
-                           event.time < watcher.start + kMaxRoundTrip;
+  // A watch takes effect at some time before its first update, which may be after the coflow's end.
+  const bool has_contact = watcher.has_update || event.host == trace_.coflows[event.coflow].lead;
   if (previous == Status::kPending && IsTerminal(status) && has_contact && watcher.needs_notice &&
       event.time < watcher.deadline) {
     KeepEarliest(summary_.coflows[event.coflow].first_direct_watch, watcher.start);
