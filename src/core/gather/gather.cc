@@ -52,17 +52,17 @@ PortWork Gather::EstimateUnannouncedWork() const {
 
 bool Gather::IsEstimateReliable() const {
   const bool may_hide_outlier = history_->HasOutliers() && table_.GetCount(ShardState::kHeld) > 0;
-  // Once every request has left, the last replies are those of the slowest hosts.
-  const bool awaits_stragglers = GetUnannouncedCount() > 0 &&
-                                 table_.GetCount(ShardState::kHeld) == 0 &&
-                                 table_.GetCount(ShardState::kUngranted) == 0;
-  return GetUnannouncedCount() <= GetAnnouncedCount() && !awaits_stragglers && !may_hide_outlier &&
+  return GetUnannouncedCount() <= GetAnnouncedCount()  && !may_hide_outlier &&
          !HasSilentSenders() &&
          services_.now + kAdmissionResponseCount * monitor_.ComputeResponseBound() <
              request_.deadline;
 }
 
 bool Gather::HasSilentSenders() const {
+  // Once every reply has its grant, the last ones are those of the slowest hosts.
+  if (GetUnannouncedCount() > 0 && table_.GetCount(ShardState::kHeld) == 0 && table_.GetCount(ShardState::kUngranted) == 0) {
+    return true;
+  }
   if (GetUnannouncedCount() > 0 &&
       services_.now + monitor_.ComputeResponseBound() > request_.deadline)
     return true;

@@ -48,6 +48,7 @@ class Gather final : private InboundGroup {
   [[nodiscard]] PortWork EstimateUnannouncedWork() const override;
   [[nodiscard]] bool IsEstimateReliable() const override;
   [[nodiscard]] bool HasSilentSenders() const override;
+  [[nodiscard]] bool GrantsUnannouncedFlows() const override { return true; }
   [[nodiscard]] bool CanGrantUnannounced(Lane lane) const override;
   bool GrantUnannounced(Lane lane) override;
 

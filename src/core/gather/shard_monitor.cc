@@ -89,7 +89,7 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
   // The second retry of a shard with replicas goes to another host.
   if (!has_replicas_ || shard.timeout_count == 0) {
     timeouts.network =
-        std::max(timeouts.network, model_.backoff.GetTimeout(shard.host, services_.now));
+        std::max(timeouts.network, std::min(model_.backoff.GetTimeout(shard.host, services_.now), (request_.deadline - shard.wait_time) / (shard.timeout_count == 0 ? 2 : 1)));
   }
   return timeouts.GetDueTime(shard);
 }
@@ -267,9 +267,7 @@ void ShardMonitor::CheckShards() {
     } else {
       next_time = std::min(next_time, retry_time > now ? retry_time : next_probe_time_);
     }
-    has_silent_shards_ |= shard.timeout_count > 1 ||
-                          (shard.timeout_count > 0 && retry_time > request_.deadline) ||
-                          (retry_timeouts.GetDueTime(shard) < now && retry_time > now);
+    has_silent_shards_ |= shard.timeout_count > 1;
   }
   check_time_ = std::max(next_time, now + kMinCheckInterval);
 }

@@ -3,6 +3,8 @@
 // admitted or demoted. The port does not know the flows behind a demand.
 #pragma once
 
+#include <list>
+
 #include "core/port/congestion_control.h"
 #include "core/port/drain_meter.h"
 #include "core/port/port_work.h"
@@ -113,6 +115,7 @@ class Demand {
   bool has_work_ = false;
   bool is_waste_counted_ = false;
   bool is_planned_ = false;
+  std::optional<std::list<Demand*>::iterator> standby_position_;
   std::unique_ptr<CongestionControl> congestion_;
 };
 

@@ -14,6 +14,8 @@ constexpr Duration kMaxSustainedStep = 20ms;
 // A rejection costs at least this for each flow of a sample: its announcement, and a notice.
 constexpr uint32_t kMaxSampledFlowCount = 16;
 constexpr PortWork kRejectionWork{280, 2};
+constexpr size_t kMaxPlannedBulkCount = 256;  // For each user.
+constexpr Duration kBulkRotationInterval = 20ms;
 constexpr double kMaxOverheadShare = 0.9;
 constexpr Duration kProtectedBurst = 1ms;
 
@@ -32,12 +34,25 @@ PortPlanner::PortPlanner(NodeServices& services, Policy& policy, CongestionTable
       share_timer_(services.timers, [] {}) {}
 
 void PortPlanner::Add(Demand& demand) {
+  if (demand.standby_position_) return;
+  if (!IsBulk(demand.spec_)) {
+    congestion_table_.query_time = services_.now;
+  } else if (!demand.is_planned_) {
+    BulkDemands& bulk = bulk_demands_[demand.spec_.owner_uid];
+    if (bulk.planned_count == kMaxPlannedBulkCount) {
+      demand.standby_position_ = bulk.standby.insert(bulk.standby.end(), &demand);
+      return;
+    }
+    ++bulk.planned_count;
+  }
   has_change_ = true;
-  if (!IsBulk(demand.spec_)) congestion_table_.query_time = services_.now;
   if (!std::exchange(demand.is_planned_, true)) demands_.push_back(&demand);
 }
 
 void PortPlanner::Remove(Demand& demand) {
+  if (const auto position = std::exchange(demand.standby_position_, std::nullopt)) {
+    bulk_demands_.at(demand.spec_.owner_uid).standby.erase(*position);
+  }
   if (!std::exchange(demand.is_planned_, false)) return;
   if (!demand.has_work_) {
     CountUserLoad(demand, demand.counted_total_, demand.counted_total_);
@@ -45,7 +60,28 @@ void PortPlanner::Remove(Demand& demand) {
   }
   std::erase(demands_, &demand);
   has_progress_ = true;
+  if (IsBulk(demand.spec_)) {
+    const auto bulk = bulk_demands_.find(demand.spec_.owner_uid);
+    --bulk->second.planned_count;
+    if (!bulk->second.standby.empty()) {
+      Demand& next = *bulk->second.standby.front();
+      Remove(next);
+      Add(next);
+    } else if (bulk->second.planned_count == 0) {
+      bulk_demands_.erase(bulk);
+    }
+  }
   if (demands_.empty()) timer_.Stop();
+}
+
+void PortPlanner::RotateStalledBulk() {
+  if (bulk_demands_.empty() || services_.now < next_rotation_time_) return;
+  next_rotation_time_ = services_.now + kBulkRotationInterval;
+  for (const auto& [job, demand] : entries_) {
+    if (!IsBulk(*job.spec) || !job.has_silent_peers || bulk_demands_.at(job.spec->owner_uid).standby.empty()) continue;
+    Remove(*demand);
+    Add(*demand);
+  }
 }
 
 std::unique_ptr<CongestionControl> PortPlanner::CreateCongestionControl() {
@@ -190,6 +226,9 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   } else {
     timer_.Set(std::max(plan.expiry, services_.now + kMinPlanExpiry));
   }
+  if (demands_.size() < kMaxPlannedBulkCount) return;
+  RotateStalledBulk();
+  timer_.SetIfEarlier(services_.now + kBulkRotationInterval);
 }
 
 std::vector<CoflowId> PortPlanner::ListCompetitors(const PortJob& job) const {

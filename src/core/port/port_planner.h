@@ -45,6 +45,14 @@ class PortPlanner {
   void ChargeProtectedShare(Duration time);
 
  private:
+  // A plan takes time in proportion to its demands, so a user's bulk demands beyond a limit wait
+  // until one of the others finishes or stalls.
+  struct BulkDemands {
+    size_t planned_count = 0;
+    std::list<Demand*> standby;
+  };
+
+  void RotateStalledBulk();
   void CountUserLoad(Demand& demand, PortWork total, PortWork service);
   PortJob DescribeJob(Demand& demand);
   void CountWaste(Demand& demand, bool is_rejected);
@@ -64,10 +72,12 @@ class PortPlanner {
   std::vector<Demand*> demands_;
   std::vector<std::pair<PortJob, Demand*>> entries_;
   std::vector<PortJob> jobs_;
+  std::map<uint32_t, BulkDemands> bulk_demands_;  // By uid.
   Timer timer_;
   Timer share_timer_;
   Duration cpu_backlog_{};
   Time next_plan_time_;
+  Time next_rotation_time_;
   Time protected_time_;
   double protected_share_ = 0;
   double overhead_share_ = 0;  // A moving average, as of overhead_time_.

@@ -30,6 +30,12 @@ void InboundGroup::SetUnannouncedCount(uint32_t count) {
   if (std::exchange(unannounced_count_, count) != count) UpdateHasWork();
 }
 
+// A coflow can wait for its senders for minutes, and must not lengthen every plan meanwhile.
+void InboundGroup::UpdateHasWork() {
+  const bool is_starting = announced_count_ > 0 && !IsBulk(GetSpec());
+  SetHasWork(unreceived_count_ > 0 || (unannounced_count_ > 0 && (is_starting || GrantsUnannouncedFlows())));
+}
+
 void InboundGroup::AddWholeFlow(uint64_t size) {
   AddAnnouncedFlow(size);
   buffers_.drain.NoteReceived(size);

@@ -51,9 +51,10 @@ class InboundGroup : public IngressDemand {
   [[nodiscard]] virtual bool HasSilentSenders() const {
     return unannounced_count_ > 0 || probed_count_ > 0;
   }
-  // An owner that grants unannounced flows with frames of its own overrides these two. While the
-  // first returns true, the port calls the second in the demand's turn, after its transfers. That
+  // An owner that grants unannounced flows with frames of its own overrides these three. While the
+  // second returns true, the port calls the third in the demand's turn, after its transfers. That
   // reserves port time with IngressPort::TryReserve, and returns false if it gets none.
+  [[nodiscard]] virtual bool GrantsUnannouncedFlows() const { return false; }
   [[nodiscard]] virtual bool CanGrantUnannounced(Lane /*lane*/) const { return false; }
   virtual bool GrantUnannounced(Lane /*lane*/) { return false; }
 
@@ -74,7 +75,7 @@ class InboundGroup : public IngressDemand {
   [[nodiscard]] uint64_t ComputeFlowLimit(PortWork remaining_work, Lane lane) const;
   void AddAnnouncedFlow(uint64_t size);
   void RemoveAnnouncedFlow(uint64_t size);
-  void UpdateHasWork() { SetHasWork(unreceived_count_ > 0 || unannounced_count_ > 0); }
+  void UpdateHasWork();
 
   Ports& ports_;
   ReceiveBuffers& buffers_;

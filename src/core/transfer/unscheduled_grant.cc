@@ -37,7 +37,7 @@ uint64_t ComputeUnscheduledSize(const Ports& ports, const CoflowSpec& spec,
       GetDataCapacity(transmitter.GetMaxPlaintextSize(receiver), transfer.GetFlowId(), size);
   const size_t first_capacity = capacity - kAnnouncementExtraBytes;
   // A grant and a second datagram would cost more than the bytes that exceed the allowance.
-  const uint64_t stretched = std::min(allowance + 2 * kDatagramOverheadBytes, first_capacity);
+  const uint64_t stretched = std::min(allowance + 4 * kDatagramOverheadBytes, first_capacity);
   if (size <= std::max(allowance, stretched)) return size;
   // The remainder leaves only full datagrams to grant.
   const uint64_t remainder = size % capacity;
