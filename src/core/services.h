@@ -44,6 +44,7 @@ struct NodeServices {
   Time now;
   TimerQueue timers;
   Duration timer_lateness{};  // A moving average of how late the driver runs due timers.
+  Duration socket_delay{};    // For how long the datagram being handled waited in the socket.
   NodeMetrics metrics;
   std::mt19937_64 random;
 };

@@ -65,10 +65,8 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   }
   const Time grant_expiry =
       clock_.ComputeRequestExpiry(gather.lead, gather.lead_boot_id, frame.issue_time);
-  // Only a delay that no slew of a clock can explain may shed load or shorten the deadline.
+  // Only a delay that no slew of a clock can explain may shorten the deadline.
   const Time issue_time = BoundIssueTime(peer, frame);
-  if (peer != services_.options.host)
-    ports_.GetShedder().NoteDelay(kPathResource, services_.now - issue_time);
   const Time deadline = issue_time + frame.time_left;
   if (deadline <= services_.now) {
     ++services_.metrics.requests_expired;

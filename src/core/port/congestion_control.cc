@@ -99,7 +99,7 @@ void CongestionControl::NoteLoss(uint64_t size) {
     Shrink(window, window.size - std::min(size / kLossDivisor, window.size / 2));
 }
 
-void CongestionControl::HandlePong(const PongFrame& frame) {
+void CongestionControl::HandlePong(const PongFrame& frame, Duration socket_delay) {
   const uint64_t later_size = (issued_size_ - frame.nonce) & kOffsetMask;
   if (later_size >= issued_size_ || frame.ping_time < start_time_ || frame.ping_time > now_) return;
   const uint64_t offset = issued_size_ - later_size;
@@ -108,7 +108,7 @@ void CongestionControl::HandlePong(const PongFrame& frame) {
     timer_.Stop();
     timeout_count_ = 0;
   }
-  const Duration sample = now_ - frame.ping_time;
+  const Duration sample = std::max<Duration>(now_ - frame.ping_time - socket_delay, std::chrono::microseconds(1));
   const Duration rtt = AddSample(sample);
   if (sample_count_ < kSampleCount) return;
   UpdateBaseRtt(rtt);

@@ -10,7 +10,7 @@ constexpr double kSaturatedUtilization = 0.8;
 // datagrams.
 constexpr uint64_t kMinPeriodCostBytes = 40'000;
 constexpr Duration kBusyMemory = 100ms;
-constexpr Duration kCpuEstimateLifetime = 1s;
+constexpr Duration kCpuEstimateLifetime = 300ms;
 
 }  // namespace
 

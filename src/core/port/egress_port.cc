@@ -4,6 +4,7 @@ namespace coflow {
 namespace {
 
 constexpr size_t kTypicalControlFrameBytes = 30;
+constexpr Duration kMaxSendCpuTime = 1ms;
 
 }  // namespace
 
@@ -27,9 +28,15 @@ EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy&
       transmitter_(transmitter),
       congestion_table_(congestion_table),
       capacity_(services, transmitter, cpu, PortSide::kEgress),
-      planner_(services, policy, congestion_table, capacity_, shedder) {}
+      planner_(services, policy, congestion_table, capacity_, shedder), yield_timer_(services.timers, [] {}) {}
 
 std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
+  if (planner_.HasQueryCredit() && std::get<0>(queue_.begin()->first) == Lane::kProtected) {
+    const auto query = queue_.lower_bound({Lane::kDeadline, INT64_MIN, INT64_MIN, INT64_MIN});
+    if (query != queue_.end() && std::get<0>(query->first) == Lane::kDeadline && query->second->CanSendNext(Lane::kDeadline)) {
+      return {query->second, Lane::kDeadline};
+    }
+  }
   EgressDemand* unprotected_demand = nullptr;
   for (const auto& [key, demand] : queue_) {
     const std::optional<Lane> lane = std::get<0>(key);
@@ -74,10 +81,17 @@ void EgressPort::Poll() {
       PortWork{kDatagramOverheadBytes + kTypicalControlFrameBytes, 1} *
       (control_count - std::exchange(control_datagram_count_, control_count))));
   planner_.PlanIfDue(1);
+  Duration cpu_time{};
   while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
     const auto [demand, lane] = SelectDemand();
     if (demand == nullptr) return;
+    // New inputs may change the plan, so a saturated loop handles them before it sends more.
+    if (cpu_time > kMaxSendCpuTime) return yield_timer_.Set(services_.now + 1ns);
+    const uint64_t earlier_bytes = transmitter_.GetSentBytes();
     demand->SendNext(lane);
+    const PortWork work = ComputePayloadWork(services_, transmitter_.GetSentBytes() - earlier_bytes);
+    cpu_time += capacity_.GetCpuTime(work);
+    if (lane == Lane::kDeadline) planner_.ChargeQueryCredit(GetPortTime(work));
     planner_.NoteProgress();
     ProbeIfDue();
   }

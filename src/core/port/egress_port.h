@@ -84,6 +84,7 @@ class EgressPort {
   PortCapacity capacity_;
   PortPlanner planner_;
   absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;
+  Timer yield_timer_;
   int64_t demand_count_ = 0;
   // What the host had sent at the last count.
   PortWork sent_work_;

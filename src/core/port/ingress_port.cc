@@ -193,6 +193,7 @@ void IngressPort::Poll() {
   limits_ = ComputeLimits();
   burst_limit_.Advance(services_.now,
                        limits_.is_burst_limited && meter_.GetUsableShare() < kMinUsableShare);
+  if (planner_.HasQueryCredit() && !ServeLane(Lane::kDeadline)) return;
   for (const Lane lane :
        {Lane::kProtected, Lane::kDeadline, Lane::kDemoted, Lane::kBulk, Lane::kScavenger}) {
     if (!ServeLane(lane)) return;
@@ -262,6 +263,7 @@ bool IngressPort::CheckPacerRoom(Duration time, Lane lane) {
 void IngressPort::ChargePacer(Duration time, Lane lane) {
   port_idle_time_ = std::max(port_idle_time_, services_.now) + time;
   if (lane == Lane::kProtected) planner_.ChargeProtectedShare(time);
+  if (lane == Lane::kDeadline) planner_.ChargeQueryCredit(time);
   if (IsBackground(lane)) return;
   foreground_time_ = services_.now;
   bulk_rtt_.reset();
@@ -289,18 +291,28 @@ bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, Lane lane) {
 
 std::optional<Duration> IngressPort::TryReserve(PortWork work, Lane lane) {
   const Duration time = GetPacingTime(work);
+  // No window bounds reservations, so on a slow CPU they would all queue in the socket.
+  if (cpu_idle_time_ > services_.now + kMaxQueueTime) {
+    pacer_timer_.Set(cpu_idle_time_ - kMaxQueueTime / 2);
+    return std::nullopt;
+  }
   if (!CheckPacerRoom(time, lane)) return std::nullopt;
   const Duration offset = GetBacklog();
   ChargePacer(time, lane);
   granted_bytes_ += work.wire_bytes;
-  reserved_work_ += work;
+  AddReservation(work);
   return offset;
+}
+
+void IngressPort::AddReservation(PortWork work) {
+  reserved_work_ += work;
+  cpu_idle_time_ = std::max(cpu_idle_time_, services_.now) + capacity_.GetCpuTime(work);
 }
 
 Duration IngressPort::Reserve(PortWork work) {
   const Duration offset = GetBacklog();
   ChargePacer(GetPacingTime(work), Lane::kDeadline);
-  reserved_work_ += work;
+  AddReservation(work);
   return offset;
 }
 

@@ -112,6 +112,7 @@ class IngressPort {
   void UpdatePacer();
   // Returns false, and schedules a Poll, unless the pacer has room for `time`.
   bool CheckPacerRoom(Duration time, Lane lane);
+  void AddReservation(PortWork work);
   void ChargePacer(Duration time, Lane lane);
   void Uncharge(WindowCharge& charge, uint64_t size);
   // These return false once the pacer or the window has no room. `demands` have equal orders.
@@ -135,6 +136,7 @@ class IngressPort {
   // Advances by the port time of each arrival, and so falls behind the clock while the port is
   // idle.
   Time arrival_clock_;
+  Time cpu_idle_time_;  // When a saturated loop will have handled all that was reserved.
   Time foreground_time_ = Time::min();
   uint64_t foreground_size_ = 0;
   uint64_t background_size_ = 0;

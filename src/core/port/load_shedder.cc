@@ -8,12 +8,19 @@ namespace coflow {
 namespace {
 
 constexpr Duration kThresholdInterval = 5ms;
-constexpr Duration kMaxThresholdStep = 150ms;
 // The tolerable queueing delay, as a share of the mean timeout of the host's queries.
 constexpr double kTolerableTimeoutShare = 0.125;
 constexpr double kFullUtilizationPressure = 0.9;
 // Shedding may not shorten a delay on the path, so a longer one is tolerated there.
 constexpr int kPathDelayMultiple = 2;
+
+// A steady queue that costs no deadline is no overload, so shedding begins only at this multiple of
+// the tolerable delay.
+constexpr double kMinDelayPressure = 2.5;
+// This many bytes cost about as much as one more flow.
+constexpr double kBytesPerFlowCost = 8192;
+
+bool IsIngressResource(uint32_t resource) { return resource == kIngressResource || resource == kDiskResource; }
 
 absl::InlinedVector<uint32_t, 4> ListResources(uint32_t resource) {
   const bool is_handler = resource % 2 == 1;
@@ -45,7 +52,15 @@ void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource) {
   for (const uint32_t id : ListResources(resource)) {
     const auto found = resources_.find(id);
     if (found != resources_.end())
-      found->second.controller.NoteQuery(spec, *services_.options.membership);
+      found->second.controller.NoteQuery(spec, IsIngressResource(resource) ? spec.max_fan_in : 1, *services_.options.membership);
+  }
+}
+
+void LoadShedder::NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint64_t size) {
+  if (resources_.empty() || CanShed(spec)) return;
+  for (const uint32_t id : {kCpuResource, kPathResource, kDiskResource}) {
+    const auto found = resources_.find(id);
+    if (found != resources_.end()) found->second.controller.NoteOtherWork(flow_count + size / kBytesPerFlowCost);
   }
 }
 
@@ -70,7 +85,7 @@ void LoadShedder::NotePressure(uint32_t resource, double pressure, Bottleneck bo
 void LoadShedder::Poll() {
   const Time now = services_.now;
   if (now < update_time_ + kThresholdInterval) return;
-  const Duration elapsed = std::min(now - std::exchange(update_time_, now), kMaxThresholdStep);
+  const Duration elapsed = now - std::exchange(update_time_, now);
   if (resources_.empty() && table_.IsEmpty()) return;
   const HostId self = services_.options.host;
   for (auto& entry : resources_) {
@@ -81,7 +96,7 @@ void LoadShedder::Poll() {
     if (entry.first == kCpuResource) {
       pressure = std::max(pressure, kFullUtilizationPressure * std::pow(cpu_.GetUtilization(), 2));
     }
-    resource.controller.Update(elapsed, pressure, resource.detector.IsOverloaded(now));
+    resource.controller.Update(elapsed, pressure, resource.detector.IsOverloaded(now, entry.first == kIngressResource || entry.first == kEgressResource ? 1 : kMinDelayPressure));
     resource.controller.VisitThresholds([&](uint32_t uid, double threshold) {
       table_.Add(self, {.scope = {self, uid, entry.first},
                         .bottleneck = resource.bottleneck,
@@ -100,7 +115,7 @@ std::optional<DemotionCause> LoadShedder::FindCause(HostId host, uint32_t uid, d
   for (const uint32_t id : ListResources(resource)) {
     if (const auto bottleneck = table_.FindBottleneck({host, uid, id}, rank)) {
       return DemotionCause{.host = host,
-                           .side = resource == kIngressResource || resource == kDiskResource
+                           .side = IsIngressResource(resource)
                                        ? PortSide::kIngress
                                        : PortSide::kEgress,
                            .bottleneck = *bottleneck};

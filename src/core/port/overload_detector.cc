@@ -27,11 +27,11 @@ void OverloadDetector::AddSample(Time now, double pressure) {
   }
 }
 
-bool OverloadDetector::IsOverloaded(Time now) const {
+bool OverloadDetector::IsOverloaded(Time now, double min_pressure) const {
   const bool is_steep = pressure_ > first_high_pressure_ + kSteepIncrease;
   return high_count_ >= kMinHighSampleCount &&
          sample_time_ >= first_high_time_ + (is_steep ? kMinSteepOverloadTime : kMinOverloadTime) &&
-         now <= sample_time_ + kMaxSampleGap;
+         GetPressure(now) >= min_pressure;
 }
 
 double OverloadDetector::GetPressure(Time now) const {

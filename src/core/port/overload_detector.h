@@ -16,7 +16,8 @@ class OverloadDetector {
 
   // The detector can be discarded.
   [[nodiscard]] bool IsCalm(Time now) const { return high_count_ == 0 || GetPressure(now) == 0; }
-  [[nodiscard]] bool IsOverloaded(Time now) const;
+  // Also requires that the pressure has reached `min_pressure`.
+  [[nodiscard]] bool IsOverloaded(Time now, double min_pressure) const;
   // The mean of the last few milliseconds, or 0 without a recent sample.
   [[nodiscard]] double GetPressure(Time now) const;
 

@@ -1,13 +1,6 @@
 #include "core/port/port_capacity.h"
 
 namespace coflow {
-namespace {
-
-// A loop that is paced at exactly its measured cost would never form the larger batches that lower
-// that cost.
-constexpr double kCpuPacingGain = 1.1;
-
-}  // namespace
 
 Duration PortCapacity::GetLinkTime(PortWork work) const {
   const double link_mbps = services_.GetLinkMbps(services_.options.host);
@@ -24,7 +17,7 @@ Duration PortCapacity::GetPathTime(PortWork work) const {
 Duration PortCapacity::GetPacingTime(PortWork work) const {
   const std::optional<double> mbps = path_.GetMbps();
   return std::max(
-      {GetLinkTime(work), Scale(cpu_.GetTime(work), 1 / kCpuPacingGain),
+      {GetLinkTime(work), 
        mbps ? ComputeWireTime(work.wire_bytes, *mbps * path_.GetPacingGain()) : Duration()});
 }
 

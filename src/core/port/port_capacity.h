@@ -26,7 +26,10 @@ class PortCapacity {
   [[nodiscard]] Duration GetTime(PortWork work) const {
     return std::max(GetPathTime(work), cpu_.GetTime(work));
   }
-  // The time that a pacer allows for `work`. It differs a little, so that the estimates can adapt.
+  [[nodiscard]] Duration GetCpuTime(PortWork work) const { return cpu_.GetTime(work); }
+  // The time that a pacer allows for `work`. It differs a little from the path's, so that the
+  // estimate can adapt. It leaves out the CPU: slower pacing would make the batches smaller, and so
+  // the CPU slower still.
   [[nodiscard]] Duration GetPacingTime(PortWork work) const;
   [[nodiscard]] Bottleneck GetBottleneck(PortWork work) const;
 

@@ -16,6 +16,7 @@ constexpr uint32_t kMaxSampledFlowCount = 16;
 constexpr PortWork kRejectionWork{280, 2};
 constexpr size_t kMaxPlannedBulkCount = 256;  // For each user.
 constexpr Duration kBulkRotationInterval = 20ms;
+constexpr int kProtectedTimePerQueryCredit = 10;
 constexpr double kMaxOverheadShare = 0.9;
 constexpr Duration kProtectedBurst = 1ms;
 
@@ -256,6 +257,7 @@ void PortPlanner::ChargeProtectedShare(Duration work) {
   // A port that protects no coflow itself still honours protected grants, up to half of its time.
   const double share = side_ == PortSide::kEgress ? std::max(protected_share_, 0.5)
                                                   : std::max(protected_share_, 0.01);
+  query_credit_ = std::min(query_credit_ + work / kProtectedTimePerQueryCredit, kProtectedBurst);
   protected_time_ =
       std::max(protected_time_, services_.now - kProtectedBurst) + Scale(work, 1 / share);
 }

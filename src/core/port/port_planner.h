@@ -43,6 +43,12 @@ class PortPlanner {
   // Whether the protected lane is within its share; if not, schedules a Poll for when it is.
   bool CheckProtectedShare();
   void ChargeProtectedShare(Duration time);
+  // On a port that is slower than planned, the protected lane never reaches its share. So queries
+  // also earn turns ahead of it, in proportion to the time that it takes.
+  [[nodiscard]] bool HasQueryCredit() const { return query_credit_ > Duration::zero(); }
+  void ChargeQueryCredit(Duration time) {
+    if (HasQueryCredit()) query_credit_ -= time;
+  }
 
  private:
   // A plan takes time in proportion to its demands, so a user's bulk demands beyond a limit wait
@@ -79,6 +85,7 @@ class PortPlanner {
   Time next_plan_time_;
   Time next_rotation_time_;
   Time protected_time_;
+  Duration query_credit_{};
   double protected_share_ = 0;
   double overhead_share_ = 0;  // A moving average, as of overhead_time_.
   Time overhead_time_;

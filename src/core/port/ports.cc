@@ -15,7 +15,9 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
 void Ports::HandlePong(const PongFrame& frame) {
   CongestionControl* control = congestion_table_.Find(frame);
   if (control == nullptr) return;
-  control->HandlePong(frame);
+  constexpr Duration kMaxIgnoredSocketDelay = 4ms;
+  // A loop that is busy for a moment is no queue in the network.
+  control->HandlePong(frame, std::min<Duration>(std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay, kMaxIgnoredSocketDelay));
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =
@@ -24,13 +26,13 @@ void Ports::HandlePong(const PongFrame& frame) {
 
 // The ports pace at the CPU's rate, so a part of its queue waits in their plans.
 void Ports::NoteSocketDelay(Duration delay) {
-  socket_delay_ = delay;
+  services_.socket_delay = delay;
   shedder_.NoteDelay(kCpuResource, delay + ingress_.GetPlanner().GetCpuBacklog() +
                                        egress_.GetPlanner().GetCpuBacklog());
 }
 
 void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
-  frame.hold_time = std::min<Duration>(frame.hold_time, 1h) + socket_delay_;
+  frame.hold_time = std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay;
   if (frame.role == ProbeRole::kRequest) {
     frame.role = ProbeRole::kResponse;
     SendQueueProbe(transmitter_, peer, frame);
@@ -39,6 +41,8 @@ void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
     frame.role = ProbeRole::kReference;
     return SendQueueProbe(transmitter_, peer, frame);
   }
+  if (frame.role == ProbeRole::kReference && frame.sent_time <= services_.now && frame.sent_time > services_.now - 1min) {
+ shedder_.NoteDelay(kPathResource, services_.now - frame.sent_time - frame.hold_time); }
   if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);
   egress_.GetCapacity().HandleProbeResponse(frame, transmitter_.GetSentBytes());
 }

@@ -59,7 +59,6 @@ class Ports {
   IngressPort ingress_;
   EgressPort egress_;
   absl::flat_hash_map<HostId, PeerPath> slow_peer_paths_;
-  Duration socket_delay_{};  // Of the datagram being handled.
   int64_t sequence_ = 0;
 };
 

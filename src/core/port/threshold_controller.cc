@@ -7,65 +7,80 @@ namespace {
 
 constexpr double kIntegralGainPerSecond = 1.5;
 constexpr double kProportionalGain = 0.4;
+// Bounds the windup while a long queue drains.
+constexpr double kMaxIntegralError = 3;
 // The gains are low, because the pressure is noisy. Once a resource has been nearly idle for a
-// while, the overload is over, and the threshold rises as if the pressure had this error.
+// while, the overload is over: the threshold rises as if the pressure had this error, and then ends.
 constexpr double kIdleError = 3;
 constexpr double kIdlePressure = 0.15;
 constexpr Duration kMinIdleTime = 100ms;
-// Bounds the windup while a long queue drains.
-constexpr double kMaxIntegralError = 3;
+constexpr Duration kMaxIdleTime = 500ms;
 // A threshold that admits everything is kept up to this value, so that it can fall again at once.
-constexpr double kMaxLogShare = 1;
-constexpr double kMinLogShare = -20;
-constexpr double kShareSeconds = 0.2;
-// A user with less than this part of the largest share is not shed.
-constexpr double kMinShedShare = 0.7;
-constexpr double kForgottenShare = 1e-4;
+constexpr double kMaxThreshold = 1;
+constexpr double kRecentShareSeconds = 0.2;
+constexpr double kPeakShareSeconds = 30;
+// A user gets no threshold with less than this part of the largest share that anyone has had...
+constexpr double kMinShedPartOfPeak = 0.5;
+// ...and its threshold rises with less than this part of the largest among the shed users.
+constexpr double kMinShedPart = 0.7;
+// If the pressure outlasts a cut of a user's share to this part, it has another cause.
+constexpr double kMinAdmittedPart = 0.03;
 
 }  // namespace
 
-void ThresholdController::NoteQuery(const CoflowSpec& spec, const Membership& membership) {
+void ThresholdController::Share::Decay(double seconds) {
+  peak = std::max(peak * std::exp(-seconds / kPeakShareSeconds), recent);
+  recent *= std::exp(-seconds / kRecentShareSeconds);
+}
+
+void ThresholdController::User::MoveThreshold(Duration elapsed) {
+  const double seconds = std::chrono::duration<double>(std::min(elapsed, kMinIdleTime)).count();
+  idle_time = pressure < kIdlePressure ? idle_time + elapsed : Duration();
+  mean_pressure += (pressure - mean_pressure) * seconds / (seconds + kRecentShareSeconds);
+  // A queue that is already draining needs no lower threshold.
+  const bool may_fall = pressure >= mean_pressure && share.recent > kMinAdmittedPart * share.peak;
+  const double error = idle_time > kMinIdleTime ? -kIdleError : std::min(pressure - 1, may_fall ? kMaxIntegralError : 0);
+  *threshold -= kIntegralGainPerSecond * error * seconds;
+  if (pressure > 1) threshold = std::min(*threshold, 0.0);
+  // An idle node does not poll, so a long step is idle time too.
+  if (*threshold > kMaxThreshold || std::max(idle_time, elapsed) > kMaxIdleTime) threshold.reset();
+}
+
+void ThresholdController::NoteQuery(const CoflowSpec& spec, double flow_count, const Membership& membership) {
   User& user = users_[spec.owner_uid];
-  user.share += 1 / membership.GetShareWeight(spec.owner_uid);
-  if (!user.log_share) user.min_weight = std::min(user.min_weight, spec.weight);
+  user.share.recent += flow_count / membership.GetShareWeight(spec.owner_uid);
+  if (!user.threshold) user.min_weight = std::min(user.min_weight, spec.weight);
 }
 
 void ThresholdController::Update(Duration elapsed, double pressure, bool is_overloaded) {
   const double seconds = std::chrono::duration<double>(elapsed).count();
-  double max_share = 0;
-  for (const auto& [uid, user] : users_) max_share = std::max(max_share, user.share);
+  other_share_.Decay(seconds);
+  double max_peak = other_share_.recent;
+  double max_shed_share = 0;
   for (auto& [uid, user] : users_) {
-    user.pressure = user.share >= kMinShedShare * max_share ? pressure : 0;
-    user.share *= std::exp(-seconds / kShareSeconds);
-    if (!user.log_share && !(is_overloaded && user.pressure > 1)) continue;
-    user.idle_time = user.pressure < kIdlePressure ? user.idle_time + elapsed : Duration();
-    user.mean_pressure +=
-        (user.pressure - user.mean_pressure) * seconds / (seconds + kShareSeconds);
-    // A queue that is already draining needs no lower threshold.
-    const double max_error = user.pressure < user.mean_pressure ? 0 : kMaxIntegralError;
-    const double error =
-        user.idle_time > kMinIdleTime ? -kIdleError : std::min(user.pressure - 1, max_error);
-    user.log_share = std::max(user.log_share.value_or(0) - kIntegralGainPerSecond * error * seconds,
-                              kMinLogShare);
-    if (user.pressure > 1) user.log_share = std::min(*user.log_share, 0.0);
-    if (*user.log_share > kMaxLogShare) user.log_share.reset();
+    user.share.Decay(seconds);
+    // A user that is being shed would take more than it gets.
+    max_peak = std::max(max_peak, user.threshold ? user.share.peak : user.share.recent);
+    if (user.threshold) max_shed_share = std::max(max_shed_share, user.share.recent);
   }
-  absl::erase_if(users_, [](const auto& entry) {
-    return !entry.second.log_share && entry.second.share < kForgottenShare;
-  });
+  for (auto& [uid, user] : users_) {
+    user.pressure = user.share.recent >= kMinShedPart * max_shed_share ? pressure : 0;
+    if (!user.threshold && is_overloaded && user.pressure > 1 && user.share.recent >= kMinShedPartOfPeak * max_peak) {
+      user.threshold = 0;
+    }
+    if (user.threshold) user.MoveThreshold(elapsed);
+  }
 }
 
 bool ThresholdController::HasThresholds() const {
-  return std::any_of(users_.begin(), users_.end(),
-                     [](const auto& entry) { return entry.second.log_share.has_value(); });
+  return std::any_of(users_.begin(), users_.end(), [](const auto& entry) { return entry.second.threshold.has_value(); });
 }
 
 void ThresholdController::VisitThresholds(
     absl::FunctionRef<void(uint32_t uid, double threshold)> visit) const {
   for (const auto& [uid, user] : users_) {
-    if (!user.log_share) continue;
-    visit(uid,
-          *user.log_share - kProportionalGain * (user.pressure - 1) - std::log(user.min_weight));
+    if (!user.threshold) continue;
+    visit(uid, *user.threshold - kProportionalGain * (user.pressure - 1) - std::log(user.min_weight));
   }
 }
 

@@ -2,7 +2,7 @@
 //
 // Each user has a threshold, and only those of the users who take the largest shares fall. A
 // proportional-integral controller moves its logarithm, so the same gains suit an overload of two
-// times and one of a hundred. See journal/shedding.md.
+// times and one of ten. See journal/shedding.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -14,26 +14,37 @@ namespace coflow {
 
 class ThresholdController {
  public:
-  // Call for each query that the resource takes.
-  void NoteQuery(const CoflowSpec& spec, const Membership& membership);
-  // Call every few milliseconds. Without thresholds, only `is_overloaded` creates one.
+  // The resource has taken on `flow_count` flows of a query, or as much work that is never shed.
+  void NoteQuery(const CoflowSpec& spec, double flow_count, const Membership& membership);
+  void NoteOtherWork(double flow_count) { other_share_.recent += flow_count; }
+  // Call every few milliseconds. Only `is_overloaded` gives a user its first threshold.
   void Update(Duration elapsed, double pressure, bool is_overloaded);
 
   [[nodiscard]] bool HasThresholds() const;
   void VisitThresholds(absl::FunctionRef<void(uint32_t uid, double threshold)> visit) const;
 
  private:
+  // A count of flows for each unit of share weight.
+  struct Share {
+    void Decay(double seconds);
+
+    double recent = 0;
+    double peak = 0;  // The largest value of `recent` in the last seconds.
+  };
   struct User {
-    double share = 0;  // The recent queries for each unit of the user's share weight.
+    void MoveThreshold(Duration elapsed);
+
+    Share share;
     uint32_t min_weight = kMaxWeight;
-    // The logarithm of the share of the lightest coflows that is admitted; absent if all are.
-    std::optional<double> log_share;
+    // The logarithm of the part of the lightest coflows that is admitted; absent if all are.
+    std::optional<double> threshold;
     double pressure = 0;
     double mean_pressure = 0;
     Duration idle_time{};  // For how long the pressure has been negligible.
   };
 
   absl::btree_map<uint32_t, User> users_;
+  Share other_share_;
 };
 
 }  // namespace coflow

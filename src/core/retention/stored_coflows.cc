@@ -129,11 +129,9 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   follower_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);
   if (!frame.needs_ack) return;
-  // The lead waits for seconds, so this acknowledgement can usually share a datagram.
-  static constexpr Duration kSuccessSharingDelay = 300ms;
   const auto acknowledge = [this, peer,
                             ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {
-    transmitter_.Post(peer, ack, ack.outcome.IsSuccess() ? kSuccessSharingDelay : ack.outcome.HasEnded() ? kLazyDelay : 0s);
+    transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
   };
   if (!frame.outcome.IsSuccess()) return acknowledge();
   // The lead forgets a success that its receivers have acknowledged, so they commit it first.
