@@ -20,11 +20,12 @@ constexpr double kMinDelayPressure = 2.5;
 // This many bytes cost about as much as one more flow.
 constexpr double kBytesPerFlowCost = 8192;
 
+bool IsHandlerResource(uint32_t resource) { return resource % 2 == 1; }
+
 bool IsIngressResource(uint32_t resource) { return resource == kIngressResource || resource == kDiskResource; }
 
 absl::InlinedVector<uint32_t, 4> ListResources(uint32_t resource) {
-  const bool is_handler = resource % 2 == 1;
-  if (is_handler) return {kCpuResource, kPathResource, kEgressResource, resource};
+  if (IsHandlerResource(resource)) return {kCpuResource, kPathResource, kEgressResource, resource};
   if (resource == kDiskResource) return {kCpuResource, kPathResource, kIngressResource, resource};
   return {kCpuResource, kPathResource, resource};
 }
@@ -48,11 +49,13 @@ Error MakeOverloadError(const DemotionCause& cause) {
 
 void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource) {
   mean_timeout_ += (spec.timeout - mean_timeout_) / 64;
+  const uint32_t flow_count = IsIngressResource(resource) ? spec.max_fan_in : 1;
+  usual_rates_.NoteFlows(spec.owner_uid, flow_count);
   if (resources_.empty()) return;
   for (const uint32_t id : ListResources(resource)) {
     const auto found = resources_.find(id);
     if (found != resources_.end())
-      found->second.controller.NoteQuery(spec, IsIngressResource(resource) ? spec.max_fan_in : 1, *services_.options.membership);
+      found->second.controller.NoteQuery(spec, flow_count, *services_.options.membership);
   }
 }
 
@@ -86,6 +89,7 @@ void LoadShedder::Poll() {
   const Time now = services_.now;
   if (now < update_time_ + kThresholdInterval) return;
   const Duration elapsed = now - std::exchange(update_time_, now);
+  usual_rates_.Update(elapsed, /*is_calm=*/resources_.empty());
   if (resources_.empty() && table_.IsEmpty()) return;
   const HostId self = services_.options.host;
   for (auto& entry : resources_) {
@@ -96,7 +100,7 @@ void LoadShedder::Poll() {
     if (entry.first == kCpuResource) {
       pressure = std::max(pressure, kFullUtilizationPressure * std::pow(cpu_.GetUtilization(), 2));
     }
-    resource.controller.Update(elapsed, pressure, resource.detector.IsOverloaded(now, entry.first == kIngressResource || entry.first == kEgressResource ? 1 : kMinDelayPressure));
+    resource.controller.Update(elapsed, pressure, resource.detector.IsOverloaded(now, entry.first == kIngressResource || entry.first == kEgressResource ? 1 : kMinDelayPressure), IsHandlerResource(entry.first) ? nullptr : &usual_rates_);
     resource.controller.VisitThresholds([&](uint32_t uid, double threshold) {
       table_.Add(self, {.scope = {self, uid, entry.first},
                         .bottleneck = resource.bottleneck,

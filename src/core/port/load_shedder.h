@@ -64,6 +64,7 @@ class LoadShedder {
   NodeServices& services_;
   const CpuMeter& cpu_;
   ThresholdTable table_;
+  UsualRates usual_rates_;
   absl::btree_map<uint32_t, Resource> resources_;  // Only those that have recently had pressure.
   Duration mean_timeout_ = 100ms;
   Time update_time_;

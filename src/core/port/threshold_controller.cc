@@ -17,6 +17,8 @@ constexpr Duration kMinIdleTime = 100ms;
 constexpr Duration kMaxIdleTime = 500ms;
 // A threshold that admits everything is kept up to this value, so that it can fall again at once.
 constexpr double kMaxThreshold = 1;
+// The threshold of a user below its usual rate rises as it would at this pressure.
+constexpr double kBelowUsualPressure = 0.5;
 constexpr double kRecentShareSeconds = 0.2;
 constexpr double kPeakShareSeconds = 30;
 // A user gets no threshold with less than this part of the largest share that anyone has had...
@@ -52,7 +54,7 @@ void ThresholdController::NoteQuery(const CoflowSpec& spec, double flow_count, c
   if (!user.threshold) user.min_weight = std::min(user.min_weight, spec.weight);
 }
 
-void ThresholdController::Update(Duration elapsed, double pressure, bool is_overloaded) {
+void ThresholdController::Update(Duration elapsed, double pressure, bool is_overloaded, const UsualRates* rates) {
   const double seconds = std::chrono::duration<double>(elapsed).count();
   other_share_.Decay(seconds);
   double max_peak = other_share_.recent;
@@ -65,7 +67,8 @@ void ThresholdController::Update(Duration elapsed, double pressure, bool is_over
   }
   for (auto& [uid, user] : users_) {
     user.pressure = user.share.recent >= kMinShedPart * max_shed_share ? pressure : 0;
-    if (!user.threshold && is_overloaded && user.pressure > 1 && user.share.recent >= kMinShedPartOfPeak * max_peak) {
+    if (rates != nullptr && !rates->IsAboveUsual(uid)) user.pressure = std::min(user.pressure, kBelowUsualPressure);
+    if (!user.threshold && is_overloaded && (rates == nullptr || rates->HasGrown(uid)) && user.pressure > 1 && user.share.recent >= kMinShedPartOfPeak * max_peak) {
       user.threshold = 0;
     }
     if (user.threshold) user.MoveThreshold(elapsed);

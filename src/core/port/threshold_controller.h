@@ -8,7 +8,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "core/services.h"
+#include "core/port/usual_rates.h"
 
 namespace coflow {
 
@@ -18,7 +18,8 @@ class ThresholdController {
   void NoteQuery(const CoflowSpec& spec, double flow_count, const Membership& membership);
   void NoteOtherWork(double flow_count) { other_share_.recent += flow_count; }
   // Call every few milliseconds. Only `is_overloaded` gives a user its first threshold.
-  void Update(Duration elapsed, double pressure, bool is_overloaded);
+  // Unless `rates` is null, no user is held below its usual rate.
+  void Update(Duration elapsed, double pressure, bool is_overloaded, const UsualRates* rates);
 
   [[nodiscard]] bool HasThresholds() const;
   void VisitThresholds(absl::FunctionRef<void(uint32_t uid, double threshold)> visit) const;
