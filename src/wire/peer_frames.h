@@ -32,14 +32,14 @@ struct PongFrame {
   bool is_host_duplicated = false;
   std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
   Time sent_time;                 // On the responder's clock.
-  Duration hold_time{};  // For how long the Ping waited in the responder's socket.
+  Duration hold_time{};           // For how long the Ping waited in the responder's socket.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{nonce}, ping_time);
     SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated);
     codec(ping, sent_time, hold_time);
-codec.Require(hold_time >= Duration::zero());
+    codec.Require(hold_time >= Duration::zero());
   }
 };
 

@@ -52,15 +52,15 @@ PortWork Gather::EstimateUnannouncedWork() const {
 
 bool Gather::IsEstimateReliable() const {
   const bool may_hide_outlier = history_->HasOutliers() && table_.GetCount(ShardState::kHeld) > 0;
-  return GetUnannouncedCount() <= GetAnnouncedCount()  && !may_hide_outlier &&
-         !HasSilentSenders() &&
+  return GetUnannouncedCount() <= GetAnnouncedCount() && !may_hide_outlier && !HasSilentSenders() &&
          services_.now + kAdmissionResponseCount * monitor_.ComputeResponseBound() <
              request_.deadline;
 }
 
 bool Gather::HasSilentSenders() const {
   // Once every reply has its grant, the last ones are those of the slowest hosts.
-  if (GetUnannouncedCount() > 0 && table_.GetCount(ShardState::kHeld) == 0 && table_.GetCount(ShardState::kUngranted) == 0) {
+  if (GetUnannouncedCount() > 0 && table_.GetCount(ShardState::kHeld) == 0 &&
+      table_.GetCount(ShardState::kUngranted) == 0) {
     return true;
   }
   if (GetUnannouncedCount() > 0 &&
@@ -320,6 +320,7 @@ std::optional<DemotionCause> Gather::AvoidOverloadedHosts() {
 void Gather::Launch() {
   if (auto cause = AvoidOverloadedHosts()) {
     ++services_.metrics.gathers_shed;
+    resources_.ports.GetShedder().NoteQuery(GetSpec(), kIngressResource, /*is_shed=*/true);
     Unschedule();
     Demote(std::move(cause));
     return Stop(MissReason::kRefused);

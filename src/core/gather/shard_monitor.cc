@@ -88,8 +88,10 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
                                            std::max(kMaxRetryBackoff, request_.timeout / 32)}));
   // The second retry of a shard with replicas goes to another host.
   if (!has_replicas_ || shard.timeout_count == 0) {
-    timeouts.network =
-        std::max(timeouts.network, std::min(model_.backoff.GetTimeout(shard.host, services_.now), (request_.deadline - shard.wait_time) / (shard.timeout_count == 0 ? 2 : 1)));
+    timeouts.network = std::max(
+        timeouts.network,
+        std::min(model_.backoff.GetTimeout(shard.host, services_.now),
+                 (request_.deadline - shard.wait_time) / (shard.timeout_count == 0 ? 2 : 1)));
   }
   return timeouts.GetDueTime(shard);
 }

@@ -108,7 +108,8 @@ void CongestionControl::HandlePong(const PongFrame& frame, Duration socket_delay
     timer_.Stop();
     timeout_count_ = 0;
   }
-  const Duration sample = std::max<Duration>(now_ - frame.ping_time - socket_delay, std::chrono::microseconds(1));
+  const Duration sample =
+      std::max<Duration>(now_ - frame.ping_time - socket_delay, std::chrono::microseconds(1));
   const Duration rtt = AddSample(sample);
   if (sample_count_ < kSampleCount) return;
   UpdateBaseRtt(rtt);

@@ -56,7 +56,8 @@ class CongestionControl {
   // Counts bytes that were sent or granted. The caller posts the Ping, if any, to their peer.
   std::optional<PingFrame> AddBytes(Mode mode, uint64_t size);
   void NoteLoss(uint64_t size);
-  // Requires that the table found this control for `frame`. `socket_delay` is left out of the round trip.
+  // Requires that the table found this control for `frame`. `socket_delay` is left out of the round
+  // trip.
   void HandlePong(const PongFrame& frame, Duration socket_delay = {});
 
   // The mode for bytes in `lane`.

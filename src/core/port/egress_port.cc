@@ -28,12 +28,14 @@ EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy&
       transmitter_(transmitter),
       congestion_table_(congestion_table),
       capacity_(services, transmitter, cpu, PortSide::kEgress),
-      planner_(services, policy, congestion_table, capacity_, shedder), yield_timer_(services.timers, [] {}) {}
+      planner_(services, policy, congestion_table, capacity_, shedder),
+      yield_timer_(services.timers, [] {}) {}
 
 std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
   if (planner_.HasQueryCredit() && std::get<0>(queue_.begin()->first) == Lane::kProtected) {
     const auto query = queue_.lower_bound({Lane::kDeadline, INT64_MIN, INT64_MIN, INT64_MIN});
-    if (query != queue_.end() && std::get<0>(query->first) == Lane::kDeadline && query->second->CanSendNext(Lane::kDeadline)) {
+    if (query != queue_.end() && std::get<0>(query->first) == Lane::kDeadline &&
+        query->second->CanSendNext(Lane::kDeadline)) {
       return {query->second, Lane::kDeadline};
     }
   }
@@ -89,7 +91,8 @@ void EgressPort::Poll() {
     if (cpu_time > kMaxSendCpuTime) return yield_timer_.Set(services_.now + 1ns);
     const uint64_t earlier_bytes = transmitter_.GetSentBytes();
     demand->SendNext(lane);
-    const PortWork work = ComputePayloadWork(services_, transmitter_.GetSentBytes() - earlier_bytes);
+    const PortWork work =
+        ComputePayloadWork(services_, transmitter_.GetSentBytes() - earlier_bytes);
     cpu_time += capacity_.GetCpuTime(work);
     if (lane == Lane::kDeadline) planner_.ChargeQueryCredit(GetPortTime(work));
     planner_.NoteProgress();

@@ -22,7 +22,9 @@ constexpr double kBytesPerFlowCost = 8192;
 
 bool IsHandlerResource(uint32_t resource) { return resource % 2 == 1; }
 
-bool IsIngressResource(uint32_t resource) { return resource == kIngressResource || resource == kDiskResource; }
+bool IsIngressResource(uint32_t resource) {
+  return resource == kIngressResource || resource == kDiskResource;
+}
 
 absl::InlinedVector<uint32_t, 4> ListResources(uint32_t resource) {
   if (IsHandlerResource(resource)) return {kCpuResource, kPathResource, kEgressResource, resource};
@@ -47,15 +49,15 @@ Error MakeOverloadError(const DemotionCause& cause) {
                       GetName(cause.bottleneck))};
 }
 
-void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource) {
+void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_shed) {
   mean_timeout_ += (spec.timeout - mean_timeout_) / 64;
   const uint32_t flow_count = IsIngressResource(resource) ? spec.max_fan_in : 1;
-  usual_rates_.NoteFlows(spec.owner_uid, flow_count);
+  if (!is_shed) usual_rates_.NoteFlows(spec.owner_uid, flow_count);
   if (resources_.empty()) return;
   for (const uint32_t id : ListResources(resource)) {
     const auto found = resources_.find(id);
     if (found != resources_.end())
-      found->second.controller.NoteQuery(spec, flow_count, *services_.options.membership);
+      found->second.controller.NoteQuery(spec, flow_count, *services_.options.membership, is_shed);
   }
 }
 
@@ -63,7 +65,8 @@ void LoadShedder::NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint
   if (resources_.empty() || CanShed(spec)) return;
   for (const uint32_t id : {kCpuResource, kPathResource, kDiskResource}) {
     const auto found = resources_.find(id);
-    if (found != resources_.end()) found->second.controller.NoteOtherWork(flow_count + size / kBytesPerFlowCost);
+    if (found != resources_.end())
+      found->second.controller.NoteOtherWork(flow_count + size / kBytesPerFlowCost);
   }
 }
 
@@ -100,7 +103,13 @@ void LoadShedder::Poll() {
     if (entry.first == kCpuResource) {
       pressure = std::max(pressure, kFullUtilizationPressure * std::pow(cpu_.GetUtilization(), 2));
     }
-    resource.controller.Update(elapsed, pressure, resource.detector.IsOverloaded(now, entry.first == kIngressResource || entry.first == kEgressResource ? 1 : kMinDelayPressure), IsHandlerResource(entry.first) ? nullptr : &usual_rates_);
+    resource.controller.Update(
+        elapsed, pressure,
+        resource.detector.IsOverloaded(
+            now, entry.first == kIngressResource || entry.first == kEgressResource
+                     ? 1
+                     : kMinDelayPressure),
+        IsHandlerResource(entry.first) ? nullptr : &usual_rates_);
     resource.controller.VisitThresholds([&](uint32_t uid, double threshold) {
       table_.Add(self, {.scope = {self, uid, entry.first},
                         .bottleneck = resource.bottleneck,
@@ -118,11 +127,10 @@ std::optional<DemotionCause> LoadShedder::FindCause(HostId host, uint32_t uid, d
                                                     uint32_t resource) const {
   for (const uint32_t id : ListResources(resource)) {
     if (const auto bottleneck = table_.FindBottleneck({host, uid, id}, rank)) {
-      return DemotionCause{.host = host,
-                           .side = IsIngressResource(resource)
-                                       ? PortSide::kIngress
-                                       : PortSide::kEgress,
-                           .bottleneck = *bottleneck};
+      return DemotionCause{
+          .host = host,
+          .side = IsIngressResource(resource) ? PortSide::kIngress : PortSide::kEgress,
+          .bottleneck = *bottleneck};
     }
   }
   return std::nullopt;

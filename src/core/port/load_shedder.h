@@ -35,10 +35,11 @@ class LoadShedder {
   LoadShedder(NodeServices& services, Transmitter& transmitter, const CpuMeter& cpu)
       : services_(services), cpu_(cpu), table_(services, transmitter), update_time_(services.now) {}
 
-  // Call when this host takes on a query. Besides the CPU and the path it uses `resource`: a port,
-  // a handler and so the egress port too, or the disk and so the ingress port too.
-  void NoteQuery(const CoflowSpec& spec, uint32_t resource);
-  // Call when this host takes on `flow_count` flows of any coflow, or has moved `size` of its bytes.
+  // Call when this host takes on or sheds a query. Besides the CPU and the path it uses `resource`:
+  // a port, a handler and so the egress port too, or the disk and so the ingress port too.
+  void NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_shed = false);
+  // Call when this host takes on `flow_count` flows of any coflow, or has moved `size` of its
+  // bytes.
   void NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint64_t size);
   // A datagram or a call has waited for `resource` for `delay`.
   void NoteDelay(uint32_t resource, Duration delay);

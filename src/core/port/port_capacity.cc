@@ -17,7 +17,7 @@ Duration PortCapacity::GetPathTime(PortWork work) const {
 Duration PortCapacity::GetPacingTime(PortWork work) const {
   const std::optional<double> mbps = path_.GetMbps();
   return std::max(
-      {GetLinkTime(work), 
+      {GetLinkTime(work),
        mbps ? ComputeWireTime(work.wire_bytes, *mbps * path_.GetPacingGain()) : Duration()});
 }
 

@@ -79,7 +79,9 @@ void PortPlanner::RotateStalledBulk() {
   if (bulk_demands_.empty() || services_.now < next_rotation_time_) return;
   next_rotation_time_ = services_.now + kBulkRotationInterval;
   for (const auto& [job, demand] : entries_) {
-    if (!IsBulk(*job.spec) || !job.has_silent_peers || bulk_demands_.at(job.spec->owner_uid).standby.empty()) continue;
+    if (!IsBulk(*job.spec) || !job.has_silent_peers ||
+        bulk_demands_.at(job.spec->owner_uid).standby.empty())
+      continue;
     Remove(*demand);
     Add(*demand);
   }

@@ -17,7 +17,9 @@ void Ports::HandlePong(const PongFrame& frame) {
   if (control == nullptr) return;
   constexpr Duration kMaxIgnoredSocketDelay = 4ms;
   // A loop that is busy for a moment is no queue in the network.
-  control->HandlePong(frame, std::min<Duration>(std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay, kMaxIgnoredSocketDelay));
+  control->HandlePong(
+      frame, std::min<Duration>(std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay,
+                                kMaxIgnoredSocketDelay));
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =
@@ -41,8 +43,10 @@ void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
     frame.role = ProbeRole::kReference;
     return SendQueueProbe(transmitter_, peer, frame);
   }
-  if (frame.role == ProbeRole::kReference && frame.sent_time <= services_.now && frame.sent_time > services_.now - 1min) {
- shedder_.NoteDelay(kPathResource, services_.now - frame.sent_time - frame.hold_time); }
+  if (frame.role == ProbeRole::kReference && frame.sent_time <= services_.now &&
+      frame.sent_time > services_.now - 1min) {
+    shedder_.NoteDelay(kPathResource, services_.now - frame.sent_time - frame.hold_time);
+  }
   if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);
   egress_.GetCapacity().HandleProbeResponse(frame, transmitter_.GetSentBytes());
 }

@@ -14,8 +14,9 @@ namespace coflow {
 
 class ThresholdController {
  public:
-  // The resource has taken on `flow_count` flows of a query, or as much work that is never shed.
-  void NoteQuery(const CoflowSpec& spec, double flow_count, const Membership& membership);
+  // The resource is offered `flow_count` flows of a query, or as much work that is never shed.
+  void NoteQuery(const CoflowSpec& spec, double flow_count, const Membership& membership,
+                 bool is_shed);
   void NoteOtherWork(double flow_count) { other_share_.recent += flow_count; }
   // Call every few milliseconds. Only `is_overloaded` gives a user its first threshold.
   // Unless `rates` is null, no user is held below its usual rate.
@@ -36,6 +37,7 @@ class ThresholdController {
     void MoveThreshold(Duration elapsed);
 
     Share share;
+    Share offered_share;  // Includes the shed queries that this host sees.
     uint32_t min_weight = kMaxWeight;
     // The logarithm of the part of the lightest coflows that is admitted; absent if all are.
     std::optional<double> threshold;

@@ -27,9 +27,12 @@ void UsualRates::Update(Duration elapsed, bool is_calm) {
     rates.long_term *= std::exp(-seconds / kLongTermSeconds);
     rates.usual *= std::exp(-seconds / kUsualRateSeconds);
     // A surge is not usual, even before its queue has formed.
-    if (is_calm && rates.short_term < 2 * rates.long_term) rates.usual = std::max(rates.usual, rates.long_term);
+    if (is_calm && rates.short_term < 2 * rates.long_term)
+      rates.usual = std::max(rates.usual, rates.long_term);
   }
-  absl::erase_if(users_, [](const auto& entry) { return std::max(entry.second.usual, entry.second.long_term) < kForgottenRate; });
+  absl::erase_if(users_, [](const auto& entry) {
+    return std::max(entry.second.usual, entry.second.long_term) < kForgottenRate;
+  });
 }
 
 bool UsualRates::HasGrown(uint32_t uid) const {

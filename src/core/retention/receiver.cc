@@ -87,7 +87,8 @@ void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   if (peer != frame.spec.lead || FindClosedHolding(key) != nullptr ||
       !CreateCoflow(key, &frame.spec))
     return;
-  if (frame.first_index == 0 && CanShed(frame.spec)) ports_.GetShedder().NoteQuery(frame.spec, kDiskResource);
+  if (frame.first_index == 0 && CanShed(frame.spec))
+    ports_.GetShedder().NoteQuery(frame.spec, kDiskResource);
   UpdateCoflow(key, [&](ReceivedCoflow& coflow) { coflow.HandleList(frame); });
 }
 

@@ -56,7 +56,9 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     for (const auto& cause :
          {shedder.FindCause(request.receiver, spec.owner_uid, rank, kDiskResource),
           shedder.FindCause(options.host, spec.owner_uid, rank, kEgressResource)}) {
-      if (cause) return tl::unexpected(MakeOverloadError(*cause));
+      if (!cause) continue;
+      shedder.NoteQuery(spec, kEgressResource, /*is_shed=*/true);
+      return tl::unexpected(MakeOverloadError(*cause));
     }
   }
   if (CanShed(spec)) shedder.NoteQuery(spec, kEgressResource);

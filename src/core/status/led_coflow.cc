@@ -92,6 +92,7 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
                               ? FindSheddingCause(lead_.shedder_, spec_, key_, list)
                               : std::nullopt) {
     ++services.metrics.coflows_shed;
+    lead_.shedder_.NoteQuery(spec_, kDiskResource, /*is_shed=*/true);
     demotion_cause_ = std::move(cause);
     DecideMissed(MissReason::kRefused);
   }

@@ -7,6 +7,8 @@ namespace {
 
 // Bounds the reassembly buffers behind a hole.
 constexpr uint64_t kMaxSpanBytes = 8 << 20;
+constexpr uint32_t kMinBusyFlowCount = 16;
+constexpr Duration kMaxShuffleResponseTimeout = 250ms;
 constexpr size_t kMaxResendRanges = 32;
 // Above this multiple of the quota, bytes that arrive outside the flow's turn get no buffer.
 constexpr uint64_t kMaxUnscheduledQuotaMultiple = 2;
@@ -242,8 +244,14 @@ void InboundTransfer::HandleTimeout() {
       IsBackground(group_.GetLane()) || (spec.max_fan_in <= 1 && HasSeveralReceivers(spec));
   // But bytes that later ones have overtaken are in no queue.
   const bool is_overtaken = IsBulk(spec) && data_time_ > advance_time_ && probe_ != Probe::kSent;
-  const Duration response_timeout =
+  Duration response_timeout =
       group_.ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
+  // In a bulk shuffle, bytes often wait that long for their sender's window. Other flows keep the
+  // port busy meanwhile, so a loss is not urgent.
+  if (IsBulk(spec) && HasSeveralReceivers(spec) && group_.unreceived_count_ > kMinBusyFlowCount) {
+    response_timeout =
+        std::max(response_timeout, std::min(spec.timeout / 256, kMaxShuffleResponseTimeout));
+  }
   const Time stall_time = data_time_ + stall_timeout;
   const Time loss_time =
       advance_time_ + (is_overtaken ? stall_timeout / 2 : stall_timeout + response_timeout);
