@@ -166,6 +166,9 @@ std::string DescribeSlowShard(CoflowJson& flow) {
 std::vector<std::string> ListCauses(CoflowJson& coflow) {
   const std::string reason = coflow["miss_reason"];
   if (reason == "cancelled") return {"A client cancelled it."};
+  if (reason == "refused" && (IsGather(coflow) || !coflow["demotion_cause"].is_null())) {
+    return {"It was refused while a host was overloaded. Run `coflow status` on that host."};
+  }
   if (reason == "refused") {
     return {"A receiver refused it: its quota or disk is full, or it is draining.",
             "Run `coflow status` on the receivers."};

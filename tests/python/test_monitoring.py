@@ -124,12 +124,20 @@ def test_path_slower_than_link_mbps_is_named(cluster, cluster_directory, fetch_p
         coflow.Client(cluster.get_socket_path(1)) as lead,
     ):
         shard.serve("search", lambda request: bytes(8_000_000))
-        assert lead.gather("search", [0], timeout=3, coflow_id=7).wait().status == "missed"
-        assert 'coflow_bottleneck{side="egress",resource="path"} 1' in fetch_page("/metrics")[1]
-        spec = lead.create_spec(8, [0], timeout=3)
+        gathers = []
+
+        # The gauge is a current value, which returns to link_mbps when the port is not busy.
+        def is_path_the_bottleneck():
+            if not gathers or gathers[-1].is_done():
+                gathers.append(lead.gather("search", [0], timeout=3, coflow_id=len(gathers)))
+            return 'coflow_bottleneck{side="egress",resource="path"} 1' in fetch_page("/metrics")[1]
+
+        wait_until(is_path_the_bottleneck)
+        assert all(gather.wait().status == "missed" for gather in gathers)
+        spec = lead.create_spec(1000, [0], timeout=3)
         lead.open(spec, [0])
         shard.send(spec, 0, bytes(8_000_000))
         assert lead.wait(spec).status == "missed"
-    assert "the path did not deliver" in cluster.run_cli(1, "explain", "8").stdout
-    explanation = cluster.run_cli(1, "explain", "7").stdout
+    assert "the path did not deliver" in cluster.run_cli(1, "explain", "1000").stdout
+    explanation = cluster.run_cli(1, "explain", "0").stdout
     assert re.search("limited by the host's path|the path from host0", explanation)
