@@ -133,6 +133,21 @@ TEST_F(SenderTranscriptTest, AfterALongSilenceOneRoundTripRestoresGrantsInReques
   EXPECT_THAT(ListSentSizes(), ElementsAre(500));
 }
 
+TEST_F(SenderTranscriptTest, RequestThatWaitedForASlowHandshakeGrantsNothing) {
+  transcript.GetHost().Kill();
+  ASSERT_TRUE(transcript.GetHost().Start());
+  transcript.RunFor(1ms);
+  const PingFrame ping = transcript.ListFrames<PingFrame>(kLead).at(0);
+  const RequestFrame request = MakeRequest();
+  transcript.RunFor(250ms);
+  transcript.Feed(
+      kLead,
+      PongFrame{.nonce = ping.nonce, .ping_time = ping.sent_time, .sent_time = request.issue_time});
+  transcript.Feed(kLead, request);
+  Answer(0, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(0));
+}
+
 TEST_F(SenderTranscriptTest, DemotionOutranksARequestThatArrivesAfterIt) {
   const RequestFrame request = MakeRequest();
   transcript.Feed(kLead, GatherStatusFrame{request.gather, Status::kDemoted, request.targets});

@@ -15,9 +15,9 @@ GrantClock::Reading& GrantClock::GetReading(HostId lead, BootId lead_boot_id, Ti
   if (lead == services_.options.host) {
     reading = {lead_boot_id, issue_time, issue_time, true};
   } else if (reading.lead_boot_id != lead_boot_id) {
-    const auto [local_time, lead_time] = peers_.GetClock(lead).GetSample();
-    reading = local_time == kNever ? Reading{lead_boot_id, issue_time, services_.now}
-                                   : Reading{lead_boot_id, lead_time, local_time, true};
+    const std::optional<ClockSample> sample = peers_.GetClockSample(lead);
+    reading = sample ? Reading{lead_boot_id, sample->peer_time, sample->local_time, true}
+                     : Reading{lead_boot_id, issue_time, services_.now};
   }
   return reading;
 }

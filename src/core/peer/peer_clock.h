@@ -9,6 +9,12 @@ namespace coflow {
 // to a twelfth in either direction, and (13/12) / (11/12) is 1.182.
 inline constexpr double kClockRateTolerance = 0.182;
 
+// What this host's clock and a peer's showed at nearly the same moment.
+struct ClockSample {
+  Time local_time;
+  Time peer_time;
+};
+
 class PeerClock {
  public:
   // The peer's clock showed `peer_time` at or before `now`. A delayed or replayed sample only gives
@@ -27,9 +33,6 @@ class PeerClock {
     const Duration distance = peer_time - peer_time_;
     return sample_time_ + distance + Scale(std::chrono::abs(distance), kClockRateTolerance);
   }
-
-  // The local time of the best sample, or kNever, and what the peer's clock had reached by then.
-  [[nodiscard]] std::pair<Time, Time> GetSample() const { return {sample_time_, peer_time_}; }
 
  private:
   Time sample_time_ = kNever;

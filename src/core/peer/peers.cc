@@ -32,7 +32,7 @@ Peers::Peer& Peers::GetPeer(HostId peer) {
     entry.boot_id = entry.first_answered_boot_id = services_.options.get_verified_boot_id(peer);
     entry.state = HandshakeState::kEstablished;
     const auto& get_time = services_.options.get_handshake_time;
-    entry.clock.AddSample(get_time(services_.options.host), get_time(peer));
+    entry.clock_sample = {get_time(services_.options.host), get_time(peer)};
   }
   return entry;
 }
@@ -175,6 +175,9 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
   entry.unanswered_ping_count = 0;
   entry.clock.AddSample(services_.now, frame.sent_time);
+  if (is_fresh && services_.now - frame.ping_time < 100ms) {
+    entry.clock_sample = {services_.now, frame.sent_time};
+  }
   if (frame.is_host_duplicated) ReportDuplicateHost(services_.options.host);
   if (frame.ping) HandlePing(origin, *frame.ping);
   if (is_new_incarnation) on_incarnation_(origin.peer, has_restarted);
@@ -193,6 +196,7 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
   entry.last_heard_time = services_.now;
   entry.clock = {};
+  entry.clock_sample.reset();
   // A new nonce keeps this Pong, and any from an earlier incarnation, from counting again.
   entry.nonce = 0;
   services_.environment.AdoptSourceAddress(origin.peer);
