@@ -7,8 +7,6 @@
 namespace coflow {
 namespace {
 
-constexpr size_t kMaxReplyBlockBytes = 32 << 10;
-constexpr size_t kMaxSliceCount = 64;
 // A gather is admitted early only if it has time left for this many slow responses in a row.
 constexpr int kAdmissionResponseCount = 4;
 // The time that a status takes to reach the caller.
@@ -31,7 +29,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       monitor_(resources.ports, request_, *this, table_, scheduler_, resources.model,
                history_->GetHandlerTime(), writer_.GetUploadTime()),
       timer_(services_.timers, [this] { HandleTimeout(); }),
-      slicer_(std::min<size_t>(table_.GetSize(), kMaxSliceCount)) {
+      arena_(table_.GetSize()) {
   // The lead decides before the client library's timer would.
   const Duration delay =
       std::min(kCallerDelay + 2 * services_.timer_lateness, request_.timeout / 8);
@@ -103,7 +101,8 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
     table_.ReleaseReservation(*shard, peer != services_.options.host);
     if (ComputeChecksum(frame.payload) != frame.checksum) return DiscardCorruptReply(*shard);
     AddWholeFlow(frame.size);
-    return AddResult(*shard, peer, frame.checksum, CopyReply(frame.payload));
+    return AddResult(*shard, peer, frame.checksum,
+                     arena_.Copy(frame.payload, GetUnannouncedCount()));
   }
   const uint64_t granted_size = frame.size - frame.ungranted_size;
   // The reservation's time may have passed while the handler ran. Further grants must still wait
@@ -202,18 +201,6 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   if (monitor_.FailOver(*shard, peer, frame.error_code)) return UpdateDemand();
   AddResult(*shard, peer, 0,
             tl::unexpected(Error{frame.error_code, std::string(AsText(frame.error_message))}));
-}
-
-PayloadRef Gather::CopyReply(Bytes bytes) {
-  if (!block_ || block_offset_ + bytes.size() > block_->GetSize()) {
-    const size_t expected_size =
-        std::min(bytes.size() * GetUnannouncedCount(), kMaxReplyBlockBytes);
-    block_ = MemoryPayload::Allocate(std::max(expected_size, bytes.size()));
-    block_offset_ = 0;
-  }
-  CopyBytes(bytes, block_->GetMutableBytes().data() + block_offset_);
-  block_offset_ += bytes.size();
-  return slicer_.Slice(block_, block_offset_ - bytes.size(), bytes.size());
 }
 
 void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result) {

@@ -2,6 +2,7 @@
 // to the caller. To the ingress port it is one demand.
 #pragma once
 
+#include "core/gather/reply_arena.h"
 #include "core/gather/shard_monitor.h"
 
 namespace coflow {
@@ -69,7 +70,6 @@ class Gather final : private InboundGroup {
   bool AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame);
   void AcceptData(Shard& shard, uint64_t offset, Bytes bytes);
   void DiscardCorruptReply(Shard& shard);
-  PayloadRef CopyReply(Bytes bytes);
   void AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result);
   void NotifyUnfinishedSenders(Status status);
   void RecordOutcome();
@@ -92,11 +92,7 @@ class Gather final : private InboundGroup {
   std::optional<DemotionCause> demotion_cause_;
   bool is_poll_due_ = false;
   GatherProgress progress_;  // Not yet reported.
-
-  // Replies of one datagram are copied into shared blocks, which saves an allocation for each.
-  std::shared_ptr<MemoryPayload> block_;
-  size_t block_offset_ = 0;
-  PayloadSlicer slicer_;
+  ReplyArena arena_;
 
   uint64_t delivered_bytes_ = 0;
   const Shard* last_shard_ = nullptr;  // The last one that got a result.

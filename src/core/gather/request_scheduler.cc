@@ -38,9 +38,7 @@ RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, S
   for (const uint32_t sort_key : sort_keys) order_.push_back(&shards[sort_key & 0xFFFF]);
 }
 
-bool RequestScheduler::HasSample() const {
-  return 2 * sample_.GetCount() >= std::min(services_.options.gather.sample_size, table_.GetSize());
-}
+bool RequestScheduler::HasSample() const { return 2 * sample_.GetCount() >= GetSampleSize(); }
 
 uint32_t RequestScheduler::ComputeGrantSize() const {
   if (!IsSizeKnown()) return std::max(blind_grant_size_, kMinGrantBytes);
@@ -74,56 +72,56 @@ double RequestScheduler::ConvertToBytes(Duration port_time) const {
          ingress_.GetPortTime(ComputePayloadWork(services_, kReferenceSize));
 }
 
+uint32_t RequestScheduler::DivideBudget(double wire_bytes, size_t reply_count) const {
+  const auto header_size = static_cast<double>(ComputeReplyWork(services_, 0).wire_bytes);
+  return static_cast<uint32_t>(
+      std::clamp<double>(wire_bytes / reply_count - header_size, 0, kMaxReplyBytes));
+}
+
 void RequestScheduler::SendFirstRequests(Duration response_deviation) {
   const NodeOptions& options = services_.options;
-  const Duration planned_time = ingress_.ComputePlannedTime();
-  is_port_busy_ = planned_time > Scale(request_.timeout, kBusyTimeoutShare);
-  const auto used_size =
-      static_cast<double>(ingress_.GetChargedSize() + ingress_.GetReservedWork().wire_bytes);
   // Replies that are requested together arrive spread out, and the port drains meanwhile.
-  const double burst_size =
+  const double max_burst_size =
       std::min<double>(options.transport.window_buffer_share * options.port_buffer_bytes +
                            ConvertToBytes(kSpreadDeviationCount * response_deviation),
-                       2 * options.socket_buffer_bytes) -
-      used_size;
-  const size_t sample_size = std::min<size_t>(order_.size(), options.gather.sample_size);
-  const auto divide = [&](double size, size_t count) {
-    const auto header_size = static_cast<double>(ComputeReplyWork(services_, 0).wire_bytes);
-    return static_cast<uint32_t>(std::clamp<double>(size / count - header_size, 0, kMaxReplyBytes));
-  };
-
-  if (planned_time - ingress_.GetPortTime(EstimateWork(table_.GetSize())) >
-          Scale(request_.timeout, kContendedTimeoutShare) &&
-      !history_.IsSynchronized()) {
-    // A header costs a CPU almost as much as a full datagram, so a sample is no cheaper than a
-    // turn.
-    if (ingress_.GetCapacity().GetBottleneck(
-            ComputeReplyWork(services_, history_.GetTypicalSize())) == Bottleneck::kCpu) {
-      blind_grant_size_ = divide(ingress_.GetLimits().window_size, sample_size);
-      return history_.HasStableSize()
-                 ? void()
-                 : GrantOutOfTurn(sample_size, options.mtu - kDatagramOverheadBytes);
-    }
-    // These bytes arrive out of turn, so they must take little time from the other coflows, which
-    // also make better use of the port until the sample has arrived.
-    const double size =
-        ConvertToBytes(Scale(request_.timeout, options.gather.sample_timeout_share));
-    if (!history_.HasStableSize()) sample_due_time_ = services_.now + request_.timeout / 8;
-    blind_grant_size_ = divide(std::min(size, burst_size), sample_size);
-    return GrantOutOfTurn(sample_size, blind_grant_size_);
-  }
-  blind_grant_size_ = divide(burst_size, order_.size());
+                       2 * options.socket_buffer_bytes);
+  const double burst_size =
+      max_burst_size - (ingress_.GetChargedSize() + ingress_.GetReservedWork().wire_bytes);
+  const Duration planned_time = ingress_.ComputePlannedTime();
+  const Duration own_time = ingress_.GetPortTime(EstimateWork(table_.GetSize()));
+  is_port_busy_ = planned_time > Scale(request_.timeout, kBusyTimeoutShare);
+  blind_grant_size_ = DivideBudget(burst_size, order_.size());
   if (history_.IsSynchronized()) return GrantOutOfTurn(order_.size(), blind_grant_size_);
-  if (blind_grant_size_ >=
-      (history_.HasStableSize() ? 1 : kGrantFactor) * history_.GetTypicalSize()) {
+  if (planned_time - own_time > Scale(request_.timeout, kContendedTimeoutShare)) {
+    return RequestSampleOnContendedPort(burst_size);
+  }
+  const double size_factor = history_.HasStableSize() ? 1 : kGrantFactor;
+  if (blind_grant_size_ >= size_factor * history_.GetTypicalSize()) {
     return GrantOutOfTurn(order_.size(), std::max(blind_grant_size_, ComputeGrantSize()));
   }
   // The port paces the requests after the sample. Their grants are large enough to make a second
   // one rare.
-  blind_grant_size_ = std::min<double>(
-      2 * history_.GetLargeSize(),
-      divide(std::max<double>(burst_size, ingress_.GetLimits().queue_size), sample_size));
-  if (!IsSizeKnown()) GrantOutOfTurn(sample_size, blind_grant_size_);
+  const double sample_budget = std::max<double>(burst_size, ingress_.GetLimits().queue_size);
+  blind_grant_size_ = static_cast<uint32_t>(
+      std::min<double>(2 * history_.GetLargeSize(), DivideBudget(sample_budget, GetSampleSize())));
+  if (!IsSizeKnown()) GrantOutOfTurn(GetSampleSize(), blind_grant_size_);
+}
+
+void RequestScheduler::RequestSampleOnContendedPort(double burst_size) {
+  const NodeOptions& options = services_.options;
+  // A header costs a CPU almost as much as a full datagram, so a sample is no cheaper than a turn.
+  const PortWork typical_work = ComputeReplyWork(services_, history_.GetTypicalSize());
+  if (ingress_.GetCapacity().GetBottleneck(typical_work) == Bottleneck::kCpu) {
+    blind_grant_size_ = DivideBudget(ingress_.GetLimits().window_size, GetSampleSize());
+    if (!IsSizeKnown()) GrantOutOfTurn(GetSampleSize(), options.mtu - kDatagramOverheadBytes);
+    return;
+  }
+  // These bytes arrive out of turn, so they must take little time from the other coflows, which
+  // also make better use of the port until the sample has arrived.
+  const double size = ConvertToBytes(Scale(request_.timeout, options.gather.sample_timeout_share));
+  if (!IsSizeKnown()) sample_due_time_ = services_.now + request_.timeout / 8;
+  blind_grant_size_ = DivideBudget(std::min(size, burst_size), GetSampleSize());
+  GrantOutOfTurn(GetSampleSize(), blind_grant_size_);
 }
 
 void RequestScheduler::GrantOutOfTurn(size_t count, uint32_t granted_size) {

@@ -45,6 +45,9 @@ class RequestScheduler {
   [[nodiscard]] bool IsSlowHandler(Duration handler_time) const;
 
  private:
+  [[nodiscard]] uint32_t GetSampleSize() const {
+    return std::min(services_.options.gather.sample_size, table_.GetSize());
+  }
   [[nodiscard]] bool HasSample() const;
   [[nodiscard]] size_t CountUngranted() const {
     return table_.GetCount(ShardState::kHeld) + table_.GetCount(ShardState::kUngranted);
@@ -60,6 +63,9 @@ class RequestScheduler {
   // The spare port time to leave after a grant, as a multiple of its expected `work`.
   [[nodiscard]] double ComputeHeadroom(PortWork work) const;
   [[nodiscard]] double ConvertToBytes(Duration port_time) const;
+  // The payload of each of `reply_count` replies that share `wire_bytes`.
+  [[nodiscard]] uint32_t DivideBudget(double wire_bytes, size_t reply_count) const;
+  void RequestSampleOnContendedPort(double burst_size);
   void GrantOutOfTurn(size_t count, uint32_t granted_size);
   bool GrantRetry(Lane lane);
   // Sends the next `count` requests or grants, for each of which `work` is reserved.
