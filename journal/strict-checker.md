@@ -61,3 +61,68 @@ coflow counts once for each read.
 Three of the first version's reports were the campaign's own mistakes. It expected a read to succeed
 after the release of a host's only flow. It read lost flows one after another, at 10 s each, and ran
 out of time. And it looked for leaks before the last coflow's retention had ended.
+
+## What it found in the new core
+
+Each was fixed in the product. "Long" means `--fault-mix long-outages`. Seeds refer to the commit
+before each fix.
+
+| Found by | Symptom | Cause |
+|---|---|---|
+| Reading the code, then a test | Data loss after one disk loss while hosts were being added | The empty host asked only its nearest hosts by id for its facts. They were new and had none, so it told the holders that their copies were obsolete |
+| Long 124 | Data loss in a cluster of two: one host returned empty while the other was paused for 60 s | A silent witness shrank the read quorum to zero, so the empty disk was trusted |
+| Reading the code, then a test | A host that lost its disk stayed unavailable | Its three nearest hosts were dead, and it never asked those that had replaced them |
+| Long 155 | `data_loss` for a flow that a later read returned | A paused holder was taken for one that had lost its copy |
+| Long 1266 | `Cancel` succeeded, and the coflow kept running | With `finish_late`, a silent lead and the status `missed` passed for the answer |
+| Long 596; 25528 | `demoted` 248 ms late; `complete` with a late flow | After a reboot the deadline came from a witness's clock, without allowing for slew in either conversion |
+| Long 596 | A watch ended without a notice | The library raised `at_risk` only before `outcome_unknown`, and the node had changed the code to `unavailable` |
+| 592 | `admitted` after `missed`, for a restarted job | The node inserted the step that a watcher would otherwise skip |
+| 20, 656 | A watcher skipped `admitted` | The fix of the last one relied on the time of the ending, which two paths did not carry |
+| Long 491 | Normal payload after demoted | A sender forgot a `finish_late` coflow that had been admitted and then missed |
+| 218 | Normal payload after demoted, in a gather | A sender kept the status for each call, not for each gather |
+| 40; many-disks 437 | A handler ran, and replied with the normal priority, long after the deadline | A delayed request of a lead whose clock the sender did not know looked fresh |
+| Long 128; 40 | An idle cluster shed a coflow 1.5 s after its last fault | Load shedding outlasted the fault |
+
+What this says about the campaign:
+
+- The faults of the standard mix last at most 2.5 s while coflows run, and every timeout of the
+  protocol is longer. Most of the serious bugs needed the mix with long outages, which took 20 lines.
+- The worst bug was out of every mix's reach, because no scenario changes the membership. Only a
+  fixed test covers it.
+- Rare orders of faults need many seeds. Seed 25528 was the only one of its kind in about 20,000.
+
+## The checker's own mistakes
+
+| Mistake | How it showed | Change |
+|---|---|---|
+| A notice exactly at the deadline counted as in time | The planted bug that removes a gather's warning was not caught, because the library reports the miss at the deadline | Strictly before |
+| A watch was taken to begin when it was called | On real daemons, a watch called 0.2 ms before a refusal was reported as having skipped the demotion | Away from the lead, only a watch that has had an update can skip a step |
+| Datagrams without payload were not decoded | The stamps of gathers could not be attributed, so P3 passed without evidence | Every datagram is decoded, received ones too |
+| Twenty examples were kept in all | A frequent violation hid the others | Three for each check |
+| The job did not repeat a `finish_late` request after `outcome_unknown` | With long outages the coflow waited for that flow | It repeats it |
+| Beyond the fault model, statuses were expected never to conflict | A lead that returns to an old disk together with all its witnesses ends a coflow a second time. Nothing can detect that | `many-disks` omits that check |
+
+## Planted bugs
+
+There are 31, and each is caught by the check that it is aimed at. Most are caught by one of the
+first ten seeds. The slowest were a completion after the deadline (seed 174), no repair after a host
+is declared lost (110), and a reply that combines two runs of a handler (44).
+
+Two first attempts at a split priority were harmless. A sender that ignores the status frame is
+demoted by its next grant anyway, and a gather's sender that ignores the demotion in its fast path
+never did so for 200 ms. The bug is now planted where the queue is chosen.
+
+## Time until a lost copy is rebuilt
+
+`repair_time_bench`: 32 hosts at 1 Gbps, while fan-ins fill half of the receiver's port. Times are in
+seconds, from the host's return or from 30 s after its loss, to the last datagram of the repair. The
+limit is 2 s plus the bytes at the leftover 500 Mbps. In each case the other holder then lost its disk
+50 ms later, every byte was read back, and every query completed.
+
+| Stored | Receiver returns empty | Sender returns empty | Sender is declared lost | Limit |
+|---|---|---|---|---|
+| 10 flows of 10 KB | 0.05 | 0.00 | 0 | 2.00 |
+| 2,000 coflows of 10 flows of 1 KB | 0.56 | 0.21 | 0.11 | 2.32 |
+| 10 flows of 10 MB | 1.92 | 0.89 | 0.65 | 3.60 |
+
+Only a receiver's repair competes with those fan-ins. The others leave through its idle egress port.
