@@ -29,7 +29,7 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
       handler_(handler),
       accept_resume_time_(listener_ ? Time() : kNever) {}
 
-void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
+void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind) {
   if (token == kFirstToken) return AcceptConnections();
   Connection* connection = FindConnection(token);
   if (connection == nullptr) return;
@@ -38,9 +38,15 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events) {
     MarkDirty(*connection);
   }
   if (epoll_events == EPOLLOUT) return;
+  ReadPacer& pacer = connection->read_pacer;
+  if (is_network_behind && pacer.ShouldSkipRead()) return;
   const auto received = connection->reader.Receive(
-      connection->socket->Get(), scratch_.GetMutableBytes(),
-      [&](ipc::Frame& frame) { return HandleFrame(*connection, frame); });
+      connection->socket->Get(),
+      scratch_.GetMutableBytes().first(pacer.StartRead(scratch_.GetSize())),
+      [&](ipc::Frame& frame) {
+        pacer.NoteFrame(ipc::kFrameHeaderBytes + frame.body.size());
+        return HandleFrame(*connection, frame);
+      });
   if (received) return;
   if (received.error().code == ErrorCode::kInvalidArgument) {
     LogClientWarning(fmt::format("closed a connection of uid {}: {}", connection->uid,

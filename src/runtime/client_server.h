@@ -9,6 +9,7 @@
 #include "runtime/client_output.h"
 #include "runtime/credentials.h"
 #include "runtime/listener.h"
+#include "runtime/read_pacer.h"
 #include "store/executor.h"
 
 namespace coflow {
@@ -51,8 +52,8 @@ class ClientServer {
 
   // Serves a connected, nonblocking socket.
   void AddConnection(ipc::Descriptor socket);
-  // Does a bounded amount of work.
-  void HandleEvent(uint64_t token, uint32_t epoll_events);
+  // Does a bounded amount of work. See ReadPacer for `is_network_behind`.
+  void HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind = false);
   // These two never call the handler, and ignore a client that is gone.
   void SendReply(RequestHandle handle, NodeReply reply);
   void SendAdminReply(RequestHandle handle, Result<std::string> result_json);
@@ -80,6 +81,7 @@ class ClientServer {
     UserUsage* usage = nullptr;
     std::shared_ptr<ipc::Descriptor> socket;
     ipc::FrameReader reader;
+    ReadPacer read_pacer;
     ClientOutput output;
     // While there is a job, `output` only collects what follows the job's.
     std::shared_ptr<OutputJob> job;

@@ -150,12 +150,14 @@ void Daemon::RunIteration(std::span<const epoll_event> events) {
   ++wakeup_count_;
   const Time start_time = now_ = Clock::now();
   if (!events.empty()) timer_.NoteWakeUp(start_time);
+  socket_delay_ = {};
   link_->Receive(now_, HasToken(events, kLinkToken), [this](const ReceivedDatagram& datagram) {
     if (Prober::IsProbe(datagram.plaintext)) return prober_.HandleDatagram(*link_, datagram);
     // The time must not precede the datagram's departure, or the time_left in a lead's answer would
     // put a watcher's deadline too late. This thread can be descheduled within a batch.
     now_ = Clock::now();
     if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.plaintext);
+    socket_delay_ = now_ - datagram.arrival;
     node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
     node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},
                           datagram.plaintext);
@@ -193,7 +195,7 @@ void Daemon::ServeClients(std::span<const epoll_event> events) {
     const Time now = Clock::now();
     if (!slice_end) slice_end = now + kClientTimeSlice;
     if (now > *slice_end) return;
-    clients_->HandleEvent(event.data.u64, event.events);
+    clients_->HandleEvent(event.data.u64, event.events, socket_delay_ > ReadPacer::kMaxSocketDelay);
   }
 }
 

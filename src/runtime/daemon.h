@@ -126,6 +126,7 @@ class Daemon final : private Environment, private RequestHandler {
   BootId boot_id_ = 0;
   Time start_time_;
   Time now_;
+  Duration socket_delay_{};  // Of the last datagram of this iteration.
   Time node_timeout_ = kNever;
   uint64_t wakeup_count_ = 0;
   Histogram iteration_seconds_{kIterationSecondsBounds};
