@@ -166,7 +166,12 @@ void ScriptedJob::ScheduleStep(Task& task, Time time) {
 }
 
 bool ScriptedJob::RetryStep(Task& task) {
-  if (++task.failure_count == kMaxFailureCount) return false;
+  if (++task.failure_count == kMaxFailureCount) {
+    // A job that gives up a flow ends the coflow, which would otherwise wait for it.
+    const ScriptedStep& step = task.steps.front();
+    if (step.action == Action::kSend) task.steps.push_back({Action::kCancel, step.host});
+    return false;
+  }
   ScheduleStep(task, std::max(cluster_.GetTime(), Time(scenario_.last_heal)) + kRetryDelay);
   return true;
 }
