@@ -31,7 +31,7 @@ constexpr double kMinAdmittedPart = 0.03;
 
 }  // namespace
 
-void ThresholdController::Share::Decay(double seconds) {
+void FlowShare::Decay(double seconds) {
   peak = std::max(peak * std::exp(-seconds / kPeakShareSeconds), recent);
   recent *= std::exp(-seconds / kRecentShareSeconds);
 }

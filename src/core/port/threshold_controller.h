@@ -12,6 +12,14 @@
 
 namespace coflow {
 
+// A count of flows for each unit of share weight.
+struct FlowShare {
+  void Decay(double seconds);
+
+  double recent = 0;
+  double peak = 0;  // The largest value of `recent` in the last seconds.
+};
+
 class ThresholdController {
  public:
   // The resource is offered `flow_count` flows of a query, or as much work that is never shed.
@@ -26,18 +34,11 @@ class ThresholdController {
   void VisitThresholds(absl::FunctionRef<void(uint32_t uid, double threshold)> visit) const;
 
  private:
-  // A count of flows for each unit of share weight.
-  struct Share {
-    void Decay(double seconds);
-
-    double recent = 0;
-    double peak = 0;  // The largest value of `recent` in the last seconds.
-  };
   struct User {
     void MoveThreshold(Duration elapsed);
 
-    Share share;
-    Share offered_share;  // Includes the shed queries that this host sees.
+    FlowShare share;
+    FlowShare offered_share;  // Includes the shed queries that this host sees.
     uint32_t min_weight = kMaxWeight;
     // The logarithm of the part of the lightest coflows that is admitted; absent if all are.
     std::optional<double> threshold;
@@ -47,7 +48,7 @@ class ThresholdController {
   };
 
   absl::btree_map<uint32_t, User> users_;
-  Share other_share_;
+  FlowShare other_share_;
 };
 
 }  // namespace coflow
