@@ -67,7 +67,8 @@ tasks do end at 3.7 s, against 8 to 9 s. But the bytes then take longer:
   hosts share one disk. Most flows are just under 1 MiB, so they go through the log, which wrote 1.8 to 2.0
   times their size; larger flows wrote 1.1 times.
 - **Bulk yields to gathers.** A shuffle that is far ahead of its deadline keeps the queues under 1 ms on hosts
-  that also carry queries. That cut a bare all-to-all from 1.8 to 0.75 GB/s.
+  that also carry queries. That cut a bare all-to-all from 1.8 to 0.75 GB/s. That delay included time in the
+  daemons' own sockets, which congestion control has since learned to ignore; the 10 GB run was not repeated.
 
 The group-by itself takes 55 s of task time, or 3.5 s on 16 workers, and reading takes 2.6 s more. With the
 sends that is 9.8 s even if the transfer is free, and the target is 10 s. Reaching it needs a disk for each
