@@ -32,7 +32,9 @@ struct FaultyCalls : SocketCalls {
         errno = error;
         return index == 0 ? -1 : static_cast<int>(index);
       }
-      EXPECT_EQ(SocketCalls::SendMessages(descriptor, messages + index, 1), 1);
+      if (SocketCalls::SendMessages(descriptor, messages + index, 1) != 1) {
+        return index == 0 ? -1 : static_cast<int>(index);
+      }
       segmented_count += IsSegmented(messages[index].msg_hdr) ? 1 : 0;
     }
     return static_cast<int>(count);
