@@ -215,4 +215,8 @@ int RunQueryLoad(int argc, char** argv) {
 }  // namespace
 }  // namespace coflow
 
-int main(int argc, char** argv) { return coflow::RunQueryLoad(argc, argv); }
+int main(int argc, char** argv) try {
+  return coflow::RunQueryLoad(argc, argv);
+} catch (const std::exception& error) {
+  coflow::ExitWithError(error.what());
+}

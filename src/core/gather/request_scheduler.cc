@@ -14,6 +14,8 @@ constexpr int kSpreadDeviationCount = 3;
 // if all coflows together need it for the second share.
 constexpr double kContendedTimeoutShare = 0.005;
 constexpr double kBusyTimeoutShare = 0.25;
+// A separate grant costs its shard a second wake-up, which a shorter handler time does not justify.
+constexpr Duration kMinSlowHandlerTime = 1ms;
 
 }  // namespace
 
@@ -62,7 +64,7 @@ PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
 }
 
 bool RequestScheduler::IsSlowHandler(Duration handler_time) const {
-  return handler_time > ingress_.GetPortTime(
+  return handler_time > kMinSlowHandlerTime && handler_time > ingress_.GetPortTime(
                             ComputePayloadWork(services_, services_.options.port_buffer_bytes / 4));
 }
 
@@ -184,12 +186,13 @@ bool RequestScheduler::GrantNext(Lane lane) {
   const std::optional<Duration> port_delay = ingress_.TryReserve(work * count + spare_work, lane);
   if (!port_delay) return false;
   ingress_.ReleaseReservation(spare_work, /*has_arrived=*/false);
+  if (headroom > 0 && is_port_busy_) ingress_.NoteBufferLimit();
   GrantShards(count, grant, work, *port_delay);
   return true;
 }
 
 double RequestScheduler::ComputeHeadroom(PortWork work) const {
-  const uint64_t buffer_size = services_.options.port_buffer_bytes;
+  const uint64_t buffer_size = ingress_.EstimateBufferSize();
   if (!IsSizeKnown() || table_.GetCount(ShardState::kHeld) == 0 ||
       ingress_.GetReservedWork().wire_bytes < buffer_size * 3 / 4) {
     return 0;
@@ -212,6 +215,7 @@ bool RequestScheduler::GrantRetry(Lane lane) {
   const PortWork work = EstimateGrantWork(grant.size);
   const std::optional<Duration> port_delay = ingress_.TryReserve(work, lane);
   if (!port_delay) return false;
+  ingress_.NoteGrant(work.wire_bytes, /*is_resend=*/!shard.needs_body);
   writer_.SendRetry(shard, grant);
   MarkSent(shard, ShardState::kAwaited, work, services_.now + *port_delay);
   return true;
@@ -224,6 +228,7 @@ void RequestScheduler::GrantShards(size_t count, const ReplyGrant& grant, PortWo
     if (order_[next_index_]->state <= ShardState::kUngranted) order_[index++] = order_[next_index_];
   }
   const std::span<Shard* const> shards = std::span(order_).first(count);
+  ingress_.NoteGrant(work.wire_bytes * count, /*is_resend=*/false);
   writer_.SendRequests(shards, grant);
   const Time wait_time = services_.now + port_delay + ingress_.GetPortTime(work * count) / 2;
   for (Shard* shard : shards) MarkSent(*shard, ShardState::kAwaited, work, wait_time);

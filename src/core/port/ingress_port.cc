@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kMinQueueDatagrams = 12;
 constexpr Duration kMaxQueueTime = 4ms;
 // Below this share of the port, bursts beyond the configured port buffer are tried.
-constexpr double kMinUsableShare = 0.85;
+constexpr double kMinUsableShare = 0.98;
 // Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
 constexpr Duration kForegroundMemory = 100ms;
 // The uplink monitor needs probes at least this often, in multiples of their least spacing.

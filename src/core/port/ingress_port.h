@@ -68,6 +68,12 @@ class IngressPort {
   bool TryCharge(WindowCharge& charge, uint64_t size, Lane lane);
   // Call after each grant. Resends show that the bursts of grants are too large.
   void NoteGrant(uint64_t size, bool is_resend) { burst_limit_.NoteGrant(size, is_resend); }
+  // The configured port buffer, or more once larger bursts have passed without loss.
+  [[nodiscard]] uint64_t EstimateBufferSize() const {
+    return static_cast<uint64_t>(services_.options.port_buffer_bytes * burst_limit_.GetFactor());
+  }
+  // Call when a busy port is paced below its rate to protect that buffer.
+  void NoteBufferLimit() { burst_limit_.NoteLimit(); }
   // `size` new bytes arrived from `sender`. Those beyond `charge` are late if `was_granted`.
   void NoteArrival(WindowCharge& charge, HostId sender, uint64_t size, bool was_granted);
   // The charged bytes are no longer expected soon.
