@@ -27,6 +27,7 @@ def run_gathers(args: argparse.Namespace, is_embedded: bool, seed: int) -> Resul
         args.bin / "peer_query_load",
         f"--hosts={args.hosts}",
         f"--hosts-per-process={args.hosts_per_process}",
+        f"--shards-per-host={args.shards_per_host}",
         f"--rate={args.rate}",
         f"--duration-s={args.duration_s}",
         f"--seed={seed}",
@@ -49,7 +50,8 @@ def main() -> None:
     parser.add_argument("--address", default="127.77.0.1", help="a loopback address to bind")
     parser.add_argument("--link-mbps", type=float, default=10_000, help="of each host")
     parser.add_argument("--mtu", type=int, default=1500, help="of each host")
-    parser.add_argument("--hosts", type=int, default=448, help="each has one shard of a query")
+    parser.add_argument("--hosts", type=int, default=448, help="in the cluster")
+    parser.add_argument("--shards-per-host", type=int, default=1, help="of one query, at most")
     parser.add_argument("--hosts-per-process", type=int, default=1, help="of the jobs")
     parser.add_argument("--rate", type=float, default=200, help="queries per second, in total")
     parser.add_argument("--duration-s", type=float, default=8, help="of each run")

@@ -2,8 +2,8 @@
 // CPU time as one JSON object. Unlike `coflow bench` it keeps no history and its handlers take no
 // time, so the CPU time is that of the library and the nodes.
 //
-// Arrivals are Poisson and open-loop. A query has a request of 200 bytes, 100 to 400 shards on
-// different hosts (at most one for each host), 50 KB to 5 MB of replies and a timeout of 20 to 300
+// Arrivals are Poisson and open-loop. A query has a request of 200 bytes, 100 to 400 shards
+// (by default at most one for each host), 50 KB to 5 MB of replies and a timeout of 20 to 300
 // ms. Every byte of every reply is verified.
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -33,6 +33,7 @@ struct LoadOptions {
   uint32_t host_count = 128;
   uint32_t hosts_per_process = 1;
   uint32_t caller_count = 0;
+  uint32_t shards_per_host = 1;
   double queries_per_second = 100;
   double warmup_seconds = 3;
   double duration_seconds = 5;
@@ -95,13 +96,16 @@ class Job {
   void StartQuery(Time start_time, bool is_measured) {
     std::uniform_real_distribution uniform;
     const Time deadline = start_time + FromSeconds(0.02 + 0.28 * uniform(random_));
-    const uint32_t shard_count = std::min<uint32_t>(100 + random_() % 301, hosts_.size());
+    const uint32_t shard_count =
+        std::min<uint32_t>(100 + random_() % 301, hosts_.size() * options_.shards_per_host);
     const Query query{random_(), 5e4 * std::pow(100, uniform(random_)) / shard_count};
     shared_.offered_count += is_measured ? 1 : 0;
     shared_.flow_count += is_measured ? shard_count : 0;
     GatherOptions gather{.service = "search", .request = EncodeRequest(query, kRequestBytes)};
     std::ranges::shuffle(hosts_, random_);
-    for (const HostId host : std::span(hosts_).first(shard_count)) gather.shards.push_back({host});
+    for (size_t index = 0; index < shard_count; ++index) {
+      gather.shards.push_back({hosts_[index % hosts_.size()]});
+    }
     gather.timeout = deadline - Clock::now();
     client_->GatherAsync(
         gather,
@@ -181,6 +185,8 @@ int RunQueryLoad(int argc, char** argv) {
   app.add_flag("--embedded", options.is_embedded, "Run each node in its job's process");
   app.add_option("--hosts", options.host_count)->check(CLI::Range(1, 4000));
   app.add_option("--hosts-per-process", options.hosts_per_process)->check(CLI::Range(1, 4000));
+  app.add_option("--shards-per-host", options.shards_per_host, "Of one query, at most")
+      ->check(CLI::Range(1, 400));
   app.add_option("--callers", options.caller_count, "The hosts that start queries; 0 for all");
   app.add_option("--rate", options.queries_per_second, "Queries per second of all callers")
       ->check(CLI::Range(1.0, 1e4));

@@ -64,7 +64,8 @@ PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
 }
 
 bool RequestScheduler::IsSlowHandler(Duration handler_time) const {
-  return handler_time > kMinSlowHandlerTime && handler_time > ingress_.GetPortTime(
+  return handler_time > kMinSlowHandlerTime &&
+         handler_time > ingress_.GetPortTime(
                             ComputePayloadWork(services_, services_.options.port_buffer_bytes / 4));
 }
 
