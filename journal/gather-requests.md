@@ -92,10 +92,12 @@ Counting idle time showed that the busiest port idled for 2.5% of the time in wh
 kept the worst case of each grant that was made before the sample. Returning it left 0.8%, and gained about 0.2
 points. Also refunding every idle gap gained nothing more.
 
-**mixed** stays 1.3 to 1.7 points below the fluid model. Its gathers alone miss 52 times against the model's
+**mixed** stays 1.3 to 2.0 points below the fluid model. Its gathers alone miss 52 times against the model's
 45, and adding the fan-outs or the bulk shuffle adds at most 3 to that gap. Adding the stored shuffles makes it 110 against
 88, presumably because each of their flows announces itself out of turn. Less unscheduled payload for them gave
-+0.2 and 0.0 on two seeds; spreading their announcements more, or less, gave nothing.
++0.2 and 0.0 on two seeds; spreading their announcements more, or less, gave nothing. No
+unscheduled payload at all for their flows above 150 bytes gave +0.3 on both seeds, for 5% more datagrams. That would
+not close the gap, and stored coflows are limited by CPU on real hosts, so it was not kept.
 
 ## A sender's port as the bottleneck
 
