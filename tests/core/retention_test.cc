@@ -71,6 +71,19 @@ TEST_F(RetentionTest, OneUserCannotFillTheStorageQuota) {
   EXPECT_EQ(Finish(refused.watch).GetLast<StatusUpdate>()->miss_reason, MissReason::kRefused);
 }
 
+TEST_F(RetentionTest, BurstOfBulkOpensDoesNotDelayAShortCoflow) {
+  constexpr size_t kBulkCount = 20'000;
+  cluster->RunFor(1s);
+  for (size_t index = 0; index < kBulkCount; ++index) {
+    Coflow bulk = Create(0, {.timeout = 600s, .flows = {{0, 0, 1}}});
+    Open(bulk);
+  }
+  cluster->RunFor(10ms);
+  ExpectOnTime(Launch(0, {.timeout = 100ms, .flows = {{0, 0, 1}}}, kSize));
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHost(0).GetMetrics().running_lead_coflows, kBulkCount);
+}
+
 TEST_F(RetentionTest, SmallClustersSurviveTheLossOfEachDisk) {
   for (const HostId host_count : {2, 3}) {
     Start({.host_count = host_count});

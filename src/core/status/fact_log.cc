@@ -93,6 +93,7 @@ void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
 // Only a quorum is asked to sync. The spare witness gets the same changes later, with others,
 // unless the commit is overdue.
 void FactLog::RequestWitnessSyncs(Duration sync_delay) {
+  if (awaited_sequence_ <= committed_sequence_) commit_time_ = services_.now;
   awaited_sequence_ = last_sequence_;
   std::list<WitnessLink>& links = group_.GetLinks();
   const bool has_spare = group_.GetWriteQuorum() < links.size() &&
@@ -131,6 +132,7 @@ void FactLog::AdvanceCommit() {
   while (!uncommitted_changes_.empty() &&
          uncommitted_changes_.front().sequence <= committed_sequence_) {
     uncommitted_changes_.pop_front();
+    commit_time_ = services_.now;
   }
   while (!hedge_times_.empty() && hedge_times_.begin()->second <= committed_sequence_) {
     hedge_times_.erase(hedge_times_.begin());
@@ -254,6 +256,12 @@ void FactLog::AdvanceCatchUp() {
   on_caught_up_();
 }
 
+bool FactLog::IsBacklogged() const {
+  constexpr uint64_t kMaxAwaitedChangeCount = 128;
+  return awaited_sequence_ > committed_sequence_ + kMaxAwaitedChangeCount &&
+         services_.now < commit_time_ + services_.options.outcome_timeout;
+}
+
 std::optional<Error> FactLog::GetWriteError() const {
   if (auto error = log_.GetStore().GetWriteError()) {
     return Error{ErrorCode::kResourceExhausted, std::move(error->message)};
@@ -311,17 +319,18 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
   return times;
 }
 
-// A witness read its clock after the session was requested.
+// A witness read its clock after the session was requested, and shortly before its last response.
 std::optional<Time> FactLog::ImportTime(const std::vector<ClockTime>& times) const {
+  std::optional<Time> earliest;
   for (const ClockTime& time : times) {
     if (time.clock_id == services_.options.clock_id) return time.time;
     for (const WitnessLink& link : group_.GetLinks()) {
-      if (link.HasSession() && link.response.clock.clock_id == time.clock_id) {
-        return link.request_time + (time.time - link.response.clock.time);
-      }
+      if (!link.HasSession() || link.response.clock.clock_id != time.clock_id) continue;
+      earliest = std::min({earliest.value_or(kNever), time.time - link.clock_offset,
+                           link.request_time + (time.time - link.response.clock.time)});
     }
   }
-  return std::nullopt;
+  return earliest;
 }
 
 }  // namespace coflow

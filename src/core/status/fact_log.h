@@ -53,6 +53,8 @@ class FactLog final : private WitnessGroup::Delegate {
 
   // The smoothed latency of a commit without a sync delay.
   [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_; }
+  // Whether commits progress, but a new one would wait behind many changes.
+  [[nodiscard]] bool IsBacklogged() const;
   // The cause, if new coflows should be refused because their facts could not be committed.
   [[nodiscard]] std::optional<Error> GetWriteError() const;
   // For a request that has timed out: adds a cause on this host, if there is one.
@@ -106,6 +108,7 @@ class FactLog final : private WitnessGroup::Delegate {
   uint64_t last_sequence_ = 0;
   uint64_t awaited_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
+  Time commit_time_;  // Of the last commit, or of the start of the wait for the next.
   std::deque<FactChange> uncommitted_changes_;
   std::deque<Waiter> waiters_;  // They wait only for the witnesses.
   // When the spare witness is asked to sync too, unless the sequence is committed by then.

@@ -32,6 +32,7 @@ Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWr
                          operations_.pop_front();
                          AdvanceOperation(std::move(operation));
                        }),
+      deferral_timer_(services.timers, [this] { StartDeferredOpens(); }),
       recovery_timer_(services.timers, [this] { RecoverSlice(); }) {}
 
 LedCoflow* Lead::FindCoflow(CoflowKey key) {
@@ -78,10 +79,25 @@ void Lead::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
     std::vector<ExpectedFlow>& restored = restored_lists_[ComputeKey(spec)];
     if (restored.size() != spec.flow_count) restored = flows;
   }
-  AdvanceOperation(
-      {[this, builder = FlowListBuilder(spec, std::move(flows)),
-        refusal = std::move(refusal)]() mutable { return AdvanceOpen(builder, refusal); },
-       std::move(on_result)});
+  Operation operation{
+      [this, builder = FlowListBuilder(spec, std::move(flows)),
+       refusal = std::move(refusal)]() mutable { return AdvanceOpen(builder, refusal); },
+      std::move(on_result)};
+  // A bulk Open commits a fact, so a burst of them would delay the commits of short coflows.
+  if (!IsBulk(spec) || !IsCurrentLead(services_, spec) || !facts_.IsBacklogged()) {
+    return AdvanceOperation(std::move(operation));
+  }
+  deferred_opens_.push_back(std::move(operation));
+  deferral_timer_.SetIfEarlier(services_.now + kSliceInterval);
+}
+
+void Lead::StartDeferredOpens() {
+  for (size_t count = 0;
+       count < kSliceSize / 16 && !deferred_opens_.empty() && !facts_.IsBacklogged(); ++count) {
+    AdvanceOperation(std::move(deferred_opens_.front()));
+    deferred_opens_.pop_front();
+  }
+  if (!deferred_opens_.empty()) deferral_timer_.Set(services_.now + kSliceInterval);
 }
 
 Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, const std::optional<Error>& refusal) {

@@ -52,6 +52,7 @@ class Lead {
   Result<bool> AdvanceOpen(FlowListBuilder& builder, const std::optional<Error>& refusal);
   Result<bool> AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time expiry);
   void AdvanceOperation(Operation operation);
+  void StartDeferredOpens();
   void RecoverSlice();
   void HandleSilentReceiver(HostId receiver);
   void ForgetCoflow(CoflowKey key);
@@ -70,6 +71,8 @@ class Lead {
   std::vector<CoflowKey> ended_keys_;
   std::deque<Operation> operations_;
   Timer operation_timer_;
+  std::deque<Operation> deferred_opens_;
+  Timer deferral_timer_;
 
   std::optional<CoflowKey> recovery_cursor_ = 0;  // Absent once the recovery is over.
   std::map<CoflowKey, std::vector<ExpectedFlow>> restored_lists_;

@@ -35,7 +35,8 @@ LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)
       spec_(spec),
       key_(key),
       deadline_(Duration(spec.rank)),
-      timer_(GetServices().timers, [this] { HandleTimeout(); }) {
+      timer_(GetServices().timers, [this] { HandleTimeout(); }),
+      clock_timer_(GetServices().timers, [this] { CorrectDeadline(); }) {
   lead_.running_keys_.insert(key);
 }
 
@@ -51,6 +52,11 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     // The new version supersedes any decision that the earlier incarnation left uncommitted.
     state_ = LeadState::kResuming;
+    if (std::ranges::count(fact.deadline, GetServices().options.clock_id, &ClockTime::clock_id) ==
+        0) {
+      witnessed_deadline_ = fact.deadline;
+      ScheduleDeadlineCorrection();
+    }
     decided_.Merge({.decision = Status::kDemoted});
     WriteFact();
     AwaitCommit([](LedCoflow& coflow) {
@@ -70,6 +76,23 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
 }
 
 NodeServices& LedCoflow::GetServices() const { return lead_.services_; }
+
+void LedCoflow::ScheduleDeadlineCorrection() {
+  const Time now = GetServices().now;
+  if (deadline_ > now + kLazyDelay) clock_timer_.Set(now + (deadline_ - now) * 3 / 4);
+}
+
+// This host's clock may be slower than the witnesses'. A commit yields fresh readings of theirs.
+void LedCoflow::CorrectDeadline() {
+  if (decided_.HasEnded()) return;
+  WriteFact();
+  AwaitCommit([](LedCoflow& coflow) {
+    const auto deadline = coflow.lead_.facts_.ImportTime(coflow.witnessed_deadline_);
+    coflow.deadline_ = std::min(coflow.deadline_, deadline.value_or(kNever));
+    coflow.ScheduleDeadlineCorrection();
+    coflow.Decide();
+  });
+}
 
 Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
   NodeServices& services = GetServices();

@@ -70,6 +70,8 @@ class LedCoflow {
   [[nodiscard]] bool IsResumable() const { return IsBulk(spec_) && list_.digest != 0; }
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
+  void ScheduleDeadlineCorrection();
+  void CorrectDeadline();
   void CountReceivers();
   void StartRunning();
   void SetMonitoring(bool is_monitoring);
@@ -123,6 +125,8 @@ class LedCoflow {
   Time end_time_;  // Of the announcement, or of the recovery if that was in an earlier incarnation.
   Time expiry_;
   Timer timer_;
+  std::vector<ClockTime> witnessed_deadline_;  // Only after a reboot.
+  Timer clock_timer_;
 };
 
 }  // namespace coflow
