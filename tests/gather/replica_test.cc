@@ -13,6 +13,16 @@ TEST_F(GatherTest, RetriesBypassARelayThatForwardsNothing) {
   EXPECT_EQ(calls.size(), 100);
 }
 
+TEST_F(GatherTest, FirstRequestAfterAHandshakeNeedsNoSecondGrant) {
+  Start({.host_count = 2});
+  cluster->RunFor(1h);
+  cluster->GetHost(1).Kill();
+  ASSERT_TRUE(cluster->GetHost(1).Start());
+  cluster->RunFor(10s);
+  ExpectComplete(Launch({.timeout = 100ms, .shards = {{1}}}));
+  EXPECT_EQ(GetLeadMetrics().grants_sent, 0);
+}
+
 TEST_F(GatherTest, SlowHandlersAreNotPolledOnceTheirLatencyIsKnown) {
   Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
   handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 60ms}; };
