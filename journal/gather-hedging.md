@@ -66,7 +66,9 @@ sender announces its reply. The grant that answers was issued after that announc
 With clocks up to 8% off, second grants on uniform traffic rise from 0.06 to 0.12 a flow, and all gathers complete.
 
 The first reading was the weak point. It came from the lead's first request, however delayed, which broke P3 in about
-one campaign seed in a few thousand. It now comes from a Pong that returned within 100 ms.
+one campaign seed in a few thousand. It now comes from a Pong that returned within 100 ms. My first version of
+that left the Pong's time at zero. The simulator starts without handshakes and hid the bug; on 2,000 hosts on
+separate machines, second grants rose from 1.6% to 7.5% of the flows, which matches one for each pair of hosts.
 
 This strict estimate must not be used as a measure of queueing. While shedding used it, an idle cluster with slewed
 clocks shed 73% of its gathers.

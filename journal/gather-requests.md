@@ -86,7 +86,8 @@ report one sum, at two more datagrams a flow; that was not built.
 
 A wrong guess: the model said that the estimate's margin does not matter, so I removed it, and fanin fell from
 94.3 to 93.4. The real plan sees the estimate after every reply from the eighth on, and any one high value
-demotes for good. The margin is one standard error until the sample is whole, and then half of one.
+demotes for good. The margin is one standard error until the sample is whole, and then half of one. It stays at
+one for a service with outliers, which gained 0.7 and 0.1 points on two seeds of heavy-tailed.
 
 Counting idle time showed that the busiest port idled for 2.5% of the time in which it had work. The pacer
 kept the worst case of each grant that was made before the sample. Returning it left 0.8%, and gained about 0.2

@@ -56,8 +56,9 @@ PortWork RequestScheduler::EstimateGrantWork(uint32_t granted_size) const {
 }
 
 PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
-  const bool is_partial = sample_.GetCount() < services_.options.gather.sample_size;
-  return HasSample() ? sample_.EstimateWork(reply_count, (is_partial ? 2 : 1) * kSampleMargin)
+  // The standard error of a small or heavy-tailed sample is itself uncertain.
+  const bool is_uncertain = sample_.GetCount() < GetSampleSize() || history_.HasOutliers();
+  return HasSample() ? sample_.EstimateWork(reply_count, (is_uncertain ? 2 : 1) * kSampleMargin)
                      : ComputeReplyWork(services_,
                                         history_.HasStableSize() ? history_.GetTypicalSize() : 0) *
                            reply_count;
