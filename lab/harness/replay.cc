@@ -172,6 +172,8 @@ void Replay::IssueTask(Task task) {
     if (restored.mapped()) return FinishRequest(client_.GetTime(), task);
     task.is_retry = true;
   }
+  // A killed process loses its last events, so its history can lack a request that it made.
+  task.is_retry |= trace_.coflows[task.coflow].start < options_.first_open_time;
   const CoflowSpec spec = live_coflows_.at(task.coflow).spec;
   const ReplayRequest request{.id = next_sequence_++, .host = task.host, .coflow = task.coflow};
   requests_.emplace(request.id, task);
