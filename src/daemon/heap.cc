@@ -28,6 +28,8 @@ constexpr size_t kSmallPageHeapBytes = 16 << 20;
 // host must also supply the memory. So a growing heap has its next block ready, and another thread
 // touches it in advance. See journal/event-loop-stalls.md.
 constexpr size_t kSpareBlockBytes = 16 << 20;
+// A smaller heap is probably settling at its working size, and would never use the block.
+constexpr size_t kMinHeapBytesForSpare = 96 << 20;
 // The rest of a larger block may be capacity that is never used.
 constexpr size_t kMaxPopulatedBytes = 64 << 20;
 
@@ -46,7 +48,8 @@ class HugePageAllocator final : public SysAllocator {
     if ((!is_first && heap_bytes_ <= kSmallPageHeapBytes) || actual_size == nullptr) {
       return base_.Alloc(size, actual_size, alignment);
     }
-    if (is_first || size > kSpareBlockBytes || alignment > kHugePageBytes) {
+    if (heap_bytes_ < kMinHeapBytesForSpare || size > kSpareBlockBytes ||
+        alignment > kHugePageBytes) {
       return AllocateHugePages(size, actual_size, alignment);
     }
     *actual_size = spare_size_;
@@ -62,7 +65,7 @@ class HugePageAllocator final : public SysAllocator {
     if (address == nullptr) return nullptr;
     madvise(address, *actual_size, MADV_HUGEPAGE);  // Only a hint.
     const uint32_t index = new_block_count_;
-    if (index - populated_block_count_ < new_blocks_.size()) {
+    if (*actual_size > kHugePageBytes && index - populated_block_count_ < new_blocks_.size()) {
       new_blocks_[index % new_blocks_.size()] = {static_cast<std::byte*>(address),
                                                  std::min(*actual_size, kMaxPopulatedBytes)};
       ++new_block_count_;

@@ -302,9 +302,7 @@ void Log::FinishWrite(const WriteTask& task) {
     if (!task.keeps_error) write_error_.reset();
     if (task.keeps_error && !task.is_reclaiming)
       retry_frame_bytes_ = std::min(kMaxFrameBytes, 2 * task.frame.header.GetFrameSize());
-    if (task.should_sync && !task.frame.entries.empty()) {
-      last_synced_frame_ = FrameLocation{active_, task.frame.offset};
-    }
+    if (!task.frame.entries.empty()) unsynced_.last_frame_offset = task.frame.offset;
     if (task.should_sync) CommitUnsynced();
     is_reclaim_due_ |= task.keeps_error;
     is_retry_due_ |= task.keeps_error;
@@ -319,6 +317,8 @@ void Log::FinishWrite(const WriteTask& task) {
 void Log::CommitUnsynced() {
   Segment& segment = GetActiveSegment();
   segment.end = write_offset_;
+  if (const auto offset = unsynced_.last_frame_offset)
+    last_synced_frame_ = FrameLocation{active_, *offset};
   std::ranges::copy(unsynced_.relocated_drops, std::back_inserter(segment.drops));
   for (const uint64_t segment_index : unsynced_.retired_segments) RetireSegment(segment_index);
   if (write_error_) ReleaseSpares();

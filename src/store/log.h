@@ -52,6 +52,7 @@ class Log {
     std::vector<DropEntry> relocated_drops;
     std::vector<uint64_t> retired_segments;
     std::vector<Change> changes;
+    std::optional<uint64_t> last_frame_offset;
     size_t indexed_count = 0;  // Of `relocations` and then `changes`, once they are synced.
   };
 

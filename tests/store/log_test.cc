@@ -123,6 +123,18 @@ TEST_F(LogTest, CommitsNothingAfterItsFilesAreOverwritten) {
   }
 }
 
+// Each large record is written early, so each sync has no frame of its own.
+TEST_F(LogTest, DoesNotMistakeARecycledSegmentForAnOverwrittenOne) {
+  Append(1, "first");
+  ASSERT_TRUE(Sync());
+  for (uint64_t key = 2; key < 40; ++key) {
+    store->Drop({key - 1});
+    Append(key, "", MakeText(300'000, key));
+    executor.RunJob(IoLane::kLog);
+    ASSERT_TRUE(Sync()) << store->GetWriteError().value_or(Error{}).message;
+  }
+}
+
 TEST_F(LogTest, ReportsAStalledWriteUntilItFinishes) {
   Append(1, "record");
   store->RequestSync();
