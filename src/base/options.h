@@ -40,7 +40,7 @@ struct TransportOptions {
   double window_buffer_share = 0.6;
   // The window is divided among at most this many flows of a coflow.
   uint32_t overcommit_flow_count = 8;
-  // Where flows are pulled, this many of a receiver's announce themselves, for its estimate.
+  // Has no effect. Cluster files of earlier releases may set it.
   uint32_t sampled_flow_count = 16;
   // The queueing delay that bulk coflows may cause for other traffic...
   Duration bulk_queue_delay = std::chrono::milliseconds(15);

@@ -178,9 +178,9 @@ void Node::PrepareShutdown(Time now) {
 
 NodeMetrics Node::GetMetrics() const {
   NodeMetrics metrics = impl_->services.metrics;
+  impl_->ports.CollectMetrics(metrics);
   impl_->gathers.FillGauges(metrics);
   if (impl_->stored) impl_->stored->AddGauges(metrics);
-  impl_->ports.CollectMetrics(metrics);
   metrics.unreachable_peers = impl_->peers.GetRetryLimiter().CountUnreachablePeers();
   metrics.rtt_ns = impl_->rtt.GetSmoothed().count();
   return metrics;

@@ -223,6 +223,15 @@ TEST_F(ConfigFileTest, ChoosesTheBindAddress) {
   EXPECT_EQ(build("[2001:db8::1]:7400", "", "[2001:db8::2]:7400"), "[2001:db8::1]:7400 1480");
 }
 
+TEST_F(ConfigFileTest, ReadsTheShareWeightsOfUsers) {
+  const std::string user = "[[users]]\nuid = 7\nshare_weight = 2.5\n";
+  const std::string text = FormatClusterConfig(ParseClusterConfig(user + kHost, cluster_path).value());
+  const auto membership = BuildMembership(ParseClusterConfig(text, cluster_path).value());
+  EXPECT_EQ(membership->GetShareWeight(7), 2.5);
+  EXPECT_EQ(membership->GetShareWeight(8), 1);
+  EXPECT_THAT(ParseClusterConfig(user + user + kHost, cluster_path).error().message, HasSubstr("duplicate user uid 7"));
+}
+
 TEST_F(ConfigFileTest, ReadsTheDscpMap) {
   const ClusterConfig config =
       ParseClusterConfig(std::string("[dscp]\nquery = 46\n") + kHost, cluster_path).value();

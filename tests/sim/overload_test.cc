@@ -29,5 +29,17 @@ TEST(OverloadTest, RetransmissionsDoNotAddToTheOverload) {
   }
 }
 
+// The uplinks carry all but the largest tenth of the coflows. If no host yields, most coflows miss.
+TEST(OverloadTest, MostQueriesCrossOverloadedUplinksInTime) {
+  SimulationOptions options;
+  options.workload.name = "racks";
+  options.workload.host_count = 80;
+  options.workload.duration_s = 0.8;
+  options.cluster.fabric.rack_size = 40;
+  const auto result = RunSimulation(options, LoadWorkload(options.workload).value()).value().json;
+  EXPECT_GT(result["on_time_share"], 0.7);
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+}
+
 }  // namespace
 }  // namespace coflow

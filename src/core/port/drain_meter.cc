@@ -56,6 +56,12 @@ Duration DrainMeter::GetQueueingDelay(Time now) const {
          2 * min_batch_time_;
 }
 
+void DrainMeter::LimitIngressGauges(NodeMetrics& metrics) const {
+  if (GetTime(metrics.ingress_capacity_bytes_per_second) <= 1s) return;
+  metrics.ingress_capacity_bytes_per_second = static_cast<uint64_t>(1e9 / nanoseconds_per_byte_);
+  metrics.ingress_bottleneck = static_cast<uint64_t>(Bottleneck::kDisk);
+}
+
 bool DrainMeter::IsFull() const {
   return backlog_bytes_ >= kMinFullBacklogBytes &&
          GetBacklogTime() > kMaxBacklogMultiple * min_batch_time_;

@@ -25,6 +25,8 @@ class DrainMeter {
   [[nodiscard]] Duration GetQueueingDelay(Time now) const;
   // More bytes would only wait for the consumer, where they cannot be reordered.
   [[nodiscard]] bool IsFull() const;
+  // Reports a disk as the ingress bottleneck, if the consumer is slower than the gauges say.
+  void LimitIngressGauges(NodeMetrics& metrics) const;
 
  private:
   void AddBatch(Time now, uint64_t size, Duration time);

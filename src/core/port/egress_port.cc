@@ -64,6 +64,8 @@ void EgressPort::UpdateSlowdown() {
 }
 
 void EgressPort::ProbeIfDue() {
+  // A probe would overtake demoted bytes, and so count them as delivered.
+  if (is_sending_demoted_) return;
   capacity_.ProbeIfDue(transmitter_.GetSentBytes(),
                        planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
 }
@@ -91,6 +93,7 @@ void EgressPort::Poll() {
     if (cpu_time > kMaxSendCpuTime) return yield_timer_.Set(services_.now + 1ns);
     const uint64_t earlier_bytes = transmitter_.GetSentBytes();
     demand->SendNext(lane);
+    is_sending_demoted_ = HasDemotedPriority(demand->GetTerms().status);
     const PortWork work =
         ComputePayloadWork(services_, transmitter_.GetSentBytes() - earlier_bytes);
     cpu_time += capacity_.GetCpuTime(work);

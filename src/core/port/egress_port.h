@@ -61,6 +61,7 @@ class EgressPort {
     transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status, Lane::kDeadline),
                                  frame, payload);
     services_.metrics.payload_bytes_sent += payload.size();
+    is_sending_demoted_ = HasDemotedPriority(status);
     congestion_table_.query_time = services_.now;
     return true;
   }
@@ -85,6 +86,7 @@ class EgressPort {
   PortPlanner planner_;
   absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;
   Timer yield_timer_;
+  bool is_sending_demoted_ = false;  // The last payload had that priority.
   int64_t demand_count_ = 0;
   // What the host had sent at the last count.
   PortWork sent_work_;

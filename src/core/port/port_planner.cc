@@ -75,15 +75,18 @@ void PortPlanner::Remove(Demand& demand) {
   if (demands_.empty()) timer_.Stop();
 }
 
-void PortPlanner::RotateStalledBulk() {
+// The planned demands may all have dead peers, so those with the latest deadlines take turns with the
+// waiting ones.
+void PortPlanner::RotateBulk() {
   if (bulk_demands_.empty() || services_.now < next_rotation_time_) return;
   next_rotation_time_ = services_.now + kBulkRotationInterval;
-  for (const auto& [job, demand] : entries_) {
-    if (!IsBulk(*job.spec) || !job.has_silent_peers ||
-        bulk_demands_.at(job.spec->owner_uid).standby.empty())
-      continue;
-    Remove(*demand);
-    Add(*demand);
+  size_t rotated_count = 0;
+  for (size_t index = entries_.size(); index-- > 0 && rotated_count < kMaxPlannedBulkCount / 8;) {
+    Demand& demand = *entries_[index].second;
+    if (!IsBulk(demand.spec_) || bulk_demands_.at(demand.spec_.owner_uid).standby.empty()) continue;
+    Remove(demand);
+    Add(demand);
+    ++rotated_count;
   }
 }
 
@@ -230,7 +233,7 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
     timer_.Set(std::max(plan.expiry, services_.now + kMinPlanExpiry));
   }
   if (demands_.size() < kMaxPlannedBulkCount) return;
-  RotateStalledBulk();
+  RotateBulk();
   timer_.SetIfEarlier(services_.now + kBulkRotationInterval);
 }
 

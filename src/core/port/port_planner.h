@@ -52,13 +52,13 @@ class PortPlanner {
 
  private:
   // A plan takes time in proportion to its demands, so a user's bulk demands beyond a limit wait
-  // until one of the others finishes or stalls.
+  // for their turn in the plan.
   struct BulkDemands {
     size_t planned_count = 0;
     std::list<Demand*> standby;
   };
 
-  void RotateStalledBulk();
+  void RotateBulk();
   void CountUserLoad(Demand& demand, PortWork total, PortWork service);
   PortJob DescribeJob(Demand& demand);
   void CountWaste(Demand& demand, bool is_rejected);

@@ -22,6 +22,7 @@ class SinkPool {
   // Call before each Poll of the ingress port.
   void Poll();
   ReceiveBuffers& GetBuffers() { return buffers_; }
+  [[nodiscard]] const ReceiveBuffers& GetBuffers() const { return buffers_; }
 
  private:
   friend class FlowSink;

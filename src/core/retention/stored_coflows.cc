@@ -364,6 +364,7 @@ void StoredCoflows::PrepareShutdown() {
 }
 
 void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
+  sinks_.GetBuffers().drain.LimitIngressGauges(metrics);
   metrics.lead_coflows = lead_.GetCoflowCount();
   metrics.inbound_coflows = inventory_.GetUnreleasedCount();
   metrics.receiving_coflows = receiver_.GetCoflowCount();

@@ -52,10 +52,12 @@ InitialGrant ComputeUnscheduledGrant(const Ports& ports, const OutboundGroup& gr
   const CoflowSpec& spec = group.GetSpec();
   const TransportOptions& transport = services.options.transport;
   const uint64_t size = ComputeUnscheduledSize(ports, spec, transfer);
+  // Nobody tells a sender of a demotion before it has announced a flow, so its permission is short.
+  const Time expiry = spec.lead == services.options.host ? kNever : services.now + kMaxUrgentTimeout;
   // The other senders are assumed to resemble this one.
   const uint64_t incast_bytes =
       spec.max_fan_in * ComputePayloadWork(services, size + kAnnouncementExtraBytes).wire_bytes;
-  if (spec.max_fan_in <= 1 || incast_bytes <= services.options.port_buffer_bytes / 8) return {size};
+  if (spec.max_fan_in <= 1 || incast_bytes <= services.options.port_buffer_bytes / 8) return {.size = size, .expiry = expiry};
   const Duration incast_time =
       ComputeWireTime(incast_bytes, ports.GetPeerMbps(transfer.GetReceiver()));
   const Duration window = std::clamp(
@@ -66,7 +68,7 @@ InitialGrant ComputeUnscheduledGrant(const Ports& ports, const OutboundGroup& gr
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   const double position =
       static_cast<double>(group.GetKey() + transfer.GetFlowId() * kGoldenRatio) * 0x1p-64;
-  return {size, Scale(window, position)};
+  return {.size = size, .delay = Scale(window, position), .expiry = expiry};
 }
 
 }  // namespace coflow

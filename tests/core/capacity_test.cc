@@ -1,0 +1,108 @@
+// What the ports measure, and what they do when a resource is overloaded. The simulator is
+// deterministic, so no result depends on the machine that runs the test.
+#include <map>
+#include <set>
+
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+class CapacityTest : public ScenarioTest {
+ protected:
+  static constexpr HostId kSenderCount = 8;
+  static constexpr FabricOptions kFastFabric{.link_mbps = 10'000};
+
+  // Starts a fan-in to host 0 every `interval`.
+  std::vector<Coflow> OfferFanIns(int count, Duration interval, uint64_t flow_size, uint32_t weight = 1) {
+    std::vector<Coflow> coflows;
+    for (int index = 0; index < count; ++index) {
+      coflows.push_back(Launch(0, {.timeout = 200ms, .weight = weight, .flows = MakeFanIn(0, 1, kSenderCount)}, flow_size));
+      cluster->RunFor(interval);
+    }
+    return coflows;
+  }
+  int64_t CountComplete(const std::vector<Coflow>& coflows) {
+    return std::ranges::count_if(coflows, [&](const Coflow& coflow) {
+      return GetStatuses(coflow.watch).back() == Status::kComplete;
+    });
+  }
+};
+
+TEST_F(CapacityTest, SlowPathIsMeasuredAndItsRecoveryIsNoticed) {
+  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric});
+  for (const uint64_t path_mbps : {200, 100, 400}) {
+    cluster->GetFabric().SetImpairments(0, {.path_mbps = path_mbps});
+    OfferFanIns(60, 15ms, 100'000);
+    const NodeMetrics metrics = GetHost(0).GetMetrics();
+    EXPECT_NEAR(metrics.ingress_capacity_bytes_per_second * 8e-6, path_mbps, path_mbps / 10.0);
+    EXPECT_EQ(metrics.ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kPath));
+  }
+}
+
+TEST_F(CapacityTest, SlowSenderDoesNotLowerTheCapacityOfItsReceiver) {
+  Start({.host_count = 64, .fabric = {.link_mbps = 1000}});
+  cluster->GetFabric().SetImpairments(1, {.path_mbps = 20});
+  OfferFanIns(20, 50ms, 100'000);
+  EXPECT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
+}
+
+TEST_F(CapacityTest, SlowCpuIsNamed) {
+  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric, .datagram_cpu_time = 50us, .last_slow_host = 0});
+  OfferFanIns(20, 20ms, 100'000);
+  const NodeMetrics metrics = GetHost(0).GetMetrics();
+  EXPECT_EQ(metrics.ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kCpu));
+  EXPECT_NEAR(metrics.ingress_capacity_bytes_per_second, 1538 / 50e-6, 4e6);
+}
+
+TEST_F(CapacityTest, OverloadedDiskShedsLightCoflowsAndRecovers) {
+  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric, .store_kind = StoreKind::kTiming});
+  GetHost(0).GetDisk().SetOptions({.bytes_per_second = 16e6});
+  // The disk takes 200 coflows a second, and 1,000 are offered.
+  OfferFanIns(800, 1ms, 10'000);
+  const std::vector<Coflow> light = OfferFanIns(1000, 1ms, 10'000);
+  const NodeMetrics metrics = GetHost(0).GetMetrics();
+  const std::vector<Coflow> heavy = OfferFanIns(3, 1ms, 10'000, /*weight=*/1000);
+  EXPECT_GT(CountComplete(light), 120);
+  EXPECT_EQ(CountComplete(heavy), 3);
+  EXPECT_GT(metrics.coflows_shed, 1000);
+  EXPECT_EQ(metrics.ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kDisk));
+  cluster->RunFor(1s);
+  EXPECT_EQ(CountComplete(OfferFanIns(20, 20ms, 10'000)), 20);
+}
+
+TEST_F(CapacityTest, PauseShedsNothing) {
+  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric, .datagram_cpu_time = 50us});
+  OfferFanIns(200, 10ms, 2000);
+  GetHost(0).Pause();
+  OfferFanIns(50, 10ms, 2000);
+  GetHost(0).Resume();
+  OfferFanIns(100, 10ms, 2000);
+  EXPECT_EQ(GetHost(0).GetMetrics().coflows_shed, 0);
+}
+
+TEST_F(CapacityTest, DeadSenderOfManyBulkCoflowsDoesNotBlockAnother) {
+  for (int index = 0; index < 300; ++index) Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 200'000);
+  cluster->RunFor(100ms);
+  GetHost(1).Pause();
+  ExpectOnTime(Launch(0, {.timeout = 5s, .flows = MakeFanIn(0, 5, 1)}, 200'000));
+}
+
+TEST_F(CapacityTest, PayloadQueueDependsOnlyOnThePriorityAndTheClass) {
+  Start({.host_count = kSenderCount + 1});
+  std::map<bool, std::set<int>> queues_by_demotion;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    HasFrame<DataFrame>(datagram, [&](const DataFrame& frame) {
+      return queues_by_demotion[frame.status == Status::kDemoted].insert(datagram.queue).second;
+    });
+    return true;
+  });
+  // The second coflow cannot finish in time.
+  for (const uint64_t flow_size : {5000, 1'000'000}) CountComplete(OfferFanIns(1, 1ms, flow_size));
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_THAT(queues_by_demotion[false], testing::ElementsAre(kQueryQueue));
+  EXPECT_THAT(queues_by_demotion[true], testing::ElementsAre(kDemotedQueue));
+}
+
+}  // namespace
+}  // namespace coflow
