@@ -44,11 +44,14 @@ The simulator's overloads were all caused by the queries themselves. Real daemon
 - A user who retried each refusal at once looked lighter than its victims, so they were shed. Shed queries now
   count against their user. That user's 23,000 refused Opens a second still saturated the lead, because a shed
   stored coflow is recorded at the witnesses.
+- A load that had only just started looked like growth, and a user with few large flows looked light. Bytes now
+  count as flows, and queries must take 30% of the CPU, at its lowest recent cost, before any is shed for it.
+  With that and the pacing of clients' requests, the victims of either kind of user had 90% to 100% on time and no
+  refusal (processes on one loaded machine, two runs).
 
 ## What remains
 
 When every CPU is the bottleneck, a gather needs the strictest of 21 noisy thresholds, and the cluster oscillates.
 Stored coflows do worse than gathers at a receiver's CPU: their senders start without asking the lead, so the first
 100 ms of an overload fill the socket with over a second of work. The admitted misses above 1% are mostly admitted
-at the last moment. Removing the pacing by CPU cost, which real hosts needed, cost the receiver's CPU at 10 times
-about 35 points in the simulator.
+at the last moment. Figures at 10 times vary by tens of points between seeds.

@@ -225,11 +225,13 @@ TEST_F(ConfigFileTest, ChoosesTheBindAddress) {
 
 TEST_F(ConfigFileTest, ReadsTheShareWeightsOfUsers) {
   const std::string user = "[[users]]\nuid = 7\nshare_weight = 2.5\n";
-  const std::string text = FormatClusterConfig(ParseClusterConfig(user + kHost, cluster_path).value());
+  const std::string text =
+      FormatClusterConfig(ParseClusterConfig(user + kHost, cluster_path).value());
   const auto membership = BuildMembership(ParseClusterConfig(text, cluster_path).value());
   EXPECT_EQ(membership->GetShareWeight(7), 2.5);
   EXPECT_EQ(membership->GetShareWeight(8), 1);
-  EXPECT_THAT(ParseClusterConfig(user + user + kHost, cluster_path).error().message, HasSubstr("duplicate user uid 7"));
+  EXPECT_THAT(ParseClusterConfig(user + user + kHost, cluster_path).error().message,
+              HasSubstr("duplicate user uid 7"));
 }
 
 TEST_F(ConfigFileTest, ReadsTheDscpMap) {

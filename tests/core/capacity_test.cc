@@ -14,10 +14,13 @@ class CapacityTest : public ScenarioTest {
   static constexpr FabricOptions kFastFabric{.link_mbps = 10'000};
 
   // Starts a fan-in to host 0 every `interval`.
-  std::vector<Coflow> OfferFanIns(int count, Duration interval, uint64_t flow_size, uint32_t weight = 1) {
+  std::vector<Coflow> OfferFanIns(int count, Duration interval, uint64_t flow_size,
+                                  uint32_t weight = 1) {
     std::vector<Coflow> coflows;
     for (int index = 0; index < count; ++index) {
-      coflows.push_back(Launch(0, {.timeout = 200ms, .weight = weight, .flows = MakeFanIn(0, 1, kSenderCount)}, flow_size));
+      coflows.push_back(
+          Launch(0, {.timeout = 200ms, .weight = weight, .flows = MakeFanIn(0, 1, kSenderCount)},
+                 flow_size));
       cluster->RunFor(interval);
     }
     return coflows;
@@ -48,7 +51,10 @@ TEST_F(CapacityTest, SlowSenderDoesNotLowerTheCapacityOfItsReceiver) {
 }
 
 TEST_F(CapacityTest, SlowCpuIsNamed) {
-  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric, .datagram_cpu_time = 50us, .last_slow_host = 0});
+  Start({.host_count = kSenderCount + 1,
+         .fabric = kFastFabric,
+         .datagram_cpu_time = 50us,
+         .last_slow_host = 0});
   OfferFanIns(20, 20ms, 100'000);
   const NodeMetrics metrics = GetHost(0).GetMetrics();
   EXPECT_EQ(metrics.ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kCpu));
@@ -82,7 +88,8 @@ TEST_F(CapacityTest, PauseShedsNothing) {
 }
 
 TEST_F(CapacityTest, DeadSenderOfManyBulkCoflowsDoesNotBlockAnother) {
-  for (int index = 0; index < 300; ++index) Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 200'000);
+  for (int index = 0; index < 300; ++index)
+    Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 200'000);
   cluster->RunFor(100ms);
   GetHost(1).Pause();
   ExpectOnTime(Launch(0, {.timeout = 5s, .flows = MakeFanIn(0, 5, 1)}, 200'000));

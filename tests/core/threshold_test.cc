@@ -9,8 +9,9 @@ namespace {
 constexpr Duration kThresholdStep = 5ms;
 
 // Runs an overload of one second, in which user i offers `flow_counts[i]` flows in each step.
-std::vector<uint32_t> ListShedUsers(const std::vector<double>& flow_counts, double bulk_flow_count = 0,
-                                    const Membership& membership = {}, const UsualRates* rates = nullptr) {
+std::vector<uint32_t> ListShedUsers(const std::vector<double>& flow_counts,
+                                    double bulk_flow_count = 0, const Membership& membership = {},
+                                    const UsualRates* rates = nullptr) {
   ThresholdController controller;
   for (int step = 0; step < 200; ++step) {
     for (uint32_t uid = 0; uid < flow_counts.size(); ++uid) {

@@ -31,6 +31,10 @@ class CpuMeter {
     if (services_.now >= expiry_) return {};
     return Duration(static_cast<int64_t>(ComputeCostBytes(work) * nanoseconds_per_byte_));
   }
+  // The same at the lowest cost that the loop has recently had, saturated or not.
+  [[nodiscard]] Duration GetMinTime(PortWork work) const {
+    return Duration(static_cast<int64_t>(ComputeCostBytes(work) * min_nanoseconds_per_byte_));
+  }
 
  private:
   static constexpr size_t kSampleCount = 4;
@@ -52,6 +56,7 @@ class CpuMeter {
   uint32_t saturated_count_ = 0;  // Of consecutive periods.
   double utilization_ = 0;
   double nanoseconds_per_byte_ = 0;
+  double min_nanoseconds_per_byte_ = 0;
   Time busy_expiry_ = Time::min();
   Time expiry_ = Time::min();
 };

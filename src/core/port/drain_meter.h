@@ -20,6 +20,7 @@ class DrainMeter {
   [[nodiscard]] Duration GetTime(uint64_t size) const {
     return Duration(static_cast<int64_t>(size * nanoseconds_per_byte_));
   }
+  [[nodiscard]] uint64_t GetBacklogBytes() const { return backlog_bytes_; }
   [[nodiscard]] Duration GetBacklogTime() const { return GetTime(backlog_bytes_); }
   // For how long bytes wait for the consumer, beyond its fixed latency.
   [[nodiscard]] Duration GetQueueingDelay(Time now) const;

@@ -17,6 +17,9 @@ constexpr int kPathDelayMultiple = 2;
 // A steady queue that costs no deadline is no overload, so shedding begins only at this multiple of
 // the tolerable delay.
 constexpr double kMinDelayPressure = 2.5;
+// Queries that take less than this share of a CPU or of a disk's backlog are not shed for it.
+constexpr double kMinQueryShare = 0.3;
+constexpr std::chrono::duration<double> kRecentWorkWindow = 200ms;
 // This many bytes cost about as much as one more flow.
 constexpr double kBytesPerFlowCost = 8192;
 
@@ -52,9 +55,15 @@ Error MakeOverloadError(const DemotionCause& cause) {
 void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_shed) {
   mean_timeout_ += (spec.timeout - mean_timeout_) / 64;
   const uint32_t flow_count = IsIngressResource(resource) ? spec.max_fan_in : 1;
+  if (!is_shed) recent_flow_count_ += flow_count;
+  CountFlows(spec, ListResources(resource), flow_count, is_shed);
+}
+
+void LoadShedder::CountFlows(const CoflowSpec& spec, std::span<const uint32_t> ids,
+                             double flow_count, bool is_shed) {
   if (!is_shed) usual_rates_.NoteFlows(spec.owner_uid, flow_count);
   if (resources_.empty()) return;
-  for (const uint32_t id : ListResources(resource)) {
+  for (const uint32_t id : ids) {
     const auto found = resources_.find(id);
     if (found != resources_.end())
       found->second.controller.NoteQuery(spec, flow_count, *services_.options.membership, is_shed);
@@ -62,7 +71,14 @@ void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_s
 }
 
 void LoadShedder::NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint64_t size) {
-  if (resources_.empty() || CanShed(spec)) return;
+  if (CanShed(spec)) {
+    static constexpr std::array kIds{kCpuResource, kPathResource, kIngressResource, kEgressResource,
+                                     kDiskResource};
+    recent_bytes_ += size;
+    if (size > 0) CountFlows(spec, kIds, size / kBytesPerFlowCost, /*is_shed=*/false);
+    return;
+  }
+  if (resources_.empty()) return;
   for (const uint32_t id : {kCpuResource, kPathResource, kDiskResource}) {
     const auto found = resources_.find(id);
     if (found != resources_.end())
@@ -88,10 +104,36 @@ void LoadShedder::NotePressure(uint32_t resource, double pressure, Bottleneck bo
   entry.detector.AddSample(services_.now, pressure);
 }
 
+void LoadShedder::NoteDiskBacklog(Duration delay, uint64_t size) {
+  disk_backlog_bytes_ = size;
+  NoteDelay(kDiskResource, delay);
+}
+
+bool LoadShedder::IsOverloadedByQueries(uint32_t id, const Resource& resource) const {
+  const bool is_port = id == kIngressResource || id == kEgressResource;
+  if (!resource.detector.IsOverloaded(services_.now, is_port ? 1 : kMinDelayPressure)) return false;
+  if (id == kDiskResource) return recent_bytes_ > kMinQueryShare * disk_backlog_bytes_;
+  return resource.bottleneck != Bottleneck::kCpu || query_cpu_share_ > kMinQueryShare;
+}
+
+void LoadShedder::AgeRecentWork(Duration elapsed) {
+  // Besides its bytes, a flow takes its announcement and a request or a receipt.
+  const PortWork work =
+      ComputePayloadWork(services_, recent_bytes_) +
+      PortWork{kDatagramOverheadBytes, 1} * static_cast<uint64_t>(2 * recent_flow_count_);
+  // The peak is kept, because requests that expire in a long queue are not counted.
+  query_cpu_share_ = std::max(cpu_.GetMinTime(work) / (kRecentWorkWindow + elapsed / 2),
+                              query_cpu_share_ * std::exp(-(elapsed / (10 * kRecentWorkWindow))));
+  const double decay = std::exp(-(elapsed / kRecentWorkWindow));
+  recent_flow_count_ *= decay;
+  recent_bytes_ *= decay;
+}
+
 void LoadShedder::Poll() {
   const Time now = services_.now;
   if (now < update_time_ + kThresholdInterval) return;
   const Duration elapsed = now - std::exchange(update_time_, now);
+  AgeRecentWork(elapsed);
   usual_rates_.Update(elapsed, /*is_calm=*/resources_.empty());
   if (resources_.empty() && table_.IsEmpty()) return;
   const HostId self = services_.options.host;
@@ -103,13 +145,8 @@ void LoadShedder::Poll() {
     if (entry.first == kCpuResource) {
       pressure = std::max(pressure, kFullUtilizationPressure * std::pow(cpu_.GetUtilization(), 2));
     }
-    resource.controller.Update(
-        elapsed, pressure,
-        resource.detector.IsOverloaded(
-            now, entry.first == kIngressResource || entry.first == kEgressResource
-                     ? 1
-                     : kMinDelayPressure),
-        IsHandlerResource(entry.first) ? nullptr : &usual_rates_);
+    resource.controller.Update(elapsed, pressure, IsOverloadedByQueries(entry.first, resource),
+                               IsHandlerResource(entry.first) ? nullptr : &usual_rates_);
     resource.controller.VisitThresholds([&](uint32_t uid, double threshold) {
       table_.Add(self, {.scope = {self, uid, entry.first},
                         .bottleneck = resource.bottleneck,

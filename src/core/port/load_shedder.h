@@ -43,6 +43,7 @@ class LoadShedder {
   void NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint64_t size);
   // A datagram or a call has waited for `resource` for `delay`.
   void NoteDelay(uint32_t resource, Duration delay);
+  void NoteDiskBacklog(Duration delay, uint64_t size);
   // See OverloadDetector for `pressure`.
   void NotePressure(uint32_t resource, double pressure, Bottleneck bottleneck);
   void HandleThreshold(HostId peer, const ThresholdFrame& frame) { table_.Add(peer, frame); }
@@ -62,12 +63,23 @@ class LoadShedder {
     ThresholdController controller;
   };
 
+  // Whether the resource is overloaded, and queries take enough of it to be the cause.
+  [[nodiscard]] bool IsOverloadedByQueries(uint32_t id, const Resource& resource) const;
+  void AgeRecentWork(Duration elapsed);
+  void CountFlows(const CoflowSpec& spec, std::span<const uint32_t> ids, double flow_count,
+                  bool is_shed);
+
   NodeServices& services_;
   const CpuMeter& cpu_;
   ThresholdTable table_;
   UsualRates usual_rates_;
   absl::btree_map<uint32_t, Resource> resources_;  // Only those that have recently had pressure.
   Duration mean_timeout_ = 100ms;
+  // Of all queries, summed with exponential forgetting.
+  double recent_flow_count_ = 0;
+  double recent_bytes_ = 0;
+  double query_cpu_share_ = 0;
+  uint64_t disk_backlog_bytes_ = 0;
   Time update_time_;
 };
 

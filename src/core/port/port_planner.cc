@@ -75,8 +75,8 @@ void PortPlanner::Remove(Demand& demand) {
   if (demands_.empty()) timer_.Stop();
 }
 
-// The planned demands may all have dead peers, so those with the latest deadlines take turns with the
-// waiting ones.
+// The planned demands may all have dead peers, so those with the latest deadlines take turns with
+// the waiting ones.
 void PortPlanner::RotateBulk() {
   if (bulk_demands_.empty() || services_.now < next_rotation_time_) return;
   next_rotation_time_ = services_.now + kBulkRotationInterval;

@@ -139,7 +139,9 @@ void Receiver::HandlePortEvents() {
   // A failing disk refuses coflows anyway, and a threshold would outlast the failure.
   if (const Duration delay = sinks_.GetBuffers().drain.GetQueueingDelay(services_.now);
       delay <= 0s || !log_.GetStore().GetWriteError()) {
-    ports_.GetShedder().NoteDelay(kDiskResource, delay);
+    const DrainMeter& drain = sinks_.GetBuffers().drain;
+    ports_.GetShedder().NoteDiskBacklog(drain.GetQueueingDelay(services_.now),
+                                        drain.GetBacklogBytes());
   }
   for (Proposal& proposal : std::exchange(proposals_, {})) {
     if (ReceivedCoflow* coflow = FindCoflow(proposal.key))

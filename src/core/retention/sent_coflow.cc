@@ -204,6 +204,7 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
   constexpr size_t kMaxOfferHeaderBytes = 150;
   constexpr uint64_t kMaxSmallOfferBytes = 350;
   constexpr uint8_t kLossesBeforeProbing = 3;
+  const Time payload_expiry = flow.send_time + 40ms;
   ++services_.metrics.offers_retransmitted;
   Transmitter& transmitter = sender_.ports_.GetTransmitter();
   const HostId receiver = flow.GetReceiver();
@@ -212,8 +213,7 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
   // missed a demotion.
   const Time earliest_deadline =
       std::min(deadline_, latest_deadline_ - Scale(spec.timeout, kClockRateTolerance));
-  if (flow.state == SendState::kAcknowledged ||
-      services_.now > flow.send_time + kMaxUrgentTimeout || IsOver() ||
+  if (flow.state == SendState::kAcknowledged || services_.now > payload_expiry || IsOver() ||
       (services_.now > earliest_deadline && !spec.finish_late)) {
     return transmitter.SendWithPayload(receiver, kControlQueue,
                                        OfferFrame{GetKey(), flow.GetAttempt(), 0, spec}, {});
@@ -226,8 +226,9 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
   }
   // One datagram tests the path without risking an incast.
   flow.Announce(
-      {std::min<uint64_t>(ComputeUnscheduledGrant(sender_.ports_, *this, flow).size,
-                          transmitter.GetMaxPlaintextSize(receiver) - kMaxOfferHeaderBytes)});
+      {.size = std::min<uint64_t>(ComputeUnscheduledGrant(sender_.ports_, *this, flow).size,
+                                  transmitter.GetMaxPlaintextSize(receiver) - kMaxOfferHeaderBytes),
+       .expiry = payload_expiry});
 }
 
 void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {

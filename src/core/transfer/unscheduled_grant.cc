@@ -53,11 +53,13 @@ InitialGrant ComputeUnscheduledGrant(const Ports& ports, const OutboundGroup& gr
   const TransportOptions& transport = services.options.transport;
   const uint64_t size = ComputeUnscheduledSize(ports, spec, transfer);
   // Nobody tells a sender of a demotion before it has announced a flow, so its permission is short.
-  const Time expiry = spec.lead == services.options.host ? kNever : services.now + kMaxUrgentTimeout;
+  const Time expiry =
+      spec.lead == services.options.host ? kNever : services.now + kMaxUrgentTimeout;
   // The other senders are assumed to resemble this one.
   const uint64_t incast_bytes =
       spec.max_fan_in * ComputePayloadWork(services, size + kAnnouncementExtraBytes).wire_bytes;
-  if (spec.max_fan_in <= 1 || incast_bytes <= services.options.port_buffer_bytes / 8) return {.size = size, .expiry = expiry};
+  if (spec.max_fan_in <= 1 || incast_bytes <= services.options.port_buffer_bytes / 8)
+    return {.size = size, .expiry = expiry};
   const Duration incast_time =
       ComputeWireTime(incast_bytes, ports.GetPeerMbps(transfer.GetReceiver()));
   const Duration window = std::clamp(
