@@ -154,8 +154,8 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
                  .is_first_contact = !entry.has_answered_other_incarnation,
                  .has_other_incarnation = !is_verified && entry.boot_id != 0,
                  .is_host_duplicated = IsDuplicated(origin.peer),
-                 .hold_time = services_.socket_delay,
-                 .sent_time = services_.now};
+                 .sent_time = services_.now,
+                 .hold_time = services_.socket_delay};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
     entry.last_probe_time = services_.now;
     pong.ping = MakePing(origin.peer);
