@@ -43,6 +43,10 @@ acknowledgements of statuses about 2.7 MB. Simulator, two traces of 8 s (seeds 1
 | That, and sizes estimated 1.5 standard errors low | 87.7, 86.5 |
 | That, and flows up to 400 bytes over the allowance sent whole, instead of 200 | 87.7, 86.1 |
 | The last row, sizes 1 standard error low, and Offers spread over 40% of the timeout | 87.2, 86.5 |
+| The 400 bytes alone | 87.1, 86.3 |
+| That, without the uplink monitor and the window for demoted queries | 87.3, 86.4 |
+| That, and half of the time allowed for the commit | 87.4, 86.5 |
+| **That, and no demotion sent for a small flow that awaits its first grant** | 87.9, 86.9 |
 
-Only the 400 bytes were kept, because they save 0.2 datagrams a flow. Nothing here approaches the target of 91.
+The last row was kept; the 400 bytes save 0.2 datagrams a flow. Nothing here approaches the target of 91.
 [port-time.md](port-time.md) found that control datagrams that cost nothing would gain 1.9 points.

@@ -112,12 +112,16 @@ void ReceivedCoflow::RelayStatus(HostId sender) {
 // offer soon, and learn of the demotion in the response, so they are told in a second pass.
 void ReceivedCoflow::RelayDemotion() {
   constexpr Duration kSilentSenderDelay = 50ms;
+  constexpr uint64_t kMaxSmallFlowBytes = 16 << 10;
   const Time second_pass_time =
       demotion_time_.value_or(services_.now) + (IsBulk(view_->spec) ? 0ms : kSilentSenderDelay);
   const size_t begin = flow_cursor_.value_or(0);
   const size_t end = std::min(flows_.size(), begin + 4 * kSliceSize);
   for (const Flow& flow : std::span(flows_).subspan(begin, end - begin)) {
-    if (flow.sink ||
+    // A sender that waits for its first grant learns of the demotion from that grant. It is told
+    // sooner only if the flow is large enough to matter in its plan.
+    if ((flow.sink &&
+         (flow.sink->WasGranted() || flow.sink->GetAttempt().size > kMaxSmallFlowBytes)) ||
         (flow.state == InboundFlowState::kExpected && services_.now >= second_pass_time)) {
       RelayStatus(flow.sender);
     }
