@@ -181,10 +181,13 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
   if (frame.result == CopyResult::kAbsent) {
     if (flow == nullptr || flow->state != FlowState::kMissing) return;
     holding->manifest->SetFlowState(*flow, FlowState::kLost);
-    ++services_.metrics.flows_lost;
-    services_.environment.LogWarning(
-        fmt::format("flow {} of coflow {} is lost, and host {} has lost its copy", id.second,
-                    holding->spec.id, peer));
+    // A sender rightly drops its copy of a coflow that missed while this host was down.
+    if (holding->outcome.IsSuccess()) {
+      ++services_.metrics.flows_lost;
+      services_.environment.LogWarning(
+          fmt::format("flow {} of coflow {} is lost, and host {} has lost its copy", id.second,
+                      holding->spec.id, peer));
+    }
     inventory_.NoteChange(id.first);
   } else if (frame.result == CopyResult::kRefused) {
     return task.retry.Start(
