@@ -125,8 +125,10 @@ TEST_F(LogTest, CommitsNothingAfterItsFilesAreOverwritten) {
 
 // Each large record is written early, so each sync has no frame of its own.
 TEST_F(LogTest, DoesNotMistakeARecycledSegmentForAnOverwrittenOne) {
-  Append(1, "first");
-  ASSERT_TRUE(Sync());
+  for (int index = 0; index < 4; ++index) {
+    Append(1, "", MakeText(40'000, 1));
+    ASSERT_TRUE(Sync());
+  }
   for (uint64_t key = 2; key < 40; ++key) {
     store->Drop({key - 1});
     Append(key, "", MakeText(300'000, key));
