@@ -36,6 +36,8 @@ Duration ReceiptSender::GetPostDelay(const Holding& holding) const {
 }
 
 void ReceiptSender::SendSlice(CoflowKey key) {
+  // A sender needs longer for a Receipt than this host does, because it also replies to its job.
+  constexpr Duration kReceiptSliceInterval = 3ms;
   Holding* holding = inventory_.FindHolding(key);
   if (holding != nullptr) {
     Pass& pass = passes_.at(key);
@@ -55,7 +57,7 @@ void ReceiptSender::SendSlice(CoflowKey key) {
     }
     if (pass.next_index < flows.size()) {
       return pass.timer.Set(services_.now +
-                            std::max(kSliceInterval, 2 * transmitter_.GetLinkBacklog()));
+                            std::max(kReceiptSliceInterval, 2 * transmitter_.GetLinkBacklog()));
     }
     if (holding->state == HoldingState::kReleased) inventory_.TrimHolding(*holding);
   }

@@ -52,9 +52,9 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     // The new version supersedes any decision that the earlier incarnation left uncommitted.
     state_ = LeadState::kResuming;
+    witnessed_deadline_ = fact.deadline;
     if (std::ranges::count(fact.deadline, GetServices().options.clock_id, &ClockTime::clock_id) ==
         0) {
-      witnessed_deadline_ = fact.deadline;
       ScheduleDeadlineCorrection();
     }
     decided_.Merge({.decision = Status::kDemoted});
@@ -404,6 +404,11 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
 void LedCoflow::WriteFact() {
   FactLog& facts = lead_.facts_;
   std::vector<ClockTime> deadline = facts.ExportTime(deadline_);
+  // A new incarnation has not yet measured the rates of the witnesses' clocks.
+  for (const ClockTime& earlier : witnessed_deadline_) {
+    const auto time = std::ranges::find(deadline, earlier.clock_id, &ClockTime::clock_id);
+    if (time != deadline.end()) time->time = std::min(time->time, earlier.time);
+  }
   // Only a coflow that can resume needs the deadline after a reboot.
   if (decided_.IsFinal(spec_)) deadline.resize(1);
   facts.ClaimFacts(key_, FactKind::kLead);

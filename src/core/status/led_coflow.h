@@ -125,7 +125,7 @@ class LedCoflow {
   Time end_time_;  // Of the announcement, or of the recovery if that was in an earlier incarnation.
   Time expiry_;
   Timer timer_;
-  std::vector<ClockTime> witnessed_deadline_;  // Only after a reboot.
+  std::vector<ClockTime> witnessed_deadline_;  // As an earlier incarnation recorded it.
   Timer clock_timer_;
 };
 
