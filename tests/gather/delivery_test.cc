@@ -39,6 +39,23 @@ TEST_F(GatherTest, LargeSharedRequestLeavesTheLeadOnceForEachRelay) {
   EXPECT_LT(GetLeadMetrics().payload_bytes_sent, 4.2 * kMaxRequestBytes);
 }
 
+TEST_F(GatherTest, RelayForwardsALargeRequestOnlyWhileItsLeadLives) {
+  Start({.host_count = 17});
+  const GatherRequest request{
+      .timeout = 3s, .shards = MakeShards(16), .requests = {MakeTestPayload(7, kMaxRequestBytes)}};
+  ExpectComplete(Launch(request));
+  EXPECT_LT(GetLeadMetrics().payload_bytes_sent, 4.2 * kMaxRequestBytes);
+
+  // The request takes 360 ms to reach the relays, and then 270 ms to reach the other shards.
+  Launch(request);
+  cluster->RunFor(420ms);
+  cluster->GetHost(0).Kill();
+  cluster->RunFor(100ms);
+  const uint64_t sent_bytes = cluster->SumMetrics().payload_bytes_sent;
+  cluster->RunFor(1s);
+  EXPECT_EQ(cluster->SumMetrics().payload_bytes_sent, sent_bytes);
+}
+
 TEST_F(GatherTest, EachShardGetsItsOwnRequestDespiteLoss) {
   Start({.host_count = 9});
   for (HostId host = 0; host < 9; ++host) cluster->GetFabric().SetImpairments(host, {.loss = 0.03});

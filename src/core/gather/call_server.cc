@@ -78,7 +78,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     download = router_.StartDownload(peer, frame, deadline);
     if (download) return;
   } else if (peer == gather.lead) {
-    router_.Forward(frame, payload, deadline);
+    router_.Forward(frame, payload, {deadline, grant_expiry});
   }
   for (const auto [host, shard_index] : frame.targets) {
     if (host != services_.options.host) continue;

@@ -58,6 +58,11 @@ void MessageSender::RemoveRequests(CoflowKey key) {
   if (group->messages.empty()) groups_.erase(key);
 }
 
+void MessageSender::PermitRelaying(CoflowKey key, Time expiry) {
+  Group& group = *groups_.at(key);
+  group.relay_expiry = std::max(group.relay_expiry, expiry);
+}
+
 Status MessageSender::MergeStatus(CoflowKey key, Status status) {
   auto& [recent_keys, older_keys] = demoted_keys_;
   if (!HasDemotedPriority(status)) {
@@ -74,13 +79,18 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   if (group == nullptr) return false;
   if (frame.status > group->GetTerms().status) MergeStatus(frame.key, frame.status);
   const auto found = group->messages.find({peer, frame.flow_id});
-  if (found == group->messages.end()) return true;
+  const bool grants_bytes = found != group->messages.end() && frame.range.begin < frame.range.end;
   const CoflowSpec& spec = group->GetSpec();
-  const Time expiry = peer == spec.lead
-                          ? clock_.ComputeGrantExpiry(peer, spec.lead_boot_id,
-                                                      Time(Duration(spec.rank)) - frame.time_left,
-                                                      found->second.creation_time)
-                          : ports_.GetServices().now + kGrantLifetime;
+  Time expiry = group->relay_expiry;
+  if (spec.lead == ports_.GetServices().options.host) {
+    expiry = ports_.GetServices().now + kGrantLifetime;
+  } else if (peer == spec.lead) {
+    expiry = clock_.ComputeGrantExpiry(peer, spec.lead_boot_id,
+                                       Time(Duration(spec.rank)) - frame.time_left,
+                                       grants_bytes ? found->second.creation_time : Time::min());
+    PermitRelaying(frame.key, expiry);
+  }
+  if (!grants_bytes) return true;
   found->second.HandleGrant(frame, expiry);
   // A grant for a gather that is still pending suggests that the proposal was lost.
   if (group->proposal && group->GetTerms().status == Status::kPending) {

@@ -32,6 +32,9 @@ class MessageSender {
   Message* Find(CoflowKey key, HostId receiver, FlowId flow_id);
   void Remove(CoflowKey key, HostId receiver, FlowId flow_id);
   void RemoveRequests(CoflowKey key);
+  // Only the lead knows the priority, so the grants of other hosts count only until `expiry`, or
+  // until a later grant of the lead expires. Requires a message of the gather.
+  void PermitRelaying(CoflowKey key, Time expiry);
   // Records that a frame showed `status`, and returns the status with which to send. After a
   // demotion that is kDemoted, also for messages that are added later.
   Status MergeStatus(CoflowKey key, Status status);
@@ -54,6 +57,7 @@ class MessageSender {
     Transmitter& transmitter;
     std::map<std::pair<HostId, FlowId>, Message> messages;
     std::optional<GatherProposalFrame> proposal;
+    Time relay_expiry = Time::min();  // See PermitRelaying.
   };
 
   Group* FindGroup(CoflowKey key);

@@ -8,6 +8,7 @@ namespace {
 // Upper bounds on the encoded sizes, apart from the service's name and the payload.
 constexpr size_t kMaxRequestHeaderBytes = 90;
 constexpr size_t kMaxTargetBytes = 5;
+constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 
 FlowId GetRequestFlowId(const RequestFrame& frame) {
   return kFirstRequestFlowId + frame.targets.front().shard_index;
@@ -39,7 +40,7 @@ size_t RequestRouter::GetMaxInlineSize(HostId peer, size_t target_count,
 }
 
 void RequestRouter::Send(HostId peer, const RequestFrame& frame, PayloadRef& payload,
-                         Time deadline) {
+                         RequestTimes times) {
   Transmitter& transmitter = ports_.GetTransmitter();
   if (!frame.body) return transmitter.Post(peer, frame);
   const RequestBody& body = *frame.body;
@@ -47,11 +48,11 @@ void RequestRouter::Send(HostId peer, const RequestFrame& frame, PayloadRef& pay
     return transmitter.SendWithPayload(peer, kControlQueue, frame, {});
   }
   if (!payload) payload = MemoryPayload::Copy(body.payload);
-  Upload(peer, frame, payload, deadline);
+  Upload(peer, frame, payload, times);
 }
 
 void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& payload,
-                           Time deadline) {
+                           RequestTimes times) {
   const CoflowKey key = frame.gather.GetKey();
   const Bytes bytes = std::exchange(frame.body->payload, {});
   const uint64_t unscheduled_size =
@@ -59,26 +60,43 @@ void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& pa
   frame.body->offer = {bytes.size(), ComputeChecksum(bytes), unscheduled_size};
   ports_.GetTransmitter().SendWithPayload(peer, kControlQueue, frame, {});
   sender_
-      .Add(key, MakeRequestSpec(frame), deadline, frame.status, peer, GetRequestFlowId(frame),
+      .Add(key, MakeRequestSpec(frame), times.deadline, frame.status, peer, GetRequestFlowId(frame),
            payload)
-      .HandleGrant({.range = {0, unscheduled_size}, .status = frame.status},
-                   services_.now + kGrantLifetime);
-  upload_expiry_timers_.try_emplace(key, services_.timers, [this, key] { StopUploads(key); })
-      .first->second.Set(deadline);
+      .HandleGrant({.range = {0, unscheduled_size}, .status = frame.status}, times.grant_expiry);
+  sender_.PermitRelaying(key, times.grant_expiry);
+  Uploads& uploads = uploads_.try_emplace(key, *this, key).first->second;
+  uploads.deadline = times.deadline;
+  uploads.timer.SetIfEarlier(times.deadline);
+  if (frame.targets.front().host != frame.targets.back().host) {
+    uploads.relays.push_back(peer);
+    uploads.timer.SetIfEarlier(services_.now + kRelayRenewalInterval);
+  }
+}
+
+void RequestRouter::HandleUploadTimeout(CoflowKey key) {
+  Uploads& uploads = uploads_.at(key);
+  if (services_.now >= uploads.deadline) return StopUploads(key);
+  const GrantFrame renewal{.key = key,
+                           .flow_id = kFirstRequestFlowId,
+                           .status = sender_.MergeStatus(key, Status::kPending),
+                           .time_left = uploads.deadline - services_.now};
+  for (const HostId relay : uploads.relays) ports_.GetTransmitter().Post(relay, renewal);
+  uploads.timer.Set(uploads.relays.empty() ? uploads.deadline
+                                           : services_.now + kRelayRenewalInterval);
 }
 
 void RequestRouter::StopUploads(CoflowKey key) {
-  if (upload_expiry_timers_.erase(key) > 0) sender_.RemoveRequests(key);
+  if (uploads_.erase(key) > 0) sender_.RemoveRequests(key);
 }
 
-void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, Time deadline) {
+void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, RequestTimes times) {
   std::optional<RequestFrame> copy;
   ForEachTargetHost(frame.targets, [&](HostId host, std::span<const CallTarget> targets) {
     if (host == services_.options.host) return;
     if (!copy) copy = frame;
     copy->targets.assign(targets.begin(), targets.end());
     services_.metrics.requests_relayed += targets.size();
-    Send(host, *copy, payload, deadline);
+    Send(host, *copy, payload, times);
   });
 }
 

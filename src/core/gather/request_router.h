@@ -22,6 +22,12 @@ void ForEachTargetHost(const TargetList& targets, Visitor visit) {
   }
 }
 
+// The limits of a RequestFrame, on this host's clock.
+struct RequestTimes {
+  Time deadline;
+  Time grant_expiry;
+};
+
 class RequestRouter {
  public:
   // A RequestFrame whose offered payload has arrived. The frame refers to the other two fields.
@@ -35,10 +41,10 @@ class RequestRouter {
   RequestRouter(Ports& ports, MessageSender& sender);
 
   // Sends `frame` to `peer`. If it has a body, that holds the whole payload. `payload` is null, or
-  // shares those bytes; it is filled in if the router has to keep them. `deadline` is local.
-  void Send(HostId peer, const RequestFrame& frame, PayloadRef& payload, Time deadline);
+  // shares those bytes; it is filled in if the router has to keep them.
+  void Send(HostId peer, const RequestFrame& frame, PayloadRef& payload, RequestTimes times);
   // Sends `frame` to each other host among its targets.
-  void Forward(const RequestFrame& frame, PayloadRef payload, Time deadline);
+  void Forward(const RequestFrame& frame, PayloadRef payload, RequestTimes times);
   void Forward(const GatherStatusFrame& frame);
   void DemoteUploads(CoflowKey key) { sender_.MergeStatus(key, Status::kDemoted); }
   // Stops sending the payloads of a gather before its deadline.
@@ -71,13 +77,24 @@ class RequestRouter {
     Timer expiry_timer;
   };
 
-  void Upload(HostId peer, RequestFrame frame, const PayloadRef& payload, Time deadline);
+  // The payloads that this host sends for one gather.
+  struct Uploads {
+    Uploads(RequestRouter& owner, CoflowKey key)
+        : timer(owner.services_.timers, [&owner, key] { owner.HandleUploadTimeout(key); }) {}
+
+    Time deadline;
+    std::vector<HostId> relays;  // At the lead, which renews their permission to forward.
+    Timer timer;
+  };
+
+  void Upload(HostId peer, RequestFrame frame, const PayloadRef& payload, RequestTimes times);
+  void HandleUploadTimeout(CoflowKey key);
   void EraseDownload(DownloadId id);
 
   Ports& ports_;
   NodeServices& services_;
   MessageSender& sender_;
-  std::map<CoflowKey, Timer> upload_expiry_timers_;
+  std::map<CoflowKey, Uploads> uploads_;
   ReceiveBuffers buffers_;
   std::vector<Proposal> proposals_;
   std::map<DownloadId, Download> downloads_;

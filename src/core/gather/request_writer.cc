@@ -78,7 +78,7 @@ HostId RequestWriter::SendFrame(RequestFrame& frame, bool has_body) {
     frame.body.emplace(body_).payload = payload->GetResidentBytes();
   }
   const HostId relay = ChooseRelay(frame.targets);
-  router_.Send(relay, frame, payload, request_.deadline);
+  router_.Send(relay, frame, payload, {request_.deadline, services_.now + kGrantLifetime});
   return relay;
 }
 
