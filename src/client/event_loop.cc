@@ -49,7 +49,11 @@ void EventDispatcher::Run(bool is_spare) {
   for (bool has_loop = !is_spare; has_loop || handoff_.Acquire();) {
     current_dispatcher = this;
     const bool has_tasks = !tasks_.IsEmpty() || !blocking_tasks_.empty();
-    if (is_stopping_ && !has_tasks) return handoff_.Stop();
+    if (is_stopping_ && !has_tasks) {
+ is_stopped_ = true;
+ DiscardTasks();
+ return handoff_.Stop();
+}
     HandleEvents(!has_tasks);
     tasks_.Drain([this](const std::function<void()>& task) {
       task();
@@ -103,7 +107,13 @@ void EventDispatcher::Stop() {
 // Every caller signals: an earlier one may have been descheduled before its own signal.
 void EventDispatcher::Post(std::function<void()> task) {
   tasks_.Push(std::move(task));
+  if (is_stopped_) return DiscardTasks();
   if (!IsCurrentThread()) ipc::SignalEvent(wake_event_.Get());
+}
+
+// A Request can outlive its client and still post a task, whose captures would keep this loop alive.
+void EventDispatcher::DiscardTasks() {
+  tasks_.Drain([](const std::function<void()>& /*task*/) {});
 }
 
 void EventDispatcher::Dispatch(std::function<void()> task) {

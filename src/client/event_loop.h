@@ -83,6 +83,7 @@ class EventDispatcher {
   void HandleEvents(bool should_wait);
   // Returns whether this thread still has the loop.
   bool RunBlockingTask();
+  void DiscardTasks();
   void RunTimers();
   void ArmTimer(Time time);
 
@@ -97,6 +98,7 @@ class EventDispatcher {
   EventReceiver node_event_receiver_;
   LoopHandoff handoff_;
   bool is_stopping_ = false;
+  std::atomic<bool> is_stopped_ = false;
   StandbyNotifier notifier_;
   Time armed_time_ = kNever;
   absl::btree_set<std::pair<Time, EventHandler*>> timers_;
