@@ -50,10 +50,10 @@ void EventDispatcher::Run(bool is_spare) {
     current_dispatcher = this;
     const bool has_tasks = !tasks_.IsEmpty() || !blocking_tasks_.empty();
     if (is_stopping_ && !has_tasks) {
- is_stopped_ = true;
- DiscardTasks();
- return handoff_.Stop();
-}
+      is_stopped_ = true;
+      DiscardTasks();
+      return handoff_.Stop();
+    }
     HandleEvents(!has_tasks);
     tasks_.Drain([this](const std::function<void()>& task) {
       task();
@@ -111,7 +111,8 @@ void EventDispatcher::Post(std::function<void()> task) {
   if (!IsCurrentThread()) ipc::SignalEvent(wake_event_.Get());
 }
 
-// A Request can outlive its client and still post a task, whose captures would keep this loop alive.
+// A Request can outlive its client and still post a task, whose captures would keep this loop
+// alive.
 void EventDispatcher::DiscardTasks() {
   tasks_.Drain([](const std::function<void()>& /*task*/) {});
 }
