@@ -42,6 +42,7 @@ struct FlowRecord {
 
 // kFlowList: the payload is an encoded list of ExpectedFlow. Together, the group's records list the
 // flows of an unfinished bulk coflow.
+// kInbound: the payload lists the ids of the flows that were not stored when the coflow ended.
 struct FlowListRecord {
   template <typename Codec>
   void Serialize(Codec& /*codec*/) {}

@@ -84,6 +84,19 @@ TEST_F(RetentionTest, BurstOfBulkOpensDoesNotDelayAShortCoflow) {
   EXPECT_EQ(GetHost(0).GetMetrics().running_lead_coflows, kBulkCount);
 }
 
+TEST_F(RetentionTest, ReadOfAMissedCoflowNamesEveryMissingFlowOrFails) {
+  Coflow coflow = Create(0, {.timeout = 100ms, .flows = MakeFanIn(4, 1, 2)});
+  Open(coflow);
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kSize)), ErrorCode::kMissed);
+  cluster->RunFor(2s);
+  Restart(4);
+  const Log read = GetHost(4).Submit(ReadRequest{coflow.spec});
+  ASSERT_EQ(GetError(read), std::nullopt);
+  EXPECT_THAT(read->GetLast<FlowData>()->missing_flows, ElementsAre(1));
+  Restart(4, /*wipe_disk=*/true);
+  EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
+}
+
 TEST_F(RetentionTest, SmallClustersSurviveTheLossOfEachDisk) {
   for (const HostId host_count : {2, 3}) {
     Start({.host_count = host_count});

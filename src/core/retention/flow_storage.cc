@@ -73,6 +73,10 @@ FlowLocation FlowStorage::AddFlow(const Attempt& attempt, HostId sender, Payload
   return is_blob ? FlowLocation{} : FlowLocation{RestorePayload(std::move(payload))};
 }
 
+void FlowStorage::LogMissingFlows(const std::vector<FlowId>& flow_ids) {
+  AppendRecord(FlowListRecord{}, MemoryPayload::Copy(Encode(flow_ids)));
+}
+
 void FlowStorage::LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size) {
   AppendRecord(FlowRecord{attempt, sender, durable_size}, nullptr);
   if (durable_size > 0) log_.GetStore().RequestSync();

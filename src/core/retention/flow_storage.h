@@ -28,6 +28,7 @@ class FlowStorage {
 
   // Records the durable prefix of a blob, so that a restart does not lose it.
   void LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size);
+  void LogMissingFlows(const std::vector<FlowId>& flow_ids);
   // The prefix of `attempt` that an earlier incarnation left in its blob. Only the first call for a
   // flow can find one.
   uint64_t TakeProgress(const Attempt& attempt);

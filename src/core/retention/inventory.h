@@ -49,7 +49,8 @@ struct Holding {
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
   FlowStorage storage;
-  std::vector<FlowId> missing_flows;  // Listed, and not stored when the coflow ended.
+  // Listed, and not stored when the coflow ended. Empty unless this incarnation had the whole list.
+  std::vector<FlowId> missing_flows;
   uint64_t charged_bytes = 0;
   Time deadline;
   Time end_time;       // See ReceiverFact.

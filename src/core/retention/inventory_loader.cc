@@ -4,6 +4,12 @@
 
 namespace coflow {
 
+void InventoryLoader::RestoreMissingFlows(CoflowKey key, const PayloadRef& payload) {
+  auto flow_ids = DecodeValue<std::vector<FlowId>>(LoadPayload(payload)->GetResidentBytes());
+  Holding* holding = inventory_.FindHolding(key);
+  if (flow_ids && holding != nullptr) holding->missing_flows = std::move(*flow_ids);
+}
+
 void InventoryLoader::RestoreSpec(CoflowKey key, const CoflowSpec& spec) {
   Holding& holding = *inventory_.GetHolding(spec, key);
   holding.storage.MarkLogged();

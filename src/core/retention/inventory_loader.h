@@ -13,6 +13,7 @@ class InventoryLoader {
       : inventory_(inventory), timer_(inventory.services_.timers, [this] { LoadSlice(); }) {}
 
   // For the replay of the log.
+  void RestoreMissingFlows(CoflowKey key, const PayloadRef& payload);
   void RestoreSpec(CoflowKey key, const CoflowSpec& spec);
   // `payload` is the bytes of `flows`, in order.
   void RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows, const PayloadRef& payload);

@@ -163,6 +163,19 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   } else if (operation.kind != Kind::kReadAnyStatus) {
     return facts_.ExplainError(MakeUnknownOutcomeError(spec));
   }
+  if (outcome.IsFailure(spec) && operation.flow_ids.empty() &&
+      (holding == nullptr || (!holding->was_sealed && holding->missing_flows.empty()))) {
+    for (const ExpectedFlow& flow : lead_.ListLateFlows(view.key)) {
+      if (flow.receiver == spec.lead) operation.flow_ids.push_back(flow.id);
+    }
+    if (operation.flow_ids.empty() && operation.kind == Kind::kRead) {
+      return MakeError(ErrorCode::kMissed,
+                       "coflow {} is missed ({}), and this host cannot name the missing flows "
+                       "because it lacks the flow list; pass flow_ids to read any that arrived",
+                       spec.id, GetName(outcome.miss_reason))
+          .value();
+    }
+  }
   if (holding == nullptr || holding->state == HoldingState::kSuspended) {
     return FlowData{.status = operation.data.status,
                     .missing_flows = std::move(operation.flow_ids)};

@@ -4,14 +4,20 @@
 
 #include "core/retention/scrubber.h"
 #include "core/status/follower.h"
+#include "core/status/lead.h"
 #include "core/status/request_table.h"
 
 namespace coflow {
 
 class Readers {
  public:
-  Readers(NodeServices& services, FactLog& facts, Inventory& inventory, Scrubber& scrubber)
-      : services_(services), facts_(facts), inventory_(inventory), scrubber_(scrubber) {}
+  Readers(NodeServices& services, FactLog& facts, const Lead& lead, Inventory& inventory,
+          Scrubber& scrubber)
+      : services_(services),
+        facts_(facts),
+        lead_(lead),
+        inventory_(inventory),
+        scrubber_(scrubber) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
@@ -52,6 +58,7 @@ class Readers {
 
   NodeServices& services_;
   FactLog& facts_;
+  const Lead& lead_;
   Inventory& inventory_;
   Scrubber& scrubber_;
   RequestTable<Operation> operations_;

@@ -174,7 +174,12 @@ void ReceivedCoflow::CloseSlice() {
     }
     if (!missing_flows_.empty()) {
       ReportLateFlows();
-      holding->missing_flows = std::exchange(missing_flows_, {});
+      const size_t missing_count = missing_flows_.size();
+      if (flows_.size() == listed_count_) holding->missing_flows = std::move(missing_flows_);
+      if (holding->state == HoldingState::kOpen && missing_count < flows_.size()) {
+        holding->storage.LogMissingFlows(holding->missing_flows);
+      }
+      missing_flows_.clear();
     }
     if (view_->GetState() == ViewState::kFinished || holding->state < HoldingState::kSealed) {
       Outcome recorded = outcome;

@@ -26,7 +26,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                 [this](Holding& holding, const ManifestFlow& flow) {
                   repairer_.CheckFlow(holding, flow);
                 }),
-      readers_(services_, facts_, inventory_, scrubber_),
+      readers_(services_, facts_, lead_, inventory_, scrubber_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
       receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
@@ -67,7 +67,11 @@ void StoredCoflows::ReplayLog() {
             [&](const FlowBatchRecord& record) {
               loader_.RestoreFlows(key, record.flows, payload);
             },
-            [&](const FlowListRecord& /*record*/) { lead_.RestoreFlowList(key, payload); },
+            [&](const FlowListRecord& /*record*/) {
+              if (group == MakeGroup(key, GroupKind::kFlowList))
+                return lead_.RestoreFlowList(key, payload);
+              loader_.RestoreMissingFlows(key, payload);
+            },
             [&](const FactRecord& record) { get_table(record.owner).Restore(record, payload); },
             [&](const ReplicaRecord& record) {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
