@@ -55,13 +55,16 @@ Error MakeOverloadError(const DemotionCause& cause) {
 void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_shed) {
   mean_timeout_ += (spec.timeout - mean_timeout_) / 64;
   const uint32_t flow_count = IsIngressResource(resource) ? spec.max_fan_in : 1;
-  if (!is_shed) recent_flow_count_ += flow_count;
+  if (!is_shed) {
+    recent_flow_count_ += flow_count;
+    // Bytes do not count here, because an overloaded host moves fewer than usual.
+    usual_rates_.NoteFlows(spec.owner_uid, flow_count);
+  }
   CountFlows(spec, ListResources(resource), flow_count, is_shed);
 }
 
 void LoadShedder::CountFlows(const CoflowSpec& spec, std::span<const uint32_t> ids,
                              double flow_count, bool is_shed) {
-  if (!is_shed) usual_rates_.NoteFlows(spec.owner_uid, flow_count);
   if (resources_.empty()) return;
   for (const uint32_t id : ids) {
     const auto found = resources_.find(id);
