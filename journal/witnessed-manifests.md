@@ -31,3 +31,19 @@ All were found by the simulator's campaign or by black-box tests.
 | In a cluster of two or three, a silent witness is the one loss, so the own disk can be trusted | The witness was only paused, and the own disk was the lost one | The read quorum never shrinks. This costs availability until an operator removes the host |
 | A host with an empty disk finds its facts at the next three hosts | Hosts were added behind it, or those three were replaced long ago | It also queries the next 16 hosts and the 8 lowest ids |
 | A witness's clock can stand in for a rebooted lead's | At 8% skew a flow sent 137 ms after the deadline was complete | The exported deadline allows for the measured rate |
+| Only the owner needs to repair its replicas | On real daemons, all three witnesses of an absent receiver lost their disks in turn | The witnesses of a silent owner refill each other |
+
+## Cost
+
+Simulator, `--api stored` against 0.3.0 with `--movable-senders`, 10 s of each trace with seed 12. The figures include
+all other changes between the two versions.
+
+| Trace | On time, 0.3.0 | On time, now | Datagrams for each flow, 0.3.0 | Now |
+|---|---|---|---|---|
+| fanin | 92.1% | 91.6% | 3.9 | 3.7 |
+| mixed | 92.6% | 92.6% | 4.4 | 4.7 |
+| crossed | 87.8% | 86.7% | 3.5 | 4.1 |
+
+A shuffle pays most, because each of its many receivers commits a manifest. With a round trip of 2.5 ms and syncs of 3 ms,
+the built-in fanin loses 3 points and crossed 4, since the commit is on the critical path. Delaying the acknowledgements of
+statuses gained 0.6 points on crossed in one run, close to the noise, and was not kept.

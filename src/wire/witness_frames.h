@@ -179,4 +179,20 @@ struct WitnessPageFrame {
   }
 };
 
+// Witness to witness, while `owner` is silent: the source's facts in [begin, end). The destination
+// acknowledges it with a frame that has no `witnesses`.
+struct WitnessRefillFrame {
+  HostId owner = kUnknownHost;
+  FactId begin;
+  FactId end;
+  std::optional<WitnessSet> witnesses;
+  std::vector<Fact> facts;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(owner, begin, end, witnesses, facts);
+    codec.Require(begin < end);
+  }
+};
+
 }  // namespace coflow

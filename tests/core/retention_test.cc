@@ -97,6 +97,19 @@ TEST_F(RetentionTest, ReadOfAMissedCoflowNamesEveryMissingFlowOrFails) {
   EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
 }
 
+TEST_F(RetentionTest, FlowsOfAnAbsentReceiverSurviveTheLossOfEveryOtherDiskInTurn) {
+  Start({.host_count = 5});
+  const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = {{0, 2, 1}}}, kSize);
+  ExpectOnTime(coflow);
+  cluster->RunFor(5s);
+  GetHost(2).Kill();
+  for (const HostId host : {1, 3, 4, 0, 1, 3, 2}) {
+    cluster->RunFor(36s);
+    Restart(host, /*wipe_disk=*/true);
+  }
+  EXPECT_THAT(ReadVerified(coflow, 2, kSize), ElementsAre(0));
+}
+
 TEST_F(RetentionTest, SmallClustersSurviveTheLossOfEachDisk) {
   for (const HostId host_count : {2, 3}) {
     Start({.host_count = host_count});

@@ -10,7 +10,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       transmitter_(ports.GetTransmitter()),
       peers_(ports.GetPeers()),
       log_(services_, store),
-      witness_(services_, transmitter_, log_),
+      witness_(services_, transmitter_, peers_, log_),
       facts_(services_, transmitter_, peers_, log_, [this] { HandleCaughtUp(); }),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),

@@ -40,6 +40,9 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
     witness_.HandleWrite(peer, frame);
   }
+  void HandleFrame(HostId peer, const WitnessRefillFrame& frame) {
+    witness_.HandleRefill(peer, frame);
+  }
   void HandleFrame(HostId peer, const WitnessScanFrame& frame) { witness_.HandleScan(peer, frame); }
   void HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     facts_.GetWitnessGroup().HandleState(peer, frame);

@@ -1,6 +1,11 @@
 #include "core/status/witness.h"
 
 namespace coflow {
+namespace {
+
+constexpr Duration kRefillInterval = 1s;
+
+}  // namespace
 
 size_t BoundEncodedSize(const Fact& fact) {
   constexpr size_t kMaxFactHeaderBytes = 36;
@@ -23,7 +28,9 @@ Witness::Replica::Replica(Witness& witness, HostId owner)
                 }),
       idle_timer(witness.services_.timers,
                  [this, &witness, owner] { witness.HandleIdleTimeout(owner, *this); }),
-      discard_timer(witness.services_.timers, [this, &witness] { witness.DiscardFacts(*this); }) {
+      discard_timer(witness.services_.timers, [this, &witness] { witness.DiscardFacts(*this); }),
+      refill_timer(witness.services_.timers,
+                   [this, &witness, owner] { witness.RefillWitnesses(owner, *this); }) {
   idle_timer.Set(witness.services_.now + witness.services_.options.host_loss_timeout);
 }
 
@@ -32,6 +39,71 @@ void Witness::HandleIdleTimeout(HostId owner, Replica& replica) {
   if (replica.table.GetFacts().empty()) return;
   transmitter_.Post(owner, WitnessAckFrame{.result = WriteResult::kNoSession});
   replica.idle_timer.Set(services_.now + services_.options.host_loss_timeout);
+  RefillWitnesses(owner, replica);
+}
+
+void Witness::RefillWitnesses(HostId owner, Replica& replica) {
+  const Membership& membership = *services_.options.membership;
+  if (replica.table.GetFacts().empty() || !membership.Contains(owner)) return;
+  for (const HostId peer : replica.table.GetWitnesses().hosts) {
+    if (peer != services_.options.host && membership.Contains(peer))
+      SendRefill(owner, replica, peer);
+  }
+  replica.refill_timer.Set(services_.now + kRefillInterval);
+}
+
+void Witness::SendRefill(HostId owner, Replica& replica, HostId peer) {
+  Refill& refill = replica.refills[peer];
+  if (refill.boot_id != peers_.GetBootId(peer)) refill = {peers_.GetBootId(peer)};
+  if (refill.cursor == kEndFactId) return;
+  WitnessRefillFrame frame{owner, refill.cursor, kEndFactId, replica.table.GetWitnesses()};
+  frame.facts = ReadPage(replica, peer, frame.begin, frame.end);
+  transmitter_.Post(peer, frame);
+}
+
+// The watermark stays, so the result is no worse than an old disk, which catching up tolerates.
+void Witness::HandleRefill(HostId peer, const WitnessRefillFrame& frame) {
+  if (frame.owner == services_.options.host || !services_.options.membership->Contains(frame.owner))
+    return;
+  Replica& replica = GetReplica(frame.owner);
+  if (!frame.witnesses) {
+    const auto refill = replica.refills.find(peer);
+    if (refill == replica.refills.end() || refill->second.cursor != frame.begin) return;
+    refill->second.cursor = frame.end;
+    return SendRefill(frame.owner, replica, peer);
+  }
+  if (log_.GetStore().GetWriteError()) return;
+  FactTable& table = replica.table;
+  if (replica.session.id == 0 && table.GetWitnesses().epoch <= frame.witnesses->epoch) {
+    if (table.GetWitnesses().epoch < frame.witnesses->epoch) table.SetWitnesses(*frame.witnesses);
+    for (const Fact& fact : frame.facts) {
+      const auto own = table.GetFacts().find(fact.id);
+      if (!fact.value.empty() &&
+          fact.version >
+              (own == table.GetFacts().end() ? table.GetWatermark() : own->second.version)) {
+        table.ApplyChange(fact.id, fact.version, MemoryPayload::Copy(fact.value));
+        replica.refill_timer.SetIfEarlier(services_.now + kRefillInterval);
+      }
+    }
+  }
+  transmitter_.Post(peer, WitnessRefillFrame{frame.owner, frame.begin, frame.end});
+}
+
+std::vector<Fact> Witness::ReadPage(const Replica& replica, HostId peer, const FactId& begin,
+                                    FactId& end) const {
+  std::vector<Fact> facts;
+  const FactTable::Map& table = replica.table.GetFacts();
+  size_t size = 0;
+  for (auto entry = table.lower_bound(begin); entry != table.end() && entry->first < end; ++entry) {
+    const Fact fact{entry->first, entry->second.version, entry->second.value->GetResidentBytes()};
+    size += BoundEncodedSize(fact);
+    if (!facts.empty() && size > GetFactCapacity(transmitter_, peer)) {
+      end = fact.id;
+    } else {
+      facts.push_back(fact);
+    }
+  }
+  return facts;
 }
 
 Witness::Replica& Witness::GetReplica(HostId owner) {
@@ -93,6 +165,8 @@ void Witness::HandleWrite(HostId owner, const WitnessWriteFrame& frame) {
   Replica* replica = FindSession(owner, frame.session);
   if (replica == nullptr || log_.GetStore().GetWriteError()) return;
   replica->idle_timer.Set(services_.now + services_.options.host_loss_timeout);
+  replica->refill_timer.Stop();
+  replica->refills.clear();
   Session& session = replica->session;
   if (frame.first_index > session.applied_count) {
     if (std::exchange(session.reported_gap, session.applied_count) == session.applied_count) return;
@@ -119,19 +193,7 @@ void Witness::HandleScan(HostId owner, const WitnessScanFrame& frame) {
   if (replica == nullptr) return;
   WitnessPageFrame page{frame.session, frame.begin, frame.end};
   if (replica->table.ComputeDigest(frame.begin, frame.end) != frame.digest) {
-    std::vector<Fact>& facts = page.facts.emplace();
-    const FactTable::Map& table = replica->table.GetFacts();
-    size_t size = 0;
-    for (auto entry = table.lower_bound(frame.begin);
-         entry != table.end() && entry->first < page.end; ++entry) {
-      const Fact fact{entry->first, entry->second.version, entry->second.value->GetResidentBytes()};
-      size += BoundEncodedSize(fact);
-      if (!facts.empty() && size > GetFactCapacity(transmitter_, owner)) {
-        page.end = fact.id;
-      } else {
-        facts.push_back(fact);
-      }
-    }
+    page.facts = ReadPage(*replica, owner, page.begin, page.end);
   }
   transmitter_.Post(owner, page);
 }

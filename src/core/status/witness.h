@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "core/peer/peers.h"
 #include "core/peer/transmitter.h"
 #include "core/status/fact_table.h"
 
@@ -11,8 +12,8 @@ namespace coflow {
 
 class Witness {
  public:
-  Witness(NodeServices& services, Transmitter& transmitter, LogWriter& log)
-      : services_(services), transmitter_(transmitter), log_(log) {}
+  Witness(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log)
+      : services_(services), transmitter_(transmitter), peers_(peers), log_(log) {}
 
   // For the replay of the log.
   FactTable& GetTable(HostId owner) { return GetReplica(owner).table; }
@@ -20,6 +21,7 @@ class Witness {
   void HandleOpen(HostId owner, const WitnessOpenFrame& frame);
   void HandleWrite(HostId owner, const WitnessWriteFrame& frame);
   void HandleScan(HostId owner, const WitnessScanFrame& frame);
+  void HandleRefill(HostId peer, const WitnessRefillFrame& frame);
 
   [[nodiscard]] size_t CountFacts() const;
 
@@ -33,6 +35,11 @@ class Witness {
     uint64_t durable_count = 0;
     std::optional<uint64_t> reported_gap;
   };
+  // The progress of sending a replica to one incarnation of another witness.
+  struct Refill {
+    BootId boot_id = 0;
+    FactId cursor;
+  };
   struct Replica {
     Replica(Witness& witness, HostId owner);
 
@@ -42,6 +49,8 @@ class Witness {
     Timer ack_timer;           // Lets the writes of one sync share an acknowledgement.
     Timer idle_timer;          // Finds out whether the owner has replaced this witness.
     Timer discard_timer;
+    std::map<HostId, Refill> refills;
+    Timer refill_timer;  // Runs while the owner is silent.
   };
 
   Replica& GetReplica(HostId owner);
@@ -49,11 +58,18 @@ class Witness {
   Replica* FindSession(HostId owner, uint64_t session);
   void SendState(HostId owner, uint64_t request_id);
   void HandleIdleTimeout(HostId owner, Replica& replica);
+  // A silent owner cannot repair the replica of a witness that restarts, so the others do.
+  void RefillWitnesses(HostId owner, Replica& replica);
+  void SendRefill(HostId owner, Replica& replica, HostId peer);
+  // Returns the facts in [begin, end) that fit in a frame to `peer`, and lowers `end` accordingly.
+  std::vector<Fact> ReadPage(const Replica& replica, HostId peer, const FactId& begin,
+                             FactId& end) const;
   // Erases the facts of an owner that has replaced this witness.
   void DiscardFacts(Replica& replica);
 
   NodeServices& services_;
   Transmitter& transmitter_;
+  Peers& peers_;
   LogWriter& log_;
   std::map<HostId, Replica> replicas_;
 };
