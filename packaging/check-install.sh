@@ -75,7 +75,7 @@ cmake --build consumer/build >/dev/null
 consumer/build/fan_out "${sockets[@]}" | grep -x '2 of 2 shards replied'
 
 echo "--- pkg-config"
-cp "$source_directory/tests/capi/capi_test.c" .
+cp "$source_directory"/tests/capi/{capi_test.c,expect.h} .
 read -ra flags < <(pkg-config --cflags --libs coflow)
 cc -std=c99 capi_test.c "${flags[@]}" -o capi_test
 ./capi_test "${sockets[0]}" "${sockets[1]}"
