@@ -33,7 +33,7 @@ TEST_F(LoadTest, SlowDiskBoundsTheUnscheduledBytesThatWaitForIt) {
     Launch(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 8)}, 30'000);
     cluster->RunFor(500us);
   }
-  EXPECT_GT(GetHost(0).GetMetrics().payload_bytes_received, 60 << 20);
+  EXPECT_GT(GetHost(0).GetMetrics().payload_bytes_received, 63 << 20);
   EXPECT_LT(GetHost(0).GetMetrics().payload_bytes_received, 80 << 20);
 }
 

@@ -30,7 +30,7 @@ TEST_F(ConflictingAttemptTest, AttemptIsNotCopiedWhileAnEarlierOneArrives) {
   EXPECT_EQ(GetError(remote), std::nullopt);
   GetHost(1).Kill();
   Restart(0, /*wipe_disk=*/true);
-  EXPECT_THAT(ReadVerified(coflow, 0, kRemoteSize), ElementsAre());
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
 }
 
 TEST_F(ConflictingAttemptTest, AcknowledgedBlobIsNotReplacedWhileItIsReadBack) {

@@ -80,14 +80,20 @@ TEST_F(LateSendTest, SendAfterTheDeadlineSendsNoBytesAndFailsSoon) {
 }
 
 TEST_F(LateSendTest, UnansweredSenderStopsAtTheDeadlineOfTheLead) {
+  for (const uint64_t flow_size : {5000, 500'000}) {
   Coflow coflow = Create(0, {.timeout = 300ms, .flows = MakeFanIn(0, 1, 1)});
   Open(coflow);
   cluster->RunFor(280ms);
   GetHost(0).Pause();
-  Send(coflow, coflow.flows[0], 5000);
+  Send(coflow, coflow.flows[0], flow_size);
   cluster->RunFor(1s);
-  ASSERT_FALSE(payload_times[ComputeKey(coflow.spec)].empty());
-  EXPECT_LT(payload_times[ComputeKey(coflow.spec)].back(), coflow.deadline + 2 * kLazyTimerSlack);
+  const std::vector<Time>& times = payload_times[ComputeKey(coflow.spec)];
+  // Only the small flow must send bytes without a grant.
+  EXPECT_TRUE(flow_size > 5000 || !times.empty());
+  EXPECT_THAT(times, testing::Each(testing::Lt(coflow.deadline + 2 * kLazyTimerSlack)));
+  GetHost(0).Resume();
+  cluster->RunFor(2s);
+  }
 }
 
 TEST_F(LateSendTest, SendThatIsRepeatedAfterARestartStopsOnceTheLeadHasGreeted) {
@@ -165,6 +171,7 @@ TEST_F(LateSendTest, ReplayedGrantsDoNotReviveARestartedSender) {
   ASSERT_EQ(grants.size(), 2);
   Restart(1);
   cluster->RunFor(100ms);
+  normal_times.clear();
   // The receiver has every byte, so it reports the cancellation only once.
   DropFrames<ReceiptFrame>(1, [](const ReceiptFrame& frame) { return frame.outcome.HasEnded(); });
   for (const SimulatedDatagram& grant : grants) {
@@ -175,7 +182,6 @@ TEST_F(LateSendTest, ReplayedGrantsDoNotReviveARestartedSender) {
   Finish(GetHost(2).Submit(CancelRequest{coflow.spec}));
   cluster->RunFor(150ms);
   EXPECT_EQ(dropped_count, 1);
-  normal_times.clear();
   EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
   EXPECT_THAT(normal_times, testing::IsEmpty());
 }
