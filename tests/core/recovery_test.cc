@@ -37,8 +37,8 @@ TEST_F(ScenarioTest, FixedSendersMaySendLongAfterTheOpen) {
 
 TEST_F(ScenarioTest, EverySenderOfAWideCoflowLearnsOfACancellationBeforeTheDeadline) {
   Start({.host_count = 101});
-  const Coflow coflow = Launch(
-      0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100), .has_fixed_senders = true}, 5000);
+  const Coflow coflow =
+      Launch(0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100), .has_fixed_senders = true}, 5000);
   Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
   for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), ErrorCode::kMissed);
   EXPECT_LT(cluster->GetTime(), coflow.deadline);

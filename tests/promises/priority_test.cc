@@ -81,18 +81,18 @@ TEST_F(LateSendTest, SendAfterTheDeadlineSendsNoBytesAndFailsSoon) {
 
 TEST_F(LateSendTest, UnansweredSenderStopsAtTheDeadlineOfTheLead) {
   for (const uint64_t flow_size : {5000, 500'000}) {
-  Coflow coflow = Create(0, {.timeout = 300ms, .flows = MakeFanIn(0, 1, 1)});
-  Open(coflow);
-  cluster->RunFor(280ms);
-  GetHost(0).Pause();
-  Send(coflow, coflow.flows[0], flow_size);
-  cluster->RunFor(1s);
-  const std::vector<Time>& times = payload_times[ComputeKey(coflow.spec)];
-  // Only the small flow must send bytes without a grant.
-  EXPECT_TRUE(flow_size > 5000 || !times.empty());
-  EXPECT_THAT(times, testing::Each(testing::Lt(coflow.deadline + 2 * kLazyTimerSlack)));
-  GetHost(0).Resume();
-  cluster->RunFor(2s);
+    Coflow coflow = Create(0, {.timeout = 300ms, .flows = MakeFanIn(0, 1, 1)});
+    Open(coflow);
+    cluster->RunFor(280ms);
+    GetHost(0).Pause();
+    Send(coflow, coflow.flows[0], flow_size);
+    cluster->RunFor(1s);
+    const std::vector<Time>& times = payload_times[ComputeKey(coflow.spec)];
+    // Only the small flow must send bytes without a grant.
+    EXPECT_TRUE(flow_size > 5000 || !times.empty());
+    EXPECT_THAT(times, testing::Each(testing::Lt(coflow.deadline + 2 * kLazyTimerSlack)));
+    GetHost(0).Resume();
+    cluster->RunFor(2s);
   }
 }
 
