@@ -11,6 +11,14 @@ constexpr size_t kMaxQueuedChangeCount = 200'000;
 constexpr Duration kUnverifiedQuorumDelay = 500ms;
 constexpr Duration kWriteErrorPollInterval = 100ms;
 
+// Restores the order in which values were written, with the erasures last. A crash then leaves a
+// prefix in which no status lacks its manifest.
+void SortChanges(std::vector<FactChange>& changes) {
+  std::ranges::stable_sort(changes, {}, [](const FactChange& change) {
+    return std::pair(!change.value, change.version);
+  });
+}
+
 }  // namespace
 
 FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -153,6 +161,7 @@ void FactLog::AdvanceCommit() {
 }
 
 void FactLog::HandleSession(WitnessLink& link) {
+  link.differences.clear();
   for (const FactChange& change : uncommitted_changes_) link.stream.AppendChange(change);
   if (awaited_sequence_ > committed_sequence_) link.stream.RequestSync(0s);
 }
@@ -180,14 +189,32 @@ void FactLog::HandleDifference(WitnessLink& link, const WitnessPageFrame& page) 
       link.stream.AppendChange(GetCurrentValue(id));
       continue;
     }
-    differing_ids_.insert(id);
-    if (!claims_.contains({id.key, id.kind})) MergeFact(link, id, fact);
+    link.differences[id] = fact != nullptr
+                               ? FactChange{id, fact->version, MemoryPayload::Copy(fact->value)}
+                               : FactChange{id};
   }
 }
 
-void FactLog::MergeFact(const WitnessLink& link, const FactId& id, const Fact* fact) {
+// A status depends on the facts before it, so a replica is merged whole or not at all.
+void FactLog::HandleScanEnd(WitnessLink& link) {
+  std::vector<FactChange> changes;
+  for (const auto& [id, change] : link.differences) changes.push_back(change);
+  SortChanges(changes);
+  for (const FactChange& change : changes) {
+    if (state_ != CatchUpState::kMerging) {
+      link.stream.AppendChange(GetCurrentValue(change.id));
+      continue;
+    }
+    differing_ids_.insert(change.id);
+    if (!claims_.contains({change.id.key, change.id.kind})) MergeFact(link, change);
+  }
+  link.differences.clear();
+}
+
+void FactLog::MergeFact(const WitnessLink& link, const FactChange& fact) {
+  const FactId& id = fact.id;
   const FactChange own = GetCurrentValue(id);
-  if (fact == nullptr) {
+  if (!fact.value) {
     if (own.version <= link.response.watermark) table_.ApplyChange(id, {}, nullptr);
     return;
   }
@@ -196,12 +223,13 @@ void FactLog::MergeFact(const WitnessLink& link, const FactId& id, const Fact* f
     // The replicas that were compared before lack the fact. One of them may know it to be erased.
     known_version = table_.GetWatermark();
     for (const WitnessLink& other : group_.GetLinks()) {
-      if (other.scan_cursor > id) known_version = std::max(known_version, other.response.watermark);
+      const auto unmerged = other.differences.find(id);
+      const bool has_fact = unmerged != other.differences.end() && unmerged->second.value;
+      if (other.scan_cursor > id && !has_fact)
+        known_version = std::max(known_version, other.response.watermark);
     }
   }
-  if (fact->version > known_version) {
-    table_.ApplyChange(id, fact->version, MemoryPayload::Copy(fact->value));
-  }
+  if (fact.version > known_version) table_.ApplyChange(id, fact.version, fact.value);
 }
 
 // A read quorum suffices if only one disk was lost. A witness that has restarted may have lost a
@@ -233,15 +261,20 @@ void FactLog::AdvanceCatchUp() {
     if (!HasReadQuorum()) return;
     SetState(state_, CatchUpState::kRewriting);
     claims_.clear();
+    for (const FactId& id : std::exchange(differing_ids_, {}))
+      rewrites_.push_back(GetCurrentValue(id));
+    SortChanges(rewrites_);
+    std::ranges::reverse(rewrites_);
   }
   if (state_ == CatchUpState::kRewriting) {
-    for (size_t count = 0; count < kSliceSize / 4 && !differing_ids_.empty(); ++count) {
-      const FactId id = differing_ids_.extract(differing_ids_.begin()).value();
+    for (size_t count = 0; count < kSliceSize / 4 && !rewrites_.empty(); ++count) {
+      const FactId id = rewrites_.back().id;
+      rewrites_.pop_back();
       ApplyChange(id, GetCurrentValue(id).value);
       rewritten_sequence_ = last_sequence_;
       rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();
     }
-    if (!differing_ids_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
+    if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
     SetState(state_, CatchUpState::kCommitting);
     if (rewritten_sequence_ > 0) WaitUntilCommitted(0s, [] {});
   }

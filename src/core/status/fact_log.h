@@ -77,13 +77,14 @@ class FactLog final : private WitnessGroup::Delegate {
 
   void HandleSession(WitnessLink& link) override;
   void HandleDifference(WitnessLink& link, const WitnessPageFrame& page) override;
+  void HandleScanEnd(WitnessLink& link) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
 
   void ApplyChange(const FactId& id, PayloadRef value);
   [[nodiscard]] FactChange GetCurrentValue(const FactId& id) const;
-  // `fact` is null if the witness lacks it.
-  void MergeFact(const WitnessLink& link, const FactId& id, const Fact* fact);
+  // `fact` has no value if the witness lacks it.
+  void MergeFact(const WitnessLink& link, const FactChange& fact);
   void RequestWitnessSyncs(Duration sync_delay);
   void HedgeCommit();
   void AdvanceCommit();
@@ -100,6 +101,7 @@ class FactLog final : private WitnessGroup::Delegate {
   CatchUpState state_ = CatchUpState::kMerging;
   absl::btree_set<std::pair<CoflowKey, FactKind>> claims_;
   absl::btree_set<FactId> differing_ids_;
+  std::vector<FactChange> rewrites_;  // The next one is last.
   Time unverified_quorum_time_ = kNever;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;

@@ -115,7 +115,9 @@ void CoflowView::MergeOutcome(const Outcome& outcome, std::optional<Duration> ti
 
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   follower_.changed_keys_.push_back(key);
-  if (frame.flow_count) flow_count_ = frame.flow_count;
+  // The count only grows, until the flows are moved away.
+  if (frame.flow_count == 0U || (flow_count_ != 0U && frame.flow_count > flow_count_))
+    flow_count_ = frame.flow_count;
   if (frame.unreachable_receiver) unreachable_receiver_ = frame.unreachable_receiver;
   // A lead that cannot decide, because it is catching up or cannot commit, sends no time_left.
   const bool is_decisive =

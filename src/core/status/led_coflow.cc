@@ -500,9 +500,12 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
       found != participants_.end() && found->second.is_watching) {
     frame.query_time = found->second.query_time;
   }
+  // A count of 0 makes the host release its flows, so it must hold however late the frame arrives.
+  const bool is_moved = std::ranges::any_of(
+      moves_, [&](ReceiverMove move) { return move.from == host || move.to == host; });
   if (announced_.IsSuccess()
-          ? !list_.receivers.contains(host)
-          : state_ == LeadState::kRunning && !moves_.empty() && uncommitted_move_count_ == 0) {
+          ? !list_.receivers.contains(host) && (!list_.receivers.empty() || spec_.flow_count == 0)
+          : state_ == LeadState::kRunning && is_moved && uncommitted_move_count_ == 0) {
     frame.flow_count = list_.GetFlows(host).size();
   }
   if (unreachable_receiver_ &&

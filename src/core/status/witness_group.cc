@@ -282,6 +282,7 @@ void WitnessGroup::HandlePage(HostId peer, const WitnessPageFrame& frame) {
   link->scan_cursor = frame.end;
   if (frame.end != kEndFactId) return StartRequest(*link);
   link->retry.Stop();
+  delegate_.HandleScanEnd(*link);
   SetState(link->state, WitnessState::kScanned);
   // The witness learns that its replica is complete, once this host has caught up.
   link->stream.AppendChange({.watermark = delegate_.GetCompleteVersion()});

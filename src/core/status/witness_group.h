@@ -46,7 +46,8 @@ struct WitnessLink {
   Time clock_offset_time;
   Duration first_clock_offset{};  // The same, just after `request_time`.
   int silent_tick_count = 0;
-  FactId scan_cursor;  // The facts before it have been compared.
+  FactId scan_cursor;                               // The facts before it have been compared.
+  absl::btree_map<FactId, FactChange> differences;  // The witness's values, until the scan ends.
   ChangeStream stream;
   Retry retry;  // Of the request that the state waits for.
 };
@@ -59,6 +60,7 @@ class WitnessGroup {
     virtual void HandleSession(WitnessLink& link) = 0;
     // The witness's facts in the page's range differ from this host's.
     virtual void HandleDifference(WitnessLink& link, const WitnessPageFrame& page) = 0;
+    virtual void HandleScanEnd(WitnessLink& link) = 0;
     // The epoch, a quorum, or a link's state or durable sequence may have changed.
     virtual void HandleProgress() = 0;
     // The last version, once this host has caught up; until then, zero.
