@@ -36,6 +36,11 @@ samples of `memmove` and prefetching in the daemons' loops, in three alternating
 The whole transfer is about 8,000 samples, so that copy costs about 5% more CPU. In exchange, the
 kernel's copy out of the page cache has left the loop.
 
+That estimate was too low. On a quiet VM, three alternating runs of a 2 GiB file gave 7.1 to 7.8 Gbit/s at
+2.3 to 2.4 ns a byte for 23bd336, against 8.7 to 9.9 Gbit/s at 1.7 to 1.9 ns for 0.3.0. Much else had changed
+too, but a profile put the background read and the second copy at about a fifth of the daemons' CPU time.
+`RWF_NOWAIT` for cached bytes is the next thing to try.
+
 ## `fstat` and `close`
 
 Checking a descriptor on a thread would reorder a client's requests. `statx` with `AT_STATX_DONT_SYNC`
