@@ -40,8 +40,10 @@ both; the random campaign had not reported them.
 1. **A success was adopted without the facts that it depends on.** Catching up ended with two scanned witnesses, but
    kept the pages already merged from the third. If only the third had an uncommitted success, the lead adopted it
    without its list of receivers or its own manifest, which were on later pages. Facts are written in dependency order
-   but scanned in id order.
+   but scanned in id order. A replica is now merged only when its scan ends, in the order of its versions.
 2. **A delayed status released moved flows.** After one move, the lead told any other host that it received no flows.
    If that datagram arrived after a second move to that host, the host released the flows that it had already reported.
+   A running lead now sends a count of 0 only to a host whose flows were moved away.
 
 Both were found by listing every place that frees bytes, and asking how old or partial its evidence can be.
+`UncommittedSuccessTest` and `DelayedStatusTest` failed before the fixes, and pass now.
