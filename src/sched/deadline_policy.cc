@@ -31,6 +31,7 @@ constexpr double kVictimWeightShare = 0.3;
 // With so little work, a job stops fitting an egress port only when it is too late to propose its
 // demotion.
 constexpr Duration kMaxLazyPlanWork = std::chrono::milliseconds(2);
+constexpr Duration kGuaranteedSharePeriod = std::chrono::milliseconds(100);
 
 bool CanExpireLazily(std::span<const PortJob> jobs) {
   Duration total_work{};
@@ -107,6 +108,7 @@ class DeadlinePolicy final : public Policy {
     PortPlan plan;
     SelectJobs(jobs, side, now, Lane::kBulk, plan);
     ReserveBulk(now, plan);
+    ReserveGuaranteedShare(jobs, now, plan);
     SelectJobs(jobs, side, now, Lane::kDeadline, plan);
     plan.is_expiry_lazy = CanExpireLazily(jobs);
     return plan;
@@ -119,7 +121,7 @@ class DeadlinePolicy final : public Policy {
     const bool is_bulk = lane == Lane::kBulk;
     selected_jobs_.clear();
     for (PortJob& job : jobs) {
-      if (IsBulk(*job.spec) != is_bulk) continue;
+      if (IsBulk(*job.spec) != is_bulk || job.has_guaranteed_share) continue;
       if (job.status == Status::kDemoted || !CanFinishAlone(job, now) ||
           (!is_bulk && IsTooLargeForUplink(job))) {
         RejectJob(job, now);
@@ -205,6 +207,22 @@ class DeadlinePolicy final : public Policy {
           !deadline_jobs_[index].is_rejected && (is_settled || IsAdvanced(job));
       reserved_work += job.remaining_work;
       ProtectBulk(job, now, reserved_work, plan);
+    }
+  }
+
+  // The protected lane serves one job at a time, so these jobs lead it for their part of each
+  // period, and leave the rest of the period to the bulk that is behind schedule.
+  void ReserveGuaranteedShare(std::span<PortJob> jobs, Time now, PortPlan& plan) const {
+    if (std::ranges::none_of(jobs, &PortJob::has_guaranteed_share)) return;
+    plan.protected_share = std::min(plan.protected_share + options_.guaranteed_share, options_.max_protected_share);
+    const Time period_start = now - now.time_since_epoch() % kGuaranteedSharePeriod;
+    const Time turn_end = period_start + duration_cast<Duration>(kGuaranteedSharePeriod * (options_.guaranteed_share / plan.protected_share));
+    const bool has_turn = now < turn_end;
+    plan.expiry = std::min(plan.expiry, has_turn ? turn_end : period_start + kGuaranteedSharePeriod);
+    for (PortJob& job : jobs) {
+      if (!job.has_guaranteed_share) continue;
+      job.lane = has_turn ? Lane::kProtected : Lane::kDemoted;
+      job.order = (job.remaining_work - kMaxTimeout).count();
     }
   }
 

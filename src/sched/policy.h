@@ -43,6 +43,9 @@ struct PortJob {
   double uplink_overload_level = 0;
   const PortUser* user = &kIdlePortUser;
   double max_user_share = 1;  // The share of the port that other users' queries leave to this user.
+  // Bulk work that has no deadline, but must not starve. It precedes the bulk that is on schedule,
+  // and all such jobs together are protected at PolicyOptions::guaranteed_share.
+  bool has_guaranteed_share = false;
 
   // Outputs. Jobs are served by (lane, order); a kProtected job is served ahead of kDeadline at
   // PortPlan::protected_share of the port, and as kBulk beyond that.
@@ -85,6 +88,8 @@ struct PolicyOptions {
   double bulk_admission_share = 0.5;
   // The share of a port that bulk may take ahead of queries, whatever its weight.
   double max_protected_share = 0.9;
+  // See PortJob::has_guaranteed_share and journal/repair-share.md.
+  double guaranteed_share = 0.1;
 };
 
 // Moore-Hodgson on every port, with lazy admission and final demotion.

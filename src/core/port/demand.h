@@ -40,6 +40,7 @@ struct DemandTerms {
   // With kNever, the lead does not wait for this port, which then proposes no admission.
   Time decision_deadline = kNever;
   Status status = Status::kPending;
+  bool has_guaranteed_share = false;  // See PortJob.
 
   bool operator==(const DemandTerms&) const = default;
 };

@@ -8,9 +8,9 @@ void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
   spec.id = demand.GetKey();
   spec.flow_count = spec.max_fan_in = 1;
   if (offer.time_left) return demand.Schedule(spec, {.deadline = now + *offer.time_left});
-  // A repair is demoted bulk: it yields to queries, and precedes the bulk that is on schedule.
+  // Until its repair ends, a flow has one copy, so no load may delay it for long.
   spec.timeout = kMaxTimeout;
-  demand.Schedule(spec, {.deadline = now + kMaxTimeout, .status = Status::kComplete});
+  demand.Schedule(spec, {.deadline = now + kMaxTimeout, .status = Status::kAdmitted, .has_guaranteed_share = true});
 }
 
 void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
