@@ -55,6 +55,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
     witnessed_deadline_ = fact.deadline;
     if (std::ranges::count(fact.deadline, GetServices().options.clock_id, &ClockTime::clock_id) ==
         0) {
+      clock_reading_time_ = GetServices().now;
       ScheduleDeadlineCorrection();
     }
     decided_.Merge({.decision = Status::kDemoted});
@@ -77,6 +78,11 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
 
 NodeServices& LedCoflow::GetServices() const { return lead_.services_; }
 
+Time LedCoflow::GetEarliestDeadline() const {
+  return deadline_ -
+         Scale(deadline_ - std::min(clock_reading_time_, deadline_), kClockRateTolerance);
+}
+
 void LedCoflow::ScheduleDeadlineCorrection() {
   const Time now = GetServices().now;
   if (deadline_ > now + kLazyDelay) clock_timer_.Set(now + (deadline_ - now) * 3 / 4);
@@ -87,8 +93,14 @@ void LedCoflow::CorrectDeadline() {
   if (decided_.HasEnded()) return;
   WriteFact();
   AwaitCommit([](LedCoflow& coflow) {
-    const auto deadline = coflow.lead_.facts_.ImportTime(coflow.witnessed_deadline_);
-    coflow.deadline_ = std::min(coflow.deadline_, deadline.value_or(kNever));
+    const auto imported = coflow.lead_.facts_.ImportTime(coflow.witnessed_deadline_);
+    const Time deadline = imported.value_or(coflow.GetEarliestDeadline());
+    coflow.clock_reading_time_ = imported ? coflow.GetServices().now : kNever;
+    if (!coflow.decided_.HasEnded()) {
+      coflow.deadline_ = std::min(coflow.deadline_, deadline);
+      coflow.WriteFact();
+      coflow.AwaitCommit([](LedCoflow& /*coflow*/) {});
+    }
     coflow.ScheduleDeadlineCorrection();
     coflow.Decide();
   });
@@ -404,6 +416,7 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
 void LedCoflow::WriteFact() {
   FactLog& facts = lead_.facts_;
   std::vector<ClockTime> deadline = facts.ExportTime(deadline_);
+  deadline.front().time = GetEarliestDeadline();  // The next incarnation would not correct it.
   // A new incarnation has not yet measured the rates of the witnesses' clocks.
   for (const ClockTime& earlier : witnessed_deadline_) {
     const auto time = std::ranges::find(deadline, earlier.clock_id, &ClockTime::clock_id);

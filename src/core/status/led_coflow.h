@@ -70,6 +70,8 @@ class LedCoflow {
   [[nodiscard]] bool IsResumable() const { return IsBulk(spec_) && list_.digest != 0; }
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
+  // Allows for the drift of a rebooted clock since the last reading of a witness's.
+  [[nodiscard]] Time GetEarliestDeadline() const;
   void ScheduleDeadlineCorrection();
   void CorrectDeadline();
   void CountReceivers();
@@ -126,6 +128,7 @@ class LedCoflow {
   Time expiry_;
   Timer timer_;
   std::vector<ClockTime> witnessed_deadline_;  // As an earlier incarnation recorded it.
+  Time clock_reading_time_ = kNever;
   Timer clock_timer_;
 };
 
