@@ -64,7 +64,7 @@ out of time. And it looked for leaks before the last coflow's retention had ende
 
 ## What it found in the new core
 
-Each was fixed in the product. "Long" means `--fault-mix long-outages`. Seeds refer to the commit
+All but the last were fixed in the product. "Long" means `--fault-mix long-outages`. Seeds refer to the commit
 before each fix.
 
 | Found by | Symptom | Cause |
@@ -82,6 +82,11 @@ before each fix.
 | 218 | Normal payload after demoted, in a gather | A sender kept the status for each call, not for each gather |
 | 40; many-disks 437 | A handler ran, and replied with the normal priority, long after the deadline | A delayed request of a lead whose clock the sender did not know looked fresh |
 | Long 128; 40 | An idle cluster shed a coflow 1.5 s after its last fault | Load shedding outlasted the fault |
+| 21273 | A daemon aborted | An invalid state transition of a call that was answered after its deadline |
+| 1006446 | A host with an intact disk refused every coflow | A false alarm of the log's check against being overwritten |
+| 1016038 | `complete` with a late flow, again | A restarted lead stored its deadline anew before it knew its witnesses' clock rates |
+| 1022090, 1023526 | A gather's payload kept the normal priority | A relay's grants for a large request never expired; the handshake's clock sample was never set |
+| 1009232 | Protected bulk kept a 2 KB reply of the highest weight waiting for 900 ms, at 20 Mbps | Not established. It stopped appearing after changes to the port's plan |
 
 What this says about the campaign:
 
@@ -100,7 +105,11 @@ What this says about the campaign:
 | Datagrams without payload were not decoded | The stamps of gathers could not be attributed, so P3 passed without evidence | Every datagram is decoded, received ones too |
 | Twenty examples were kept in all | A frequent violation hid the others | Three for each check |
 | The job did not repeat a `finish_late` request after `outcome_unknown` | With long outages the coflow waited for that flow | It repeats it |
-| Beyond the fault model, statuses were expected never to conflict | A lead that returns to an old disk together with all its witnesses ends a coflow a second time. Nothing can detect that | `many-disks` omits that check |
+| Beyond the fault model, statuses were expected never to conflict | A lead that returns to an old disk together with all its witnesses ends a coflow a second time. Nothing can detect that | `many-disks` omits the two checks of conflicts, and waits for the `finish_late` coflows that it revives |
+| The job gave up a `finish_late` flow after three refusals | With tables of two coflows, the coflow waited for it | It cancels the coflow |
+| A killed process loses its last events | An embedded host's repeated `Send` looked like a first one after the deadline | A restarted replay counts its requests for earlier coflows as repetitions |
+| A repair was expected in a cluster of two, with one host down | Long 1070834 | It needs a third host |
+| The time of a decision was taken from an `Open` that came after the end | Seed 1050348 | A watch that starts after any client has seen the end cannot skip a step |
 
 ## Planted bugs
 

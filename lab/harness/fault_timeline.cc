@@ -53,7 +53,11 @@ bool FaultTimeline::HasLostBothCopies(HostId receiver, HostId holder, Interval w
 
 // Any further fault of a host that takes part in the repair restarts the repair time.
 Duration FaultTimeline::ComputeRepairDeadline(const FaultRecord& loss, HostId other_host) const {
-  Duration start = std::min(loss.interval.end, loss.interval.start + limits_.host_loss_timeout);
+  Duration start = loss.interval.end;
+  // Only a third host can take the copy of one that is declared lost.
+  if (trace_.host_count > 2) {
+    start = std::min(start, loss.interval.start + limits_.host_loss_timeout);
+  }
   std::vector<FaultRecord> faults = host_faults_[other_host];
   if (start == loss.interval.end) {
     faults.insert(faults.end(), host_faults_[loss.host].begin(), host_faults_[loss.host].end());

@@ -67,6 +67,8 @@ void WatchLedger::RecordWatch(const Event& event) {
       event.host == coflow.lead
           ? watcher.deadline
           : std::max(watcher.deadline, event.time + ComputeLeadWait(coflow.timeout));
+  watcher.started_after_end = (summary_.coflows[event.coflow].observations &
+                               (kSawComplete | kSawMissed | kSawRunningLate)) != 0;
   watcher.has_update = false;
   watcher.needs_notice = event.time < watcher.deadline;
 }
@@ -109,8 +111,8 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
   }
   // A watch takes effect at some time before its first update, which may be after the coflow's end.
   const bool has_contact = watcher.has_update || event.host == trace_.coflows[event.coflow].lead;
-  if (previous == Status::kPending && IsTerminal(status) && has_contact && watcher.needs_notice &&
-      event.time < watcher.deadline) {
+  if (previous == Status::kPending && IsTerminal(status) && has_contact &&
+      !watcher.started_after_end && watcher.needs_notice && event.time < watcher.deadline) {
     KeepEarliest(summary_.coflows[event.coflow].first_direct_watch, watcher.start);
   }
   if (is_at_risk || status >= Status::kDemoted) RecordNotice(watcher, event);

@@ -35,6 +35,7 @@ class WatchLedger {
     Duration notice_due_time{};
     Status status = Status::kPending;
     bool is_lead = false;
+    bool started_after_end = false;  // Some client had already seen a terminal status.
     bool needs_notice = true;
     bool has_update = false;  // Since `start`.
   };

@@ -33,7 +33,8 @@ void WriteAbortMessage(int /*signal_number*/) {
 // Beyond the fault model these checks no longer apply. All the others still do. A lead that returns
 // to an old disk together with all its witnesses cannot know that it has already ended a coflow.
 void RemoveLossViolations(Violations& violations) {
-  for (const std::string check : {"P1/lost-data", "P1/read-after-release", "P2/conflict", "leak"}) {
+  for (const std::string check :
+       {"P1/lost-data", "P1/read-after-release", "P2/conflict", "P4/false-success", "leak"}) {
     violations.counts.erase(check);
     std::erase_if(violations.examples,
                   [&](const std::string& example) { return example.starts_with(check); });
