@@ -1,0 +1,311 @@
+#!/usr/bin/env python3
+"""Checks the histories of run_audit.py against P1, P2 and P4. Exits with 1 after a violation."""
+
+import argparse
+import dataclasses
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from audit_history import Record, load_records
+
+STATUS_RANKS = {"pending": 0, "admitted": 1, "demoted": 1, "complete": 2, "missed": 2}
+REFUSALS = {"UnavailableError", "ResourceExhaustedError"}
+UNCERTAIN_ERRORS = REFUSALS | {"OutcomeUnknownError"}
+# Any other error contradicts a valid request. Reads have their own rules.
+ALLOWED_ERRORS = defaultdict(
+    lambda: UNCERTAIN_ERRORS,
+    send=UNCERTAIN_ERRORS | {"MissedError", "ConflictError"},
+    gather=REFUSALS,
+    create=REFUSALS,
+)
+# Each API must complete this share of its coflows: on every host, and in every fifth of the run.
+MIN_COMPLETE_SHARE = 0.5
+MIN_COMPLETE_COUNT = 10
+
+
+@dataclasses.dataclass
+class Call:
+    host: int
+    request: Record
+    result: Record = dataclasses.field(default_factory=dict)  # Empty if the call did not return.
+    updates: list[Record] = dataclasses.field(default_factory=list)
+    replies: list[Record] = dataclasses.field(default_factory=list)
+
+    def has_succeeded(self) -> bool:
+        return bool(self.result) and not self.result.get("error")
+
+    def list_statuses(self) -> list[str]:
+        return [record["status"] for record in [*self.updates, self.result] if "status" in record]
+
+
+class Checker:
+    def __init__(self, histories: dict[int, list[Record]], clock_error: float = 0) -> None:
+        self.hosts = list(histories)
+        self.clock_error = clock_error
+        self.violations: dict[str, list[str]] = defaultdict(list)
+        self.counts: Counter[str] = Counter()
+        self.calls: dict[int, dict[str, list[Call]]] = defaultdict(lambda: defaultdict(list))
+        self.handler_runs: dict[int, list[tuple[int, Record]]] = defaultdict(list)
+        self.stalls: dict[int, list[Record]] = defaultdict(list)
+        self.outcomes: dict[str, list[tuple[float, int, bool]]] = {"gather": [], "stored": []}
+        for host, records in histories.items():
+            self.index_history(host, records)
+
+    def index_history(self, host: int, records: list[Record]) -> None:
+        open_calls: dict[str, Call] = {}
+        for record in records:
+            match record["kind"]:
+                case "call":
+                    open_calls[record["call"]] = call = Call(host, record)
+                    self.calls[record["id"]][record["method"]].append(call)
+                case "return":
+                    call = open_calls.pop(record["call"])
+                    call.result = record
+                    self.counts[f"{call.request['method']}: {record.get('error', 'success')}"] += 1
+                case "update":
+                    open_calls[record["call"]].updates.append(record)
+                case "reply":
+                    open_calls[record["call"]].replies.append(record)
+                case "handler":
+                    self.handler_runs[record["id"]].append((host, record))
+                case "stall":
+                    self.stalls[host].append(record)
+                case "fault":
+                    self.counts[f"fault: {record['fault']}"] += 1
+                case "crash":
+                    self.violations["crash"].append(f"host {host}: {record}")
+                case "job_start":
+                    self.counts["job starts"] += 1
+                    open_calls.clear()  # The calls of a killed job cannot return.
+        for call in open_calls.values():
+            self.report_violation("P4/unfinished", call)
+        if all(record["kind"] != "end" for record in records):
+            self.violations["progress"].append(f"the history of host {host} has no end record")
+
+    def report_violation(self, check: str, call: Call, detail: str = "") -> None:
+        self.violations[check].append(f"host {call.host}: {detail} {call.request} -> {call.result}")
+
+    def check_histories(self) -> dict[str, list[str]]:
+        for calls in self.calls.values():
+            for method, method_calls in calls.items():
+                for call in method_calls:
+                    error = call.result.get("error")
+                    if error and method != "read" and error not in ALLOWED_ERRORS[method]:
+                        self.report_violation("api/unexpected-error", call)
+            if calls["gather"]:
+                self.check_gather(calls["gather"][0])
+            else:
+                self.check_stored_coflow(calls)
+        for api, outcomes in self.outcomes.items():
+            self.check_progress(api, sorted(outcomes))
+        return dict(self.violations)
+
+    def check_progress(self, api: str, outcomes: list[tuple[float, int, bool]]) -> None:
+        groups: dict[str, list[bool]] = {f"host {host}": [] for host in self.hosts}
+        for index, (_, host, is_complete) in enumerate(outcomes):
+            groups[f"host {host}"].append(is_complete)
+            groups.setdefault(f"fifth {5 * index // len(outcomes) + 1}", []).append(is_complete)
+            self.counts.update({f"{api} offered": 1, f"{api} complete": int(is_complete)})
+        for name, group in groups.items():
+            if sum(group) < max(MIN_COMPLETE_COUNT, MIN_COMPLETE_SHARE * len(group)):
+                self.violations["progress"].append(f"{api}, {name}: {sum(group)} of {len(group)}")
+
+    def check_lateness(self, check: str, call: Call, update: Record, deadline: float) -> None:
+        """Exempts an update that is late by no more than the job's measured stalls around it."""
+        lateness = update["time"] - deadline
+        if lateness <= 0:
+            return
+        window_start = deadline - 0.003  # The library's guard is at least this long.
+        stall_time = sum(
+            max(0, min(stall["time"], update["time"]) - max(stall["start"], window_start))
+            for stall in self.stalls[call.host]
+        )
+        if lateness <= stall_time:
+            self.counts[f"exempt {check}: stalled job"] += 1
+        else:
+            detail = f"{lateness * 1e3:.1f} ms late, stalled for {stall_time * 1e3:.1f} ms"
+            self.report_violation(check, call, detail)
+
+    def check_updates(self, call: Call, deadline: float, expects_notice: bool) -> None:
+        statuses = call.list_statuses()
+        if statuses != sorted(statuses, key=STATUS_RANKS.__getitem__):
+            self.report_violation("P2/backward", call, str(statuses))
+        was_refused = not call.updates and call.result.get("error") in REFUSALS
+        if not expects_notice or was_refused:
+            self.counts["exempt notice: late or refused watch, or killed job"] += 1
+            return
+        self.counts["notices checked"] += 1
+        notices = [
+            update
+            for update in call.updates
+            if update["at_risk"] or update["status"] not in ("pending", "admitted")
+        ]
+        if notices:
+            self.check_lateness("P2/late-notice", call, notices[0], deadline)
+        else:
+            self.report_violation("P2/no-notice", call)
+        if demotions := [update for update in call.updates if update["status"] == "demoted"]:
+            self.check_lateness("P2/late-demoted", call, demotions[0], deadline)
+
+    def check_agreement(self, call: Call, statuses: set[str]) -> None:
+        if statuses >= {"admitted", "demoted"} or statuses >= {"complete", "missed"}:
+            self.report_violation("P2/conflict", call, str(sorted(statuses)))
+
+    def check_gather(self, call: Call) -> None:
+        request, result = call.request, call.result
+        runs = self.handler_runs[request["id"]]
+        for host, run in runs:
+            if run["request"] != request["request"] or host not in request["shards"][run["shard"]]:
+                self.report_violation("P1/wrong-request", call, f"at host {host}: {run}")
+        sent = {(host, run["shard"], run["digest"]) for host, run in runs}
+        replies = [reply for reply in call.replies if reply["digest"]]
+        self.counts["gather replies verified"] += len(replies)
+        for reply in replies:
+            if (reply["replica"], reply["shard"], reply["digest"]) not in sent:
+                self.report_violation("P1/wrong-bytes", call, str(reply))
+        if len({reply["shard"] for reply in call.replies}) < len(call.replies):
+            self.report_violation("P1/duplicate", call)
+        self.check_agreement(call, set(call.list_statuses()))
+        self.check_updates(call, result.get("deadline", 0), "deadline" in result)
+        is_complete = result.get("status") == "complete"
+        self.outcomes["gather"].append((request["time"], call.host, is_complete))
+        absent = sorted(set(range(len(request["shards"]))) - {reply["shard"] for reply in replies})
+        if call.has_succeeded() and (absent != result["absent_shards"] or is_complete and absent):
+            self.report_violation("P1/incomplete", call, f"no reply for shards {absent}")
+        if is_complete:
+            deadline = result["deadline"] + self.clock_error
+            if len({run["shard"] for _, run in runs if run["time"] <= deadline}) < len(replies):
+                self.report_violation("P2/late-complete", call)
+
+    def check_stored_coflow(self, calls: dict[str, list[Call]]) -> None:
+        create = calls["create"][0]
+        every_call = [call for method_calls in calls.values() for call in method_calls]
+        statuses = {status for call in every_call for status in call.list_statuses()}
+        send_errors = {send.result.get("error") for send in calls["send"] if send.result}
+        if "MissedError" in send_errors:
+            statuses.add("missed")
+        if None in send_errors and not create.request["finish_late"]:
+            statuses.add("complete")
+        is_complete = "complete" in statuses
+        self.outcomes["stored"].append((create.request["time"], create.host, is_complete))
+        self.check_agreement(create, statuses)
+        if create.has_succeeded():
+            self.check_deadline(calls, is_complete)
+
+        is_acknowledged = is_complete or None in send_errors
+        is_acknowledged |= any(watch.result.get("finished_late") for watch in calls["watch"])
+        self.check_attempts(calls, is_acknowledged)
+        receivers = create.request["receivers"]
+        for host in set(receivers):
+            flow_ids = {flow_id for flow_id, receiver in enumerate(receivers) if receiver == host}
+            reads = [call for call in calls["read"] if call.host == host and call.result]
+            releases = [call for call in calls["release"] if call.host == host]
+            for read in reads:
+                self.check_read(read, flow_ids, releases, is_acknowledged)
+            final_ids = {read.request["flows"][0] for read in reads if read.request["final"]}
+            if is_acknowledged and final_ids != flow_ids:
+                self.report_violation("P1/no-final-read", create, f"at host {host}")
+
+    def check_deadline(self, calls: dict[str, list[Call]], is_complete: bool) -> None:
+        create = calls["create"][0]
+        deadline = create.result["deadline"]
+        for watch in calls["watch"]:
+            # Away from the lead, the library first waits for the deadline; see guarantees.md.
+            is_remote = watch.host != create.host
+            margin = min(create.result["timeout"] / 4, 0.25) + self.clock_error if is_remote else 0
+            began_in_time = watch.result.get("watch_start", deadline) + margin + 0.003 < deadline
+            self.check_updates(watch, deadline + is_remote * self.clock_error, began_in_time)
+        sent_ids = {
+            send.request["flow"]
+            for send in calls["send"]
+            if send.request["time"] <= deadline + self.clock_error
+        }
+        if is_complete and len(sent_ids) < len(create.request["receivers"]):
+            self.report_violation("P2/late-complete", create)
+
+    def check_attempts(self, calls: dict[str, list[Call]], is_acknowledged: bool) -> None:
+        create = calls["create"][0]
+        for flow_id in range(len(create.request["receivers"])):
+            sends = [send for send in calls["send"] if send.request["flow"] == flow_id]
+            sent = {send.request["digest"] for send in sends}
+            accepted = {send.request["digest"] for send in sends if send.has_succeeded()}
+            accepted |= {
+                digest
+                for read in calls["read"]
+                for read_id, digest in read.result.get("digests", [])
+                if read_id == flow_id
+            }
+            if not accepted <= sent:
+                self.report_violation("P1/wrong-bytes", create, f"flow {flow_id}")
+            if len(accepted) > 1:
+                self.report_violation("P1/two-attempts", create, f"flow {flow_id}")
+            if is_acknowledged and not sends:
+                self.report_violation("P4/false-success", create, f"flow {flow_id} was never sent")
+            for send in sends:
+                error = send.result.get("error")
+                is_accepted = is_acknowledged and send.request["digest"] in accepted
+                if error == "ConflictError" and (is_accepted or len(sent) == 1):
+                    self.report_violation("P1/false-conflict", send)
+                if error == "MissedError" and is_acknowledged:
+                    self.report_violation("P4/false-success", send, "another job saw a success")
+
+    def check_read(
+        self, read: Call, flow_ids: set[int], releases: list[Call], is_acknowledged: bool
+    ) -> None:
+        request, result = read.request, read.result
+        released: set[int] = set()  # Confirmed before the read began.
+        possibly_released: set[int] = set()  # Requested before the read returned.
+        for release in releases:
+            if release.request["time"] <= result["time"]:
+                possibly_released.update(release.request["flows"] or flow_ids)
+            if release.has_succeeded() and release.result["time"] <= request["time"]:
+                released.update(release.request["flows"] or flow_ids)
+        selected = set(request["flows"] or flow_ids)
+        expected = selected - possibly_released
+        delivered = {flow_id for flow_id, _ in result.get("digests", [])}
+        if request["final"]:
+            self.counts["final reads of released flows"] += selected <= released
+            self.counts["final reads of acknowledged flows"] += is_acknowledged and bool(expected)
+
+        error = result.get("error")
+        if not error:
+            missing = set(result["missing"])
+            if delivered & released or (is_acknowledged and selected <= released):
+                self.report_violation("P1/read-after-release", read)
+            if result.get("status") is None:
+                self.report_violation("P1/read-without-status", read)
+            if not expected <= delivered | missing <= selected:
+                self.report_violation("P1/unreported-absence", read)
+            if is_acknowledged and (missing or not expected <= delivered):
+                self.report_violation("P1/incomplete", read)
+        elif is_acknowledged and expected:
+            names_released_flow = bool(request["flows"] and selected & possibly_released)
+            if error in UNCERTAIN_ERRORS and not request["final"]:
+                self.counts[f"exempt read: {error} before the final read"] += 1
+            elif not (error == "NotFoundError" and names_released_flow):
+                self.report_violation("P1/lost-data", read)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("histories", type=Path, nargs="+", help="hostN.history of every host")
+    parser.add_argument(
+        "--clock-error", type=float, default=0, help="seconds by which the hosts' clocks differ"
+    )
+    options = parser.parse_args()
+    histories = {
+        int(path.stem.removeprefix("host")): load_records(path) for path in options.histories
+    }
+    checker = Checker(histories, options.clock_error)
+    violations = checker.check_histories()
+    for name, count in sorted(checker.counts.items()):
+        print(f"{count:9} {name}")
+    for check, examples in violations.items():
+        print(f"{len(examples):9} VIOLATIONS of {check}", *examples[:5], sep="\n    ")
+    print("FAILED" if violations else "passed")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,119 @@
+"""Each check of lab/audit fires on a correct history in which one record has been altered."""
+
+import contextlib
+import pathlib
+import sys
+
+import pytest
+
+sys.path.insert(0, str(pathlib.Path(__file__).parents[2] / "lab/audit"))
+
+from audit_history import History, Record, load_records  # noqa: E402
+from check_audit import MIN_COMPLETE_COUNT, Checker  # noqa: E402
+
+
+def create_records(index: int) -> dict[str, Record]:
+    """Returns, by name, the records of a correct stored coflow and gather with the deadline 1."""
+    records: dict[str, Record] = {}
+
+    def add_call(name: str, method: str, time: float, request: Record, result: Record) -> None:
+        common = {"time": time, "call": f"{name}{index}"}
+        coflow_id = 2 * index + (method == "gather")
+        records[name] = {"kind": "call", "method": method, "id": coflow_id, **common, **request}
+        if method == "gather":
+            shard = {"shard": 0, "digest": "r", **common}
+            records["handler"] = {"kind": "handler", "id": coflow_id, "request": "q", **shard}
+            records["reply"] = {"kind": "reply", "replica": 0, **shard}
+        if method in ("watch", "gather"):
+            for status in ("admitted", "complete"):
+                update = {"kind": "update", "status": status, "at_risk": False}
+                records[f"{name}.{status}"] = {**update, **common}
+        records[f"{name}.return"] = {"kind": "return", **common, **result}
+
+    complete = {"status": "complete"}
+    first_read = {**complete, "digests": [[0, "a"], [1, "c"]], "missing": []}
+    create_request = {"receivers": [0, 0], "finish_late": False}
+    add_call("create", "create", 0, create_request, {"deadline": 1, "timeout": 1})
+    add_call("watch", "watch", 0.5, {}, {**complete, "watch_start": 0})
+    add_call("send", "send", 0.1, {"flow": 0, "digest": "a"}, {})
+    add_call("rival", "send", 0.1, {"flow": 0, "digest": "b"}, {"error": "ConflictError"})
+    add_call("second_send", "send", 0.1, {"flow": 1, "digest": "c"}, {})
+    add_call("read", "read", 2, {"flows": None, "final": False}, first_read)
+    add_call("release", "release", 3, {"flows": [1]}, {})
+    final_read = {**first_read, "digests": [[0, "a"]]}
+    add_call("retained", "read", 4, {"flows": [0], "final": True}, final_read)
+    add_call("released", "read", 4, {"flows": [1], "final": True}, {"error": "NotFoundError"})
+    gather_result = {**complete, "deadline": 1, "absent_shards": []}
+    add_call("gather", "gather", 0.5, {"shards": [[0]], "request": "q"}, gather_result)
+    records["stall"] = {"kind": "stall", "start": index + 0.99, "time": index + 1.05}
+    return records
+
+
+def run_checker(changes: dict[str, Record | None], count: int = 6 * MIN_COMPLETE_COUNT) -> set[str]:
+    """Returns the failed checks. `changes` has new fields by record name, or None to delete."""
+    history = []
+    for name, record in create_records(0).items():
+        if (fields := changes.get(name, {})) is not None:
+            history.append(record | fields)
+    for index in range(1, count):
+        history += create_records(index).values()
+    return set(Checker({0: [*history, {"kind": "end"}]}).check_histories())
+
+
+def test_correct_history_passes() -> None:
+    assert run_checker({}) == set()
+
+
+@pytest.mark.parametrize(
+    ("expected_check", "name", "fields"),
+    [
+        ("P1/wrong-bytes", "read.return", {"digests": [[0, "x"], [1, "c"]]}),
+        ("P1/wrong-bytes", "reply", {"digest": "x"}),
+        ("P1/wrong-request", "handler", {"request": "x"}),
+        ("P1/duplicate", "gather.admitted", {"kind": "reply", "shard": 0, "digest": ""}),
+        ("P1/two-attempts", "rival.return", {"error": None}),
+        ("P1/two-attempts", "retained.return", {"digests": [[0, "b"]]}),
+        ("P1/false-conflict", "second_send.return", {"error": "ConflictError"}),
+        ("P1/incomplete", "read.return", {"digests": [[0, "a"]], "missing": [1]}),
+        ("P1/incomplete", "reply", None),
+        ("P1/unreported-absence", "read.return", {"digests": []}),
+        ("P1/lost-data", "read.return", {"error": "DataLossError"}),
+        ("P1/lost-data", "read.return", {"error": "NotFoundError"}),
+        ("P1/lost-data", "retained.return", {"error": "UnavailableError"}),
+        ("P1/no-final-read", "retained", {"final": False}),
+        ("P1/read-after-release", "read", {"time": 3.5}),
+        ("P1/read-without-status", "read.return", {"status": None}),
+        ("P2/backward", "watch.complete", {"status": "pending"}),
+        ("P2/conflict", "watch.complete", {"status": "demoted"}),
+        ("P2/conflict", "read.return", {"status": "missed"}),
+        ("P2/late-notice", "watch.complete", {"time": 1.06}),
+        ("P2/late-notice", "gather.complete", {"time": 1.06}),
+        ("P2/no-notice", "watch.complete", None),
+        ("P2/late-demoted", "watch.admitted", {"status": "demoted", "time": 1.06}),
+        ("P2/late-complete", "second_send", {"time": 1.01}),
+        ("P2/late-complete", "handler", {"time": 1.01}),
+        ("P4/false-success", "second_send", {"flow": 0}),
+        ("P4/false-success", "send.return", {"error": "MissedError"}),
+        ("P4/unfinished", "send.return", None),
+        ("api/unexpected-error", "release.return", {"error": "InvalidArgumentError"}),
+        ("crash", "stall", {"kind": "crash"}),
+    ],
+)
+def test_altered_record_fails(expected_check: str, name: str, fields: Record | None) -> None:
+    assert expected_check in run_checker({name: fields})
+
+
+def test_notice_within_a_measured_stall_is_exempt() -> None:
+    assert run_checker({"watch.complete": {"time": 1.04}}) == set()
+
+
+def test_too_little_progress_fails() -> None:
+    assert run_checker({}, MIN_COMPLETE_COUNT - 1) == {"progress"}
+
+
+def test_history_survives_a_truncated_record(tmp_path: pathlib.Path) -> None:
+    path = tmp_path / "host0.history"
+    path.write_text('\n{"kind": "ca')
+    with contextlib.closing(History(path)) as history:
+        record = history.append_record("end")
+    assert load_records(path) == [record]
