@@ -233,7 +233,7 @@ class Job:
     async def run_gather(self) -> None:
         rng = self.rng
         gather_id = rng.getrandbits(48)
-        replica_count = rng.randint(1, 3)
+        replica_count = rng.randint(1, min(3, self.host_count))
         shard_count = rng.choices([1, 6, 16, 64], [2, 5, 2, 1])[0]
         shards = [rng.sample(range(self.host_count), replica_count) for _ in range(shard_count)]
         request = rng.randbytes(rng.choices([0, 200, 50_000], [1, 8, 1])[0])
