@@ -14,7 +14,7 @@ mount, and 20% beside a stalled one. With them off the loop it has 100% in both.
 | Option | Result |
 |---|---|
 | `Payload::IsReady`, with the buffer inside the payload | Not built: a sender holds a payload until the release, long after its buffer should be freed, and a copy and a transfer would fight over one buffer |
-| `preadv2` with `RWF_NOWAIT` on the loop, and a thread after a miss | Not built. It would save a copy, but it is a second path, and it can still start read-ahead on the loop |
+| `preadv2` with `RWF_NOWAIT` on the loop, and a thread after a miss | Rejected at first as a second path that can still start read-ahead on the loop; added later, see below |
 | io_uring | Not built: containers often forbid it |
 | A `PayloadReader` for each transfer, whose chunks the driver loads | Built |
 
@@ -39,7 +39,16 @@ kernel's copy out of the page cache has left the loop.
 That estimate was too low. On a quiet VM, three alternating runs of a 2 GiB file gave 7.1 to 7.8 Gbit/s at
 2.3 to 2.4 ns a byte for 23bd336, against 8.7 to 9.9 Gbit/s at 1.7 to 1.9 ns for 0.3.0. Much else had changed
 too, but a profile put the background read and the second copy at about a fifth of the daemons' CPU time.
-`RWF_NOWAIT` for cached bytes is the next thing to try.
+
+So a reader now starts with `preadv2(RWF_NOWAIT)` on the loop, in blocks of 64 KiB that stay in the CPU's
+cache, and moves to the background for good at its first miss. Four alternating runs of a cached 2 GB file,
+at a load of 30 to 55:
+
+| Version | The sender's CPU seconds | Gbit/s |
+|---|---|---|
+| 0.3.0, release build | 1.02, 1.08, 1.31, 1.25 | 5.7 to 7.3 |
+| Background chunks only, development build | 1.73, 1.50, 1.60, 1.51 | 5.5 to 6.3 |
+| With `RWF_NOWAIT`, development build | 1.14, 1.30, 1.16, 1.06 | 5.3 to 6.5 |
 
 ## `fstat` and `close`
 

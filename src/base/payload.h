@@ -38,6 +38,11 @@ class Payload {
   [[nodiscard]] virtual uint64_t GetSize() const = 0;
   // Fills `destination`. A short source fails with kDataLoss, naming both lengths.
   virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
+  // Fills `destination` from the kernel's page cache, or returns false. It waits for no device.
+  [[nodiscard]] virtual bool TryReadCached(uint64_t /*offset*/,
+                                           MutableBytes /*destination*/) const {
+    return false;
+  }
   // All the bytes, if they stay addressable while the payload lives; otherwise empty.
   [[nodiscard]] virtual Bytes GetResidentBytes() const { return {}; }
   // A resident payload with the same bytes, if a cache has one now; otherwise null.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -33,6 +34,13 @@ class FilePayload final : public Payload {
     }
     StartReadAhead(offset);
     return ReadFileRange(file_->descriptor.Get(), offset_ + offset, destination, offset_ + size_);
+  }
+  // A file system that cannot promise not to wait, such as FUSE or NFS, refuses the flag.
+  [[nodiscard]] bool TryReadCached(uint64_t offset, MutableBytes destination) const override {
+    const iovec vector{destination.data(), destination.size()};
+    return offset <= size_ && destination.size() <= size_ - offset &&
+           preadv2(file_->descriptor.Get(), &vector, 1, static_cast<off_t>(offset_ + offset),
+                   RWF_NOWAIT) == std::ssize(destination);
   }
 
  private:

@@ -13,6 +13,8 @@ namespace {
 // flows that each send only their first datagram hold little memory.
 constexpr uint64_t kMinReadChunkBytes = 16 << 10;
 constexpr uint64_t kMaxReadChunkBytes = 1 << 20;
+// A block from the page cache is small enough to stay in the CPU's cache until it is sent.
+constexpr uint64_t kMaxCachedBlockBytes = 64 << 10;
 // The current chunk, the next one, and two for retransmissions.
 constexpr size_t kMaxReadChunkCount = 4;
 constexpr Duration kReadChunkIdleTimeout = 250ms;
@@ -39,6 +41,12 @@ class PayloadReader::ChunkCache {
 
     last_read_time_ = reader_.services_.now;
     if (!idle_timer_.IsSet()) idle_timer_.SetLazily(last_read_time_ + kReadChunkIdleTimeout);
+    if (is_page_cached_ && LoadCachedBlock(offset, size)) {
+      consumed_bytes_ += size;
+      return Bytes(block_).subspan(offset - block_offset_, size);
+    }
+    // Another miss could start read-ahead, and so wait for a slow device's queue.
+    is_page_cached_ = false;
     max_read_size_ = std::max(max_read_size_, size);
     const ChunkRef chunk = FindOrLoadChunk(offset, size);
     is_waiting_ = !chunk || IsLoading(chunk);
@@ -65,6 +73,16 @@ class PayloadReader::ChunkCache {
   Result<Bytes> CopyFromMemory(const Payload& payload, uint64_t offset, size_t size) {
     copy_buffer_.resize(size);
     return payload.Read(offset, copy_buffer_).map([&] { return Bytes(copy_buffer_); });
+  }
+
+  // Returns true if `block_` now holds the range.
+  bool LoadCachedBlock(uint64_t offset, size_t size) {
+    if (block_offset_ <= offset && offset + size <= block_offset_ + block_.size()) return true;
+    const Payload& payload = *reader_.payload_;
+    const uint64_t read_count = 1 + std::min(consumed_bytes_, kMaxCachedBlockBytes) / size;
+    block_offset_ = offset;
+    block_.resize(std::min(read_count * size, payload.GetSize() - offset));
+    return payload.TryReadCached(offset, block_);
   }
 
   // Returns null if the cache is full of chunks that are loading. Never evicts `current_chunk`.
@@ -105,6 +123,7 @@ class PayloadReader::ChunkCache {
       return idle_timer_.SetLazily(now + kReadChunkIdleTimeout);
     }
     chunks_.clear();
+    block_ = std::vector<std::byte>();
     consumed_bytes_ = 0;
   }
 
@@ -113,6 +132,9 @@ class PayloadReader::ChunkCache {
   Timer idle_timer_;
   std::vector<ChunkRef> chunks_;  // The least recently used comes first.
   std::vector<std::byte> copy_buffer_;
+  std::vector<std::byte> block_;
+  uint64_t block_offset_ = 0;
+  bool is_page_cached_ = true;  // Until the first miss, after which chunks are used.
   Time last_read_time_;
   uint64_t consumed_bytes_ = 0;
   size_t max_read_size_ = 0;

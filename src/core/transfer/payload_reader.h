@@ -1,6 +1,6 @@
-// Reads a payload without blocking the event loop. Bytes that are in memory are returned at once.
-// Bytes on a disk are loaded in chunks by the driver (Environment::StartPayloadRead), ahead of a
-// sequential reader. See journal/reads-off-the-loop.md.
+// Reads a payload without blocking the event loop. Bytes that are in memory or in the page cache
+// are returned at once. Bytes on a disk are loaded in chunks by the driver
+// (Environment::StartPayloadRead), ahead of a sequential reader. See journal/reads-off-the-loop.md.
 #pragma once
 
 #include <functional>
