@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "core/timer.h"
 #include "core/transcript.h"
 
 namespace coflow {
@@ -131,6 +132,25 @@ TEST_F(StoredTranscriptTest, SuccessAcceptsTheFirstAttemptAndIsAcknowledgedOnceC
   for (const HostId witness : {1, 2}) AcknowledgeWrites(witness);
   RunFor(100ms);
   EXPECT_THAT(status_acks_, ElementsAre(Field(&StatusAckFrame::key, ComputeKey(spec_))));
+}
+
+TEST_F(StoredTranscriptTest, UnansweredSenderHonorsAGrantUntilTheDeadlineAndNoLonger) {
+  RunFor(50ms);
+  SimulatedHost& lead = node_.GetPeer(kLead);
+  const Time deadline = lead.GetLocalTime() + 300ms;
+  spec_ = *lead.CreateSpec({.id = 1, .timeout = 300ms, .flows = {{0}}});
+  RunFor(200ms);
+  node_.Feed(kLead, PingFrame{.sent_time = lead.GetLocalTime()});
+  node_.GetHost().Submit(MakeSendRequest(spec_, 0, {.size = 500'000}, kLead));
+  uint64_t offset = 0;
+  for (const Duration time_left : {Duration(200us), Duration(-2 * kLazyTimerSlack)}) {
+    node_.RunFor(deadline - time_left - lead.GetLocalTime());
+    node_.Feed(kLead, GrantFrame{.key = ComputeKey(spec_),
+                                 .range = {offset, offset + 500},
+                                 .time_left = time_left});
+    offset += 500;
+    EXPECT_EQ(node_.ListFrames<DataFrame>(kLead).size(), time_left > 0s ? 1 : 0);
+  }
 }
 
 TEST_F(StoredTranscriptTest, HostWithoutAStoreIsNotAWitness) {

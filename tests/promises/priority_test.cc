@@ -103,8 +103,9 @@ TEST_F(LateSendTest, SendThatIsRepeatedAfterARestartStopsOnceTheLeadHasGreeted) 
   cluster->GetFabric().SetFilter(
       [](const SimulatedDatagram& datagram) { return !HasFrame<OfferFrame>(datagram); });
   Restart(1);
-  Send(coflow, coflow.flows[0], 500'000);
+  Send(coflow, coflow.flows[0], 5000);  // Small enough for its Offers to carry payload.
   cluster->RunFor(100ms);
+  ASSERT_THAT(payload_times, testing::Not(testing::IsEmpty()));
   payload_times.clear();
   cluster->RunFor(2s);
   EXPECT_THAT(payload_times, testing::IsEmpty());
