@@ -51,3 +51,6 @@ Processes on one machine, at 23bd336, with 48 other hosts that hold several shar
 17 cores, the only runs after the change had 74 to 147 s of such waits, and 44% to 86% on time. They say little about the change,
 but show that stalls of the whole machine cost far more than their own duration. **Loopback has no switch, so none of this shows
 99.9% behind a 128 KiB port.**
+
+One run of 120 s at d6f8220, with a new seed and under 1 s of such waits, had 84,182 of 84,499 gathers on time (99.62%) on 1.9
+cores, and wrote nothing to disk. So the target of 99.9% is missed. The cause of the remaining misses is not established.
