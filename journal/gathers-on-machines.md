@@ -71,5 +71,6 @@ deadline was not tried.
 
 - P3 fails, by tens of milliseconds in the examples seen, when a VM is saturated or all hosts are in their handshakes.
 - Up to about one notice in 3,000 is late on saturated VMs. A descheduled vCPU would explain it, but the checker exempts
-  only a stall that its own monitor saw. The last row's 266 are unexplained, and may include an error of the run's clock.
+  only a stall that its own monitor saw. In the last row the replays were launched too late to agree on the run
+  time (`clock_error_ms` was 172), so an unknown part of its violations is an error of measurement. It was not repeated.
 - Stored coflows with short deadlines complete far less often than gathers, because they cannot hedge and wait for syncs.

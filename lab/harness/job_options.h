@@ -27,7 +27,6 @@ struct JobOptions {
   HandlerOptions handler;
 
   // Stored coflows.
-  bool has_fixed_senders = false;
   double late_release_share = 0;  // These are released late_release_s after they were read.
   double late_release_s = 4;
 };

@@ -80,8 +80,7 @@ CoflowOptions Replay::MakeOptions(CoflowIndex coflow) const {
   return {.id = coflow,
           .timeout = trace_.coflows[coflow].timeout,
           .weight = trace_.coflows[coflow].weight,
-          .flows = ListFlows(coflow),
-          .has_fixed_senders = options_.job.has_fixed_senders};
+          .flows = ListFlows(coflow)};
 }
 
 // A coflow that is never opened counts as offered and not on time.

@@ -63,8 +63,6 @@ inline void AddJobFlags(CLI::App& command, JobOptions& options) {
   add_number("--late-release-share", options.late_release_share,
              "Share of the stored coflows that are released late");
   add_number("--late-release-s", options.late_release_s, "Delay of a late release");
-  command.add_flag("--fixed-senders", options.has_fixed_senders,
-                   "Stored coflows promise that each flow comes from its listed host");
 }
 
 // Returns the options that it added.

@@ -443,7 +443,7 @@ Result<Trace> LoadWorkload(const WorkloadOptions& options) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchmarkTraceOptions, size_scale, deadline_factor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerOptions, time_ms, is_serial, stall_share, stall_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobOptions, uses_gathers, replica_count, request_bytes, handler,
-                                   has_fixed_senders, late_release_share, late_release_s)
+                                   late_release_share, late_release_s)
 
 #define COFLOW_VISIT_WORKLOAD_FIELDS(visit)                                                   \
   NLOHMANN_JSON_PASTE(visit, trace_path, name, host_count, link_mbps, seed, load, duration_s, \
