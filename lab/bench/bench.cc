@@ -272,7 +272,7 @@ class BenchRun {
     return totals;
   }
 
-  // New daemons greet each other, which is not part of the workload.
+  // New daemons shake hands, which is not part of the workload.
   TransportTotals WaitForStart() {
     TransportTotals totals = SumTotals();
     if (IsDistributed()) {

@@ -36,7 +36,7 @@ def create_records(index: int) -> dict[str, Record]:
     add_call("create", "create", 0, create_request, {"deadline": 1, "timeout": 1})
     add_call("watch", "watch", 0.5, {}, {**complete, "watch_start": 0})
     add_call("send", "send", 0.1, {"flow": 0, "digest": "a"}, {})
-    add_call("rival", "send", 0.1, {"flow": 0, "digest": "b"}, {"error": "ConflictError"})
+    add_call("conflicting", "send", 0.1, {"flow": 0, "digest": "b"}, {"error": "ConflictError"})
     add_call("second_send", "send", 0.1, {"flow": 1, "digest": "c"}, {})
     add_call("read", "read", 2, {"flows": None, "final": False}, first_read)
     add_call("release", "release", 3, {"flows": [1]}, {})
@@ -71,7 +71,7 @@ def test_correct_history_passes() -> None:
         ("P1/wrong-bytes", "reply", {"digest": "x"}),
         ("P1/wrong-request", "handler", {"request": "x"}),
         ("P1/duplicate", "gather.admitted", {"kind": "reply", "shard": 0, "digest": ""}),
-        ("P1/two-attempts", "rival.return", {"error": None}),
+        ("P1/two-attempts", "conflicting.return", {"error": None}),
         ("P1/two-attempts", "retained.return", {"digests": [[0, "b"]]}),
         ("P1/false-conflict", "second_send.return", {"error": "ConflictError"}),
         ("P1/incomplete", "read.return", {"digests": [[0, "a"]], "missing": [1]}),

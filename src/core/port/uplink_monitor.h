@@ -31,7 +31,7 @@ class UplinkMonitor {
   [[nodiscard]] double GetSlowdown() const;
 
  private:
-  // A copy whose twin has not yet arrived.
+  // A probe whose second copy has not yet arrived.
   struct FirstCopy {
     Time sent_time;
     Time arrival_time;

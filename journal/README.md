@@ -1,0 +1,108 @@
+# Journal
+
+Each file records one design decision: the problem, every option tried with its numbers, and the wrong
+guesses. An entry describes the code of its time, so an older one can name classes and frames that are gone.
+The [documentation](../README.md#documentation) describes the current product.
+
+## Gathers
+
+- [When a gather's requests leave, and what they grant](gather-requests.md)
+- [Relays, retries, hedges and expiring grants](gather-hedging.md)
+- [The client's side of a gather](gather-client.md)
+- [Where a service's handler runs](blocking-handlers.md)
+- [The embedded node](embedded-node.md)
+- [The CPU time of a gather's flow](gather-cpu.md)
+- [The busiest aggregator](busiest-aggregator.md)
+- [Gathers on separate machines](gathers-on-machines.md)
+
+## Scheduling and overload
+
+- [Ports that see demands, and one DSCP for each priority](ports-and-transfers.md)
+- [Beating the design's order and victim](victim-selection.md)
+- [When to demote and when to admit](demotion-and-admission.md)
+- [Measuring a port's capacity](measured-capacity.md)
+- [Shedding whole coflows at their leads](shedding.md)
+- [Overloaded rack uplinks](shared-uplinks.md)
+- [Fair shares between users, and protecting bulk by weight](fair-shares.md)
+- [Overload: why daemons collapsed, and the retransmission limiter](overload.md)
+- [Baseline schedulers](baselines.md)
+- [Where the port time goes](port-time.md)
+- [An overloaded 10 Gbps port](full-fast-port.md)
+
+## Transport
+
+- [Transport: receiver-driven UDP with idempotent state](transport.md)
+- [Grant pacing, queue lengths and overcommitment](grant-pacing.md)
+- [Grants in a bulk shuffle](shuffle-grants.md)
+- [Congestion control for bulk coflows](congestion-control.md)
+- [Control traffic](control-traffic.md)
+- [The unscheduled allowance, and pulled flows](pulled-offers.md)
+- [Replays and the handshake](replay-and-handshake.md)
+- [The cipher library and the envelope](cipher.md)
+- [Dead hosts on the local subnet, and other faults of the network stack](dead-neighbours.md)
+- [Offloads and I/O threads](io-threads.md)
+- [One bulk flow](bulk-throughput.md)
+
+## Stored coflows and recovery
+
+- [Manifests, statuses and releases at witnesses](witnessed-manifests.md)
+- [A guaranteed share for repairs](repair-share.md)
+- [Who decides, and what a restart may say](lead-and-durability.md)
+- [Rival attempts of one flow](rival-attempts.md)
+- [Late Sends, and senders that have nothing left to send](late-sends.md)
+- [Late `at_risk` notices](late-notices.md)
+- [Rare splits of priority](rare-priority-splits.md)
+- [Why faults cost uninvolved coflows on the mixed trace](bulk-after-faults.md)
+
+## Storage
+
+- [The store](store.md)
+- [Trusting the data directory](data-directory.md)
+- [Recovering from a full disk](full-disk.md)
+- [Direct writes for a busy log](direct-log-writes.md)
+- [Syncs of wide fan-outs on a shared disk](shared-disks.md)
+- [Keeping files off the event loop](reads-off-the-loop.md)
+- [A 1 GB flow from memory](large-flow-in-memory.md)
+
+## Threads and CPU time
+
+- [Threads of the daemon and the client](threading.md)
+- [What one job can do to the others](event-loop-stalls.md)
+- [What a wake-up costs, and how many a flow needs](wake-up-cost.md)
+- [CPU per flow](cpu-per-flow.md)
+- [The busiest receiver](busiest-receiver.md)
+- [Moving bytes between a job and its daemon](client-transport.md)
+- [A client I/O thread that waits for nobody](client-without-locks.md)
+
+## Interfaces and operation
+
+- [The Python binding](python-binding.md)
+- [A Dask shuffle over stored coflows](dask-shuffle.md)
+- [The start of a `coflow` command](cli-start.md)
+- [Monitoring and explanations](monitoring.md)
+- [How `coflow doctor` probes peers](doctor-probes.md)
+- [A new user's first build](first-build.md)
+
+## Checking the promises
+
+- [One strict checker](strict-checker.md)
+- [The independent check of both APIs](independent-check.md)
+- [An independent reading of stored coflows](independent-reading.md)
+- [Fault simulation](fault-simulation.md)
+- [What `bench --faults random` found](fault-bench.md)
+- [The independent promise check](promise-check.md)
+- [The promise check on real processes](promise-check-processes.md)
+- [Sanitizers and the cost of CI](sanitizers.md)
+
+## Measuring
+
+- [The baseline](baseline.md)
+- [The benchmark harness](harness.md)
+- [Replaying a trace as gathers](gather-replay.md)
+- [The replay's own cost on separate machines](replay-overhead.md)
+- [Shaping inside the daemon](shaped-link.md)
+- [The simulator's speed](simulator-speed.md)
+- [CPU placement in `bench`](cpu-placement.md)
+- [Kernel TCP as a peer](kernel-tcp.md)
+- [gRPC, bare UDP and TLS as peers](grpc-and-probes.md)
+- [Runs on separate machines](separate-machines.md)
