@@ -41,7 +41,10 @@ class Checker {
     }
     std::map<FlowKey, std::vector<AttemptRecord>> attempts;
     for (const AttemptRecord& attempt : summary_.attempts) {
-      attempts[{attempt.coflow, attempt.flow_id}].push_back(attempt);
+      const FlowKey key(attempt.coflow, attempt.flow_id);
+      attempts[key].push_back(attempt);
+      if (attempt.kind == AttemptRecord::Kind::kAccepted)
+        accepted_checksums_[key] = attempt.checksum;
     }
     for (const auto& [flow, records] : attempts) CheckAttempts(flow.first, flow.second, records);
     for (const FailedRead& read : summary_.failed_reads) CheckFailedRead(read);
@@ -144,13 +147,31 @@ class Checker {
   [[nodiscard]] bool HasLostBothCopies(const FailedRead& read, FlowId flow_id) const {
     const TraceFlow& flow = trace_.GetFlows(read.coflow)[flow_id];
     if (flow.receiver != read.host) return false;
-    const Duration start = trace_.coflows[read.coflow].start;
-    if (timeline_.HasLostBothCopies(read.host, flow.sender, {start, read.time})) return true;
-    const auto holders = copy_holders_.find({read.coflow, flow_id});
-    return holders != copy_holders_.end() &&
-           std::ranges::any_of(holders->second, [&](const CopyHolder& holder) {
-             return timeline_.HasLostBothCopies(read.host, holder.host, {holder.time, read.time});
-           });
+    const FlowKey key(read.coflow, flow_id);
+    std::vector<CopyHolder> holders;
+    if (const auto entry = copy_holders_.find(key); entry != copy_holders_.end())
+      holders = entry->second;
+    // A host stops being the second holder when the receiver offers the copy to another.
+    const auto has_failed = [&](HostId host, Duration since) {
+      Duration end = read.time;
+      for (const CopyHolder& next : holders) {
+        if (next.checksum == 0 && next.time > since && next.host != host &&
+            next.host != read.host) {
+          end = std::min(end, next.time);
+        }
+      }
+      return timeline_.HasLostBothCopies(read.host, host, {since, read.time}, end);
+    };
+    // Without recorded attempts, the sender in the trace has sent the only one.
+    const bool has_attempts =
+        std::ranges::any_of(holders, [](const CopyHolder& holder) { return holder.checksum != 0; });
+    if (!has_attempts && has_failed(flow.sender, trace_.coflows[read.coflow].start)) return true;
+    const auto accepted = accepted_checksums_.find(key);
+    return std::ranges::any_of(holders, [&](const CopyHolder& holder) {
+      const bool is_rejected = holder.checksum != 0 && accepted != accepted_checksums_.end() &&
+                               holder.checksum != accepted->second;
+      return !is_rejected && has_failed(holder.host, holder.time);
+    });
   }
 
   // Acknowledged data must survive unless both holders of one flow fail within the repair time.
@@ -282,6 +303,7 @@ class Checker {
   absl::flat_hash_map<CoflowIndex, uint32_t> failed_read_counts_;
   absl::flat_hash_map<CoflowIndex, std::vector<UnlistedInterval>> unlisted_intervals_;
   absl::flat_hash_map<FlowKey, std::vector<CopyHolder>> copy_holders_;
+  absl::flat_hash_map<FlowKey, uint64_t> accepted_checksums_;
   CheckResult result_;
 };
 

@@ -36,13 +36,14 @@ std::vector<FaultRecord> FaultTimeline::FindFaults(CoflowIndex coflow, Interval 
   return faults;
 }
 
-bool FaultTimeline::HasLostBothCopies(HostId receiver, HostId holder, Interval window) const {
+bool FaultTimeline::HasLostBothCopies(HostId receiver, HostId holder, Interval window,
+                                      Duration holding_end) const {
   if (host_faults_.empty() || holder == receiver) return false;
   for (const FaultRecord& disk_loss : host_faults_[receiver]) {
     if (!LosesDisk(disk_loss.kind) || !Overlaps(disk_loss.interval, window)) continue;
     const Interval exposure{disk_loss.interval.start, ComputeRepairDeadline(disk_loss, holder)};
     for (const FaultRecord& crash : host_faults_[holder]) {
-      if (KillsDaemon(crash.kind) && Overlaps(crash.interval, window) &&
+      if (KillsDaemon(crash.kind) && Overlaps(crash.interval, {window.start, holding_end}) &&
           Overlaps(exposure, {crash.interval.start, ComputeRepairDeadline(crash, receiver)})) {
         return true;
       }

@@ -36,10 +36,11 @@ class FaultTimeline {
   // Some appear more than once.
   [[nodiscard]] std::vector<FaultRecord> FindFaults(CoflowIndex coflow, Interval window,
                                                     std::optional<HostId> other_host = {}) const;
-  // Whether `receiver` and `holder` each lost their copy of a flow within `window`, and the second
-  // did so before the first copy had to be rebuilt. The receiver's copy is on its disk. The other
-  // can be in memory, so that any crash loses it.
-  [[nodiscard]] bool HasLostBothCopies(HostId receiver, HostId holder, Interval window) const;
+  // Whether `receiver` lost its copy of a flow within `window`, `holder` lost its own by
+  // `holding_end`, and the second did so before the first copy had to be rebuilt. The receiver's
+  // copy is on its disk. The other can be in memory, so that any crash loses it.
+  [[nodiscard]] bool HasLostBothCopies(HostId receiver, HostId holder, Interval window,
+                                       Duration holding_end) const;
 
  private:
   [[nodiscard]] Duration ComputeRepairDeadline(const FaultRecord& loss, HostId other_host) const;

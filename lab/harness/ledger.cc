@@ -146,8 +146,8 @@ bool Ledger::IsAfterDeadline(const Event& event) const {
 
 void Ledger::RecordSend(const Event& event) {
   const TraceFlow& flow = trace_.GetFlows(event.coflow)[event.value];
-  if (event.host != flow.sender) RecordCopyHolder(event);
   if (event.detail != 0) {
+    RecordCopyHolder(event);
     return RecordAttempt(event, IsAfterDeadline(event) ? AttemptRecord::Kind::kSentLate
                                                        : AttemptRecord::Kind::kSent);
   }
@@ -172,8 +172,8 @@ void Ledger::RecordAttempt(const Event& event, AttemptRecord::Kind kind) {
 }
 
 void Ledger::RecordCopyHolder(const Event& event) {
-  if (!hosts_[event.host].copies.emplace(event.coflow, event.value).second) return;
-  summary_.copy_holders.push_back({event.coflow, event.value, event.host, event.time});
+  const uint64_t checksum = event.kind == EventKind::kCopyStamp ? 0 : event.detail;
+  summary_.copy_holders.push_back({event.coflow, event.value, event.host, event.time, checksum});
 }
 
 bool Ledger::CheckBytes(const Event& event) {

@@ -2,8 +2,6 @@
 // violations that one host's events prove. CheckPromises finds the others in the merged summary.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "harness/stamp_ledger.h"
 #include "harness/watch_ledger.h"
 
@@ -26,7 +24,6 @@ class Ledger final : public EventSink {
   struct HostHistory {
     absl::flat_hash_map<CoflowIndex, int64_t> request_counts;
     absl::flat_hash_map<FlowSelector, ReleaseState> releases;
-    absl::flat_hash_set<std::pair<CoflowIndex, FlowId>> copies;
     std::vector<size_t> open_faults;  // Indices in RunSummary::faults.
   };
 

@@ -140,16 +140,17 @@ struct AttemptRecord {
   }
 };
 
-// From `time` on, `host` holds a copy of a flow, as the sender in the trace does from the start.
+// At `time`, `host` sent an attempt of a flow or was offered a copy of it.
 struct CopyHolder {
   CoflowIndex coflow = 0;
   FlowId flow_id = 0;
   HostId host = 0;
   Duration time{};
+  uint64_t checksum = 0;  // Of the attempt; 0 for a copy.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, flow_id, host, time);
+    codec(coflow, flow_id, host, time, checksum);
   }
 };
 

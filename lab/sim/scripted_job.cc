@@ -308,8 +308,7 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
                                   (event.kind == EventKind::kUpdate && event.error));
   sink_.Record(event);
   if (!is_last_reply) return;
-  if (step.action != Action::kRead || step.flow_id || expects_error ||
-      event.error != ErrorCode::kDataLoss) {
+  if (step.action != Action::kRead || step.flow_id || expects_error || !event.error) {
     return FinishStep(task);
   }
   // Only reads of single flows show which ones are lost.
@@ -317,6 +316,7 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
   for (const FlowId flow_id : ListUnreleasedFlows(task)) {
     Task& child = AddTask(task.coflow, {{Action::kRead, step.host, 0s, flow_id}});
     child.has_read = true;
+    child.failure_count = kMaxFailureCount - 1;
     child.parent = &task;
     ++task.child_count;
   }

@@ -1,6 +1,7 @@
 // Measures, in the simulator, how long a lost copy takes to be rebuilt while queries fill half of
 // the receiver's port. The repair has ended with the last datagram of payload that belongs to no
 // job's coflow. To prove that, the other holder then loses its disk, and every byte is read back.
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "base/check.h"
