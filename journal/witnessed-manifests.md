@@ -47,3 +47,13 @@ all other changes between the two versions.
 A shuffle pays most, because each of its many receivers commits a manifest. With a round trip of 2.5 ms and syncs of 3 ms,
 the built-in fanin loses 3 points and crossed 4, since the commit is on the critical path. Delaying the acknowledgements of
 statuses gained 0.6 points on crossed in one run, close to the noise, and was not kept.
+
+Processes: 64 daemons on one 32-core VM, built-in workloads for 5 s with seed 7, three alternating runs of 0.3.0 and 099afd2.
+The VM lost much CPU time to its host, so the ranges are wide. The table has medians and ranges.
+
+| Workload | On time, 0.3.0 | On time, now | CPU µs for each flow, 0.3.0 | Now |
+|---|---|---|---|---|
+| fanin | 93.5% (73.1 to 93.5) | 92.7% (81.5 to 93.3) | 598 | 762 |
+| mixed | 92.3% (31.0 to 93.3) | 93.3% (83.6 to 93.4) | 700 | 809 |
+| crossed | 85.3% (81.6 to 90.0) | 89.3% (78.2 to 89.5) | 405 | 432 |
+| fanin, a quarter released 4 s late | | 93.3% (93.2 to 93.5) | | 758 |
