@@ -5,4 +5,5 @@ foreach(version 0.1.0 0.2.0 0.3.0)
 endforeach()
 
 coflow_add_test(compatibility_test coflow_sim)
-target_compile_definitions(compatibility_test PRIVATE RELEASES_DIRECTORY="${releases_directory}")
+target_compile_definitions(compatibility_test PRIVATE RELEASES_DIRECTORY="${releases_directory}"
+  SOURCE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
