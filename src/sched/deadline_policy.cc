@@ -214,11 +214,15 @@ class DeadlinePolicy final : public Policy {
   // period, and leave the rest of the period to the bulk that is behind schedule.
   void ReserveGuaranteedShare(std::span<PortJob> jobs, Time now, PortPlan& plan) const {
     if (std::ranges::none_of(jobs, &PortJob::has_guaranteed_share)) return;
-    plan.protected_share = std::min(plan.protected_share + options_.guaranteed_share, options_.max_protected_share);
+    plan.protected_share =
+        std::min(plan.protected_share + options_.guaranteed_share, options_.max_protected_share);
     const Time period_start = now - now.time_since_epoch() % kGuaranteedSharePeriod;
-    const Time turn_end = period_start + duration_cast<Duration>(kGuaranteedSharePeriod * (options_.guaranteed_share / plan.protected_share));
+    const Time turn_end =
+        period_start + duration_cast<Duration>(kGuaranteedSharePeriod *
+                                               (options_.guaranteed_share / plan.protected_share));
     const bool has_turn = now < turn_end;
-    plan.expiry = std::min(plan.expiry, has_turn ? turn_end : period_start + kGuaranteedSharePeriod);
+    plan.expiry =
+        std::min(plan.expiry, has_turn ? turn_end : period_start + kGuaranteedSharePeriod);
     for (PortJob& job : jobs) {
       if (!job.has_guaranteed_share) continue;
       job.lane = has_turn ? Lane::kProtected : Lane::kDemoted;

@@ -158,7 +158,7 @@ PortJob PortPlanner::DescribeJob(Demand& demand) {
           .drain_work = drain != nullptr ? drain->GetTime(size.remaining.wire_bytes) : Duration(),
           .user = &user,
           .max_user_share = is_bulk ? user_loads_.ComputeMaxShare(user) : 1,
-.has_guaranteed_share = terms.has_guaranteed_share};
+          .has_guaranteed_share = terms.has_guaranteed_share};
 }
 
 void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {

@@ -10,7 +10,9 @@ void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
   if (offer.time_left) return demand.Schedule(spec, {.deadline = now + *offer.time_left});
   // Until its repair ends, a flow has one copy, so no load may delay it for long.
   spec.timeout = kMaxTimeout;
-  demand.Schedule(spec, {.deadline = now + kMaxTimeout, .status = Status::kAdmitted, .has_guaranteed_share = true});
+  demand.Schedule(
+      spec,
+      {.deadline = now + kMaxTimeout, .status = Status::kAdmitted, .has_guaranteed_share = true});
 }
 
 void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
