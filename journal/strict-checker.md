@@ -135,3 +135,27 @@ limit is 2 s plus the bytes at the leftover 500 Mbps. In each case the other hol
 | 10 flows of 10 MB | 1.92 | 0.89 | 0.65 | 3.60 |
 
 Only a receiver's repair competes with those fan-ins. The others leave through its idle egress port.
+A later core declares a host lost about 5.6 s before `host_loss_timeout`, so the benchmark now prints
+negative times for that case.
+
+## Final runs
+
+Fixes landed while the seeds ran, so each row is a later state of the product than the one above it.
+None of these seeds violated P1.
+
+| First seed | Seeds | Failed | Causes |
+|---|---|---|---|
+| 1000001 | 39,750 | 13 | 4 deadlines after a reboot, 2 split priorities of gathers, 4 `progress`, 3 mistakes of the campaign's job |
+| | 6,750 | 2 | A split priority and a `progress` failure, not diagnosed; both seeds passed later |
+| | 53,500 | 1 | A mistake of the checker |
+| 2000001 | 28,500 | 3 | Two skipped steps, which vanished with the correction of that mistake; protected bulk, below |
+| | 42,000 | 0 | With the exemption for lost flows narrowed to the current second holder |
+
+Still open:
+
+- Seed 2022935, like 1009232: at 20 Mbps a sender fills its port with protected bulk for 900 ms, and a
+  2 KB reply of the highest weight waits until its gather misses. A seed stops showing this after
+  almost any change, which is no evidence of a fix.
+- Long 2030780: on an idle 1 Gbps port with slewed clocks, a sender answers every grant for 0.7 s by
+  saying that its reply is queued, and the gather misses. It probably takes each grant for expired.
+- Many-disks 2001799, beyond the fault model: a watcher got `demoted` after `admitted`.

@@ -45,7 +45,7 @@ class RepairRun final : private EventSink {
   explicit RepairRun(const RepairCase& repair)
       : repair_(repair),
         repair_start_(kLossTime + (repair.returns ? 0s : RepairLimits{}.host_loss_timeout)),
-        queries_(MakeQueries(repair_start_ - 1s, repair_start_ + kObservedTime)),
+        queries_(MakeQueries(repair_start_ - kQueryLeadTime, repair_start_ + kObservedTime)),
         cluster_({.host_count = kHostCount,
                   .fabric = {.link_mbps = kLinkMbps},
                   .on_stamp =
@@ -84,7 +84,9 @@ class RepairRun final : private EventSink {
 
  private:
   static constexpr Duration kLossTime = 30s;
-  static constexpr Duration kObservedTime = 10s;
+  // A host can be declared lost a few seconds before host_loss_timeout has passed.
+  static constexpr Duration kQueryLeadTime = 7s;
+  static constexpr Duration kObservedTime = 5s;
 
   [[nodiscard]] FlowContent MakeContent(const CoflowSpec& spec, FlowId flow_id) const {
     return FlowContent::Select(spec.id, 0, flow_id, repair_.flow_bytes);
