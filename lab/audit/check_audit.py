@@ -2,6 +2,7 @@
 """Checks the histories of run_audit.py against P1, P2 and P4. Exits with 1 after a violation."""
 
 import argparse
+import bisect
 import dataclasses
 import sys
 from collections import Counter, defaultdict
@@ -40,9 +41,10 @@ class Call:
 
 
 class Checker:
-    def __init__(self, histories: dict[int, list[Record]], clock_error: float = 0) -> None:
+    def __init__(
+        self, histories: dict[int, list[Record]], has_separate_clocks: bool = False
+    ) -> None:
         self.hosts = list(histories)
-        self.clock_error = clock_error
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
         self.calls: dict[int, dict[str, list[Call]]] = defaultdict(lambda: defaultdict(list))
@@ -51,6 +53,28 @@ class Checker:
         self.outcomes: dict[str, list[tuple[float, int, bool]]] = {"gather": [], "stored": []}
         for host, records in histories.items():
             self.index_history(host, records)
+        # By caller and handler host: a gather's start, and the apparent delay of its request.
+        self.clock_samples: dict[tuple[int, int], list[tuple[float, float]]] = defaultdict(list)
+        if has_separate_clocks:
+            self.collect_clock_samples()
+
+    def collect_clock_samples(self) -> None:
+        for gather_id, runs in self.handler_runs.items():
+            call = self.calls[gather_id]["gather"][0]
+            for host, run in runs:
+                sample = (call.request["time"], run["time"] - call.request["time"])
+                bisect.insort(self.clock_samples[call.host, host], sample)
+
+    def convert_time(self, time: float, from_host: int, to_host: int) -> float:
+        """Returns the latest reading that the clock of `to_host` can have had at `time`.
+
+        A request arrives after it was sent, so its apparent delay is at least the clocks' offset.
+        """
+        samples = self.clock_samples[from_host, to_host]
+        if from_host == to_host or not samples:
+            return time
+        index = bisect.bisect(samples, (time, 0))
+        return time + min(delay for _, delay in samples[max(0, index - 50) : index + 50])
 
     def index_history(self, host: int, records: list[Record]) -> None:
         open_calls: dict[str, Call] = {}
@@ -174,8 +198,12 @@ class Checker:
         if call.has_succeeded() and (absent != result["absent_shards"] or is_complete and absent):
             self.report_violation("P1/incomplete", call, f"no reply for shards {absent}")
         if is_complete:
-            deadline = result["deadline"] + self.clock_error
-            if len({run["shard"] for _, run in runs if run["time"] <= deadline}) < len(replies):
+            timely_shards = {
+                run["shard"]
+                for host, run in runs
+                if run["time"] <= self.convert_time(result["deadline"], call.host, host)
+            }
+            if len(timely_shards) < len(replies):
                 self.report_violation("P2/late-complete", call)
 
     def check_stored_coflow(self, calls: dict[str, list[Call]]) -> None:
@@ -209,17 +237,18 @@ class Checker:
 
     def check_deadline(self, calls: dict[str, list[Call]], is_complete: bool) -> None:
         create = calls["create"][0]
-        deadline = create.result["deadline"]
+        lead_deadline = create.result["deadline"]
         for watch in calls["watch"]:
+            deadline = self.convert_time(lead_deadline, create.host, watch.host)
             # Away from the lead, the library first waits for the deadline; see guarantees.md.
             is_remote = watch.host != create.host
-            margin = min(create.result["timeout"] / 4, 0.25) + self.clock_error if is_remote else 0
+            margin = min(create.result["timeout"] / 4, 0.25) if is_remote else 0
             began_in_time = watch.result.get("watch_start", deadline) + margin + 0.003 < deadline
-            self.check_updates(watch, deadline + is_remote * self.clock_error, began_in_time)
+            self.check_updates(watch, deadline, began_in_time)
         sent_ids = {
             send.request["flow"]
             for send in calls["send"]
-            if send.request["time"] <= deadline + self.clock_error
+            if send.request["time"] <= self.convert_time(lead_deadline, create.host, send.host)
         }
         if is_complete and len(sent_ids) < len(create.request["receivers"]):
             self.report_violation("P2/late-complete", create)
@@ -291,13 +320,13 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("histories", type=Path, nargs="+", help="hostN.history of every host")
     parser.add_argument(
-        "--clock-error", type=float, default=0, help="seconds by which the hosts' clocks differ"
+        "--separate-clocks", action="store_true", help="measure the offsets of the hosts' clocks"
     )
     options = parser.parse_args()
     histories = {
         int(path.stem.removeprefix("host")): load_records(path) for path in options.histories
     }
-    checker = Checker(histories, options.clock_error)
+    checker = Checker(histories, options.separate_clocks)
     violations = checker.check_histories()
     for name, count in sorted(checker.counts.items()):
         print(f"{count:9} {name}")

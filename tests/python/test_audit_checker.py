@@ -107,6 +107,14 @@ def test_notice_within_a_measured_stall_is_exempt() -> None:
     assert run_checker({"watch.complete": {"time": 1.04}}) == set()
 
 
+def test_clock_offset_is_bounded_by_the_fastest_request() -> None:
+    records = [create_records(index) for index in range(2)]
+    handlers = [records[0]["handler"] | {"time": 3}, records[1]["handler"] | {"time": 2.5}]
+    histories = {0: [named["gather"] for named in records], 1: handlers}
+    assert Checker(histories, has_separate_clocks=True).convert_time(1, 0, 1) == 3
+    assert Checker(histories).convert_time(1, 0, 1) == 1
+
+
 def test_too_little_progress_fails() -> None:
     assert run_checker({}, MIN_COMPLETE_COUNT - 1) == {"progress"}
 
