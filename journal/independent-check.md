@@ -52,7 +52,8 @@ unreleased flows in the final read. "Late" counts the exempt late notices, of al
 **Seed 7 loses acknowledged flows, in both of two runs.** Host 1 returns empty, with 34 MB in 1,499 flows to fetch.
 After 4.4 s the repair is unfinished, and a sender is killed whose copies are in memory or in files. Then 7 and 13
 reads fail with `data_loss`. The repair ran at about 60 Mbps of 200, so the second fault is within the repair time as
-`guarantees.md` defines it. Why the repair is that slow was not diagnosed. The options are `--duration 100
+`guarantees.md` defines it. On an idle cluster such a repair takes 2.0 s; the slowdown under load was not
+diagnosed. The options are `--duration 100
 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause`.
 
 Seed 2 completed 432 of 867 stored coflows in one fifth of the run. One host of six was down for most of that
@@ -60,7 +61,7 @@ time. In an earlier run of that seed, coflows without the failed host completed 
 
 P3, on one machine: `coflow bench --workload mixed --hosts 16 --faults random --duration-s 20` with seeds 9101 to
 9103 found no violation in 68 faults, 1,180 demotions and 462,420 stamps. The longest split was 39 ms. Seed 9103 had
-4 exempt read failures. With six such runs at once on 8501b0d and its predecessor, one job got three notices up to 55 ms
+4 exempt read failures. With six such runs at once on 8501b0d and 74b12fa, one job got three notices up to 55 ms
 late without a measured stall; that was not diagnosed.
 
 ## What it found
@@ -73,7 +74,7 @@ late without a measured stall; that was not diagnosed.
 
 The guess that any shuffle starves a repair was wrong: alone, with 1, 3 or 8 senders, it delayed a 200 KB repair by
 0.07 to 1.5 s. The evidence for that fix is also thin, because three further runs without it lost nothing either.
-With it, 2 to 11 copy stamps to the repaired host fall between seconds 5 and 8, or none; without it, 7 to 57.
+With it, 0 to 11 copy stamps to the repaired host fall between seconds 5 and 8; without it, 7 to 57.
 
 Scripted variations of 0.3.0's defects gave the expected answers on real daemons: ten disk losses in a row; reads
 after a retention and after the loss of both copies; a partial release under an old disk; a replay after restarts;
