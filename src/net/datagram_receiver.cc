@@ -124,9 +124,7 @@ void DatagramReceiver::RecordUnauthenticated(Bytes datagram, const SocketAddress
                                              Time now) {
   unauthenticated_count_.Add(1);
   const std::optional<EnvelopeClaim> claim = ReadEnvelopeClaim(datagram);
-  if (!claim || claim->version == kWireVersion || claim->version == 0 ||
-      !opener_.IsMember(claim->host))
-    return;
+  if (!claim || !opener_.IsFromOtherVersion(*claim)) return;
   version_mismatch_count_.Add(1);
   if (now < next_version_warning_time_) return;
   next_version_warning_time_ = now + kVersionWarningInterval;

@@ -42,10 +42,11 @@ class EnvelopeSealer {
   GcmKey key_;
 };
 
-// The version and the source host that a datagram claims. Neither is authenticated.
+// What the header of a datagram claims. None of it is authenticated.
 struct EnvelopeClaim {
   uint8_t version = 0;
   HostId host = kUnknownHost;
+  BootId boot_id = 0;
 };
 std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram);
 
@@ -68,6 +69,10 @@ class EnvelopeOpener {
 
   [[nodiscard]] bool IsMember(HostId host) const {
     return host < peers_.size() && peers_[host].is_member;
+  }
+  // False for an incarnation that has sent an authentic datagram: its header is only corrupted.
+  [[nodiscard]] bool IsFromOtherVersion(const EnvelopeClaim& claim) const {
+    return claim.version != kWireVersion && claim.version != 0 && IsMember(claim.host) && peers_[claim.host].boot_id != claim.boot_id;
   }
   [[nodiscard]] uint64_t GetDerivationCount() const { return derivation_count_; }
 

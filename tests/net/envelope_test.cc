@@ -63,6 +63,13 @@ TEST_F(EnvelopeTest, EachDestinationSeesConsecutiveCounters) {
   }
 }
 
+TEST_F(EnvelopeTest, CorruptedVersionOfAKnownIncarnationIsNotAnotherVersion) {
+  const EnvelopeClaim claim{kWireVersion + 1, kSource, kBootId};
+  EXPECT_TRUE(opener.IsFromOtherVersion(claim));
+  ASSERT_TRUE(IsAccepted(SealDatagram(sealer)));
+  EXPECT_FALSE(opener.IsFromOtherVersion(claim));
+}
+
 TEST_F(EnvelopeTest, KeyChangesAtItsUsageLimit) {
   EnvelopeSealer limited_sealer(kSource, kBootId, kKey, 0, /*max_epoch_bytes=*/2500);
   const Datagram first = SealDatagram(limited_sealer, 1000);

@@ -250,7 +250,7 @@ TEST_F(UdpLinkTest, IcmpErrorsOfAClosedPortCostOtherPeersNothing) {
 TEST_F(UdpLinkTest, AnotherWireVersionIsNamedOnce) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
   const SocketAddress address = receiver.link->GetBoundAddress();
-  const std::array<uint8_t, 64> datagram{0x10, 3};
+  const std::array<uint8_t, 64> datagram{0x10, 3, 0, 7};
   for (int index = 0; index < 2; ++index)
     sendto(descriptor, datagram.data(), datagram.size(), 0, address.GetSockaddr(),
            address.GetSize());
