@@ -28,19 +28,23 @@ def main() -> None:
     parser.set_defaults(set=[], verbose=False)
     args = parser.parse_args()
     simulator = Simulator(args)
-    flags = "--workload fanin --hosts 512 --duration-s 10"
+    flags = "--workload fanin --hosts 512 --duration-s 5"
     plt.rcParams["svg.fonttype"] = "none"
     figure, axes = plt.subplots(figsize=(7, 3.8), layout="constrained")
+
+    def measure_on_time(policy: str, load: float) -> float:
+        """A baseline gets the API that suits it better: only stored flows announce their sizes."""
+        apis = ["gather"] if policy == "coflow" else ["gather", "stored"]
+        command = f"{flags} --load {load} --policy {policy}"
+        return max(get_on_time(simulator.run(f"{command} --api {api}")) for api in apis)
+
     with ThreadPoolExecutor(args.jobs) as executor:
         runs = {
-            policy: [
-                executor.submit(simulator.run, f"{flags} --load {load} --policy {policy}")
-                for load in LOADS
-            ]
+            policy: [executor.submit(measure_on_time, policy, load) for load in LOADS]
             for policy in POLICY_LABELS
         }
     for policy, label in POLICY_LABELS.items():
-        shares = [get_on_time(run.result()) for run in runs[policy]]
+        shares = [run.result() for run in runs[policy]]
         print(policy, *(f"{share:.1f}" for share in shares))
         axes.plot(
             LOADS,

@@ -94,7 +94,8 @@ bool EnvelopeSealer::Seal(HostId destination, MutableBytes datagram) {
 std::optional<EnvelopeClaim> ReadEnvelopeClaim(Bytes datagram) {
   if (datagram.size() < kEnvelopeBytes) return std::nullopt;
   const Origin origin = ReadOrigin(datagram);
-  return EnvelopeClaim{static_cast<uint8_t>(origin.version_and_key_id >> 4), origin.host, origin.boot_id};
+  return EnvelopeClaim{static_cast<uint8_t>(origin.version_and_key_id >> 4), origin.host,
+                       origin.boot_id};
 }
 
 void EnvelopeOpener::Configure(Keyring keyring, const std::vector<bool>& is_member) {

@@ -72,7 +72,8 @@ class EnvelopeOpener {
   }
   // False for an incarnation that has sent an authentic datagram: its header is only corrupted.
   [[nodiscard]] bool IsFromOtherVersion(const EnvelopeClaim& claim) const {
-    return claim.version != kWireVersion && claim.version != 0 && IsMember(claim.host) && peers_[claim.host].boot_id != claim.boot_id;
+    return claim.version != kWireVersion && claim.version != 0 && IsMember(claim.host) &&
+           peers_[claim.host].boot_id != claim.boot_id;
   }
   [[nodiscard]] uint64_t GetDerivationCount() const { return derivation_count_; }
 
