@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pathlib
+import random
 import socket
 import subprocess
 import tempfile
@@ -22,12 +23,14 @@ def wait_until(predicate, timeout=120):
         time.sleep(0.01)
 
 
-def find_free_ports(count):
+def find_free_addresses(count):
+    """Uses a random loopback address, so that a parallel test cannot take one of the ports."""
+    host = ".".join(["127", *(str(random.randint(1, 250)) for _ in range(3))])
     with contextlib.ExitStack() as stack:
         sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
         for udp_socket in sockets:
-            udp_socket.bind(("127.0.0.1", 0))
-        return [udp_socket.getsockname()[1] for udp_socket in sockets]
+            udp_socket.bind((host, 0))
+        return [f"{host}:{udp_socket.getsockname()[1]}" for udp_socket in sockets]
 
 
 class Cluster:
@@ -40,9 +43,9 @@ class Cluster:
         key_command = [build_directory / "bin/coflow", "key", "generate", directory / "cluster.key"]
         subprocess.run(key_command, check=True)
         lines = [f"link_mbps = {link_mbps}", "[shaping]", "enabled = true"]
-        for host_id, port in enumerate(find_free_ports(HOST_COUNT)):
+        for host_id, address in enumerate(find_free_addresses(HOST_COUNT)):
             lines += ["[[hosts]]", f"id = {host_id}", f'name = "host{host_id}"']
-            lines += [f'address = "127.0.0.1:{port}"', f'data_directory = "data{host_id}"']
+            lines += [f'address = "{address}"', f'data_directory = "data{host_id}"']
             lines += [f'socket_path = "{self.get_socket_path(host_id)}"']
         (directory / "cluster.toml").write_text("\n".join(lines))
         for host_id in range(HOST_COUNT):
