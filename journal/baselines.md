@@ -82,3 +82,12 @@ the notice, which gives 87.0% and 65.2%.
 A second change altered one in the other direction. Nearly empty ports stopped waking for their plan's
 expiry, under every policy, so `d2cas-periodic` skipped most renegotiations: 78.8% on fanin with 4.0
 control datagrams a flow. The policy now decides that, and it has 46.4% with 12.8.
+
+## Baselines on gathers
+
+The first plot of the on-time share against the load ran every policy on gathers. `srpt` and `fair` then had
+53.3% and 52.8% at load 1 (simulator, built-in fanin, seed 21), far below the 76.5% and 67.3% that they had on
+stored fan-ins, and suspiciously alike. The likely cause is that a held request has no size, so `srpt` has nothing to
+sort by. Publishing that would have flattered coflow, so the plot gives each baseline the better of the two APIs. The
+same holds for overloaded racks: `fair` misses 46.3% as gathers and 38.5% as stored coflows, against 15.0% and
+34.2% for coflow.

@@ -150,6 +150,7 @@ None of these seeds violated P1.
 | | 53,500 | 1 | A mistake of the checker |
 | 2000001 | 28,500 | 3 | Two skipped steps, which vanished with the correction of that mistake; protected bulk, below |
 | | 42,000 | 0 | With the exemption for lost flows narrowed to the current second holder |
+| 4000000 | 100,000, and 1,500 of each other mix | 0 | Commit c045853; the longest split priority was 191 ms |
 
 Still open:
 
