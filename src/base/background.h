@@ -12,7 +12,6 @@ namespace coflow {
 // Tasks of different queues never wait for each other. A task that uses a job's file takes the
 // file's device number as its queue, so that a slow device delays only its own users.
 using BackgroundQueueId = uint64_t;
-inline constexpr BackgroundQueueId kStoreReadQueue = 0;
 inline constexpr BackgroundQueueId kReleaseQueue = ~uint64_t{0};
 inline constexpr BackgroundQueueId kLogOutputQueue = kReleaseQueue - 1;
 inline constexpr BackgroundQueueId kUnknownDeviceQueue = kReleaseQueue - 2;

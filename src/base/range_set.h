@@ -61,7 +61,6 @@ class RangeSet {
   }
   [[nodiscard]] uint64_t GetEnd() const { return IsEmpty() ? 0 : ranges_.back().end; }
   [[nodiscard]] bool IsEmpty() const { return ranges_.empty(); }
-  [[nodiscard]] size_t GetRangeCount() const { return ranges_.size(); }
   void Clear() { ranges_.clear(); }
 
  private:

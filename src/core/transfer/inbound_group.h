@@ -38,8 +38,6 @@ class InboundGroup : public IngressDemand {
   [[nodiscard]] uint32_t GetUnannouncedCount() const { return unannounced_count_; }
   // The announced flows that lack bytes.
   [[nodiscard]] uint32_t GetUnreceivedCount() const { return unreceived_count_; }
-  // Of all announced flows, received or not.
-  [[nodiscard]] PortWork GetAnnouncedWork() const { return announced_work_; }
   [[nodiscard]] DemandSize MeasureSize() const final;
 
  protected:
