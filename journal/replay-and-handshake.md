@@ -38,7 +38,9 @@ during the handshake are delivered.
 A handshake takes three datagrams (four in 0.3.0), and four after a restart. The first 64 start at once;
 then at most 8 are unanswered, and a batch starts every 16 ms. That is 500 a second, so eight nodes that
 restart on one machine add about 16,000 datagrams a second, not 500,000. It takes 4 s to reach 2,000
-peers, but nothing waits for that: a pair with traffic shakes hands at once.
+peers, but nothing waits for that: a pair with traffic shakes hands at once. These rates are calculated,
+not measured. Handshakes on demand are not free: when a load began on 2,000 new daemons (separate machines), only 3%
+of the coflows of its first 1.5 s were on time.
 
 ## Wrong guesses
 
