@@ -24,6 +24,7 @@ inline constexpr size_t kMaxTotalRequestBytes = 8 << 20;  // The sum of `shard_r
 inline constexpr size_t kMaxReplyBytes = 8 << 20;
 inline constexpr size_t kMaxAllowedUidCount = 1024;
 inline constexpr size_t kMaxHandlerThreadCount = 1024;
+inline constexpr size_t kMaxConcurrency = 65'536;
 inline constexpr Duration kMaxGatherTimeout = std::chrono::seconds(60);
 // A handler's error message is truncated to this size.
 inline constexpr size_t kMaxShardErrorBytes = 512;
@@ -103,8 +104,12 @@ using ServiceHandler = std::function<void(Request)>;
 struct ServeOptions {
   std::vector<uint32_t> allowed_uids;  // The other users who may call the service.
   bool allow_all_users = false;
-  // How many calls of the handler may run at once. Further requests wait in a queue.
+  // How many calls of the handler may run at once. Further requests wait in the node's queue.
   uint32_t thread_count = 1;
+  // For a job that answers from its own threads: how many requests may be unanswered at once. The
+  // node then plans with that many workers, and a request holds one until its answer. With 0 the
+  // workers are the `thread_count` threads, and a handler frees its worker when it returns.
+  uint32_t concurrency = 0;
 };
 
 struct GatherOptions {
@@ -127,6 +132,12 @@ struct GatherOptions {
   uint32_t weight = 1;
   CoflowId id =
       0;  // Identifies the gather to handlers and in `coflow explain`; need not be unique.
+  // How long the handler of one shard is expected to run, or zero if that is unknown. With it,
+  // overloaded shards choose better which gathers to demote.
+  Duration expected_handler_time{};
+  // If nonzero, the gather is worth running while this many shards can answer. An overloaded shard
+  // is then dropped alone, and the others are awaited until the deadline. Zero means every shard.
+  uint32_t required_reply_count = 0;
 };
 
 // The result of one shard: its verified reply, or the error of the last replica that was tried.

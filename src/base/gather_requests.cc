@@ -61,13 +61,21 @@ Result<> Validate(const GatherRequest& request) {
                      "timeout must be positive and at most {} s, got {} ns",
                      kMaxGatherTimeout / std::chrono::seconds(1), request.timeout.count());
   }
+  if (request.expected_handler_time < Duration::zero() ||
+      request.expected_handler_time > kMaxGatherTimeout) {
+    return MakeError(
+        ErrorCode::kInvalidArgument, "expected_handler_time must be 0 to {} s, got {} ns",
+        kMaxGatherTimeout / std::chrono::seconds(1), request.expected_handler_time.count());
+  }
   const size_t shard_count = request.shards.size();
   return ValidateServiceName(request.service)
       .and_then([&] { return ValidateRange("weight", request.weight, 1, kMaxWeight); })
       .and_then([&] { return ValidateShards(request.shards); })
       .and_then([&] { return ValidateRequestPayloads(request.requests, shard_count); })
+      .and_then(
+          [&] { return ValidateRange("min_reply_count", request.min_reply_count, 0, shard_count); })
       .and_then([&] {
-        return ValidateRange("min_reply_count", request.min_reply_count, 0, shard_count);
+        return ValidateRange("required_reply_count", request.required_reply_count, 0, shard_count);
       });
 }
 
@@ -80,6 +88,9 @@ Result<> Validate(const ServeRequest& request) {
       .and_then([&] {
         return ValidateRange("thread_count", request.options.thread_count, 1,
                              kMaxHandlerThreadCount);
+      })
+      .and_then([&] {
+        return ValidateRange("concurrency", request.options.concurrency, 0, kMaxConcurrency);
       });
 }
 

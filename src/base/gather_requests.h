@@ -1,7 +1,8 @@
 // What a local client and the core exchange for gathers and services.
 //
-// A GatherRequest or a ServeRequest starts an operation. AnswerRequest and StopRequest continue
-// one: they have no reply, and are ignored once it has ended.
+// A GatherRequest or a ServeRequest starts an operation. AnswerRequest, DeferRequest,
+// RetireRequest and StopRequest continue one: they have no reply, and are ignored once it has
+// ended.
 //
 // Times are on the host's monotonic clock, which the client and the node share. Payloads are never
 // null, and checksums are those of ComputeChecksum.
@@ -27,18 +28,27 @@ struct GatherRequest {
   uint32_t weight = 1;
   uint32_t min_reply_count = 0;  // 0: every shard.
   std::vector<ReplicaList> shards;
-  std::vector<PayloadRef> requests;  // One that all shards share, or one for each shard.
+  std::vector<PayloadRef> requests;   // One that all shards share, or one for each shard.
+  Duration expected_handler_time{};   // 0: unknown.
+  uint32_t required_reply_count = 0;  // 0: every shard.
 };
 
-// Registers `service` under the caller's uid. Replies: Done, or kConflict if that user already
-// serves it on this host; then a ServiceCall or a CallCancelled whenever one is due.
+// Contributes workers to `service` of the caller's uid; any number of registrations may share a
+// service. Replies: Done; then a ServiceCall or a CallCancelled whenever one is due.
+//
+// The node owns the queue, but may deliver a few calls ahead. The client runs the delivered calls
+// in order, on at most GetWorkerCount() workers.
 struct ServeRequest {
+  [[nodiscard]] uint32_t GetWorkerCount() const {
+    return options.concurrency != 0 ? options.concurrency : options.thread_count;
+  }
+
   std::string service;
   ServeOptions options;
 };
 
-// Answers a ServiceCall. The client answers every call exactly once, even a cancelled one, so the
-// unanswered calls are the service's backlog. The request id is 0.
+// Answers a ServiceCall, which frees its worker. The client answers every call exactly once, even a
+// cancelled one. The request id is 0.
 struct AnswerRequest {
   uint64_t call_id = 0;
   // When the handler started. Until then the call waited in a queue. A call whose deadline passes
@@ -46,7 +56,18 @@ struct AnswerRequest {
   Time start_time;
   uint64_t checksum = 0;
   Result<PayloadRef> result;
+  Time end_time;  // When the handler answered.
 };
+
+// Frees the worker of a call whose handler has returned without an answer. Only a registration with
+// a `concurrency` of 0 sends it. It can arrive after the answer. The request id is 0.
+struct DeferRequest {
+  uint64_t call_id = 0;
+};
+
+// The node gives a registration no further call, and still takes its answers. It has the request id
+// of the ServeRequest. The client sends a StopRequest after its last answer.
+struct RetireRequest {};
 
 // Cancels a gather, or unregisters a service. It has the operation's request id. The client has
 // forgotten the operation already.
@@ -87,6 +108,18 @@ struct CallCancelled {
 
 // The call_id with which ClientSession cancels every call of a service that lost its registration.
 inline constexpr uint64_t kAllCalls = 0;
+
+// The workers and the queue of one service on this host.
+struct ServiceReport {
+  std::string name;
+  uint32_t owner_uid = 0;
+  uint32_t process_count = 0;  // The registrations.
+  uint32_t worker_count = 0;
+  uint32_t running_count = 0;  // The calls that hold a worker.
+  uint32_t queued_count = 0;
+  Duration mean_handler_time{};  // Of recent calls, as is the next.
+  Duration mean_queue_time{};
+};
 
 // These check the limits of coflow/gather.h. Drivers call them, so the core can rely on the limits.
 Result<> Validate(const GatherRequest& request);

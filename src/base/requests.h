@@ -84,14 +84,20 @@ struct MoveRequest {
 using ClientRequest =
     std::variant<OpenRequest, SendRequest, WatchRequest, ReadRequest, ReleaseRequest, CancelRequest,
                  StatusRequest, ListRequest, GatherRequest, ServeRequest, AnswerRequest,
-                 StopRequest, MoveRequest>;
+                 StopRequest, MoveRequest, DeferRequest, RetireRequest>;
+
+// True for the requests that continue an operation, and have no reply.
+inline bool IsContinuation(const ClientRequest& request) {
+  return std::holds_alternative<AnswerRequest>(request) ||
+         std::holds_alternative<DeferRequest>(request) ||
+         std::holds_alternative<RetireRequest>(request) ||
+         std::holds_alternative<StopRequest>(request);
+}
 
 // True for the requests of gather_requests.h.
 inline bool IsGatherMessage(const ClientRequest& request) {
   return std::holds_alternative<GatherRequest>(request) ||
-         std::holds_alternative<ServeRequest>(request) ||
-         std::holds_alternative<AnswerRequest>(request) ||
-         std::holds_alternative<StopRequest>(request);
+         std::holds_alternative<ServeRequest>(request) || IsContinuation(request);
 }
 
 struct Done {};

@@ -98,7 +98,9 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
                         .deadline = now + std::clamp(timeout, Duration::zero(), kMaxGatherTimeout),
                         .timeout = timeout,
                         .weight = options.weight,
-                        .min_reply_count = options.min_reply_count};
+                        .min_reply_count = options.min_reply_count,
+                        .expected_handler_time = options.expected_handler_time,
+                        .required_reply_count = options.required_reply_count};
   request.shards.reserve(options.shards.size());
   for (const std::vector<HostId>& replicas : options.shards) {
     request.shards.emplace_back(replicas.begin(), replicas.end());

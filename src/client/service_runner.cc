@@ -150,8 +150,10 @@ void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {
     error.message.resize(std::min(error.message.size(), kMaxShardErrorBytes));
     if (!IsValid(error.code)) error.code = ErrorCode::kInternal;
   }
-  AnswerRequest answer{
-      .call_id = call.header.call_id, .start_time = call.start_time, .result = std::move(result)};
+  AnswerRequest answer{.call_id = call.header.call_id,
+                       .start_time = call.start_time,
+                       .result = std::move(result),
+                       .end_time = Clock::now()};
   if (auto valid = Validate(answer); !valid) answer.result = tl::unexpected(valid.error());
   if (answer.result) answer.checksum = ComputeChecksum((*answer.result)->GetResidentBytes());
   connection_->Answer(std::move(answer));

@@ -83,8 +83,11 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   if (std::holds_alternative<ServeRequest>(request)) {
     return gathers_.StartService(now, request_id, std::move(request), std::move(handler));
   }
-  if (std::holds_alternative<AnswerRequest>(request)) {
-    if (is_connected_) transport_.SendRequest(0, request);
+  if (IsContinuation(request)) {
+    if (is_connected_) {
+      transport_.SendRequest(std::holds_alternative<RetireRequest>(request) ? request_id : 0,
+                             request);
+    }
     return;
   }
   Entry& entry = requests_[request_id];

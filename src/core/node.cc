@@ -176,6 +176,8 @@ void Node::PrepareShutdown(Time now) {
   if (impl_->stored) impl_->stored->PrepareShutdown();
 }
 
+std::vector<ServiceReport> Node::ListServices() const { return impl_->gathers.ListServices(); }
+
 NodeMetrics Node::GetMetrics() const {
   NodeMetrics metrics = impl_->services.metrics;
   impl_->ports.CollectMetrics(metrics);

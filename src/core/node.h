@@ -48,6 +48,7 @@ class Node {
   void PrepareShutdown(Time now);
 
   [[nodiscard]] NodeMetrics GetMetrics() const;
+  [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
   struct Impl;

@@ -68,7 +68,8 @@ void SerializeResult(Codec& codec, uint64_t& checksum, Result<PayloadRef>& resul
 template <typename Codec>
 void SerializeBody(Codec& codec, GatherRequest& request) {
   codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
-        request.weight, request.min_reply_count);
+        request.weight, request.min_reply_count, request.required_reply_count,
+        request.expected_handler_time);
   SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
     SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
   });
@@ -79,14 +80,23 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
 template <typename Codec>
 void SerializeBody(Codec& codec, ServeRequest& request) {
   ServeOptions& options = request.options;
-  codec(request.service, options.allowed_uids, options.allow_all_users, options.thread_count);
+  codec(request.service, options.allowed_uids, options.allow_all_users, options.thread_count,
+        options.concurrency);
 }
 
 template <typename Codec>
 void SerializeBody(Codec& codec, AnswerRequest& request) {
-  codec(Fixed64{request.call_id}, request.start_time);
+  codec(Fixed64{request.call_id}, request.start_time, request.end_time);
   SerializeResult(codec, request.checksum, request.result);
 }
+
+template <typename Codec>
+void SerializeBody(Codec& codec, DeferRequest& request) {
+  codec(Fixed64{request.call_id});
+}
+
+template <typename Codec>
+void SerializeBody(Codec& /*codec*/, RetireRequest& /*request*/) {}
 
 template <typename Codec>
 void SerializeBody(Codec& /*codec*/, StopRequest& /*request*/) {}

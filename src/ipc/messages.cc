@@ -96,7 +96,7 @@ void SerializeBody(Codec& codec, ReportList& list) {
 }
 
 // An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion.
-static_assert(std::variant_size_v<ClientRequest> == 13 && std::variant_size_v<NodeReply> == 8);
+static_assert(std::variant_size_v<ClientRequest> == 15 && std::variant_size_v<NodeReply> == 8);
 
 template <typename Variant>
 void EncodeVariant(FrameEncoder& encoder, const Variant& value) {

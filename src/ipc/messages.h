@@ -8,7 +8,7 @@
 
 namespace coflow::ipc {
 
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 // Each side's first frame starts with kProtocolVersion. The daemon's adds the caller's identity,
 // and the offset of its time namespace.

@@ -22,9 +22,10 @@ Duration ReadTimeNamespaceOffset() {
 
 void ShiftTimes(ClientRequest& request, Duration offset) {
   if (auto* gather = std::get_if<GatherRequest>(&request)) gather->deadline += offset;
-  // A call whose handler never ran has no start time.
-  auto* answer = std::get_if<AnswerRequest>(&request);
-  if (answer != nullptr && answer->start_time != Time()) answer->start_time += offset;
+  if (auto* answer = std::get_if<AnswerRequest>(&request)) {
+    answer->start_time += offset;
+    answer->end_time += offset;
+  }
 }
 
 void ShiftTimes(NodeReply& reply, Duration offset) {

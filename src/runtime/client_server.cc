@@ -129,9 +129,8 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
   Result<ClientRequest>& request = message->request;
-  if (request && (std::holds_alternative<AnswerRequest>(*request) ||
-                  std::holds_alternative<StopRequest>(*request))) {
-    // These have no reply. A StopRequest finishes the gather or the service that it names.
+  if (request && IsContinuation(*request)) {
+    // A StopRequest finishes the gather or the service that it names.
     if (std::holds_alternative<StopRequest>(*request)) {
       const auto stopped = connection.requests.find(handle.request_id);
       if (stopped == connection.requests.end() || stopped->second < RequestKind::kGather) return {};

@@ -74,9 +74,11 @@ class IpcTest : public testing::Test {
         CancelRequest{kSpec},
         StatusRequest{kSpec},
         ListRequest{{8, 9, std::chrono::seconds(10), true}, 11},
-        GatherRequest{"search", 1000, 9, Time(5s), 1s, 2, 1, {{1, 2}, {3}}, {payload}},
-        ServeRequest{"search", {{1000, 1001}, true}},
-        AnswerRequest{7, Time(4s), 8, payload},
+        GatherRequest{"search", 1000, 9, Time(5s), 1s, 2, 1, {{1, 2}, {3}}, {payload}, 3ms, 1},
+        ServeRequest{"search", {{1000, 1001}, true, 2, 8}},
+        AnswerRequest{7, Time(4s), 8, payload, Time(5s)},
+        DeferRequest{7},
+        RetireRequest{},
         StopRequest{}};
     const std::vector<NodeReply> replies{
         Error{ErrorCode::kConflict, "text"},

@@ -25,6 +25,18 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
   return {};
 }
 
+Result<> GatherLayer::HandleRequest(RequestHandle /*handle*/, uint32_t /*uid*/,
+                                    DeferRequest /*request*/) {
+  return {};
+}
+
+Result<> GatherLayer::HandleRequest(RequestHandle /*handle*/, uint32_t /*uid*/,
+                                    RetireRequest /*request*/) {
+  return {};
+}
+
+std::vector<ServiceReport> GatherLayer::ListServices() const { return {}; }
+
 void GatherLayer::HandleDisconnect(ClientId client) {
   lead_.Cancel(client, std::nullopt);
   server_.StopServing(client, std::nullopt);

@@ -22,6 +22,8 @@ class GatherLayer {
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, AnswerRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, StopRequest request);
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, DeferRequest request);
+  Result<> HandleRequest(RequestHandle handle, uint32_t uid, RetireRequest request);
   void HandleDisconnect(ClientId client);
   // A draining host refuses new gathers. It still serves those of other hosts.
   void SetDraining(bool is_draining) { is_draining_ = is_draining; }
@@ -40,6 +42,7 @@ class GatherLayer {
   // Call it after each Poll of the ports. Returns true if they need another Poll.
   bool Poll();
   void FillGauges(NodeMetrics& metrics) const;
+  [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
   GrantClock clock_;
