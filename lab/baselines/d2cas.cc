@@ -93,7 +93,7 @@ class D2casPolicy final : public Policy {
       const PortIndex port = GetPortIndex(entry.first, PortSide::kEgress);
       return view_.GetRemainingWork(GlobalView::GetLoad(coflow, port)) == Duration::zero();
     });
-    coflow.lane = rejections.empty() ? Lane::kDeadline : Lane::kDemoted;
+    coflow.service_class = rejections.empty() ? ServiceClass::kDeadline : ServiceClass::kDemoted;
     coflow.order = rejections.empty() ? coflow.deadline.time_since_epoch().count() : 0;
     for (const auto& [host, ratio] : rejections) {
       const auto order = static_cast<int64_t>(std::min(ratio, kOrderScale) * kOrderScale);

@@ -83,7 +83,7 @@ class DcoflowPolicy final : public Policy {
         if (work > Duration::zero()) candidate.works.emplace_back(load.port, work);
       }
       if (!candidate.FitsAfter(accepted_works)) {
-        coflow.lane = Lane::kScavenger;
+        coflow.service_class = ServiceClass::kScavenger;
       } else if (!candidate.works.empty()) {
         candidates.push_back(std::move(candidate));
       }
@@ -92,7 +92,8 @@ class DcoflowPolicy final : public Policy {
     int64_t order = 0;
     for (const Candidate& candidate : candidates) {
       const bool is_accepted = !candidate.is_marked || candidate.FitsAfter(accepted_works);
-      candidate.coflow->lane = is_accepted ? Lane::kDeadline : Lane::kDemoted;
+      candidate.coflow->service_class =
+          is_accepted ? ServiceClass::kDeadline : ServiceClass::kDemoted;
       candidate.coflow->order = order++;
       if (!is_accepted) continue;
       for (const auto& [port, work] : candidate.works) accepted_works[port] += work;

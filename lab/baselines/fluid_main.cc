@@ -26,7 +26,7 @@ struct FluidCoflow {
   Status status = Status::kPending;
   std::vector<FluidFlow> flows;
   std::map<PortIndex, std::pair<Duration, Duration>> port_works;  // Total and remaining.
-  std::pair<Lane, int64_t> priority;                              // The worst of its ports'.
+  std::pair<ServiceClass, int64_t> priority;                      // The worst of its ports'.
 };
 
 class FluidModel {
@@ -92,7 +92,7 @@ class FluidModel {
                        now, port_jobs_[port]);
       for (const PortJob& job : port_jobs_[port]) {
         FluidCoflow& coflow = *by_key[job.key];
-        coflow.priority = std::max(coflow.priority, {job.lane, job.order});
+        coflow.priority = std::max(coflow.priority, {job.service_class, job.order});
         if (job.propose_demotion) coflow.status = Status::kDemoted;
       }
       port_jobs_[port].clear();

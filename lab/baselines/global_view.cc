@@ -74,7 +74,7 @@ std::vector<GlobalCoflow*> GlobalView::RecordPort(HostId host, PortSide side, Ti
 PortPlan GlobalView::ApplyDecisions(Time local_time, std::span<PortJob> jobs) {
   for (PortJob& job : jobs) {
     const GlobalCoflow* coflow = FindCoflow(job);
-    job.lane = coflow == nullptr ? Lane::kScavenger : coflow->lane;
+    job.service_class = coflow == nullptr ? ServiceClass::kScavenger : coflow->service_class;
     job.order = coflow == nullptr ? INT64_MAX : coflow->order;
   }
   return {.expiry = local_time + kPlanInterval};

@@ -31,7 +31,7 @@ struct GlobalCoflow {
   Time deadline;
   std::vector<PortLoad> loads;  // Sorted by port.
   // The policy's decision for every port.
-  Lane lane = Lane::kDeadline;
+  ServiceClass service_class = ServiceClass::kDeadline;
   int64_t order = 0;
 };
 

@@ -12,14 +12,14 @@ class PerFlowPolicy final : public Policy {
                     std::span<PortJob> jobs) override {
     PortPlan plan;
     for (PortJob& job : jobs) {
-      job.lane = now < job.deadline ? Lane::kDeadline : Lane::kScavenger;
+      job.service_class = now < job.deadline ? ServiceClass::kDeadline : ServiceClass::kScavenger;
       if (now < job.deadline) plan.expiry = std::min(plan.expiry, job.deadline);
     }
     return plan;
   }
 
   // All jobs have the same order, so the flows of different coflows compete by this rank.
-  [[nodiscard]] int64_t RankFlow(const FlowTurn& turn) const override {
+  [[nodiscard]] int64_t ComputeFlowOrder(const FlowTurn& turn) const override {
     return flow_order_ == FlowOrder::kRoundRobin ? turn.sequence
                                                  : static_cast<int64_t>(turn.remaining_size);
   }
@@ -44,7 +44,7 @@ class EdfDropPolicy final : public Policy {
       // Otherwise the lead's last notice would demote a coflow that this policy keeps.
       job.propose_admission =
           !is_dropped && job.deadline - now <= 2 * GetMinRiskGuard(job.spec->timeout);
-      job.lane = is_dropped ? Lane::kScavenger : Lane::kDeadline;
+      job.service_class = is_dropped ? ServiceClass::kScavenger : ServiceClass::kDeadline;
       job.order = job.deadline.time_since_epoch().count();
       if (!is_dropped) plan.expiry = std::min(plan.expiry, latest_start);
     }

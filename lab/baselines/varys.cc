@@ -15,15 +15,16 @@ class VarysPolicy final : public Policy {
 
   PortPlan PlanPort(HostId host, PortSide side, Time now, std::span<PortJob> jobs) override {
     const std::vector<GlobalCoflow*> arrivals = view_.RecordPort(host, side, now, jobs);
-    for (GlobalCoflow* coflow : arrivals) coflow->lane = Lane::kDemoted;
+    for (GlobalCoflow* coflow : arrivals) coflow->service_class = ServiceClass::kDemoted;
     for (GlobalCoflow* coflow : arrivals) {
-      if (CanReserve(*coflow)) coflow->lane = Lane::kDeadline;
+      if (CanReserve(*coflow)) coflow->service_class = ServiceClass::kDeadline;
       coflow->order = coflow->deadline.time_since_epoch().count();
     }
     const PortPlan plan = view_.ApplyDecisions(now, jobs);
     for (PortJob& job : jobs) {
-      job.propose_admission = job.lane == Lane::kDeadline;
-      job.propose_demotion = job.lane == Lane::kDemoted && job.status == Status::kPending;
+      job.propose_admission = job.service_class == ServiceClass::kDeadline;
+      job.propose_demotion =
+          job.service_class == ServiceClass::kDemoted && job.status == Status::kPending;
     }
     return plan;
   }
@@ -34,7 +35,7 @@ class VarysPolicy final : public Policy {
   bool CanReserve(const GlobalCoflow& arrival) {
     std::vector<double> reserved_shares(view_.GetPortCount());
     for (const auto& [index, coflow] : view_.GetCoflows()) {
-      if (coflow.lane != Lane::kDeadline && &coflow != &arrival) continue;
+      if (coflow.service_class != ServiceClass::kDeadline && &coflow != &arrival) continue;
       const std::chrono::duration<double> time_left = coflow.deadline - view_.GetTime();
       const std::chrono::duration<double> window = coflow.deadline - coflow.arrival_time;
       for (const PortLoad& load : coflow.loads) {

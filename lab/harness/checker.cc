@@ -205,13 +205,10 @@ class Checker {
                     ToMilliseconds(notice.stall)));
   }
 
-  // The queue of payload depends only on the priority and on the class. A bulk coflow has two
-  // classes, because the slice by which it is behind schedule is protected.
+  // The queue of payload depends only on the priority and on the class, query or bulk.
   void CheckQueues(CoflowIndex coflow) {
     const CoflowRecord& record = summary_.coflows[coflow];
-    const int class_count = trace_.coflows[coflow].IsBulk() ? 2 : 1;
-    if (std::popcount(record.normal_queues) > class_count ||
-        std::popcount(record.demoted_queues) > 1) {
+    if (std::popcount(record.normal_queues) > 1 || std::popcount(record.demoted_queues) > 1) {
       AddViolation("P3/mixed-queues", coflow,
                    fmt::format("payload used the queue mask {:#010b} when normal and {:#010b} when "
                                "demoted",

@@ -40,8 +40,6 @@ struct TransportOptions {
   double window_buffer_share = 0.6;
   // The window is divided among at most this many flows of a coflow.
   uint32_t overcommit_flow_count = 8;
-  // Has no effect. Cluster files of earlier releases may set it.
-  uint32_t sampled_flow_count = 16;
   // The queueing delay that bulk coflows may cause for other traffic...
   Duration bulk_queue_delay = std::chrono::milliseconds(15);
   // ...and, unless they are behind schedule, on a host that has deadline traffic too.

@@ -89,7 +89,6 @@ void VisitTransportFields(auto& transport, auto& visit) {
   visit("spread_port_share", transport.spread_port_share, kPositiveShare);
   visit("spread_timeout_share", transport.spread_timeout_share, kShare);
   visit("window_buffer_share", transport.window_buffer_share, kPositiveShare);
-  visit("sampled_flow_count", transport.sampled_flow_count, Range<uint32_t>{1, 1024});
   visit("overcommit_flow_count", transport.overcommit_flow_count, Range<uint32_t>{1, 1024});
   constexpr Range<Duration> kQueueDelay{microseconds(10), seconds(1)};
   visit("bulk_queue_delay", transport.bulk_queue_delay, kQueueDelay);
@@ -99,7 +98,6 @@ void VisitTransportFields(auto& transport, auto& visit) {
 void VisitDscpFields(auto& dscp_map, auto& visit) {
   constexpr Range<uint8_t> kDscp{0, 63};
   visit("control", dscp_map.values[kControlQueue], kDscp);
-  visit("protected_bulk", dscp_map.values[kProtectedQueue], kDscp);
   visit("query", dscp_map.values[kQueryQueue], kDscp);
   visit("bulk", dscp_map.values[kBulkQueue], kDscp);
   visit("demoted", dscp_map.values[kDemotedQueue], kDscp);

@@ -177,7 +177,7 @@ class PeerChecker {
 
   void CheckDscp(const std::vector<HostId>& hosts) {
     std::map<HostId, std::vector<std::string>> changes;
-    for (uint32_t queue = kDemotedQueue; queue <= kControlQueue; ++queue) {
+    for (const uint8_t queue : kUsedQueues) {
       const uint32_t dscp = settings_.dscp_map.at(queue - kDemotedQueue);
       std::vector<HostId> silent = hosts;
       for (const auto& [host, reply] : ProbeHosts(silent, queue, 0)) {
@@ -194,7 +194,7 @@ class PeerChecker {
     AddFindings("dscp", Severity::kWarning, problems,
                 "Make every switch, hypervisor and tunnel on the path trust DSCP; see "
                 "docs/switch-queues.md. Until then, bulk traffic can delay deadline traffic.",
-                "all 5 classes arrive unchanged in both directions");
+                "all 4 classes arrive unchanged in both directions");
   }
 
   const ProbeFunction& probe_;

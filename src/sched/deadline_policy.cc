@@ -106,19 +106,20 @@ class DeadlinePolicy final : public Policy {
 
   PortPlan PlanPort(HostId /*host*/, PortSide side, Time now, std::span<PortJob> jobs) override {
     PortPlan plan;
-    SelectJobs(jobs, side, now, Lane::kBulk, plan);
+    SelectJobs(jobs, side, now, ServiceClass::kBulk, plan);
     ReserveBulk(now, plan);
     ReserveGuaranteedShare(jobs, now, plan);
-    SelectJobs(jobs, side, now, Lane::kDeadline, plan);
+    SelectJobs(jobs, side, now, ServiceClass::kDeadline, plan);
     plan.is_expiry_lazy = CanExpireLazily(jobs);
     return plan;
   }
 
  private:
-  // Runs Moore-Hodgson over the jobs that belong in `lane`, which is kBulk or kDeadline. The jobs
-  // that it keeps are left in selected_jobs_.
-  void SelectJobs(std::span<PortJob> jobs, PortSide side, Time now, Lane lane, PortPlan& plan) {
-    const bool is_bulk = lane == Lane::kBulk;
+  // Runs Moore-Hodgson over the jobs that belong in `service_class`, which is kBulk or kDeadline.
+  // The jobs that it keeps are left in selected_jobs_.
+  void SelectJobs(std::span<PortJob> jobs, PortSide side, Time now, ServiceClass service_class,
+                  PortPlan& plan) {
+    const bool is_bulk = service_class == ServiceClass::kBulk;
     selected_jobs_.clear();
     for (PortJob& job : jobs) {
       if (IsBulk(*job.spec) != is_bulk || job.has_guaranteed_share) continue;
@@ -126,7 +127,7 @@ class DeadlinePolicy final : public Policy {
           (!is_bulk && IsTooLargeForUplink(job))) {
         RejectJob(job, now);
       } else {
-        job.lane = lane;
+        job.service_class = service_class;
         selected_jobs_.push_back(&job);
       }
     }
@@ -135,9 +136,9 @@ class DeadlinePolicy final : public Policy {
       return StretchWork(job, is_bulk ? 1 : (1 - plan.protected_share) * job.available_share);
     };
     if (std::ranges::any_of(jobs, [](const PortJob& job) { return job.drain_work.count() > 0; })) {
-      RejectLateJobs(side, now, lane, get_drain_work);
+      RejectLateJobs(side, now, service_class, get_drain_work);
     }
-    RejectLateJobs(side, now, lane, get_port_work);
+    RejectLateJobs(side, now, service_class, get_port_work);
     Duration port_finish{};
     Duration drain_finish{};
     for (PortJob* selected : selected_jobs_) {
@@ -162,7 +163,7 @@ class DeadlinePolicy final : public Policy {
   }
 
   // One Moore-Hodgson pass, for the resource on which a selected job takes `get_work(job)`.
-  void RejectLateJobs(PortSide side, Time now, Lane lane, const auto& get_work) {
+  void RejectLateJobs(PortSide side, Time now, ServiceClass service_class, const auto& get_work) {
     deadline_jobs_.clear();
     for (const PortJob* job : selected_jobs_) {
       const Time end = side == PortSide::kIngress ? GetPlannedEnd(*job, now) : job->deadline;
@@ -173,7 +174,8 @@ class DeadlinePolicy final : public Policy {
       const DeadlineJob& result = deadline_jobs_[index];
       if (result.is_rejected && result.work.count() > 0) RejectJob(*selected_jobs_[index], now);
     }
-    std::erase_if(selected_jobs_, [&](const PortJob* job) { return job->lane != lane; });
+    std::erase_if(selected_jobs_,
+                  [&](const PortJob* job) { return job->service_class != service_class; });
   }
 
   [[nodiscard]] bool IsAdvanced(const PortJob& job) const {
@@ -210,7 +212,7 @@ class DeadlinePolicy final : public Policy {
     }
   }
 
-  // The protected lane serves one job at a time, so these jobs lead it for their part of each
+  // The protected class serves one job at a time, so these jobs lead it for their part of each
   // period, and leave the rest of the period to the bulk that is behind schedule.
   void ReserveGuaranteedShare(std::span<PortJob> jobs, Time now, PortPlan& plan) const {
     if (std::ranges::none_of(jobs, &PortJob::has_guaranteed_share)) return;
@@ -225,14 +227,15 @@ class DeadlinePolicy final : public Policy {
         std::min(plan.expiry, has_turn ? turn_end : period_start + kGuaranteedSharePeriod);
     for (PortJob& job : jobs) {
       if (!job.has_guaranteed_share) continue;
-      job.lane = has_turn ? Lane::kProtected : Lane::kDemoted;
+      job.service_class = has_turn ? ServiceClass::kProtected : ServiceClass::kDemoted;
       job.order = (job.remaining_work - kMaxTimeout).count();
     }
   }
 
   static void RejectJob(PortJob& job, Time now) {
     job.propose_demotion = job.status == Status::kPending;
-    job.lane = CanFinishAlone(job, now) ? Lane::kDemoted : Lane::kScavenger;
+    job.service_class =
+        CanFinishAlone(job, now) ? ServiceClass::kDemoted : ServiceClass::kScavenger;
     job.order = job.remaining_work.count();
   }
 
@@ -247,7 +250,7 @@ class DeadlinePolicy final : public Policy {
     const double max_share = std::min(options_.max_protected_share, job.max_user_share);
     if (job.remaining_work > job.total_work * allowed_share ||
         required_share > std::min(options_.bulk_admission_share, max_share) * kScheduleEnd) {
-      job.lane = Lane::kProtected;
+      job.service_class = ServiceClass::kProtected;
       plan.protected_share =
           std::max(plan.protected_share, std::min(required_share / kScheduleEnd, max_share));
     }

@@ -9,8 +9,8 @@
 
 namespace coflow {
 
-// Service order at a port: lower lanes first.
-enum class Lane : uint8_t {
+// Service order at a port: lower classes first.
+enum class ServiceClass : uint8_t {
   kProtected,  // The slice by which a bulk coflow is behind schedule.
   kDeadline,
   kDemoted,    // Demoted, and can still finish in time.
@@ -47,9 +47,9 @@ struct PortJob {
   // and all such jobs together are protected at PolicyOptions::guaranteed_share.
   bool has_guaranteed_share = false;
 
-  // Outputs. Jobs are served by (lane, order); a kProtected job is served ahead of kDeadline at
-  // PortPlan::protected_share of the port, and as kBulk beyond that.
-  Lane lane = Lane::kDeadline;
+  // Outputs. Jobs are served by (service class, order); a kProtected job is served ahead of
+  // kDeadline at PortPlan::protected_share of the port, and as kBulk beyond that.
+  ServiceClass service_class = ServiceClass::kDeadline;
   int64_t order = 0;
   bool propose_demotion = false;
   bool propose_admission = false;
@@ -66,7 +66,7 @@ struct PortPlan {
 struct FlowTurn {
   uint64_t remaining_size = 0;  // Zero if it is not yet known.
   int64_t sequence = 0;         // Increases with each turn at the port; zero for an unknown size.
-  int64_t default_rank = 0;     // The transport's choice, which is round-robin within a coflow.
+  int64_t default_flow_order = 0;  // The transport's choice, which is round-robin within a coflow.
 };
 
 class Policy {
@@ -75,8 +75,11 @@ class Policy {
   // Fills in the outputs of `jobs`, which are sorted by deadline. Called on change, at a bounded
   // rate, for each port that has work.
   virtual PortPlan PlanPort(HostId host, PortSide side, Time now, std::span<PortJob> jobs) = 0;
-  // Among the flows of jobs with the same lane and order, the one of the lowest rank is served.
-  [[nodiscard]] virtual int64_t RankFlow(const FlowTurn& turn) const { return turn.default_rank; }
+  // Among the flows of jobs with the same service class and order, the one of the lowest flow order
+  // is served.
+  [[nodiscard]] virtual int64_t ComputeFlowOrder(const FlowTurn& turn) const {
+    return turn.default_flow_order;
+  }
   // The most datagrams in one turn of a flow. The transport has limits of its own.
   [[nodiscard]] virtual uint32_t GetMaxTurnDatagrams() const { return UINT32_MAX; }
 };

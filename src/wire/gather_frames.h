@@ -108,7 +108,7 @@ struct RequestFrame {
   Time issue_time;       // On the lead's clock.
   Duration time_left{};  // From `issue_time` to the deadline.
   Status status = Status::kPending;
-  Lane lane = Lane::kDeadline;
+  ServiceClass service_class = ServiceClass::kDeadline;
   uint32_t granted_size = 0;  // The prefix of each reply that may be sent.
   // A smaller reply is not announced until another RequestFrame grants it.
   uint32_t min_announced_size = 0;
@@ -118,11 +118,13 @@ struct RequestFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(gather, issue_time, time_left, status, lane, granted_size, min_announced_size, is_retry);
+    codec(gather, issue_time, time_left, status, service_class, granted_size, min_announced_size,
+          is_retry);
     SerializeTargets(codec, targets);
     codec(body);
     codec.Require(time_left <= kMaxGatherTimeout && status <= Status::kDemoted &&
-                  lane >= Lane::kDeadline && lane <= Lane::kScavenger);
+                  service_class >= ServiceClass::kDeadline &&
+                  service_class <= ServiceClass::kScavenger);
   }
 };
 

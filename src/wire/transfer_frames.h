@@ -39,7 +39,8 @@ struct GrantFrame {
   CoflowKey key = 0;
   FlowId flow_id = 0;
   Range range;
-  Lane lane = Lane::kDeadline;       // The lane in which the receiver's port serves the bytes.
+  ServiceClass service_class =
+      ServiceClass::kDeadline;  // The service class in which the receiver's port serves the bytes.
   Status status = Status::kPending;  // The status by which the receiver schedules the coflow.
   Duration time_left{};              // Until the deadline.
   uint32_t path_mbps = 0;  // The measured rate of the receiver's path, or 0 if it is its link's.
@@ -48,8 +49,9 @@ struct GrantFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, flow_id, range.begin, range.end, lane, status, time_left, path_mbps);
-    codec.Require(range.begin <= range.end && lane <= Lane::kScavenger &&
+    codec(Fixed64{key}, flow_id, range.begin, range.end, service_class, status, time_left,
+          path_mbps);
+    codec.Require(range.begin <= range.end && service_class <= ServiceClass::kScavenger &&
                   status <= Status::kMissed);
   }
 };

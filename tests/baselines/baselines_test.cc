@@ -10,7 +10,7 @@ namespace coflow {
 namespace {
 
 using namespace std::chrono_literals;
-using enum Lane;
+using enum ServiceClass;
 using enum PortSide;
 using testing::ElementsAre;
 
@@ -35,8 +35,9 @@ class BaselinesTest : public testing::Test {
     return ComputeWireTime(EstimateWireBytes(bytes), kLinkMbps);
   }
 
-  // Plans a port at which nothing has been served, and returns each coflow's lane.
-  std::vector<Lane> PlanLanes(Policy& policy, HostId host, PortSide side, Duration elapsed = {}) {
+  // Plans a port at which nothing has been served, and returns each coflow's service class.
+  std::vector<ServiceClass> PlanClasses(Policy& policy, HostId host, PortSide side,
+                                        Duration elapsed = {}) {
     jobs_.clear();
     for (const CoflowSpec& spec : specs_) {
       Duration work{};
@@ -52,10 +53,10 @@ class BaselinesTest : public testing::Test {
                        .announced_work = work});
     }
     policy.PlanPort(host, side, kStart + elapsed, jobs_);
-    std::vector<Lane> lanes;
-    lanes.reserve(jobs_.size());
-    for (const PortJob& job : jobs_) lanes.push_back(job.lane);
-    return lanes;
+    std::vector<ServiceClass> classes;
+    classes.reserve(jobs_.size());
+    for (const PortJob& job : jobs_) classes.push_back(job.service_class);
+    return classes;
   }
 
   Trace trace_{.host_count = 10};
@@ -71,19 +72,19 @@ class BaselinesTest : public testing::Test {
 TEST_F(BaselinesTest, PerFlowPoliciesServeAnInfeasibleCoflowUntilItsDeadline) {
   AddCoflow(10ms, {1}, 0, 50ms);
   const auto policy = CreatePerFlowPolicy(FlowOrder::kShortestFirst);
-  EXPECT_LT(policy->RankFlow({.remaining_size = 10, .sequence = 2}),
-            policy->RankFlow({.remaining_size = 20, .sequence = 1}));
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 9ms), ElementsAre(kDeadline));
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 10ms), ElementsAre(kScavenger));
+  EXPECT_LT(policy->ComputeFlowOrder({.remaining_size = 10, .sequence = 2}),
+            policy->ComputeFlowOrder({.remaining_size = 20, .sequence = 1}));
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress, 9ms), ElementsAre(kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress, 10ms), ElementsAre(kScavenger));
 }
 
 TEST_F(BaselinesTest, EdfDropsOnlyWhatCannotFinishAlone) {
   AddCoflow(50ms, {1}, 0, 40ms);
   AddCoflow(60ms, {2}, 0, 40ms);
   const auto policy = CreateEdfDropPolicy();
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress), ElementsAre(kDeadline, kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress), ElementsAre(kDeadline, kDeadline));
   EXPECT_LT(jobs_[0].order, jobs_[1].order);
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 15ms), ElementsAre(kScavenger, kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress, 15ms), ElementsAre(kScavenger, kDeadline));
   EXPECT_TRUE(jobs_[0].propose_demotion);
 }
 
@@ -91,8 +92,8 @@ TEST_F(BaselinesTest, D2casIgnoresAnOverloadedReceiver) {
   AddCoflow(50ms, {1, 2}, 0, 20ms);
   AddCoflow(60ms, {3, 4}, 0, 20ms);
   const auto policy = CreateD2casPolicy(context_, 0ms);
-  for (const HostId sender : {1, 2, 3, 4}) PlanLanes(*policy, sender, kEgress);
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress), ElementsAre(kDeadline, kDeadline));
+  for (const HostId sender : {1, 2, 3, 4}) PlanClasses(*policy, sender, kEgress);
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress), ElementsAre(kDeadline, kDeadline));
   EXPECT_TRUE(datagrams_.empty());
 }
 
@@ -100,11 +101,11 @@ TEST_F(BaselinesTest, D2casSpreadsOneSendersRejectionAndRevokesIt) {
   AddCoflow(20ms, {1}, 0, 15ms);
   AddCoflow(70ms, {1, 2}, 3, 60ms);
   const auto policy = CreateD2casPolicy(context_, 0ms);
-  EXPECT_THAT(PlanLanes(*policy, 1, kEgress), ElementsAre(kDeadline, kDemoted));
-  EXPECT_THAT(PlanLanes(*policy, 2, kEgress), ElementsAre(kDemoted));
+  EXPECT_THAT(PlanClasses(*policy, 1, kEgress), ElementsAre(kDeadline, kDemoted));
+  EXPECT_THAT(PlanClasses(*policy, 2, kEgress), ElementsAre(kDemoted));
   specs_.pop_front();  // The first coflow finishes.
-  EXPECT_THAT(PlanLanes(*policy, 1, kEgress, 1ms), ElementsAre(kDeadline));
-  EXPECT_THAT(PlanLanes(*policy, 2, kEgress, 1ms), ElementsAre(kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 1, kEgress, 1ms), ElementsAre(kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 2, kEgress, 1ms), ElementsAre(kDeadline));
 }
 
 TEST_F(BaselinesTest, PeriodicD2casChargesOneExchangePerReceiverAndPeriod) {
@@ -112,7 +113,7 @@ TEST_F(BaselinesTest, PeriodicD2casChargesOneExchangePerReceiverAndPeriod) {
   AddCoflow(200ms, {1}, 0, 10ms);
   const auto policy = CreateD2casPolicy(context_, 10ms);
   for (Duration elapsed{}; elapsed < 20ms; elapsed += 500us)
-    PlanLanes(*policy, 1, kEgress, elapsed);
+    PlanClasses(*policy, 1, kEgress, elapsed);
   const std::pair<HostId, HostId> announcement{1, 0}, reply{0, 1};
   EXPECT_THAT(datagrams_, ElementsAre(announcement, reply, announcement, reply));
 }
@@ -123,8 +124,8 @@ TEST_F(BaselinesTest, VarysRejectsWhenReservedRatesExceedAPort) {
   AddCoflow(100ms, {2}, 0, 50ms);
   AddCoflow(200ms, {3}, 0, 60ms);
   const auto policy = CreateVarysPolicy(context_);
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress), ElementsAre(kDeadline, kDemoted, kDeadline));
-  EXPECT_THAT(PlanLanes(*policy, 2, kEgress), ElementsAre(kDemoted));
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress), ElementsAre(kDeadline, kDemoted, kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 2, kEgress), ElementsAre(kDemoted));
 }
 
 TEST_F(BaselinesTest, VarysDoesNotGrowTheReservationOfADelayedCoflow) {
@@ -133,9 +134,9 @@ TEST_F(BaselinesTest, VarysDoesNotGrowTheReservationOfADelayedCoflow) {
   const auto policy = CreateVarysPolicy(context_);
   const CoflowSpec later_arrival = specs_.back();
   specs_.pop_back();
-  PlanLanes(*policy, 0, kIngress);
+  PlanClasses(*policy, 0, kIngress);
   specs_.push_back(later_arrival);
-  EXPECT_THAT(PlanLanes(*policy, 0, kIngress, 40ms), ElementsAre(kDeadline, kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 0, kIngress, 40ms), ElementsAre(kDeadline, kDeadline));
 }
 
 TEST_F(BaselinesTest, DcoflowRejectsTheCoflowThatOverloadsSeveralPorts) {
@@ -144,9 +145,9 @@ TEST_F(BaselinesTest, DcoflowRejectsTheCoflowThatOverloadsSeveralPorts) {
   AddCoflow(71ms, {1}, 3, 45ms);
   AddCoflow(72ms, {2}, 4, 45ms);
   const auto policy = CreateDcoflowPolicy(context_);
-  PlanLanes(*policy, 1, kEgress);
-  EXPECT_THAT(PlanLanes(*policy, 2, kEgress), ElementsAre(kDemoted, kDeadline));
-  EXPECT_THAT(PlanLanes(*policy, 1, kEgress), ElementsAre(kDemoted, kDeadline));
+  PlanClasses(*policy, 1, kEgress);
+  EXPECT_THAT(PlanClasses(*policy, 2, kEgress), ElementsAre(kDemoted, kDeadline));
+  EXPECT_THAT(PlanClasses(*policy, 1, kEgress), ElementsAre(kDemoted, kDeadline));
 }
 
 }  // namespace

@@ -111,5 +111,38 @@ TEST_F(CapacityTest, PayloadQueueDependsOnlyOnThePriorityAndTheClass) {
   EXPECT_THAT(queues_by_demotion[true], testing::ElementsAre(kDemotedQueue));
 }
 
+// The parameter is the real rate of the sender's port in Mbit/s; its node assumes 20.
+class ProtectedBulkTest : public CapacityTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ProtectedBulkTest, KeepsItsQueueAndLeavesRoomForQueries) {
+  Start({.host_count = 4, .fabric = {.link_mbps = 20}});
+  cluster->GetFabric().SetImpairments(1, {.path_mbps = GetParam()});
+  std::set<int> bulk_queues;
+  bool was_protected = false;
+  const Coflow bulk =
+      Launch(0, {.timeout = 3s, .weight = 100, .flows = MakeFanIn(0, 1, 1)}, 5'000'000);
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    was_protected |= HasFrame<GrantFrame>(datagram, [](const GrantFrame& frame) {
+      return frame.service_class == ServiceClass::kProtected;
+    });
+    HasFrame<DataFrame>(datagram, [&](const DataFrame& frame) {
+      return frame.key == ComputeKey(bulk.spec) && frame.status < Status::kDemoted &&
+             bulk_queues.insert(datagram.queue).second;
+    });
+    return true;
+  });
+  std::vector<Coflow> queries;
+  for (int index = 0; index < 15; ++index) {
+    cluster->RunFor(100ms);
+    queries.push_back(Launch(2, {.timeout = 100ms, .flows = MakeFanIn(2, 1, 1)}, 2000));
+  }
+  EXPECT_EQ(CountComplete(queries), 15);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_TRUE(was_protected);
+  EXPECT_THAT(bulk_queues, testing::ElementsAre(kBulkQueue));
+}
+
+INSTANTIATE_TEST_SUITE_P(PathRates, ProtectedBulkTest, testing::Values(20, 12));
+
 }  // namespace
 }  // namespace coflow

@@ -187,7 +187,7 @@ MUTANTS = [
         [
             insert_before(
                 TRANSFER,
-                "group_.GetTerms().status, lane);",
+                "group_.GetTerms().status);",
                 "GetServices().options.host == 1 ? Status::kPending :",
             )
         ],
@@ -204,13 +204,13 @@ MUTANTS = [
         ],
     ),
     Mutant(
-        "queue-by-lane",
+        "queue-by-service-class",
         "P3/mixed-queues",
         [
             insert_before(
                 TRANSFER,
                 "return GetPayloadQueue(",
-                "if (lane == Lane::kScavenger) return kBulkQueue;",
+                "if (granted_class_ == ServiceClass::kScavenger) return kBulkQueue;",
             )
         ],
     ),

@@ -26,9 +26,9 @@ TEST(DeadlinePolicyTest, DemotesTheLargerOfTwoThatDoNotFit) {
   std::array jobs{MakeJob(kQuery, 50ms, 40ms, 40ms), MakeJob(kQuery, 55ms, 20ms, 20ms)};
   Plan(jobs);
   EXPECT_TRUE(jobs[0].propose_demotion);
-  EXPECT_EQ(jobs[0].lane, Lane::kDemoted);
+  EXPECT_EQ(jobs[0].service_class, ServiceClass::kDemoted);
   EXPECT_FALSE(jobs[1].propose_demotion);
-  EXPECT_EQ(jobs[1].lane, Lane::kDeadline);
+  EXPECT_EQ(jobs[1].service_class, ServiceClass::kDeadline);
 }
 
 TEST(DeadlinePolicyTest, AdmitsOnlyOnceMostWorkIsDoneAndAllIsAnnounced) {
@@ -44,14 +44,14 @@ TEST(DeadlinePolicyTest, AdmitsOnlyOnceMostWorkIsDoneAndAllIsAnnounced) {
 TEST(DeadlinePolicyTest, BulkOnScheduleUsesOnlyLeftoverBandwidth) {
   std::array jobs{MakeJob(kShuffle, 85s, 10s, 10s)};
   EXPECT_EQ(Plan(jobs).protected_share, 0);
-  EXPECT_EQ(jobs[0].lane, Lane::kBulk);
+  EXPECT_EQ(jobs[0].service_class, ServiceClass::kBulk);
   EXPECT_TRUE(jobs[0].propose_admission);
 }
 
 TEST(DeadlinePolicyTest, BulkBehindScheduleIsProtectedWithinItsShare) {
   std::array jobs{MakeJob(kShuffle, 50s, 10s, 10s)};
   const PortPlan plan = Plan(jobs);
-  EXPECT_EQ(jobs[0].lane, Lane::kProtected);
+  EXPECT_EQ(jobs[0].service_class, ServiceClass::kProtected);
   EXPECT_GE(plan.protected_share, 0.2);
   EXPECT_LE(plan.protected_share, PolicyOptions().bulk_admission_share);
 }
@@ -65,12 +65,12 @@ TEST(DeadlinePolicyTest, WeightDecidesWhetherBulkIsProtected) {
   std::array jobs{MakeJob(kHeavyShuffle, 80s, 50s, 50s)};
   jobs[0].user = &kBusyUser;
   EXPECT_GT(Plan(jobs).protected_share, 50.0 / 80);
-  EXPECT_EQ(jobs[0].lane, Lane::kProtected);
+  EXPECT_EQ(jobs[0].service_class, ServiceClass::kProtected);
   EXPECT_FALSE(jobs[0].propose_admission);
 
   jobs[0].spec = &kShuffle;
   EXPECT_EQ(Plan(jobs).protected_share, 0);
-  EXPECT_EQ(jobs[0].lane, Lane::kBulk);
+  EXPECT_EQ(jobs[0].service_class, ServiceClass::kBulk);
   EXPECT_FALSE(jobs[0].propose_demotion);
   EXPECT_FALSE(jobs[0].propose_admission);
 }

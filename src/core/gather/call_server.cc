@@ -113,7 +113,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   // A retry grants little, but does not revoke a grant that is still unused.
   const uint64_t unused_size = call.state == CallState::kRunning ? call.grant.size : 0;
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
-                .lane = frame.lane,
+                .service_class = frame.service_class,
                 .expiry = grant_expiry};
   if (!frame.is_retry) return Respond(call);
   if (!is_new) return RespondToRetry(call);

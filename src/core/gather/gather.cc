@@ -69,12 +69,12 @@ bool Gather::HasSilentSenders() const {
          table_.GetCount(ShardState::kFailed) > 0;
 }
 
-bool Gather::CanGrantUnannounced(Lane /*lane*/) const {
+bool Gather::CanGrantUnannounced(ServiceClass /*service_class*/) const {
   return phase_ == Phase::kRunning && scheduler_.GetNextGrantTime() <= services_.now;
 }
 
-bool Gather::GrantUnannounced(Lane lane) {
-  if (!scheduler_.GrantNext(lane)) return false;
+bool Gather::GrantUnannounced(ServiceClass service_class) {
+  if (!scheduler_.GrantNext(service_class)) return false;
   monitor_.NoteRequests();
   RequestPoll();
   return true;

@@ -50,8 +50,8 @@ class Gather final : private InboundGroup {
   [[nodiscard]] bool IsEstimateReliable() const override;
   [[nodiscard]] bool HasSilentSenders() const override;
   [[nodiscard]] bool GrantsUnannouncedFlows() const override { return true; }
-  [[nodiscard]] bool CanGrantUnannounced(Lane lane) const override;
-  bool GrantUnannounced(Lane lane) override;
+  [[nodiscard]] bool CanGrantUnannounced(ServiceClass service_class) const override;
+  bool GrantUnannounced(ServiceClass service_class) override;
 
   [[nodiscard]] Status GetStatus() const { return GetTerms().status; }
   [[nodiscard]] Duration GetAge() const {

@@ -174,9 +174,9 @@ Time RequestScheduler::GetNextGrantTime() const {
   return HasSample() ? ungranted_ready_time_ : std::max(ungranted_ready_time_, sample_due_time_);
 }
 
-bool RequestScheduler::GrantNext(Lane lane) {
-  if (table_.GetCount(ShardState::kRetrying) > 0) return GrantRetry(lane);
-  const ReplyGrant grant{ComputeGrantSize(), lane};
+bool RequestScheduler::GrantNext(ServiceClass service_class) {
+  if (table_.GetCount(ShardState::kRetrying) > 0) return GrantRetry(service_class);
+  const ReplyGrant grant{ComputeGrantSize(), service_class};
   // Until the size is known, every reply may use its whole grant.
   const PortWork work =
       IsSizeKnown() ? EstimateGrantWork(grant.size) : ComputeReplyWork(services_, grant.size);
@@ -185,7 +185,8 @@ bool RequestScheduler::GrantNext(Lane lane) {
                                           std::min(writer_.GetRelayGroupSize(), CountUngranted()));
   const double headroom = ComputeHeadroom(work) * count;
   const PortWork spare_work{static_cast<uint64_t>(work.wire_bytes * headroom), 0};
-  const std::optional<Duration> port_delay = ingress_.TryReserve(work * count + spare_work, lane);
+  const std::optional<Duration> port_delay =
+      ingress_.TryReserve(work * count + spare_work, service_class);
   if (!port_delay) return false;
   ingress_.ReleaseReservation(spare_work, /*has_arrived=*/false);
   if (headroom > 0 && is_port_busy_) ingress_.NoteBufferLimit();
@@ -204,10 +205,10 @@ double RequestScheduler::ComputeHeadroom(PortWork work) const {
   return 6.0 * work.wire_bytes / buffer_size;
 }
 
-bool RequestScheduler::GrantRetry(Lane lane) {
+bool RequestScheduler::GrantRetry(ServiceClass service_class) {
   while (retries_.back()->state != ShardState::kRetrying) retries_.pop_back();
   Shard& shard = *retries_.back();
-  ReplyGrant grant{ComputeGrantSize(), lane};
+  ReplyGrant grant{ComputeGrantSize(), service_class};
   // If the reply is only late, a repeated grant duplicates no more than one datagram.
   // If it is announced, its transfer does the granting.
   if (!shard.needs_body) {
@@ -215,7 +216,7 @@ bool RequestScheduler::GrantRetry(Lane lane) {
         grant.size, shard.receiver ? 0 : services_.GetMaxPlaintextSize() - kMaxReplyHeaderBytes);
   }
   const PortWork work = EstimateGrantWork(grant.size);
-  const std::optional<Duration> port_delay = ingress_.TryReserve(work, lane);
+  const std::optional<Duration> port_delay = ingress_.TryReserve(work, service_class);
   if (!port_delay) return false;
   ingress_.NoteGrant(work.wire_bytes, /*is_resend=*/!shard.needs_body);
   writer_.SendRetry(shard, grant);

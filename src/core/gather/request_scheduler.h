@@ -30,7 +30,7 @@ class RequestScheduler {
   // The time from which GrantNext has something to do, or kNever.
   [[nodiscard]] Time GetNextGrantTime() const;
   // Takes one turn at the ingress port. Returns false if the port has no room.
-  bool GrantNext(Lane lane);
+  bool GrantNext(ServiceClass service_class);
 
   // Call before the shard's state changes.
   void NoteAnnouncement(const Shard& shard, uint64_t size, Duration handler_time);
@@ -67,7 +67,7 @@ class RequestScheduler {
   [[nodiscard]] uint32_t DivideBudget(double wire_bytes, size_t reply_count) const;
   void RequestSampleOnContendedPort(double burst_size);
   void GrantOutOfTurn(size_t count, uint32_t granted_size);
-  bool GrantRetry(Lane lane);
+  bool GrantRetry(ServiceClass service_class);
   // Sends the next `count` requests or grants, for each of which `work` is reserved.
   void GrantShards(size_t count, const ReplyGrant& grant, PortWork work, Duration port_delay);
   void MarkSent(Shard& shard, ShardState state, PortWork work, Time wait_time);

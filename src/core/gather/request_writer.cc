@@ -66,7 +66,7 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
           .issue_time = services_.now,
           .time_left = request_.deadline - services_.now,
           .status = demand_.GetTerms().status,
-          .lane = grant.lane,
+          .service_class = grant.service_class,
           .granted_size = grant.size,
           .min_announced_size = grant.min_announced_size};
 }

@@ -9,7 +9,7 @@ namespace coflow {
 // What a request permits its sender to do with the reply; see RequestFrame.
 struct ReplyGrant {
   uint32_t size = 0;
-  Lane lane = Lane::kDeadline;
+  ServiceClass service_class = ServiceClass::kDeadline;
   uint32_t min_announced_size = 0;
 };
 

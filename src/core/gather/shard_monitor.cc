@@ -57,7 +57,7 @@ ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
   // A low switch queue can hold a reply for long. And late replies are more common than lost ones,
   // so a gather with time to spare waits a little longer.
   timeouts.network =
-      std::max(timeouts.network, IsBackground(demand_.GetLane())
+      std::max(timeouts.network, IsBackground(demand_.GetServiceClass())
                                      ? 2 * timeout
                                      : std::min(timeout, (request_.deadline - services_.now) / 32));
   return timeouts;
@@ -98,7 +98,8 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
 
 ShardMonitor::Timeouts ShardMonitor::ComputeHedgeTimeouts() const {
   // On a busy port, the bytes of a second reply can cost another coflow its deadline.
-  if (scheduler_.IsPortBusy() || IsBackground(demand_.GetLane())) return ComputeRetryTimeouts();
+  if (scheduler_.IsPortBusy() || IsBackground(demand_.GetServiceClass()))
+    return ComputeRetryTimeouts();
   return ComputeTimeouts(IsUrgent() ? kUrgentHedgeDeviationCount : kHedgeDeviationCount);
 }
 
@@ -201,7 +202,8 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
 }
 
 bool ShardMonitor::TryHedge(Shard& shard) {
-  if (IsBackground(demand_.GetLane()) || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
+  if (IsBackground(demand_.GetServiceClass()) ||
+      !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
       !model_.hedge_budget.TryTakeToken(IsUrgent())) {
     return false;
   }

@@ -56,9 +56,10 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
 
 CongestionControl::~CongestionControl() { table_.controls.erase(id_); }
 
-CongestionControl::Mode CongestionControl::GetMode(Lane lane) const {
-  return lane != Lane::kProtected && table_.HasRecentQueries(now_) ? Mode::kYielding
-                                                                   : Mode::kThroughput;
+CongestionControl::Mode CongestionControl::GetMode(ServiceClass service_class) const {
+  return service_class != ServiceClass::kProtected && table_.HasRecentQueries(now_)
+             ? Mode::kYielding
+             : Mode::kThroughput;
 }
 
 bool CongestionControl::CheckRoom(Mode mode) {

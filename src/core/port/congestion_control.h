@@ -60,8 +60,8 @@ class CongestionControl {
   // trip.
   void HandlePong(const PongFrame& frame, Duration socket_delay = {});
 
-  // The mode for bytes in `lane`.
-  [[nodiscard]] Mode GetMode(Lane lane) const;
+  // The mode for bytes in `service_class`.
+  [[nodiscard]] Mode GetMode(ServiceClass service_class) const;
   [[nodiscard]] PortSide GetSide() const { return side_; }
   // The window in use has shrunk recently.
   [[nodiscard]] bool IsCongested() const;

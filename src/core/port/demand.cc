@@ -13,10 +13,11 @@ void Demand::Schedule(const CoflowSpec& spec, DemandTerms terms) {
   terms_ = terms;
   // This position holds until the next plan.
   if (!std::exchange(is_scheduled_, true)) {
-    lane_ = IsBulk(spec) ? Lane::kBulk : Lane::kDeadline;
+    service_class_ = IsBulk(spec) ? ServiceClass::kBulk : ServiceClass::kDeadline;
     order_ = terms.deadline.time_since_epoch().count();
   }
-  if (HasDemotedPriority(terms.status)) lane_ = std::max(lane_, Lane::kDemoted);
+  if (HasDemotedPriority(terms.status))
+    service_class_ = std::max(service_class_, ServiceClass::kDemoted);
   UpdatePlanner();
   HandleScheduleChange();
 }

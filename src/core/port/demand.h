@@ -17,19 +17,20 @@ class PortPlanner;
 // ended have that priority too.
 constexpr bool HasDemotedPriority(Status status) { return status >= Status::kDemoted; }
 
-// The switch queue of payload. It depends only on the priority and on the class: query, bulk, or
-// the protected slice of bulk.
-constexpr uint8_t GetPayloadQueue(const CoflowSpec& spec, Status status, Lane lane) {
+// The switch queue of payload. It depends only on the priority and on whether the coflow is bulk,
+// so that all senders of a coflow use one queue whatever their own plans say.
+constexpr uint8_t GetPayloadQueue(const CoflowSpec& spec, Status status) {
   if (HasDemotedPriority(status)) return kDemotedQueue;
-  if (!IsBulk(spec)) return kQueryQueue;
-  return lane == Lane::kProtected ? kProtectedQueue : kBulkQueue;
+  return IsBulk(spec) ? kBulkQueue : kQueryQueue;
 }
 
 constexpr bool HasSeveralReceivers(const CoflowSpec& spec) {
   return spec.flow_count > spec.max_fan_in;
 }
 
-constexpr bool IsBackground(Lane lane) { return lane > Lane::kDeadline; }
+constexpr bool IsBackground(ServiceClass service_class) {
+  return service_class > ServiceClass::kDeadline;
+}
 
 // What the owner of a demand knows about its coflow. Times are on this host's clock.
 struct DemandTerms {
@@ -83,8 +84,8 @@ class Demand {
   [[nodiscard]] bool IsScheduled() const { return is_scheduled_; }
   [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
   [[nodiscard]] const DemandTerms& GetTerms() const { return terms_; }
-  // The port serves demands by lane, and within a lane by order.
-  [[nodiscard]] Lane GetLane() const { return lane_; }
+  // The port serves demands by service class, and within a service class by order.
+  [[nodiscard]] ServiceClass GetServiceClass() const { return service_class_; }
   [[nodiscard]] int64_t GetOrder() const { return order_; }
   [[nodiscard]] virtual DemandSize MeasureSize() const = 0;
   // The window of the demand's bytes to or from `peer`, or null if they need none.
@@ -93,7 +94,8 @@ class Demand {
  protected:
   // Call when work is added, and when the last work is done.
   void SetHasWork(bool has_work);
-  // Runs after the demand is scheduled or unscheduled, or its status, lane or order has changed.
+  // Runs after the demand is scheduled or unscheduled, or its status, service class or order has
+  // changed.
   virtual void HandleScheduleChange() {}
 
  private:
@@ -110,7 +112,7 @@ class Demand {
   // The total and the served work, as last added to the load of the user.
   PortWork counted_total_;
   PortWork counted_service_;
-  Lane lane_ = Lane::kDeadline;
+  ServiceClass service_class_ = ServiceClass::kDeadline;
   Status proposed_status_ = Status::kPending;
   bool is_scheduled_ = false;
   bool has_work_ = false;

@@ -15,7 +15,9 @@ EgressDemand::~EgressDemand() { SetNextTurn(std::nullopt); }
 
 void EgressDemand::SetNextTurn(std::optional<EgressTurn> turn) {
   std::optional<QueueKey> key;
-  if (turn) key.emplace(turn->lane, turn->lane ? GetOrder() : 0, turn->rank, sequence_);
+  if (turn)
+    key.emplace(turn->service_class, turn->service_class ? GetOrder() : 0, turn->flow_order,
+                sequence_);
   if (key == queue_key_) return;
   if (queue_key_) port_.queue_.erase(*queue_key_);
   queue_key_ = key;
@@ -31,29 +33,30 @@ EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy&
       planner_(services, policy, congestion_table, capacity_, shedder),
       yield_timer_(services.timers, [] {}) {}
 
-std::pair<EgressDemand*, Lane> EgressPort::SelectDemand() {
-  if (planner_.HasQueryCredit() && std::get<0>(queue_.begin()->first) == Lane::kProtected) {
-    const auto query = queue_.lower_bound({Lane::kDeadline, INT64_MIN, INT64_MIN, INT64_MIN});
-    if (query != queue_.end() && std::get<0>(query->first) == Lane::kDeadline &&
-        query->second->CanSendNext(Lane::kDeadline)) {
-      return {query->second, Lane::kDeadline};
+std::pair<EgressDemand*, ServiceClass> EgressPort::SelectDemand() {
+  if (planner_.HasQueryCredit() && std::get<0>(queue_.begin()->first) == ServiceClass::kProtected) {
+    const auto query =
+        queue_.lower_bound({ServiceClass::kDeadline, INT64_MIN, INT64_MIN, INT64_MIN});
+    if (query != queue_.end() && std::get<0>(query->first) == ServiceClass::kDeadline &&
+        query->second->CanSendNext(ServiceClass::kDeadline)) {
+      return {query->second, ServiceClass::kDeadline};
     }
   }
   EgressDemand* unprotected_demand = nullptr;
   for (const auto& [key, demand] : queue_) {
-    const std::optional<Lane> lane = std::get<0>(key);
-    if (!lane) return {demand, demand->GetLane()};
-    if (unprotected_demand != nullptr && *lane >= Lane::kBulk) break;
-    if (*lane == Lane::kProtected && !planner_.CheckProtectedShare()) {
+    const std::optional<ServiceClass> service_class = std::get<0>(key);
+    if (!service_class) return {demand, demand->GetServiceClass()};
+    if (unprotected_demand != nullptr && *service_class >= ServiceClass::kBulk) break;
+    if (*service_class == ServiceClass::kProtected && !planner_.CheckProtectedShare()) {
       // Beyond its share, protected bulk is ordinary bulk.
-      if (unprotected_demand == nullptr && demand->CanSendNext(Lane::kBulk)) {
+      if (unprotected_demand == nullptr && demand->CanSendNext(ServiceClass::kBulk)) {
         unprotected_demand = demand;
       }
-    } else if (demand->CanSendNext(*lane)) {
-      return {demand, *lane};
+    } else if (demand->CanSendNext(*service_class)) {
+      return {demand, *service_class};
     }
   }
-  return {unprotected_demand, Lane::kBulk};
+  return {unprotected_demand, ServiceClass::kBulk};
 }
 
 void EgressPort::UpdateSlowdown() {
@@ -87,17 +90,17 @@ void EgressPort::Poll() {
   planner_.PlanIfDue(1);
   Duration cpu_time{};
   while (!queue_.empty() && transmitter_.CheckLinkRoom()) {
-    const auto [demand, lane] = SelectDemand();
+    const auto [demand, service_class] = SelectDemand();
     if (demand == nullptr) return;
     // New inputs may change the plan, so a saturated loop handles them before it sends more.
     if (cpu_time > kMaxSendCpuTime) return yield_timer_.Set(services_.now + 1ns);
     const uint64_t earlier_bytes = transmitter_.GetSentBytes();
-    demand->SendNext(lane);
+    demand->SendNext(service_class);
     is_sending_demoted_ = HasDemotedPriority(demand->GetTerms().status);
     const PortWork work =
         ComputePayloadWork(services_, transmitter_.GetSentBytes() - earlier_bytes);
     cpu_time += capacity_.GetCpuTime(work);
-    if (lane == Lane::kDeadline) planner_.ChargeQueryCredit(GetPortTime(work));
+    if (service_class == ServiceClass::kDeadline) planner_.ChargeQueryCredit(GetPortTime(work));
     planner_.NoteProgress();
     ProbeIfDue();
   }

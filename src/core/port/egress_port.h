@@ -15,8 +15,8 @@ class EgressPort;
 // The next turn of a demand that has something to send.
 struct EgressTurn {
   // Absent for an announcement that precedes all payload, because its receiver needs the size.
-  std::optional<Lane> lane;
-  int64_t rank = 0;  // See Policy::RankFlow.
+  std::optional<ServiceClass> service_class;
+  int64_t flow_order = 0;  // See Policy::ComputeFlowOrder.
 };
 
 class EgressDemand : public Demand {
@@ -24,10 +24,10 @@ class EgressDemand : public Demand {
   EgressDemand(EgressPort& port, CoflowKey key, std::vector<Proposal>& proposals);
   ~EgressDemand() override;
 
-  // False while the demand's congestion window for `lane` is full.
-  virtual bool CanSendNext(Lane lane) = 0;
+  // False while the demand's congestion window for `service_class` is full.
+  virtual bool CanSendNext(ServiceClass service_class) = 0;
   // Sends a burst of datagrams. It must not destroy a demand.
-  virtual void SendNext(Lane lane) = 0;
+  virtual void SendNext(ServiceClass service_class) = 0;
 
  protected:
   // Puts the demand in the port's queue, or takes it out if `turn` is absent.
@@ -35,8 +35,8 @@ class EgressDemand : public Demand {
 
  private:
   friend class EgressPort;
-  // The lane, the order and the rank, and a number that makes the key unique.
-  using QueueKey = std::tuple<std::optional<Lane>, int64_t, int64_t, int64_t>;
+  // The service class, the order and the flow order, and a number that makes the key unique.
+  using QueueKey = std::tuple<std::optional<ServiceClass>, int64_t, int64_t, int64_t>;
 
   EgressPort& port_;
   const int64_t sequence_;
@@ -58,8 +58,7 @@ class EgressPort {
   template <typename Message>
   bool TrySendQueryDatagram(HostId receiver, Status status, const Message& frame, Bytes payload) {
     if (!queue_.empty() || !transmitter_.CheckLinkRoom()) return false;
-    transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status, Lane::kDeadline),
-                                 frame, payload);
+    transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status), frame, payload);
     services_.metrics.payload_bytes_sent += payload.size();
     is_sending_demoted_ = HasDemotedPriority(status);
     congestion_table_.query_time = services_.now;
@@ -76,8 +75,8 @@ class EgressPort {
 
   void UpdateSlowdown();
   void ProbeIfDue();
-  // The demand to serve next, or null, and its lane.
-  std::pair<EgressDemand*, Lane> SelectDemand();
+  // The demand to serve next, or null, and its service class.
+  std::pair<EgressDemand*, ServiceClass> SelectDemand();
 
   NodeServices& services_;
   Transmitter& transmitter_;

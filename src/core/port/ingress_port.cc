@@ -70,7 +70,8 @@ bool IngressPort::HasRecentForeground() const {
 Duration IngressPort::ComputePlannedTime() const {
   PortWork work;
   for (const Demand* demand : planner_.GetDemands()) {
-    if (demand->GetLane() == Lane::kDeadline) work += demand->MeasureSize().remaining;
+    if (demand->GetServiceClass() == ServiceClass::kDeadline)
+      work += demand->MeasureSize().remaining;
   }
   return GetPortTime(work);
 }
@@ -93,7 +94,7 @@ IngressPort::Limits IngressPort::ComputeLimits() const {
     // One sender cannot outrun this port, so only the socket bounds its window.
     const auto& demand = static_cast<const IngressDemand&>(*demands.front());
     const std::optional<HostId> sender = demand.GetSoleSender();
-    if (sender && !(is_shared && IsBackground(demand.GetLane())) &&
+    if (sender && !(is_shared && IsBackground(demand.GetServiceClass())) &&
         services_.GetLinkMbps(*sender) <= services_.GetLinkMbps(options.host)) {
       const uint64_t size = std::min(socket_size, std::max(excess_size, 2 * wake_up_size));
       const uint64_t window_size =
@@ -144,8 +145,9 @@ void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size
 }
 
 // A bulk flow always has bytes outstanding, so a port with nothing else samples it all the same.
-bool IngressPort::CanSampleRtt(Lane lane) const {
-  return GetBacklog() <= GetRtt().GetBase() / 4 && !(IsBackground(lane) && HasRecentForeground());
+bool IngressPort::CanSampleRtt(ServiceClass service_class) const {
+  return GetBacklog() <= GetRtt().GetBase() / 4 &&
+         !(IsBackground(service_class) && HasRecentForeground());
 }
 
 void IngressPort::AddRttSample(Duration sample, bool is_bulk) {
@@ -193,50 +195,53 @@ void IngressPort::Poll() {
   limits_ = ComputeLimits();
   burst_limit_.Advance(services_.now,
                        limits_.is_burst_limited && meter_.GetUsableShare() < kMinUsableShare);
-  if (planner_.HasQueryCredit() && !ServeLane(Lane::kDeadline)) return;
-  for (const Lane lane :
-       {Lane::kProtected, Lane::kDeadline, Lane::kDemoted, Lane::kBulk, Lane::kScavenger}) {
-    if (!ServeLane(lane)) return;
+  if (planner_.HasQueryCredit() && !ServeClass(ServiceClass::kDeadline)) return;
+  for (const ServiceClass service_class :
+       {ServiceClass::kProtected, ServiceClass::kDeadline, ServiceClass::kDemoted,
+        ServiceClass::kBulk, ServiceClass::kScavenger}) {
+    if (!ServeClass(service_class)) return;
   }
 }
 
-bool IngressPort::ServeLane(Lane lane) {
+bool IngressPort::ServeClass(ServiceClass service_class) {
   for (std::span<Demand* const> rest = planner_.GetDemands(); !rest.empty();) {
     const Demand& first = *rest.front();
     size_t count = 1;
-    while (count < rest.size() && rest[count]->GetLane() == first.GetLane() &&
+    while (count < rest.size() && rest[count]->GetServiceClass() == first.GetServiceClass() &&
            rest[count]->GetOrder() == first.GetOrder()) {
       ++count;
     }
     // Beyond its share, protected bulk is ordinary bulk.
-    const bool is_in_lane =
-        first.GetLane() == lane || (first.GetLane() == Lane::kProtected && lane == Lane::kBulk);
-    if (is_in_lane && !ServeDemands(rest.first(count), lane)) return false;
+    const bool is_in_class = first.GetServiceClass() == service_class ||
+                             (first.GetServiceClass() == ServiceClass::kProtected &&
+                              service_class == ServiceClass::kBulk);
+    if (is_in_class && !ServeDemands(rest.first(count), service_class)) return false;
     rest = rest.subspan(count);
   }
   return true;
 }
 
-bool IngressPort::ServeDemands(std::span<Demand* const> demands, Lane lane) {
+bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass service_class) {
   while (true) {
     IngressDemand* next = nullptr;
-    int64_t next_rank = 0;
+    int64_t next_flow_order = 0;
     for (Demand* demand : demands) {
       auto* candidate = static_cast<IngressDemand*>(demand);
       if (IsDemotedQuery(*demand) &&
           (!leftover_window_.HasRoom() || uplink_monitor_.GetOverloadLevel() > kMaxLeftoverLevel))
         continue;
-      const std::optional<int64_t> rank = candidate->GetNextRank(lane);
-      if (rank && (next == nullptr || *rank < next_rank)) {
+      const std::optional<int64_t> flow_order = candidate->GetNextFlowOrder(service_class);
+      if (flow_order && (next == nullptr || *flow_order < next_flow_order)) {
         next = candidate;
-        next_rank = *rank;
+        next_flow_order = *flow_order;
       }
     }
-    if (next == nullptr || (lane == Lane::kProtected && !planner_.CheckProtectedShare())) {
+    if (next == nullptr ||
+        (service_class == ServiceClass::kProtected && !planner_.CheckProtectedShare())) {
       return true;
     }
     const uint64_t earlier_bytes = granted_bytes_;
-    if (!next->GrantNext(lane)) return false;
+    if (!next->GrantNext(service_class)) return false;
     if (IsDemotedQuery(*next)) {
       leftover_window_.AddBytes(granted_bytes_ - earlier_bytes, last_sender_, received_bytes_);
     }
@@ -248,39 +253,40 @@ void IngressPort::Uncharge(WindowCharge& charge, uint64_t size) {
   (charge.is_background ? background_size_ : foreground_size_) -= size;
 }
 
-bool IngressPort::CheckPacerRoom(Duration time, Lane lane) {
+bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class) {
   const Duration short_queue_time = GetByteTime(limits_.queue_size * 3 / 4);
-  const Time grant_time = port_idle_time_ + time -
-                          (IsBackground(lane) ? short_queue_time : GetByteTime(limits_.queue_size));
+  const Time grant_time =
+      port_idle_time_ + time -
+      (IsBackground(service_class) ? short_queue_time : GetByteTime(limits_.queue_size));
   if (std::min(grant_time, port_idle_time_) <= services_.now) return true;
-  if (!IsBackground(lane)) meter_.NoteBacklog();
+  if (!IsBackground(service_class)) meter_.NoteBacklog();
   // Waking for a quarter of the queue at a time lets grants share wake-ups.
   pacer_timer_.Set(
       std::max(std::min(grant_time, port_idle_time_), port_idle_time_ - short_queue_time));
   return false;
 }
 
-void IngressPort::ChargePacer(Duration time, Lane lane) {
+void IngressPort::ChargePacer(Duration time, ServiceClass service_class) {
   port_idle_time_ = std::max(port_idle_time_, services_.now) + time;
-  if (lane == Lane::kProtected) planner_.ChargeProtectedShare(time);
-  if (lane == Lane::kDeadline) planner_.ChargeQueryCredit(time);
-  if (IsBackground(lane)) return;
+  if (service_class == ServiceClass::kProtected) planner_.ChargeProtectedShare(time);
+  if (service_class == ServiceClass::kDeadline) planner_.ChargeQueryCredit(time);
+  if (IsBackground(service_class)) return;
   foreground_time_ = services_.now;
   bulk_rtt_.reset();
 }
 
-bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, Lane lane) {
-  const bool is_background = IsBackground(lane);
+bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, ServiceClass service_class) {
+  const bool is_background = IsBackground(service_class);
   const uint64_t used_size =
       foreground_size_ +
       (is_background ? background_size_ : std::min(background_size_, limits_.window_size / 3));
-  if (used_size > 0 && used_size + size > limits_.GetWindowSize(lane)) {
+  if (used_size > 0 && used_size + size > limits_.GetWindowSize(service_class)) {
     if (!is_background) meter_.NoteBacklog();
     return false;
   }
   const Duration time = GetPayloadTime(size);
-  if (!CheckPacerRoom(time, lane)) return false;
-  ChargePacer(time, lane);
+  if (!CheckPacerRoom(time, service_class)) return false;
+  ChargePacer(time, service_class);
   granted_bytes_ += size;
   const uint64_t charged_size = charge.size + size;
   Uncharge(charge);
@@ -289,16 +295,16 @@ bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, Lane lane) {
   return true;
 }
 
-std::optional<Duration> IngressPort::TryReserve(PortWork work, Lane lane) {
+std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass service_class) {
   const Duration time = GetPacingTime(work);
   // No window bounds reservations, so on a slow CPU they would all queue in the socket.
   if (cpu_idle_time_ > services_.now + kMaxQueueTime) {
     pacer_timer_.Set(cpu_idle_time_ - kMaxQueueTime / 2);
     return std::nullopt;
   }
-  if (!CheckPacerRoom(time, lane)) return std::nullopt;
+  if (!CheckPacerRoom(time, service_class)) return std::nullopt;
   const Duration offset = GetBacklog();
-  ChargePacer(time, lane);
+  ChargePacer(time, service_class);
   granted_bytes_ += work.wire_bytes;
   AddReservation(work);
   return offset;
@@ -311,7 +317,7 @@ void IngressPort::AddReservation(PortWork work) {
 
 Duration IngressPort::Reserve(PortWork work) {
   const Duration offset = GetBacklog();
-  ChargePacer(GetPacingTime(work), Lane::kDeadline);
+  ChargePacer(GetPacingTime(work), ServiceClass::kDeadline);
   AddReservation(work);
   return offset;
 }

@@ -23,11 +23,12 @@ class IngressDemand : public Demand {
  public:
   IngressDemand(IngressPort& port, CoflowKey key, std::vector<Proposal>& proposals);
 
-  // The rank of the demand's next grant (see Policy::RankFlow), if it can grant in `lane` now.
-  virtual std::optional<int64_t> GetNextRank(Lane lane) = 0;
+  // The flow order of the demand's next grant (see Policy::ComputeFlowOrder), if it can grant in
+  // `service_class` now.
+  virtual std::optional<int64_t> GetNextFlowOrder(ServiceClass service_class) = 0;
   // Makes that grant, or returns false if the port has no room for it. It must not schedule,
   // unschedule or destroy a demand.
-  virtual bool GrantNext(Lane lane) = 0;
+  virtual bool GrantNext(ServiceClass service_class) = 0;
   // The sender, if the demand has exactly one flow.
   [[nodiscard]] virtual std::optional<HostId> GetSoleSender() const = 0;
 };
@@ -42,8 +43,8 @@ class IngressPort {
  public:
   // All in bytes.
   struct Limits {
-    [[nodiscard]] uint64_t GetWindowSize(Lane lane) const {
-      return IsBackground(lane) ? background_window_size : window_size;
+    [[nodiscard]] uint64_t GetWindowSize(ServiceClass service_class) const {
+      return IsBackground(service_class) ? background_window_size : window_size;
     }
 
     uint64_t queue_size;  // The most that the pacer lets queue at the port.
@@ -65,7 +66,7 @@ class IngressPort {
 
   // Charges a grant of `size` bytes to the pacer and the window. Returns false if either has no
   // room; a later Poll then serves the demand again. Only for use in GrantNext.
-  bool TryCharge(WindowCharge& charge, uint64_t size, Lane lane);
+  bool TryCharge(WindowCharge& charge, uint64_t size, ServiceClass service_class);
   // Call after each grant. Resends show that the bursts of grants are too large.
   void NoteGrant(uint64_t size, bool is_resend) { burst_limit_.NoteGrant(size, is_resend); }
   // The configured port buffer, or more once larger bursts have passed without loss.
@@ -83,13 +84,14 @@ class IngressPort {
   // against the pacer but not against the window. These return its offset: how long the port is
   // busy with earlier grants. TryReserve is the counterpart of TryCharge. Reserve takes the time
   // out of turn, can be called at any time, and delays every later grant.
-  std::optional<Duration> TryReserve(PortWork work, Lane lane);
+  std::optional<Duration> TryReserve(PortWork work, ServiceClass service_class);
   Duration Reserve(PortWork work);
   // Ends part of a reservation. If `has_arrived`, the real size of the datagrams replaces it.
   void ReleaseReservation(PortWork work, bool has_arrived);
 
-  // Whether the time from a grant in `lane` to its bytes would now measure the path and no queue.
-  [[nodiscard]] bool CanSampleRtt(Lane lane) const;
+  // Whether the time from a grant in `service_class` to its bytes would now measure the path and no
+  // queue.
+  [[nodiscard]] bool CanSampleRtt(ServiceClass service_class) const;
   void AddRttSample(Duration sample, bool is_bulk);
 
   [[nodiscard]] Duration GetPortTime(PortWork work) const { return capacity_.GetTime(work); }
@@ -97,7 +99,7 @@ class IngressPort {
   [[nodiscard]] Duration GetBacklog() const {
     return std::max(port_idle_time_ - services_.now, Duration::zero());
   }
-  // The port time that the planned demands in the deadline lane still need.
+  // The port time that the planned demands in the deadline class still need.
   [[nodiscard]] Duration ComputePlannedTime() const;
   // As of the last Poll that served demands.
   [[nodiscard]] const Limits& GetLimits() const { return limits_; }
@@ -117,13 +119,13 @@ class IngressPort {
   [[nodiscard]] Limits ComputeLimits() const;
   void UpdatePacer();
   // Returns false, and schedules a Poll, unless the pacer has room for `time`.
-  bool CheckPacerRoom(Duration time, Lane lane);
+  bool CheckPacerRoom(Duration time, ServiceClass service_class);
   void AddReservation(PortWork work);
-  void ChargePacer(Duration time, Lane lane);
+  void ChargePacer(Duration time, ServiceClass service_class);
   void Uncharge(WindowCharge& charge, uint64_t size);
   // These return false once the pacer or the window has no room. `demands` have equal orders.
-  bool ServeLane(Lane lane);
-  bool ServeDemands(std::span<Demand* const> demands, Lane lane);
+  bool ServeClass(ServiceClass service_class);
+  bool ServeDemands(std::span<Demand* const> demands, ServiceClass service_class);
 
   NodeServices& services_;
   RttEstimator& rtt_;

@@ -162,14 +162,14 @@ PortJob PortPlanner::DescribeJob(Demand& demand) {
 }
 
 void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
-  if (demand.lane_ != job.lane || demand.order_ != job.order) {
-    demand.lane_ = job.lane;
+  if (demand.service_class_ != job.service_class || demand.order_ != job.order) {
+    demand.service_class_ = job.service_class;
     demand.order_ = job.order;
     demand.HandleScheduleChange();
   }
-  if (job.status != Status::kDemoted && IsBackground(job.lane))
+  if (job.status != Status::kDemoted && IsBackground(job.service_class))
     CountWaste(demand, /*is_rejected=*/true);
-  if (job.lane == Lane::kDeadline &&
+  if (job.service_class == ServiceClass::kDeadline &&
       capacity_.GetBottleneck(demand.counted_total_) == Bottleneck::kCpu) {
     cpu_backlog_ += job.remaining_work;
   }
@@ -224,8 +224,9 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
     ApplyJob(demand, jobs_[index]);
     demands_[index] = &demand;
   }
-  std::ranges::sort(demands_, {},
-                    [](const Demand* demand) { return std::pair(demand->lane_, demand->order_); });
+  std::ranges::sort(demands_, {}, [](const Demand* demand) {
+    return std::pair(demand->service_class_, demand->order_);
+  });
   if (plan.expiry == kNever) {
     timer_.Stop();
   } else if (plan.is_expiry_lazy) {
@@ -241,7 +242,8 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
 std::vector<CoflowId> PortPlanner::ListCompetitors(const PortJob& job) const {
   std::vector<const PortJob*> kept;
   for (const PortJob& other : jobs_) {
-    if (other.lane <= Lane::kDeadline && other.spec->owner_uid == job.spec->owner_uid) {
+    if (other.service_class <= ServiceClass::kDeadline &&
+        other.spec->owner_uid == job.spec->owner_uid) {
       kept.push_back(&other);
     }
   }

@@ -36,14 +36,14 @@ class PortPlanner {
   [[nodiscard]] Duration GetCpuBacklog() const {
     return demands_.empty() ? Duration() : cpu_backlog_;
   }
-  // Sorted by lane and order as of the last plan, followed by the demands added since.
+  // Sorted by service class and order as of the last plan, followed by the demands added since.
   [[nodiscard]] const std::vector<Demand*>& GetDemands() const { return demands_; }
   std::unique_ptr<CongestionControl> CreateCongestionControl();
 
-  // Whether the protected lane is within its share; if not, schedules a Poll for when it is.
+  // Whether the protected class is within its share; if not, schedules a Poll for when it is.
   bool CheckProtectedShare();
   void ChargeProtectedShare(Duration time);
-  // On a port that is slower than planned, the protected lane never reaches its share. So queries
+  // On a port that is slower than planned, the protected class never reaches its share. So queries
   // also earn turns ahead of it, in proportion to the time that it takes.
   [[nodiscard]] bool HasQueryCredit() const { return query_credit_ > Duration::zero(); }
   void ChargeQueryCredit(Duration time) {

@@ -23,7 +23,7 @@ void Ports::HandlePong(const PongFrame& frame) {
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =
-      control->GetWindowSize(control->GetMode(Lane::kBulk));
+      control->GetWindowSize(control->GetMode(ServiceClass::kBulk));
 }
 
 // The ports pace at the CPU's rate, so a part of its queue waits in their plans.

@@ -11,7 +11,7 @@ namespace {
 constexpr double kEstimateMargin = 0.5;
 constexpr size_t kMinEstimateSamples = 10;
 // The first bytes of waiting coflows can fill the quota, and must not block the one being served.
-// So only background lanes stop at the quota, and others at this multiple of it.
+// So only background classes stop at the quota, and others at this multiple of it.
 constexpr uint64_t kMaxQuotaMultiple = 3;
 constexpr uint32_t kShuffleFlowCount = 64;
 // Smaller grants would cost more CPU time than they gain.
@@ -101,7 +101,7 @@ size_t InboundGroup::GetBulkWorkingSetSize() const {
 // sets, which bounds the buffers and what a restart loses.
 const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
   const uint64_t max_bytes =
-      buffers_.quota_bytes * (IsBackground(GetLane()) ? 1 : kMaxQuotaMultiple);
+      buffers_.quota_bytes * (IsBackground(GetServiceClass()) ? 1 : kMaxQuotaMultiple);
   if (unstarted_queue_.empty() || buffers_.allocated_bytes >= max_bytes) return started_queue_;
   const bool starts_flow =
       started_queue_.empty() ||
@@ -110,38 +110,40 @@ const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
   return starts_flow ? unstarted_queue_ : started_queue_;
 }
 
-std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(Lane lane) {
+std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(
+    ServiceClass service_class) {
   std::optional<std::pair<int64_t, InboundTransfer*>> next;
   if (buffers_.is_paused || buffers_.drain.IsFull()) return next;
   if (const TransferQueue& queue = SelectQueue(); !queue.empty()) {
     const auto& [key, transfer] = *queue.begin();
     CongestionControl* congestion = FindCongestionControl(transfer->GetSender());
     if (!(buffers_.is_streaming_paused && transfer->GetSize() > kMaxLoggedFlowBytes) &&
-        (congestion == nullptr || congestion->CheckRoom(congestion->GetMode(lane)))) {
+        (congestion == nullptr || congestion->CheckRoom(congestion->GetMode(service_class)))) {
       next.emplace(key.first, transfer);
     }
   }
-  if (CanGrantUnannounced(lane)) {
-    const int64_t rank = ports_.GetPolicy().RankFlow({.default_rank = INT64_MAX});
-    if (!next || rank < next->first) next.emplace(rank, nullptr);
+  if (CanGrantUnannounced(service_class)) {
+    const int64_t flow_order =
+        ports_.GetPolicy().ComputeFlowOrder({.default_flow_order = INT64_MAX});
+    if (!next || flow_order < next->first) next.emplace(flow_order, nullptr);
   }
   return next;
 }
 
-std::optional<int64_t> InboundGroup::GetNextRank(Lane lane) {
-  const auto next = SelectNext(lane);
+std::optional<int64_t> InboundGroup::GetNextFlowOrder(ServiceClass service_class) {
+  const auto next = SelectNext(service_class);
   return next ? std::optional(next->first) : std::nullopt;
 }
 
-bool InboundGroup::GrantNext(Lane lane) {
-  InboundTransfer* transfer = SelectNext(lane)->second;
-  return transfer != nullptr ? transfer->Grant(lane) : GrantUnannounced(lane);
+bool InboundGroup::GrantNext(ServiceClass service_class) {
+  InboundTransfer* transfer = SelectNext(service_class)->second;
+  return transfer != nullptr ? transfer->Grant(service_class) : GrantUnannounced(service_class);
 }
 
-uint64_t InboundGroup::ComputeFlowLimit(PortWork remaining_work, Lane lane) const {
+uint64_t InboundGroup::ComputeFlowLimit(PortWork remaining_work, ServiceClass service_class) const {
   const NodeOptions& options = ports_.GetServices().options;
   const IngressPort::Limits& limits = ports_.GetIngress().GetLimits();
-  const uint64_t window_size = limits.GetWindowSize(lane);
+  const uint64_t window_size = limits.GetWindowSize(service_class);
   const auto divide = [&](uint64_t size, uint32_t max_flow_count) {
     return std::min(limits.flow_size, size / std::clamp(unreceived_count_, 1U, max_flow_count));
   };

@@ -53,24 +53,27 @@ class InboundGroup : public IngressDemand {
   // second returns true, the port calls the third in the demand's turn, after its transfers. That
   // reserves port time with IngressPort::TryReserve, and returns false if it gets none.
   [[nodiscard]] virtual bool GrantsUnannouncedFlows() const { return false; }
-  [[nodiscard]] virtual bool CanGrantUnannounced(Lane /*lane*/) const { return false; }
-  virtual bool GrantUnannounced(Lane /*lane*/) { return false; }
+  [[nodiscard]] virtual bool CanGrantUnannounced(ServiceClass /*service_class*/) const {
+    return false;
+  }
+  virtual bool GrantUnannounced(ServiceClass /*service_class*/) { return false; }
 
  private:
   friend class InboundTransfer;
-  // By rank, and then by a number that makes the key unique.
+  // By flow order, and then by a number that makes the key unique.
   using TransferQueue = absl::btree_map<std::pair<int64_t, int64_t>, InboundTransfer*>;
 
-  std::optional<int64_t> GetNextRank(Lane lane) final;
-  bool GrantNext(Lane lane) final;
+  std::optional<int64_t> GetNextFlowOrder(ServiceClass service_class) final;
+  bool GrantNext(ServiceClass service_class) final;
   [[nodiscard]] std::optional<HostId> GetSoleSender() const final;
 
-  // The rank of the next grant, and its transfer; null for the unannounced flows.
-  std::optional<std::pair<int64_t, InboundTransfer*>> SelectNext(Lane lane);
+  // The flow order of the next grant, and its transfer; null for the unannounced flows.
+  std::optional<std::pair<int64_t, InboundTransfer*>> SelectNext(ServiceClass service_class);
   [[nodiscard]] const TransferQueue& SelectQueue() const;
   [[nodiscard]] size_t GetBulkWorkingSetSize() const;
   // The most bytes that a flow with `remaining_work` may have outstanding.
-  [[nodiscard]] uint64_t ComputeFlowLimit(PortWork remaining_work, Lane lane) const;
+  [[nodiscard]] uint64_t ComputeFlowLimit(PortWork remaining_work,
+                                          ServiceClass service_class) const;
   void AddAnnouncedFlow(uint64_t size);
   void RemoveAnnouncedFlow(uint64_t size);
   void UpdateHasWork();

@@ -102,12 +102,13 @@ void InboundTransfer::Enqueue() {
   const CoflowSpec& spec = group_.GetSpec();
   const bool is_random =
       !has_had_turn_ && (!group_.IsScheduled() || IsBulk(spec) || HasSeveralReceivers(spec));
-  const int64_t rank = group_.ports_.GetPolicy().RankFlow(
+  const int64_t flow_order = group_.ports_.GetPolicy().ComputeFlowOrder(
       {.remaining_size = size_ - GetReceivedSize(),
        .sequence = sequence,
-       .default_rank = is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
+       .default_flow_order =
+           is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
   queue_ = granted_size_ == 0 ? &group_.unstarted_queue_ : &group_.started_queue_;
-  queue_key_ = {rank, sequence};
+  queue_key_ = {flow_order, sequence};
   queue_->emplace(queue_key_, this);
 }
 
@@ -167,7 +168,7 @@ InboundTransfer::LostRanges InboundTransfer::FindLostRanges(uint64_t max_size) c
   return ranges;
 }
 
-bool InboundTransfer::Grant(Lane lane) {
+bool InboundTransfer::Grant(ServiceClass service_class) {
   IngressPort& port = GetPort();
   const Time now = GetServices().now;
   const uint64_t capacity = GetDatagramCapacity();
@@ -175,10 +176,11 @@ bool InboundTransfer::Grant(Lane lane) {
     return std::max(capacity, size / capacity * capacity);
   };
   const uint64_t flow_limit =
-      std::max(2 * capacity, group_.ComputeFlowLimit(remaining_work_, lane));
-  const uint64_t quantum = round_to_datagrams(std::min(
-      {flow_limit, port.GetLimits().queue_size / 2, port.GetLimits().GetWindowSize(lane) / 2,
-       group_.ports_.GetPolicy().GetMaxTurnDatagrams() * capacity}));
+      std::max(2 * capacity, group_.ComputeFlowLimit(remaining_work_, service_class));
+  const uint64_t quantum =
+      round_to_datagrams(std::min({flow_limit, port.GetLimits().queue_size / 2,
+                                   port.GetLimits().GetWindowSize(service_class) / 2,
+                                   group_.ports_.GetPolicy().GetMaxTurnDatagrams() * capacity}));
   const uint64_t outstanding_size = GetOutstandingSize();
   const bool is_resend = resend_range_.has_value();
   const uint64_t new_size =
@@ -193,10 +195,12 @@ bool InboundTransfer::Grant(Lane lane) {
 
   // A grant that queues at a shuffle's sender does not measure the path.
   const bool is_rtt_sample =
-      !sample_ && !is_resend && sender_ != GetServices().options.host && port.CanSampleRtt(lane) &&
-      (IsBackground(lane) ? IsBulk(group_.GetSpec())
-                          : outstanding_size == 0 || !HasSeveralReceivers(group_.GetSpec()));
-  if (!port.TryCharge(charge_, size, lane)) return false;
+      !sample_ && !is_resend && sender_ != GetServices().options.host &&
+      port.CanSampleRtt(service_class) &&
+      (IsBackground(service_class)
+           ? IsBulk(group_.GetSpec())
+           : outstanding_size == 0 || !HasSeveralReceivers(group_.GetSpec()));
+  if (!port.TryCharge(charge_, size, service_class)) return false;
   port.NoteGrant(size, is_resend);
   Dequeue();
   has_had_turn_ = true;
@@ -206,11 +210,11 @@ bool InboundTransfer::Grant(Lane lane) {
     // Bytes after the last one that arrived may only be waiting at their sender.
     if (size > 0 && ranges.back().end < reassembly_.GetRanges().GetEnd())
       congestion->NoteLoss(size);
-    if (const auto ping = congestion->AddBytes(congestion->GetMode(lane), size)) {
+    if (const auto ping = congestion->AddBytes(congestion->GetMode(service_class), size)) {
       group_.ports_.GetTransmitter().Post(sender_, *ping);
     }
   }
-  for (const Range range : ranges) PostGrant(range, lane);
+  for (const Range range : ranges) PostGrant(range, service_class);
   if (is_resend) {
     if (size > 0) resend_range_->begin = ranges.back().end;
     if (FindLostRanges(1).empty()) resend_range_.reset();
@@ -224,12 +228,12 @@ bool InboundTransfer::Grant(Lane lane) {
   return true;
 }
 
-void InboundTransfer::PostGrant(Range range, Lane lane) {
+void InboundTransfer::PostGrant(Range range, ServiceClass service_class) {
   const DemandTerms& terms = group_.GetTerms();
   ++GetServices().metrics.grants_sent;
   group_.ports_.GetTransmitter().Post(
       sender_,
-      GrantFrame{group_.GetKey(), flow_id_, range, lane, terms.status,
+      GrantFrame{group_.GetKey(), flow_id_, range, service_class, terms.status,
                  terms.deadline - GetServices().now,
                  static_cast<uint32_t>(GetPort().GetCapacity().GetPathMbps().value_or(0))});
 }
@@ -241,7 +245,7 @@ void InboundTransfer::HandleTimeout() {
   // A low queue can hold bytes for long without losing them, and so can a sender that has many
   // receivers and decides their order itself.
   const bool may_be_queued =
-      IsBackground(group_.GetLane()) || (spec.max_fan_in <= 1 && HasSeveralReceivers(spec));
+      IsBackground(group_.GetServiceClass()) || (spec.max_fan_in <= 1 && HasSeveralReceivers(spec));
   // But bytes that later ones have overtaken are in no queue.
   const bool is_overtaken = IsBulk(spec) && data_time_ > advance_time_ && probe_ != Probe::kSent;
   Duration response_timeout =
@@ -281,7 +285,8 @@ void InboundTransfer::HandleTimeout() {
   SetProbe(Probe::kSent);
   // A bulk coflow can be starved for minutes.
   if (now > data_time_ + kBulkTimeout) retry_.SetUrgency(Urgency::kBackground);
-  PostGrant({gap.begin, std::min(gap.end, gap.begin + GetDatagramCapacity())}, group_.GetLane());
+  PostGrant({gap.begin, std::min(gap.end, gap.begin + GetDatagramCapacity())},
+            group_.GetServiceClass());
 }
 
 }  // namespace coflow

@@ -77,8 +77,8 @@ class InboundTransfer {
   void Enqueue();
   void Dequeue();
   // Takes the flow's turn. Returns false if the port has no room.
-  bool Grant(Lane lane);
-  void PostGrant(Range range, Lane lane);
+  bool Grant(ServiceClass service_class);
+  void PostGrant(Range range, ServiceClass service_class);
   void HandleTimeout();
 
   InboundGroup& group_;

@@ -16,21 +16,26 @@ DemandSize OutboundGroup::MeasureSize() const {
 
 void OutboundGroup::UpdateNextTurn() {
   if (queue_.empty() || !IsScheduled()) return SetNextTurn(std::nullopt);
-  auto [lane, rank, sequence] = queue_.begin()->first;
+  auto [service_class, flow_order, sequence] = queue_.begin()->first;
   // Either port can protect a bulk coflow, and either can push a coflow back.
-  if (lane && !(lane == Lane::kProtected && GetLane() == Lane::kBulk)) {
-    lane = GetLane() == Lane::kProtected ? Lane::kProtected : std::max(*lane, GetLane());
+  if (service_class &&
+      !(service_class == ServiceClass::kProtected && GetServiceClass() == ServiceClass::kBulk)) {
+    service_class = GetServiceClass() == ServiceClass::kProtected
+                        ? ServiceClass::kProtected
+                        : std::max(*service_class, GetServiceClass());
   }
-  SetNextTurn(EgressTurn{lane, rank});
+  SetNextTurn(EgressTurn{service_class, flow_order});
 }
 
-bool OutboundGroup::CanSendNext(Lane lane) {
+bool OutboundGroup::CanSendNext(ServiceClass service_class) {
   const OutboundTransfer& transfer = *queue_.begin()->second;
   CongestionControl* congestion =
       transfer.needs_announcement_ ? nullptr : FindCongestionControl(transfer.GetReceiver());
-  return congestion == nullptr || congestion->CheckRoom(congestion->GetMode(lane));
+  return congestion == nullptr || congestion->CheckRoom(congestion->GetMode(service_class));
 }
 
-void OutboundGroup::SendNext(Lane lane) { queue_.begin()->second->Send(lane); }
+void OutboundGroup::SendNext(ServiceClass service_class) {
+  queue_.begin()->second->Send(service_class);
+}
 
 }  // namespace coflow

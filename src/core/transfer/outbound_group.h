@@ -43,12 +43,13 @@ class OutboundGroup : public EgressDemand {
 
  private:
   friend class OutboundTransfer;
-  // By the lane of the grant (see EgressTurn), the rank, and a number that makes the key unique.
+  // By the service class of the grant (see EgressTurn), the flow order, and a number that makes the
+  // key unique.
   using TransferQueue =
-      absl::btree_map<std::tuple<std::optional<Lane>, int64_t, int64_t>, OutboundTransfer*>;
+      absl::btree_map<std::tuple<std::optional<ServiceClass>, int64_t, int64_t>, OutboundTransfer*>;
 
-  bool CanSendNext(Lane lane) final;
-  void SendNext(Lane lane) final;
+  bool CanSendNext(ServiceClass service_class) final;
+  void SendNext(ServiceClass service_class) final;
   void HandleScheduleChange() final { UpdateNextTurn(); }
   void UpdateNextTurn();
 

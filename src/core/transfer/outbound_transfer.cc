@@ -29,8 +29,8 @@ OutboundTransfer::OutboundTransfer(OutboundGroup& group, FlowId flow_id, HostId 
   CountWork(/*is_unfinished=*/true);
 }
 
-uint8_t OutboundTransfer::GetQueue(Lane lane) const {
-  return GetPayloadQueue(group_.GetSpec(), group_.GetTerms().status, lane);
+uint8_t OutboundTransfer::GetQueue() const {
+  return GetPayloadQueue(group_.GetSpec(), group_.GetTerms().status);
 }
 
 size_t OutboundTransfer::GetDatagramCapacity() const {
@@ -73,11 +73,13 @@ void OutboundTransfer::Enqueue(bool keeps_position) {
   // The receiver cannot plan without the size, so the announcement of a flow that needs further
   // grants does not wait for its turn.
   const bool is_urgent = needs_announcement_ && pending_.GetEnd() < size_;
-  const std::optional<Lane> lane = is_urgent ? std::nullopt : std::optional(granted_lane_);
-  if (state_ == OutboundTransferState::kQueued && lane == std::get<0>(queue_key_)) return;
+  const std::optional<ServiceClass> service_class =
+      is_urgent ? std::nullopt : std::optional(granted_class_);
+  if (state_ == OutboundTransferState::kQueued && service_class == std::get<0>(queue_key_)) return;
   SetIdle();
   SetState(state_, OutboundTransferState::kQueued);
-  queue_key_ = {lane, ports.GetPolicy().RankFlow({size_ - sent_size_, sequence, position}),
+  queue_key_ = {service_class,
+                ports.GetPolicy().ComputeFlowOrder({size_ - sent_size_, sequence, position}),
                 position};
   group_.queue_.emplace(queue_key_, this);
   group_.UpdateNextTurn();
@@ -86,7 +88,7 @@ void OutboundTransfer::Enqueue(bool keeps_position) {
 void OutboundTransfer::Announce(const InitialGrant& grant) {
   needs_announcement_ = true;
   pending_.Add({0, std::min(grant.size, size_)});
-  granted_lane_ = grant.lane;
+  granted_class_ = grant.service_class;
   grant_expiry_ = grant.expiry;
   if (IsFinished() && sent_size_ < size_) CountWork(/*is_unfinished=*/true);
   const NodeServices& services = GetServices();
@@ -107,21 +109,21 @@ void OutboundTransfer::HandleGrant(const GrantFrame& frame, Time expiry) {
     group_.ports_.GetPeers().CheckPathMtu(receiver_);
   }
   pending_.Add(range);
-  granted_lane_ = frame.lane;
+  granted_class_ = frame.service_class;
   grant_expiry_ = expiry;
   if (IsFinished() && sent_size_ < size_) CountWork(/*is_unfinished=*/true);
   Enqueue(/*keeps_position=*/state_ == OutboundTransferState::kQueued);
 }
 
-void OutboundTransfer::Send(Lane lane) {
+void OutboundTransfer::Send(ServiceClass service_class) {
   SetIdle();
   const bool is_expired = GetServices().now > grant_expiry_;
   if (needs_announcement_) {
     if (is_expired) pending_.Clear();
-    SendAnnouncement(lane);
+    SendAnnouncement();
   }
   if (state_ == OutboundTransferState::kAwaitingSource) return;
-  if (!is_expired && !pending_.IsEmpty()) SendData(lane);
+  if (!is_expired && !pending_.IsEmpty()) SendData(service_class);
   const bool has_bytes_left = sent_size_ < size_ || !pending_.IsEmpty();
   if (!has_bytes_left) reader_.reset();
   if (!IsFinished()) CountWork(/*is_unfinished=*/has_bytes_left);
@@ -132,7 +134,7 @@ void OutboundTransfer::Send(Lane lane) {
   Enqueue(/*keeps_position=*/congestion == nullptr || !congestion->IsCongested());
 }
 
-void OutboundTransfer::SendAnnouncement(Lane lane) {
+void OutboundTransfer::SendAnnouncement() {
   Transmitter& transmitter = GetTransmitter();
   const EgressPort& port = group_.ports_.GetEgress();
   // An announcement that goes ahead of other flows takes no payload with it.
@@ -151,11 +153,11 @@ void OutboundTransfer::SendAnnouncement(Lane lane) {
   if (granted_size > room) room -= std::min(room, transmitter.GetDueSize(receiver_));
   const size_t size = std::min(bytes->size(), room);
   NoteSent({0, size});
-  transmitter.SendPayloadBytes(receiver_, size == 0 ? kControlQueue : GetQueue(lane), frame,
+  transmitter.SendPayloadBytes(receiver_, size == 0 ? kControlQueue : GetQueue(), frame,
                                bytes->first(size));
 }
 
-void OutboundTransfer::SendData(Lane lane) {
+void OutboundTransfer::SendData(ServiceClass service_class) {
   Transmitter& transmitter = GetTransmitter();
   EgressPort& port = group_.ports_.GetEgress();
   const uint32_t mtu = GetServices().options.mtu;
@@ -171,17 +173,17 @@ void OutboundTransfer::SendData(Lane lane) {
   const uint64_t size = bytes->size();
   for (uint64_t offset = 0; offset < size; offset += capacity) {
     transmitter.SendWithPayload(
-        receiver_, GetQueue(lane),
+        receiver_, GetQueue(),
         DataFrame{group_.GetKey(), flow_id_, range.begin + offset, group_.GetTerms().status},
         bytes->subspan(offset, std::min<uint64_t>(capacity, size - offset)));
   }
   if (CongestionControl* congestion = group_.FindCongestionControl(receiver_)) {
     if (is_resend) congestion->NoteLoss(size);
-    if (const auto ping = congestion->AddBytes(congestion->GetMode(lane), size)) {
+    if (const auto ping = congestion->AddBytes(congestion->GetMode(service_class), size)) {
       transmitter.Post(receiver_, *ping);
     }
   }
-  if (lane == Lane::kProtected) {
+  if (service_class == ServiceClass::kProtected) {
     port.GetPlanner().ChargeProtectedShare(
         port.GetPortTime(ComputePayloadWork(GetServices(), size)));
   }

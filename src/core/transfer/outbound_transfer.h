@@ -23,7 +23,7 @@ constexpr bool IsValidTransition(OutboundTransferState from, OutboundTransferSta
 struct InitialGrant {
   uint64_t size = 0;  // The prefix that may be sent; it can exceed the flow.
   Duration delay{};   // Until the announcement may be sent.
-  Lane lane = Lane::kDeadline;
+  ServiceClass service_class = ServiceClass::kDeadline;
   Time expiry = kNever;  // No payload is sent after this time, unless another grant follows.
 };
 
@@ -64,7 +64,7 @@ class OutboundTransfer {
 
   [[nodiscard]] NodeServices& GetServices() const { return group_.ports_.GetServices(); }
   [[nodiscard]] Transmitter& GetTransmitter() const { return group_.ports_.GetTransmitter(); }
-  [[nodiscard]] uint8_t GetQueue(Lane lane) const;
+  [[nodiscard]] uint8_t GetQueue() const;
   [[nodiscard]] size_t GetDatagramCapacity() const;
   void CountWork(bool is_unfinished);
   // Leaves the current state's timer or queue.
@@ -72,9 +72,9 @@ class OutboundTransfer {
   // `keeps_position`: the flow continues its last turn.
   void Enqueue(bool keeps_position);
   // Takes the flow's turn.
-  void Send(Lane lane);
-  void SendAnnouncement(Lane lane);
-  void SendData(Lane lane);
+  void Send(ServiceClass service_class);
+  void SendAnnouncement();
+  void SendData(ServiceClass service_class);
   // The bytes are valid until the next call. Returns nothing if the transfer now awaits its source,
   // or has stopped because the source failed.
   std::optional<Bytes> ReadRange(Range range);
@@ -85,7 +85,7 @@ class OutboundTransfer {
   const FlowId flow_id_;
   const HostId receiver_;
   OutboundTransferState state_ = OutboundTransferState::kIdle;
-  Lane granted_lane_ = Lane::kDeadline;
+  ServiceClass granted_class_ = ServiceClass::kDeadline;
   bool needs_announcement_ = false;
   const uint64_t size_;
   PayloadRef payload_;
