@@ -40,6 +40,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       COFLOW_SETTING(policy, bulk_admission_share),
       COFLOW_SETTING(cluster.node, socket_buffer_bytes),
       COFLOW_SETTING(cluster.node, ingress_limit_mbps),
+      {"shedding", &cluster.node.is_shedding_enabled, 0, 1},
       {"mtu", &cluster.fabric.mtu, 576, 9000},
       COFLOW_SETTING(cluster.fabric, egress_mbps),
       COFLOW_SETTING(cluster.fabric, ingress_mbps),

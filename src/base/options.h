@@ -122,6 +122,9 @@ struct NodeOptions {
   // The bounded wait for evidence before kOutcomeUnknown.
   Duration outcome_timeout = std::chrono::seconds(2);
 
+  // Only the simulator clears this, to measure what shedding gains; see journal/shedding.md.
+  bool is_shedding_enabled = true;
+
   HandshakeOptions handshake;
   TransportOptions transport;
   GatherTuning gather;

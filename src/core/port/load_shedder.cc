@@ -101,6 +101,7 @@ void LoadShedder::NoteDelay(uint32_t resource, Duration delay) {
 }
 
 void LoadShedder::NotePressure(uint32_t resource, double pressure, Bottleneck bottleneck) {
+  if (!services_.options.is_shedding_enabled) return;
   if (pressure <= 1 && !resources_.contains(resource)) return;
   Resource& entry = resources_[resource];
   entry.bottleneck = bottleneck;
