@@ -12,7 +12,7 @@ enum class AdminCommand : uint8_t {
   // "host_count", "link_mbps", "mtu", "data_directory", "is_shaped", "socket_buffer_bytes",
   // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
   // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
-  // "client_count", "wakeups"}}.
+  // "client_count", "wakeups"}, "iteration_seconds": {"upper_bounds", "counts"}}.
   kGetInfo,
   // Result: {"hosts": [{"id", "name"}]}.
   kListHosts,
@@ -24,7 +24,8 @@ enum class AdminCommand : uint8_t {
   // Only with a shaped link. Replaces every impairment; an absent key means none. Arguments:
   // see EncodeImpairments in net/impairments.h.
   kSetImpairments,
-  // Only with a shaped link. Replaces every disk fault. Arguments: "sync_delay_us", "is_full".
+  // Only with a shaped link. Replaces every disk fault. Arguments: "sync_delay_us",
+  // "bytes_per_second", "is_full".
   kSetDiskFaults,
   // Sends echo datagrams and collects their replies. Arguments: ProbeRequest; result: ProbeResult
   // (see doctor/prober.h).

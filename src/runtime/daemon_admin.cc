@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMetricsTimeout = std::chrono::seconds(1);
 constexpr int64_t kMaxSyncDelayMicroseconds = 10'000'000;
+constexpr double kMinDiskBytesPerSecond = 1e5;
 
 }  // namespace
 
@@ -89,13 +90,18 @@ Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
   }
   const auto delay_us = arguments.value<double>("sync_delay_us", 0);
   const bool is_full = arguments.value("is_full", false);
-  if (arguments.size() != arguments.count("sync_delay_us") + arguments.count("is_full") ||
-      delay_us < 0 || delay_us > kMaxSyncDelayMicroseconds) {
+  const auto rate = arguments.value<double>("bytes_per_second", 0);
+  const size_t known_count = arguments.count("sync_delay_us") + arguments.count("is_full") +
+                             arguments.count("bytes_per_second");
+  if (arguments.size() != known_count || delay_us < 0 || delay_us > kMaxSyncDelayMicroseconds ||
+      (rate != 0 && rate < kMinDiskBytesPerSecond)) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "expected only is_full, and sync_delay_us from 0 to {}; got {} keys and "
-                     "sync_delay_us {}",
-                     kMaxSyncDelayMicroseconds, arguments.size(), delay_us);
+                     "expected only is_full, sync_delay_us from 0 to {}, and bytes_per_second of 0 "
+                     "or at least {}; got {} keys, sync_delay_us {} and bytes_per_second {}",
+                     kMaxSyncDelayMicroseconds, kMinDiskBytesPerSecond, arguments.size(), delay_us,
+                     rate);
   }
+  disk_faults_->bytes_per_second = rate;
   disk_faults_->sync_delay = Duration(static_cast<int64_t>(delay_us * 1000));
   disk_faults_->is_full = is_full;
   return {};
@@ -121,6 +127,8 @@ nlohmann::json Daemon::GetInfo() const {
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
       {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},
       {"write_error", write_error ? nlohmann::json(*write_error) : nlohmann::json()}};
+  info["iteration_seconds"] = {{"upper_bounds", iteration_seconds_.GetUpperBounds()},
+                               {"counts", iteration_seconds_.GetCounts()}};
   for (const Metric& metric : CollectMetrics()) info[metric.section][metric.name] = metric.value;
   return info;
 }

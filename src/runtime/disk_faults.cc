@@ -16,10 +16,10 @@ class FaultyFile final : public File {
     return file_->Read(offset, destination);
   }
   Result<> Write(uint64_t offset, std::span<const Bytes> parts) override {
-    return CheckSpace().and_then([&] { return file_->Write(offset, parts); });
+    return PrepareWrite(parts).and_then([&] { return file_->Write(offset, parts); });
   }
   Result<> WriteUncached(uint64_t offset, std::span<const Bytes> parts) override {
-    return CheckSpace().and_then([&] { return file_->WriteUncached(offset, parts); });
+    return PrepareWrite(parts).and_then([&] { return file_->WriteUncached(offset, parts); });
   }
   Result<> Sync() override {
     std::this_thread::sleep_for(faults_->sync_delay.load());
@@ -33,7 +33,12 @@ class FaultyFile final : public File {
   [[nodiscard]] int GetDescriptor() const override { return file_->GetDescriptor(); }
 
  private:
-  [[nodiscard]] Result<> CheckSpace() const {
+  [[nodiscard]] Result<> PrepareWrite(std::span<const Bytes> parts) const {
+    if (const double rate = faults_->bytes_per_second; rate > 0) {
+      double size = 0;
+      for (const Bytes part : parts) size += part.size();
+      std::this_thread::sleep_for(std::chrono::duration<double>(size / rate));
+    }
     if (!faults_->is_full) return {};
     return MakeError(ErrorCode::kResourceExhausted, "No space left on device (injected)");
   }

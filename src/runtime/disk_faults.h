@@ -9,7 +9,8 @@ namespace coflow {
 
 struct DiskFaults {
   std::atomic<Duration> sync_delay{};
-  std::atomic<bool> is_full = false;  // Every write fails.
+  std::atomic<double> bytes_per_second = 0;  // Limits each writing thread; 0 for no limit.
+  std::atomic<bool> is_full = false;         // Every write fails.
 };
 
 std::shared_ptr<FileSystem> InjectDiskFaults(std::shared_ptr<FileSystem> file_system,
