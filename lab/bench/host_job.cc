@@ -14,8 +14,11 @@ HostJob::HostJob(const Trace& trace, const ReplayOptions& options, std::unique_p
       client_owner_(std::move(client)) {}
 
 Result<> HostJob::Serve() {
-  return client_.Serve(kReplayService,
-                       [this](Request request) { HandleRequest(std::move(request)); });
+  const auto worker_count = GetWorkerCount(trace_, options_.job);
+  return client_.Serve(
+      kReplayService, [this](Request request) { HandleRequest(std::move(request)); },
+      worker_count ? ServeOptions{.thread_count = *worker_count}
+                   : ServeOptions{.concurrency = kMaxConcurrency});
 }
 
 void HostJob::Gather(GatherOptions& options, Bytes request, ResultCallback on_result,
@@ -33,7 +36,7 @@ void HostJob::HandleRequest(Request request) {
                               request.GetShardIndex(), request.GetPayload());
   if (!plan) return request.Fail(plan.error());
   Duration delay = plan->ready_time;
-  if (options_.job.handler.is_serial) {
+  if (GetWorkerCount(trace_, options_.job)) {
     std::this_thread::sleep_for(plan->handler_time);
   } else {
     delay += plan->handler_time;

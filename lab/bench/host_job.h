@@ -1,6 +1,6 @@
 // One host's client, with the caller and the handler that replay a trace's gathers through it.
-// They run entirely in the client's callbacks, so they add no thread and no wake-up to a flow,
-// except the timer of its ready_us.
+// With limited workers, each handler thread sleeps for its call's work_us. Otherwise they add no
+// thread and no wake-up to a flow, except the timer of its ready_us.
 #pragma once
 
 #include "harness/gather_replay.h"

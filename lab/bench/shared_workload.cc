@@ -42,6 +42,7 @@ Result<> WriteSharedWorkload(const WorkloadOptions& workload, const ReplayOption
                              const Trace& trace, const std::filesystem::path& path) {
   const std::vector<uint8_t> metadata =
       nlohmann::json::to_cbor({{"workload", workload},
+                               {"has_work", trace.has_work},
                                {"expect_faults", options.expect_faults},
                                {"audit_delay_ns", options.audit_delay.count()}});
   std::ofstream file(path, std::ios::binary);
@@ -72,6 +73,8 @@ Result<SharedWorkload> MapSharedWorkload(const std::filesystem::path& path) {
     SetContentPattern(pattern);
     return SharedWorkload{{.host_count = workload.host_count,
                            .replica_count = workload.job.replica_count,
+                           .replica_layout = workload.job.replica_layout,
+                           .has_work = metadata.at("has_work"),
                            .coflows = {coflows.begin(), coflows.end()},
                            .mapped_flows = flows},
                           {.seed = workload.seed,

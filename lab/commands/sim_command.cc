@@ -32,6 +32,11 @@ class SimCommand final : public Command {
     AddWorkloadFlags(app, options_.workload);
     app.add_option("--policy", options_.policy_name, "Scheduling policy")->capture_default_str();
     AddJobFlags(app, options_.workload.job);
+    AddChoiceFlag(app, "--worker-policy", options_.workload.job.handler.worker_policy,
+                  {{"node", WorkerPolicy::kNode},
+                   {"fifo", WorkerPolicy::kFifo},
+                   {"edf", WorkerPolicy::kEarliestDeadline}},
+                  "The node orders the calls, or the job does, by arrival or by deadline");
     auto* faults = app.add_option("--faults", faults_, "Inject faults, chosen by the seed")
                        ->check(CLI::IsMember({"none", "random"}))
                        ->capture_default_str();

@@ -13,7 +13,7 @@ void VisitHosts(const Trace& trace, CoflowIndex coflow, Visitor visit) {
   for (const TraceFlow& flow : trace.GetFlows(coflow)) {
     if (flow.receiver != entry.lead) visit(flow.receiver);
     visit(flow.sender);
-    for (uint32_t index = 1; entry.is_gather && index < trace.replica_count; ++index) {
+    for (uint32_t index = 0; entry.is_gather && index < trace.replica_count; ++index) {
       visit(trace.GetReplica(flow.sender, index));
     }
   }

@@ -20,11 +20,31 @@ bool IsReplica(const Trace& trace, HostId sender, HostId host) {
   return false;
 }
 
+Duration DrawCostHint(const Trace& trace, uint64_t seed, CoflowIndex coflow) {
+  constexpr double kErrorSigma = 0.4;
+  const auto flows = trace.GetFlows(coflow);
+  double work_us = 0;
+  for (const TraceFlow& flow : flows) work_us += flow.work_us;
+  const double error = Sampler(HashValues(seed, coflow, ~0ULL)).DrawLogNormal(kErrorSigma);
+  return ToDuration(error * work_us / 1e6 / static_cast<double>(flows.size()));
+}
+
 }  // namespace
+
+std::optional<uint32_t> GetWorkerCount(const Trace& trace, const JobOptions& job) {
+  if (job.handler.is_serial) return 1;
+  return trace.has_work ? std::optional(job.handler.worker_count) : std::nullopt;
+}
+
+double GetSlowdown(const HandlerOptions& handler, uint64_t seed, HostId host) {
+  const bool is_slow = ConvertHashToShare(HashValues(host, seed, ~1ULL)) < handler.slow_host_share;
+  return is_slow ? handler.slow_host_factor : 1;
+}
 
 Result<ReplyPlan> PlanReply(const Trace& trace, const ReplayOptions& options, HostId host,
                             CoflowId id, uint32_t shard_index, Bytes request) {
-  const bool is_known = id < trace.coflows.size() && shard_index < trace.coflows[id].flow_count;
+  const bool is_known = id < trace.coflows.size() + trace.nested_gathers.size() &&
+                        shard_index < trace.GetCoflow(id).flow_count;
   if (!is_known || !IsReplica(trace, trace.GetFlows(id)[shard_index].sender, host) ||
       request.size() != options.job.request_bytes ||
       !SelectRequest(options, id).MatchesBytes(0, request)) {
@@ -35,9 +55,13 @@ Result<ReplyPlan> PlanReply(const Trace& trace, const ReplayOptions& options, Ho
   const HandlerOptions& handler = options.job.handler;
   const uint64_t hash = HashValues(~options.seed, id, uint64_t{shard_index} << 16 | host);
   const bool is_stalled = ConvertHashToShare(hash) < handler.stall_share;
-  return ReplyPlan{FlowContent::Select(options.seed, id, shard_index, flow.bytes),
-                   ToDuration((handler.time_ms + (is_stalled ? handler.stall_ms : 0)) / 1e3),
-                   std::chrono::microseconds(flow.ready_us)};
+  const double work_ms = flow.work_us / 1e3 * GetSlowdown(handler, options.seed, host);
+  ReplyPlan plan{
+      FlowContent::Select(options.seed, id, shard_index, flow.bytes),
+      ToDuration((work_ms + handler.time_ms + (is_stalled ? handler.stall_ms : 0)) / 1e3),
+      std::chrono::microseconds(flow.ready_us)};
+  if (flow.nested_number != 0) plan.nested_gather = trace.coflows.size() + flow.nested_number - 1;
+  return plan;
 }
 
 struct GatherCaller::Progress {
@@ -49,7 +73,6 @@ struct GatherCaller::Progress {
 
 void GatherCaller::Start(Time origin, Duration first_start) {
   origin_ = origin;
-  gather_options_.service = kReplayService;
   const auto first = std::ranges::lower_bound(trace_.coflows, first_start, {}, &TraceCoflow::start);
   ScheduleGather(first - trace_.coflows.begin());
 }
@@ -66,34 +89,78 @@ void GatherCaller::ScheduleGather(CoflowIndex first_candidate) {
   }
 }
 
-// A gather whose deadline has passed by now counts as offered and not on time.
-void GatherCaller::StartGather(CoflowIndex coflow) {
-  const TraceCoflow& entry = trace_.coflows[coflow];
+std::shared_ptr<GatherCaller::Progress> GatherCaller::PrepareGather(CoflowIndex coflow) {
   const auto flows = trace_.GetFlows(coflow);
   GatherOptions& options = gather_options_;
+  options.service = flows.front().nested_number == 0 ? kReplayService : kNestingService;
   options.id = coflow;
-  options.weight = entry.weight;
+  options.weight = trace_.GetCoflow(coflow).weight;
+  if (options_.job.has_cost_hints) {
+    options.expected_handler_time = DrawCostHint(trace_, options_.seed, coflow);
+  }
+  const uint32_t next_replica = (host_ + started_count_++) % trace_.replica_count;
   options.shards.resize(flows.size());
   for (size_t shard = 0; shard < flows.size(); ++shard) {
-    options.shards[shard].resize(trace_.replica_count);
-    for (uint32_t index = 0; index < trace_.replica_count; ++index) {
-      options.shards[shard][index] = trace_.GetReplica(flows[shard].sender, index);
+    const HostId sender = flows[shard].sender;
+    std::vector<HostId>& replicas = options.shards[shard];
+    switch (options_.job.replica_choice) {
+      case ReplicaChoice::kAll:
+        replicas.resize(trace_.replica_count);
+        for (uint32_t index = 0; index < replicas.size(); ++index) {
+          replicas[index] = trace_.GetReplica(sender, index);
+        }
+        break;
+      case ReplicaChoice::kSender:
+        replicas = {sender};
+        break;
+      case ReplicaChoice::kRoundRobin:
+        replicas = {trace_.GetReplica(sender, next_replica)};
+        break;
     }
   }
-  const auto progress =
-      std::make_shared<Progress>(Progress{coflow, std::vector<bool>(flows.size())});
+  return std::make_shared<Progress>(Progress{coflow, std::vector<bool>(flows.size())});
+}
+
+void GatherCaller::SubmitGather(const std::shared_ptr<Progress>& progress,
+                                Callback<GatherUpdate> on_update) {
+  client_.Gather(
+      gather_options_, SelectRequest(options_, progress->coflow).GetChunk(),
+      [this, progress](uint32_t shard_index, const Result<Bytes>& result) {
+        VerifyResult(*progress, shard_index, result);
+      },
+      std::move(on_update));
+}
+
+void GatherCaller::StartNestedGather(CoflowIndex coflow, Duration timeout, Callback<> on_end) {
+  const auto progress = PrepareGather(coflow);
+  gather_options_.timeout = timeout;
+  SubmitGather(progress, [progress,
+                          on_end = std::move(on_end)](const Result<GatherUpdate>& update) {
+    if (update && !IsTerminal(update->status)) return;
+    const bool is_complete = update && update->status == Status::kComplete;
+    if (progress->flags != 0 ||
+        (is_complete && progress->verified_count != progress->has_result.size())) {
+      return on_end(
+          MakeError(ErrorCode::kDataLoss, "gather {} had wrong replies", progress->coflow));
+    }
+    on_end(is_complete ? Result<>()
+                       : MakeError(ErrorCode::kMissed, "gather {} was missed", progress->coflow));
+  });
+}
+
+// A gather whose deadline has passed by now counts as offered and not on time.
+void GatherCaller::StartGather(CoflowIndex coflow) {
+  const auto progress = PrepareGather(coflow);
+  GatherOptions& options = gather_options_;
   const Duration start = client_.GetTime() - origin_;
-  options.timeout = entry.GetDeadline() - start;
+  options.timeout = trace_.coflows[coflow].GetDeadline() - start;
   if (options.timeout <= Duration::zero()) {
     --unfinished_count_;
     return;
   }
-  client_.Gather(
-      options, SelectRequest(options_, coflow).GetChunk(),
-      [this, progress](uint32_t shard_index, const Result<Bytes>& result) {
-        VerifyResult(*progress, shard_index, result);
-      },
-      [this, progress](const Result<GatherUpdate>& update) { RecordUpdate(*progress, update); });
+  SubmitGather(progress, [this, progress](const Result<GatherUpdate>& update) {
+    RecordUpdate(*progress, update);
+  });
   // The library starts the timeout at some time during the call, so this bounds its deadline.
   const Duration deadline = client_.GetTime() - origin_ + options.timeout;
   sink_.Record({start, EventKind::kGather, host_, coflow, static_cast<uint64_t>(deadline.count())});

@@ -12,12 +12,21 @@
 namespace coflow {
 
 inline constexpr const char* kReplayService = "replay";
+// The service of the calls that run a nested gather. They occupy no worker.
+inline constexpr const char* kNestingService = "replay-nesting";
+
+// The calls that a host runs at a time; absent if only the calls' own times limit it.
+std::optional<uint32_t> GetWorkerCount(const Trace& trace, const JobOptions& job);
+// The multiplier of work_us on `host`.
+double GetSlowdown(const HandlerOptions& handler, uint64_t seed, HostId host);
 
 // What a handler does with one request.
 struct ReplyPlan {
   FlowContent content;
-  Duration handler_time{};  // From HandlerOptions. A serial handler is busy for this long...
+  Duration handler_time{};  // The call occupies a worker for this long...
   Duration ready_time{};    // ...and the reply follows after the flow's ready_us.
+  std::optional<CoflowIndex>
+      nested_gather;  // If present, the reply follows its completion instead.
 };
 
 // Compares every byte of `request`, and fails with kDataLoss if the caller never sent it to `host`.
@@ -50,6 +59,9 @@ class GatherCaller {
   // Run time 0 is at `origin`. Gathers that start before the run time `first_start` are skipped:
   // they belonged to a job that has died. Call it once, from any thread.
   void Start(Time origin, Duration first_start = {});
+  // Runs one of Trace::nested_gathers and compares every byte, but records nothing. `on_end` gets
+  // kDataLoss after wrong bytes, and kMissed if the gather is missed.
+  void StartNestedGather(CoflowIndex coflow, Duration timeout, Callback<> on_end);
   // Whether every gather has ended. Thread-safe.
   [[nodiscard]] bool IsIdle() const { return unfinished_count_ == 0; }
 
@@ -58,6 +70,9 @@ class GatherCaller {
 
   void ScheduleGather(CoflowIndex first_candidate);
   void StartGather(CoflowIndex coflow);
+  // Fills gather_options_, except for its timeout.
+  std::shared_ptr<Progress> PrepareGather(CoflowIndex coflow);
+  void SubmitGather(const std::shared_ptr<Progress>& progress, Callback<GatherUpdate> on_update);
   void VerifyResult(Progress& progress, uint32_t shard_index, const Result<Bytes>& result) const;
   void RecordUpdate(const Progress& progress, const Result<GatherUpdate>& update);
 
@@ -67,7 +82,8 @@ class GatherCaller {
   GatherClient& client_;
   EventSink& sink_;
   Time origin_;
-  GatherOptions gather_options_;                // Reused, which saves an allocation for each shard.
+  GatherOptions gather_options_;  // Reused, which saves an allocation for each shard.
+  uint32_t started_count_ = 0;
   std::atomic<uint32_t> unfinished_count_ = 0;  // Running gathers, and the scheduled one.
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "harness/gather_replay.h"
+
 namespace coflow {
 namespace {
 
@@ -123,6 +125,31 @@ Json BuildPortLoad(const Trace& trace, double link_mbps, const std::vector<bool>
                     {"egress_load", round(std::ranges::max(ports, {}, &PortLoad::egress).egress)}});
   }
   return rows;
+}
+
+// Shares of the workers' capacity during the arrivals, in which a slow host counts for less.
+Json BuildWorkerLoad(const WorkloadOptions& workload, const Trace& trace,
+                     const std::vector<bool>& is_on_time) {
+  const auto worker_count = GetWorkerCount(trace, workload.job);
+  if (!worker_count) return {};
+  double capacity_s = 0;
+  for (uint32_t host = 0; host < trace.host_count; ++host) {
+    capacity_s += *worker_count * ToSeconds(trace.GetLastStart()) /
+                  GetSlowdown(workload.job.handler, workload.seed, host);
+  }
+  double offered_s = 0;
+  double on_time_s = 0;
+  for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
+    if (!trace.coflows[index].is_gather) continue;
+    const double work_s = ToSeconds(trace.SumWork(index)) +
+                          trace.coflows[index].flow_count * workload.job.handler.time_ms / 1e3;
+    offered_s += work_s;
+    on_time_s += is_on_time[index] ? work_s : 0;
+  }
+  return {{"count", *worker_count},
+          {"capacity_s", capacity_s},
+          {"offered_utilization", Divide(offered_s, capacity_s)},
+          {"useful_utilization", Divide(on_time_s, capacity_s)}};
 }
 
 // A fault of several hosts has one record for each.
@@ -257,6 +284,7 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"drop_share", Divide(totals.dropped_datagrams, std::max<uint64_t>(datagram_count, 1))},
       {"cpu_us_per_flow",
        totals.daemon_cpu ? Divide(ToSeconds(*totals.daemon_cpu) * 1e6, flow_count) : Json()},
+      {"workers", BuildWorkerLoad(workload, trace, outcomes.is_on_time)},
       {"open_lag_ms", SummarizeLag(summary.open_lag)},
       {"send_lag_ms", SummarizeLag(summary.send_lag)},
       {"by_size", outcomes.by_size.ToJson("bytes")},
@@ -298,6 +326,15 @@ std::string FormatResult(const Json& result) {
   add_line("transport", fmt::format("{} datagrams per flow, {}% of them dropped",
                                     FormatNumber(result["datagrams_per_flow"], 1, 2),
                                     FormatNumber(result["drop_share"], 100, 3)));
+  if (const Json workers = result.value("workers", Json()); workers.is_object()) {
+    const auto get_percent = [&](const char* key) {
+      return FormatNumber(workers.value(key, Json()), 100);
+    };
+    add_line("workers",
+             fmt::format("{}% of their time offered, {}% useful, {}% wasted",
+                         get_percent("offered_utilization"), get_percent("useful_utilization"),
+                         get_percent("wasted_utilization")));
+  }
   if (result.at("faults") != 0) {
     add_line("faults", fmt::format("{}; one priority {} ms after a heal; uninvolved {}% on time",
                                    count("faults"), FormatNumber(result["convergence_ms_max"]),

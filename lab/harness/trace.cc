@@ -33,7 +33,7 @@ void Trace::Normalize() {
   for (TraceCoflow& coflow : coflows) {
     const auto members = std::span(flows).subspan(coflow.first_flow, coflow.flow_count);
     std::ranges::sort(members, {}, [](const TraceFlow& flow) {
-      return std::tuple(flow.ready_us, flow.sender, flow.receiver, flow.bytes);
+      return std::tuple(flow.ready_us, flow.sender, flow.receiver, flow.bytes, flow.work_us);
     });
     receivers.clear();
     coflow.total_bytes = 0;
@@ -79,6 +79,15 @@ Result<> Trace::Repeat(Duration duration) {
   return {};
 }
 
+Duration Trace::SumWork(CoflowIndex index) const {
+  Duration work{};
+  for (const TraceFlow& flow : GetFlows(index)) {
+    work += microseconds(flow.work_us);
+    if (flow.nested_number != 0) work += SumWork(coflows.size() + flow.nested_number - 1);
+  }
+  return work;
+}
+
 uint64_t Trace::CountFlows() const {
   uint64_t count = 0;
   for (const TraceCoflow& coflow : coflows) count += coflow.flow_count;
@@ -107,13 +116,16 @@ uint64_t Trace::ComputeFingerprint() const {
 }
 
 void WriteTrace(const Trace& trace, std::ostream& output) {
-  output << "coflow,start_us,deadline_us,weight,sender,receiver,bytes,ready_us,user\n";
+  output << "coflow,start_us,deadline_us,weight,sender,receiver,bytes,ready_us,user"
+         << (trace.has_work ? ",work_us\n" : "\n");
   for (CoflowIndex index = 0; index < trace.coflows.size(); ++index) {
     const TraceCoflow& coflow = trace.coflows[index];
     for (const TraceFlow& flow : trace.GetFlows(index)) {
-      fmt::print(output, "{},{},{},{},{},{},{},{},{}\n", coflow.label,
-                 coflow.start / microseconds(1), coflow.timeout / microseconds(1), coflow.weight,
-                 flow.sender, flow.receiver, flow.bytes, flow.ready_us, coflow.user);
+      fmt::print(output, "{},{},{},{},{},{},{},{},{}", coflow.label, coflow.start / microseconds(1),
+                 coflow.timeout / microseconds(1), coflow.weight, flow.sender, flow.receiver,
+                 flow.bytes, flow.ready_us, coflow.user);
+      if (trace.has_work) fmt::print(output, ",{}", flow.work_us);
+      output << '\n';
     }
   }
 }

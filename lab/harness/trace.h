@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coflow/types.h"
+#include "harness/job_options.h"
 
 namespace coflow {
 
@@ -25,6 +26,9 @@ struct TraceFlow {
   uint32_t ready_us = 0;  // Relative to the coflow's start.
   HostId sender = 0;
   HostId receiver = 0;
+  uint32_t work_us = 0;  // The time for which the flow's call occupies a worker.
+  // If nonzero, the call's handler first runs the gather Trace::nested_gathers[nested_number - 1].
+  uint32_t nested_number = 0;
 
   bool operator==(const TraceFlow&) const = default;
 };
@@ -50,9 +54,14 @@ struct TraceCoflow {
 
 struct Trace {
   uint32_t host_count = 0;
-  uint32_t replica_count = 1;        // The hosts that can answer for each shard of a gather.
+  uint32_t replica_count = 1;  // The hosts that can answer for each shard of a gather.
+  ReplicaLayout replica_layout = ReplicaLayout::kSpread;
+  bool has_work = false;             // Whether the flows have a work_us.
   std::vector<TraceCoflow> coflows;  // Sorted by start, then label.
   std::vector<TraceFlow> flows;      // Within a coflow: by ready_us, sender, receiver and bytes.
+  // The gathers that handlers run. Their indices follow those of `coflows`. Only `weight`,
+  // `flow_count` and `first_flow` apply. Only the simulator runs them, and no file holds them.
+  std::vector<TraceCoflow> nested_gathers;
   // If not empty, it replaces `flows`: memory that several processes share.
   std::span<const TraceFlow> mapped_flows;
 
@@ -64,14 +73,20 @@ struct Trace {
   // Repeats the coflows that are not bulk, without copying flows, so that arrivals last `duration`.
   Result<> Repeat(Duration duration);
 
+  [[nodiscard]] const TraceCoflow& GetCoflow(CoflowIndex index) const {
+    return index < coflows.size() ? coflows[index] : nested_gathers[index - coflows.size()];
+  }
   [[nodiscard]] std::span<const TraceFlow> GetFlows(CoflowIndex index) const {
     return (mapped_flows.empty() ? std::span(flows) : mapped_flows)
-        .subspan(coflows[index].first_flow, coflows[index].flow_count);
+        .subspan(GetCoflow(index).first_flow, GetCoflow(index).flow_count);
   }
-  // The host of replica `index` of a flow from `sender`. Replica 0 is the sender itself.
+  // The host of replica `index` of a flow from `sender`. One of the replicas is the sender itself.
   [[nodiscard]] HostId GetReplica(HostId sender, uint32_t index) const {
+    if (replica_layout == ReplicaLayout::kGroups) return sender - sender % replica_count + index;
     return (sender + index * (host_count / replica_count + 1)) % host_count;
   }
+  // The work_us of a coflow's flows, and of the gathers that they run.
+  [[nodiscard]] Duration SumWork(CoflowIndex index) const;
   [[nodiscard]] uint64_t CountFlows() const;
   [[nodiscard]] Duration GetLastStart() const;
   [[nodiscard]] Duration GetLastDeadline() const;

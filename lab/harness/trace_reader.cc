@@ -30,14 +30,15 @@ enum Column : uint8_t {
   kReceiver,
   kBytes,
   kReady,
-  kUser
+  kUser,
+  kWork
 };
-constexpr size_t kColumnCount = 9;
+constexpr size_t kColumnCount = 10;
 constexpr std::array<std::string_view, kColumnCount> kColumnNames{
     "coflow",   "start_us", "deadline_us", "weight", "sender",
-    "receiver", "bytes",    "ready_us",    "user"};
+    "receiver", "bytes",    "ready_us",    "user",   "work_us"};
 // A trace may omit these columns. The weight is then 1, and the others are 0.
-constexpr uint32_t kOptionalColumns = 1U << kWeight | 1U << kReady | 1U << kUser;
+constexpr uint32_t kOptionalColumns = 1U << kWeight | 1U << kReady | 1U << kUser | 1U << kWork;
 
 // Returns kColumnCount for another name. Ignores letter case, quotes, spaces and byte order marks.
 size_t FindColumn(std::string_view field) {
@@ -120,10 +121,10 @@ Result<Header> FindHeader(std::string_view text) {
                      fmt::join(kColumnNames, ","));
   }
   // A default must not silently replace a column that has another unit or spelling.
-  for (const Column column : {kWeight, kReady}) {
+  for (const auto& [column, stem] :
+       {std::pair{kWeight, "weight"}, {kReady, "ready"}, {kWork, "work_"}}) {
     const std::string_view name = kColumnNames[column];
-    if ((best.omitted_columns >> column & 1) == 0 ||
-        best.text.find(name.substr(0, name.find('_'))) == std::string::npos) {
+    if ((best.omitted_columns >> column & 1) == 0 || best.text.find(stem) == std::string::npos) {
       continue;
     }
     return MakeError(ErrorCode::kInvalidArgument,
@@ -137,6 +138,7 @@ class RowParser {
  public:
   RowParser(Header header, uint32_t host_count) : header_(std::move(header)), line_(header_.line) {
     trace_.host_count = host_count;
+    trace_.has_work = (header_.omitted_columns >> kWork & 1) == 0;
     const uint64_t max_host = host_count - 1;
     limits_ = {{{0, UINT64_MAX},
                 {0, kMaxTraceStart / microseconds(1)},
@@ -146,7 +148,8 @@ class RowParser {
                 {0, max_host},
                 {0, kMaxFlowBytes},
                 {0, UINT32_MAX},
-                {0, kMaxTraceUser}}};
+                {0, kMaxTraceUser},
+                {0, UINT32_MAX}}};
     values_[kWeight] = 1;
     csv_init(&parser_, CSV_REPALL_NL);
     csv_set_delim(&parser_, header_.separator);
@@ -251,7 +254,8 @@ class RowParser {
     trace_.flows.push_back({.bytes = values_[kBytes],
                             .ready_us = static_cast<uint32_t>(values_[kReady]),
                             .sender = static_cast<HostId>(values_[kSender]),
-                            .receiver = static_cast<HostId>(values_[kReceiver])});
+                            .receiver = static_cast<HostId>(values_[kReceiver]),
+                            .work_us = static_cast<uint32_t>(values_[kWork])});
   }
 
   // A counting sort of the rows by coflow.

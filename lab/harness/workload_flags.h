@@ -42,20 +42,46 @@ inline void AddWorkloadFlags(CLI::App& command, WorkloadOptions& options) {
       ->needs(trace);
 }
 
+// The default is the first of `choices`.
+template <typename Value>
+void AddChoiceFlag(CLI::App& command, const std::string& name, Value& value,
+                   const std::vector<std::pair<std::string, Value>>& choices,
+                   const std::string& help) {
+  const std::map<std::string, Value> values(choices.begin(), choices.end());
+  command
+      .add_option_function<std::string>(
+          name, [&value, values](const std::string& text) { value = values.at(text); }, help)
+      ->check(CLI::IsMember(values))
+      ->default_str(choices.front().first);
+}
+
 inline void AddJobFlags(CLI::App& command, JobOptions& options) {
   const auto add_number = [&](const std::string& name, auto& value, const std::string& help) {
     command.add_option(name, value, help)->capture_default_str();
   };
   options.uses_gathers = true;
-  command
-      .add_option_function<std::string>(
-          "--api", [&options](const std::string& api) { options.uses_gathers = api == "gather"; },
-          "How to run coflows that have one receiver and a deadline of at most 1 s")
-      ->check(CLI::IsMember({"gather", "stored"}))
-      ->default_str("gather");
+  AddChoiceFlag(command, "--api", options.uses_gathers, {{"gather", true}, {"stored", false}},
+                "How to run coflows that have one receiver and a deadline of at most 1 s");
   add_number("--replicas", options.replica_count, "Hosts that can answer for each shard");
+  AddChoiceFlag(command, "--replica-layout", options.replica_layout,
+                {{"spread", ReplicaLayout::kSpread}, {"groups", ReplicaLayout::kGroups}},
+                "Replicas on distant hosts, or groups of consecutive, identical hosts");
+  AddChoiceFlag(command, "--replica-choice", options.replica_choice,
+                {{"all", ReplicaChoice::kAll},
+                 {"sender", ReplicaChoice::kSender},
+                 {"round-robin", ReplicaChoice::kRoundRobin}},
+                "Callers list all replicas, or themselves choose one");
+  add_number("--workers", options.handler.worker_count,
+             "Handler calls that a host runs at a time, if the trace has work_us");
+  command.add_flag("--cost-hints", options.has_cost_hints,
+                   "Each gather states its mean work_us, with a log-normal error of 0.4");
+  add_number("--slow-host-share", options.handler.slow_host_share,
+             "Share of the hosts whose workers are slow");
+  add_number("--slow-host-factor", options.handler.slow_host_factor,
+             "Multiplier of work_us on a slow host");
   add_number("--request-bytes", options.request_bytes, "Size of a gather's request");
-  add_number("--handler-ms", options.handler.time_ms, "Time of a handler call, besides ready_us");
+  add_number("--handler-ms", options.handler.time_ms,
+             "Time of a handler call, besides work_us and ready_us");
   command.add_flag("--serial-handlers", options.handler.is_serial,
                    "Each host runs one handler call at a time, so requests queue");
   add_number("--stall-share", options.handler.stall_share, "Share of handler calls that stall");

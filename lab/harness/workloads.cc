@@ -4,50 +4,16 @@
 #include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "base/error.h"
-#include "base/units.h"
 #include "coflow/gather.h"
-#include "harness/random.h"
+#include "harness/workload_generator.h"
 
 namespace coflow {
 namespace {
 
-// A "hub" is the single end of a fan-in or fan-out; a "leaf" is one of the many ends.
-struct Profile {
-  WorkloadDescription description;
-  // Sets the arrival rate: the offered load of the busiest port, as a share of the link rate.
-  double busiest_port_load = 1.3;
-  double coflows_per_host_s = 0;                   // If positive, sets the arrival rate instead.
-  double coflows_per_s = 0;                        // The same, whatever the number of hosts.
-  uint32_t hub_count = 8;                          // At most half of the hosts. Zero: every host.
-  double hub_skew = 0.5;                           // The exponent of the hubs' Zipf distribution.
-  std::pair<double, double> leaf_count{100, 400};  // Scaled down in a smaller cluster.
-  bool repeats_leaves = false;  // A smaller cluster keeps leaf_count: a host has several flows.
-  std::pair<double, double> total_bytes{50e3, 5e6};
-  bool scales_with_link = true;  // total_bytes is for 100 Mbps, and grows up to tenfold.
-  std::pair<double, double> timeout_s{0.02, 0.3};
-  double size_sigma = 0.5;     // Of the log-normal distribution of a coflow's flow sizes.
-  double mean_ready_us = 500;  // Of the exponential distribution of the senders' ready times.
-  // If positive, busiest_port_load is that of the 4:1 uplinks of racks with this many hosts.
-  uint32_t rack_size = 0;
-  double shuffle_share = 0;
-  double fan_out_share = 0;
-  double disjoint_share = 0;
-  double straggler_share = 0;   // Of coflows: two leaves are ready after up to 60% of the timeout.
-  double hot_sender_share = 0;  // Of a coflow's bytes: sent by one of two fixed hosts.
-  uint32_t mean_burst_size = 1;
-  double hub_rotation_s = 0;
-  bool has_weights = false;
-  // Of coflows: opened by user 1, with the largest weight. The others belong to user 0.
-  double second_user_share = 0;
-  double bulk_port_share = 0;  // The share of each hub's port that one bulk shuffle needs.
-  uint32_t bulk_weight = 100;
-};
-
-const std::vector<Profile>& GetProfiles() {
-  static const std::vector<Profile> profiles{
+const std::vector<WorkloadProfile>& GetProfiles() {
+  static const std::vector<WorkloadProfile> profiles{
       {.description = {"light", "every shape, at a tenth of the busiest port's rate"},
        .busiest_port_load = 0.1,
        .total_bytes = {10e3, 300e3},
@@ -146,212 +112,41 @@ const std::vector<Profile>& GetProfiles() {
        .hub_count = 0,
        .hub_skew = 0,
        .rack_size = 40},
+      {.description = {"compute", "fan-ins that need 105% of 4 workers; queries differ in cost"},
+       .calls_per_host_s = 558,
+       .hub_count = 0,
+       .total_bytes = {50e3, 1e6},
+       .scales_with_link = false,
+       .handler_times = {.median_us = 5000}},
+      {.description = {"compute-noisy", "like compute, but a query's shards differ in cost"},
+       .calls_per_host_s = 558,
+       .hub_count = 0,
+       .total_bytes = {50e3, 1e6},
+       .scales_with_link = false,
+       .handler_times = {.median_us = 5000, .query_sigma = 0.6, .shard_sigma = 0.7}},
+      {.description = {"compute-skewed", "like compute at 79%, but some shards are more popular"},
+       .calls_per_host_s = 418.5,
+       .hub_count = 0,
+       .total_bytes = {50e3, 1e6},
+       .scales_with_link = false,
+       .leaf_skew = 0.15,
+       .handler_times = {.median_us = 5000}},
+      {.description = {"varied-handlers", "40 callers, whose queries differ in handler latency"},
+       .coflows_per_s = 1500,
+       .hub_count = 40,
+       .hub_skew = 0.6,
+       .scales_with_link = false,
+       .handler_times = {.median_us = 6000, .occupies_worker = false, .straggler_share = 0.05}},
   };
   return profiles;
 }
 
-class Generator {
- public:
-  Generator(const Profile& profile, const WorkloadOptions& options, uint64_t seed)
-      : profile_(profile), options_(options), sampler_(seed), hosts_(options.host_count) {
-    std::iota(hosts_.begin(), hosts_.end(), 0);
-    hub_count_ = profile.hub_count == 0 ? options.host_count
-                                        : std::min(profile.hub_count, options.host_count / 2);
-    double sum = 0;
-    for (uint32_t rank = 1; rank <= hub_count_; ++rank) {
-      hub_weights_.push_back(sum += std::pow(rank, -profile.hub_skew));
-    }
-  }
-
-  // Measures a sample of coflows. Returns coflows per second.
-  double CalibrateRate() {
-    if (profile_.coflows_per_s > 0) return profile_.coflows_per_s;
-    if (profile_.coflows_per_host_s > 0) return profile_.coflows_per_host_s * options_.host_count;
-    constexpr int kSampleCount = 2000;
-    // A group is a rack, or one host. Only traffic between groups counts.
-    const bool has_racks = profile_.rack_size > 0 && profile_.rack_size < options_.host_count;
-    const size_t group_size = has_racks ? profile_.rack_size : 1;
-    const double group_mbps = options_.link_mbps * (has_racks ? profile_.rack_size / 4.0 : 1);
-    std::vector<double> totals(2 * hosts_.size());  // Egress and ingress of each group.
-    for (int index = 0; index < kSampleCount; ++index) {
-      DrawCoflow(profile_.hub_rotation_s * index);
-      for (const TraceFlow& flow : flows_) {
-        if (has_racks && flow.sender / group_size == flow.receiver / group_size) continue;
-        const auto wire_bytes = static_cast<double>(EstimateWireBytes(flow.bytes));
-        totals[flow.sender / group_size * 2] += wire_bytes;
-        totals[flow.receiver / group_size * 2 + 1] += wire_bytes;
-      }
-    }
-    const double mean_bits = 8 * std::ranges::max(totals) / kSampleCount;
-    return profile_.busiest_port_load * group_mbps * 1e6 / mean_bits;
-  }
-
-  Result<Trace> Generate(double coflows_per_s) {
-    Trace trace{.host_count = options_.host_count};
-    if (profile_.bulk_port_share > 0) AddBulkShuffle(trace);
-    const double coflow_count = coflows_per_s * options_.duration_s;
-    const double row_count = coflow_count * (GetLeafRange().first + GetLeafRange().second) / 2;
-    if (coflow_count > kMaxTraceCoflowCount || row_count > kMaxTraceRowCount) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "load {} and duration_s {} give about {:.0f} coflows and {:.0f} flows; the "
-                       "limits are {} and {}",
-                       options_.load, options_.duration_s, coflow_count, row_count,
-                       kMaxTraceCoflowCount, kMaxTraceRowCount);
-    }
-    const double burst_size = profile_.mean_burst_size;
-    double start_s = sampler_.DrawUniform(0, std::min(1 / coflows_per_s, options_.duration_s));
-    while (start_s < options_.duration_s) {
-      const Duration timeout = DrawCoflow(start_s);
-      const uint32_t weight = profile_.has_weights ? 1U << (2 * sampler_.DrawIndex(3)) : 1;
-      trace.AddCoflow(ToDuration(start_s), timeout, weight, flows_);
-      if (profile_.second_user_share > 0 && sampler_.DrawUniform() < profile_.second_user_share) {
-        trace.coflows.back().user = 1;
-        trace.coflows.back().weight = kMaxWeight;
-      }
-      const bool ends_burst = sampler_.DrawUniform() < 1 / burst_size;
-      start_s += sampler_.DrawExponential((ends_burst ? burst_size : 0.02) / coflows_per_s);
-    }
-    trace.Normalize();
-    return trace;
-  }
-
- private:
-  [[nodiscard]] std::pair<double, double> GetLeafRange() const {
-    if (profile_.repeats_leaves) return profile_.leaf_count;
-    const double scale = std::min(1.0, (options_.host_count - 1) / profile_.leaf_count.second);
-    return {std::max(1.0, profile_.leaf_count.first * scale), profile_.leaf_count.second * scale};
-  }
-
-  std::vector<HostId> DrawHubs(size_t count, double start_s) {
-    const auto rotation =
-        profile_.hub_rotation_s > 0 ? static_cast<uint64_t>(start_s / profile_.hub_rotation_s) : 0;
-    std::vector<HostId> hubs;
-    for (size_t draw = 0; draw < count; ++draw) {
-      const double point = sampler_.DrawUniform(0, hub_weights_.back());
-      const auto rank = std::ranges::lower_bound(hub_weights_, point) - hub_weights_.begin();
-      const auto hub = static_cast<HostId>((rank + rotation) % hub_count_);
-      if (std::ranges::count(hubs, hub) == 0 && hubs.size() + 1 < hosts_.size())
-        hubs.push_back(hub);
-    }
-    return hubs;
-  }
-
-  // A partial Fisher-Yates shuffle.
-  std::vector<HostId> DrawLeaves(const std::vector<HostId>& hubs) {
-    const auto [low, high] = GetLeafRange();
-    const auto count = static_cast<size_t>(std::lround(sampler_.DrawUniform(low, high)));
-    std::vector<HostId> leaves;
-    for (size_t index = 0; index < hosts_.size() && leaves.size() < count; ++index) {
-      std::swap(hosts_[index], hosts_[index + sampler_.DrawIndex(hosts_.size() - index)]);
-      if (std::ranges::count(hubs, hosts_[index]) == 0) leaves.push_back(hosts_[index]);
-    }
-    for (size_t index = 0; profile_.repeats_leaves && leaves.size() < count; ++index) {
-      leaves.push_back(leaves[index]);
-    }
-    return leaves;
-  }
-
-  uint32_t DrawReadyMicroseconds() {
-    return static_cast<uint32_t>(
-        std::min(sampler_.DrawExponential(profile_.mean_ready_us), 4000.0));
-  }
-
-  void DrawEndpoints(double start_s, Duration timeout) {
-    double shape = sampler_.DrawUniform();
-    const auto is_shape = [&](double share) { return shape >= 0 && (shape -= share) < 0; };
-    const bool is_shuffle = is_shape(profile_.shuffle_share);
-    const bool is_fan_out = is_shape(profile_.fan_out_share);
-    const bool is_disjoint = is_shape(profile_.disjoint_share);
-    const auto hubs = DrawHubs(is_shuffle || is_disjoint ? 2 + sampler_.DrawIndex(6) : 1, start_s);
-    const auto leaves = DrawLeaves(hubs);
-    const bool has_stragglers = sampler_.DrawUniform() < profile_.straggler_share;
-    const uint32_t hub_ready_us = DrawReadyMicroseconds();
-    flows_.clear();
-    for (size_t index = 0; index < leaves.size(); ++index) {
-      uint32_t ready_us = DrawReadyMicroseconds();
-      if (has_stragglers && index < 2) {
-        ready_us = static_cast<uint32_t>(ToSeconds(timeout) * sampler_.DrawUniform(1e5, 6e5));
-      }
-      for (size_t hub_index = 0; hub_index < hubs.size(); ++hub_index) {
-        if (is_disjoint && hub_index != index) continue;
-        flows_.push_back(is_fan_out ? TraceFlow{0, hub_ready_us, hubs[hub_index], leaves[index]}
-                                    : TraceFlow{0, ready_us, leaves[index], hubs[hub_index]});
-      }
-    }
-  }
-
-  void DrawSizes(double total_bytes) {
-    std::vector<double> shares(flows_.size());
-    for (double& share : shares) share = sampler_.DrawLogNormal(profile_.size_sigma);
-    const double unit = total_bytes * (1 - profile_.hot_sender_share) /
-                        std::accumulate(shares.begin(), shares.end(), 0.0);
-    for (size_t index = 0; index < flows_.size(); ++index) {
-      flows_[index].bytes = static_cast<uint64_t>(shares[index] * unit);
-    }
-    if (profile_.hot_sender_share > 0) {
-      const auto sender = static_cast<HostId>(hosts_.size() - 1 - sampler_.DrawIndex(2));
-      flows_.push_back({static_cast<uint64_t>(total_bytes * profile_.hot_sender_share),
-                        DrawReadyMicroseconds(), sender, flows_.front().receiver});
-    }
-  }
-
-  // The completion time on an idle fabric, with a margin.
-  Duration ComputeIsolatedTime() {
-    const double busiest_bytes = CountBusiestPortBytes(flows_);
-    const uint32_t last_ready_us = std::ranges::max(flows_, {}, &TraceFlow::ready_us).ready_us;
-    return ComputeWireTime(static_cast<uint64_t>(1.15 * busiest_bytes), options_.link_mbps) +
-           std::chrono::microseconds(last_ready_us + 6000);
-  }
-
-  // Fills flows_ and returns a timeout that an idle fabric can meet.
-  Duration DrawCoflow(double start_s) {
-    constexpr int kMaxAttemptCount = 20;
-    const double scale = profile_.scales_with_link ? std::min(options_.link_mbps / 100, 10.0) : 1;
-    for (int attempt = 1;; ++attempt) {
-      const Duration timeout =
-          ToDuration(sampler_.DrawUniform(profile_.timeout_s.first, profile_.timeout_s.second));
-      DrawEndpoints(start_s, timeout);
-      DrawSizes(scale *
-                sampler_.DrawLogUniform(profile_.total_bytes.first, profile_.total_bytes.second));
-      const Duration isolated_time = ComputeIsolatedTime();
-      if (isolated_time <= timeout || attempt == kMaxAttemptCount) {
-        return std::min(std::max(timeout, isolated_time), kMaxTimeout);
-      }
-    }
-  }
-
-  // Uses bulk_port_share of each hub's port for the whole run.
-  void AddBulkShuffle(Trace& trace) {
-    const double timeout_s = std::max(2.0, options_.duration_s);
-    const double hub_bytes = profile_.bulk_port_share * options_.link_mbps * 1e6 / 8 * timeout_s;
-    flows_.clear();
-    for (uint32_t sender = 0; sender < hub_count_; ++sender) {
-      for (uint32_t receiver = 0; receiver < hub_count_; ++receiver) {
-        flows_.push_back({static_cast<uint64_t>(hub_bytes / hub_count_), 0,
-                          static_cast<HostId>(hosts_.size() - 1 - sender),
-                          static_cast<HostId>(receiver)});
-      }
-    }
-    trace.AddCoflow({}, ToDuration(timeout_s), profile_.bulk_weight, flows_);
-  }
-
-  const Profile& profile_;
-  const WorkloadOptions& options_;
-  Sampler sampler_;
-  std::vector<HostId> hosts_;
-  uint32_t hub_count_ = 0;
-  std::vector<double> hub_weights_;  // Cumulative.
-  std::vector<TraceFlow> flows_;
-};
-
-Result<Trace> GenerateTrace(const WorkloadOptions& options) {
+Result<Trace> GenerateBuiltInTrace(const WorkloadOptions& options) {
   std::vector<std::string_view> names;
-  for (const Profile& profile : GetProfiles()) {
+  for (const WorkloadProfile& profile : GetProfiles()) {
     names.push_back(profile.description.name);
     if (profile.description.name != options.name) continue;
-    // The rate is the same for every seed.
-    const double rate = Generator(profile, options, 0).CalibrateRate();
-    return Generator(profile, options, options.seed).Generate(rate * options.load);
+    return GenerateTrace(profile, options, CalibrateRate(profile, options) * options.load);
   }
   return MakeError(ErrorCode::kInvalidArgument, "workload must be one of {}, got \"{}\"",
                    fmt::join(names, ", "), options.name);
@@ -382,9 +177,16 @@ Result<Trace> ReadTraceFile(const WorkloadOptions& options) {
   return ParseTrace(input, path, options.host_count);
 }
 
-// Decides which coflows are gathers. One that exceeds the limits of a gather stays a stored coflow.
+}  // namespace
+
 Result<> AssignApis(const JobOptions& job, Trace& trace) {
   trace.replica_count = job.replica_count;
+  trace.replica_layout = job.replica_layout;
+  if (job.replica_layout == ReplicaLayout::kGroups && trace.host_count % job.replica_count != 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "replica_layout groups needs hosts to be a multiple of replicas {}, got {}",
+                     job.replica_count, trace.host_count);
+  }
   for (uint32_t index = 1; index < job.replica_count; ++index) {
     if (trace.GetReplica(0, index) != 0) continue;
     return MakeError(ErrorCode::kInvalidArgument,
@@ -400,11 +202,9 @@ Result<> AssignApis(const JobOptions& job, Trace& trace) {
   return {};
 }
 
-}  // namespace
-
 std::vector<WorkloadDescription> ListWorkloads() {
   std::vector<WorkloadDescription> descriptions;
-  for (const Profile& profile : GetProfiles()) descriptions.push_back(profile.description);
+  for (const WorkloadProfile& profile : GetProfiles()) descriptions.push_back(profile.description);
   return descriptions;
 }
 
@@ -423,6 +223,9 @@ Result<Trace> LoadWorkload(const WorkloadOptions& options) {
       {"replicas", job.replica_count, 1, kMaxReplicaCount},
       {"request_bytes", job.request_bytes, 0, kMaxRequestBytes},
       {"handler_ms", job.handler.time_ms, 0, 1e4},
+      {"workers", job.handler.worker_count, 1, kMaxHandlerThreadCount},
+      {"slow_host_share", job.handler.slow_host_share, 0, 1},
+      {"slow_host_factor", job.handler.slow_host_factor, 1, 1000},
       {"stall_share", job.handler.stall_share, 0, 1},
       {"stall_ms", job.handler.stall_ms, 0, 1e4},
       {"late_release_share", job.late_release_share, 0, 1},
@@ -432,7 +235,7 @@ Result<Trace> LoadWorkload(const WorkloadOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must be {} to {}, got {}", name, low, high,
                      value);
   }
-  auto trace = is_built_in ? GenerateTrace(options) : ReadTraceFile(options);
+  auto trace = is_built_in ? GenerateBuiltInTrace(options) : ReadTraceFile(options);
   if (!trace) return trace;
   Result<> result = AssignApis(job, *trace);
   if (result && options.repeat_s > 0) result = trace->Repeat(ToDuration(options.repeat_s));
@@ -441,8 +244,10 @@ Result<Trace> LoadWorkload(const WorkloadOptions& options) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchmarkTraceOptions, size_scale, deadline_factor)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerOptions, time_ms, is_serial, stall_share, stall_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobOptions, uses_gathers, replica_count, request_bytes, handler,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerOptions, time_ms, worker_count, is_serial, worker_policy,
+                                   stall_share, stall_ms, slow_host_share, slow_host_factor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobOptions, uses_gathers, replica_count, replica_layout,
+                                   replica_choice, request_bytes, has_cost_hints, handler,
                                    late_release_share, late_release_s)
 
 #define COFLOW_VISIT_WORKLOAD_FIELDS(visit)                                                   \

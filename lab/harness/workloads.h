@@ -33,6 +33,10 @@ std::vector<WorkloadDescription> ListWorkloads();
 // (at least 2) and link_mbps.
 Result<Trace> LoadWorkload(const WorkloadOptions& options);
 
+// The step of LoadWorkload that sets the replicas and decides which coflows are gathers. One that
+// exceeds the limits of a gather stays a stored coflow.
+Result<> AssignApis(const JobOptions& job, Trace& trace);
+
 // The conversion functions of nlohmann::json.
 void to_json(nlohmann::json&, const WorkloadOptions&);
 void from_json(const nlohmann::json&, WorkloadOptions&);

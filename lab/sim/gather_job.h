@@ -2,12 +2,8 @@
 // library's threads do in a real job. Its times are simulated time.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <deque>
-
 #include "harness/gather_replay.h"
-#include "sim/cluster.h"
+#include "sim/worker_pool.h"
 
 namespace coflow {
 
@@ -19,26 +15,23 @@ class SimulatedGatherJob final : private GatherClient {
                      const ReplayOptions& options, EventSink& sink);
 
   // The job's process has died: its timers do nothing from now on.
-  void Stop() { is_stopped_ = true; }
+  void Stop();
   [[nodiscard]] bool IsIdle() const { return is_stopped_ || caller_.IsIdle(); }
-  [[nodiscard]] uint64_t GetCallCount() const { return call_count_; }
+  [[nodiscard]] uint64_t GetCallCount() const { return workers_.GetStartedCount(); }
+  // The time for which the started calls would occupy the workers of a host that is not slow.
+  [[nodiscard]] Duration GetWorkTime() const;
 
  private:
-  struct Call {
-    uint64_t id = 0;
-    ReplyPlan plan;
-  };
-
   Time GetTime() override { return queue_.GetTime(); }
   void RunAt(Time time, std::function<void()> callback) override;
   void Gather(GatherOptions& options, Bytes payload, ResultCallback on_result,
               Callback<GatherUpdate> on_update) override;
 
+  // Calls HandleCall and HandleCancellation.
+  void Serve(ServeRequest request);
   void HandleCall(const ServiceCall& call);
   void HandleCancellation(uint64_t call_id);
-  void RunHandler(const Call& call);
-  void RunQueuedCall();
-  void FailCall(uint64_t call_id, Error error);
+  void RunNestedGather(const ServiceCall& call, const ReplyPlan& plan);
 
   EventQueue& queue_;
   SimulatedHost& host_;
@@ -47,12 +40,10 @@ class SimulatedGatherJob final : private GatherClient {
   const ReplayOptions& options_;
   GatherCaller caller_;
   bool is_stopped_ = false;
-  uint64_t call_count_ = 0;
-
-  // Of a serial handler.
-  bool is_handler_running_ = false;
-  std::deque<Call> queued_calls_;
-  absl::flat_hash_set<uint64_t> live_call_ids_;  // The queued calls that are not cancelled.
+  SimulatedWorkerPool workers_;
+  uint64_t last_gather_id_ = 0;  // The request id of the latest gather.
+  absl::btree_map<uint64_t, uint64_t>
+      nested_gathers_;  // Their request ids, by the parent's call id.
 };
 
 }  // namespace coflow

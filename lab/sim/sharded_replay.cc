@@ -48,6 +48,7 @@ ShardTotals ShardedReplay::SumCounters() {
     const FabricCounters& fabric = shard.cluster.GetFabric().GetCounters();
     totals.event_count += shard.cluster.GetQueue().GetEventCount();
     totals.handler_call_count += shard.job.CountHandlerCalls();
+    totals.work_time += shard.job.SumWorkTime();
     totals.fabric.data_datagrams += fabric.data_datagrams;
     totals.fabric.control_datagrams += fabric.control_datagrams;
     totals.fabric.port_drops += fabric.port_drops;

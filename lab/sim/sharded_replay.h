@@ -11,6 +11,7 @@ namespace coflow {
 struct ShardTotals {
   uint64_t event_count = 0;
   uint64_t handler_call_count = 0;
+  Duration work_time{};
   FabricCounters fabric;
   NodeMetrics metrics;
   Duration busiest_cpu_time{};

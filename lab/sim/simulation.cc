@@ -102,6 +102,13 @@ void AddSimulatorKeys(const SimulationOptions& options, const ShardTotals& total
   json["busiest_cpu_s"] = ToSeconds(totals.busiest_cpu_time);
   json["handler_calls_per_flow"] =
       static_cast<double>(totals.handler_call_count) / json["flows"].get<double>();
+  if (auto& workers = json["workers"]; workers.is_object() && workers["capacity_s"] > 0) {
+    const double capacity_s = workers["capacity_s"];
+    const double wasted_s =
+        ToSeconds(totals.work_time) - workers["useful_utilization"].get<double>() * capacity_s;
+    workers["wasted_s"] = std::max(wasted_s, 0.0);
+    workers["wasted_utilization"] = std::max(wasted_s, 0.0) / capacity_s;
+  }
   json["event_count"] = totals.event_count;
 #define COFLOW_ADD_COUNTER(name, help) json["counters"][#name] = totals.metrics.name;
   COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)

@@ -8,7 +8,7 @@ namespace {
 // The jobs of all users share one client on each host.
 uint32_t SelectUid(const Trace& trace, const ClientRequest& request) {
   if (const auto* gather = std::get_if<GatherRequest>(&request)) {
-    return kSimulatedUid + trace.coflows[gather->id].user;
+    return kSimulatedUid + trace.GetCoflow(gather->id).user;
   }
   const CoflowSpec* spec = FindSpec(request);
   return spec != nullptr ? spec->owner_uid : kSimulatedUid;
@@ -46,6 +46,12 @@ uint64_t TraceJob::CountHandlerCalls() const {
   uint64_t count = 0;
   for (const auto& [host, job] : gather_jobs_) count += job.GetCallCount();
   return count;
+}
+
+Duration TraceJob::SumWorkTime() const {
+  Duration time{};
+  for (const auto& [host, job] : gather_jobs_) time += job.GetWorkTime();
+  return time;
 }
 
 void TraceJob::StartGatherJob(HostId host) {

@@ -15,6 +15,8 @@ class TraceJob final : public SimulatedJob, private ReplayClient, private EventS
 
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] uint64_t CountHandlerCalls() const;
+  // See SimulatedGatherJob::GetWorkTime.
+  [[nodiscard]] Duration SumWorkTime() const;
   // For a run in shards, without faults: the lead's job creates a spec before the coflow's start,
   // and every job then gets it, so that senders start at the same time as in one shard.
   Result<CoflowSpec> PrepareSpec(CoflowIndex coflow);

@@ -102,6 +102,7 @@ TEST(TraceTest, ErrorsNameTheLineAndTheCause) {
       {kHeader + "1,0,9,1,1,0,1.000,0\n", "got \"1.000\""},
       {kHeader + "1,0,9,1,1,0,1.5e0,0\n", "got \"1.5e0\""},
       {kHeader + "#REF!,0,9,1,1,0,1,0\n", "line 2: coflow must be"},
+      {"coflow,start_us,deadline_us,sender,receiver,bytes,work_ms\n", "resembles work_us"},
       {kHeader + "1,0,9,1,1,0,1\n", "line 2: ready_us is missing"},
       {kHeader + "1,0,9,1,1,0,1,000,0\n", "line 2: the row has more"},
       {kHeader + kRows + "7,11,50000,1,1,0,1,0\n",

@@ -36,6 +36,28 @@ TEST_F(SimulatedModelTest, SerialHandlerCallsWaitForEachOther) {
   EXPECT_NEAR(MeasureLatencyMs(), 80.5, 0.5);
 }
 
+TEST_F(SimulatedModelTest, CallsOccupyTheWorkersForTheirWorkTime) {
+  trace_.has_work = true;
+  for (TraceFlow& flow : trace_.flows) flow.work_us = 10'000;
+  HandlerOptions& handler = options_.workload.job.handler;
+  for (const auto policy : {WorkerPolicy::kNode, WorkerPolicy::kFifo}) {
+    handler = {.worker_count = 2, .worker_policy = policy};
+    EXPECT_NEAR(MeasureLatencyMs(), 20.5, 0.5);
+    handler.worker_count = 4;
+    EXPECT_NEAR(MeasureLatencyMs(), 10.5, 0.5);
+    handler.slow_host_share = 1;
+    EXPECT_NEAR(MeasureLatencyMs(), 20.5, 0.5);
+  }
+}
+
+TEST_F(SimulatedModelTest, ReadyTimeOccupiesNoWorker) {
+  trace_.has_work = true;
+  for (TraceFlow& flow : trace_.flows)
+    std::tie(flow.work_us, flow.ready_us) = std::pair(1000, 20'000);
+  options_.workload.job.handler.worker_count = 1;
+  EXPECT_NEAR(MeasureLatencyMs(), 24.5, 0.5);
+}
+
 TEST_F(SimulatedModelTest, OnlySlowHostsPayForCpuTime) {
   options_.cluster.byte_cpu_ns = 5000;
   options_.cluster.first_slow_host = 2;

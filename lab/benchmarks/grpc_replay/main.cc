@@ -89,8 +89,8 @@ void RunMachine(const GrpcReplayOptions& options) {
                       std::chrono::system_clock::now().time_since_epoch();
   const Trace trace = CheckResult(LoadWorkload(options.workload), "workload");
   if (!std::ranges::all_of(trace.coflows, &TraceCoflow::is_gather) ||
-      options.workload.job.handler.is_serial) {
-    ExitWithError("every coflow must be a gather, without --serial-handlers");
+      GetWorkerCount(trace, options.workload.job)) {
+    ExitWithError("every coflow must be a gather, and workers must be unlimited");
   }
   const size_t machine_index =
       std::ranges::find(options.machines, options.machine) - options.machines.begin();
