@@ -3,8 +3,7 @@
 #include <cxxabi.h>
 #include <fmt/format.h>
 
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -20,7 +19,7 @@ class TextEncoder {
   void operator()(const Fields&... fields) {
     ((text_ += ' ', Put(fields)), ...);
   }
-  void PutRaw(Bytes bytes) { (*this)(bytes); }
+  void PutTail(Bytes bytes) { (*this)(bytes); }
   void Require(bool /*condition*/) {}
 
  private:
@@ -73,13 +72,10 @@ std::string GetTypeName(const std::type_info& type) {
 
 std::vector<std::string> FormatFrames(Bytes plaintext) {
   std::vector<std::string> lines;
-  Decoder decoder(plaintext);
-  while (decoder.GetRemainingSize() > 0) {
-    DecodeTagged<Frame>(decoder, [&](const auto& frame) {
-      TextEncoder{lines.emplace_back(GetTypeName(typeid(frame)))}(frame);
-    });
-  }
-  if (!decoder.IsValid()) lines.emplace_back("malformed");
+  const bool is_valid = DecodeFrames(plaintext, [&](const auto& frame) {
+    TextEncoder{lines.emplace_back(GetTypeName(typeid(frame)))}(frame);
+  });
+  if (!is_valid) lines.emplace_back("malformed");
   return lines;
 }
 

@@ -53,6 +53,12 @@ class Encoder {
     FlushPending();
     output_.insert(output_.end(), bytes.begin(), bytes.end());
   }
+  // Appends the field that follows all others, without a size.
+  void PutTail(Bytes bytes) {
+    PutRaw(bytes);
+    tail_offset_ = output_.size() - bytes.size();
+  }
+  [[nodiscard]] std::optional<size_t> GetTailOffset() const { return tail_offset_; }
   // A constraint that only the decoder checks.
   void Require(bool /*condition*/) {}
 
@@ -113,6 +119,7 @@ class Encoder {
   std::array<std::byte, 128> pending_{};
   size_t pending_size_ = 0;
   int depth_ = 0;
+  std::optional<size_t> tail_offset_;
 };
 
 // Reads untrusted bytes. After a failure every field reads as zero and IsValid is false. Decoded
@@ -121,7 +128,7 @@ class Decoder {
  public:
   static constexpr bool kIsDecoder = true;
 
-  explicit Decoder(Bytes input) : input_(input) {}
+  explicit Decoder(Bytes input, Bytes tail = {}) : input_(input), tail_(tail) {}
 
   template <typename... Fields>
   void operator()(Fields&&... fields) {
@@ -134,6 +141,7 @@ class Decoder {
     input_ = input_.subspan(size);
     return bytes;
   }
+  [[nodiscard]] Bytes GetTail() const { return tail_; }
   void Require(bool condition) {
     if (condition) return;
     is_valid_ = false;
@@ -212,6 +220,7 @@ class Decoder {
   }
 
   Bytes input_;
+  Bytes tail_;
   bool is_valid_ = true;
 };
 

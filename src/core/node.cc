@@ -43,9 +43,7 @@ struct Node::Impl {
         },
         [&](const GatherFrame auto& frame) { gathers.HandleFrame(peer, frame); },
         handle_stored_frame};
-    Decoder decoder(plaintext);
-    while (decoder.GetRemainingSize() > 0) DecodeTagged<Frame>(decoder, handle_frame);
-    services.metrics.malformed_datagrams += !decoder.IsValid();
+    services.metrics.malformed_datagrams += !DecodeFrames(plaintext, handle_frame);
   }
 
   void Dispatch(RequestHandle handle, uint32_t uid, ClientRequest request) {

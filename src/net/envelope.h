@@ -12,7 +12,7 @@ namespace coflow {
 inline constexpr size_t kEnvelopeHeaderBytes = kEnvelopeBytes - kGcmTagBytes;
 inline constexpr uint64_t kMaxEnvelopeCounter = (uint64_t{1} << 48) - 1;
 // The version of the wire format: the envelope and the frames in it.
-inline constexpr uint8_t kWireVersion = 2;
+inline constexpr uint8_t kWireVersion = 3;
 // The counter's bits above these are the epoch. Each epoch has a key of its own.
 inline constexpr int kEpochShift = 28;
 // One key encrypts at most this much, which is below the 2^38.5 bytes of RFC 8446, section 5.5.

@@ -1,6 +1,5 @@
-// The plaintext of a datagram is a sequence of frames: a type byte (the index in Frame), then the
-// fields. Offer and Data end the datagram with their payload. Every frame is idempotent and fits
-// the smallest path MTU. docs/wire-format.md describes the exchanges.
+// The plaintext of a datagram is a sequence of frames: see frame_codec.h. Every frame is idempotent
+// and fits the smallest path MTU. docs/wire-format.md describes the exchanges.
 #pragma once
 
 #include <variant>

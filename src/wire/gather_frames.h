@@ -150,7 +150,7 @@ struct ReplyFrame {
 };
 
 // An upper bound on the encoded size of a ReplyFrame that a whole reply follows.
-inline constexpr size_t kMaxReplyHeaderBytes = 28;
+inline constexpr size_t kMaxReplyHeaderBytes = 29;
 
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.

@@ -1,8 +1,7 @@
 #include "wire/stamp.h"
 
 #include "base/queues.h"
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -27,11 +26,9 @@ std::optional<Stamp> DecodeStamp(const Message& frame, HostId destination, uint8
 
 template <typename Visitor>
 void VisitStamps(HostId destination, uint8_t queue, Bytes plaintext, Visitor visit) {
-  for (Decoder decoder(plaintext); decoder.GetRemainingSize() > 0;) {
-    DecodeTagged<Frame>(decoder, [&](const auto& frame) {
-      if (const auto stamp = DecodeStamp(frame, destination, queue)) visit(*stamp);
-    });
-  }
+  DecodeFrames(plaintext, [&](const auto& frame) {
+    if (const auto stamp = DecodeStamp(frame, destination, queue)) visit(*stamp);
+  });
 }
 
 }  // namespace

@@ -7,13 +7,13 @@
 
 namespace coflow {
 
-// Serializes a field that extends to the end of the datagram.
+// Serializes a frame's payload, which follows its fields and extends to the end of the datagram.
 template <typename Codec>
 void SerializeTail(Codec& codec, Bytes& tail) {
   if constexpr (Codec::kIsDecoder) {
-    tail = codec.GetRaw(codec.GetRemainingSize());
+    tail = codec.GetTail();
   } else {
-    codec.PutRaw(tail);
+    codec.PutTail(tail);
   }
 }
 

@@ -135,8 +135,8 @@ TEST_P(ReleasedDataDirectoryTest, ReturnsItsCopyToAReceiverThatRequestsIt) {
     return false;
   });
   std::vector<std::byte> request;
-  EncodeTagged<Frame>(request, CopyRequestFrame{offer.spec, offer.attempt});
-  EncodeTagged<Frame>(request, GrantFrame{offer.GetTransferKey(), 0, {0, text.size()}});
+  EncodeFrame(request, CopyRequestFrame{offer.spec, offer.attempt});
+  EncodeFrame(request, GrantFrame{offer.GetTransferKey(), 0, {0, text.size()}});
   GetHost(0).GetNode().HandleDatagram(
       GetHost(0).GetLocalTime(), {1, GetHost(1).GetBootId(), GetHost(1).TakeSequence(0)}, request);
   GetHost(0).Wake();

@@ -1,13 +1,13 @@
-// Pins the tag, the field types and the encoding of every frame of the released wire format. A
-// frame that changes needs a new kWireVersion; a new frame is a new last line of the file.
+// Pins the tag, the field types and the encoding of every frame of the wire format. Once a
+// version is released, a line of its file may only gain fields, and a new frame is a new last line.
+// With COFLOW_UPDATE_PINS=1 in the environment, the test rewrites the file.
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
 
 #include "net/envelope.h"
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -22,8 +22,7 @@ class FieldNumberer {
     (Assign(fields), ...);
   }
   void Require(bool /*condition*/) {}
-  static Bytes GetRaw(size_t /*size*/) { return kTail; }
-  static size_t GetRemainingSize() { return kTail.size(); }
+  static Bytes GetTail() { return kTail; }
 
  private:
   static constexpr std::array kTail{std::byte{'a'}, std::byte{'b'}};
@@ -59,7 +58,7 @@ std::string EncodeSampleFrame() {
   Message frame;
   FieldNumberer()(frame);
   std::vector<std::byte> bytes;
-  EncodeTagged<Frame>(bytes, frame);
+  EncodeFrame(bytes, frame);
   return absl::BytesToHexString({reinterpret_cast<const char*>(bytes.data()), bytes.size()}) + "\n";
 }
 
@@ -67,8 +66,12 @@ TEST(ReleasedMessagesTest, WireFrames) {
   const std::string actual = []<typename... Messages>(const std::variant<Messages...>*) {
     return (EncodeSampleFrame<Messages>() + ...);
   }(static_cast<const Frame*>(nullptr));
-  std::ifstream file(SOURCE_DIRECTORY "/wire_frames_" + std::to_string(kWireVersion) + ".txt");
-  EXPECT_TRUE(actual == std::string(std::istreambuf_iterator<char>(file), {})) << actual;
+  const std::string path = SOURCE_DIRECTORY "/wire_frames_" + std::to_string(kWireVersion) + ".txt";
+  if (std::getenv("COFLOW_UPDATE_PINS") != nullptr) std::ofstream(path) << actual;
+  std::ifstream file(path);
+  EXPECT_TRUE(actual == std::string(std::istreambuf_iterator<char>(file), {}))
+      << "the frames differ from " << path << ", which COFLOW_UPDATE_PINS=1 rewrites:\n"
+      << actual;
 }
 
 }  // namespace

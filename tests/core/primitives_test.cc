@@ -6,7 +6,7 @@
 
 #include "core/timer.h"
 #include "core/transfer/reassembly.h"
-#include "wire/frames.h"
+#include "wire/frame_codec.h"
 #include "wire/records.h"
 #include "wire/tagged.h"
 
@@ -83,22 +83,16 @@ TEST(ReassemblyTest, ReturnsShuffledAndDuplicatedBytesInOrder) {
 }
 
 // Whatever decodes must encode to bytes that decode and encode to the same bytes again.
-template <typename Variant>
-void CheckRandomInputs() {
+template <typename Recoder>
+void CheckRandomInputs(bool has_size, Recoder recode) {
   std::mt19937 random(4);
-  const auto recode = [](Bytes input) {
-    std::vector<std::byte> output;
-    Decoder decoder(input);
-    DecodeTagged<Variant>(decoder,
-                          [&](const auto& message) { EncodeTagged<Variant>(output, message); });
-    return output;
-  };
   int valid_count = 0;
   for (int trial = 0; trial < 100'000; ++trial) {
     std::vector<std::byte> input(random() % 90);
     for (std::byte& byte : input)
       byte = static_cast<std::byte>(random() % (random() % 4 == 0 ? 256 : 3));
     if (!input.empty()) input[0] = static_cast<std::byte>(random() % 16);
+    if (has_size && input.size() >= 2) input[1] = static_cast<std::byte>(input.size() - 2);
     const std::vector<std::byte> canonical = recode(input);
     if (canonical.empty()) continue;
     ++valid_count;
@@ -107,18 +101,67 @@ void CheckRandomInputs() {
   EXPECT_GT(valid_count, 1000);
 }
 
-TEST(CodecTest, RandomFramesAreRefusedOrRoundTrip) { CheckRandomInputs<Frame>(); }
+TEST(CodecTest, RandomFramesAreRefusedOrRoundTrip) {
+  CheckRandomInputs(/*has_size=*/true, [](Bytes input) {
+    std::vector<std::byte> output;
+    DecodeFrames(input, [&](const auto& frame) {
+      if (output.empty()) EncodeFrame(output, frame);
+    });
+    return output;
+  });
+}
 
-TEST(CodecTest, RandomRecordsAreRefusedOrRoundTrip) { CheckRandomInputs<Record>(); }
+TEST(CodecTest, RandomRecordsAreRefusedOrRoundTrip) {
+  CheckRandomInputs(/*has_size=*/false, [](Bytes input) {
+    std::vector<std::byte> output;
+    Decoder decoder(input);
+    DecodeTagged<Record>(decoder,
+                         [&](const auto& record) { EncodeTagged<Record>(output, record); });
+    return output;
+  });
+}
 
 TEST(CodecTest, TruncatedFrameIsRefused) {
   std::vector<std::byte> bytes;
-  EncodeTagged<Frame>(bytes, GrantFrame{.key = 1, .flow_id = 300, .range = {0, 1ULL << 40}});
-  for (size_t size = 0; size < bytes.size(); ++size) {
-    Decoder decoder(Bytes(bytes).first(size));
-    DecodeTagged<Frame>(decoder, [](const auto& /*frame*/) { ADD_FAILURE(); });
-    EXPECT_FALSE(decoder.IsValid());
+  EncodeFrame(bytes, GrantFrame{.key = 1, .flow_id = 300, .range = {0, 1ULL << 40}});
+  const auto fail = [](const auto& /*frame*/) { ADD_FAILURE(); };
+  for (size_t size = 1; size < bytes.size(); ++size) {
+    EXPECT_FALSE(DecodeFrames(Bytes(bytes).first(size), fail));
   }
+  bytes.pop_back();
+  bytes[1] = static_cast<std::byte>(bytes.size() - 2);  // The size is right, but a field is absent.
+  EXPECT_FALSE(DecodeFrames(bytes, fail));
+}
+
+std::vector<std::byte> RecodeFrames(Bytes plaintext) {
+  std::vector<std::byte> output;
+  EXPECT_TRUE(DecodeFrames(plaintext, [&](const auto& frame) { EncodeFrame(output, frame); }));
+  return output;
+}
+
+TEST(CodecTest, UnknownFramesAndTrailingFieldsAreSkipped) {
+  const std::vector<std::byte> payload(300, std::byte{7});
+  const PingFrame ping{.nonce = 5, .padding = payload};  // Its size takes two bytes.
+  const DataFrame data{.key = 1, .flow_id = 2, .offset = 3, .payload = payload};
+  std::vector<std::byte> expected;
+  EncodeFrame(expected, ping);
+  const std::vector<std::byte> expected_ping = expected;
+  EncodeFrame(expected, data);
+
+  constexpr size_t kUnknownHeader = 2 * 500;
+  const std::string new_field = "new";
+  std::vector<std::byte> datagram = Encode(kUnknownHeader, new_field, 2 * kTagOf<Frame, PingFrame>,
+                                           Bytes(Encode(ping, new_field)));
+  std::vector<std::byte> with_unknown_payload = datagram;
+  Encoder encoder(datagram);
+  encoder(2 * kTagOf<Frame, DataFrame> + 1, Bytes(Encode(DataFrame{1, 2, 3}, new_field)));
+  encoder.PutRaw(payload);
+  EXPECT_EQ(RecodeFrames(datagram), expected);
+
+  // The payload of an unknown frame is not parsed as frames.
+  Encoder{with_unknown_payload}(kUnknownHeader + 1, new_field);
+  EncodeFrame(with_unknown_payload, data);
+  EXPECT_EQ(RecodeFrames(with_unknown_payload), expected_ping);
 }
 
 TEST(SpecTest, RoundTripsAndDetectsATypo) {

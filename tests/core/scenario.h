@@ -4,8 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster.h"
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 
@@ -105,12 +104,9 @@ class ScenarioTest : public testing::Test {
   static bool HasFrame(const SimulatedDatagram& datagram,
                        const std::function<bool(const Message&)>& predicate = nullptr) {
     bool has_frame = false;
-    Decoder decoder(datagram.GetPlaintext());
-    while (decoder.GetRemainingSize() > 0) {
-      DecodeTagged<Frame>(decoder, [&]<typename Actual>(const Actual& frame) {
-        if constexpr (std::is_same_v<Actual, Message>) has_frame |= !predicate || predicate(frame);
-      });
-    }
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Actual>(const Actual& frame) {
+      if constexpr (std::is_same_v<Actual, Message>) has_frame |= !predicate || predicate(frame);
+    });
     return has_frame;
   }
   // Drops the first `count` datagrams that have such a frame.

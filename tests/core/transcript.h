@@ -6,8 +6,7 @@
 
 #include "sim/cluster.h"
 #include "sim/frame_format.h"
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 
@@ -37,7 +36,7 @@ class Transcript {
   template <typename... Frames>
   void Feed(const DatagramOrigin& origin, const Frames&... frames) {
     std::vector<std::byte> plaintext;
-    (EncodeTagged<Frame>(plaintext, frames), ...);
+    (EncodeFrame(plaintext, frames), ...);
     output_.clear();
     GetHost().GetNode().HandleDatagram(GetHost().GetLocalTime(), origin, plaintext);
     GetHost().Wake();
@@ -68,12 +67,10 @@ class Transcript {
   [[nodiscard]] std::vector<Expected> ListFrames(HostId peer) const {
     std::vector<Expected> frames;
     for (const SimulatedDatagram& datagram : output_) {
-      Decoder decoder(datagram.GetPlaintext());
-      while (datagram.destination == peer && decoder.GetRemainingSize() > 0) {
-        DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
-          if constexpr (std::is_same_v<Message, Expected>) frames.push_back(frame);
-        });
-      }
+      if (datagram.destination != peer) continue;
+      DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
+        if constexpr (std::is_same_v<Message, Expected>) frames.push_back(frame);
+      });
     }
     return frames;
   }

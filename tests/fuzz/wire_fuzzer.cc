@@ -5,8 +5,7 @@
 #include <cstdlib>
 
 #include "sim/cluster.h"
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -36,7 +35,7 @@ class Generator {
     return bytes;
   }
   // The size of the payload that ends a frame.
-  size_t GetRemainingSize() { return ConsumeByte(); }
+  Bytes GetTail() { return GetRaw(ConsumeByte()); }
   [[nodiscard]] bool IsEmpty() const { return input_.empty(); }
 
   // Zero at the end of the input.
@@ -141,7 +140,7 @@ class FuzzRun {
     const size_t tag = input_.ConsumeByte() % std::variant_size_v<Frame>;
     std::vector<std::byte> bytes;
     [&]<size_t... kTags>(std::index_sequence<kTags...>) {
-      ((tag == kTags ? EncodeFrame<std::variant_alternative_t<kTags, Frame>>(spec, bytes) : void()),
+      ((tag == kTags ? AppendFrame<std::variant_alternative_t<kTags, Frame>>(spec, bytes) : void()),
        ...);
     }
     (std::make_index_sequence<std::variant_size_v<Frame>>{});
@@ -150,7 +149,7 @@ class FuzzRun {
 
   // Keys, specs and checksums cannot be guessed, so they come from a real coflow.
   template <typename Message>
-  void EncodeFrame(const CoflowSpec& spec, std::vector<std::byte>& bytes) {
+  void AppendFrame(const CoflowSpec& spec, std::vector<std::byte>& bytes) {
     Message frame;
     input_(frame);
     if constexpr (requires { frame.key; }) frame.key = ComputeKey(spec);
@@ -172,7 +171,7 @@ class FuzzRun {
     } else if constexpr (requires { frame.spec; }) {
       frame.spec = spec;
     }
-    EncodeTagged<Frame>(bytes, frame);
+    EncodeFrame(bytes, frame);
   }
 
   void Deliver(HostId host_id, Bytes plaintext) {

@@ -7,7 +7,7 @@ namespace coflow {
 namespace {
 
 // An upper bound on the encoded size of a CallProgressFrame, without its message.
-constexpr size_t kMaxErrorHeaderBytes = 15;
+constexpr size_t kMaxErrorHeaderBytes = 17;
 // Bounds the work of MakeRoom when most calls are unfinished.
 constexpr int kMaxSkippedCallCount = 64;
 

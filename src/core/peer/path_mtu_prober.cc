@@ -82,9 +82,11 @@ void PathMtuProber::SendMtuProbe(HostId peer) {
 }
 
 void PathMtuProber::SendPaddedPing(HostId peer, const PingFrame& ping, uint32_t mtu) {
-  constexpr size_t kExtraLengthBytes = 2;
-  const std::vector<std::byte> padding(mtu - kIpUdpBytes - kEnvelopeBytes -
-                                       transmitter_.EncodeFrame(ping).size() - kExtraLengthBytes);
+  std::vector<std::byte> padding(mtu - kIpUdpBytes - kEnvelopeBytes);
+  const size_t header_size =
+      transmitter_.EncodeFrame(PingFrame{ping.nonce, ping.sent_time, padding}).size() -
+      padding.size();
+  padding.resize(padding.size() - header_size);
   transmitter_.SendAlone(peer, PingFrame{ping.nonce, ping.sent_time, padding});
 }
 

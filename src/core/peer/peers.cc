@@ -65,19 +65,16 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
 
 void Peers::HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plaintext) {
   bool has_other_frames = false;
-  Decoder decoder(plaintext);
-  while (decoder.GetRemainingSize() > 0) {
-    DecodeTagged<Frame>(decoder, [&]<typename Message>(const Message& frame) {
-      if constexpr (std::is_same_v<Message, PingFrame>) {
-        HandlePing(origin, frame);
-      } else if constexpr (std::is_same_v<Message, PongFrame>) {
-        HandlePong(origin, frame);
-      } else {
-        has_other_frames = true;
-      }
-    });
-  }
-  services_.metrics.malformed_datagrams += !decoder.IsValid();
+  const bool is_valid = DecodeFrames(plaintext, [&]<typename Message>(const Message& frame) {
+    if constexpr (std::is_same_v<Message, PingFrame>) {
+      HandlePing(origin, frame);
+    } else if constexpr (std::is_same_v<Message, PongFrame>) {
+      HandlePong(origin, frame);
+    } else {
+      has_other_frames = true;
+    }
+  });
+  services_.metrics.malformed_datagrams += !is_valid;
   if (has_other_frames) HoldDatagram(origin, plaintext);
   Peer& entry = GetPeer(origin.peer);
   if (entry.boot_id == origin.boot_id) {

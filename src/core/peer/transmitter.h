@@ -8,8 +8,7 @@
 
 #include "base/queues.h"
 #include "core/peer/rtt_estimator.h"
-#include "wire/frames.h"
-#include "wire/tagged.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 
@@ -51,7 +50,7 @@ class Transmitter {
   template <typename Message>
   Bytes EncodeFrame(const Message& frame) {
     frame_buffer_.clear();
-    EncodeTagged<Frame>(frame_buffer_, frame);
+    coflow::EncodeFrame(frame_buffer_, frame);
     return frame_buffer_;
   }
 

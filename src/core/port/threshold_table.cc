@@ -56,7 +56,7 @@ void ThresholdTable::Update() {
   for (const Entry* entry : carried) {
     ThresholdFrame frame = entry->frame;
     frame.age_ms = (now - entry->issue_time + kThresholdHopAge) / 1ms;
-    EncodeTagged<Frame>(frames, frame);
+    EncodeFrame(frames, frame);
   }
   transmitter_.SetPiggybackFrames(std::move(frames));
 }

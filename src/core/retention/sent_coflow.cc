@@ -201,7 +201,7 @@ void SentCoflow::OfferAgainSoon(SentFlow& flow) {
 }
 
 void SentCoflow::RepeatOffer(SentFlow& flow) {
-  constexpr size_t kMaxOfferHeaderBytes = 150;
+  constexpr size_t kMaxOfferHeaderBytes = 152;
   constexpr uint64_t kMaxSmallOfferBytes = 350;
   constexpr uint8_t kLossesBeforeProbing = 3;
   const Time payload_expiry = flow.send_time + 40ms;

@@ -14,7 +14,7 @@ size_t BoundEncodedSize(const Fact& fact) {
 
 size_t GetFactCapacity(const Transmitter& transmitter, HostId peer) {
   constexpr size_t kMaxFactFrameBytes = 1190;
-  constexpr size_t kFrameHeaderBytes = 48;
+  constexpr size_t kFrameHeaderBytes = 50;
   return std::min(transmitter.GetMaxPlaintextSize(peer), kMaxFactFrameBytes) - kFrameHeaderBytes;
 }
 
