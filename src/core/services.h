@@ -45,6 +45,7 @@ struct NodeServices {
   TimerQueue timers;
   Duration timer_lateness{};  // A moving average of how late the driver runs due timers.
   Duration socket_delay{};    // For how long the datagram being handled waited in the socket.
+  Duration busy_time{};       // For how long the driver's loop has run in total.
   NodeMetrics metrics;
   std::mt19937_64 random;
 };

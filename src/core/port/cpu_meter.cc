@@ -19,7 +19,8 @@ void CpuMeter::NoteBusyTime(Duration time) {
   period_.busy_time += time;
   const Duration elapsed = std::max(services_.now - start_time_, period_.busy_time);
   if (elapsed < kCpuPeriod) return;
-  start_time_ = services_.now;
+  // The last iteration may run beyond `now`. That time belongs to this period, not to the next.
+  start_time_ = std::min(start_time_ + elapsed, services_.now + time);
   const Period period = std::exchange(period_, {});
   const double utilization =
       std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);

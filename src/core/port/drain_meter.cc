@@ -10,6 +10,7 @@ constexpr uint64_t kMinFullBacklogBytes = 320 << 10;
 constexpr uint64_t kMinBatchBytes = 64 << 10;
 constexpr int kLongBatchMultiple = 4;
 constexpr uint32_t kMinBatchCount = 3;
+constexpr double kMaxBusyShare = 0.9;
 constexpr double kBatchDecay = 0.85;
 constexpr Duration kDrainEstimateLifetime = 1s;
 // The backlog may reach the time of this many of the shortest batches, so that their fixed latency
@@ -18,18 +19,26 @@ constexpr int kMaxBacklogMultiple = 16;
 
 }  // namespace
 
-void DrainMeter::SetBacklog(Time now, uint64_t backlog_bytes) {
+void DrainMeter::SetBacklog(const NodeServices& services, uint64_t backlog_bytes) {
+  const Time now = services.now;
   const uint64_t previous_bytes = std::exchange(backlog_bytes_, backlog_bytes);
   const uint64_t received_bytes = std::exchange(received_bytes_, 0);
   if (now >= expiry_) nanoseconds_per_byte_ = 0;
-  if (previous_bytes == 0) batch_start_time_ = now;
+  if (previous_bytes == 0) {
+    batch_start_time_ = now;
+    batch_start_busy_time_ = services.busy_time;
+  }
   if (backlog_bytes >= previous_bytes) return;
   const Duration time = now - std::exchange(batch_start_time_, now);
   // The minimum rises slowly, to follow a device that has become slower.
   min_batch_time_ = std::clamp<Duration>(time, 20us, min_batch_time_ + min_batch_time_ / 256);
   last_batch_time_ = was_backlogged_ ? time : Duration();
-  // A batch that starts without a backlog behind it may have waited for more bytes.
-  if (std::exchange(was_backlogged_, backlog_bytes >= kMinBatchBytes)) {
+  // A batch that starts without a backlog behind it may have waited for more bytes. A saturated
+  // loop feeds the consumer and sees its progress late, so the batch would measure that loop.
+  const Duration busy_time =
+      services.busy_time - std::exchange(batch_start_busy_time_, services.busy_time);
+  if (std::exchange(was_backlogged_, backlog_bytes >= kMinBatchBytes) &&
+      busy_time < Scale(time, kMaxBusyShare)) {
     AddBatch(now, previous_bytes - backlog_bytes + received_bytes, time);
   } else {
     batch_count_ = 0;

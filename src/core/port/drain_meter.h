@@ -14,7 +14,7 @@ class DrainMeter {
   // Call for the bytes that the consumer is about to get.
   void NoteReceived(uint64_t size) { received_bytes_ += size; }
   // Call in every Poll, with the bytes that the consumer has taken and not yet finished.
-  void SetBacklog(Time now, uint64_t backlog_bytes);
+  void SetBacklog(const NodeServices& services, uint64_t backlog_bytes);
 
   // The consumer's time for `size` bytes, or zero unless it has recently been the limit.
   [[nodiscard]] Duration GetTime(uint64_t size) const {
@@ -35,7 +35,8 @@ class DrainMeter {
   uint64_t backlog_bytes_ = 0;
   uint64_t received_bytes_ = 0;  // Since the last SetBacklog.
   Time batch_start_time_;
-  bool was_backlogged_ = false;  // At that time.
+  bool was_backlogged_ = false;       // At that time.
+  Duration batch_start_busy_time_{};  // NodeServices::busy_time at that time.
   Duration min_batch_time_ = 50ms;
   Duration last_batch_time_{};
   // Sums over the recent long batches, with exponential forgetting.

@@ -21,6 +21,7 @@ class Ports {
   void NoteSocketDelay(Duration delay);
   void NoteBusyTime(Duration time) {
     egress_.CountSentDatagrams();
+    services_.busy_time += time;
     cpu_meter_.NoteBusyTime(time);
   }
   // See GrantFrame::path_mbps.

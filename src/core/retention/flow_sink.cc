@@ -25,7 +25,7 @@ void SinkPool::Poll() {
       entry = blob_sinks_.upper_bound(number);
     }
   }
-  buffers_.drain.SetBacklog(services_.now, store_.GetUnsyncedBytes());
+  buffers_.drain.SetBacklog(services_, store_.GetUnsyncedBytes());
   buffers_.is_paused = store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes;
   buffers_.is_streaming_paused = buffered_blob_bytes_ >= kMaxBufferedBlobBytes;
 }
