@@ -43,7 +43,7 @@ demo: build
 	build/bin/coflow bench --workload fanin --hosts $(DEMO_HOSTS)
 
 build-tests:
-	@$(INSTALL_PACKAGES) build test python grpc
+	@$(INSTALL_PACKAGES) build test python grpc grpc-test
 	$(call configure,build,$(ALL_OPTIONS))
 	cmake --build build -j $(JOBS)
 
@@ -101,9 +101,10 @@ deb:
 check-install: deb
 	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
 
-check-alerts: build-promtool/usr/bin/promtool
+check-alerts: build-promtool/usr/bin/promtool build-tests
 	$< check rules --lint-fatal packaging/prometheus/alerts.yml
 	$< test rules packaging/prometheus/alerts_test.yml
+	PATH="$(CURDIR)/$(<D):$$PATH" $(CTEST) build -R Python.test_monitoring
 
 # The package is unpacked, because installing it would also start a Prometheus server.
 build-promtool/usr/bin/promtool:

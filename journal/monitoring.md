@@ -43,8 +43,13 @@ A gather of 300 shards costs milliseconds of CPU, so the first two rows are negl
   demotion has the resource that limited the port. For its own CPU, the lead sums the time by which its
   timers ran more than 1 ms late during the coflow. The duration of loop iterations would not do: a
   throttled or paused process mostly loses its time between them.
-- **CivetWeb directly.** prometheus-cpp's `Exposer` wraps it, but cannot serve another page or status,
-  which `/health` needs.
+- **One thread and `poll` for HTTP.** prometheus-cpp's `Exposer` cannot serve another page or status,
+  which `/health` needs. Release 0.4.0 used CivetWeb directly, which gives each connection a thread: six
+  idle connections delayed `/health` by 6 s, its stop waited for a poll interval (1.6 s instead of 3 ms),
+  and it refused an IPv6 address. More threads would only move the limit. libmicrohttpd would add a TLS
+  library to every job that loads `libcoflow`, and Debian's cpp-httplib also has a thread for each
+  connection; neither was tried. The server needs only the request line, so it is now a `poll` loop that
+  closes the oldest of 64 connections to accept another.
 
 ## What went wrong
 

@@ -37,7 +37,8 @@ Result<std::unique_ptr<Listener>> Listener::Open(const std::filesystem::path& pa
   ipc::Descriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock.IsOpen()) return ipc::MakeSystemError(errno, failure);
   if (flock(lock.Get(), LOCK_EX | LOCK_NB) != 0) {
-    return MakeError(ErrorCode::kUnavailable, "another coflowd is using {}", path.string());
+    return MakeError(ErrorCode::kUnavailable, "another coflowd or coflow-grpc is using {}",
+                     path.string());
   }
   if (auto removed = RemoveStaleSocket(path); !removed) return tl::unexpected(removed.error());
 

@@ -1,37 +1,138 @@
+// One thread polls every connection, so an idle or slow client delays no other, and a stop needs no
+// timeout. Each connection carries one request, of which only the method and the path matter.
 #include "runtime/metrics_server.h"
 
-#include <civetweb.h>
+#include <absl/strings/str_split.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
 
-#include "base/error.h"
+#include <list>
+#include <thread>
+
+#include "base/signal_mask.h"
+#include "ipc/descriptor.h"
 #include "runtime/prometheus_text.h"
 
 namespace coflow {
 namespace {
 
-// Returns `status`, which tells CivetWeb that the request has been handled.
-int SendHttpResponse(mg_connection* connection, int status, std::string_view body) {
-  const std::string header = fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
-      "X-Content-Type-Options: nosniff\r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
-      status, mg_get_response_code_text(connection, status), body.size());
-  mg_write(connection, header.data(), header.size());
-  if (mg_get_request_info(connection)->request_method != std::string_view("HEAD")) {
-    mg_write(connection, body.data(), body.size());
-  }
-  return status;
+constexpr size_t kMaxHttpConnectionCount = 64;  // A further connection replaces the oldest one.
+constexpr size_t kMaxHttpHeaderBytes = 16 << 10;
+constexpr int kHttpRetryIntervalMs = 100;
+
+std::string FormatHttpResponse(std::string_view status, std::string_view body,
+                               bool includes_body = true) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "X-Content-Type-Options: nosniff\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
+      status, body.size(), includes_body ? body : "");
 }
 
-int HandleHttpRequest(mg_connection* connection) {
-  const mg_request_info& request = *mg_get_request_info(connection);
-  const MetricsSource& source = *static_cast<MetricsSource*>(request.user_data);
-  const std::string_view path = request.local_uri != nullptr ? request.local_uri : "";
-  if (path == "/metrics") return SendHttpResponse(connection, 200, FormatPrometheusText(source()));
-  if (path != "/health") return SendHttpResponse(connection, 404, "try /metrics or /health\n");
+std::string BuildHttpResponse(const std::string& header, const MetricsSource& source) {
+  const std::vector<std::string> fields = absl::StrSplit(header.substr(0, header.find('\n')), ' ');
+  if (fields.size() != 3 || !fields[2].starts_with("HTTP/1.")) {
+    return FormatHttpResponse("400 Bad Request", "expected an HTTP/1 request line\n");
+  }
+  const bool includes_body = fields[0] != "HEAD";
+  const std::string path = fields[1].substr(0, fields[1].find('?'));
+  if (path == "/metrics") {
+    return FormatHttpResponse("200 OK", FormatPrometheusText(source()), includes_body);
+  }
+  if (path != "/health") {
+    return FormatHttpResponse("404 Not Found", "try /metrics or /health\n", includes_body);
+  }
   const std::optional<MetricsSnapshot> snapshot = source();
   const std::optional<std::string> problem =
       snapshot ? snapshot->health_problem : "the event loop does not answer";
-  return SendHttpResponse(connection, problem ? 503 : 200, problem.value_or("ok") + '\n');
+  return FormatHttpResponse(problem ? "503 Service Unavailable" : "200 OK",
+                            problem.value_or("ok") + '\n', includes_body);
 }
+
+class HttpConnection {
+ public:
+  explicit HttpConnection(ipc::Descriptor socket) : socket_(std::move(socket)) {}
+
+  [[nodiscard]] pollfd GetPollRequest() const {
+    return {.fd = socket_.Get(), .events = response_.empty() ? int16_t{POLLIN} : int16_t{POLLOUT}};
+  }
+
+  // Reads or writes without blocking. Returns false once the connection is to be closed.
+  bool TransferBytes(const MetricsSource& source) {
+    if (response_.empty() && !ReadHeader(source)) return false;
+    if (response_.empty()) return true;
+    const ssize_t size = send(socket_.Get(), response_.data(), response_.size(), MSG_NOSIGNAL);
+    if (size < 0) return errno == EAGAIN;
+    return !response_.erase(0, size).empty();
+  }
+
+ private:
+  bool ReadHeader(const MetricsSource& source) {
+    std::array<char, kMaxHttpHeaderBytes> buffer;
+    const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size() - header_.size(), 0);
+    if (size <= 0) return size < 0 && errno == EAGAIN;
+    header_.append(buffer.data(), size);
+    if (header_.find("\n\r\n") != std::string::npos || header_.find("\n\n") != std::string::npos) {
+      response_ = BuildHttpResponse(header_, source);
+    }
+    return !response_.empty() || header_.size() < buffer.size();
+  }
+
+  ipc::Descriptor socket_;
+  std::string header_;
+  std::string response_;  // The unsent part; empty until the header is complete.
+};
+
+class MetricsServer {
+ public:
+  MetricsServer(ipc::Descriptor listener, ipc::Descriptor stop_event, MetricsSource source)
+      : listener_(std::move(listener)),
+        stop_event_(std::move(stop_event)),
+        source_(std::move(source)) {
+    const ScopedSignalBlock signal_block;
+    thread_ = std::jthread([this] { ServeConnections(); });
+  }
+  ~MetricsServer() { ipc::SignalEvent(stop_event_.Get()); }
+
+ private:
+  void ServeConnections() {
+    while (true) {
+      std::vector<pollfd> events{{.fd = stop_event_.Get(), .events = POLLIN},
+                                 {.fd = listener_.Get(), .events = POLLIN}};
+      for (const auto& connection : connections_) events.push_back(connection.GetPollRequest());
+      poll(events.data(), events.size(), -1);
+      if (events[0].revents != 0) return;
+      // These requests share one snapshot, so an unresponsive event loop delays them only once.
+      std::optional<std::optional<MetricsSnapshot>> snapshot;
+      const MetricsSource get_snapshot = [&] {
+        return snapshot ? *snapshot : snapshot.emplace(source_());
+      };
+      auto event = events.begin() + 2;
+      connections_.remove_if([&](HttpConnection& connection) {
+        return (event++)->revents != 0 && !connection.TransferBytes(get_snapshot);
+      });
+      // Without a free descriptor the listener stays readable, so wait on the stop event alone.
+      if (events[1].revents != 0 && !AcceptConnection()) {
+        poll(events.data(), 1, kHttpRetryIntervalMs);
+      }
+    }
+  }
+
+  bool AcceptConnection() {
+    ipc::Descriptor socket(
+        accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (!socket.IsOpen()) return errno == EAGAIN || errno == ECONNABORTED;
+    if (connections_.size() == kMaxHttpConnectionCount) connections_.pop_front();
+    connections_.emplace_back(std::move(socket));
+    return true;
+  }
+
+  const ipc::Descriptor listener_;
+  const ipc::Descriptor stop_event_;
+  const MetricsSource source_;
+  std::list<HttpConnection> connections_;  // Oldest first.
+  std::jthread thread_;
+};
 
 }  // namespace
 
@@ -41,25 +142,18 @@ Result<std::shared_ptr<void>> StartMetricsServer(const std::string& address, Met
     return MakeError(resolved.error().code, "metrics_address {}: {}", address,
                      resolved.error().message);
   }
-  const std::string listening_address = FormatAddress(*resolved);
-  std::array<const char*, 7> options{"listening_ports",
-                                     listening_address.c_str(),
-                                     "num_threads",
-                                     "2",
-                                     "request_timeout_ms",
-                                     "2000",
-                                     nullptr};
-  const mg_callbacks callbacks{.begin_request = HandleHttpRequest};
-  auto shared_source = std::make_shared<MetricsSource>(std::move(source));
-  mg_context* context = mg_start(&callbacks, shared_source.get(), options.data());
-  if (context == nullptr) {
-    return MakeError(
-        ErrorCode::kUnavailable,
-        "cannot listen on metrics_address {}: the port is in use, or the address is not local",
-        address);
+  ipc::Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  ipc::Descriptor listener(
+      socket(resolved->GetFamily(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  const int enabled = 1;
+  if (!stop_event.IsOpen() || !listener.IsOpen() ||
+      setsockopt(listener.Get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||
+      bind(listener.Get(), resolved->GetSockaddr(), resolved->GetSize()) != 0 ||
+      listen(listener.Get(), SOMAXCONN) != 0) {
+    return ipc::MakeSystemError(errno, "cannot listen on metrics_address " + address);
   }
-  return std::shared_ptr<mg_context>(context,
-                                     [shared_source](mg_context* server) { mg_stop(server); });
+  return std::make_shared<MetricsServer>(std::move(listener), std::move(stop_event),
+                                         std::move(source));
 }
 
 }  // namespace coflow

@@ -25,6 +25,8 @@ class FamilyList {
       name.replace(name.size() - 2, 2, "seconds");
       value /= 1e9;
     }
+    // The suffix "_count" is reserved for histograms and summaries.
+    if (!metric.is_counter && name.ends_with("_count")) name.replace(name.size() - 6, 6, "s");
     prometheus::ClientMetric sample{
         .label = std::move(labels), .counter = {value}, .gauge = {value}};
     AddSample(metric.is_counter ? name + "_total" : name, metric.help,

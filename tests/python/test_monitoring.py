@@ -6,8 +6,10 @@ import json
 import os
 import pathlib
 import re
+import shutil
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -20,19 +22,37 @@ TIMEOUT = 60
 
 
 @pytest.fixture
-def fetch_page(cluster, cluster_directory):
-    """Restarts host 0 with a metrics_address. The function returns an HTTP status and a body."""
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        port = server.getsockname()[1]
+def metrics_host():
+    return "127.0.0.1"
+
+
+@pytest.fixture
+def metrics_address(cluster, cluster_directory, metrics_host):
+    """Restarts host 0 with a metrics_address, and returns its host and port."""
+    is_ipv6 = ":" in metrics_host
+    family = socket.AF_INET6 if is_ipv6 else socket.AF_INET
+    try:
+        with socket.create_server((metrics_host, 0), family=family) as server:
+            port = server.getsockname()[1]
+    except OSError:
+        if not is_ipv6:
+            raise
+        pytest.skip("this machine has no IPv6 loopback address")
+    text = f"[{metrics_host}]:{port}" if is_ipv6 else f"{metrics_host}:{port}"
     path = cluster_directory / "cluster.toml"
-    path.write_text(
-        path.read_text().replace("id = 0", f'id = 0\nmetrics_address = "127.0.0.1:{port}"')
-    )
+    path.write_text(path.read_text().replace("id = 0", f'id = 0\nmetrics_address = "{text}"'))
     cluster.kill_host(0)
     cluster.start_host(0)
+    return metrics_host, port
+
+
+@pytest.fixture
+def fetch_page(metrics_address):
+    """The function returns an HTTP status and a body."""
 
     def fetch(page):
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        connection = http.client.HTTPConnection(*metrics_address, timeout=TIMEOUT)
+        with contextlib.closing(connection):
             connection.request("GET", page)
             response = connection.getresponse()
             return response.status, response.read().decode("ascii")
@@ -89,6 +109,51 @@ def test_health_fails_while_the_host_is_draining(fetch_page, run_cli):
     run_cli("undrain")
     wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
     assert fetch_page("/other")[0] == 404
+
+
+@pytest.mark.parametrize("metrics_host", ["::1"])
+def test_metrics_address_may_be_ipv6(fetch_page):
+    wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
+
+
+def test_idle_connections_delay_neither_health_nor_a_stop(cluster, metrics_address, fetch_page):
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection(metrics_address, TIMEOUT))
+            for _ in range(100)
+        ]
+        connections[-2].sendall(b"GET /other HT")
+        wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
+        assert connections[0].recv(1) == b""  # A newer connection replaced it.
+        # This one is still open, so /health did not wait for its end.
+        connections[-2].sendall(b"TP/1.1\r\n\r\n")
+        assert connections[-2].recv(100).startswith(b"HTTP/1.1 404 ")
+        cluster.get_process(0).terminate()
+        assert cluster.get_process(0).wait(TIMEOUT) == 0
+
+
+@pytest.mark.parametrize(
+    "request_bytes, expected_pattern",
+    [
+        (b"HEAD /metrics?a=b HTTP/1.1\r\n\r\n", rb"HTTP/1.1 200 .*close\r\n\r\n"),
+        (b"\xff\x00\n\n", rb"HTTP/1.1 400 .*"),
+        (b"a" * 16384, rb""),
+    ],
+    ids=["head", "malformed", "long_header"],
+)
+def test_unusual_http_request(metrics_address, request_bytes, expected_pattern):
+    with socket.create_connection(metrics_address, TIMEOUT) as connection:
+        connection.sendall(request_bytes)
+        assert re.fullmatch(expected_pattern, connection.makefile("rb").read(), re.DOTALL)
+
+
+def test_metric_names_follow_the_prometheus_conventions(fetch_page, lead, senders):
+    lead.serve("search", lambda request: b"hits")
+    lead.gather("search", [0], timeout=TIMEOUT).wait()
+    page = fetch_page("/metrics")[1]
+    assert re.findall(r"# TYPE (\w+_(?:count|sum|bucket|total)) gauge", page) == []
+    if shutil.which("promtool"):  # `make check-alerts` puts it in PATH.
+        subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
 
 
 def test_deadline_of_a_gather_is_listed_with_its_unreachable_shard(cluster, lead, senders, run_cli):
