@@ -148,6 +148,65 @@ TEST_F(SenderTranscriptTest, RequestThatWaitedForASlowHandshakeGrantsNothing) {
   EXPECT_THAT(ListSentSizes(), ElementsAre(0));
 }
 
+TEST_F(SenderTranscriptTest, DelayBeforeAPongDoesNotExtendGrants) {
+  transcript.GetHost().Kill();
+  ASSERT_TRUE(transcript.GetHost().Start());
+  transcript.RunFor(1ms);
+  const PingFrame ping = transcript.ListFrames<PingFrame>(kLead).at(0);
+  const RequestFrame request = MakeRequest();
+  transcript.RunFor(95ms);
+  transcript.Feed(
+      kLead,
+      PongFrame{.nonce = ping.nonce, .ping_time = ping.sent_time, .sent_time = request.issue_time});
+  transcript.RunFor(80ms);
+  transcript.Feed(kLead, request);
+  Answer(0, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(0));
+}
+
+// As on a saturated machine, where each frame waits a little longer than the one before.
+TEST_F(SenderTranscriptTest, GrowingDelayOfGrantsDoesNotExtendThem) {
+  RequestFrame request = MakeRequest();
+  request.time_left = request.body->timeout = 10s;
+  request.granted_size = 0;
+  transcript.Feed(kLead, request);
+  Answer(0, 100'000);
+  const Time deadline = request.issue_time + request.time_left;
+  uint64_t offset = 0;
+  for (Duration delay = 1ms; delay < 250ms; delay += 5ms, offset += 1000) {
+    transcript.RunFor(50ms);
+    const Time issue_time = transcript.GetPeer(kLead).GetLocalTime() - delay;
+    transcript.Feed(kLead, GrantFrame{.key = request.gather.GetKey(),
+                                      .range = {offset, offset + 1000},
+                                      .time_left = deadline - issue_time});
+    EXPECT_EQ(transcript.ListFrames<DataFrame>(kLead).empty(), delay > 90ms) << delay / 1ms;
+  }
+}
+
+TEST_F(SenderTranscriptTest, GrantsOfALeadWithASlowClockAreUsedAfterOneRoundTrip) {
+  RequestFrame request = MakeRequest();
+  request.time_left = request.body->timeout = 10s;
+  request.granted_size = 0;
+  transcript.Feed(kLead, request);
+  Answer(0, 1000);
+  request.is_retry = true;
+  for (int retry = 0; retry < 20; ++retry) {
+    transcript.RunFor(50ms);
+    request.issue_time += 43ms;
+    request.time_left -= 43ms;
+    transcript.Feed(kLead, request);
+  }
+  const GrantFrame grant{
+      .key = request.gather.GetKey(), .range = {0, 1000}, .time_left = request.time_left};
+  transcript.Feed(kLead, grant);
+  const PingFrame ping = transcript.ListFrames<PingFrame>(kLead).at(0);
+  transcript.Feed(
+      kLead,
+      PongFrame{.nonce = ping.nonce, .ping_time = ping.sent_time, .sent_time = request.issue_time});
+  transcript.Feed(kLead, grant);
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
+}
+
 TEST_F(SenderTranscriptTest, DemotionOutranksARequestThatArrivesAfterIt) {
   const RequestFrame request = MakeRequest();
   transcript.Feed(kLead, GatherStatusFrame{request.gather, Status::kDemoted, request.targets});

@@ -13,15 +13,13 @@ constexpr int kMaxSkippedCallCount = 64;
 
 }  // namespace
 
-CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender,
-                       GrantClock& clock)
+CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender)
     : ports_(ports),
       services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       router_(router),
       service_table_(services_.options.host),
       sender_(sender),
-      clock_(clock),
       // A client that outlives this node must not answer a later node's call by mistake.
       last_call_id_(services_.options.boot_id / 2),
       expiry_timer_(services_.timers, [] {}) {}
@@ -64,7 +62,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     return;
   }
   const Time grant_expiry =
-      clock_.ComputeRequestExpiry(gather.lead, gather.lead_boot_id, frame.issue_time);
+      ComputeGrantExpiry(ports_.GetPeers(), gather.lead, gather.lead_boot_id, frame.issue_time);
   // Only a delay that no slew of a clock can explain may shorten the deadline.
   const Time issue_time = BoundIssueTime(peer, frame);
   const Time deadline = issue_time + frame.time_left;

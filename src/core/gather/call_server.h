@@ -17,7 +17,7 @@ namespace coflow {
 
 class CallServer {
  public:
-  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender, GrantClock& clock);
+  CallServer(Ports& ports, RequestRouter& router, MessageSender& sender);
 
   Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
   // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
@@ -64,7 +64,6 @@ class CallServer {
   RequestRouter& router_;
   ServiceTable service_table_;
   MessageSender& sender_;
-  GrantClock& clock_;
   absl::node_hash_map<CallKey, Call> calls_;
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
   absl::btree_map<uint64_t, RunningCall> running_calls_;  // By call id.

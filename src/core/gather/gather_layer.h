@@ -12,10 +12,9 @@ namespace coflow {
 class GatherLayer {
  public:
   explicit GatherLayer(Ports& ports)
-      : clock_(ports.GetServices(), ports.GetPeers()),
-        sender_(ports, clock_),
+      : sender_(ports),
         router_(ports, sender_),
-        server_(ports, router_, sender_, clock_),
+        server_(ports, router_, sender_),
         lead_(ports, router_) {}
 
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request);
@@ -45,7 +44,6 @@ class GatherLayer {
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 
  private:
-  GrantClock clock_;
   MessageSender sender_;
   RequestRouter router_;
   CallServer server_;

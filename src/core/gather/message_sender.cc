@@ -85,9 +85,14 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   if (spec.lead == ports_.GetServices().options.host) {
     expiry = ports_.GetServices().now + kGrantLifetime;
   } else if (peer == spec.lead) {
-    expiry = clock_.ComputeGrantExpiry(peer, spec.lead_boot_id,
-                                       Time(Duration(spec.rank)) - frame.time_left,
-                                       grants_bytes ? found->second.creation_time : Time::min());
+    Peers& peers = ports_.GetPeers();
+    const Time issue_time = Time(Duration(spec.rank)) - frame.time_left;
+    if (grants_bytes)
+      peers.NoteRoundTrip(peer, spec.lead_boot_id, found->second.creation_time, issue_time);
+    expiry = ComputeGrantExpiry(peers, peer, spec.lead_boot_id, issue_time);
+    // Either the frame was delayed, or the lead's clock is slow. A round trip corrects the latter.
+    if (expiry < ports_.GetServices().now + kGrantLifetime / 2)
+      peers.ProbePeer(peer, kGrantLifetime / 2);
     PermitRelaying(frame.key, expiry);
   }
   if (!grants_bytes) return true;

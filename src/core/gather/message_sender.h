@@ -9,7 +9,7 @@
 #include <array>
 #include <map>
 
-#include "core/gather/grant_clock.h"
+#include "core/gather/grant_expiry.h"
 #include "core/transfer/outbound_transfer.h"
 #include "wire/gather_frames.h"
 
@@ -24,7 +24,7 @@ class MessageSender {
     Time creation_time;       // Every GrantFrame for the message is issued later.
   };
 
-  MessageSender(Ports& ports, GrantClock& clock) : ports_(ports), clock_(clock) {}
+  explicit MessageSender(Ports& ports) : ports_(ports) {}
 
   // Returns the message, which is new unless it has been added before.
   Message& Add(CoflowKey key, const CoflowSpec& spec, Time deadline, Status status, HostId receiver,
@@ -63,7 +63,6 @@ class MessageSender {
   Group* FindGroup(CoflowKey key);
 
   Ports& ports_;
-  GrantClock& clock_;
   OutboundEvents events_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Group>> groups_;
   // The most recently demoted gathers. When the first set is full, it replaces the second.

@@ -1,4 +1,10 @@
-// A lower bound on the monotonic clock of one incarnation of a peer.
+// Converts times on the monotonic clock of one incarnation of a peer to this host's clock.
+//
+// The result is an interval. Its end, the *latest* local time, follows from any frame: the frame
+// was sent before it arrived. Its start, the *earliest* local time, needs a round trip: the peer
+// sent its answer after this host sent the question. So only a round trip can move the start
+// forward, and no delay of the peer's frames, however steady, makes an old frame seem recent. See
+// journal/grant-expiry.md.
 #pragma once
 
 #include "core/services.h"
@@ -9,12 +15,6 @@ namespace coflow {
 // to a twelfth in either direction, and (13/12) / (11/12) is 1.182.
 inline constexpr double kClockRateTolerance = 0.182;
 
-// What this host's clock and a peer's showed at nearly the same moment.
-struct ClockSample {
-  Time local_time;
-  Time peer_time;
-};
-
 class PeerClock {
  public:
   // The peer's clock showed `peer_time` at or before `now`. A delayed or replayed sample only gives
@@ -22,9 +22,21 @@ class PeerClock {
   void AddSample(Time now, Time peer_time) {
     // A better sample is not kept for long, so that a step of either clock has no lasting effect.
     constexpr Duration kSampleLifetime = 1s;
+    LimitOffset(now, peer_time);
     if (ConvertToLocalTime(peer_time) <= now && now < sample_time_ + kSampleLifetime) return;
     sample_time_ = now;
     peer_time_ = peer_time;
+  }
+  // The same, for the earliest time only. It is safe for a sample that another host has held.
+  void LimitOffset(Time now, Time peer_time) {
+    if (now > std::exchange(confirmation_time_, now) + kMaxSilence) min_offset_.reset();
+    if (min_offset_) min_offset_ = std::min(*min_offset_, now - peer_time);
+  }
+  // The peer's clock showed `peer_time` between `start_time` and `now`.
+  void AddRoundTrip(Time start_time, Time now, Time peer_time) {
+    AddSample(now, peer_time);
+    min_offset_ =
+        std::max(min_offset_.value_or(Duration::min()), std::min(start_time, now) - peer_time);
   }
 
   // A local time at which the peer's clock has certainly reached `peer_time`, or kNever.
@@ -33,10 +45,21 @@ class PeerClock {
     const Duration distance = peer_time - peer_time_;
     return sample_time_ + distance + Scale(std::chrono::abs(distance), kClockRateTolerance);
   }
+  // A local time before which the peer's clock did not show `peer_time`, if one is known.
+  // Samples are seconds apart, so this assumes equal rates. It is too late by what the peer's clock
+  // has gained since the last sample that was not delayed.
+  [[nodiscard]] std::optional<Time> ConvertToEarliestTime(Time peer_time) const {
+    return min_offset_ ? std::optional(peer_time + *min_offset_) : std::nullopt;
+  }
 
  private:
+  // In this time, clocks that are not being slewed drift apart by at most 50 ms.
+  static constexpr Duration kMaxSilence = 250s;
+
   Time sample_time_ = kNever;
   Time peer_time_;
+  std::optional<Duration> min_offset_;  // Of this host's clock from the peer's.
+  Time confirmation_time_;              // Of the last sample.
 };
 
 }  // namespace coflow

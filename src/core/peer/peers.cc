@@ -32,7 +32,8 @@ Peers::Peer& Peers::GetPeer(HostId peer) {
     entry.boot_id = entry.first_answered_boot_id = services_.options.get_verified_boot_id(peer);
     entry.state = HandshakeState::kEstablished;
     const auto& get_time = services_.options.get_handshake_time;
-    entry.clock_sample = {get_time(services_.options.host), get_time(peer)};
+    const Time local_time = get_time(services_.options.host);
+    entry.clock.AddRoundTrip(local_time, local_time, get_time(peer));
   }
   return entry;
 }
@@ -173,8 +174,9 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
   entry.unanswered_ping_count = 0;
   entry.clock.AddSample(services_.now, frame.sent_time);
-  if (is_fresh && services_.now - frame.ping_time < 100ms) {
-    entry.clock_sample = {services_.now, frame.sent_time};
+  if (is_fresh) {
+    entry.clock.AddRoundTrip(frame.ping_time + Scale(frame.hold_time, 1 - kClockRateTolerance),
+                             services_.now, frame.sent_time);
   }
   if (frame.is_host_duplicated) ReportDuplicateHost(services_.options.host);
   if (frame.ping) HandlePing(origin, *frame.ping);
@@ -194,7 +196,6 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
   entry.last_heard_time = services_.now;
   entry.clock = {};
-  entry.clock_sample.reset();
   // A new nonce keeps this Pong, and any from an earlier incarnation, from counting again.
   entry.nonce = 0;
   services_.environment.AdoptSourceAddress(origin.peer);
@@ -222,6 +223,19 @@ void Peers::ReportDuplicateHost(HostId host) {
 void Peers::NoteClock(HostId peer, BootId boot_id, Time peer_time) {
   Peer& entry = GetPeer(peer);
   if (entry.boot_id == boot_id) entry.clock.AddSample(services_.now, peer_time);
+}
+
+void Peers::NoteRoundTrip(HostId peer, BootId boot_id, Time start_time, Time peer_time) {
+  Peer& entry = GetPeer(peer);
+  if (entry.boot_id == boot_id) entry.clock.AddRoundTrip(start_time, services_.now, peer_time);
+}
+
+std::optional<Time> Peers::ConvertToEarliestTime(HostId peer, BootId boot_id, Time peer_time) {
+  if (boot_id == services_.options.boot_id) return std::min(peer_time, services_.now);
+  Peer& entry = GetPeer(peer);
+  if (entry.boot_id != boot_id) return std::nullopt;
+  entry.clock.LimitOffset(services_.now, peer_time);
+  return entry.clock.ConvertToEarliestTime(peer_time);
 }
 
 Time Peers::ConvertToLocalTime(HostId peer, BootId boot_id, Time peer_time) const {

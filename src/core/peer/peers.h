@@ -56,8 +56,10 @@ class Peers final : private HandshakePacer::Delegate {
   }
   // The clock of incarnation `boot_id` has reached `peer_time`. Ignored unless that is current.
   void NoteClock(HostId peer, BootId boot_id, Time peer_time);
-  // From the current incarnation's latest Pong that returned within 100 ms, if there was one.
-  std::optional<ClockSample> GetClockSample(HostId peer) { return GetPeer(peer).clock_sample; }
+  // The same, if that clock showed `peer_time` no earlier than the local `start_time`.
+  void NoteRoundTrip(HostId peer, BootId boot_id, Time start_time, Time peer_time);
+  // For a `peer_time` that has passed: a local time that is not after it, if one is known.
+  std::optional<Time> ConvertToEarliestTime(HostId peer, BootId boot_id, Time peer_time);
   // A local time at which the clock of `boot_id` has certainly reached `peer_time`; kNever if it is
   // unknown.
   [[nodiscard]] Time ConvertToLocalTime(HostId peer, BootId boot_id, Time peer_time) const;
@@ -84,7 +86,6 @@ class Peers final : private HandshakePacer::Delegate {
     ReplayWindow window;
     Time last_heard_time;
     PeerClock clock;
-    std::optional<ClockSample> clock_sample;
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;

@@ -1,0 +1,23 @@
+// Tells when a lead's grant expires on this host's clock.
+//
+// A grant that seems too old, or whose age is unknown, permits nothing. The sender then only
+// announces its reply. The GrantFrame that answers completes a round trip, which corrects the
+// PeerClock for the lead's later requests too.
+#pragma once
+
+#include "core/peer/peers.h"
+
+namespace coflow {
+
+// A grant permits sending for this long after its issue. So a sender that misses a demotion, or
+// whose lead has crashed, stops using the old priority well within the 200 ms of promise P3.
+inline constexpr Duration kGrantLifetime = 90ms;
+
+// `issue_time` is on the clock of the lead's incarnation `lead_boot_id`.
+inline Time ComputeGrantExpiry(Peers& peers, HostId lead, BootId lead_boot_id, Time issue_time) {
+  const std::optional<Time> local_time =
+      peers.ConvertToEarliestTime(lead, lead_boot_id, issue_time);
+  return local_time ? *local_time + kGrantLifetime : Time::min();
+}
+
+}  // namespace coflow
