@@ -92,6 +92,8 @@ using Callback = std::function<void(Result<T>)>;
 class EventLoop;
 Result<std::shared_ptr<EventLoop>> CreateEventLoop();
 
+inline constexpr Duration kDefaultDrainTimeout = std::chrono::seconds(10);
+
 struct ClientOptions {
   // Null: the client starts an event loop of its own.
   std::shared_ptr<EventLoop> event_loop;
@@ -104,6 +106,9 @@ struct ClientOptions {
   // copied into it. Past it, a new request other than a watch blocks, and fails with
   // kResourceExhausted after reconnect_timeout (in a callback: at once).
   uint64_t max_queued_bytes = 64 << 20;
+  // StopServing and the client's destructor wait this long for the answers to running requests, and
+  // then cancel the rest. With zero they cancel them at once.
+  Duration drain_timeout = kDefaultDrainTimeout;
 };
 
 // Describes a node that runs inside the job's process instead of in coflowd.
@@ -129,8 +134,9 @@ class Client {
                                                        const ClientOptions& options = {});
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  // Unfinished requests fail with kUnavailable before it returns. Flows that the daemon holds keep
-  // running.
+  // Stops every service as StopServing does, or at once if it is called from a callback or a
+  // handler. Unfinished requests then fail with kUnavailable before it returns. Flows that the
+  // daemon holds keep running. An embedded node delivers its last replies before it stops.
   ~Client();
 
   [[nodiscard]] HostId GetHostId() const;
@@ -141,16 +147,18 @@ class Client {
   void RunAt(Time time, std::function<void()> callback);
 
   // Registers `handler` for the requests to `service` on this host, until StopServing or the
-  // client's destruction. The registration is renewed after a daemon restart. Fails with kConflict
-  // if the same user already serves `service` here. Unlike a callback, the handler may block and
-  // may call the blocking methods, and it can run at the same time as callbacks. An exception from
-  // the handler fails the request.
+  // client's destruction. The registration is renewed after a daemon restart. All
+  // registrations of one user for `service` on a host share its requests. Unlike a callback, the
+  // handler may block and may call the blocking methods, and it can run at the same time as
+  // callbacks. An exception from the handler fails the request.
   Result<> Serve(std::string service, ServiceHandler handler, ServeOptions options = {});
   void ServeAsync(std::string service, ServiceHandler handler, ServeOptions options,
                   Callback<> on_result);
-  // Unregisters `service` and cancels its unanswered requests. No further request reaches the
-  // handler. Unless it is called from a callback or a handler, it waits for the running handlers.
-  void StopServing(std::string_view service);
+  // Stops `service` gracefully: new requests go to its other registrations and replicas, and the
+  // running ones are answered. Those that remain after `timeout`, by default
+  // ClientOptions::drain_timeout, are cancelled. Unless it is called from a callback or a handler,
+  // it waits for the answers and for the running handlers.
+  void StopServing(std::string_view service, std::optional<Duration> timeout = std::nullopt);
 
   // Sends a request to each shard, calls `on_reply` for each shard's result as it arrives, and
   // returns the final update, which is complete or missed. An error means that the gather was

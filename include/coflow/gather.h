@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "coflow/types.h"
 
@@ -19,15 +20,21 @@ namespace coflow {
 inline constexpr size_t kMaxServiceNameBytes = 64;
 inline constexpr size_t kMaxShardCount = 16'384;
 inline constexpr size_t kMaxReplicaCount = 8;
-inline constexpr size_t kMaxRequestBytes = 1 << 20;
+inline constexpr size_t kMaxRequestBytes = 1 << 20;       // With its metadata and shard ids.
 inline constexpr size_t kMaxTotalRequestBytes = 8 << 20;  // The sum of `shard_requests`.
 inline constexpr size_t kMaxReplyBytes = 8 << 20;
+inline constexpr size_t kMaxMetadataCount = 64;
+inline constexpr size_t kMaxMetadataBytes = 8 << 10;  // The sum of the keys and the values.
 inline constexpr size_t kMaxAllowedUidCount = 1024;
 inline constexpr size_t kMaxHandlerThreadCount = 1024;
 inline constexpr size_t kMaxConcurrency = 65'536;
 inline constexpr Duration kMaxGatherTimeout = std::chrono::seconds(60);
 // A handler's error message is truncated to this size.
 inline constexpr size_t kMaxShardErrorBytes = 512;
+
+// Key-value pairs that accompany a request, such as a W3C traceparent. They keep their order, and a
+// key may repeat. A key must not be empty; otherwise keys and values are arbitrary bytes.
+using Metadata = std::vector<std::pair<std::string, std::string>>;
 
 class Payload;
 
@@ -73,6 +80,11 @@ class Request {
   [[nodiscard]] const Buffer& GetPayload() const;
   // The index of the requested shard in the caller's `shards`.
   [[nodiscard]] uint32_t GetShardIndex() const;
+  // The id that the caller chose for the shard, or else its index; see GatherOptions::shard_ids.
+  [[nodiscard]] uint64_t GetShardId() const;
+  [[nodiscard]] const Metadata& GetMetadata() const;
+  // The first value of `key`. It stays valid while the request lives.
+  [[nodiscard]] std::optional<std::string_view> FindMetadata(std::string_view key) const;
   // This host's estimate of the gather's deadline, on its own monotonic clock.
   [[nodiscard]] Time GetDeadline() const;
   [[nodiscard]] CoflowId GetCoflowId() const;
@@ -93,7 +105,7 @@ class Request {
   void Fail(Error error) const;
 
  private:
-  friend class Client;
+  friend class ServiceRunner;
   std::shared_ptr<State> state_;
 };
 
@@ -138,6 +150,11 @@ struct GatherOptions {
   // If nonzero, the gather is worth running while this many shards can answer. An overloaded shard
   // is then dropped alone, and the others are awaited until the deadline. Zero means every shard.
   uint32_t required_reply_count = 0;
+  // Reaches every handler. A nested gather also inherits its parent's pairs with other keys.
+  Metadata metadata;
+  // Empty, or one id for each shard, by which a handler that serves several shards can tell them
+  // apart in every gather. Without it, a nested gather inherits an id that its parent was given.
+  std::vector<uint64_t> shard_ids;
 };
 
 // The result of one shard: its verified reply, or the error of the last replica that was tried.

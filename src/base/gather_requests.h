@@ -17,8 +17,8 @@ namespace coflow {
 
 using ReplicaList = absl::InlinedVector<HostId, kMaxReplicaCount>;
 
-// Replies: GatherProgress, up to the one with a terminal status. It is never repeated: a gather
-// ends when the client loses its node.
+// Replies: GatherProgress, up to the one with a terminal status. A gather ends when the client
+// loses its node, except after a notice of kRestartNoticeId.
 struct GatherRequest {
   std::string service;
   std::optional<uint32_t> service_owner_uid;  // Absent: the caller's uid.
@@ -108,6 +108,10 @@ struct CallCancelled {
 
 // The call_id with which ClientSession cancels every call of a service that lost its registration.
 inline constexpr uint64_t kAllCalls = 0;
+
+// A node that stops gracefully sends Done with this request id before it disconnects. It has
+// finished the gathers that it started; the client sends the others to the next incarnation.
+inline constexpr uint64_t kRestartNoticeId = ~uint64_t{0};
 
 // The workers and the queue of one service on this host.
 struct ServiceReport {

@@ -56,9 +56,11 @@ void Client::Impl::Submit(ClientRequest&& request, Callback<T> callback) {
 Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::path& socket_path,
                                                       const ClientOptions& options,
                                                       std::shared_ptr<LocalNode> local_node) {
-  if (options.reconnect_timeout < Duration::zero() || options.reconnect_timeout > kMaxTimeout) {
-    return MakeError(ErrorCode::kInvalidArgument, "reconnect_timeout must be 0 to 24 h, got {} ns",
-                     options.reconnect_timeout.count());
+  for (const auto& [name, timeout] : {std::pair("reconnect_timeout", options.reconnect_timeout),
+                                      std::pair("drain_timeout", options.drain_timeout)}) {
+    if (timeout >= Duration::zero() && timeout <= kMaxTimeout) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "{} must be 0 to 24 h, got {} ns", name,
+                     timeout.count());
   }
   if (options.event_loop->GetDispatcher()->IsInherited()) return tl::unexpected(MakeForkError());
   auto connection =
@@ -66,6 +68,7 @@ Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::pat
   if (!connection) return tl::unexpected(connection.error());
   auto impl = std::make_unique<Impl>();
   impl->event_loop = options.event_loop;
+  impl->drain_timeout = options.drain_timeout;
   impl->local_node = std::move(local_node);
   impl->connection = std::move(*connection);
   return std::unique_ptr<Client>(new Client(std::move(impl)));
@@ -87,9 +90,7 @@ Client::~Client() {
     std::ignore = impl_.release();
     return;
   }
-  impl_->connection->Close();  // It ends the calls in which a handler may be blocked.
-  impl_->StopServices(std::nullopt);
-  if (impl_->local_node) impl_->local_node->Stop();
+  impl_->Close();
 }
 
 void Client::RunAt(Time time, std::function<void()> callback) {

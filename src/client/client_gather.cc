@@ -70,6 +70,18 @@ class GatherObserver {
   bool has_failed_ = false;
 };
 
+// A callback or a handler would wait for itself.
+bool CanWaitForHandlers() {
+  return !EventDispatcher::IsInCallback() && !EventDispatcher::IsInBlockingTask();
+}
+
+// If this thread may wait, it returns once the node can read every answer.
+void DrainServices(std::span<const std::shared_ptr<ServiceRunner>> runners, Time deadline) {
+  for (const auto& runner : runners) runner->Retire(deadline);
+  if (!CanWaitForHandlers()) return;
+  for (const auto& runner : runners) runner->WaitUntilDrained(deadline);
+}
+
 Duration ComputeGatherTimeout(const GatherOptions& options, Time now) {
   if (options.parent == nullptr) return options.timeout;
   const Duration time_left = options.parent->GetDeadline() - now;
@@ -78,17 +90,7 @@ Duration ComputeGatherTimeout(const GatherOptions& options, Time now) {
   return options.timeout == Duration::zero() ? limit : std::min(options.timeout, limit);
 }
 
-// Checks what a GatherRequest, which has one list for both kinds of request, cannot show.
-Result<> ValidateShardRequests(const GatherOptions& options) {
-  if (options.shard_requests.empty()) return {};
-  if (!options.request.GetBytes().empty()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "request must be empty if shard_requests is not, got {} bytes",
-                     options.request.GetBytes().size());
-  }
-  return ValidateShardRequestCount(options.shard_requests.size(), options.shards.size());
-}
-
+// Leaves `requests` empty.
 GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
   const Duration timeout = ComputeGatherTimeout(options, now);
   // An invalid timeout is refused later, and must not overflow here.
@@ -105,10 +107,6 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
   for (const std::vector<HostId>& replicas : options.shards) {
     request.shards.emplace_back(replicas.begin(), replicas.end());
   }
-  const std::span buffers = options.shard_requests.empty() ? std::span(&options.request, 1)
-                                                           : std::span(options.shard_requests);
-  std::ranges::transform(buffers, std::back_inserter(request.requests),
-                         BufferConverter::GetPayload);
   return request;
 }
 
@@ -130,16 +128,20 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
   GatherRequest request = BuildGatherRequest(options, Clock::now());
   GatherObserver observer(request, connection->GetDispatcher().GetNotifier(), std::move(on_reply),
                           std::move(on_update));
-  if (auto valid = ValidateShardRequests(options); !valid) {
-    connection->Reject(std::move(observer), std::move(valid.error()));
+  const RequestHeader no_parent;
+  auto payloads = EncodeRequests(
+      options, options.parent != nullptr ? ServiceRunner::GetHeader(*options.parent) : no_parent);
+  if (!payloads) {
+    connection->Reject(std::move(observer), std::move(payloads.error()));
     return {};
   }
+  request.requests = std::move(*payloads);
   auto is_cancelled = observer.GetCancelFlag();
   const uint64_t request_id = connection->Submit(std::move(request), std::move(observer));
   const auto cancel = [weak_connection = std::weak_ptr(connection), request_id,
                        is_cancelled = std::move(is_cancelled)] {
     if (is_cancelled->exchange(true)) return;
-    if (const auto owner = weak_connection.lock()) owner->Stop(request_id);
+    if (const auto owner = weak_connection.lock()) owner->Continue(request_id, StopRequest{});
   };
   if (options.parent != nullptr) options.parent->AddCancelCallback(cancel);
   return GatherHandle(cancel);
@@ -153,41 +155,60 @@ Result<> Client::Serve(std::string service, ServiceHandler handler, ServeOptions
 
 void Client::ServeAsync(std::string service, ServiceHandler handler, ServeOptions options,
                         Callback<> on_result) {
-  const uint32_t thread_count = options.thread_count;
-  ServeRequest request{service, std::move(options)};
-  auto threads = Validate(request).and_then([&]() -> Result<ThreadReservation> {
-    if (!handler) return MakeError(ErrorCode::kInvalidArgument, "handler must not be null");
-    return impl_->event_loop->ReserveThreads(thread_count);
-  });
-  const auto state =
-      std::make_shared<ServiceRunner>(impl_->connection, std::move(handler), thread_count,
-                                      threads.value_or(nullptr), std::move(on_result));
-  ReplyHandler on_reply = std::bind_front(&ServiceRunner::HandleReply, state);
-  if (!threads) return impl_->connection->Reject(std::move(on_reply), std::move(threads.error()));
-  const std::lock_guard lock(impl_->services_mutex);
-  std::erase_if(impl_->services,
-                [](const auto& entry) { return entry.second.service->IsStopped(); });
-  const uint64_t request_id = impl_->connection->Submit(std::move(request), std::move(on_reply));
-  impl_->services.emplace(std::move(service), Impl::Registration{state, request_id});
+  impl_->StartService({std::move(service), std::move(options)}, {.handler = std::move(handler)},
+                      std::move(on_result));
 }
 
-void Client::StopServing(std::string_view service) { impl_->StopServices(service); }
-
-void Client::Impl::StopServices(std::optional<std::string_view> name) {
-  if (connection->GetDispatcher().IsInherited()) return;
-  std::vector<std::shared_ptr<ServiceRunner>> stopped_services;
-  {
-    const std::lock_guard lock(services_mutex);
-    auto [entry, end] =
-        name ? services.equal_range(*name) : std::pair(services.begin(), services.end());
-    for (; entry != end; entry = services.erase(entry)) {
-      connection->Stop(entry->second.request_id);
-      stopped_services.push_back(std::move(entry->second.service));
-    }
+std::shared_ptr<ServiceRunner> Client::Impl::StartService(ServeRequest request,
+                                                          ServiceWorkers workers,
+                                                          Callback<> on_result) {
+  auto threads = Validate(request).and_then([&]() -> Result<ThreadReservation> {
+    if (workers.on_ready) return nullptr;
+    if (!workers.handler) return MakeError(ErrorCode::kInvalidArgument, "handler must not be null");
+    return event_loop->ReserveThreads(request.options.thread_count);
+  });
+  auto runner = std::make_shared<ServiceRunner>(connection, std::move(workers), request.options,
+                                                threads.value_or(nullptr), std::move(on_result));
+  if (!threads) {
+    connection->Reject(std::bind_front(&ServiceRunner::HandleReply, runner),
+                       std::move(threads.error()));
+    return runner;
   }
-  for (const auto& service : stopped_services) service->Stop();
-  if (EventDispatcher::IsInCallback() || EventDispatcher::IsInBlockingTask()) return;
-  for (const auto& service : stopped_services) service->WaitForHandlers();
+  const std::lock_guard lock(services_mutex);
+  std::erase_if(services, [](const auto& entry) { return entry.second->HasEnded(); });
+  services.emplace(request.service, runner);
+  runner->Register(std::move(request));
+  return runner;
+}
+
+void Client::StopServing(std::string_view service, std::optional<Duration> timeout) {
+  if (impl_->connection->GetDispatcher().IsInherited()) return;
+  const auto runners = impl_->ListServices(service);
+  DrainServices(runners, Clock::now() + std::clamp(timeout.value_or(impl_->drain_timeout),
+                                                   Duration::zero(), kMaxTimeout));
+  if (!CanWaitForHandlers()) return;
+  for (const auto& runner : runners) runner->WaitForHandlers();
+}
+
+std::vector<std::shared_ptr<ServiceRunner>> Client::Impl::ListServices(
+    std::optional<std::string_view> name) {
+  std::vector<std::shared_ptr<ServiceRunner>> runners;
+  const std::lock_guard lock(services_mutex);
+  auto [entry, end] =
+      name ? services.equal_range(*name) : std::pair(services.begin(), services.end());
+  for (; entry != end; ++entry) runners.push_back(entry->second);
+  return runners;
+}
+
+void Client::Impl::Close() {
+  const auto runners = ListServices(std::nullopt);
+  const Time drain_deadline = Clock::now() + (CanWaitForHandlers() ? drain_timeout : Duration());
+  DrainServices(runners, drain_deadline);
+  connection->Close();  // It ends the calls in which a handler may be blocked.
+  if (CanWaitForHandlers()) {
+    for (const auto& runner : runners) runner->WaitForHandlers();
+  }
+  if (local_node) local_node->Stop(drain_deadline);
 }
 
 }  // namespace coflow

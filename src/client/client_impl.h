@@ -3,11 +3,9 @@
 
 #include <map>
 
-#include "client/connection.h"
+#include "client/service_runner.h"
 
 namespace coflow {
-
-class ServiceRunner;
 
 // Calls `start` with a callback that must run exactly once, and returns its result.
 template <typename T, typename Start>
@@ -28,11 +26,6 @@ Result<T> WaitForResult(Start start) {
 }
 
 struct Client::Impl {
-  struct Registration {
-    std::shared_ptr<ServiceRunner> service;
-    uint64_t request_id = 0;
-  };
-
   // `options.event_loop` must not be null. With a `local_node`, `socket_path` is not used.
   static Result<std::unique_ptr<Client>> Connect(const std::filesystem::path& socket_path,
                                                  const ClientOptions& options,
@@ -45,15 +38,21 @@ struct Client::Impl {
     return WaitForResult<T>(
         [&](Callback<T> callback) { Submit(std::move(request), std::move(callback)); });
   }
-  // Stops the services that are named `name`, or all of them.
-  void StopServices(std::optional<std::string_view> name);
+  // For a language binding that runs a service's calls on its own threads.
+  static Impl& Get(Client& client) { return *client.impl_; }
+  std::shared_ptr<ServiceRunner> StartService(ServeRequest request, ServiceWorkers workers,
+                                              Callback<> on_result);
+  // The registrations that are named `name`, or all of them.
+  std::vector<std::shared_ptr<ServiceRunner>> ListServices(std::optional<std::string_view> name);
+  // Drains the services, ends the connection and stops an embedded node.
+  void Close();
 
   std::shared_ptr<EventLoop> event_loop;
   std::shared_ptr<LocalNode> local_node;  // Null for a client of coflowd.
   std::shared_ptr<DaemonConnection> connection;
+  Duration drain_timeout{};
   std::mutex services_mutex;
-  // A name occurs again while the node has yet to refuse its second registration.
-  std::multimap<std::string, Registration, std::less<>> services;
+  std::multimap<std::string, std::shared_ptr<ServiceRunner>, std::less<>> services;
 };
 
 }  // namespace coflow

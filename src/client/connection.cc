@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(40);
+// Gathers wait for a daemon that has announced its restart, so the delay grows more slowly.
+constexpr Duration kRestartDelayIncrement = std::chrono::microseconds(50);
 // Each verifies the large flows of one Read.
 constexpr size_t kMaxVerifierCount = 8;
 // A thread polls for capacity, because a condition variable would need a mutex.
@@ -171,9 +173,10 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
   const auto standby_timer = PrepareNotice(now, request, handler);
   const bool is_local = local_node_ && IsGatherMessage(request);
   const bool has_writer = !is_local && TryAcquireWriter();
-  // The session decides whether the node needs a StopRequest.
+  // The session must see a StopRequest or a RetireRequest, and decides whether the node needs it.
   const bool is_direct = (is_local || has_writer) && is_connected_ && backlog_bytes_ == 0 &&
-                         !std::holds_alternative<StopRequest>(request);
+                         !std::holds_alternative<StopRequest>(request) &&
+                         !std::holds_alternative<RetireRequest>(request);
   if (!is_direct) backlog_bytes_ += EstimateBufferedBytes(request);
   if (is_direct && has_writer) WriteRequest(request_id, request);
   if (is_direct && is_local) {
@@ -236,7 +239,15 @@ Result<> DaemonConnection::ReserveCapacity(const ClientRequest& request) {
                    "the client has max_request_count ({}) unfinished requests", max_request_count_);
 }
 
+void DaemonConnection::WaitUntilWritten(Time deadline) const {
+  while (is_connected_ && (backlog_bytes_ != 0 || is_writer_taken_ || !is_writer_empty_) &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(kCapacityPollInterval);
+  }
+}
+
 void DaemonConnection::ReleaseWriter() {
+  is_writer_empty_ = writer_.GetQueuedBytes() == 0;
   buffered_bytes_ = writer_.GetBufferedBytes();
   is_writer_taken_ = false;
   if (is_write_needed_) ScheduleDelivery();
@@ -377,7 +388,10 @@ void DaemonConnection::DetachSocket() {
   reads_.clear();  // They are repeated.
   ClearBacklog();
   ResetWriter();
-  reconnect_delay_ = std::clamp(reconnect_delay_ * 2, kMinReconnectDelay, kMaxReconnectDelay);
+  const Duration increment =
+      session_.IsNodeRestarting() ? kRestartDelayIncrement : reconnect_delay_;
+  reconnect_delay_ =
+      std::clamp(reconnect_delay_ + increment, kMinReconnectDelay, kMaxReconnectDelay);
   reconnect_time_ = now + reconnect_delay_;
 }
 

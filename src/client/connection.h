@@ -33,9 +33,12 @@ class DaemonConnection final : public EventHandler,
 
   // Returns the id of the request.
   uint64_t Submit(ClientRequest request, ReplyHandler handler);
-  // These two never block. See ClientSession.
-  void Answer(AnswerRequest answer) { Transmit(0, std::move(answer), nullptr); }
-  void Stop(uint64_t request_id) { Transmit(request_id, StopRequest{}, nullptr); }
+  // Sends a request for which IsContinuation holds. It never blocks.
+  void Continue(uint64_t request_id, ClientRequest request) {
+    Transmit(request_id, std::move(request), nullptr);
+  }
+  // Blocks until the socket has taken every request, the connection is lost, or `deadline`.
+  void WaitUntilWritten(Time deadline) const;
   void RunAt(Time time, std::function<void()> callback);
   // Calls `handler` with `error` on the loop's thread.
   void Reject(ReplyHandler handler, Error error);
@@ -129,6 +132,7 @@ class DaemonConnection final : public EventHandler,
   std::atomic<uint64_t> backlog_bytes_ = 0;
   std::atomic<uint64_t> buffered_bytes_ = 0;
   std::atomic<bool> is_writer_taken_ = false;
+  std::atomic<bool> is_writer_empty_ = true;   // When it was last released.
   std::atomic<bool> is_write_needed_ = false;  // From the loop's thread.
   std::atomic<bool> is_delivery_scheduled_ = false;
   std::atomic<Time> timer_time_ = kNever;  // Written only by the loop's thread.

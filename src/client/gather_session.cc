@@ -3,19 +3,21 @@
 namespace coflow {
 namespace {
 
-// A renewal is refused while another connection, such as this client's previous one, has the name.
+// A renewal is refused while the user is at a limit, to which the previous connection may count.
 constexpr Duration kRenewalRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
-void GatherSession::StartGather(Time now, uint64_t request_id, const ClientRequest& request,
+void GatherSession::StartGather(Time now, uint64_t request_id, ClientRequest request,
                                 Time notice_time, ReplyHandler handler) {
+  GatherView view(std::get<GatherRequest>(request));
   auto gather = std::make_unique<Gather>(
-      Gather{GatherView(std::get<GatherRequest>(request)), ShareHandler(std::move(handler))});
+      Gather{std::move(view), std::move(request), ShareHandler(std::move(handler))});
   const auto position = gathers_.emplace(request_id, std::move(gather)).first;
-  if (!is_connected_) return EndGather(now, position, MissReason::kNodeLost);
+  if (!is_connected_ && !is_node_restarting_)
+    return EndGather(now, position, MissReason::kNodeLost);
   SetTimer(request_id, position->second->timeout, notice_time);
-  transport_.SendRequest(request_id, request);
+  if (is_connected_) transport_.SendRequest(request_id, position->second->request);
 }
 
 void GatherSession::StartService(Time now, uint64_t request_id, ClientRequest request,
@@ -24,6 +26,14 @@ void GatherSession::StartService(Time now, uint64_t request_id, ClientRequest re
   service = {std::move(request), ShareHandler(std::move(handler))};
   if (is_connected_) return transport_.SendRequest(request_id, service.request);
   SetTimer(request_id, service.timeout, now + reconnect_timeout_);
+}
+
+void GatherSession::Retire(uint64_t request_id) {
+  const auto position = services_.find(request_id);
+  if (position == services_.end()) return;
+  position->second.is_retired = true;
+  SetTimer(request_id, position->second.timeout, kNever);
+  if (is_connected_) transport_.SendRequest(request_id, RetireRequest{});
 }
 
 void GatherSession::Stop(Time now, uint64_t request_id) {
@@ -39,15 +49,25 @@ void GatherSession::Stop(Time now, uint64_t request_id) {
 
 void GatherSession::HandleConnect() {
   is_connected_ = true;
+  is_node_restarting_ = false;
+  // A gather may need a service of this client.
   for (auto& [request_id, service] : services_) {
     SetTimer(request_id, service.timeout, kNever);
-    transport_.SendRequest(request_id, service.request);
+    if (!service.is_retired) transport_.SendRequest(request_id, service.request);
   }
+  for (const auto& [request_id, gather] : gathers_)
+    transport_.SendRequest(request_id, gather->request);
 }
 
 void GatherSession::HandleDisconnect(Time now) {
   is_connected_ = false;
-  while (!gathers_.empty()) EndGather(now, gathers_.begin(), MissReason::kNodeLost);
+  for (auto position = gathers_.begin(); position != gathers_.end();) {
+    const uint64_t request_id = position->first;
+    if (!is_node_restarting_ || position->second->view.HasResults()) {
+      EndGather(now, position, MissReason::kNodeLost);
+    }
+    position = gathers_.upper_bound(request_id);
+  }
   for (auto& [request_id, service] : services_) {
     if (service.was_registered) {
       deliveries_.push_back({service.handler, CallCancelled{kAllCalls}});
@@ -58,6 +78,10 @@ void GatherSession::HandleDisconnect(Time now) {
 }
 
 void GatherSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) {
+  if (request_id == kRestartNoticeId) {
+    is_node_restarting_ = true;
+    return;
+  }
   if (const auto service = services_.find(request_id); service != services_.end()) {
     return HandleServiceReply(now, service, std::move(reply));
   }
@@ -118,7 +142,9 @@ void GatherSession::Poll(Time now) {
 // The node ends a gather at the deadline too, so it needs no StopRequest.
 void GatherSession::HandleGatherTimeout(Time now, GatherMap::iterator position) {
   Gather& gather = *position->second;
-  if (now >= gather.view.GetDeadline()) return EndGather(now, position, MissReason::kDeadline);
+  if (now >= gather.view.GetDeadline()) {
+    return EndGather(now, position, is_connected_ ? MissReason::kDeadline : MissReason::kNodeLost);
+  }
   SetTimer(position->first, gather.timeout, gather.view.GetDeadline());
   if (auto notice = gather.view.RaiseNotice(now)) {
     deliveries_.push_back({gather.handler, GatherProgress{.update = std::move(notice)}});
@@ -132,7 +158,7 @@ void GatherSession::HandleServiceTimeout(ServiceMap::iterator position) {
                          MakeUnreachableError(ErrorCode::kUnavailable, reconnect_timeout_));
   }
   SetTimer(request_id, service.timeout, kNever);
-  if (is_connected_) transport_.SendRequest(request_id, service.request);
+  if (is_connected_ && !service.is_retired) transport_.SendRequest(request_id, service.request);
 }
 
 void GatherSession::EndGather(Time now, GatherMap::iterator position, MissReason reason) {

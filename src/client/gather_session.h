@@ -3,6 +3,9 @@
 // The handler of a GatherRequest gets GatherProgress up to a terminal status, or an Error if the
 // node refuses the gather. The handler of a ServeRequest gets Done or an Error once, and after Done
 // any number of ServiceCall and CallCancelled.
+//
+// A gather ends when the connection does, unless the node has announced a restart. Gathers without
+// a result, and new ones, then wait for the next connection.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -21,9 +24,10 @@ class GatherSession {
       : reconnect_timeout_(reconnect_timeout), transport_(transport), deliveries_(deliveries) {}
 
   // Unless the gather is demoted or has ended by `notice_time`, its caller is warned then.
-  void StartGather(Time now, uint64_t request_id, const ClientRequest& request, Time notice_time,
+  void StartGather(Time now, uint64_t request_id, ClientRequest request, Time notice_time,
                    ReplyHandler handler);
   void StartService(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
+  void Retire(uint64_t request_id);
   // The remaining methods are those of ClientSession.
   void Stop(Time now, uint64_t request_id);
   void HandleConnect();
@@ -35,11 +39,13 @@ class GatherSession {
   [[nodiscard]] Time GetNextTimeout() const {
     return timers_.empty() ? kNever : timers_.begin()->first;
   }
+  [[nodiscard]] bool IsNodeRestarting() const { return is_node_restarting_; }
   [[nodiscard]] size_t GetRequestCount() const { return gathers_.size() + services_.size(); }
 
  private:
   struct Gather {
     GatherView view;
+    ClientRequest request;
     ReplyHandler handler;
     Time timeout = kNever;  // First the notice time, then the deadline.
   };
@@ -47,6 +53,7 @@ class GatherSession {
     ClientRequest request;
     ReplyHandler handler;
     bool was_registered = false;
+    bool is_retired = false;  // It is not renewed.
     // Before the first registration, when it fails; later, when a refused renewal is repeated.
     Time timeout = kNever;
   };
@@ -67,6 +74,7 @@ class GatherSession {
   SessionTransport& transport_;
   std::vector<Delivery>& deliveries_;
   bool is_connected_ = false;
+  bool is_node_restarting_ = false;  // From its announcement to the next connection.
   GatherMap gathers_;
   ServiceMap services_;
   absl::btree_set<std::pair<Time, uint64_t>> timers_;

@@ -4,12 +4,12 @@ namespace coflow {
 
 GatherView::GatherView(const GatherRequest& request)
     : shards_(request.shards.size(), ShardState::kAbsent),
-      required_reply_count_(request.min_reply_count != 0 ? request.min_reply_count
-                                                         : request.shards.size()),
+      enough_reply_count_(request.min_reply_count != 0 ? request.min_reply_count
+                                                       : request.shards.size()),
       state_{.deadline = request.deadline} {}
 
 bool GatherView::HasEnoughResults() const {
-  return state_.reply_count >= required_reply_count_ || result_count_ == shards_.size();
+  return state_.reply_count >= enough_reply_count_ || result_count_ == shards_.size();
 }
 
 bool GatherView::AcceptResult(const ShardResult& result) {
@@ -27,7 +27,7 @@ std::optional<GatherUpdate> GatherView::CheckCompletion(Time now) {
   if (HasEnded()) return std::nullopt;
   if (now >= state_.deadline) return DecideMissed(MissReason::kDeadline);
   if (!HasEnoughResults()) return std::nullopt;
-  if (state_.reply_count < required_reply_count_) return DecideMissed(MissReason::kShardFailed);
+  if (state_.reply_count < enough_reply_count_) return DecideMissed(MissReason::kShardFailed);
   if (state_.reply_count < shards_.size()) return DecideMissed(MissReason::kEnoughReplies);
   state_.status = Status::kComplete;
   state_.at_risk = false;

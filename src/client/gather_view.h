@@ -27,6 +27,7 @@ class GatherView {
   std::optional<GatherUpdate> RaiseNotice(Time now);
 
   [[nodiscard]] bool HasEnded() const { return IsTerminal(state_.status); }
+  [[nodiscard]] bool HasResults() const { return result_count_ > 0; }
   [[nodiscard]] Time GetDeadline() const { return state_.deadline; }
 
  private:
@@ -36,7 +37,7 @@ class GatherView {
   enum class ShardState : uint8_t { kAbsent, kReplied, kFailed };
 
   std::vector<ShardState> shards_;
-  uint32_t required_reply_count_;
+  uint32_t enough_reply_count_;
   uint32_t result_count_ = 0;
   GatherUpdate state_;
 };

@@ -26,8 +26,9 @@ class LocalNode {
   // Has the node handle the queued requests, on this thread if that saves a wake-up. Never waits.
   virtual void Flush() = 0;
   virtual std::vector<HostInfo> ListHosts() = 0;
-  // Makes the node's state durable and closes its sockets and files.
-  virtual void Stop() = 0;
+  // Finishes the node's gathers and calls, for which it waits until `drain_deadline`. Then makes
+  // its state durable and closes its sockets and files.
+  virtual void Stop(Time drain_deadline) = 0;
 };
 
 }  // namespace coflow

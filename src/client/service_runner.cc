@@ -5,10 +5,11 @@
 namespace coflow {
 
 struct Request::State {
-  State(std::shared_ptr<ServiceRunner> owner, ServiceCall call)
+  State(std::shared_ptr<ServiceRunner> owner, ServiceCall service_call)
       : service(std::move(owner)),
-        payload(BufferConverter::MakeBuffer(std::exchange(call.payload, nullptr))),
-        header(std::move(call)) {}
+        header(ExtractRequestHeader(service_call.payload, service_call.shard_index)),
+        payload(BufferConverter::MakeBuffer(std::exchange(service_call.payload, nullptr))),
+        call(std::move(service_call)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
@@ -19,29 +20,41 @@ struct Request::State {
                                            "the handler destroyed the request without an answer"));
   }
 
-  [[nodiscard]] bool IsCancelled() const { return is_cancelled || Clock::now() >= header.deadline; }
+  [[nodiscard]] bool IsCancelled() const { return is_cancelled || Clock::now() >= call.deadline; }
 
   const std::shared_ptr<ServiceRunner> service;
+  const Result<RequestHeader> header;  // A request with an error never reaches the handler.
   const Buffer payload;
-  const ServiceCall header;
+  const ServiceCall call;
   Time start_time;
   // The service's mutex guards changes of the following.
   std::atomic<bool> is_cancelled = false;
+  bool holds_worker = false;
   bool is_answered = false;
   std::vector<std::function<void()>> cancel_callbacks;
 };
 
 const Buffer& Request::GetPayload() const { return state_->payload; }
 
-uint32_t Request::GetShardIndex() const { return state_->header.shard_index; }
+uint32_t Request::GetShardIndex() const { return state_->call.shard_index; }
 
-Time Request::GetDeadline() const { return state_->header.deadline; }
+uint64_t Request::GetShardId() const { return state_->header->shard_id.value_or(GetShardIndex()); }
 
-CoflowId Request::GetCoflowId() const { return state_->header.coflow_id; }
+const Metadata& Request::GetMetadata() const { return state_->header->metadata; }
 
-HostId Request::GetCallerHost() const { return state_->header.caller_host; }
+std::optional<std::string_view> Request::FindMetadata(std::string_view key) const {
+  const auto pair = std::ranges::find(GetMetadata(), key, &Metadata::value_type::first);
+  if (pair == GetMetadata().end()) return std::nullopt;
+  return pair->second;
+}
 
-uint32_t Request::GetCallerUid() const { return state_->header.caller_uid; }
+Time Request::GetDeadline() const { return state_->call.deadline; }
+
+CoflowId Request::GetCoflowId() const { return state_->call.coflow_id; }
+
+HostId Request::GetCallerHost() const { return state_->call.caller_host; }
+
+uint32_t Request::GetCallerUid() const { return state_->call.caller_uid; }
 
 bool Request::IsCancelled() const { return state_->IsCancelled(); }
 
@@ -55,6 +68,17 @@ void Request::Reply(const Buffer& payload) const {
 
 void Request::Fail(Error error) const {
   state_->service->Answer(*state_, tl::unexpected(std::move(error)));
+}
+
+uint64_t ServiceRunner::GetCallId(const Request& request) { return request.state_->call.call_id; }
+
+const RequestHeader& ServiceRunner::GetHeader(const Request& request) {
+  return *request.state_->header;
+}
+
+void ServiceRunner::Register(ServeRequest request) {
+  request_id_ = connection_->Submit(
+      std::move(request), std::bind_front(&ServiceRunner::HandleReply, shared_from_this()));
 }
 
 void ServiceRunner::HandleReply(NodeReply reply) {
@@ -71,28 +95,37 @@ void ServiceRunner::HandleReply(NodeReply reply) {
 
 void ServiceRunner::EnqueueCall(ServiceCall call) {
   const std::lock_guard lock(mutex_);
-  // The node fails the unanswered calls of a service when it is unregistered.
-  if (is_stopped_) return;
-  const uint64_t call_id = call.call_id;
-  const auto [position, is_new] = queue_.try_emplace(call_id);
+  // The node takes back the unanswered calls of a registration that ends.
+  if (IsStopped()) return;
+  const auto [position, is_new] = unanswered_calls_.try_emplace(call.call_id);
   if (!is_new) return;
-  position->second = std::make_shared<Request::State>(shared_from_this(), std::move(call));
-  unanswered_calls_[call_id] = position->second.get();
+  queue_.push_back(std::make_shared<Request::State>(shared_from_this(), std::move(call)));
+  position->second = queue_.back().get();
+  WakeWorker();
+}
+
+void ServiceRunner::WakeWorker() {
+  if (!CanStartCall()) return;
+  if (on_ready_) return on_ready_();
   if (runner_count_ == thread_count_) return;
   ++runner_count_;
-  connection_->GetDispatcher().StartBlockingTask(shared_from_this());
+  EventDispatcher& dispatcher = connection_->GetDispatcher();
+  if (dispatcher.IsCurrentThread()) return dispatcher.StartBlockingTask(shared_from_this());
+  dispatcher.Post([&dispatcher, self = shared_from_this()] { dispatcher.StartBlockingTask(self); });
 }
 
 void ServiceRunner::CancelCalls(uint64_t call_id) {
   std::vector<std::function<void()>> callbacks;
   std::vector<std::shared_ptr<Request::State>> dequeued_calls;  // Their destructors answer them.
-  const auto cancel = [&](Request::State& call) {
-    call.is_cancelled = true;
-    if (auto queued = queue_.extract(call.header.call_id)) {
-      call.start_time = Clock::now();
-      dequeued_calls.push_back(std::move(queued.mapped()));
-    }
-    std::ranges::move(std::exchange(call.cancel_callbacks, {}), std::back_inserter(callbacks));
+  const auto cancel = [&](Request::State& request) {
+    request.is_cancelled = true;
+    std::ranges::move(std::exchange(request.cancel_callbacks, {}), std::back_inserter(callbacks));
+    if (request.holds_worker) return;
+    const auto queued = std::ranges::find(queue_, &request, &std::shared_ptr<Request::State>::get);
+    if (queued == queue_.end()) return;
+    request.start_time = Clock::now();
+    dequeued_calls.push_back(std::move(*queued));
+    queue_.erase(queued);
   };
   std::unique_lock lock(mutex_);
   if (call_id == kAllCalls) {
@@ -102,6 +135,7 @@ void ServiceRunner::CancelCalls(uint64_t call_id) {
   }
   lock.unlock();
   for (const auto& callback : callbacks) callback();
+  StopIfDrained();
 }
 
 void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()> callback) {
@@ -112,73 +146,143 @@ void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()
   callback();
 }
 
+std::optional<Request> ServiceRunner::TakeRequest() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (!CanStartCall()) return std::nullopt;
+    std::shared_ptr<Request::State> request = std::move(queue_.front());
+    queue_.pop_front();
+    request->holds_worker = true;
+    ++started_count_;
+    lock.unlock();
+    request->start_time = Clock::now();
+    if (!request->header) {
+      Answer(*request, tl::unexpected(request->header.error()));
+    } else if (!request->is_cancelled && request->start_time < request->call.deadline) {
+      return Request(std::move(request));
+    }
+  }
+}
+
+void ServiceRunner::FinishHandler(uint64_t call_id) {
+  if (concurrency_ != 0) return;
+  std::unique_lock lock(mutex_);
+  if (!unanswered_calls_.contains(call_id)) return;
+  lock.unlock();
+  connection_->Continue(0, DeferRequest{call_id});
+}
+
 void ServiceRunner::Run() {
   std::unique_lock lock(mutex_);
-  while (!queue_.empty()) {
-    std::shared_ptr<Request::State> call = std::move(queue_.extract(queue_.begin()).mapped());
+  while (CanStartCall()) {
     lock.unlock();
-    RunHandler(call);
-    call.reset();
+    if (std::optional<Request> request = TakeRequest()) {
+      const uint64_t call_id = GetCallId(*request);
+      RunHandler(std::move(*request));
+      FinishHandler(call_id);
+    }
     lock.lock();
   }
   --runner_count_;
   DestroyHandlerIfIdle(lock);
 }
 
-void ServiceRunner::RunHandler(const std::shared_ptr<Request::State>& call) try {
-  call->start_time = Clock::now();
-  if (is_stopped_) {
-    Answer(*call, MakeError(ErrorCode::kUnavailable, "the service has stopped"));
-  } else if (!call->is_cancelled && call->start_time < call->header.deadline) {
-    handler_(Request(call));
-  }
+// NOLINTNEXTLINE(performance-unnecessary-value-param): destroying the last copy answers the call.
+void ServiceRunner::RunHandler(Request request) try {
+  handler_(request);
 } catch (const std::exception& error) {
-  Answer(*call,
-         MakeError(ErrorCode::kInternal, "the handler threw an exception: {}", error.what()));
+  request.Fail(
+      MakeError(ErrorCode::kInternal, "the handler threw an exception: {}", error.what()).value());
 }
 
 void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {
   std::vector<std::function<void()>> cancel_callbacks;  // Destroyed without the mutex.
-  {
-    const std::lock_guard lock(mutex_);
-    if (std::exchange(call.is_answered, true)) return;
-    cancel_callbacks.swap(call.cancel_callbacks);
-    unanswered_calls_.erase(call.header.call_id);
-  }
+  std::unique_lock lock(mutex_);
+  if (std::exchange(call.is_answered, true)) return;
+  cancel_callbacks.swap(call.cancel_callbacks);
+  unanswered_calls_.erase(call.call.call_id);
+  if (call.holds_worker) --started_count_;
+  if (concurrency_ != 0) WakeWorker();
+  ++sending_count_;
+  lock.unlock();
+  SendAnswer(call, std::move(result));
+  --sending_count_;
+  StopIfDrained();
+}
+
+void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> result) const {
   if (!result) {
     Error& error = result.error();
     error.message.resize(std::min(error.message.size(), kMaxShardErrorBytes));
     if (!IsValid(error.code)) error.code = ErrorCode::kInternal;
   }
-  AnswerRequest answer{.call_id = call.header.call_id,
+  AnswerRequest answer{.call_id = call.call.call_id,
                        .start_time = call.start_time,
                        .result = std::move(result),
                        .end_time = Clock::now()};
   if (auto valid = Validate(answer); !valid) answer.result = tl::unexpected(valid.error());
   if (answer.result) answer.checksum = ComputeChecksum((*answer.result)->GetResidentBytes());
-  connection_->Answer(std::move(answer));
+  connection_->Continue(0, std::move(answer));
+}
+
+void ServiceRunner::Retire(Time deadline) {
+  if (deadline <= Clock::now()) return Stop();
+  auto expected = ServiceState::kServing;
+  if (state_.compare_exchange_strong(expected, ServiceState::kRetiring)) {
+    connection_->Continue(request_id_, RetireRequest{});
+  }
+  StopIfDrained();
+  if (IsStopped()) return;
+  connection_->RunAt(deadline, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) self->Stop();
+  });
+}
+
+void ServiceRunner::StopIfDrained() {
+  if (state_ != ServiceState::kRetiring) return;
+  std::unique_lock lock(mutex_);
+  const auto is_cancelled = [](const auto& entry) { return entry.second->is_cancelled.load(); };
+  if (sending_count_ != 0 || !std::ranges::all_of(unanswered_calls_, is_cancelled)) return;
+  lock.unlock();
+  Stop();
 }
 
 void ServiceRunner::Stop() {
+  if (state_.exchange(ServiceState::kStopped) == ServiceState::kStopped) return;
+  connection_->Continue(request_id_, StopRequest{});
   std::unique_lock lock(mutex_);
-  is_stopped_ = true;
+  is_unregistered_ = true;
+  stop_progress_.notify_all();
+  if (on_ready_) on_ready_();
   DestroyHandlerIfIdle(lock);
 }
 
 // The handler's captures may hold requests, which hold the service.
 void ServiceRunner::DestroyHandlerIfIdle(std::unique_lock<std::mutex>& lock) {
-  if (!is_stopped_ || runner_count_ > 0 || !handler_) return;
+  if (!is_unregistered_ || runner_count_ > 0 || !handler_) return;
   ServiceHandler handler = std::exchange(handler_, nullptr);
   lock.unlock();
   handler = nullptr;
   lock.lock();
   threads_ = nullptr;
-  handler_destroyed_.notify_all();
+  stop_progress_.notify_all();
+}
+
+void ServiceRunner::WaitUntilDrained(Time deadline) {
+  std::unique_lock lock(mutex_);
+  stop_progress_.wait(lock, [this] { return is_unregistered_; });
+  lock.unlock();
+  connection_->WaitUntilWritten(deadline);
+}
+
+bool ServiceRunner::HasEnded() {
+  const std::lock_guard lock(mutex_);
+  return is_unregistered_ && threads_ == nullptr;
 }
 
 void ServiceRunner::WaitForHandlers() {
   std::unique_lock lock(mutex_);
-  handler_destroyed_.wait(lock, [this] { return threads_ == nullptr; });
+  stop_progress_.wait(lock, [this] { return is_unregistered_ && threads_ == nullptr; });
 }
 
 }  // namespace coflow

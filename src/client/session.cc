@@ -78,16 +78,15 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
   if (const auto* gather = std::get_if<GatherRequest>(&request)) {
     const Time notice_time =
         ComputeNoticeTime(now, gather->timeout, gather->deadline, timer_lateness_);
-    return gathers_.StartGather(now, request_id, request, notice_time, std::move(handler));
+    return gathers_.StartGather(now, request_id, std::move(request), notice_time,
+                                std::move(handler));
   }
   if (std::holds_alternative<ServeRequest>(request)) {
     return gathers_.StartService(now, request_id, std::move(request), std::move(handler));
   }
+  if (std::holds_alternative<RetireRequest>(request)) return gathers_.Retire(request_id);
   if (IsContinuation(request)) {
-    if (is_connected_) {
-      transport_.SendRequest(std::holds_alternative<RetireRequest>(request) ? request_id : 0,
-                             request);
-    }
+    if (is_connected_) transport_.SendRequest(0, request);
     return;
   }
   Entry& entry = requests_[request_id];

@@ -45,9 +45,10 @@ class ClientSession {
   ClientSession(SessionOptions options, SessionTransport& transport);
 
   // Keeps `request` until its last reply, and returns its id. Ids start at 1 and increase. An
-  // AnswerRequest has no reply and needs no handler.
+  // AnswerRequest or a DeferRequest has no reply and needs no handler.
   uint64_t Submit(Time now, ClientRequest request, ReplyHandler handler);
-  // The same for a driver that chooses all ids itself. They must be nonzero and unique.
+  // The same for a driver that chooses all ids itself. They must be nonzero and unique, except that
+  // a RetireRequest has the id of its service.
   void Submit(Time now, uint64_t request_id, ClientRequest request, ReplyHandler handler);
   // Cancels a gather or unregisters a service. Ignores any other `request_id`.
   void Stop(Time now, uint64_t request_id) { gathers_.Stop(now, request_id); }
@@ -66,7 +67,8 @@ class ClientSession {
   void SetNodeClockOffset(Duration offset) { node_clock_offset_ = offset; }
   // Sends every unfinished request, in the order of Submit.
   void HandleConnect(Time now);
-  // Raises `at_risk` for every watcher that has had no notice, and ends every gather.
+  // Raises `at_risk` for every watcher that has had no notice, and ends every gather that cannot
+  // wait for a planned restart.
   void HandleDisconnect(Time now);
   // Ignores an unknown `request_id`, and an update that repeats or reverses an earlier one.
   void HandleReply(Time now, uint64_t request_id, NodeReply reply);
@@ -86,6 +88,7 @@ class ClientSession {
 
   [[nodiscard]] bool HasDeliveries() const { return !deliveries_.empty(); }
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
+  [[nodiscard]] bool IsNodeRestarting() const { return gathers_.IsNodeRestarting(); }
   [[nodiscard]] size_t GetRequestCount() const {
     return requests_.size() + gathers_.GetRequestCount();
   }

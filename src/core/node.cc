@@ -169,6 +169,14 @@ void Node::SetDraining(bool is_draining) {
   impl_->gathers.SetDraining(is_draining);
 }
 
+void Node::RefuseNewCalls() { impl_->gathers.SetDraining(true); }
+
+bool Node::HasUnfinishedCalls() { return impl_->gathers.HasUnfinishedCalls(); }
+
+std::optional<Time> Node::GetLatestGatherDeadline() const {
+  return impl_->gathers.GetLatestGatherDeadline();
+}
+
 void Node::PrepareShutdown(Time now) {
   impl_->services.now = now;
   if (impl_->stored) impl_->stored->PrepareShutdown();

@@ -41,8 +41,16 @@ class Node {
 
   // Takes effect at once; new hosts get a handshake.
   void SetMembership(Time now, std::shared_ptr<const Membership> membership);
-  // While draining, Open fails with kUnavailable and new inbound coflows are refused.
+  // While draining, Open fails with kUnavailable, and new inbound coflows and calls are refused.
+  // The node still leads gathers, which leave nothing behind on it.
   void SetDraining(bool is_draining);
+  // The part of draining that concerns calls.
+  void RefuseNewCalls();
+  // These two tell a driver when a graceful stop may end. They visit every call or gather.
+  // True while a call is queued or running, or its reply has yet to be sent.
+  [[nodiscard]] bool HasUnfinishedCalls();
+  // Absent if no gather is running.
+  [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const;
   // Appends the copies that are only in memory and requests a sync. Call before a clean exit, then
   // wait until the store is durable.
   void PrepareShutdown(Time now);

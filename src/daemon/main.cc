@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/descriptor_limit.h"
+#include "coflow/client.h"
 #include "daemon/heap.h"
 #include "daemon/main_loop.h"
 #include "runtime/log.h"
@@ -14,6 +15,7 @@ constexpr int kUsageExitCode = 2;
 int RunDaemon(int argc, char** argv) {
   coflow::DaemonOptions options;
   std::string log_level = "info";
+  uint32_t drain_timeout_ms = coflow::kDefaultDrainTimeout / std::chrono::milliseconds(1);
   CLI::App app("The coflow daemon; each host runs one.", "coflowd");
   app.set_version_flag("--version", "coflowd " COFLOWD_VERSION);
   app.add_option("--cluster", options.cluster_file, "The cluster file")
@@ -28,11 +30,15 @@ int RunDaemon(int argc, char** argv) {
   app.add_option("--stamp-log", options.stamp_log,
                  "For fault tests: log the switch queue in which each coflow's payload is sent")
       ->type_name("FILE");
+  app.add_option("--drain-timeout-ms", drain_timeout_ms,
+                 "How long a stop waits for running calls and gathers")
+      ->capture_default_str();
   app.add_option("--log-level", log_level, "The least severe level that is logged")
       ->check(CLI::IsMember({"info", "warning", "error"}))
       ->capture_default_str();
   app.footer(
-      "SIGHUP reloads hosts, addresses and keys. SIGTERM and SIGINT sync the log and exit.\n"
+      "SIGHUP reloads hosts, addresses and keys. SIGTERM and SIGINT finish the running calls and\n"
+      "gathers, sync the log and exit; a second signal skips the current step.\n"
       "The exit status is 0 after a clean stop, 1 after an error and 2 for bad arguments.");
   try {
     app.parse(argc, argv);
@@ -43,7 +49,8 @@ int RunDaemon(int argc, char** argv) {
   umask(022);  // Other users must reach the socket; private files have explicit modes.
   coflow::ConfigureLog(spdlog::level::from_str(log_level));
   // The daemon unlocks its data directory and closes its sockets before the last line is logged.
-  const auto result = coflow::RunMainLoop(std::move(options));
+  const auto result =
+      coflow::RunMainLoop(std::move(options), std::chrono::milliseconds(drain_timeout_ms));
   if (result) {
     coflow::LogEvent(spdlog::level::info, "stopped", "the log is durable");
     return EXIT_SUCCESS;

@@ -45,7 +45,7 @@ void IgnoreReloadSignal(int signal_descriptor) {
 
 }  // namespace
 
-Result<> RunMainLoop(DaemonOptions options) {
+Result<> RunMainLoop(DaemonOptions options, Duration drain_timeout) {
   std::optional<StartupMonitor> startup_monitor(std::in_place);
   const auto signals = OpenSignalDescriptor();
   if (!signals) return tl::unexpected(signals.error());
@@ -61,15 +61,19 @@ Result<> RunMainLoop(DaemonOptions options) {
   NotifyServiceManager("READY=1");
 
   std::array<epoll_event, 64> event_buffer{};
+  bool is_stopping = false;
   for (std::span<const epoll_event> events;;) {
     daemon.RunIteration(events);
-    if (Daemon::HasToken(events, Daemon::kDriverToken) && HandleSignals(signals->Get(), daemon))
-      break;
+    if (daemon.IsDrained()) break;
+    if (Daemon::HasToken(events, Daemon::kDriverToken) && HandleSignals(signals->Get(), daemon)) {
+      if (std::exchange(is_stopping, true)) break;
+      NotifyServiceManager("STOPPING=1");
+      daemon.StartStopping(Clock::now() + drain_timeout);
+    }
     const int event_count = epoll_wait(epoll.Get(), event_buffer.data(), event_buffer.size(), -1);
     if (event_count < 0 && errno != EINTR) return ipc::MakeSystemError(errno, "epoll_wait");
     events = std::span(event_buffer).first(std::max(event_count, 0));
   }
-  NotifyServiceManager("STOPPING=1");
   IgnoreReloadSignal(signals->Get());
   return daemon.ShutDown(signals->Get());
 }

@@ -316,6 +316,21 @@ Time ClientServer::Flush() {
   return std::min(accept_resume_time_, write_retry_time_);
 }
 
+void ClientServer::AnnounceRestart() {
+  for (const auto& [id, connection] : connections_) {
+    if (connection->job || connection->has_failed) continue;
+    ipc::WriteReply(connection->output.writer, kRestartNoticeId, Done{});
+    connection->output.Flush(connection->socket->Get());
+  }
+}
+
+bool ClientServer::HasUnwrittenReplies() const {
+  return std::ranges::any_of(connections_, [](const auto& entry) {
+    const Connection& connection = *entry.second;
+    return connection.job || connection.output.writer.GetQueuedBytes() > 0;
+  });
+}
+
 void ClientServer::MarkDirty(Connection& connection) {
   if (!std::exchange(connection.is_dirty, true)) dirty_clients_.push_back(connection.id);
 }

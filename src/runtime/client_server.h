@@ -59,7 +59,11 @@ class ClientServer {
   void SendAdminReply(RequestHandle handle, Result<std::string> result_json);
   // Writes the replies and closes failed connections. Returns when to call it again at the latest.
   Time Flush();
+  // Tells every client that its unfinished gathers may wait for the next incarnation.
+  void AnnounceRestart();
 
+  // False once the sockets have taken every reply.
+  [[nodiscard]] bool HasUnwrittenReplies() const;
   [[nodiscard]] size_t GetConnectionCount() const { return connections_.size(); }
 
  private:

@@ -135,7 +135,7 @@ Result<> Daemon::OpenClientSocket() {
 
 void Daemon::ConnectLocalClient(ipc::Descriptor socket) {
   local_uid_ = geteuid();
-  node_->HandleDisconnect(kLocalClientId);
+  DisconnectLocalClient();
   local_replies_.clear();
   clients_->AddConnection(std::move(socket));
   tasks_.Wake();
@@ -179,7 +179,8 @@ void Daemon::RunIteration(std::span<const epoll_event> events) {
   const Duration busy_time = end_time - start_time;
   node_->NoteBusyTime(busy_time);
   iteration_seconds_.AddValue(std::chrono::duration<double>(busy_time).count());
-  const Time timeout = std::min({node_timeout_, link_timeout, client_timeout});
+  if (stop_phase_ != StopPhase::kRunning) AdvanceStopPhase();
+  const Time timeout = std::min({node_timeout_, link_timeout, client_timeout, stop_deadline_});
   // A disconnection is an input, which a Poll must follow.
   if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
     return tasks_.Wake();
@@ -199,7 +200,26 @@ void Daemon::ServeClients(std::span<const epoll_event> events) {
   }
 }
 
+void Daemon::StartStopping(Time deadline) {
+  stop_phase_ = StopPhase::kFinishingCalls;
+  stop_deadline_ = deadline;
+  node_->RefuseNewCalls();
+  tasks_.Wake();
+}
+
+void Daemon::AdvanceStopPhase() {
+  if (stop_phase_ == StopPhase::kFinishingCalls && !node_->HasUnfinishedCalls()) {
+    stop_phase_ = StopPhase::kFinishingGathers;
+  }
+  const bool is_idle = stop_phase_ == StopPhase::kFinishingGathers &&
+                       !node_->GetLatestGatherDeadline() && !clients_->HasUnwrittenReplies();
+  if (!is_idle && now_ < stop_deadline_) return;
+  stop_phase_ = StopPhase::kDrained;
+  stop_deadline_ = kNever;
+}
+
 Result<> Daemon::ShutDown(int abort_descriptor) {
+  clients_->AnnounceRestart();
   clients_.reset();  // They repeat their requests to the next incarnation.
   node_->PrepareShutdown(Clock::now());
   link_->Flush(Clock::now());
@@ -223,6 +243,11 @@ Result<> Daemon::ShutDown(int abort_descriptor) {
 }
 
 void Daemon::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
+  if (const auto* gather = std::get_if<GatherRequest>(&request);
+      gather != nullptr && stop_phase_ >= StopPhase::kFinishingGathers &&
+      gather->deadline >= node_->GetLatestGatherDeadline()) {
+    return;
+  }
   // The spec can be newer than the start of the iteration.
   now_ = Clock::now();
   node_->HandleRequest(now_, handle, uid, std::move(request));

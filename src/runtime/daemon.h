@@ -44,6 +44,10 @@ class Daemon final : private Environment, private RequestHandler {
   void RunIteration(std::span<const epoll_event> events);
   // Reads the cluster file again, in the background. `requester` gets the result.
   void RequestReload(std::optional<RequestHandle> requester = std::nullopt);
+  // Starts a graceful stop, which ends by `deadline`. The driver goes on calling RunIteration until
+  // IsDrained, and then calls ShutDown.
+  void StartStopping(Time deadline);
+  [[nodiscard]] bool IsDrained() const { return stop_phase_ == StopPhase::kDrained; }
   // Disconnects the clients and waits until the state is durable. It fails earlier if
   // `abort_descriptor` becomes readable. Only the destructor may follow.
   Result<> ShutDown(int abort_descriptor = -1);
@@ -53,6 +57,7 @@ class Daemon final : private Environment, private RequestHandler {
   void HandleLocalRequest(uint64_t request_id, ClientRequest request) {
     HandleRequest({kLocalClientId, request_id}, local_uid_, std::move(request));
   }
+  void DisconnectLocalClient() { node_->HandleDisconnect(kLocalClientId); }
   // The client's callbacks share the event loop, so their time counts against its capacity.
   void NoteCallbackTime(Duration time) { node_->NoteBusyTime(time); }
   [[nodiscard]] bool HasLocalReplies() const { return !local_replies_.empty(); }
@@ -67,6 +72,15 @@ class Daemon final : private Environment, private RequestHandler {
     return store_ ? DescribeStoreProblem(*store_) : std::nullopt;
   }
   static constexpr ClientId kLocalClientId = ClientServer::kFirstToken;
+
+  enum class StopPhase : uint8_t {
+    kRunning,
+    // New calls go to other replicas. Gathers still start, since a running call may need one.
+    kFinishingCalls,
+    // A new gather that could prolong the stop is left to the next incarnation.
+    kFinishingGathers,
+    kDrained,
+  };
 
   struct LoadedCluster {
     ClusterConfig config;
@@ -104,6 +118,7 @@ class Daemon final : private Environment, private RequestHandler {
   Result<> OpenNetwork();
   Result<> OpenClientSocket();
   void ServeClients(std::span<const epoll_event> events);
+  void AdvanceStopPhase();
 
   // daemon_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
@@ -131,6 +146,8 @@ class Daemon final : private Environment, private RequestHandler {
   uint64_t wakeup_count_ = 0;
   Histogram iteration_seconds_{kIterationSecondsBounds};
   bool is_draining_ = false;
+  StopPhase stop_phase_ = StopPhase::kRunning;
+  Time stop_deadline_ = kNever;
   uint32_t local_uid_ = 0;
   std::vector<ipc::ReplyMessage> local_replies_;
   OutcomeStatistics outcome_statistics_;

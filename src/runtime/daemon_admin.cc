@@ -59,6 +59,7 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(uint32_t uid, AdminCommand co
     case AdminCommand::kUndrain:
       is_draining_ = command == AdminCommand::kDrain;
       node_->SetDraining(is_draining_);
+      if (stop_phase_ != StopPhase::kRunning) node_->RefuseNewCalls();
       LogEvent(spdlog::level::info, "drain",
                is_draining_ ? "refusing new coflows" : "accepting new coflows");
       return make_empty();

@@ -17,6 +17,8 @@
 namespace coflow {
 namespace {
 
+constexpr Duration kDrainPollInterval = std::chrono::microseconds(200);
+
 class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this<EmbeddedNode> {
  public:
   explicit EmbeddedNode(std::shared_ptr<EventDispatcher> dispatcher)
@@ -64,10 +66,11 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     return daemon_ ? daemon_->ListHosts() : std::vector<HostInfo>();
   }
 
-  void Stop() override {
+  void Stop(Time drain_deadline) override {
+    if (!StartStopping(drain_deadline)) return;
+    // The loop's thread runs the node meanwhile, unless it is this thread and the deadline is past.
+    while (!IsDrained()) std::this_thread::sleep_for(kDrainPollInterval);
     const NodeLock lock(*this);
-    if (!daemon_) return;
-    RunIteration({});
     if (const auto stopped = daemon_->ShutDown(); !stopped) {
       LogEvent(spdlog::level::err, "failed", stopped.error().message);
     }
@@ -100,6 +103,22 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
    private:
     EmbeddedNode& node_;
   };
+
+  // Fails if the node does not run.
+  bool StartStopping(Time drain_deadline) {
+    const NodeLock lock(*this);
+    if (!daemon_) return false;
+    RunIteration({});
+    daemon_->DisconnectLocalClient();
+    daemon_->StartStopping(drain_deadline);
+    RunIteration({});
+    return true;
+  }
+
+  bool IsDrained() {
+    const NodeLock lock(*this);
+    return daemon_->IsDrained();
+  }
 
   // Waits, because the loop would discard an edge-triggered event that preceded the attachment.
   void AttachToLoop() {
@@ -176,7 +195,7 @@ Result<std::unique_ptr<Client>> StartEmbeddedClient(DaemonOptions node_options,
   auto client = node->Start(std::move(node_options)).and_then([&] {
     return Client::Impl::Connect({}, options, node);
   });
-  if (!client) node->Stop();
+  if (!client) node->Stop(Time());
   return client;
 }
 

@@ -191,8 +191,9 @@ void ExpectReply(const NodeReply& reply, const std::string& hex) {
                });
 }
 
+// The byte after the frame type is kProtocolVersion, which is 3 since 0.5.0.
 TEST(ReleasedMessagesTest, ClientHandshake) {
-  ExpectStream(ipc::WriteClientHello, "010000000102",
+  ExpectStream(ipc::WriteClientHello, "010000000103",
                [](ipc::Frame& frame, ipc::FrameWriter& writer) {
                  return ipc::DecodeClientHello(frame).map([&] { ipc::WriteClientHello(writer); });
                });
@@ -200,7 +201,7 @@ TEST(ReleasedMessagesTest, ClientHandshake) {
       [](auto& writer) {
         ipc::WriteDaemonHello(writer, {300, kNonce, 1000});
       },
-      "160000000102ac02a8ce98a9c2e4889121e8070000000000000000",
+      "160000000103ac02a8ce98a9c2e4889121e8070000000000000000",
       [](ipc::Frame& frame, ipc::FrameWriter& writer) {
         return ipc::DecodeDaemonHello(frame).map(
             [&](const LeadIdentity& identity) { ipc::WriteDaemonHello(writer, identity); });

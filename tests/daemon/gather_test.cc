@@ -4,88 +4,13 @@
 #include <latch>
 #include <thread>
 
-#include "daemon/cluster_fixture.h"
+#include "daemon/gather_fixture.h"
 
 namespace coflow {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-constexpr Duration kGatherTimeout = 50s;
-
-// Records the callbacks of one gather.
-class GatherLog {
- public:
-  GatherLog(Client& client, const GatherOptions& options) {
-    handle = client.GatherAsync(
-        options, [this](Reply reply) { replies.push_back(std::move(reply)); },
-        [this](Result<GatherUpdate> update) {
-          if (update) updates.push_back(*update);
-          if (update && !IsTerminal(update->status)) return;
-          std::promise(std::move(promise_)).set_value(std::move(update));
-        });
-  }
-  // The other members may be read once it has returned.
-  const Result<GatherUpdate>& WaitForEnd() { return future_.get(); }
-
-  GatherHandle handle;
-  std::vector<Reply> replies;
-  std::vector<GatherUpdate> updates;
-
- private:
-  std::promise<Result<GatherUpdate>> promise_;
-  std::shared_future<Result<GatherUpdate>> future_ = promise_.get_future();
-};
-
-// A service that leaves its requests unanswered.
-class RequestCollector {
- public:
-  RequestCollector(Client& client, std::string service) {
-    EXPECT_TRUE(IsOk(client.Serve(std::move(service), [state = state_](Request request) {
-      request.AddCancelCallback([weak_state = std::weak_ptr(state)] {
-        if (const auto owner = weak_state.lock()) ++owner->cancel_count;
-      });
-      const std::lock_guard lock(state->mutex);
-      state->requests.push_back(std::move(request));
-    })));
-  }
-  Request WaitForRequest(size_t index = 0) {
-    EXPECT_TRUE(WaitUntil([&] {
-      const std::lock_guard lock(state_->mutex);
-      return state_->requests.size() > index;
-    }));
-    const std::lock_guard lock(state_->mutex);
-    return state_->requests.at(index);
-  }
-  bool WaitForCancellation() {
-    return WaitUntil([&] { return state_->cancel_count > 0; });
-  }
-
- private:
-  struct State {
-    std::mutex mutex;
-    std::vector<Request> requests;
-    std::atomic<int> cancel_count = 0;
-  };
-  std::shared_ptr<State> state_ = std::make_shared<State>();
-};
-
-void EchoRequest(const Request& request) { request.Reply(request.GetPayload()); }
-
-GatherOptions MakeGather(std::vector<std::vector<HostId>> shards,
-                         Duration timeout = kGatherTimeout) {
-  return {.service = "test", .request = "query", .timeout = timeout, .shards = std::move(shards)};
-}
-
-// The parameter is true for embedded nodes.
-class GatherApiTest : public ClusterTest, public testing::WithParamInterface<bool> {
- protected:
-  void SetUp() override { GetParam() ? StartEmbeddedCluster(3) : StartCluster(3); }
-  void Serve(HostId host, ServiceHandler handler, const std::string& service = "test") {
-    ASSERT_TRUE(IsOk(GetClient(host).Serve(service, std::move(handler))));
-  }
-};
 
 INSTANTIATE_TEST_SUITE_P(, GatherApiTest, testing::Bool(), [](const auto& parameter) {
   return parameter.param ? "Embedded" : "Daemon";
@@ -243,17 +168,56 @@ TEST_P(GatherApiTest, IsNotCompleteIfACallbackOutlastsTheDeadline) {
   EXPECT_EQ(update.value().miss_reason, MissReason::kDeadline);
 }
 
-TEST_P(GatherApiTest, ANameIsExclusiveUntilStopServing) {
+TEST_P(GatherApiTest, NoMoreRequestsAreUnansweredThanTheStatedConcurrency) {
+  RequestCollector collector(GetClient(1), "test", {.concurrency = 2});
+  Serve(1, EchoRequest, "other");
+  const GatherOptions other{.service = "other", .timeout = kGatherTimeout, .shards = {{1}}};
+  GatherLog log(GetClient(0), MakeGather({{1}, {1}, {1}, {1}}));
+  for (size_t index = 0; index < 4; ++index) {
+    const size_t expected_count = std::min<size_t>(index + 2, 4);
+    collector.WaitForRequest(expected_count - 1);
+    EXPECT_TRUE(IsOk(GetClient(0).Gather(other, nullptr)));  // A surplus call would precede it.
+    EXPECT_EQ(collector.GetRequestCount(), expected_count);
+    collector.WaitForRequest(index).Reply("reply");
+  }
+  EXPECT_EQ(log.WaitForEnd().value().status, Status::kComplete);
+}
+
+TEST_P(GatherApiTest, WithoutAConcurrencyAHandlerThatReturnsFreesItsWorker) {
   RequestCollector collector(GetClient(1), "test");
-  EXPECT_TRUE(HasError(GetClient(1).Serve("test", EchoRequest), ErrorCode::kConflict));
-  GatherLog log(GetClient(0), MakeGather({{1}}));
-  collector.WaitForRequest();
-  GetClient(1).StopServing("test");
-  Serve(1, EchoRequest);
-  EXPECT_TRUE(collector.WaitForCancellation());
-  EXPECT_EQ(GetClient(0).Gather(MakeGather({{1}}), nullptr).value().status, Status::kComplete);
-  log.handle.Cancel();
-  log.WaitForEnd();
+  GatherLog log(GetClient(0), MakeGather({{1}, {1}, {1}}));
+  for (const size_t index : {2, 1, 0}) collector.WaitForRequest(index).Reply("reply");
+  EXPECT_EQ(log.WaitForEnd().value().status, Status::kComplete);
+}
+
+TEST_P(GatherApiTest, MetadataAndShardIdsReachHandlersAndNestedGathers) {
+  RequestCollector middle(GetClient(1), "test");
+  RequestCollector leaf(GetClient(2), "leaf");
+  GatherOptions options = MakeGather({{1}});
+  options.metadata = {{"traceparent", "root"}, {"tag", "a"}, {"tag", std::string("\0b", 2)}};
+  options.shard_ids = {4711};
+  GatherLog root(GetClient(0), options);
+  const Request parent = middle.WaitForRequest();
+  EXPECT_EQ(parent.GetPayload().GetText(), "query");
+  EXPECT_EQ(parent.GetMetadata(), options.metadata);
+  EXPECT_EQ(parent.GetShardId(), 4711);
+  EXPECT_EQ(parent.FindMetadata("tag"), "a");
+  EXPECT_EQ(parent.FindMetadata("absent"), std::nullopt);
+
+  GatherLog nested(GetClient(1), {.service = "leaf",
+                                  .shards = {{2}, {2}},
+                                  .parent = &parent,
+                                  .metadata = {{"traceparent", "middle"}}});
+  options.metadata.front().second = "middle";
+  for (const size_t index : {0, 1}) {
+    const Request request = leaf.WaitForRequest(index);
+    EXPECT_EQ(request.GetMetadata(), options.metadata);
+    EXPECT_EQ(request.GetShardId(), 4711);
+    request.Reply("leaf");
+  }
+  EXPECT_EQ(nested.WaitForEnd().value().status, Status::kComplete);
+  parent.Reply("middle");
+  EXPECT_EQ(root.WaitForEnd().value().status, Status::kComplete);
 }
 
 TEST_P(GatherApiTest, RefusesBadArgumentsByName) {
@@ -271,6 +235,17 @@ TEST_P(GatherApiTest, RefusesBadArgumentsByName) {
   expect_refusal("twice", [](auto& options) { options.shards[1] = {2, 2}; });
   expect_refusal("900", [](auto& options) { options.shards[1] = {900}; });
   expect_refusal("min_reply_count", [](auto& options) { options.min_reply_count = 4; });
+  expect_refusal("required_reply_count", [](auto& options) { options.required_reply_count = 4; });
+  expect_refusal("expected_handler_time",
+                 [](auto& options) { options.expected_handler_time = -1ms; });
+  expect_refusal("shard_ids", [](auto& options) { options.shard_ids = {1}; });
+  expect_refusal("empty key", [](auto& options) { options.metadata = {{"", "value"}}; });
+  expect_refusal("metadata", [](auto& options) {
+    options.metadata.resize(kMaxMetadataCount + 1, {"key", ""});
+  });
+  expect_refusal("metadata", [](auto& options) {
+    options.metadata = {{"key", std::string(kMaxMetadataBytes, 'x')}};
+  });
   expect_refusal("weight", [](auto& options) { options.weight = 0; });
   expect_refusal("request",
                  [](auto& options) { options.request = MakeBytes(kMaxRequestBytes + 1, 1); });
@@ -285,17 +260,27 @@ TEST_P(GatherApiTest, RefusesBadArgumentsByName) {
       HasError(GetClient(0).Serve("test", nullptr), ErrorCode::kInvalidArgument, "handler"));
   EXPECT_TRUE(HasError(GetClient(0).Serve("test", EchoRequest, {.thread_count = 0}),
                        ErrorCode::kInvalidArgument, "thread_count"));
+  EXPECT_TRUE(
+      HasError(GetClient(0).Serve("test", EchoRequest, {.concurrency = kMaxConcurrency + 1}),
+               ErrorCode::kInvalidArgument, "concurrency"));
 }
 
 TEST_P(GatherApiTest, RequestsAndHandlesOutliveTheirClient) {
+  const ClientOptions options{.drain_timeout = 10ms};
+  clients_[0].reset();
+  clients_[0] = (GetParam() ? Client::StartEmbedded(GetEmbeddedOptions(0), options)
+                            : Client::Connect(GetSocketPath(0), options))
+                    .value();
   RequestCollector collector(GetClient(0), "test");
-  GatherLog log(GetClient(0), MakeGather({{0}}));
+  const RequestCollector silent(GetClient(1), "test");
+  GatherLog log(GetClient(0), MakeGather({{0}, {1}}));
   const Request request = collector.WaitForRequest();
   clients_[0].reset();
   EXPECT_TRUE(HasError(log.WaitForEnd(), ErrorCode::kUnavailable, "destroyed"));
   EXPECT_TRUE(request.IsCancelled());
   request.Reply("ignored");
   log.handle.Cancel();
+  GetClient(1).StopServing("test", 0s);
 }
 
 TEST_P(GatherApiTest, AHandlerOrACallbackMayDestroyItsClient) {

@@ -164,7 +164,7 @@ TEST_F(IpcTest, EveryMessageEncodesToTheSameBytesAfterDecoding) {
   })));
   EXPECT_EQ(TakeWrittenBytes(), bytes);
   for (size_t read_size = 1; read_size < 100; ++read_size)
-    EXPECT_EQ(DecodeAll(bytes, read_size), 20);
+    EXPECT_EQ(DecodeAll(bytes, read_size), 22);
 }
 
 TEST_F(IpcTest, TruncatedAndExtendedBodiesAreRefused) {

@@ -138,6 +138,8 @@ void CallServer::RespondToRetry(Call& call) {
 
 Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                                     PayloadRef& payload) {
+  if (is_draining_)
+    return MakeError(ErrorCode::kUnavailable, "host {} is draining", services_.options.host);
   const RequestBody& body = *frame.body;
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
@@ -181,6 +183,15 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   return &call;
 }
 
+bool CallServer::IsUnfinished(const Call& call) {
+  const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
+  return call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished());
+}
+
+bool CallServer::HasUnfinishedCalls() {
+  return std::ranges::any_of(calls_, [&](const auto& entry) { return IsUnfinished(entry.second); });
+}
+
 bool CallServer::MakeRoom(size_t call_count, uint64_t size) {
   const NodeOptions& options = services_.options;
   auto position = calls_by_deadline_.begin();
@@ -189,8 +200,7 @@ bool CallServer::MakeRoom(size_t call_count, uint64_t size) {
     if (position == calls_by_deadline_.end() || skipped_count == kMaxSkippedCallCount) return false;
     const auto entry = *position;
     Call& call = calls_.at(entry.second);
-    const auto* message = sender_.Find(call.key.first, call.spec.lead, call.key.second);
-    if (call.state <= CallState::kAnswered || (message != nullptr && !message->IsFinished())) {
+    if (IsUnfinished(call)) {
       ++skipped_count;
     } else {
       ++services_.metrics.calls_evicted;

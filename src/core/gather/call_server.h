@@ -32,8 +32,13 @@ class CallServer {
 
   [[nodiscard]] size_t GetCallCount() const { return calls_.size(); }
   [[nodiscard]] uint64_t GetCachedBytes() const { return cached_bytes_; }
+  // While draining, a new call fails with kUnavailable.
+  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
+  [[nodiscard]] bool HasUnfinishedCalls();
 
  private:
+  // True until the call's reply or error has been sent once, or the call is cancelled.
+  bool IsUnfinished(const Call& call);
   struct RunningCall {
     Call* call;
     RequestHandle service;
@@ -71,6 +76,7 @@ class CallServer {
   uint64_t cached_bytes_ = 0;
   Time min_running_deadline_ = kNever;  // A lower bound.
   Timer expiry_timer_;
+  bool is_draining_ = false;
 };
 
 }  // namespace coflow

@@ -35,6 +35,7 @@ class Gather final : private InboundGroup {
   // once the gather has ended; it must then be destroyed.
   bool Poll();
 
+  [[nodiscard]] Time GetDeadline() const { return request_.deadline; }
   [[nodiscard]] RequestHandle GetHandle() const { return handle_; }
   [[nodiscard]] uint32_t GetShardCount() const { return table_.GetSize(); }
 

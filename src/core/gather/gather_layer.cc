@@ -5,7 +5,6 @@
 namespace coflow {
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
-  if (is_draining_) return MakeError(ErrorCode::kUnavailable, "this host is draining");
   return lead_.Start(handle, uid, std::move(request));
 }
 

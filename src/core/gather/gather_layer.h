@@ -24,8 +24,12 @@ class GatherLayer {
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, DeferRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, RetireRequest request);
   void HandleDisconnect(ClientId client);
-  // A draining host refuses new gathers. It still serves those of other hosts.
-  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
+  // A draining host refuses new calls. It still leads gathers.
+  void SetDraining(bool is_draining) { server_.SetDraining(is_draining); }
+  [[nodiscard]] bool HasUnfinishedCalls() { return server_.HasUnfinishedCalls(); }
+  [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const {
+    return lead_.GetLatestDeadline();
+  }
 
   void HandleFrame(HostId peer, const RequestFrame& frame) { server_.HandleRequest(peer, frame); }
   void HandleFrame(HostId peer, const GatherStatusFrame& frame) {
@@ -48,7 +52,6 @@ class GatherLayer {
   RequestRouter router_;
   CallServer server_;
   GatherLead lead_;
-  bool is_draining_ = false;
 };
 
 // A frame that only gathers use.

@@ -74,6 +74,14 @@ void GatherLead::Cancel(ClientId client, std::optional<uint64_t> request_id) {
                 [](const auto& entry) { entry.second->Stop(MissReason::kCancelled); });
 }
 
+std::optional<Time> GatherLead::GetLatestDeadline() const {
+  std::optional<Time> latest;
+  for (const auto& [key, gather] : gathers_) {
+    latest = std::max(latest.value_or(Time::min()), gather->GetDeadline());
+  }
+  return latest;
+}
+
 bool GatherLead::Poll() {
   for (Proposal& proposal : resources_.proposals) {
     Gather& gather = *gathers_.at(proposal.key);

@@ -23,6 +23,7 @@ class GatherLead {
   bool Poll();
 
   [[nodiscard]] size_t GetGatherCount() const { return gathers_.size(); }
+  [[nodiscard]] std::optional<Time> GetLatestDeadline() const;
 
  private:
   [[nodiscard]] Result<> CheckRequest(const GatherRequest& request) const;
