@@ -28,6 +28,10 @@ struct CoflowOptions {
   // Each receiver releases the flows this long after the coflow has ended. With zero, those of a
   // complete coflow stay until the job releases them.
   std::chrono::seconds retention{};
+  // For a job that can compute its flows again. Nothing is synced, copied or replicated, so a
+  // success means only that the receivers have verified the flows. After a restart of the lead the
+  // status is unknown, and after a restart of a receiver its Read fails.
+  bool recomputable = false;
 };
 
 // The bytes of an outgoing flow, and their checksum. Copies share the bytes, so one source can be

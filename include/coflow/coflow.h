@@ -23,6 +23,9 @@ extern "C" {
 #define COFLOW_FINISH_LATE 1u
 /* Has no effect. Use a gather for a query fan-out. */
 #define COFLOW_FIXED_SENDERS 2u
+/* Nothing is synced, copied or replicated, so a restart of a node can lose the coflow's status and
+ * flows. For a job that can compute them again. */
+#define COFLOW_RECOMPUTABLE 4u
 /* For coflow_read_with_flags: if the status cannot be established, return the flows that this host
  * has verified, which may be only a part of the coflow, and not COFLOW_ERROR_OUTCOME_UNKNOWN. */
 #define COFLOW_ALLOW_UNKNOWN_STATUS 1u
@@ -276,7 +279,7 @@ coflow_error coflow_cancel_gather(const coflow_gather_handle* handle);
 /* The gather keeps running. Accepts NULL. */
 void coflow_free_gather_handle(coflow_gather_handle* handle);
 
-/* Starts the timeout. `flags` is 0 or a bitwise OR of COFLOW_FINISH_LATE and
+/* Starts the timeout. `flags` is 0 or a bitwise OR of COFLOW_FINISH_LATE, COFLOW_RECOMPUTABLE and
  * COFLOW_FIXED_SENDERS. */
 coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,

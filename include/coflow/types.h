@@ -94,6 +94,7 @@ struct CoflowSpec {
   bool finish_late = false;          // Keep transferring after a miss; the status stays missed.
   bool has_fixed_senders = false;    // See CoflowOptions.
   std::chrono::seconds retention{};  // See CoflowOptions.
+  bool recomputable = false;         // See CoflowOptions.
 
   bool operator==(const CoflowSpec&) const = default;
 };

@@ -52,6 +52,7 @@ struct JobOptions {
   // Stored coflows.
   double late_release_share = 0;  // These are released late_release_s after they were read.
   double late_release_s = 4;
+  bool recomputable = false;
 };
 
 }  // namespace coflow

@@ -80,7 +80,8 @@ CoflowOptions Replay::MakeOptions(CoflowIndex coflow) const {
   return {.id = coflow,
           .timeout = trace_.coflows[coflow].timeout,
           .weight = trace_.coflows[coflow].weight,
-          .flows = ListFlows(coflow)};
+          .flows = ListFlows(coflow),
+          .recomputable = options_.job.recomputable};
 }
 
 // A coflow that is never opened counts as offered and not on time.

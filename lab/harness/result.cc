@@ -239,6 +239,7 @@ Json BuildResult(const WorkloadOptions& workload, const Trace& trace, const RunS
       {"hosts", workload.host_count},
       {"link_mbps", workload.link_mbps},
       {"seed", workload.seed},
+      {"recomputable", workload.job.recomputable},
       {"flows", flow_count},
       {"offered", outcomes.all.offered},
       {"gathers", outcomes.gather_count},
@@ -305,6 +306,7 @@ std::string FormatResult(const Json& result) {
   };
   add_line("offered", fmt::format("{} coflows, {} flows, on {} hosts at {} Mbps", count("offered"),
                                   count("flows"), count("hosts"), count("link_mbps")));
+  if (result.value("recomputable", false)) add_line("storage", "recomputable: one copy, no syncs");
   add_line("on time", fmt::format("{} ({}%; by weight {}%)", count("on_time"),
                                   percent("on_time_share"), percent("weighted_on_time_share")));
   if (result.at("bulk_offered") != 0) {

@@ -86,6 +86,8 @@ inline void AddJobFlags(CLI::App& command, JobOptions& options) {
                    "Each host runs one handler call at a time, so requests queue");
   add_number("--stall-share", options.handler.stall_share, "Share of handler calls that stall");
   add_number("--stall-ms", options.handler.stall_ms, "Duration of a handler's stall");
+  command.add_flag("--recomputable", options.recomputable,
+                   "Open stored coflows without syncs, second copies or witnesses");
   add_number("--late-release-share", options.late_release_share,
              "Share of the stored coflows that are released late");
   add_number("--late-release-s", options.late_release_s, "Delay of a late release");

@@ -248,7 +248,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandlerOptions, time_ms, worker_count, is_ser
                                    stall_share, stall_ms, slow_host_share, slow_host_factor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobOptions, uses_gathers, replica_count, replica_layout,
                                    replica_choice, request_bytes, has_cost_hints, handler,
-                                   late_release_share, late_release_s)
+                                   late_release_share, late_release_s, recomputable)
 
 #define COFLOW_VISIT_WORKLOAD_FIELDS(visit)                                                   \
   NLOHMANN_JSON_PASTE(visit, trace_path, name, host_count, link_mbps, seed, load, duration_s, \

@@ -22,6 +22,7 @@ struct TimingStore::Blob {
   uint64_t size = 0;
   uint64_t appended_bytes = 0;
   bool is_writing = false;
+  bool needs_syncs = true;
   BlobState state;
 };
 
@@ -29,6 +30,7 @@ class TimingStore::Writer final : public BlobWriter {
  public:
   Writer(TimingStore& store, std::shared_ptr<Blob> blob) : store_(store), blob_(std::move(blob)) {}
 
+  void DisableSyncs() override { blob_->needs_syncs = false; }
   void Append(PayloadRef chunk) override {
     Bytes bytes = chunk->GetResidentBytes();
     std::vector<std::byte> copy;
@@ -113,8 +115,9 @@ void TimingStore::StartBlobWrite(const std::shared_ptr<Blob>& blob) {
     ++blob_version_;
     StartBlobWrite(blob);
   };
-  executor_.Submit(IoLane::kBlob,
-                   {.completion = completion, .byte_count = byte_count, .sync_count = has_sync});
+  executor_.Submit(IoLane::kBlob, {.completion = completion,
+                                   .byte_count = byte_count,
+                                   .sync_count = has_sync && blob->needs_syncs});
 }
 
 PayloadRef TimingStore::GetBlob(Group group, uint64_t name, uint64_t size) {

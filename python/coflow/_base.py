@@ -121,10 +121,13 @@ class BaseClient(Generic[GatherType]):
         finish_late: bool = False,
         has_fixed_senders: bool = False,
         retention: float = 0,
+        recomputable: bool = False,
     ) -> Spec:
         """Starts `timeout`, in seconds. An int in `flows` is the id of a flow to this host.
 
         With `finish_late` a missed coflow keeps transferring; its status stays missed.
+        With `recomputable` nothing is synced, copied or replicated, so a restart of a node can lose
+        the coflow's status and flows.
         With a `retention`, each receiver releases its flows that many seconds after the coflow has
         ended. `has_fixed_senders` has no effect.
         """
@@ -136,6 +139,7 @@ class BaseClient(Generic[GatherType]):
             has_fixed_senders,
             encode_age("retention", retention),
             list(map(encode_flow, flows)),
+            recomputable,
         )
 
     def release_lazily(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:

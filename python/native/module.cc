@@ -76,10 +76,11 @@ class Connection {
 
   [[nodiscard]] CoflowSpec CreateSpec(CoflowId id, int64_t timeout_ns, uint32_t weight,
                                       bool finish_late, bool has_fixed_senders,
-                                      int64_t retention_ns, const FlowTuples& flows) const {
+                                      int64_t retention_ns, const FlowTuples& flows,
+                                      bool recomputable) const {
     return GetValueOrRaise(GetClient()->CreateSpec(
         {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows), has_fixed_senders,
-         std::chrono::ceil<std::chrono::seconds>(Duration(retention_ns))}));
+         std::chrono::ceil<std::chrono::seconds>(Duration(retention_ns)), recomputable}));
   }
 
   [[nodiscard]] OperationRef Open(const CoflowSpec& spec, const FlowTuples& flows) const {
@@ -271,6 +272,7 @@ void DefineSpec(py::module_& module) {
       .def_readonly("lead", &CoflowSpec::lead)
       .def_readonly("weight", &CoflowSpec::weight)
       .def_readonly("flow_count", &CoflowSpec::flow_count)
+      .def_readonly("recomputable", &CoflowSpec::recomputable)
       .def_readonly("finish_late", &CoflowSpec::finish_late)
       .def_readonly("has_fixed_senders", &CoflowSpec::has_fixed_senders)
       .def_property_readonly("timeout",

@@ -76,7 +76,8 @@ std::array<uint64_t, 10> ListFields(const CoflowSpec& spec) {
           spec.flow_count,
           spec.max_fan_in,
           uint64_t{spec.finish_late} | uint64_t{spec.has_fixed_senders} << 1 |
-              static_cast<uint64_t>(spec.retention.count()) << 2};
+              static_cast<uint64_t>(spec.retention.count()) << 2 |
+              uint64_t{spec.recomputable} << 63};
 }
 
 uint64_t ComputeSpecChecksum(const CoflowSpec& spec) {
@@ -129,7 +130,8 @@ Result<CoflowSpec> BuildSpec(const CoflowOptions& options, const LeadIdentity& l
                     .max_fan_in = max_fan_in,
                     .finish_late = options.finish_late,
                     .has_fixed_senders = options.has_fixed_senders,
-                    .retention = options.retention};
+                    .retention = options.retention,
+                    .recomputable = options.recomputable};
 }
 
 // The checksum is appended so that a mistyped string is an error and not another coflow.

@@ -18,6 +18,9 @@ uint64_t ComputeSpecChecksum(const CoflowSpec& spec);
 
 constexpr bool IsBulk(const CoflowSpec& spec) { return spec.timeout > kBulkTimeout; }
 
+// Whether the coflow goes on after a restart of its lead.
+constexpr bool CanResume(const CoflowSpec& spec) { return IsBulk(spec) && !spec.recomputable; }
+
 // True for the last update that a watcher of `spec` receives.
 constexpr bool IsFinalUpdate(const CoflowSpec& spec, const StatusUpdate& update) {
   const bool is_running_late = spec.finish_late && update.status == Status::kMissed &&
@@ -44,7 +47,7 @@ void Serialize(Codec& codec, CoflowSpec& spec) {
   codec(spec.id, spec.lead, Fixed64{spec.lead_boot_id}, spec.owner_uid, spec.timeout, spec.rank,
         spec.weight, spec.flow_count, spec.max_fan_in);
   bool has_retention = spec.retention.count() != 0;
-  SerializeFlags(codec, spec.finish_late, spec.has_fixed_senders, has_retention);
+  SerializeFlags(codec, spec.finish_late, spec.has_fixed_senders, has_retention, spec.recomputable);
   auto retention_seconds = static_cast<uint32_t>(spec.retention.count());
   if (has_retention) codec(retention_seconds);
   if constexpr (Codec::kIsDecoder) spec.retention = std::chrono::seconds(retention_seconds);

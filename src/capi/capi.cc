@@ -222,11 +222,11 @@ coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t c
                                                coflow_spec* spec) {
   return RunCall(
       {{"client", client}, {"flows", flows, flow_count > 0}, {"spec", spec}}, [&]() -> Result<> {
-        if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_FIXED_SENDERS)) != 0) {
-          return MakeError(
-              ErrorCode::kInvalidArgument,
-              "flags may contain only COFLOW_FINISH_LATE and COFLOW_FIXED_SENDERS, got {:#x}",
-              flags);
+        if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_RECOMPUTABLE | COFLOW_FIXED_SENDERS)) != 0) {
+          return MakeError(ErrorCode::kInvalidArgument,
+                           "flags may contain only COFLOW_FINISH_LATE, COFLOW_RECOMPUTABLE and "
+                           "COFLOW_FIXED_SENDERS, got {:#x}",
+                           flags);
         }
         return coflow::ConvertFlows(flows, flow_count)
             .and_then([&](std::vector<coflow::ExpectedFlow> converted) {
@@ -237,7 +237,8 @@ coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t c
                    .finish_late = (flags & COFLOW_FINISH_LATE) != 0,
                    .flows = std::move(converted),
                    .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0,
-                   .retention = std::chrono::seconds(retention_seconds)});
+                   .retention = std::chrono::seconds(retention_seconds),
+                   .recomputable = (flags & COFLOW_RECOMPUTABLE) != 0});
             })
             .map([&](const CoflowSpec& created) {
               *spec = {};

@@ -91,6 +91,7 @@ nlohmann::json ToJson(const CoflowSpec& spec, const HostNames& hosts) {
           {"timeout_ms", ConvertToMilliseconds(spec.timeout)},
           {"weight", spec.weight},
           {"flow_count", spec.flow_count},
+          {"recomputable", spec.recomputable},
           {"finish_late", spec.finish_late},
           {"retention_ms", ConvertToMilliseconds(spec.retention)},
           {"has_fixed_senders", spec.has_fixed_senders}};

@@ -85,6 +85,8 @@ std::vector<CLI::Option*> OpenOptions::AddOptions(CLI::App& app) {
       AddDurationOption(app, "-t,--timeout", timeout_, "Time from now to the deadline, up to 24h"),
       app.add_option("--id", id_, "The coflow's id (default: random)")->type_name("UINT"),
       AddWeightOption(app, weight_),
+      app.add_flag("--recomputable", recomputable_,
+                   "Keep one unsynced copy of each flow; a restart of a node loses the coflow"),
       app.add_flag("--finish-late", finish_late_,
                    "Keep transferring after the deadline; the status stays missed"),
       AddDurationOption(app, "--retention", retention_,
@@ -100,7 +102,8 @@ Result<CoflowOptions> OpenOptions::Resolve(const HostNames& hosts) const {
                         .weight = weight_,
                         .finish_late = finish_late_,
                         .has_fixed_senders = has_fixed_senders_,
-                        .retention = std::chrono::ceil<std::chrono::seconds>(retention_)};
+                        .retention = std::chrono::ceil<std::chrono::seconds>(retention_),
+                        .recomputable = recomputable_};
   if (flows_.empty()) {
     for (FlowId flow_id = 0; flow_id < flow_count_; ++flow_id) options.flows.push_back({flow_id});
   }

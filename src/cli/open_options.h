@@ -27,6 +27,7 @@ class OpenOptions {
   Duration timeout_ = std::chrono::minutes(5);
   Duration retention_{};
   uint32_t weight_ = 1;
+  bool recomputable_ = false;
   bool finish_late_ = false;
   bool has_fixed_senders_ = false;
   uint32_t flow_count_ = 1;

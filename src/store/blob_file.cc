@@ -117,19 +117,24 @@ Result<> BlobFile::AppendChunks(const std::vector<PayloadRef>& chunks, uint64_t 
     COFLOW_STORE_TRY(chunk->Read(0, copies.emplace_back(chunk->GetSize())));
     parts.back() = copies.back();
   }
-  COFLOW_STORE_TRY(offset_ < kCachedPrefixBytes ? file_->Write(offset_, parts)
-                                                : file_->WriteUncached(offset_, parts));
+  COFLOW_STORE_TRY(offset_ < kCachedPrefixBytes || !needs_syncs_
+                       ? file_->Write(offset_, parts)
+                       : file_->WriteUncached(offset_, parts));
   const uint64_t begin = offset_;
   for (const Bytes part : parts) {
     offset_ += part.size();
     if (offset_ > hashed_size) hasher_->AddBytes(part);
   }
-  file_->StartWriteBack(begin, offset_ - begin);
+  if (needs_syncs_) file_->StartWriteBack(begin, offset_ - begin);
   return {};
 }
 
 // The chunks are no longer in memory, so a failed sync cannot be repaired by writing them again.
 Result<> BlobFile::Sync() {
+  if (!needs_syncs_) {
+    file_ = nullptr;
+    return {};
+  }
   COFLOW_STORE_TRY(file_->Sync().map_error(ConvertToDataLoss));
   if (!is_name_synced_) {
     COFLOW_STORE_TRY(file_system_->SyncDirectory().map_error(ConvertToDataLoss));

@@ -26,6 +26,8 @@ class BlobFile {
   BlobFile(std::shared_ptr<FileSystem> file_system, std::string name, uint64_t resume_offset);
   ~BlobFile();
 
+  // The bytes then stay in the page cache, and Sync only closes the file.
+  void DisableSyncs() { needs_syncs_ = false; }
   // Reads the next `size` bytes of the resumed prefix into the checksum.
   Result<> ReadPrefix(uint64_t size);
   // Adds the next bytes to the checksum before they are appended. It may run beside a job, provided
@@ -49,6 +51,7 @@ class BlobFile {
   uint64_t offset_ = 0;
   std::unique_ptr<Hasher> hasher_;
   FileRef file_;
+  bool needs_syncs_ = true;
   bool is_truncated_ = false;
   bool is_name_synced_ = false;
 };

@@ -36,6 +36,7 @@ struct BlobStore::Stream {
   std::optional<Error> error;
   bool is_busy = false;  // A job is in flight or awaits a retry.
   bool is_file_open = false;
+  bool needs_syncs = true;
 };
 
 // Reads `byte_count` bytes of the prefix, or writes `chunks`.
@@ -61,6 +62,11 @@ class BlobStore::Writer final : public BlobWriter {
   Writer(const Writer&) = delete;
   Writer& operator=(const Writer&) = delete;
   ~Writer() override { store_.StopStream(*stream_); }
+
+  void DisableSyncs() override {
+    stream_->needs_syncs = false;
+    if (stream_->file) stream_->file->DisableSyncs();
+  }
 
   void Append(PayloadRef chunk) override {
     if (!stream_->file) return;
@@ -210,11 +216,12 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
   }
   const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
   stream->is_busy = true;
-  executor_.Submit(IoLane::kBlob,
-                   {.work = [task] { task->result = task->Run(); },
-                    .completion = [this, stream, task] { FinishWrite(stream, *task); },
-                    .byte_count = task->byte_count,
-                    .sync_count = task->should_sync ? 1U + syncs_directory : 0U});
+  executor_.Submit(
+      IoLane::kBlob,
+      {.work = [task] { task->result = task->Run(); },
+       .completion = [this, stream, task] { FinishWrite(stream, *task); },
+       .byte_count = task->byte_count,
+       .sync_count = task->should_sync && stream->needs_syncs ? 1U + syncs_directory : 0U});
 }
 
 void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
@@ -246,7 +253,7 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
     disk_bytes_ += stream->offset - std::exchange(file_size, stream->offset);
   }
   if (task.should_sync) {
-    ++sync_count_;
+    sync_count_ += stream->needs_syncs;
     --open_file_count_;
     stream->is_file_open = false;
     stream->state.durable_bytes = stream->offset;

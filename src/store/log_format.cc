@@ -17,7 +17,7 @@ namespace {
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'f', 'l', 'o', 'w', 'l', 'g'};
 // Version 2 only adds a record type, which a daemon of version 1 would skip.
-constexpr uint64_t kFormatVersion = 3;
+constexpr uint64_t kFormatVersion = 4;
 constexpr uint64_t kIoStepBytes = uint64_t{1} << 20;
 
 struct SegmentHeader {

@@ -37,6 +37,8 @@ struct BlobState {
 class BlobWriter {
  public:
   virtual ~BlobWriter() = default;
+  // Call before the first Append. Written bytes then count as durable, but a crash can lose them.
+  virtual void DisableSyncs() = 0;
   virtual void Append(PayloadRef chunk) = 0;
   [[nodiscard]] virtual BlobState GetState() const = 0;
 };

@@ -81,10 +81,17 @@ struct ReceiverFact {
   bool is_released = false;
   // When the coflow ended or was released, from which its retention counts. On several clocks.
   std::vector<ClockTime> end_time;
+  // The job gave the flows to another receiver, so a success does not accept these attempts.
+  bool is_moved = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, digest, is_sealed, is_released, end_time);
+    if constexpr (Codec::kIsDecoder) {
+      if (codec.GetRemainingSize() > 0) codec(is_moved);  // Disk format 3 lacks it.
+    } else {
+      codec(is_moved);
+    }
     codec.Require(ValidateSpec(spec).has_value());
   }
 };

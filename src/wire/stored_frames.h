@@ -34,6 +34,7 @@ enum class AttemptResult : uint8_t {
   kAccepted,  // The coflow has succeeded with this attempt in the manifest.
   kConflict,  // It has succeeded with another attempt.
   kUnlisted,  // Open did not list the flow for this receiver.
+  kMoved,     // The job gave this receiver's flows to another.
   kNoStore,   // The receiver has no data directory.
   kCorrupt,   // The bytes repeatedly failed the checksum.
 };
@@ -156,11 +157,12 @@ struct StatusFrame {
   std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
   std::optional<uint32_t> flow_count;  // The flows that the destination receives.
   std::optional<HostId> unreachable_receiver;
+  std::vector<HostId> moved_receivers;  // The hosts whose flows the job gave to others.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
-          unreachable_receiver);
+          unreachable_receiver, moved_receivers);
   }
 };
 

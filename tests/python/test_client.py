@@ -222,6 +222,13 @@ def test_unreferenced_clients_free_their_descriptors(cluster):
     assert count_descriptors_after(100) < initial_count + 50
 
 
+def test_recomputable_flows_are_read(lead, senders):
+    spec = open_coflow(lead, [0], recomputable=True)
+    assert coflow.Spec(str(spec)).recomputable
+    senders[0].send(spec, 0, b"partition")
+    assert lead.read(spec).flows == {0: b"partition"}
+
+
 def test_fixed_senders_must_be_listed(lead, senders):
     with pytest.raises(ValueError, match="flow 0 has no sender"):
         open_coflow(lead, [0], has_fixed_senders=True)

@@ -12,7 +12,7 @@ constexpr Duration kCopyIdleTimeout = 10s;
 
 CopyReceiver::Sink::Sink(CopyReceiver& owner, InboundGroup& inbound_group, CoflowKey coflow_key,
                          const CopyOfferFrame& copy_offer, Group store_group)
-    : FlowSink(owner.sinks_, inbound_group, copy_offer.attempt, store_group),
+    : FlowSink(owner.sinks_, inbound_group, copy_offer.attempt, store_group, /*needs_syncs=*/true),
       key(coflow_key),
       offer(copy_offer),
       group(store_group),

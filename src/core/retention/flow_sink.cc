@@ -32,6 +32,7 @@ void SinkPool::Poll() {
 
 void FlowSink::OpenBlob(uint64_t resume_offset) {
   blob_ = pool_.store_.OpenBlob(blob_group_, GetFlowId(), GetSize(), resume_offset);
+  if (!needs_syncs_) blob_->DisableSyncs();
   blob_number_ = ++pool_.blob_count_;
   reported_size_ = resume_offset;
   pool_.blob_sinks_.emplace(blob_number_, this);
@@ -81,7 +82,7 @@ void FlowSink::PollBlob() {
     CloseBlob();
     ++pool_.services_.metrics.flows_verified;
     HandleVerified(nullptr);
-  } else if (state.durable_bytes >= reported_size_ + kProgressIntervalBytes &&
+  } else if (needs_syncs_ && state.durable_bytes >= reported_size_ + kProgressIntervalBytes &&
              state.durable_bytes < GetSize()) {
     reported_size_ = state.durable_bytes;
     HandleProgress(reported_size_);

@@ -39,11 +39,13 @@ class SinkPool {
 class FlowSink : public InboundTransfer {
  public:
   // A large attempt goes to the blob of `blob_group` that has the flow's id as its name.
-  FlowSink(SinkPool& pool, InboundGroup& group, const Attempt& attempt, Group blob_group)
+  FlowSink(SinkPool& pool, InboundGroup& group, const Attempt& attempt, Group blob_group,
+           bool needs_syncs)
       : InboundTransfer(group, attempt.flow_id, attempt.size),
         pool_(pool),
         checksum_(attempt.checksum),
-        blob_group_(blob_group) {}
+        blob_group_(blob_group),
+        needs_syncs_(needs_syncs) {}
   virtual ~FlowSink() { CloseBlob(); }
 
   // Keeps the first `durable_size` bytes of the blob.
@@ -70,6 +72,7 @@ class FlowSink : public InboundTransfer {
   SinkPool& pool_;
   const uint64_t checksum_;
   const Group blob_group_;
+  const bool needs_syncs_;
   uint8_t checksum_failure_count_ = 0;
   std::unique_ptr<BlobWriter> blob_;
   uint64_t blob_number_ = 0;

@@ -4,9 +4,10 @@
 
 namespace coflow {
 
-Holding::Holding(Inventory& inventory, CoflowKey coflow_key)
+Holding::Holding(Inventory& inventory, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
     : key(coflow_key),
-      manifest(inventory.CreateManifest(key)),
+      spec(coflow_spec),
+      manifest(inventory.CreateManifest(*this)),
       storage(inventory.services_, inventory.log_, spec, key),
       deadline(inventory.services_.now),
       end_time(inventory.services_.now),
@@ -21,8 +22,7 @@ Holding* Inventory::FindHolding(CoflowKey key) const {
 const HoldingRef& Inventory::GetHolding(const CoflowSpec& spec, CoflowKey key) {
   HoldingRef& holding = holdings_[key];
   if (!holding) {
-    holding = std::make_shared<Holding>(*this, key);
-    holding->spec = spec;
+    holding = std::make_shared<Holding>(*this, spec, key);
     ++usage_[spec.owner_uid].holding_count;
     ++unreleased_count_;
   }
@@ -87,7 +87,7 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   Manifest& manifest = *holding->manifest;
   manifest.Reserve(flow_count);
   if (holding->state == HoldingState::kOpen) return holding;
-  facts_.ClaimFacts(key, FactKind::kReceiver);
+  if (!spec.recomputable) facts_.ClaimFacts(key, FactKind::kReceiver);
   SetState(holding->state, HoldingState::kOpen);
   holding->was_sealed = false;
   holding->expiry_timer.Stop();
@@ -123,7 +123,7 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   if (holding.state < HoldingState::kSealed) {
     // Nothing shows that the flows of an earlier incarnation were not released.
     if (holding.state == HoldingState::kSuspended || outcome.IsSuccess()) {
-      holding.manifest = CreateManifest(holding.key);
+      holding.manifest = CreateManifest(holding);
     }
     holding.storage.FlushBatch();
     while (!holding.manifest->WriteParts(/*includes_last_part=*/true)) {
@@ -165,6 +165,13 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
   WriteFact(holding);
 }
 
+void Inventory::MarkMoved(CoflowKey key) {
+  Holding* holding = FindHolding(key);
+  if (holding == nullptr || !IsKnown(key) || std::exchange(holding->is_moved, true)) return;
+  if (holding->state == HoldingState::kReleased) return WriteFact(*holding);
+  ReleaseHolding(holding->spec, key, {});
+}
+
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
   if (state == HoldingState::kReleased) {
@@ -178,12 +185,14 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
 }
 
 void Inventory::WriteFact(const Holding& holding) {
+  if (holding.spec.recomputable) return;
   // A short period may as well start again after a reboot.
   std::vector<ClockTime> end_time = facts_.ExportTime(holding.end_time);
   if (holding.state != HoldingState::kRetained) end_time.resize(1);
   facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
                    ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
-                                holding.state == HoldingState::kReleased, std::move(end_time)});
+                                holding.state == HoldingState::kReleased, std::move(end_time),
+                                holding.is_moved});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {
@@ -205,7 +214,7 @@ void Inventory::HandleExpiry(Holding& holding) {
   if (holding.state != HoldingState::kReleased) {
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
-  facts_.EraseFacts(holding.key, FactKind::kReceiver);
+  if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
   holdings_.erase(CoflowKey{holding.key});
 }
@@ -215,9 +224,10 @@ ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt&
                        attempt.flow_id,
                        attempt.checksum,
                        AttemptResult::kPending,
-                       /*is_released=*/holding.state >= HoldingState::kExpiring,
+                       /*is_released=*/!holding.NeedsCopies(),
                        holding.outcome};
   if (holding.outcome.IsSuccess() && holding.was_sealed) receipt.result = AttemptResult::kAccepted;
+  if (holding.is_moved) receipt.result = AttemptResult::kMoved;
   return receipt;
 }
 
@@ -225,7 +235,7 @@ ReceiptFrame Inventory::MakeReceipt(const Holding& holding, const Attempt& attem
   ReceiptFrame receipt = MakeListedReceipt(holding, attempt);
   if (receipt.result != AttemptResult::kAccepted) return receipt;
   const Manifest* manifest = holding.manifest.get();
-  Manifest reread(facts_, holder_monitor_, holding.key);
+  Manifest reread(facts_, holder_monitor_, holding.key, holding.spec.recomputable);
   if (manifest->GetFlows().empty()) {
     while (!reread.ReadParts(holding.digest.flow_count, *manifest)) {
     }
@@ -243,7 +253,8 @@ ReceiptFrame Inventory::MakeReceipt(const Holding& holding, const Attempt& attem
 
 // Rereading a large manifest for each late sender would take too long.
 void Inventory::TrimHolding(Holding& holding) {
-  if (holding.digest.flow_count <= kSliceSize) holding.manifest = CreateManifest(holding.key);
+  if (holding.digest.flow_count <= kSliceSize && !holding.spec.recomputable)
+    holding.manifest = CreateManifest(holding);
 }
 
 void Inventory::Describe(CoflowListing& listing) const {

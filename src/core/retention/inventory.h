@@ -28,7 +28,7 @@ constexpr bool IsValidTransition(HoldingState from, HoldingState to) {
 class Inventory;
 
 struct Holding {
-  Holding(Inventory& inventory, CoflowKey coflow_key);
+  Holding(Inventory& inventory, const CoflowSpec& coflow_spec, CoflowKey coflow_key);
 
   // Whether it takes no more flows, and can answer senders and readers.
   [[nodiscard]] bool HasOutcome() const {
@@ -36,15 +36,16 @@ struct Holding {
   }
   // Whether the flows must have second copies.
   [[nodiscard]] bool NeedsCopies() const {
-    return state >= HoldingState::kOpen && state <= HoldingState::kRetained;
+    return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;
   }
 
   const CoflowKey key;
-  CoflowSpec spec;
+  const CoflowSpec spec;
   HoldingState state = HoldingState::kRestored;
   HoldingState reported_state = HoldingState::kRestored;  // The last that holders were told of.
   Outcome outcome;                                        // Final or unknown; until then, pending.
   bool was_sealed = false;                                // As ReceiverFact::is_sealed.
+  bool is_moved = false;                                  // As ReceiverFact::is_moved.
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
@@ -88,6 +89,8 @@ class Inventory {
   // These take effect at once, and survive the loss of the disk once the facts are committed.
   void ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids);
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
+  // Releases the holding, if there is one, because the job has moved its flows to another host.
+  void MarkMoved(CoflowKey key);
 
   // The final result of `attempt`, for a holding that has an outcome or is released.
   [[nodiscard]] ReceiptFrame MakeReceipt(const Holding& holding, const Attempt& attempt) const;
@@ -113,8 +116,9 @@ class Inventory {
     uint64_t holding_count = 0;  // Released ones included.
   };
 
-  [[nodiscard]] std::unique_ptr<Manifest> CreateManifest(CoflowKey key) const {
-    return std::make_unique<Manifest>(facts_, holder_monitor_, key);
+  [[nodiscard]] std::unique_ptr<Manifest> CreateManifest(const Holding& holding) const {
+    return std::make_unique<Manifest>(facts_, holder_monitor_, holding.key,
+                                      holding.spec.recomputable);
   }
   const HoldingRef& GetHolding(const CoflowSpec& spec, CoflowKey key);
   void SetCharge(Holding& holding, uint64_t size);

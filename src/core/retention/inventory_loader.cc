@@ -11,8 +11,14 @@ void InventoryLoader::RestoreMissingFlows(CoflowKey key, const PayloadRef& paylo
 }
 
 void InventoryLoader::RestoreSpec(CoflowKey key, const CoflowSpec& spec) {
-  Holding& holding = *inventory_.GetHolding(spec, key);
-  holding.storage.MarkLogged();
+  if (spec.recomputable) return unsynced_keys_.push_back(key);
+  inventory_.GetHolding(spec, key)->storage.MarkLogged();
+}
+
+void InventoryLoader::FinishReplay() {
+  for (const CoflowKey key : std::exchange(unsynced_keys_, {})) {
+    inventory_.log_.GetStore().Drop(MakeGroup(key, GroupKind::kInbound));
+  }
 }
 
 void InventoryLoader::RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows,
@@ -71,7 +77,11 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   if (holding != nullptr && holding->state != HoldingState::kRestored) return true;
   const auto fact = facts.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0});
   if (fact) holding = inventory_.GetHolding(fact->spec, key).get();
-  if (!manifest_) manifest_ = inventory_.CreateManifest(key);
+  if (holding == nullptr) {
+    facts.EraseFacts(key, FactKind::kReceiver);
+    return true;
+  }
+  if (!manifest_) manifest_ = inventory_.CreateManifest(*holding);
   if (fact && (!fact->is_released || fact->digest.flow_count > kSliceSize)) {
     manifest_->Reserve(std::min(fact->digest.flow_count, kMaxFlowCount));
     if (!manifest_->ReadParts(fact->digest.flow_count, *holding->manifest)) return false;
@@ -80,15 +90,15 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
   if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec))) {
     facts.EraseFacts(key, FactKind::kReceiver);
-    if (holding == nullptr) return true;
     SetState(holding->state, HoldingState::kSuspended);
     inventory_.NoteChange(key);
     return true;
   }
-  holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(key);
+  holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(*holding);
   holding->outcome = fact->outcome;
   holding->digest = fact->digest;
   holding->was_sealed = fact->is_sealed;
+  holding->is_moved = fact->is_moved;
   holding->end_time = facts.ImportTime(fact->end_time).value_or(inventory_.services_.now);
   if (has_manifest) inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
   HoldingState state = HoldingState::kExpiring;

@@ -18,6 +18,8 @@ class InventoryLoader {
   // `payload` is the bytes of `flows`, in order.
   void RestoreFlows(CoflowKey key, std::span<const FlowRecord> flows, const PayloadRef& payload);
   void RemoveFlow(CoflowKey key, FlowId flow_id);
+  // Drops the flows of recomputable coflows, whose syncs and releases were not recorded.
+  void FinishReplay();
 
   // Call once the facts have caught up.
   void StartRecovery(std::function<void()> on_recovered);
@@ -28,6 +30,7 @@ class InventoryLoader {
   bool LoadHolding(CoflowKey key);
 
   Inventory& inventory_;
+  std::vector<CoflowKey> unsynced_keys_;
   std::optional<CoflowKey> cursor_ = 0;
   // Of the coflow at the cursor, while it takes several slices.
   std::unique_ptr<Manifest> manifest_;

@@ -18,6 +18,7 @@ size_t BoundEntrySize(const Attempt& attempt) {
 }  // namespace
 
 Manifest::~Manifest() {
+  if (is_recomputable_) return;
   for (const ManifestFlow& flow : flows_) holder_monitor_.RemoveHost(flow.holder);
 }
 
@@ -37,7 +38,7 @@ void Manifest::AddFlow(const ManifestFlow& flow) {
   digest_.Add(flow.attempt);
   total_size_ += flow.attempt.size;
   ++state_counts_.at(static_cast<size_t>(flow.state));
-  holder_monitor_.AddHost(flow.holder);
+  if (!is_recomputable_) holder_monitor_.AddHost(flow.holder);
 }
 
 void Manifest::RemoveFlow(FlowId flow_id) {
@@ -48,7 +49,7 @@ void Manifest::RemoveFlow(FlowId flow_id) {
   digest_.sum -= ComputeFingerprint(flow_id, flow->attempt.checksum);
   total_size_ -= flow->attempt.size;
   --state_counts_.at(static_cast<size_t>(flow->state));
-  holder_monitor_.RemoveHost(flow->holder);
+  if (!is_recomputable_) holder_monitor_.RemoveHost(flow->holder);
   if (!positions_.empty()) positions_[flows_.back().attempt.flow_id] = flow - flows_.data();
   positions_.erase(flow_id);
   GetMutableFlow(*flow) = flows_.back();
@@ -91,6 +92,7 @@ void Manifest::NoteChange(const ManifestFlow& flow) {
 }
 
 bool Manifest::WriteParts(bool includes_last_part) {
+  if (is_recomputable_) return true;
   for (size_t count = 0; count < kSliceSize / 8; ++count) {
     if (!changed_parts_.empty()) {
       WritePart(changed_parts_.extract(changed_parts_.begin()).value());

@@ -39,9 +39,14 @@ struct ManifestFlow {
 
 class Manifest {
  public:
-  // `holder_monitor` monitors each flow's holder. It must outlive the manifest.
-  Manifest(FactLog& facts, PeerMonitor& holder_monitor, CoflowKey key)
-      : facts_(facts), holder_monitor_(holder_monitor), key_(key) {}
+  // `holder_monitor` monitors each flow's holder. It must outlive the manifest. The manifest of a
+  // recomputable coflow is not written, and its holders are only the senders to be told the
+  // outcome.
+  Manifest(FactLog& facts, PeerMonitor& holder_monitor, CoflowKey key, bool is_recomputable)
+      : facts_(facts),
+        holder_monitor_(holder_monitor),
+        key_(key),
+        is_recomputable_(is_recomputable) {}
   Manifest(const Manifest&) = delete;
   Manifest& operator=(const Manifest&) = delete;
   ~Manifest();
@@ -84,6 +89,7 @@ class Manifest {
   FactLog& facts_;
   PeerMonitor& holder_monitor_;
   CoflowKey key_;
+  bool is_recomputable_;
   std::vector<ManifestFlow> flows_;
   // Positions in `flows_`. Empty in a small manifest, which is searched instead.
   absl::flat_hash_map<FlowId, uint32_t> positions_;

@@ -94,7 +94,9 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
-  if (!has_ended && view.GetState() < ViewState::kLeadSilent) return std::nullopt;
+  if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
+      !view.IsMoved(services_.options.host))
+    return std::nullopt;
   if (!inventory_.IsKnown(view.key)) {
     unrecovered_keys_.insert(view.key);
     if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
@@ -129,6 +131,7 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
         return std::nullopt;
       }
     }
+    if (view.spec.recomputable) return Done{};
     operation.is_committing = true;
     operation.expiry = kNever;
     facts_.WaitUntilCommitted(operation.kind == Kind::kSyncedRelease ? 0s : kLazySync,
@@ -150,8 +153,22 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   Holding* holding = inventory_.FindHolding(view.key);
   const Outcome outcome =
       holding != nullptr && holding->outcome.IsFinal(spec) ? holding->outcome : view.GetOutcome();
+  const HostId host = services_.options.host;
+  if (view.IsMoved(host) || (holding != nullptr && holding->is_moved)) {
+    return MakeError(ErrorCode::kNotFound,
+                     "the flows of coflow {} were moved from host {} to another receiver", spec.id,
+                     host)
+        .value();
+  }
   if (outcome.IsSuccess() && view.GetFlowCount() == 0U && operation.flow_ids.empty()) {
     return FlowData{outcome.ending};
+  }
+  if (holding == nullptr && outcome.IsSuccess() && spec.recomputable) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "host {} no longer has the flows of coflow {}, which is recomputable and so "
+                     "does not survive a restart",
+                     host, spec.id)
+        .value();
   }
   if (holding != nullptr ? holding->state == HoldingState::kReleased : outcome.IsSuccess()) {
     return MakeError(ErrorCode::kNotFound,

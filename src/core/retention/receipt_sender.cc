@@ -3,13 +3,18 @@
 namespace coflow {
 
 void ReceiptSender::HandleChange(Holding& holding) {
-  if (!holding.HasOutcome() ||
-      std::exchange(holding.reported_state, holding.state) == holding.state)
+  if (!holding.HasOutcome()) return;
+  const HoldingState reported_state = std::exchange(holding.reported_state, holding.state);
+  // The senders of a recomputable coflow keep no copy, so its release does not concern them.
+  if (reported_state == holding.state ||
+      (holding.spec.recomputable && reported_state > HoldingState::kSealed)) {
     return;
+  }
   Pass& pass = passes_.try_emplace(holding.key, *this, holding.key).first->second;
   pass.next_index = 0;
   // A job usually releases a coflow right after its success, and one Receipt then reports both.
-  const Duration delay = holding.state == HoldingState::kRetained ? kLazyDelay : 0s;
+  const Duration delay =
+      holding.state == HoldingState::kRetained && holding.NeedsCopies() ? kLazyDelay : 0s;
   pass.timer.SetIfEarlier(
       std::clamp(pass.acknowledgement_time, services_.now, services_.now + delay));
 }

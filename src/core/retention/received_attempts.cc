@@ -4,7 +4,8 @@
 namespace coflow {
 
 ReceivedCoflow::Sink::Sink(ReceivedCoflow& coflow, const Attempt& attempt)
-    : FlowSink(coflow.receiver_.sinks_, coflow, attempt, coflow.holding_->storage.GetGroup()),
+    : FlowSink(coflow.receiver_.sinks_, coflow, attempt, coflow.holding_->storage.GetGroup(),
+               !coflow.holding_->spec.recomputable),
       coflow_(coflow) {}
 
 void ReceivedCoflow::Sink::HandleVerified(PayloadRef payload) {
@@ -170,8 +171,9 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
                                              listed_count_ - manifest.GetFlows().size())
                         : storage.AddFlow(attempt, flow.sender, std::move(payload)),
                     flow.sender});
-  if (flow.sender == services_.options.host ||
-      (sink && sink->sender_boot_id != receiver_.peers_.GetBootId(flow.sender))) {
+  if (holding_->NeedsCopies() &&
+      (flow.sender == services_.options.host ||
+       (sink && sink->sender_boot_id != receiver_.peers_.GetBootId(flow.sender)))) {
     receiver_.repairer_.CheckFlow(*holding_, manifest.GetFlows().back());
   }
   manifest.WriteParts(/*includes_last_part=*/false);

@@ -171,9 +171,7 @@ void ReceivedCoflow::HandleChange() {
   const CoflowSpec& spec = view_->spec;
   if (holding_) holding_->deadline = view_->GetDeadline();
   if (inventory.IsKnown(GetKey())) {
-    // The job has moved this host's flows to another.
-    if (holding != nullptr && view_->GetFlowCount() == 0U)
-      inventory.ReleaseHolding(spec, GetKey(), {});
+    if (view_->IsMoved(services_.options.host)) inventory.MarkMoved(GetKey());
     // Without this host's manifest, and past the deadline, the coflow cannot have succeeded.
     const bool is_hopeless = view_->GetState() == ViewState::kLeadSilent &&
                              (holding == nullptr || !(holding->was_sealed || spec.finish_late));
@@ -217,6 +215,7 @@ void ReceivedCoflow::SealIfComplete() {
     coflow->view_->host_state.synced_flow_count = flow_count;
     coflow->view_->ReportLazily();
   };
+  if (view_->spec.recomputable) return report();
   LogWriter& log = receiver_.log_;
   // A lead on this host commits its decision after the manifest, and so commits both at once.
   if (view_->spec.lead == services_.options.host) return log.WaitUntilDurable(0s, report);

@@ -20,6 +20,7 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
       view_->GetFlowCount() == 0U ? AttemptResult::kUnlisted : AttemptResult::kPending,
       /*is_released=*/true,
       view_->GetOutcome()};
+  if (view_->IsMoved(services_.options.host)) receipt.result = AttemptResult::kMoved;
   if (holding != nullptr) receipt = receiver_.inventory_.MakeReceipt(*holding, attempt);
   receiver_.transmitter_.Post(peer, receipt, kPacedDelay);
 }

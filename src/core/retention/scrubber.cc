@@ -12,7 +12,7 @@ constexpr size_t kMaxCheckedBlobCount = 256;  // In one interval.
 constexpr uint64_t kScrubBlockBytes = 256 << 10;
 
 bool ShouldScrub(const Holding& holding) {
-  return holding.state == HoldingState::kSealed || holding.state == HoldingState::kRetained;
+  return holding.NeedsCopies() && holding.state >= HoldingState::kSealed;
 }
 
 Result<> VerifyStoredFlow(const StoredFlow& flow) {

@@ -29,6 +29,7 @@ class Sender {
   bool HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleReceipt(HostId peer, const ReceiptFrame& frame);
   void MergeOutcome(CoflowKey key, const Outcome& outcome);
+  void HandleViewChange(const CoflowView& view);
   void HandleIncarnation(HostId peer);
   // Call after each Poll of the egress port.
   void HandlePortEvents();

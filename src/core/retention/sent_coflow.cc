@@ -12,6 +12,7 @@ constexpr Duration kPollJitter = 40ms;
 // Above this multiple of the memory quota, a flow is written to the log before it is sent.
 constexpr uint64_t kSpillQuotaMultiple = 8;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
+constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
 }  // namespace
 
@@ -125,9 +126,12 @@ void SentCoflow::MergeOutcome(Outcome outcome, Time deadline) {
     if (!outcome_.IsSuccess() || IsBulk(spec) || spec.finish_late) StartSweep();
   }
   UpdateDemand();
-  if (CoflowView* view = has_changed ? sender_.follower_.FindView(GetKey()) : nullptr) {
-    view->MergeOutcome(outcome_.GetStatuses());
-  }
+  if (!has_changed) return;
+  // A receiver that gives no result may be one whose flows were moved, which only the lead knows.
+  const bool may_need_lead = outcome_.IsSuccess() && IsBulk(spec);
+  if (may_need_lead && !view_) view_ = sender_.follower_.GetView(spec, GetKey());
+  if (CoflowView* view = sender_.follower_.FindView(GetKey())) view->MergeRelayedOutcome(outcome_);
+  if (may_need_lead && view_->GetState() == ViewState::kIdle) view_->QueryLeadAfter(kBulkTimeout);
 }
 
 void SentCoflow::StartSweep() {
@@ -155,6 +159,10 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
                       MakeError(ErrorCode::kMissed, "coflow {} is missed: {}", spec.id,
                                 GetName(outcome_.miss_reason))
                           .value(),
+                      /*keeps_copy=*/false);
+  }
+  if (view_ && view_->IsMoved(flow.GetReceiver())) {
+    return RemoveFlow(flow, flow.MakeFlowError(ErrorCode::kConflict, kMovedCause),
                       /*keeps_copy=*/false);
   }
   if (services_.now >= GetResultDeadline()) {
@@ -281,6 +289,8 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
       return RemoveFlow(flow, Done{}, /*keeps_copy=*/!frame.is_released);
     case AttemptResult::kConflict:
       return fail(ErrorCode::kConflict, kConflictCause);
+    case AttemptResult::kMoved:
+      return fail(ErrorCode::kConflict, kMovedCause);
     case AttemptResult::kUnlisted:
       return fail(ErrorCode::kInvalidArgument, "Open did not list this flow for this receiver");
     case AttemptResult::kNoStore:
@@ -309,8 +319,8 @@ void SentCoflow::HandleIncarnation(HostId peer) {
     latest_deadline_ =
         std::min(latest_deadline_,
                  peers.ConvertToLocalTime(peer, spec.lead_boot_id, Time(Duration(spec.rank))));
-    // A short coflow does not resume, and its lead has lost the list of those whom it could tell.
-    MergeOutcome({.is_lead_lost = !IsBulk(spec) && peers.IsReplaced(peer, spec.lead_boot_id)},
+    // The lead of a coflow that does not resume has lost the list of those whom it could tell.
+    MergeOutcome({.is_lead_lost = !CanResume(spec) && peers.IsReplaced(peer, spec.lead_boot_id)},
                  latest_deadline_);
     UpdateDemand();
   }
@@ -340,7 +350,7 @@ void SentCoflow::HandleSourceFailure(const SourceFailure& failure) {
 }
 
 void SentCoflow::SpillFlow(SentFlow& flow) {
-  if (!std::exchange(flow.is_in_memory, false)) return;
+  if (spec.recomputable || !std::exchange(flow.is_in_memory, false)) return;
   services_.metrics.copy_memory_bytes -= flow.GetSize();
   flow.SetPayload(sender_.copies_.SpillCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
                                             flow.GetPayload()));
@@ -361,7 +371,7 @@ void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_c
   AnswerRequests(flow, reply);
   if (flow.is_in_memory) services_.metrics.copy_memory_bytes -= flow.GetSize();
   // The second copy of a flow within this host is on another one.
-  if (keeps_copy && flow.GetReceiver() != services_.options.host) {
+  if (keeps_copy && !spec.recomputable && flow.GetReceiver() != services_.options.host) {
     sender_.copies_.AddSentCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
                                 flow.GetPayload());
   }

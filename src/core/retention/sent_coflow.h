@@ -56,6 +56,8 @@ class SentCoflow final : public OutboundGroup {
   void HandleProposal(Proposal proposal);
   void HandleSourceFailure(const SourceFailure& failure);
   void HandleTimeout();
+  // Makes the timer apply CheckFlow to every flow.
+  void StartSweep();
 
   void SpillAllFlows();
   void Describe(CoflowReport& report) const;
@@ -74,8 +76,6 @@ class SentCoflow final : public OutboundGroup {
   [[nodiscard]] bool IsOver() const;
   [[nodiscard]] Time GetResultDeadline() const;
   void UpdateDemand();
-  // Makes the timer apply CheckFlow to every flow.
-  void StartSweep();
   void CheckFlow(SentFlow& flow);
 
   void OfferAgainSoon(SentFlow& flow);

@@ -95,6 +95,7 @@ void StoredCoflows::ReplayLog() {
                       key, group.kind));
     }
   });
+  loader_.FinishReplay();
   migration_.FinishReplay();
 }
 
@@ -132,6 +133,9 @@ void StoredCoflows::HandleFrame(HostId peer, const WithdrawFrame& frame) {
 void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   follower_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);
+  Holding* holding = inventory_.FindHolding(frame.key);
+  if (std::ranges::count(frame.moved_receivers, services_.options.host) > 0)
+    inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;
   const auto acknowledge = [this, peer,
                             ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {
@@ -140,12 +144,12 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   if (!frame.outcome.IsSuccess()) return acknowledge();
   // The lead forgets a success that its receivers have acknowledged, so they commit it first.
   if (!inventory_.IsKnown(frame.key)) return;
-  Holding* holding = inventory_.FindHolding(frame.key);
-  if (holding == nullptr) return acknowledge();
+  if (holding == nullptr || peer != holding->spec.lead) return acknowledge();
   const bool was_recorded = holding->outcome.IsSuccess();
   receiver_.HandleChange(frame.key);
   if (!receiver_.HasCoflow(frame.key))
     inventory_.RecordOutcome(*holding, frame.outcome.GetStatuses());
+  if (holding->spec.recomputable) return acknowledge();
   if (holding->outcome.IsFinal(holding->spec) && !facts_.GetWriteError()) {
     facts_.WaitUntilCommitted(was_recorded || IsBulk(holding->spec) ? kLazyDelay : kLazySync,
                               acknowledge);
@@ -336,8 +340,7 @@ bool StoredCoflows::PropagateChanges() {
   }
   const std::vector<CoflowKey> view_keys = follower_.TakeChangedKeys();
   for (const CoflowKey key : view_keys) {
-    if (const CoflowView* view = follower_.FindView(key))
-      sender_.MergeOutcome(key, view->GetOutcome());
+    if (const CoflowView* view = follower_.FindView(key)) sender_.HandleViewChange(*view);
     receiver_.HandleChange(key);
     readers_.NoteChange(key);
     watchers_.NoteChange(key);

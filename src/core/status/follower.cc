@@ -113,12 +113,21 @@ void CoflowView::MergeOutcome(const Outcome& outcome, std::optional<Duration> ti
   CheckSilence();
 }
 
+// Only the lead says whose flows were moved. Without that, a success of a bulk coflow would make a
+// replaced receiver accept its attempts.
+void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
+  MergeOutcome(outcome.IsSuccess() && IsBulk(spec) ? Outcome{.decision = outcome.decision}
+                                                   : outcome.GetStatuses());
+}
+
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   follower_.changed_keys_.push_back(key);
   // The count only grows, until the flows are moved away.
   if (frame.flow_count == 0U || (flow_count_ != 0U && frame.flow_count > flow_count_))
     flow_count_ = frame.flow_count;
   if (frame.unreachable_receiver) unreachable_receiver_ = frame.unreachable_receiver;
+  if (frame.moved_receivers.size() > moved_receivers_.size())
+    moved_receivers_ = frame.moved_receivers;
   // A lead that cannot decide, because it is catching up or cannot commit, sends no time_left.
   const bool is_decisive =
       frame.time_left || frame.outcome.is_unknown || frame.outcome.IsFinal(spec);
@@ -188,7 +197,7 @@ void Follower::HandleStatus(HostId peer, const StatusFrame& frame) {
   CoflowView* view = FindView(frame.key);
   if (view == nullptr) return;
   if (peer == view->spec.lead) return view->HandleLeadStatus(frame);
-  view->MergeOutcome(frame.outcome.GetStatuses());
+  view->MergeRelayedOutcome(frame.outcome);
 }
 
 void Follower::HandleRestart(HostId lead) {

@@ -47,6 +47,11 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
     return unreachable_receiver_;
   }
 
+  [[nodiscard]] bool HasMoves() const { return !moved_receivers_.empty(); }
+  [[nodiscard]] bool IsMoved(HostId receiver) const {
+    return std::ranges::count(moved_receivers_, receiver) > 0;
+  }
+
   // Call one of these after changing `host_state`. The first requests a response. With the second,
   // the outcome normally serves as one. The third sends nothing unless `delay` passes.
   void QueryLead();
@@ -54,8 +59,10 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void QueryLeadAfter(Duration delay);
   // Cancels the effect of QueryLeadAfter.
   void ScheduleNextQuery();
-  // Adds what the lead announced, however it was relayed.
+  // Adds what the lead announced to this host.
   void MergeOutcome(const Outcome& outcome, std::optional<Duration> time_left = std::nullopt);
+  // Adds what the lead announced to another host.
+  void MergeRelayedOutcome(const Outcome& outcome);
 
   const CoflowSpec spec;
   const CoflowKey key;
@@ -76,6 +83,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   std::optional<Time> safe_deadline_;
   std::optional<uint32_t> flow_count_;
   std::optional<HostId> unreachable_receiver_;
+  std::vector<HostId> moved_receivers_;
   Time first_query_time_ = Time::max();
   Time last_query_time_ = Time::min();
   Time change_time_ = Time::min();  // Of the last change of `host_state`.

@@ -74,7 +74,7 @@ void Lead::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
                 std::optional<Error> refusal, ResultCallback on_result) {
   if (auto valid = CheckIsLead(services_, spec, "opened"); !valid) return on_result(valid);
   // A client repeats its Open after a restart, which restores a list that was lost with the disk.
-  if (recovery_cursor_ && IsBulk(spec) && !IsCurrentLead(services_, spec) &&
+  if (recovery_cursor_ && CanResume(spec) && !IsCurrentLead(services_, spec) &&
       !coflows_.contains(ComputeKey(spec))) {
     std::vector<ExpectedFlow>& restored = restored_lists_[ComputeKey(spec)];
     if (restored.size() != spec.flow_count) restored = flows;
@@ -84,7 +84,7 @@ void Lead::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
        refusal = std::move(refusal)]() mutable { return AdvanceOpen(builder, refusal); },
       std::move(on_result)};
   // A bulk Open commits a fact, so a burst of them would delay the commits of short coflows.
-  if (!IsBulk(spec) || !IsCurrentLead(services_, spec) || !facts_.IsBacklogged()) {
+  if (!CanResume(spec) || !IsCurrentLead(services_, spec) || !facts_.IsBacklogged()) {
     return AdvanceOperation(std::move(operation));
   }
   deferred_opens_.push_back(std::move(operation));
@@ -153,7 +153,7 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
   }
   // While this host recovers, a short coflow may yet prove to have ended, and a bulk one resume.
   const bool is_recovering = recovery_cursor_ && !IsCurrentLead(services_, spec);
-  const Outcome outcome{.is_lead_lost = !is_recovering || !IsBulk(spec),
+  const Outcome outcome{.is_lead_lost = !is_recovering || !CanResume(spec),
                         .is_unknown = !is_recovering};
   transmitter_.Post(
       peer, StatusFrame{.key = frame.key, .outcome = outcome, .query_time = frame.query->time});

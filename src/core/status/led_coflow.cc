@@ -414,6 +414,7 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
 }
 
 void LedCoflow::WriteFact() {
+  if (spec_.recomputable) return;
   FactLog& facts = lead_.facts_;
   std::vector<ClockTime> deadline = facts.ExportTime(deadline_);
   deadline.front().time = GetEarliestDeadline();  // The next incarnation would not correct it.
@@ -430,6 +431,7 @@ void LedCoflow::WriteFact() {
 }
 
 void LedCoflow::WriteReceiverFacts() {
+  if (spec_.recomputable) return;
   lead_.facts_.ClaimFacts(key_, FactKind::kLead);
   FactId id{key_, FactKind::kLead, 1};
   std::vector<HostId> hosts;
@@ -449,6 +451,7 @@ void LedCoflow::ReadReceiverFacts() {
 }
 
 void LedCoflow::AwaitCommit(std::function<void(LedCoflow&)> action) {
+  if (spec_.recomputable) return action(*this);
   lead_.facts_.WaitUntilCommitted(0s, [&lead = lead_, key = key_, action = std::move(action)] {
     if (LedCoflow* coflow = lead.FindCoflow(key)) action(*coflow);
   });
@@ -520,6 +523,9 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
           ? !list_.receivers.contains(host) && (!list_.receivers.empty() || spec_.flow_count == 0)
           : state_ == LeadState::kRunning && is_moved && uncommitted_move_count_ == 0) {
     frame.flow_count = list_.GetFlows(host).size();
+  }
+  for (const ReceiverMove move : std::span(moves_).first(moves_.size() - uncommitted_move_count_)) {
+    frame.moved_receivers.push_back(move.from);
   }
   if (unreachable_receiver_ &&
       services.now - lead_.peers_.GetLastHeardTime(*unreachable_receiver_) >

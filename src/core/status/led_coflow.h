@@ -6,6 +6,7 @@
 //   - No later incarnation decides about a short coflow, so its other statuses need not wait.
 //   - A bulk coflow resumes, so its admission and its miss are committed first. It resumes as
 //     demoted unless it was admitted, so its demotion need not wait.
+//   - No later incarnation knows of a recomputable coflow, so nothing about it is written.
 #pragma once
 
 #include "core/status/flow_list.h"
@@ -67,7 +68,7 @@ class LedCoflow {
 
   [[nodiscard]] NodeServices& GetServices() const;
   // Whether the coflow resumes after a restart of the lead.
-  [[nodiscard]] bool IsResumable() const { return IsBulk(spec_) && list_.digest != 0; }
+  [[nodiscard]] bool IsResumable() const { return CanResume(spec_) && list_.digest != 0; }
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
   // Allows for the drift of a rebooted clock since the last reading of a witness's.
@@ -88,7 +89,8 @@ class LedCoflow {
   void WriteFact();
   void WriteReceiverFacts();
   void ReadReceiverFacts();
-  // Calls `action` once the facts so far are committed, unless the coflow is gone by then.
+  // Calls `action` once the facts so far are committed, unless the coflow is gone by then. For a
+  // recomputable coflow that is at once.
   void AwaitCommit(std::function<void(LedCoflow&)> action);
 
   void AnnounceOutcome(const Outcome& outcome);

@@ -10,11 +10,12 @@ constexpr Duration kMaxSharingDelay = 100ms;
 }  // namespace
 
 Duration Timing::GetAnnouncementDelay(const CoflowSpec& spec) const {
-  return std::min(facts_.GetCommitLatency(), spec.timeout / 8);
+  return spec.recomputable ? 0s : std::min(facts_.GetCommitLatency(), spec.timeout / 8);
 }
 
 // The lead's own manifest is committed together with its decision.
 Duration Timing::GetCompletionDelay(const CoflowSpec& spec) const {
+  if (spec.recomputable) return spec.lead == services_.options.host ? 0s : rtt_.GetBase() / 2;
   const Duration report_delay = spec.lead == services_.options.host
                                     ? log_.GetSyncLatency()
                                     : facts_.GetCommitLatency() + rtt_.GetBase() / 2;

@@ -1,0 +1,74 @@
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+
+// Host 4 has stored attempt A of flow 0, and then stops. The job moves the flow to host 7 and sends
+// attempt B. Host 4 also sends a flow, so it can learn of the success from another receiver.
+class MoveTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kFirstSize = 30'000;
+  static constexpr uint64_t kSecondSize = 20'000;
+
+  void MoveFlowAndComplete(const std::function<void()>& stop_receiver) {
+    coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 1}, {1, 5, 4}, {2, 5, 2}}});
+    Open(coflow);
+    first_send = Send(coflow, coflow.flows[0], kFirstSize);
+    Send(coflow, coflow.flows[1], kFirstSize);
+    read = GetHost(4).Submit(ReadRequest{coflow.spec});
+    cluster->RunFor(1s);
+    stop_receiver();
+    EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 7})), std::nullopt);
+    Send(coflow, coflow.flows[2], kFirstSize);
+    EXPECT_EQ(GetError(Send(coflow, {0, 7, 3}, kSecondSize)), std::nullopt);
+  }
+  void ExpectOnlySecondAttempt() {
+    EXPECT_EQ(GetError(first_send), ErrorCode::kConflict);
+    EXPECT_EQ(GetError(read), ErrorCode::kNotFound);
+    EXPECT_THAT(ReadVerified(coflow, 7, kSecondSize), ElementsAre(0));
+    cluster->RunFor(5s);
+    Restart(4);
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFirstSize)), ErrorCode::kConflict);
+    EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+  }
+
+  Coflow coflow;
+  Log first_send;
+  Log read;
+};
+
+TEST_F(MoveTest, PausedReceiverAcceptsNothingAfterItsReturn) {
+  MoveFlowAndComplete([&] { GetHost(4).Pause(); });
+  GetHost(4).Resume();
+  ExpectOnlySecondAttempt();
+}
+
+TEST_F(MoveTest, KilledReceiverAcceptsNothingAfterItsReturn) {
+  MoveFlowAndComplete([&] { GetHost(4).Kill(); });
+  ASSERT_TRUE(GetHost(4).Start());
+  ExpectOnlySecondAttempt();
+}
+
+TEST_F(MoveTest, SuccessThatAnotherReceiverRelaysAcceptsNothing) {
+  MoveFlowAndComplete([&] {
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      return datagram.source != 0 || datagram.destination != 4;
+    });
+  });
+  cluster->RunFor(3s);
+  cluster->GetFabric().SetFilter(nullptr);
+  ExpectOnlySecondAttempt();
+}
+
+TEST_F(MoveTest, SenderLearnsOfTheMoveFromTheLeadIfTheReceiverNeverReturns) {
+  GetHost(4).Kill();
+  coflow = Launch(0, {.timeout = 60s, .flows = {{0, 4, 1}}}, kFirstSize);
+  EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 7})), std::nullopt);
+  EXPECT_EQ(GetError(Send(coflow, {0, 7, 1}, kSecondSize)), std::nullopt);
+  EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kConflict);
+}
+
+}  // namespace
+}  // namespace coflow
