@@ -4,26 +4,25 @@
 namespace coflow {
 namespace {
 
-using Mode = CongestionControl::Mode;
-
 class CongestionControlTest : public testing::Test {
  protected:
   static constexpr uint64_t kStepSize = 1000;
 
   // Fills the window, and returns the Pings that follow its bytes.
-  std::vector<PingFrame> FillWindow(Mode mode) {
+  std::vector<PingFrame> FillWindow() {
     std::vector<PingFrame> pings;
-    while (control.CheckRoom(mode)) {
-      if (const auto ping = control.AddBytes(mode, kStepSize)) pings.push_back(*ping);
+    while (control.CheckRoom()) {
+      if (const auto ping = control.AddBytes(kStepSize, false)) pings.push_back(*ping);
     }
     return pings;
   }
-  void RunRounds(Mode mode, int round_count, Duration rtt) {
+  void RunRounds(int round_count, Duration rtt) {
     for (int round = 0; round < round_count; ++round) {
       now += 1us;
-      const std::vector<PingFrame> pings = FillWindow(mode);
+      const std::vector<PingFrame> pings = FillWindow();
       now += rtt;
-      for (const PingFrame& ping : pings) control.HandlePong({ping.nonce, ping.sent_time});
+      for (const PingFrame& ping : pings)
+        control.HandlePong({ping.nonce, ping.sent_time}, options.initial_rtt);
     }
   }
 
@@ -32,68 +31,65 @@ class CongestionControlTest : public testing::Test {
   TimerQueue timers;
   CongestionTable table;
   CongestionControl control{options, PortSide::kEgress, now, timers, table};
-  const uint64_t initial_size = control.GetWindowSize(Mode::kThroughput);
+  const uint64_t initial_size = control.GetWindowSize();
 };
 
-TEST_F(CongestionControlTest, EachWindowFollowsItsOwnTarget) {
-  RunRounds(Mode::kThroughput, 3, 1ms);
-  const uint64_t grown_size = control.GetWindowSize(Mode::kThroughput);
+TEST_F(CongestionControlTest, WindowFollowsItsTarget) {
+  RunRounds(3, 1ms);
+  const uint64_t grown_size = control.GetWindowSize();
   EXPECT_GT(grown_size, initial_size);
-  EXPECT_EQ(control.GetWindowSize(Mode::kYielding), initial_size);
-  RunRounds(Mode::kThroughput, 3, 1ms + options.transport.bulk_queue_delay / 2);
-  EXPECT_GT(control.GetWindowSize(Mode::kThroughput), grown_size);
-  EXPECT_LT(control.GetWindowSize(Mode::kYielding), initial_size);
-  RunRounds(Mode::kThroughput, 20, 4 * options.transport.bulk_queue_delay);
-  EXPECT_LT(control.GetWindowSize(Mode::kThroughput), initial_size);
+  RunRounds(3, 1ms + options.transport.bulk_queue_delay / 2);
+  EXPECT_GT(control.GetWindowSize(), grown_size);
+  RunRounds(20, 4 * options.transport.bulk_queue_delay);
+  EXPECT_LT(control.GetWindowSize(), initial_size);
 }
 
-TEST_F(CongestionControlTest, StallsShrinkOnlyTheYieldingWindow) {
-  RunRounds(Mode::kThroughput, 3, 1ms);
-  const uint64_t grown_size = control.GetWindowSize(Mode::kThroughput);
+TEST_F(CongestionControlTest, StallsDoNotShrinkTheWindow) {
+  RunRounds(3, 1ms);
+  const uint64_t grown_size = control.GetWindowSize();
   for (int index = 0; index < 3; ++index) {
-    RunRounds(Mode::kThroughput, 1, 100ms);
-    EXPECT_GE(control.GetWindowSize(Mode::kThroughput), grown_size);
-    RunRounds(Mode::kThroughput, 1, 1ms);
+    RunRounds(1, 100ms);
+    EXPECT_GE(control.GetWindowSize(), grown_size);
+    RunRounds(1, 1ms);
   }
-  EXPECT_LT(control.GetWindowSize(Mode::kYielding), initial_size);
 }
 
 TEST_F(CongestionControlTest, LearnsThatThePathHasBecomeLonger) {
-  RunRounds(Mode::kThroughput, 3, 1ms);
-  RunRounds(Mode::kThroughput, 15, 100ms);
-  EXPECT_LT(control.GetWindowSize(Mode::kThroughput), initial_size);
-  RunRounds(Mode::kThroughput, 30, 100ms);
-  EXPECT_GT(control.GetWindowSize(Mode::kThroughput), initial_size);
+  RunRounds(3, 1ms);
+  RunRounds(15, 100ms);
+  EXPECT_LT(control.GetWindowSize(), initial_size);
+  RunRounds(30, 100ms);
+  EXPECT_GT(control.GetWindowSize(), initial_size);
 }
 
 TEST_F(CongestionControlTest, LossShrinksTheWindowButNeverClosesIt) {
   for (int index = 0; index < 100; ++index) control.NoteLoss(initial_size);
-  EXPECT_LT(control.GetWindowSize(Mode::kThroughput), initial_size);
-  EXPECT_FALSE(FillWindow(Mode::kThroughput).empty());
+  EXPECT_LT(control.GetWindowSize(), initial_size);
+  EXPECT_FALSE(FillWindow().empty());
 }
 
 TEST_F(CongestionControlTest, TimeoutAllowsAnotherPing) {
-  FillWindow(Mode::kThroughput);
+  FillWindow();
   for (int index = 0; index < 20; ++index) {
     ASSERT_LE(timers.GetNextTime(), now + 1s);
     now = timers.GetNextTime();
     ASSERT_TRUE(timers.FireNext(now));
-    EXPECT_FALSE(FillWindow(Mode::kThroughput).empty());
+    EXPECT_FALSE(FillWindow().empty());
   }
 }
 
 TEST_F(CongestionControlTest, IgnoresAnswersToOtherPings) {
-  const PingFrame ping = FillWindow(Mode::kThroughput).back();
+  const PingFrame ping = FillWindow().back();
   CongestionControl other{options, PortSide::kIngress, now, timers, table};
   EXPECT_EQ(table.Find({ping.nonce}), &control);
-  EXPECT_EQ(table.Find({other.AddBytes(Mode::kThroughput, initial_size)->nonce}), &other);
+  EXPECT_EQ(table.Find({other.AddBytes(initial_size, false)->nonce}), &other);
   EXPECT_EQ(table.Find({~ping.nonce}), nullptr);
-  control.HandlePong({ping.nonce + (uint64_t{1} << 30), ping.sent_time});
-  control.HandlePong({ping.nonce, ping.sent_time - 1s});
-  control.HandlePong({ping.nonce, ping.sent_time + 1s});
-  EXPECT_FALSE(control.CheckRoom(Mode::kThroughput));
-  control.HandlePong({ping.nonce, ping.sent_time});
-  EXPECT_TRUE(control.CheckRoom(Mode::kThroughput));
+  control.HandlePong({ping.nonce + (uint64_t{1} << 30), ping.sent_time}, options.initial_rtt);
+  control.HandlePong({ping.nonce, ping.sent_time - 1s}, options.initial_rtt);
+  control.HandlePong({ping.nonce, ping.sent_time + 1s}, options.initial_rtt);
+  EXPECT_FALSE(control.CheckRoom());
+  control.HandlePong({ping.nonce, ping.sent_time}, options.initial_rtt);
+  EXPECT_TRUE(control.CheckRoom());
 }
 
 // In virtual time. The parameter is the port whose real rate is a fiftieth of link_mbps.

@@ -1,5 +1,7 @@
 #include "core/port/congestion_control.h"
 
+#include "core/port/port_tuning.h"
+
 namespace coflow {
 namespace {
 
@@ -42,8 +44,8 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
       table_(table),
       id_(table.next_id),
       min_window_size_(std::max(kMinWindowBytes, kMinWindowDatagrams * options.mtu)),
-      windows_{Window{.target_delay = options.transport.bulk_queue_delay, .ignores_stalls = true},
-               Window{.target_delay = options.transport.shared_queue_delay}},
+      window_size_(kInitialWindowsPerMinimum * min_window_size_),
+      ping_time_(now),
       timer_(timers, [this] { HandleTimeout(); }),
       base_rtt_(table.base_rtt),
       floor_time_(now) {
@@ -51,21 +53,13 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
   while (table.controls.contains(table.next_id) && table.controls.size() < kIdCount) {
     table.next_id = (table.next_id + 1) % kIdCount;
   }
-  for (Window& window : windows_) window.size = kInitialWindowsPerMinimum * min_window_size_;
 }
 
 CongestionControl::~CongestionControl() { table_.controls.erase(id_); }
 
-CongestionControl::Mode CongestionControl::GetMode(ServiceClass service_class) const {
-  return service_class != ServiceClass::kProtected && table_.HasRecentQueries(now_)
-             ? Mode::kYielding
-             : Mode::kThroughput;
-}
-
-bool CongestionControl::CheckRoom(Mode mode) {
-  Window& window = windows_[static_cast<size_t>(mode)];
-  if (issued_size_ - acknowledged_size_ < window.size) return true;
-  window.was_full = true;
+bool CongestionControl::CheckRoom() {
+  if (issued_size_ - acknowledged_size_ < window_size_) return true;
+  was_full_ = true;
   if (!timer_.IsSet()) {
     const Duration rtt = std::max(options_.initial_rtt, std::ranges::max(samples_));
     timer_.Set(now_ +
@@ -77,32 +71,33 @@ bool CongestionControl::CheckRoom(Mode mode) {
 // The last Pings or their answers are lost, or their peers do not run. Room for another Ping tests
 // that.
 void CongestionControl::HandleTimeout() {
-  const uint64_t size = (GetWindowSize(mode_) << timeout_count_) / kPingsPerWindow;
+  const uint64_t size = (window_size_ << timeout_count_) / kPingsPerWindow;
   acknowledged_size_ = std::min(issued_size_, acknowledged_size_ + size);
   timeout_count_ = std::min(timeout_count_ + 1, kMaxTimeoutCount);
 }
 
-std::optional<PingFrame> CongestionControl::AddBytes(Mode mode, uint64_t size) {
-  mode_ = mode;
+std::optional<PingFrame> CongestionControl::AddBytes(uint64_t size, bool has_queries) {
   issued_size_ += size;
-  if (issued_size_ - pinged_size_ < GetWindowSize(mode) / kPingsPerWindow) return std::nullopt;
+  const bool is_overdue = has_queries && now_ >= ping_time_ + kPortTuning.max_bulk_ping_interval;
+  if (!is_overdue && issued_size_ - pinged_size_ < window_size_ / kPingsPerWindow)
+    return std::nullopt;
+  ping_time_ = now_;
   pinged_size_ = issued_size_;
   // The peer echoes the nonce, so a Ping needs no state here.
   return PingFrame{.nonce = (id_ << kOffsetBits) | (issued_size_ & kOffsetMask), .sent_time = now_};
 }
 
-bool CongestionControl::IsCongested() const {
-  return now_ < windows_[static_cast<size_t>(mode_)].decrease_time + kCongestionMemory;
-}
+bool CongestionControl::IsCongested() const { return now_ < decrease_time_ + kCongestionMemory; }
 
 void CongestionControl::NoteLoss(uint64_t size) {
-  for (Window& window : windows_)
-    Shrink(window, window.size - std::min(size / kLossDivisor, window.size / 2));
+  Shrink(window_size_ - std::min(size / kLossDivisor, window_size_ / 2));
 }
 
-void CongestionControl::HandlePong(const PongFrame& frame, Duration socket_delay) {
+Duration CongestionControl::HandlePong(const PongFrame& frame, Duration min_base_rtt,
+                                       Duration socket_delay) {
   const uint64_t later_size = (issued_size_ - frame.nonce) & kOffsetMask;
-  if (later_size >= issued_size_ || frame.ping_time < start_time_ || frame.ping_time > now_) return;
+  if (later_size >= issued_size_ || frame.ping_time < start_time_ || frame.ping_time > now_)
+    return {};
   const uint64_t offset = issued_size_ - later_size;
   if (offset > acknowledged_size_) {
     acknowledged_size_ = offset;
@@ -112,12 +107,12 @@ void CongestionControl::HandlePong(const PongFrame& frame, Duration socket_delay
   const Duration sample =
       std::max<Duration>(now_ - frame.ping_time - socket_delay, std::chrono::microseconds(1));
   const Duration rtt = AddSample(sample);
-  if (sample_count_ < kSampleCount) return;
+  if (sample_count_ < kSampleCount) return {};
   UpdateBaseRtt(rtt);
   table_.base_rtt = base_rtt_;
-  for (Window& window : windows_) {
-    if (frame.ping_time > window.round_time) EndRound(window, rtt, sample);
-  }
+  const Duration base_rtt = std::max(base_rtt_, min_base_rtt);
+  if (frame.ping_time > round_time_) EndRound(std::min(rtt, sample), base_rtt);
+  return rtt - base_rtt;
 }
 
 Duration CongestionControl::AddSample(Duration sample) {
@@ -131,7 +126,7 @@ Duration CongestionControl::AddSample(Duration sample) {
 void CongestionControl::UpdateBaseRtt(Duration rtt) {
   base_rtt_ = std::min(base_rtt_, rtt);
   floor_rtt_ = std::min(floor_rtt_, rtt);
-  if (GetWindowSize(mode_) == min_window_size_) {
+  if (window_size_ == min_window_size_) {
     if (now_ < floor_time_ + kBaseRttLifetime) return;
     base_rtt_ = floor_rtt_;
   }
@@ -139,34 +134,32 @@ void CongestionControl::UpdateBaseRtt(Duration rtt) {
   floor_rtt_ = Duration::max();
 }
 
-void CongestionControl::EndRound(Window& window, Duration rtt, Duration last_sample) {
-  if (window.ignores_stalls) rtt = std::min(rtt, last_sample);
-  const Duration target = std::max(base_rtt_, options_.initial_rtt) + window.target_delay;
+void CongestionControl::EndRound(Duration rtt, Duration base_rtt) {
+  const Duration target = base_rtt + options_.transport.bulk_queue_delay;
   const Duration window_time =
-      ComputeWireTime(window.size, options_.membership->link_mbps[options_.host]);
-  const bool can_grow =
-      window.was_full || (rtt < window_time && window_time < kMaxUnusedWindowTime);
+      ComputeWireTime(window_size_, options_.membership->link_mbps[options_.host]);
+  const bool can_grow = was_full_ || (rtt < window_time && window_time < kMaxUnusedWindowTime);
   if (rtt > target) {
     const double decrease =
         std::min(kMaxDecrease, kDecreaseGain * (1 - std::chrono::duration<double>(target) / rtt));
-    if (window.was_late || !window.ignores_stalls)
-      Shrink(window, static_cast<uint64_t>(window.size * (1 - decrease)));
-  } else if (can_grow && window.increase_size == 0) {
-    window.size *= 2;
+    // A stall of either host delays all Pings in flight, but only a queue outlasts their round.
+    if (was_late_) Shrink(static_cast<uint64_t>(window_size_ * (1 - decrease)));
+  } else if (can_grow && increase_size_ == 0) {
+    window_size_ *= 2;
   } else if (can_grow) {
     // Equal steps share a bottleneck fairly, and growing ones find free capacity soon.
-    window.size += std::min(window.increase_size, window.size / kMaxIncreaseDivisor);
-    window.increase_size += min_window_size_ / kMinWindowDatagrams;
+    window_size_ += std::min(increase_size_, window_size_ / kMaxIncreaseDivisor);
+    increase_size_ += min_window_size_ / kMinWindowDatagrams;
   }
-  window.round_time = now_;
-  window.was_late = rtt > target;
-  window.was_full = false;
+  round_time_ = now_;
+  was_late_ = rtt > target;
+  was_full_ = false;
 }
 
-void CongestionControl::Shrink(Window& window, uint64_t size) const {
-  window.size = std::max(size, min_window_size_);
-  window.decrease_time = now_;
-  window.increase_size = min_window_size_ / kMinWindowDatagrams;
+void CongestionControl::Shrink(uint64_t size) {
+  window_size_ = std::max(size, min_window_size_);
+  decrease_time_ = now_;
+  increase_size_ = min_window_size_ / kMinWindowDatagrams;
 }
 
 }  // namespace coflow

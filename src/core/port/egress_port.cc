@@ -25,20 +25,24 @@ void EgressDemand::SetNextTurn(std::optional<EgressTurn> turn) {
 }
 
 EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                       CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder)
+                       HostMeters& meters, LoadShedder& shedder)
     : services_(services),
       transmitter_(transmitter),
-      congestion_table_(congestion_table),
-      capacity_(services, transmitter, cpu, PortSide::kEgress),
-      planner_(services, policy, congestion_table, capacity_, shedder),
+      queries_(meters.queries),
+      capacity_(services, transmitter, meters, PortSide::kEgress),
+      planner_(services, policy, meters, capacity_, shedder),
       yield_timer_(services.timers, [] {}) {}
+
+bool EgressPort::CanSend(EgressDemand& demand, ServiceClass service_class) {
+  return demand.CanSendNext() && planner_.CheckBulkRoom(demand, service_class);
+}
 
 std::pair<EgressDemand*, ServiceClass> EgressPort::SelectDemand() {
   if (planner_.HasQueryCredit() && std::get<0>(queue_.begin()->first) == ServiceClass::kProtected) {
     const auto query =
         queue_.lower_bound({ServiceClass::kDeadline, INT64_MIN, INT64_MIN, INT64_MIN});
     if (query != queue_.end() && std::get<0>(query->first) == ServiceClass::kDeadline &&
-        query->second->CanSendNext(ServiceClass::kDeadline)) {
+        query->second->CanSendNext()) {
       return {query->second, ServiceClass::kDeadline};
     }
   }
@@ -49,10 +53,10 @@ std::pair<EgressDemand*, ServiceClass> EgressPort::SelectDemand() {
     if (unprotected_demand != nullptr && *service_class >= ServiceClass::kBulk) break;
     if (*service_class == ServiceClass::kProtected && !planner_.CheckProtectedShare()) {
       // Beyond its share, protected bulk is ordinary bulk.
-      if (unprotected_demand == nullptr && demand->CanSendNext(ServiceClass::kBulk)) {
+      if (unprotected_demand == nullptr && CanSend(*demand, ServiceClass::kBulk)) {
         unprotected_demand = demand;
       }
-    } else if (demand->CanSendNext(*service_class)) {
+    } else if (CanSend(*demand, *service_class)) {
       return {demand, *service_class};
     }
   }
@@ -95,12 +99,13 @@ void EgressPort::Poll() {
     // New inputs may change the plan, so a saturated loop handles them before it sends more.
     if (cpu_time > kMaxSendCpuTime) return yield_timer_.Set(services_.now + 1ns);
     const uint64_t earlier_bytes = transmitter_.GetSentBytes();
-    demand->SendNext(service_class);
+    demand->SendNext();
     is_sending_demoted_ = HasDemotedPriority(demand->GetTerms().status);
     const PortWork work =
         ComputePayloadWork(services_, transmitter_.GetSentBytes() - earlier_bytes);
     cpu_time += capacity_.GetCpuTime(work);
-    if (service_class == ServiceClass::kDeadline) planner_.ChargeQueryCredit(GetPortTime(work));
+    planner_.ChargeService(service_class, GetPortTime(work));
+    planner_.ChargeBulk(*demand, service_class, work);
     planner_.NoteProgress();
     ProbeIfDue();
   }

@@ -24,10 +24,10 @@ class EgressDemand : public Demand {
   EgressDemand(EgressPort& port, CoflowKey key, std::vector<Proposal>& proposals);
   ~EgressDemand() override;
 
-  // False while the demand's congestion window for `service_class` is full.
-  virtual bool CanSendNext(ServiceClass service_class) = 0;
+  // False while the demand's congestion window is full.
+  virtual bool CanSendNext() = 0;
   // Sends a burst of datagrams. It must not destroy a demand.
-  virtual void SendNext(ServiceClass service_class) = 0;
+  virtual void SendNext() = 0;
 
  protected:
   // Puts the demand in the port's queue, or takes it out if `turn` is absent.
@@ -45,8 +45,8 @@ class EgressDemand : public Demand {
 
 class EgressPort {
  public:
-  EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-             CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder);
+  EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters,
+             LoadShedder& shedder);
 
   // Tells the CPU meter what has been sent since the last call.
   void CountSentDatagrams();
@@ -56,12 +56,13 @@ class EgressPort {
   // Sends a flow of a query that fits in one datagram with its announcement `frame`, if nothing
   // else waits for the port. That needs no demand, plan or timer. Otherwise returns false.
   template <typename Message>
-  bool TrySendQueryDatagram(HostId receiver, Status status, const Message& frame, Bytes payload) {
+  bool TrySendQueryDatagram(HostId receiver, const CoflowSpec& spec, Status status,
+                            const Message& frame, Bytes payload) {
     if (!queue_.empty() || !transmitter_.CheckLinkRoom()) return false;
-    transmitter_.SendWithPayload(receiver, GetPayloadQueue(CoflowSpec{}, status), frame, payload);
+    transmitter_.SendWithPayload(receiver, GetPayloadQueue(spec, status), frame, payload);
     services_.metrics.payload_bytes_sent += payload.size();
     is_sending_demoted_ = HasDemotedPriority(status);
-    congestion_table_.query_time = services_.now;
+    queries_.RecordQuery(spec.timeout);
     return true;
   }
 
@@ -75,12 +76,13 @@ class EgressPort {
 
   void UpdateSlowdown();
   void ProbeIfDue();
+  bool CanSend(EgressDemand& demand, ServiceClass service_class);
   // The demand to serve next, or null, and its service class.
   std::pair<EgressDemand*, ServiceClass> SelectDemand();
 
   NodeServices& services_;
   Transmitter& transmitter_;
-  CongestionTable& congestion_table_;
+  QueryMonitor& queries_;
   PortCapacity capacity_;
   PortPlanner planner_;
   absl::btree_map<EgressDemand::QueueKey, EgressDemand*> queue_;

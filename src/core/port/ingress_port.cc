@@ -1,5 +1,7 @@
 #include "core/port/ingress_port.h"
 
+#include "base/check.h"
+
 namespace coflow {
 namespace {
 
@@ -27,21 +29,19 @@ IngressDemand::IngressDemand(IngressPort& port, CoflowKey key, std::vector<Propo
     : Demand(port.GetPlanner(), key, proposals) {}
 
 IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                         CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder)
+                         HostMeters& meters, LoadShedder& shedder)
     : services_(services),
       rtt_(transmitter.GetRtt()),
       shedder_(shedder),
-      capacity_(services, transmitter, cpu, PortSide::kIngress),
-      planner_(services, policy, congestion_table, capacity_, shedder),
+      capacity_(services, transmitter, meters, PortSide::kIngress),
+      planner_(services, policy, meters, capacity_, shedder),
       uplink_monitor_(services, capacity_),
-      leftover_window_(services, transmitter),
+      leftover_window_(services, transmitter, meters.base_rtt),
       pacer_timer_(services.timers, [] {}),
       limits_(ComputeLimits()) {}
 
 Duration IngressPort::GetPacingTime(PortWork work) const {
-  return planner_.HasRecentQueries()
-             ? Scale(capacity_.GetPacingTime(work), uplink_monitor_.GetSlowdown())
-             : capacity_.GetLinkTime(work);
+  return planner_.HasRecentQueries() ? capacity_.GetPacingTime(work) : capacity_.GetLinkTime(work);
 }
 
 void IngressPort::HandleProbeResponse(const QueueProbeFrame& frame) {
@@ -181,6 +181,7 @@ void IngressPort::UpdatePacer() {
 
 void IngressPort::Poll() {
   shedder_.Poll();
+  capacity_.SetUplinkSlowdown(uplink_monitor_.GetSlowdown());
   UpdatePacer();
   const double overload_level = uplink_monitor_.GetOverloadLevel();
   if (planner_.HasRecentQueries()) {
@@ -231,7 +232,8 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass se
           (!leftover_window_.HasRoom() || uplink_monitor_.GetOverloadLevel() > kMaxLeftoverLevel))
         continue;
       const std::optional<int64_t> flow_order = candidate->GetNextFlowOrder(service_class);
-      if (flow_order && (next == nullptr || *flow_order < next_flow_order)) {
+      if (flow_order && (next == nullptr || *flow_order < next_flow_order) &&
+          planner_.CheckBulkRoom(*demand, service_class)) {
         next = candidate;
         next_flow_order = *flow_order;
       }
@@ -242,6 +244,8 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass se
     }
     const uint64_t earlier_bytes = granted_bytes_;
     if (!next->GrantNext(service_class)) return false;
+    planner_.ChargeBulk(*next, service_class,
+                        ComputePayloadWork(services_, granted_bytes_ - earlier_bytes));
     if (IsDemotedQuery(*next)) {
       leftover_window_.AddBytes(granted_bytes_ - earlier_bytes, last_sender_, received_bytes_);
     }
@@ -249,8 +253,10 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass se
 }
 
 void IngressPort::Uncharge(WindowCharge& charge, uint64_t size) {
+  uint64_t& window_size = charge.is_background ? background_size_ : foreground_size_;
+  COFLOW_CHECK(size <= charge.size && charge.size <= window_size);
   charge.size -= size;
-  (charge.is_background ? background_size_ : foreground_size_) -= size;
+  window_size -= size;
 }
 
 bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class) {
@@ -268,8 +274,7 @@ bool IngressPort::CheckPacerRoom(Duration time, ServiceClass service_class) {
 
 void IngressPort::ChargePacer(Duration time, ServiceClass service_class) {
   port_idle_time_ = std::max(port_idle_time_, services_.now) + time;
-  if (service_class == ServiceClass::kProtected) planner_.ChargeProtectedShare(time);
-  if (service_class == ServiceClass::kDeadline) planner_.ChargeQueryCredit(time);
+  planner_.ChargeService(service_class, time);
   if (IsBackground(service_class)) return;
   foreground_time_ = services_.now;
   bulk_rtt_.reset();
@@ -323,6 +328,7 @@ Duration IngressPort::Reserve(PortWork work) {
 }
 
 void IngressPort::ReleaseReservation(PortWork work, bool has_arrived) {
+  COFLOW_CHECK(reserved_work_.Covers(work));
   reserved_work_ -= work;
   if (has_arrived) unscheduled_time_ -= GetPacingTime(work);
   planner_.NoteProgress();

@@ -54,8 +54,8 @@ class IngressPort {
     bool is_burst_limited;  // `queue_size` does not cover the time until the next Poll.
   };
 
-  IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-              CongestionTable& congestion_table, CpuMeter& cpu, LoadShedder& shedder);
+  IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters,
+              LoadShedder& shedder);
 
   // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
   // unless NoteArrival or ReleaseReservation follows.

@@ -1,6 +1,6 @@
 #include "core/port/leftover_window.h"
 
-#include "core/port/port_capacity.h"
+#include "core/port/queue_probe.h"
 
 namespace coflow {
 namespace {
@@ -15,9 +15,11 @@ constexpr int kPausePerDelay = 8;
 
 }  // namespace
 
-LeftoverWindow::LeftoverWindow(NodeServices& services, Transmitter& transmitter)
+LeftoverWindow::LeftoverWindow(NodeServices& services, Transmitter& transmitter,
+                               const BaseRttMeter& base_rtt)
     : services_(services),
       transmitter_(transmitter),
+      base_rtt_(base_rtt),
       response_timer_(services.timers, [this] { Reset(); }),
       pause_timer_(services.timers, [] {}) {}
 
@@ -49,7 +51,7 @@ void LeftoverWindow::HandleResponse(const QueueProbeFrame& frame, Duration busy_
   response_timer_.Stop();
   granted_bytes_ -= probed_bytes_;
   const Duration idle_time = services_.now - probe_time_ - frame.hold_time - busy_time;
-  if (idle_time < GetMaxUnqueuedRtt(services_) + busy_time / 4) {
+  if (idle_time < base_rtt_.GetMaxUnqueuedRtt() + busy_time / 4) {
     size_multiple_ = std::min(2 * size_multiple_, kMaxLeftoverMultiple);
     return;
   }

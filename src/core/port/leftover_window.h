@@ -7,13 +7,13 @@
 // pauses them. See journal/shared-uplinks.md.
 #pragma once
 
-#include "core/peer/transmitter.h"
+#include "core/port/base_rtt_meter.h"
 
 namespace coflow {
 
 class LeftoverWindow {
  public:
-  LeftoverWindow(NodeServices& services, Transmitter& transmitter);
+  LeftoverWindow(NodeServices& services, Transmitter& transmitter, const BaseRttMeter& base_rtt);
 
   // Returns false if the window is full. A response or a timer then causes a Poll.
   [[nodiscard]] bool HasRoom() const {
@@ -30,6 +30,7 @@ class LeftoverWindow {
 
   NodeServices& services_;
   Transmitter& transmitter_;
+  const BaseRttMeter& base_rtt_;
   uint64_t size_multiple_ = 1;
   uint64_t granted_bytes_ = 0;
   uint64_t probed_bytes_ = 0;  // The part of `granted_bytes_` that precedes the awaited probe.

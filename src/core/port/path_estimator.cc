@@ -53,8 +53,9 @@ void PathEstimator::HandleResponse(const QueueProbeFrame& frame, uint64_t byte_c
     return;
   }
   const Duration rtt = now - frame.sent_time - frame.hold_time;
-  const Duration base_rtt = services_.options.initial_rtt;
-  const bool is_delayed = !is_cpu_busy && rtt > GetMaxUnqueuedRtt(services_);
+  const Duration base_rtt = base_rtt_.GetRtt();
+  mbps_ = GetMbps();
+  const bool is_delayed = !is_cpu_busy && rtt > base_rtt_.GetMaxUnqueuedRtt();
   const Observation current{frame.sent_time, now, passed_bytes,
                             is_delayed ? rtt - base_rtt : Duration::zero()};
   if (const std::optional<Sample> sample = FindBusySample(frame, current)) {
@@ -97,6 +98,7 @@ void PathEstimator::HandleBusySample(Sample sample) {
       total = {total.bytes + recent.bytes, total.time + recent.time};
     }
     SetMbps(total.GetMbps());
+    max_base_rtt_ = base_rtt_.GetRtt() * 3 / 2 + services_.GetWakeUpAllowance();
     pacing_gain_ = kDrainGain;
   }
   const bool is_slow =

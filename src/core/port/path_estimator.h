@@ -13,20 +13,15 @@
 
 #include <array>
 
-#include "core/services.h"
+#include "core/port/base_rtt_meter.h"
 #include "wire/port_frames.h"
 
 namespace coflow {
 
-// The longest round trip of a probe that meets no queue. A responder is assumed to wake up about as
-// late as this host does.
-inline Duration GetMaxUnqueuedRtt(const NodeServices& services) {
-  return Scale(services.options.initial_rtt, 2.5) + 4 * services.timer_lateness;
-}
-
 class PathEstimator {
  public:
-  PathEstimator(const NodeServices& services, PortSide side) : services_(services), side_(side) {}
+  PathEstimator(const NodeServices& services, const BaseRttMeter& base_rtt, PortSide side)
+      : services_(services), base_rtt_(base_rtt), side_(side) {}
 
   // `byte_count` is the total of the wire bytes that this host has received, or has sent. Returns
   // true if a probe should be sent now. `max_spacing` is a multiple of the least spacing of probes.
@@ -34,8 +29,11 @@ class PathEstimator {
   bool StartProbe(uint64_t byte_count, uint64_t max_spacing, bool is_cpu_busy);
   void HandleResponse(const QueueProbeFrame& frame, uint64_t byte_count, bool is_cpu_busy);
 
-  // Absent while the path is not known to be slower than the link.
-  [[nodiscard]] std::optional<double> GetMbps() const { return mbps_; }
+  // Absent while the path is not known to be slower than the link. An estimate is void once the
+  // base round trip has risen by half, because that delay was taken for a queue.
+  [[nodiscard]] std::optional<double> GetMbps() const {
+    return base_rtt_.GetRtt() < max_base_rtt_ ? mbps_ : std::nullopt;
+  }
   // The multiple of the estimate at which to pace: below 1 to drain a queue, and above 1 to find
   // out whether the path has become faster.
   [[nodiscard]] double GetPacingGain() const { return pacing_gain_; }
@@ -66,8 +64,10 @@ class PathEstimator {
   void SetMbps(double mbps);
 
   const NodeServices& services_;
+  const BaseRttMeter& base_rtt_;
   const PortSide side_;
   std::optional<double> mbps_;
+  Duration max_base_rtt_{};
   double pacing_gain_ = 1;
 
   uint64_t probed_bytes_ = 0;  // The byte count at the last probe.

@@ -2,19 +2,20 @@
 // rate, which is the least of what the link, the path and the CPU deliver now.
 #pragma once
 
-#include "core/port/cpu_meter.h"
+#include "core/port/host_meters.h"
 #include "core/port/path_estimator.h"
 
 namespace coflow {
 
 class PortCapacity {
  public:
-  PortCapacity(NodeServices& services, Transmitter& transmitter, CpuMeter& cpu, PortSide side)
+  PortCapacity(NodeServices& services, Transmitter& transmitter, HostMeters& meters, PortSide side)
       : services_(services),
         transmitter_(transmitter),
-        cpu_(cpu),
+        cpu_(meters.cpu),
+        base_rtt_(meters.base_rtt),
         side_(side),
-        path_(services, side) {}
+        path_(services, meters.base_rtt, side) {}
 
   [[nodiscard]] PortSide GetSide() const { return side_; }
   [[nodiscard]] std::optional<double> GetPathMbps() const { return path_.GetMbps(); }
@@ -23,9 +24,7 @@ class PortCapacity {
   // The same at the rate of the path, which is at most that.
   [[nodiscard]] Duration GetPathTime(PortWork work) const;
   // The same at the rate of the path or of the CPU, whichever is slower.
-  [[nodiscard]] Duration GetTime(PortWork work) const {
-    return std::max(GetPathTime(work), cpu_.GetTime(work));
-  }
+  [[nodiscard]] Duration GetTime(PortWork work) const;
   [[nodiscard]] Duration GetCpuTime(PortWork work) const { return cpu_.GetTime(work); }
   // The time that a pacer allows for `work`. It differs a little from the path's, so that the
   // estimate can adapt. It leaves out the CPU: slower pacing would make the batches smaller, and so
@@ -33,6 +32,8 @@ class PortCapacity {
   [[nodiscard]] Duration GetPacingTime(PortWork work) const;
   [[nodiscard]] Bottleneck GetBottleneck(PortWork work) const;
 
+  // See UplinkMonitor::GetSlowdown. It applies to the plan and to the pacer alike.
+  void SetUplinkSlowdown(double factor) { uplink_slowdown_ = factor; }
   void NoteDatagrams(PortWork work) { cpu_.NoteDatagrams(work); }
   // Sends a probe of switch queue `queue`, if one is due. See PathEstimator for the other
   // parameters.
@@ -45,11 +46,10 @@ class PortCapacity {
   NodeServices& services_;
   Transmitter& transmitter_;
   CpuMeter& cpu_;
+  BaseRttMeter& base_rtt_;
   const PortSide side_;
   PathEstimator path_;
+  double uplink_slowdown_ = 1;
 };
-
-// Sends a probe or its response, in the switch queue for its direction.
-void SendQueueProbe(Transmitter& transmitter, HostId peer, const QueueProbeFrame& frame);
 
 }  // namespace coflow

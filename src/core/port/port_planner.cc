@@ -22,22 +22,23 @@ constexpr Duration kProtectedBurst = 1ms;
 
 }  // namespace
 
-PortPlanner::PortPlanner(NodeServices& services, Policy& policy, CongestionTable& congestion_table,
+PortPlanner::PortPlanner(NodeServices& services, Policy& policy, HostMeters& meters,
                          const PortCapacity& capacity, LoadShedder& shedder)
     : services_(services),
       policy_(policy),
-      congestion_table_(congestion_table),
+      meters_(meters),
       capacity_(capacity),
       shedder_(shedder),
       side_(capacity.GetSide()),
       user_loads_(services),
+      bulk_throttle_(services, meters.queries),
       timer_(services.timers, [this] { has_change_ = true; }),
       share_timer_(services.timers, [] {}) {}
 
 void PortPlanner::Add(Demand& demand) {
   if (demand.standby_position_) return;
   if (!IsBulk(demand.spec_)) {
-    congestion_table_.query_time = services_.now;
+    meters_.queries.RecordQuery(demand.spec_.timeout);
   } else if (!demand.is_planned_) {
     BulkDemands& bulk = bulk_demands_[demand.spec_.owner_uid];
     if (bulk.planned_count == kMaxPlannedBulkCount) {
@@ -92,7 +93,7 @@ void PortPlanner::RotateBulk() {
 
 std::unique_ptr<CongestionControl> PortPlanner::CreateCongestionControl() {
   return std::make_unique<CongestionControl>(services_.options, side_, services_.now,
-                                             services_.timers, congestion_table_);
+                                             services_.timers, meters_.congestion);
 }
 
 void PortPlanner::CountUserLoad(Demand& demand, PortWork total, PortWork service) {
@@ -195,6 +196,7 @@ void PortPlanner::NoteOverhead(Duration work) {
 }
 
 void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
+  meters_.base_rtt.SetPortBusy(side_, !demands_.empty(), capacity_.GetPathMbps().has_value());
   if (demands_.empty() || !(has_change_ || has_progress_)) return;
   if (services_.now < next_plan_time_ && !(has_change_ && demands_.size() <= kCheapPlanSize)) {
     if (has_change_) timer_.SetIfEarlier(next_plan_time_);
@@ -219,6 +221,7 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   const PortPlan plan = policy_.PlanPort(services_.options.host, side_, services_.now, jobs_);
   cpu_backlog_ = {};
   protected_share_ = plan.protected_share;
+  bulk_throttle_.SetRequiredShare(ComputeRequiredBulkShare());
   for (size_t index = 0; index < jobs_.size(); ++index) {
     Demand& demand = *entries_[index].second;
     ApplyJob(demand, jobs_[index]);
@@ -237,6 +240,22 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   if (demands_.size() < kMaxPlannedBulkCount) return;
   RotateBulk();
   timer_.SetIfEarlier(services_.now + kBulkRotationInterval);
+}
+
+double PortPlanner::ComputeRequiredBulkShare() const {
+  double share = 0;
+  for (const PortJob& job : jobs_) {
+    if (!IsBulk(*job.spec) || job.has_guaranteed_share ||
+        job.service_class == ServiceClass::kScavenger) {
+      continue;
+    }
+    const std::chrono::duration<double> time_left =
+        job.deadline - services_.now - Scale(job.spec->timeout, 1 - kPortTuning.bulk_finish_share);
+    // The last bytes of a coflow take a few turns.
+    share += job.remaining_work * sustained_share_ /
+             std::max<std::chrono::duration<double>>(time_left, job.spec->timeout / 100);
+  }
+  return share;
 }
 
 std::vector<CoflowId> PortPlanner::ListCompetitors(const PortJob& job) const {
@@ -261,7 +280,9 @@ bool PortPlanner::CheckProtectedShare() {
   return false;
 }
 
-void PortPlanner::ChargeProtectedShare(Duration work) {
+void PortPlanner::ChargeService(ServiceClass service_class, Duration work) {
+  if (service_class == ServiceClass::kDeadline && HasQueryCredit()) query_credit_ -= work;
+  if (service_class != ServiceClass::kProtected) return;
   // A port that protects no coflow itself still honours protected grants, up to half of its time.
   const double share = side_ == PortSide::kEgress ? std::max(protected_share_, 0.5)
                                                   : std::max(protected_share_, 0.01);

@@ -1,6 +1,7 @@
 // Runs the policy over the demands that have work at one port: on change, at a bounded rate.
 #pragma once
 
+#include "core/port/bulk_throttle.h"
 #include "core/port/demand.h"
 #include "core/port/load_shedder.h"
 #include "core/port/port_capacity.h"
@@ -14,7 +15,7 @@ inline constexpr Duration kMinPlanExpiry = 500us;
 
 class PortPlanner {
  public:
-  PortPlanner(NodeServices& services, Policy& policy, CongestionTable& congestion_table,
+  PortPlanner(NodeServices& services, Policy& policy, HostMeters& meters,
               const PortCapacity& capacity, LoadShedder& shedder);
 
   void Add(Demand& demand);
@@ -29,9 +30,7 @@ class PortPlanner {
 
   [[nodiscard]] HostId GetHost() const { return services_.options.host; }
   // Without queries, only the windows of bulk coflows adapt to the measured capacity, and no pacer.
-  [[nodiscard]] bool HasRecentQueries() const {
-    return congestion_table_.HasRecentQueries(services_.now);
-  }
+  [[nodiscard]] bool HasRecentQueries() const { return meters_.queries.HasRecentQueries(); }
   // The CPU time that the queries of the last plan need, if the CPU is the bottleneck.
   [[nodiscard]] Duration GetCpuBacklog() const {
     return demands_.empty() ? Duration() : cpu_backlog_;
@@ -42,12 +41,17 @@ class PortPlanner {
 
   // Whether the protected class is within its share; if not, schedules a Poll for when it is.
   bool CheckProtectedShare();
-  void ChargeProtectedShare(Duration time);
   // On a port that is slower than planned, the protected class never reaches its share. So queries
   // also earn turns ahead of it, in proportion to the time that it takes.
   [[nodiscard]] bool HasQueryCredit() const { return query_credit_ > Duration::zero(); }
-  void ChargeQueryCredit(Duration time) {
-    if (HasQueryCredit()) query_credit_ -= time;
+  // Counts `time` against the protected share or the queries' credit.
+  void ChargeService(ServiceClass service_class, Duration time);
+  // These apply the BulkThrottle to a bulk demand that is served without protection.
+  bool CheckBulkRoom(const Demand& demand, ServiceClass service_class) {
+    return !IsThrottled(demand, service_class) || bulk_throttle_.CheckRoom();
+  }
+  void ChargeBulk(const Demand& demand, ServiceClass service_class, PortWork work) {
+    if (IsThrottled(demand, service_class)) bulk_throttle_.Charge(capacity_.GetLinkTime(work));
   }
 
  private:
@@ -58,6 +62,11 @@ class PortPlanner {
     std::list<Demand*> standby;
   };
 
+  static bool IsThrottled(const Demand& demand, ServiceClass service_class) {
+    return IsBulk(demand.GetSpec()) && service_class != ServiceClass::kProtected;
+  }
+  // The share of the link with which the bulk jobs that the last plan kept end in good time.
+  [[nodiscard]] double ComputeRequiredBulkShare() const;
   void RotateBulk();
   void CountUserLoad(Demand& demand, PortWork total, PortWork service);
   PortJob DescribeJob(Demand& demand);
@@ -69,12 +78,13 @@ class PortPlanner {
 
   NodeServices& services_;
   Policy& policy_;
-  CongestionTable& congestion_table_;
+  HostMeters& meters_;
   const PortCapacity& capacity_;
   LoadShedder& shedder_;
   WasteMeter waste_meter_;
   PortSide side_;
   UserLoads user_loads_;
+  BulkThrottle bulk_throttle_;
   std::vector<Demand*> demands_;
   std::vector<std::pair<PortJob, Demand*>> entries_;
   std::vector<PortJob> jobs_;

@@ -11,6 +11,9 @@ struct PortWork {
   uint64_t datagram_count = 0;
 
   bool operator==(const PortWork&) const = default;
+  [[nodiscard]] bool Covers(PortWork other) const {
+    return wire_bytes >= other.wire_bytes && datagram_count >= other.datagram_count;
+  }
   PortWork operator+(PortWork other) const {
     return {wire_bytes + other.wire_bytes, datagram_count + other.datagram_count};
   }

@@ -1,5 +1,7 @@
 #include "core/port/ports.h"
 
+#include "core/port/queue_probe.h"
+
 namespace coflow {
 
 Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Policy& policy)
@@ -7,28 +9,32 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
       transmitter_(transmitter),
       peers_(peers),
       policy_(policy),
-      cpu_meter_(services),
-      shedder_(services, transmitter, cpu_meter_),
-      ingress_(services, transmitter, policy, congestion_table_, cpu_meter_, shedder_),
-      egress_(services, transmitter, policy, congestion_table_, cpu_meter_, shedder_) {}
+      meters_(services, transmitter),
+      shedder_(services, transmitter, meters_.cpu),
+      ingress_(services, transmitter, policy, meters_, shedder_),
+      egress_(services, transmitter, policy, meters_, shedder_) {}
 
 void Ports::HandlePong(const PongFrame& frame) {
-  CongestionControl* control = congestion_table_.Find(frame);
+  CongestionControl* control = meters_.congestion.Find(frame);
   if (control == nullptr) return;
   constexpr Duration kMaxIgnoredSocketDelay = 4ms;
   // A loop that is busy for a moment is no queue in the network.
-  control->HandlePong(
-      frame, std::min<Duration>(std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay,
-                                kMaxIgnoredSocketDelay));
+  meters_.queries.RecordDelay(frame.hold_time);
+  const Duration queue_delay = control->HandlePong(
+      frame, meters_.base_rtt.GetRtt(),
+      std::min<Duration>(std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay,
+                         kMaxIgnoredSocketDelay));
+  meters_.queries.RecordDelay(queue_delay);
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =
-      control->GetWindowSize(control->GetMode(ServiceClass::kBulk));
+      control->GetWindowSize();
 }
 
 // The ports pace at the CPU's rate, so a part of its queue waits in their plans.
 void Ports::NoteSocketDelay(Duration delay) {
   services_.socket_delay = delay;
+  meters_.queries.RecordDelay(delay);
   shedder_.NoteDelay(kCpuResource, delay + ingress_.GetPlanner().GetCpuBacklog() +
                                        egress_.GetPlanner().GetCpuBacklog());
 }
@@ -47,6 +53,7 @@ void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
       frame.sent_time > services_.now - 1min) {
     shedder_.NoteDelay(kPathResource, services_.now - frame.sent_time - frame.hold_time);
   }
+  if (frame.queue == kControlQueue) return meters_.base_rtt.HandleResponse(frame);
   if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);
   egress_.GetCapacity().HandleProbeResponse(frame, transmitter_.GetSentBytes());
 }

@@ -22,7 +22,7 @@ class Ports {
   void NoteBusyTime(Duration time) {
     egress_.CountSentDatagrams();
     services_.busy_time += time;
-    cpu_meter_.NoteBusyTime(time);
+    meters_.cpu.NoteBusyTime(time);
   }
   // See GrantFrame::path_mbps.
   void NotePeerPath(HostId peer, uint32_t path_mbps);
@@ -33,6 +33,7 @@ class Ports {
 
   LoadShedder& GetShedder() { return shedder_; }
 
+  QueryMonitor& GetQueryMonitor() { return meters_.queries; }
   IngressPort& GetIngress() { return ingress_; }
   EgressPort& GetEgress() { return egress_; }
   // A number that is larger than any returned before, and positive. See FlowTurn.
@@ -54,8 +55,7 @@ class Ports {
   Transmitter& transmitter_;
   Peers& peers_;
   Policy& policy_;
-  CongestionTable congestion_table_;
-  CpuMeter cpu_meter_;
+  HostMeters meters_;
   LoadShedder shedder_;
   IngressPort ingress_;
   EgressPort egress_;

@@ -4,6 +4,7 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxFirstCopyCount = 8;
+constexpr uint64_t kMaxOwnQueueDatagrams = 24;
 // Shorter delays cannot be measured in user space.
 constexpr Duration kMinBufferTime = 1ms;
 // The responder's own port normally holds up to this share of a buffer.
@@ -38,9 +39,15 @@ void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t receiv
   if (first == first_copies_.end()) {
     return first_copies_.push_back({frame.sent_time, now, received_bytes, is_reference});
   }
+  // A path estimate can be this host's share of the congested link, and would then explain any
+  // delay. So it explains no more than the queue that the pacer keeps at this port.
+  const uint64_t passed_bytes = received_bytes - first->received_bytes;
+  const uint64_t max_queue_bytes = kMaxOwnQueueDatagrams * services_.options.mtu;
+  const Duration own_delay =
+      std::max(capacity_.GetLinkTime({passed_bytes, 0}),
+               capacity_.GetPathTime({std::min(passed_bytes, max_queue_bytes), 0}));
   const Duration upstream_delay =
-      now - first->arrival_time - services_.GetWakeUpAllowance() -
-      capacity_.GetPathTime({received_bytes - first->received_bytes, 0});
+      now - first->arrival_time - services_.GetWakeUpAllowance() - own_delay;
   first_copies_.erase(first);
   const double fill = std::clamp(upstream_delay / buffer_time - kIgnoredFill, 0.0, 1.0);
   // Random reordering delays either copy as often, and so cancels out.
@@ -63,6 +70,7 @@ double UplinkMonitor::GetOverloadLevel() const {
 }
 
 double UplinkMonitor::GetSlowdown() const {
+  if (services_.now > sample_time_ + 1s) return 1;
   return 1 + kSlowdownPerFill * std::max(0.0, mean_fill_ - kTargetFill);
 }
 

@@ -7,6 +7,7 @@ namespace coflow {
 
 StoredCoflows::StoredCoflows(Ports& ports, Store& store)
     : services_(ports.GetServices()),
+      queries_(ports.GetQueryMonitor()),
       transmitter_(ports.GetTransmitter()),
       peers_(ports.GetPeers()),
       log_(services_, store),

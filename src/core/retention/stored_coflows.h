@@ -64,7 +64,10 @@ class StoredCoflows {
   // Shows the changes of views and holdings to the classes that depend on them.
   bool PropagateChanges();
   bool AnswerClients();
-  void PrepareIngress() { sinks_.Poll(); }
+  void PrepareIngress() {
+    sinks_.Poll();
+    queries_.RecordDelay(log_.TakeMaxQueueingTime());
+  }
   void HandleIngressEvents();
   void HandleEgressEvents();
 
@@ -87,6 +90,7 @@ class StoredCoflows {
 
   // Each class depends only on those above it.
   NodeServices& services_;
+  QueryMonitor& queries_;
   Transmitter& transmitter_;
   Peers& peers_;
   LogWriter log_;

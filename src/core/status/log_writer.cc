@@ -54,6 +54,7 @@ void LogWriter::AddSyncSample(Duration latency) {
   sync_latency_ += (std::min<Duration>(latency, 4 * sync_latency_ + 100us) - sync_latency_) / 8;
   // The minimum rises slowly, to follow a device that has become slower.
   min_sync_latency_ = std::min(latency, min_sync_latency_ + min_sync_latency_ / 1024);
+  max_queueing_time_ = std::max(max_queueing_time_, latency - 2 * min_sync_latency_);
 }
 
 PayloadRef LoadPayload(const PayloadRef& payload) {

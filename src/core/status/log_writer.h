@@ -39,6 +39,8 @@ class LogWriter {
   // How long the sync of this host's part of a coflow should wait for others to share it.
   Duration ChooseSyncDelay(const CoflowSpec& spec, Time deadline);
   [[nodiscard]] Duration GetSyncLatency() const { return sync_latency_; }
+  // The most by which a sync exceeded the device's least latency, since the last call.
+  Duration TakeMaxQueueingTime() { return std::exchange(max_queueing_time_, {}); }
   [[nodiscard]] Store& GetStore() const { return store_; }
 
  private:
@@ -55,6 +57,7 @@ class LogWriter {
   std::deque<Waiter> waiters_;
   Duration sync_latency_ = 300us;
   Duration min_sync_latency_ = 1s;
+  Duration max_queueing_time_{};
   Timer sync_timer_;
   std::vector<std::byte> record_buffer_;
 };

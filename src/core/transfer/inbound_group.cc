@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/check.h"
 #include "core/transfer/inbound_transfer.h"
 
 namespace coflow {
@@ -53,6 +54,7 @@ void InboundGroup::AddAnnouncedFlow(uint64_t size) {
 
 void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
   const PortWork work = ComputePayloadWork(ports_.GetServices(), size);
+  COFLOW_CHECK(announced_count_ > 0 && announced_work_.Covers(work));
   --announced_count_;
   announced_work_ -= work;
   squared_wire_bytes_ -= static_cast<double>(work.wire_bytes) * work.wire_bytes;
@@ -118,7 +120,7 @@ std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(
     const auto& [key, transfer] = *queue.begin();
     CongestionControl* congestion = FindCongestionControl(transfer->GetSender());
     if (!(buffers_.is_streaming_paused && transfer->GetSize() > kMaxLoggedFlowBytes) &&
-        (congestion == nullptr || congestion->CheckRoom(congestion->GetMode(service_class)))) {
+        (congestion == nullptr || congestion->CheckRoom())) {
       next.emplace(key.first, transfer);
     }
   }

@@ -38,6 +38,7 @@ uint64_t InboundTransfer::GetDatagramCapacity() const {
 void InboundTransfer::UpdateRemainingWork() {
   const PortWork work = ComputePayloadWork(GetServices(), size_ - GetReceivedSize());
   const PortWork previous = std::exchange(remaining_work_, work);
+  COFLOW_CHECK(group_.remaining_work_.Covers(previous));
   group_.remaining_work_ += work - previous;
   if (work.wire_bytes == 0) {
     SetState(state_, InboundTransferState::kReceived);
@@ -210,7 +211,8 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
     // Bytes after the last one that arrived may only be waiting at their sender.
     if (size > 0 && ranges.back().end < reassembly_.GetRanges().GetEnd())
       congestion->NoteLoss(size);
-    if (const auto ping = congestion->AddBytes(congestion->GetMode(service_class), size)) {
+    if (const auto ping =
+            congestion->AddBytes(size, group_.ports_.GetQueryMonitor().HasRecentQueries())) {
       group_.ports_.GetTransmitter().Post(sender_, *ping);
     }
   }
@@ -221,6 +223,7 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
     SetProbe(Probe::kSent);
   } else {
     granted_size_ += size;
+    COFLOW_CHECK(GetReceivedSize() <= granted_size_ && granted_size_ <= size_);
   }
   refill_size_ = flow_limit - std::min(quantum, flow_limit / 2);
   if (!retry_.IsRunning()) retry_.Start(sender_, port.GetStallTimeout(charge_), Urgency::kUrgent);

@@ -27,15 +27,13 @@ void OutboundGroup::UpdateNextTurn() {
   SetNextTurn(EgressTurn{service_class, flow_order});
 }
 
-bool OutboundGroup::CanSendNext(ServiceClass service_class) {
+bool OutboundGroup::CanSendNext() {
   const OutboundTransfer& transfer = *queue_.begin()->second;
   CongestionControl* congestion =
       transfer.needs_announcement_ ? nullptr : FindCongestionControl(transfer.GetReceiver());
-  return congestion == nullptr || congestion->CheckRoom(congestion->GetMode(service_class));
+  return congestion == nullptr || congestion->CheckRoom();
 }
 
-void OutboundGroup::SendNext(ServiceClass service_class) {
-  queue_.begin()->second->Send(service_class);
-}
+void OutboundGroup::SendNext() { queue_.begin()->second->Send(); }
 
 }  // namespace coflow

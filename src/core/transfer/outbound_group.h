@@ -48,8 +48,8 @@ class OutboundGroup : public EgressDemand {
   using TransferQueue =
       absl::btree_map<std::tuple<std::optional<ServiceClass>, int64_t, int64_t>, OutboundTransfer*>;
 
-  bool CanSendNext(ServiceClass service_class) final;
-  void SendNext(ServiceClass service_class) final;
+  bool CanSendNext() final;
+  void SendNext() final;
   void HandleScheduleChange() final { UpdateNextTurn(); }
   void UpdateNextTurn();
 

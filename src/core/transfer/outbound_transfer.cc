@@ -39,7 +39,10 @@ size_t OutboundTransfer::GetDatagramCapacity() const {
 
 void OutboundTransfer::CountWork(bool is_unfinished) {
   const bool was_unfinished = counted_work_.has_value();
-  if (was_unfinished) group_.remaining_work_ -= *std::exchange(counted_work_, std::nullopt);
+  if (was_unfinished) {
+    COFLOW_CHECK(group_.remaining_work_.Covers(*counted_work_));
+    group_.remaining_work_ -= *std::exchange(counted_work_, std::nullopt);
+  }
   if (is_unfinished) {
     counted_work_ = ComputePayloadWork(GetServices(), size_ - sent_size_);
     group_.remaining_work_ += *counted_work_;
@@ -115,7 +118,7 @@ void OutboundTransfer::HandleGrant(const GrantFrame& frame, Time expiry) {
   Enqueue(/*keeps_position=*/state_ == OutboundTransferState::kQueued);
 }
 
-void OutboundTransfer::Send(ServiceClass service_class) {
+void OutboundTransfer::Send() {
   SetIdle();
   const bool is_expired = GetServices().now > grant_expiry_;
   if (needs_announcement_) {
@@ -123,7 +126,7 @@ void OutboundTransfer::Send(ServiceClass service_class) {
     SendAnnouncement();
   }
   if (state_ == OutboundTransferState::kAwaitingSource) return;
-  if (!is_expired && !pending_.IsEmpty()) SendData(service_class);
+  if (!is_expired && !pending_.IsEmpty()) SendData();
   const bool has_bytes_left = sent_size_ < size_ || !pending_.IsEmpty();
   if (!has_bytes_left) reader_.reset();
   if (!IsFinished()) CountWork(/*is_unfinished=*/has_bytes_left);
@@ -157,9 +160,8 @@ void OutboundTransfer::SendAnnouncement() {
                                bytes->first(size));
 }
 
-void OutboundTransfer::SendData(ServiceClass service_class) {
+void OutboundTransfer::SendData() {
   Transmitter& transmitter = GetTransmitter();
-  EgressPort& port = group_.ports_.GetEgress();
   const uint32_t mtu = GetServices().options.mtu;
   const size_t capacity = GetDatagramCapacity();
   const uint64_t datagram_count = std::clamp<int64_t>(
@@ -179,13 +181,10 @@ void OutboundTransfer::SendData(ServiceClass service_class) {
   }
   if (CongestionControl* congestion = group_.FindCongestionControl(receiver_)) {
     if (is_resend) congestion->NoteLoss(size);
-    if (const auto ping = congestion->AddBytes(congestion->GetMode(service_class), size)) {
+    if (const auto ping =
+            congestion->AddBytes(size, group_.ports_.GetQueryMonitor().HasRecentQueries())) {
       transmitter.Post(receiver_, *ping);
     }
-  }
-  if (service_class == ServiceClass::kProtected) {
-    port.GetPlanner().ChargeProtectedShare(
-        port.GetPortTime(ComputePayloadWork(GetServices(), size)));
   }
 }
 

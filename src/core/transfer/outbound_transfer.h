@@ -72,9 +72,9 @@ class OutboundTransfer {
   // `keeps_position`: the flow continues its last turn.
   void Enqueue(bool keeps_position);
   // Takes the flow's turn.
-  void Send(ServiceClass service_class);
+  void Send();
   void SendAnnouncement();
-  void SendData(ServiceClass service_class);
+  void SendData();
   // The bytes are valid until the next call. Returns nothing if the transfer now awaits its source,
   // or has stopped because the source failed.
   std::optional<Bytes> ReadRange(Range range);
