@@ -100,6 +100,7 @@ The [documentation](../README.md#documentation) describes the current product.
 - [The benchmark harness](harness.md)
 - [Replaying a trace as gathers](gather-replay.md)
 - [The replay's own cost on separate machines](replay-overhead.md)
+- [The gRPC bridge](grpc-bridge.md)
 - [Shaping inside the daemon](shaped-link.md)
 - [The simulator's speed](simulator-speed.md)
 - [CPU placement in `bench`](cpu-placement.md)

@@ -1,0 +1,51 @@
+# The gRPC bridge
+
+## The problem
+
+A trial with a real search engine showed that gathers beat gRPC, and that nobody would adopt them if every
+service had to be rewritten, in a language with a binding. The bridge keeps the servers unchanged, and gives
+the aggregator one gRPC method. [The manual](../docs/grpc.md) describes it, and
+[its figures](../docs/performance-grpc.md) are separate.
+
+## A status is an error, also when it is long
+
+A status has to reach the caller exactly, and gRPC's can have kilobytes of details. A shard's error has at
+most 512 bytes, because it travels in one datagram. The options were reasoned through; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Wrap every reply in an envelope with a status | An error would count toward `min_reply_count` and `complete`, would look like a fast replica, and could not fail over. Native callers would have to unwrap replies |
+| An envelope only for long statuses | The same faults, but rarely, which is worse to debug. It also needs an escape for replies that look like one |
+| Truncate | It loses `google.rpc.Status` details, which programs act on |
+| Transfer errors like replies | It puts grants and retransmission on the error path of the wire format, for one user |
+| **Send a short status whole; keep a long one at the shard, and fetch it with a second gather** | Chosen. It costs a round trip for a long error, and a second service name |
+
+The fetch has its own service so that it neither waits for a worker nor lowers the service's cost estimate.
+
+## One bridge for each user
+
+A gather must run under its caller's uid, and the daemon takes the uid from the socket's peer credentials.
+A root bridge could connect once for each caller from a thread with that uid. But the client library
+reconnects by itself after a daemon restart, and starts threads later, so one thread with the wrong
+credentials would give a user root's access. A request to act as another user would be a new privilege in the
+daemon. So a bridge has no privilege, and refuses every uid but its own. gRPC does not expose peer
+credentials for a plain Unix socket, so the bridge accepts connections itself and hands gRPC the descriptor.
+
+## Threads
+
+The request path has no handoff between threads at a shard: the client's I/O thread starts the gRPC call,
+and the completion queue's thread writes the reply to the daemon's socket. `strace` confirmed this. At an
+aggregator, results that arrive during a write share the next response.
+
+Debian's Abseil checks the lock order on every mutex operation, which the gRPC peers in `lab/` already turn
+off; so does the bridge. It also turns off channelz and the bandwidth probe, and uses the daemon's allocator.
+The gain of these three is not established: on a machine that other builds had loaded, p50 was 10.4 and
+10.8 ms without them and 11.7 ms with them, against 8.8 to 9.0 ms for direct calls, and the load differed
+between the runs.
+
+## Wrong guesses
+
+- The benchmark first had 24 shard hosts. On 8 CPUs direct calls then used 64% of the CPU and the bridges 98%,
+  so it measured the CPU instead of the workers. It now has 12.
+- A deadline-ordered queue alone is no gain. Before the nodes planned their workers, the bridge missed 70% of
+  the queries where direct calls missed 20% to 26% (24 hosts, one run, with that CPU shortage).

@@ -1,0 +1,51 @@
+// The bridge at an aggregator: a gRPC server on a Unix socket whose one method runs a gather.
+//
+// The node takes a gather's user from the credentials of the bridge's process. So a bridge accepts
+// connections only from its own user, root not excepted, and each user runs a bridge of their own.
+#pragma once
+
+#include <grpcpp/server.h>
+
+#include <future>
+
+#include "coflow/client.h"
+#include "coflow_gather.grpc.pb.h"
+#include "grpc_bridge/call_counter.h"
+#include "grpc_bridge/completion_loop.h"
+#include "runtime/credentials.h"
+#include "runtime/listener.h"
+
+namespace coflow {
+
+// Its methods must be called from one thread.
+class AggregatorBridge {
+ public:
+  static Result<std::unique_ptr<AggregatorBridge>> Create(Client& client,
+                                                          const std::filesystem::path& path);
+  AggregatorBridge(Client& client, std::unique_ptr<Listener> listener);
+  // Removes the socket, refuses new calls with UNAVAILABLE, and waits for the running ones.
+  ~AggregatorBridge();
+
+  // Call AcceptConnection whenever this descriptor is readable.
+  [[nodiscard]] int GetListeningDescriptor() const { return listener_->GetDescriptor(); }
+  Result<> AcceptConnection();
+
+ private:
+  struct IncomingCall;
+
+  void RequestCall();
+  void StartCall(IncomingCall& call);
+
+  Client& client_;
+  std::unique_ptr<Listener> listener_;
+  const ClientAuthenticator authenticator_;
+  CallCounter calls_;
+  std::atomic<size_t> queued_bytes_ = 0;
+  v1::Aggregator::AsyncService service_;
+  grpc::ServerCompletionQueue* queue_ = nullptr;
+  std::optional<CompletionLoop> loop_;
+  std::unique_ptr<grpc::Server> server_;
+  std::promise<void> last_request_failed_;
+};
+
+}  // namespace coflow

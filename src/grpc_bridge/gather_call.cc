@@ -1,0 +1,81 @@
+#include "grpc_bridge/gather_call.h"
+
+#include "grpc_bridge/gather_messages.h"
+
+namespace coflow {
+namespace {
+
+// Its methods run as callbacks of the client, which never overlap.
+class GatherCall : public std::enable_shared_from_this<GatherCall> {
+ public:
+  GatherCall(Client& client, const GatherOptions& options, std::shared_ptr<ResponseWriter> writer)
+      : client_(client),
+        service_(options.service),
+        service_owner_uid_(options.service_owner_uid),
+        deadline_(Clock::now() + options.timeout),
+        writer_(std::move(writer)) {}
+
+  void HandleReply(Reply reply) {
+    const auto status_id = reply.error ? DecodeStatus(*reply.error).id : std::nullopt;
+    if (status_id) return FetchStatus(*status_id, std::move(reply));
+    writer_->WriteResult(BuildShardResult(reply));
+  }
+
+  void HandleUpdate(const Result<GatherUpdate>& update) {
+    if (!update) return writer_->Fail(DecodeStatus(update.error()).status);
+    if (!IsTerminal(update->status)) return writer_->WriteUpdate(BuildUpdateMessage(*update));
+    last_update_ = BuildUpdateMessage(*update);
+    FinishIfIdle();
+  }
+
+ private:
+  // Writes the result with the whole status, or with the truncated one if the fetch fails.
+  void FetchStatus(uint64_t status_id, Reply truncated_reply) {
+    const auto reply = std::make_shared<Reply>(std::move(truncated_reply));
+    ++fetch_count_;
+    client_.GatherAsync(
+        {.service = service_ + std::string(kStatusServiceSuffix),
+         .request = std::to_string(status_id),
+         .timeout = deadline_ - Clock::now(),
+         .shards = {{reply->host}},
+         .service_owner_uid = service_owner_uid_},
+        [reply](const Reply& fetched) {
+          if (!fetched.error) reply->error->message = fetched.payload.GetText();
+        },
+        [reply, self = shared_from_this()](const Result<GatherUpdate>& update) {
+          if (update && !IsTerminal(update->status)) return;
+          self->writer_->WriteResult(BuildShardResult(*reply));
+          --self->fetch_count_;
+          self->FinishIfIdle();
+        });
+  }
+
+  void FinishIfIdle() {
+    if (last_update_ && fetch_count_ == 0) writer_->Finish(*last_update_);
+  }
+
+  Client& client_;
+  const std::string service_;
+  const std::optional<uint32_t> service_owner_uid_;
+  const Time deadline_;
+  const std::shared_ptr<ResponseWriter> writer_;
+  size_t fetch_count_ = 0;
+  std::optional<v1::GatherUpdate> last_update_;
+};
+
+}  // namespace
+
+GatherHandle StartGatherCall(Client& client, v1::GatherRequest& request,
+                             std::shared_ptr<ResponseWriter> writer) {
+  const Result<GatherOptions> options = BuildGatherOptions(request, writer->GetContext());
+  if (!options) {
+    writer->Fail(DecodeStatus(options.error()).status);
+    return {};
+  }
+  const auto call = std::make_shared<GatherCall>(client, *options, std::move(writer));
+  return client.GatherAsync(
+      *options, [call](Reply reply) { call->HandleReply(std::move(reply)); },
+      [call](const Result<GatherUpdate>& update) { call->HandleUpdate(update); });
+}
+
+}  // namespace coflow

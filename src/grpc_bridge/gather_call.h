@@ -1,0 +1,13 @@
+#pragma once
+
+#include "coflow/client.h"
+#include "grpc_bridge/response_writer.h"
+
+namespace coflow {
+
+// Runs the gather of one Gather call, and passes its events to `writer`. The call's last update
+// waits for the long statuses that are being fetched.
+GatherHandle StartGatherCall(Client& client, v1::GatherRequest& request,
+                             std::shared_ptr<ResponseWriter> writer);
+
+}  // namespace coflow

@@ -1,0 +1,157 @@
+#include "grpc_bridge/shard_bridge.h"
+
+#include <grpcpp/create_channel.h>
+#include <grpcpp/security/credentials.h>
+
+#include "base/error.h"
+#include "grpc_bridge/call_metadata.h"
+#include "runtime/log.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kReconnectIntervalMs = 100;
+constexpr int kConnectTimeoutMs = 2000;
+constexpr int kMaxTrailerBytes = 64 << 10;
+
+std::shared_ptr<grpc::Channel> CreateBackendChannel(const std::string& target) {
+  grpc::ChannelArguments arguments;
+  // A larger response becomes RESOURCE_EXHAUSTED, as it does for any gRPC client.
+  arguments.SetMaxReceiveMessageSize(kMaxReplyBytes);
+  arguments.SetInt(GRPC_ARG_MAX_METADATA_SIZE, kMaxTrailerBytes);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectIntervalMs);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectIntervalMs);
+  // Despite its name, this one is the timeout of a connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, kConnectTimeoutMs);
+  // A fixed window replaces the bandwidth probe, whose pings wake both ends after a call.
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kMaxReplyBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);  // The gather's lead owns every retry.
+  return grpc::CreateCustomChannel(target, grpc::InsecureChannelCredentials(), arguments);
+}
+
+Result<> AddCallMetadata(const Request& request, grpc::ClientContext& context) {
+  for (const auto& [key, value] : request.GetMetadata()) {
+    if (!IsForwardedKey(key)) continue;
+    if (auto valid = ValidateGrpcMetadata(key, value); !valid) return valid;
+    context.AddMetadata(key, value);
+  }
+  context.AddMetadata("coflow-shard-id", std::to_string(request.GetShardId()));
+  context.AddMetadata("coflow-caller-uid", std::to_string(request.GetCallerUid()));
+  context.AddMetadata("coflow-id", std::to_string(request.GetCoflowId()));
+  return {};
+}
+
+}  // namespace
+
+struct ShardBridge::BackendCall {
+  BackendCall(std::shared_ptr<void> token, Request request)
+      : counter_token(std::move(token)), request(std::move(request)) {}
+
+  std::shared_ptr<void> counter_token;
+  const Request request;
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
+  grpc::ByteBuffer response;
+  grpc::Status status;
+};
+
+Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
+                                                         ShardBridgeOptions options) {
+  Result<> result = ValidateBridgeServiceName(options.service);
+  for (const std::string& method : options.methods) {
+    if (result) result = ValidateMethod(method);
+  }
+  if (!result) return tl::unexpected(result.error());
+  auto bridge = std::make_unique<ShardBridge>(client, std::move(options));
+  if (bridge->channel_->GetState(false) >= GRPC_CHANNEL_TRANSIENT_FAILURE) {
+    return MakeError(ErrorCode::kInvalidArgument, "backend must be a gRPC target, got {:?}",
+                     bridge->options_.backend);
+  }
+  ServeOptions status_options = bridge->options_.serve;
+  status_options.concurrency = 0;
+  const auto answer_fetch = [&encoder = bridge->status_encoder_](const Request& request) {
+    encoder.AnswerFetch(request);
+  };
+  return client.Serve(bridge->status_service_, answer_fetch, status_options).map([&] {
+    return std::move(bridge);
+  });
+}
+
+ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options)
+    : client_(client),
+      options_(std::move(options)),
+      status_service_(options_.service + std::string(kStatusServiceSuffix)),
+      channel_(CreateBackendChannel(options_.backend)),
+      stub_(channel_) {}
+
+ShardBridge::~ShardBridge() {
+  if (is_serving_) client_.StopServing(options_.service);
+  calls_.Close(kMaxGatherTimeout);
+  client_.StopServing(status_service_);
+}
+
+Result<> ShardBridge::UpdateRegistration() {
+  // The other states are those of a reconnection, as after a server's limit on a connection's age.
+  const grpc_connectivity_state state = channel_->GetState(/*try_to_connect=*/true);
+  if (state == GRPC_CHANNEL_READY && !is_serving_) {
+    const auto start_call = [this](const Request& request) { StartCall(request); };
+    if (auto served = client_.Serve(options_.service, start_call, options_.serve); !served) {
+      return served;
+    }
+    is_serving_ = true;
+    LogEvent(spdlog::level::info, "serving",
+             fmt::format("service {} calls backend {}", options_.service, options_.backend));
+  } else if (state == GRPC_CHANNEL_TRANSIENT_FAILURE && is_serving_) {
+    client_.StopServing(options_.service);
+    is_serving_ = false;
+    LogEvent(spdlog::level::warn, "backend_unreachable",
+             fmt::format("service {} is unregistered until backend {} accepts a connection",
+                         options_.service, options_.backend));
+  }
+  return {};
+}
+
+void ShardBridge::StartCall(const Request& request) {
+  const auto call = std::make_shared<BackendCall>(calls_.AddCall(), request);
+  if (!call->counter_token)
+    return request.Fail({ErrorCode::kUnavailable, "the bridge has stopped"});
+  const Result<std::string> method =
+      AddCallMetadata(request, call->context).and_then([&] { return GetMethod(request); });
+  if (!method) return request.Fail(method.error());
+  call->context.set_deadline(std::chrono::system_clock::now() +
+                             (request.GetDeadline() - Clock::now()));
+  const std::string_view payload = request.GetPayload();
+  const grpc::Slice slice(payload.data(), payload.size());
+  call->reader = stub_.PrepareUnaryCall(&call->context, *method, {&slice, 1}, loop_.GetQueue());
+  call->reader->StartCall();
+  call->reader->Finish(&call->response, &call->status,
+                       MakeTag([this, call](bool /*is_ok*/) { AnswerCall(*call); }));
+  request.AddCancelCallback([weak_call = std::weak_ptr(call)] {
+    if (const auto running_call = weak_call.lock()) running_call->context.TryCancel();
+  });
+}
+
+Result<std::string> ShardBridge::GetMethod(const Request& request) const {
+  const std::string default_method = options_.methods.size() == 1 ? options_.methods.front() : "";
+  std::string method(request.FindMetadata(kMethodKey).value_or(default_method));
+  if (auto valid = ValidateMethod(method); !valid) return tl::unexpected(valid.error());
+  if (options_.methods.empty() || std::ranges::count(options_.methods, method) > 0) return method;
+  return MakeError(ErrorCode::kPermissionDenied, "method {} is not among the bridge's --method",
+                   method);
+}
+
+void ShardBridge::AnswerCall(BackendCall& call) {
+  const auto response = std::make_shared<grpc::Slice>();
+  if (call.status.ok()) call.status = call.response.DumpToSingleSlice(response.get());
+  if (!call.status.ok()) {
+    return call.request.Fail(
+        status_encoder_.EncodeStatus(call.status, call.request.GetCallerUid()));
+  }
+  call.request.Reply(
+      Buffer::Borrow(std::as_bytes(std::span(response->begin(), response->size())), response));
+}
+
+}  // namespace coflow

@@ -1,0 +1,51 @@
+// The bridge at a shard: a coflow service whose handler calls a gRPC server, the backend.
+#pragma once
+
+#include <grpcpp/generic/generic_stub.h>
+
+#include "coflow/client.h"
+#include "grpc_bridge/call_counter.h"
+#include "grpc_bridge/completion_loop.h"
+#include "grpc_bridge/status_codec.h"
+
+namespace coflow {
+
+struct ShardBridgeOptions {
+  std::string service;
+  std::string backend;               // A gRPC target.
+  std::vector<std::string> methods;  // The methods that callers may use; all if it is empty.
+  ServeOptions serve;                // `concurrency` is the number of the backend's workers.
+};
+
+// Its methods must be called from one thread.
+class ShardBridge {
+ public:
+  static Result<std::unique_ptr<ShardBridge>> Create(Client& client, ShardBridgeOptions options);
+  ShardBridge(Client& client, ShardBridgeOptions options);
+  // Unregisters the service, and waits until the running calls are answered.
+  ~ShardBridge();
+
+  // Registers the service if the backend has become reachable, or unregisters it if a connection
+  // attempt has failed, so that calls go to other replicas. Call it periodically. After an error
+  // the next call tries again.
+  Result<> UpdateRegistration();
+
+ private:
+  struct BackendCall;
+
+  void StartCall(const Request& request);
+  Result<std::string> GetMethod(const Request& request) const;
+  void AnswerCall(BackendCall& call);
+
+  Client& client_;
+  const ShardBridgeOptions options_;
+  const std::string status_service_;
+  bool is_serving_ = false;
+  StatusEncoder status_encoder_;
+  CallCounter calls_;
+  const std::shared_ptr<grpc::Channel> channel_;
+  grpc::GenericStub stub_;
+  CompletionLoop loop_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,151 @@
+#include "grpc_bridge/status_codec.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <random>
+
+#include "base/error.h"
+
+namespace coflow {
+namespace {
+
+constexpr std::string_view kStatusPrefix = "gRPC status ";
+constexpr size_t kMaxInlineStatusBytes = 256;  // Fits in a datagram of the smallest MTU.
+// The channel limits the trailers, and so each status, to 64 KiB.
+constexpr size_t kMaxLongStatusCount = 1024;
+
+ErrorCode ConvertToErrorCode(grpc::StatusCode code) {
+  switch (code) {
+    // These fail over.
+    case grpc::UNAVAILABLE:
+      return ErrorCode::kUnavailable;
+    case grpc::RESOURCE_EXHAUSTED:
+      return ErrorCode::kResourceExhausted;
+    case grpc::NOT_FOUND:
+      return ErrorCode::kNotFound;
+    case grpc::INTERNAL:
+      return ErrorCode::kInternal;
+    case grpc::DATA_LOSS:
+      return ErrorCode::kDataLoss;
+    // These are final.
+    case grpc::PERMISSION_DENIED:
+    case grpc::UNAUTHENTICATED:
+      return ErrorCode::kPermissionDenied;
+    case grpc::ALREADY_EXISTS:
+    case grpc::ABORTED:
+    case grpc::FAILED_PRECONDITION:
+      return ErrorCode::kConflict;
+    case grpc::CANCELLED:
+    case grpc::DEADLINE_EXCEEDED:
+      return ErrorCode::kMissed;
+    default:
+      return ErrorCode::kInvalidArgument;
+  }
+}
+
+grpc::StatusCode ConvertToStatusCode(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+      return grpc::INVALID_ARGUMENT;
+    case ErrorCode::kPermissionDenied:
+      return grpc::PERMISSION_DENIED;
+    case ErrorCode::kNotFound:
+      return grpc::NOT_FOUND;
+    case ErrorCode::kConflict:
+      return grpc::FAILED_PRECONDITION;
+    case ErrorCode::kResourceExhausted:
+      return grpc::RESOURCE_EXHAUSTED;
+    case ErrorCode::kMissed:
+      return grpc::DEADLINE_EXCEEDED;
+    case ErrorCode::kDataLoss:
+      return grpc::DATA_LOSS;
+    case ErrorCode::kUnavailable:
+      return grpc::UNAVAILABLE;
+    case ErrorCode::kInternal:
+      return grpc::INTERNAL;
+    default:
+      return grpc::UNKNOWN;
+  }
+}
+
+std::string FormatGrpcStatus(const grpc::Status& status, std::string_view attribute) {
+  return fmt::format("{}{}{}: {}", kStatusPrefix, static_cast<int>(status.error_code()), attribute,
+                     status.error_message());
+}
+
+std::optional<DecodedStatus> ParseGrpcStatus(absl::string_view text) {
+  const size_t header_end = text.find(": ");
+  absl::string_view header = text.substr(0, header_end);
+  if (header_end == absl::string_view::npos ||
+      !absl::ConsumePrefix(&header, std::string(kStatusPrefix))) {
+    return std::nullopt;
+  }
+  std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(header, ' ');
+  auto& [code_text, attribute] = fields;
+  int code = 0;
+  if (!absl::SimpleAtoi(code_text, &code) || code == grpc::OK) return std::nullopt;
+  std::string details;
+  std::optional<uint64_t> id;
+  if (absl::ConsumePrefix(&attribute, "details=")) {
+    if (!absl::Base64Unescape(attribute, &details)) return std::nullopt;
+  } else if (absl::ConsumePrefix(&attribute, "id=")) {
+    if (!absl::SimpleAtoi(attribute, &id.emplace())) return std::nullopt;
+  }
+  if (code < 0 || code > grpc::UNAUTHENTICATED) code = grpc::UNKNOWN;
+  return DecodedStatus{
+      {static_cast<grpc::StatusCode>(code), std::string(text.substr(header_end + 2)), details}, id};
+}
+
+}  // namespace
+
+Result<> ValidateBridgeServiceName(std::string_view service) {
+  constexpr size_t kMaxSize = kMaxServiceNameBytes - kStatusServiceSuffix.size();
+  if (service.size() <= kMaxSize) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "service must have at most {} bytes, got {}",
+                   kMaxSize, service.size());
+}
+
+DecodedStatus DecodeStatus(const Error& error) {
+  return ParseGrpcStatus(error.message)
+      .value_or(DecodedStatus{{ConvertToStatusCode(error.code), error.message}});
+}
+
+StatusEncoder::StatusEncoder() {
+  std::random_device device;
+  first_id_ = std::uniform_int_distribution<uint64_t>()(device);
+}
+
+Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_uid) {
+  const std::string details = absl::Base64Escape(status.error_details());
+  std::string text = FormatGrpcStatus(status, details.empty() ? "" : " details=" + details);
+  if (text.size() > kMaxInlineStatusBytes) {
+    const std::lock_guard lock(mutex_);
+    if (long_statuses_.size() == kMaxLongStatusCount) {
+      long_statuses_.pop_front();
+      ++first_id_;
+    }
+    const uint64_t id = first_id_ + long_statuses_.size();
+    long_statuses_.push_back({caller_uid, std::move(text)});
+    text = FormatGrpcStatus(status, fmt::format(" id={}", id)).substr(0, kMaxInlineStatusBytes);
+  }
+  return {ConvertToErrorCode(status.error_code()), std::move(text)};
+}
+
+void StatusEncoder::AnswerFetch(const Request& request) const {
+  const std::string id_text(request.GetPayload().GetText().substr(0, 20));
+  std::unique_lock lock(mutex_);
+  uint64_t id = 0;
+  if (!absl::SimpleAtoi(id_text, &id) || id - first_id_ >= long_statuses_.size() ||
+      long_statuses_[id - first_id_].caller_uid != request.GetCallerUid()) {
+    lock.unlock();
+    return request.Fail({ErrorCode::kNotFound, fmt::format("no status has id {:?}", id_text)});
+  }
+  const Buffer text = long_statuses_[id - first_id_].text;
+  lock.unlock();
+  request.Reply(text);
+}
+
+}  // namespace coflow

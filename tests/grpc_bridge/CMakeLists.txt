@@ -1,0 +1,6 @@
+if(COFLOW_BUILD_GRPC)
+  coflow_add_grpc_library(grpc_bridge_test_proto index.proto)
+  coflow_add_test(grpc_bridge_test coflow_cluster coflow_grpc_bridge grpc_bridge_test_proto)
+  target_compile_definitions(grpc_bridge_test PRIVATE BRIDGE_PATH="$<TARGET_FILE:coflow-grpc>")
+  add_dependencies(grpc_bridge_test coflow-grpc coflowd)
+endif()

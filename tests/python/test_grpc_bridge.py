@@ -1,0 +1,364 @@
+"""coflow-grpc between stock Python gRPC clients and servers, on real daemons."""
+
+import concurrent.futures
+import importlib
+import os
+import pathlib
+import queue
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from typing import Any
+
+import grpc
+import pytest
+from conftest import wait_until
+
+import coflow
+
+PROTO_DIRECTORY = pathlib.Path(__file__).parents[2] / "src/grpc_bridge"
+TIMEOUT = 50
+METHOD = "/test.Index/Search"
+Code = grpc.StatusCode
+
+
+@pytest.fixture(scope="module")
+def messages(tmp_path_factory: pytest.TempPathFactory) -> Any:
+    """Generates the messages and the stub, as docs/grpc.md does."""
+    directory = tmp_path_factory.mktemp("generated")
+    plugin = f"--plugin=protoc-gen-grpc={shutil.which('grpc_python_plugin')}"
+    outputs = [f"--python_out={directory}", f"--grpc_out={directory}"]
+    command = ["protoc", f"-I{PROTO_DIRECTORY}", plugin, *outputs, "coflow_gather.proto"]
+    subprocess.run(command, check=True)
+    sys.path.append(str(directory))
+    return importlib.import_module("coflow_gather_pb2")
+
+
+class Backend(grpc.GenericRpcHandler):
+    """A gRPC server that calls `handler` for METHOD, and echoes any request to /test.Index/Echo."""
+
+    def __init__(self, target: str) -> None:
+        self.target = target
+        self.handler: Callable[[bytes, Any], bytes] = lambda request, context: request
+        self.start()
+
+    def start(self) -> None:
+        self._server = grpc.server(concurrent.futures.ThreadPoolExecutor(16), handlers=[self])
+        self._server.add_insecure_port(self.target)
+        self._server.start()
+
+    def stop(self) -> None:
+        self._server.stop(None).wait()
+
+    def service(self, details: Any) -> Any:
+        handlers = {METHOD: self.handler, "/test.Index/Echo": lambda request, context: request}
+        handler = handlers.get(details.method)
+        return handler and grpc.unary_unary_rpc_method_handler(handler)
+
+
+class BlockingHandler:
+    """Each call waits for `release`, or for its end. `ended_calls` receives the latter."""
+
+    def __init__(self) -> None:
+        self.started_calls: queue.Queue = queue.Queue()
+        self.ended_calls: queue.Queue = queue.Queue()
+
+    def __call__(self, request: bytes, context: Any) -> bytes:
+        release = threading.Event()
+        context.add_callback(lambda: (self.ended_calls.put(request), release.set()))
+        self.started_calls.put(release)
+        release.wait()
+        return request
+
+
+class Deployment:
+    """Host 0 is the aggregator, and hosts 1 and 2 have a backend each."""
+
+    def __init__(self, request: pytest.FixtureRequest) -> None:
+        self.cluster = request.getfixturevalue("cluster")
+        self.messages = request.getfixturevalue("messages")
+        self.directory = request.getfixturevalue("cluster_directory")
+        self.program = request.getfixturevalue("build_directory") / "bin/coflow-grpc"
+        self._start_process = request.getfixturevalue("start_process")
+        self.bridges: dict[int, subprocess.Popen] = {}
+        self.backends = {host: Backend(f"unix:{self.directory}/backend{host}") for host in (1, 2)}
+        self.listen_path = self.directory / "gather.sock"
+        self.start_bridge(0, f"--listen={self.listen_path}")
+        wait_until(self.listen_path.exists)
+        self.channel = grpc.insecure_channel(
+            f"unix:{self.listen_path}", [("grpc.max_receive_message_length", 9 << 20)]
+        )
+        grpc.channel_ready_future(self.channel).result(TIMEOUT)
+        self.stub = importlib.import_module("coflow_gather_pb2_grpc").AggregatorStub(self.channel)
+        for host in self.backends:
+            self.start_shard(host)
+
+    def start_bridge(self, host: int, *flags: str) -> None:
+        if host in self.bridges:
+            self.bridges[host].terminate()
+            assert self.bridges[host].wait(TIMEOUT) == 0
+        with open(self.directory / f"bridge{host}.log", "w") as log:
+            command = [self.program, f"--socket={self.cluster.get_socket_path(host)}", *flags]
+            self.bridges[host] = self._start_process(command, stderr=log)
+
+    def start_shard(self, host: int, *flags: str) -> None:
+        backend = f"--backend={self.backends[host].target}"
+        self.start_bridge(host, "--service=search", backend, "--concurrency=2", *flags)
+        self.wait_for_shard(host)
+
+    def wait_for_shard(self, host: int) -> None:
+        wait_until(lambda: self.gather([[host]], method="/test.Index/Echo")[1].reply_count == 1)
+
+    def wait_for_log(self, host: int, text: str) -> None:
+        wait_until(lambda: text in (self.directory / f"bridge{host}.log").read_text())
+
+    def start_gather(
+        self, shards: list, metadata: Any = None, timeout: Any = None, **fields: Any
+    ) -> Any:
+        shards = [shard if isinstance(shard, dict) else {"replicas": shard} for shard in shards]
+        defaults = {"service": "search", "method": METHOD, "timeout_us": TIMEOUT * 10**6}
+        request = self.messages.GatherRequest(shards=shards, **(defaults | fields))
+        return self.stub.Gather(request, metadata=metadata, timeout=timeout)
+
+    def gather(self, shards: list, **options: Any) -> tuple[list, Any]:
+        return read_stream(self.start_gather(shards, **options))
+
+
+def read_stream(stream: Any) -> tuple[list, Any]:
+    """Returns the results in the order of the shards, and the last update."""
+    responses = list(stream)
+    results = [result for response in responses for result in response.results]
+    return sorted(results, key=lambda result: result.shard_index), responses[-1].update
+
+
+def make_failing_handler(code: Code, message: str, details: bytes, calls: list) -> Callable:
+    def fail(request: bytes, context: Any) -> None:
+        calls.append(request)
+        context.set_trailing_metadata([("grpc-status-details-bin", details)])
+        context.abort(code, message)
+
+    return fail
+
+
+@pytest.fixture
+def deployment(request: pytest.FixtureRequest) -> Any:
+    deployment = Deployment(request)
+    yield deployment
+    deployment.channel.close()
+    for backend in deployment.backends.values():
+        backend.stop()
+    for bridge in deployment.bridges.values():
+        bridge.terminate()
+        assert bridge.wait(TIMEOUT) == 0
+
+
+def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Deployment) -> None:
+    calls = {}
+
+    def record(request: bytes, context: Any) -> bytes:
+        calls[request] = dict(context.invocation_metadata()), context.time_remaining()
+        return request.upper()
+
+    deployment.backends[1].handler = deployment.backends[2].handler = record
+    shards = [{"replicas": [1], "request": b"a", "id": 77}, {"replicas": [2], "request": b"b"}]
+    forwarded = {"traceparent": "00-0af7-b7ad-01", "token-bin": b"\x00\xff"}
+    metadata = [*forwarded.items(), ("coflow-caller-uid", "12345")]
+    results, update = deployment.gather(shards, metadata=metadata, id=9)
+
+    assert [(result.host, result.reply) for result in results] == [(1, b"A"), (2, b"B")]
+    assert (update.status, update.reply_count) == (update.STATUS_COMPLETE, 2)
+    for request, shard_id in ((b"a", "77"), (b"b", "1")):
+        received, remaining_seconds = calls[request]
+        del received["user-agent"]
+        added = {"coflow-shard-id": shard_id, "coflow-caller-uid": str(os.geteuid())}
+        assert received == forwarded | added | {"coflow-id": "9"}
+        assert 0 < remaining_seconds < TIMEOUT + 1  # gRPC rounds a timeout up.
+
+
+def test_every_status_arrives_exactly(deployment: Deployment) -> None:
+    for code in set(Code) - {Code.OK}:
+        for size in (0, 10, 1500):
+            message, details, calls = "é: %" * (size // 4), os.urandom(size), []
+            for backend in deployment.backends.values():
+                backend.handler = make_failing_handler(code, message, details, calls)
+            [result], update = deployment.gather([[1]])
+            error = result.error
+            assert (error.code, error.message, error.details) == (code.value[0], message, details)
+            assert not error.is_truncated
+            assert update.miss_reason == update.MISS_REASON_SHARD_FAILED
+            assert (update.reply_count, update.absent_shards) == (0, [0])
+
+
+def test_unknown_method_service_and_disallowed_method(deployment: Deployment) -> None:
+    assert deployment.gather([[1]], method="/a/b")[0][0].error.code == Code.UNIMPLEMENTED.value[0]
+    assert "absent" in deployment.gather([[1]], service="absent")[0][0].error.message
+    deployment.start_shard(1, "--method=/test.Index/Echo")
+    assert deployment.gather([[1]])[0][0].error.code == Code.PERMISSION_DENIED.value[0]
+
+
+def test_largest_messages_pass_and_larger_ones_fail(deployment: Deployment) -> None:
+    request = os.urandom((1 << 20) - 100)  # The limit includes the method.
+    reply = (request * 9)[: 8 << 20]
+    for backend in deployment.backends.values():
+        backend.handler = lambda request, context: (request * 9)[: 8 << 20]
+    results, _ = deployment.gather([[1], [2], [1]], request=request)
+    assert [result.reply == reply for result in results] == [True] * 3
+    deployment.backends[1].handler = lambda request, context: reply + b"x"
+    [result], _ = deployment.gather([[1]], request=request)
+    assert result.error.code == Code.RESOURCE_EXHAUSTED.value[0]
+
+
+def test_many_results_fit_the_default_message_limit(deployment: Deployment) -> None:
+    deployment.backends[1].handler = lambda request, context: bytes(100_000)
+    responses = list(deployment.start_gather([[1]] * 200))
+    assert max(response.ByteSize() for response in responses) < 4 << 20
+    indexes = [result.shard_index for response in responses for result in response.results]
+    assert sorted(indexes) == list(range(200))
+
+
+def test_bad_request_is_refused_with_the_name_of_its_field(deployment: Deployment) -> None:
+    cases = [
+        ("shards", [], {}),
+        ("replicas", [[]], {}),
+        ("65537", [[65537]], {}),
+        ("service", [[1]], {"service": ""}),
+        ("method", [[1]], {"method": "Search"}),
+        ("timeout_us", [[1]], {"timeout_us": 0}),
+        ("timeout_us", [[1]], {"timeout_us": 2**64 - 1}),
+        ("expected_handler_time_us", [[1]], {"expected_handler_time_us": 2**63}),
+        ("weight", [[1]], {"weight": 0}),
+        ("required_reply_count", [[1]], {"required_reply_count": 2}),
+        ("request", [[1]], {"request": bytes((1 << 20) + 1)}),
+        ("request", [{"replicas": [1], "request": b"a"}], {"request": b"b"}),
+        ("metadata", [[1]], {"metadata": [("key", "a" * 30_000)]}),
+    ]
+    for expected_text, shards, options in cases:
+        with pytest.raises(grpc.RpcError) as error:
+            deployment.gather(shards, **options)
+        assert error.value.code() == Code.INVALID_ARGUMENT, expected_text
+        assert expected_text in error.value.details()
+    with pytest.raises(grpc.RpcError):
+        list(deployment.channel.unary_stream("/coflow.v1.Aggregator/Gather")(b"\xff\xff\xff"))
+    assert deployment.gather([[1]])[1].reply_count == 1
+
+
+def test_cancellation_reaches_the_server(deployment: Deployment) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]], request=b"query")
+    handler.started_calls.get(timeout=TIMEOUT)
+    stream.cancel()
+    assert handler.ended_calls.get(timeout=TIMEOUT / 2) == b"query"
+
+
+@pytest.mark.parametrize("options", [{"timeout_us": 5 * 10**6}, {"timeout_us": 0, "timeout": 10}])
+def test_deadline_ends_the_call_and_names_absent_shards(
+    deployment: Deployment, options: dict
+) -> None:
+    handler = deployment.backends[2].handler = BlockingHandler()
+    results, update = deployment.gather([[1], [2]], request=b"query", **options)
+    assert results[0].reply == b"query"
+    assert (update.status, update.absent_shards) == (update.STATUS_MISSED, [1])
+    assert update.miss_reason == update.MISS_REASON_DEADLINE
+    assert handler.ended_calls.get(timeout=TIMEOUT) == b"query"
+
+
+def test_min_reply_count_cancels_the_other_calls(deployment: Deployment) -> None:
+    deployment.backends[2].handler = BlockingHandler()
+    _, update = deployment.gather([[1], [2]], min_reply_count=1)
+    assert (update.miss_reason, update.absent_shards) == (update.MISS_REASON_ENOUGH_REPLIES, [1])
+
+
+def test_server_never_has_more_calls_than_the_concurrency(deployment: Deployment) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]] * 3)
+    releases = [handler.started_calls.get(timeout=TIMEOUT) for _ in range(2)]
+    with pytest.raises(queue.Empty):
+        handler.started_calls.get(timeout=0.5)
+    for release in releases:
+        release.set()
+    handler.started_calls.get(timeout=TIMEOUT).set()
+    assert read_stream(stream)[1].reply_count == 3
+
+
+def test_service_is_registered_only_while_the_server_is_reachable(deployment: Deployment) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]])
+    handler.started_calls.get(timeout=TIMEOUT)
+    deployment.backends[1].stop()
+    assert read_stream(stream)[0][0].error.code == Code.UNAVAILABLE.value[0]
+    deployment.wait_for_log(1, "backend_unreachable")
+    assert "search" in deployment.gather([[1]])[0][0].error.message
+    assert [result.host for result in deployment.gather([[1, 2], [2, 1]])[0]] == [2, 2]
+    deployment.backends[1].start()
+    deployment.wait_for_shard(1)
+
+
+def test_bridges_continue_after_their_daemons_restart(deployment: Deployment) -> None:
+    for host in (0, 1):
+        deployment.cluster.restart_host(host)
+        deployment.wait_for_shard(1)
+
+
+@pytest.mark.parametrize("host", [0])
+def test_sigterm_lets_a_running_call_finish(deployment: Deployment, host: int) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]], request=b"query")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    deployment.bridges[host].send_signal(signal.SIGTERM)
+    if host == 0:
+        wait_until(lambda: not deployment.listen_path.exists())
+    else:
+        wait_until(lambda: deployment.gather([[1]], method="/test.Index/Echo")[1].reply_count == 0)
+    release.set()
+    assert read_stream(stream)[0][0].reply == b"query"
+    assert deployment.bridges[host].wait(TIMEOUT) == 0
+
+
+def test_embedded_node_replaces_the_daemon(deployment: Deployment) -> None:
+    deployment.cluster.stop_host(1)
+    deployment.start_shard(1, f"--cluster={deployment.directory}/cluster.toml", "--host=host1")
+    assert deployment.gather([[1]], request=b"query")[0][0].reply == b"query"
+    assert deployment.cluster.run_cli(1, "status").returncode == 0
+
+
+def test_each_side_works_with_a_native_peer(deployment: Deployment, lead: coflow.Client) -> None:
+    lead.serve("native", lambda request: b"hits")
+    assert deployment.gather([[0]], service="native", method="")[0][0].reply == b"hits"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to run a process as another user")
+def test_another_user_cannot_use_the_socket(deployment: Deployment) -> None:
+    assert deployment.listen_path.stat().st_mode & 0o777 == 0o600
+    deployment.directory.chmod(0o755)
+    deployment.listen_path.chmod(0o666)
+    script = (
+        "import socket, sys; client = socket.socket(socket.AF_UNIX); client.connect(sys.argv[1]);"
+        "assert client.recv(1) == b''"
+    )
+    command = [sys.executable, "-c", script, deployment.listen_path]
+    subprocess.run(command, user=12345, cwd="/", check=True, timeout=TIMEOUT)
+    deployment.wait_for_log(0, "refused a connection from uid 12345")
+
+
+def test_bad_flags_are_refused(deployment: Deployment) -> None:
+    shard = [f"--backend={deployment.backends[1].target}", "--concurrency=1"]
+    config = deployment.directory / "bridge.toml"
+    config.write_text('servce = "search"\n')
+    cases = [
+        ([], 2, "--service or --listen"),
+        (["--service=a"], 2, "requires"),
+        (["--service=a", shard[0], "--concurrency=0"], 2, "--concurrency"),
+        (["--service=" + "a" * 58, *shard], 2, "at most 57 bytes, got 58"),
+        (["--service=a", *shard, "--method=Search"], 2, "/package.Service/Method"),
+        (["--service=a", "--backend", "", shard[1]], 2, "backend"),
+        ([f"--config={config}"], 2, "servce"),
+        ([f"--listen={deployment.listen_path}"], 1, "is using"),
+    ]
+    for flags, expected_status, expected_text in cases:
+        command = [deployment.program, f"--socket={deployment.cluster.get_socket_path(0)}", *flags]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT)
+        assert result.returncode == expected_status, flags
+        assert expected_text in result.stderr
