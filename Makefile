@@ -95,10 +95,11 @@ fuzz:
 	$(CTEST) build-fuzz/tests/fuzz
 
 deb:
-	@$(INSTALL_PACKAGES) build python deb
+	@$(INSTALL_PACKAGES) build python grpc deb
 	JOBS=$(JOBS) packaging/build-deb.sh
 
 check-install: deb
+	@$(INSTALL_PACKAGES) grpc-test
 	JOBS=$(JOBS) PYTHON=$(PYTHON) packaging/check-install.sh
 
 check-alerts: build-promtool/usr/bin/promtool build-tests

@@ -17,6 +17,12 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_INCLUDEDIR
 configure_file(coflow.pc.in coflow.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/coflow.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
+if(COFLOW_BUILD_GRPC)
+  install(TARGETS coflow-grpc)
+  install(FILES ${PROJECT_SOURCE_DIR}/src/grpc_bridge/coflow_gather.proto
+    DESTINATION ${CMAKE_INSTALL_DATADIR}/coflow)
+endif()
+
 if(COFLOW_BUILD_PYTHON)
   set(COFLOW_INSTALL_PYTHONDIR lib/python3/dist-packages CACHE STRING
     "Directory of the Python package, relative to the prefix")

@@ -6,7 +6,7 @@ set -euo pipefail
 
 source_directory=$(realpath "$(dirname "$0")/..")
 python=${PYTHON:-/usr/bin/python3}
-packages=(coflow libcoflow0 libcoflow-dev python3-coflow)
+packages=(coflow coflow-grpc libcoflow0 libcoflow-dev python3-coflow)
 as_root=(env DEBIAN_FRONTEND=noninteractive)
 ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
 apt_get=("${as_root[@]}" apt-get -qq -y -o DPkg::Lock::Timeout=300)
@@ -22,7 +22,9 @@ done
 
 work_directory=$(mktemp -d)
 export COFLOW_CLUSTER_DIRECTORY=$work_directory/cluster
+bridge_process_ids=()
 remove_installation() {
+  ((${#bridge_process_ids[@]} == 0)) || kill "${bridge_process_ids[@]}" || true
   [[ ! -d $COFLOW_CLUSTER_DIRECTORY ]] || coflow cluster down || true
   rm -rf "$work_directory"
   "${as_root[@]}" dpkg --purge "${packages[@]}" >/dev/null
@@ -66,6 +68,31 @@ for _ in {1..100}; do
 done
 kill "$serve_process_id"
 grep '"hello"' replies
+
+echo "--- coflow-grpc"
+for package in coflow libcoflow0 python3-coflow; do
+  if dpkg-query --show --showformat '${Depends}' "$package" | grep -E 'grpc|protobuf'; then
+    echo "error: $package must not depend on gRPC" >&2
+    exit 1
+  fi
+done
+systemd-analyze verify --man=false coflow-grpc@nobody.service
+systemd-analyze security --offline=true --threshold=20 /lib/systemd/system/coflow-grpc@.service |
+  tail -1
+dpkg-deb --fsys-tarfile "$source_directory"/dist/coflow-grpc_*.deb |
+  tar --list ./usr/share/man/man8/coflow-grpc.8.gz
+protoc -I /usr/share/coflow --python_out=. --grpc_out=. \
+  --plugin=protoc-gen-grpc=/usr/bin/grpc_python_plugin coflow_gather.proto
+cp "$source_directory"/packaging/consumer/grpc_gather.py .
+printf 'service = "upper"\nbackend = "unix:%s"\nconcurrency = 2\n' "$PWD/backend.sock" >bridge.toml
+coflow-grpc --socket "${sockets[1]}" --config bridge.toml &
+bridge_process_ids+=($!)
+coflow-grpc --socket "${sockets[0]}" --listen gather.sock &
+bridge_process_ids+=($!)
+/usr/bin/python3 grpc_gather.py "unix:$PWD/backend.sock" "unix:$PWD/gather.sock" | grep -x HELLO
+kill "${bridge_process_ids[@]}"
+for process_id in "${bridge_process_ids[@]}"; do wait "$process_id"; done
+bridge_process_ids=()
 
 echo "--- find_package"
 mkdir consumer
