@@ -28,9 +28,9 @@ template <typename Message>
 PayloadRef FlowStorage::AppendRecord(const Message& record, PayloadRef payload) {
   if (!std::exchange(is_logged_, true)) log_.AppendRecord(group_, SpecRecord{spec_});
   payload = log_.AppendRecord(group_, record, std::move(payload));
-  // Syncing as the flows arrive leaves little for the sync that the deadline waits for.
-  if (!spec_.recomputable && log_.GetStore().GetUnsyncedBytes() >= kEarlySyncBytes)
-    log_.GetStore().RequestSync();
+  // Syncing as the flows arrive leaves little for the sync that the deadline waits for. A
+  // recomputable coflow waits for none, but a backlog would look like a slow disk to its port.
+  if (log_.GetStore().GetUnsyncedBytes() >= kEarlySyncBytes) log_.GetStore().RequestSync();
   return payload;
 }
 
