@@ -10,6 +10,8 @@
 #include "commands/report_file.h"
 #include "harness/workload_flags.h"
 #include "sim/campaign.h"
+#include "sim/performance_campaign.h"
+#include "sim/seed_runner.h"
 #include "sim/settings.h"
 #include "sim/simulation.h"
 
@@ -24,6 +26,19 @@ void RequestHugePages() {
 #ifdef COFLOW_USES_MIMALLOC
   mi_option_enable(mi_option_large_os_pages);
 #endif
+}
+
+// Returns the first seed and the count.
+Result<std::pair<uint64_t, uint64_t>> ParseSeedRange(std::string_view flag,
+                                                     const std::string& text) {
+  const size_t colon = text.find(':');
+  std::pair<uint64_t, uint64_t> range;
+  if (colon != std::string::npos && absl::SimpleAtoi(text.substr(0, colon), &range.first) &&
+      absl::SimpleAtoi(text.substr(colon + 1), &range.second) && range.second > 0) {
+    return range;
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "{} must be FIRST:COUNT with a positive COUNT, got \"{}\"", flag, text);
 }
 
 class SimCommand final : public Command {
@@ -58,6 +73,7 @@ class SimCommand final : public Command {
            "Groups of hosts that threads simulate concurrently; default: 16 or 1, by the workload")
         ->check(CLI::Range(1, 256));
 
+    AddPerformanceOptions(app);
     CLI::Option* campaign =
         app.add_option("--campaign", campaign_seeds_,
                        "Run seeded fault scenarios, each with its own cluster and workload")
@@ -80,13 +96,11 @@ class SimCommand final : public Command {
 
   Result<ExitCode> Run(const Output& output) override {
     if (!campaign_seeds_.empty()) return RunSeeds(output);
+    if (!performance_seeds_.empty()) return RunPerformanceSeeds(output);
     for (const std::string& setting : settings_) {
       const auto applied = ApplySetting(setting, options_.cluster, options_.policy);
       if (!applied) return tl::unexpected(applied.error());
     }
-    // Simulated daemons skip the handshakes from which real ones learn the round-trip time.
-    Duration& initial_rtt = options_.cluster.node.initial_rtt;
-    initial_rtt = std::max(initial_rtt, options_.cluster.fabric.rtt);
     options_.has_random_faults = faults_ == "random";
     options_.thread_count = thread_count_.value_or(std::min(core_count_, kMaxDefaultThreadCount));
     RequestHugePages();
@@ -106,17 +120,73 @@ class SimCommand final : public Command {
   }
 
  private:
-  Result<ExitCode> RunSeeds(const Output& output) {
-    const size_t colon = campaign_seeds_.find(':');
-    uint64_t first_seed = 0;
-    uint64_t seed_count = 0;
-    if (colon == std::string::npos ||
-        !absl::SimpleAtoi(campaign_seeds_.substr(0, colon), &first_seed) ||
-        !absl::SimpleAtoi(campaign_seeds_.substr(colon + 1), &seed_count) || seed_count == 0) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "--campaign must be FIRST:COUNT with a positive COUNT, got \"{}\"",
-                       campaign_seeds_);
+  // The campaign excludes the options that `app` has so far, except for a few.
+  void AddPerformanceOptions(CLI::App& app) {
+    const std::vector<CLI::Option*> earlier_options = app.get_options();
+    CLI::Option* campaign =
+        app.add_option("--performance-campaign", performance_seeds_,
+                       "Compare the defaults with alternatives on seeded clusters and workloads")
+            ->type_name("FIRST:COUNT");
+    for (CLI::Option* option : earlier_options) {
+      const auto has_name = [option](const char* name) { return option->check_lname(name); };
+      if (std::ranges::none_of(std::array{"json", "help", "set", "cost-hints"}, has_name)) {
+        campaign->excludes(option);
+      }
     }
+    app.add_option("--alternatives", performance_.alternatives,
+                   "Any of the default ones, no-sender-proposals, or a NAME=VALUE of --set")
+        ->delimiter(',')
+        ->capture_default_str()
+        ->needs(campaign);
+    std::vector<std::pair<std::string, std::optional<LoadedResource>>> choices{
+        {"any", std::nullopt}};
+    using enum LoadedResource;
+    for (const LoadedResource bottleneck : {kWorkers, kIngress, kEgress, kCpu, kNone}) {
+      choices.emplace_back(GetName(bottleneck), bottleneck);
+    }
+    AddChoiceFlag(app, "--bottleneck", performance_.bottleneck, choices,
+                  "Skip the performance campaign's seeds that have another bottleneck")
+        ->needs(campaign);
+  }
+
+  // For a single seed, it also prints the whole result of each run.
+  Result<ExitCode> RunPerformanceSeeds(const Output& output) {
+    const auto range = ParseSeedRange("--performance-campaign", performance_seeds_);
+    if (!range) return tl::unexpected(range.error());
+    performance_.settings = settings_;
+    performance_.has_cost_hints = options_.workload.job.has_cost_hints;
+    PerformanceSummary summary;
+    Result<PerformanceSeedReport> last_report;
+    double done_count = 0;
+    ProgressDisplay progress(output);
+    RunSeedsInOrder(
+        range->first, range->second, thread_count_.value_or(core_count_),
+        [&](uint64_t seed) { return RunPerformanceSeed(seed, performance_); },
+        [&](Result<PerformanceSeedReport>& report) {
+          progress.Update(++done_count / static_cast<double>(range->second), "seeds");
+          if (report) summary.Add(*report);
+          if (last_report) last_report = std::move(report);
+        });
+    progress.Clear();
+    if (!last_report) return tl::unexpected(last_report.error());
+    nlohmann::ordered_json json = summary.ToJson();
+    std::string text = FormatPerformanceSummary(json);
+    if (range->second == 1) {
+      json["results"] = last_report->results;
+      text = last_report->description + "\n";
+      for (const auto& [name, result] : last_report->results.items()) {
+        text += fmt::format("\n{}\n{}", name, FormatResult(result));
+      }
+    }
+    output.PrintResult(json, text);
+    return summary.GetViolationCount() == 0 ? ExitCode::kSuccess : ExitCode::kCheckFailed;
+  }
+
+  Result<ExitCode> RunSeeds(const Output& output) {
+    const auto range = ParseSeedRange("--campaign", campaign_seeds_);
+    if (!range) return tl::unexpected(range.error());
+    const uint64_t first_seed = range->first;
+    const uint64_t seed_count = range->second;
     const FaultMix fault_mix = fault_mixes_.at(fault_mix_name_);
     if (is_verbose_) RunScenario(GenerateScenario(first_seed, fault_mix), &std::cerr);
 
@@ -162,6 +232,8 @@ class SimCommand final : public Command {
   ReportOption report_;
   std::string faults_ = "none";
   std::vector<std::string> settings_;
+  std::string performance_seeds_;
+  PerformanceCampaignOptions performance_;
   std::string campaign_seeds_;
   std::map<std::string, FaultMix> fault_mixes_{{"standard", FaultMix::kStandard},
                                                {"power-loss", FaultMix::kPowerLoss},

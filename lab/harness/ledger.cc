@@ -94,7 +94,8 @@ void Ledger::Record(const Event& event) {
       hosts_[event.host].request_counts.clear();
       return watches_.StopWatchers(event.host, event.time);
     case EventKind::kKey:
-      coflow_indices_.emplace(event.detail, event.coflow);
+      // Nested gathers have no record.
+      if (event.coflow < trace_.coflows.size()) coflow_indices_.emplace(event.detail, event.coflow);
       return;
     case EventKind::kNormalStamp:
     case EventKind::kDemotedStamp:

@@ -44,11 +44,11 @@ inline void AddWorkloadFlags(CLI::App& command, WorkloadOptions& options) {
 
 // The default is the first of `choices`.
 template <typename Value>
-void AddChoiceFlag(CLI::App& command, const std::string& name, Value& value,
-                   const std::vector<std::pair<std::string, Value>>& choices,
-                   const std::string& help) {
+CLI::Option* AddChoiceFlag(CLI::App& command, const std::string& name, Value& value,
+                           const std::vector<std::pair<std::string, Value>>& choices,
+                           const std::string& help) {
   const std::map<std::string, Value> values(choices.begin(), choices.end());
-  command
+  return command
       .add_option_function<std::string>(
           name, [&value, values](const std::string& text) { value = values.at(text); }, help)
       ->check(CLI::IsMember(values))

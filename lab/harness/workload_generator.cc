@@ -31,7 +31,6 @@ class Generator {
       return profile_.calls_per_host_s * options_.host_count / GetMeanLeafCount();
     }
     constexpr int kSampleCount = 2000;
-    double work_us = 0;
     // A group is a rack, or one host. Only traffic between groups counts.
     const bool has_racks = profile_.rack_size > 0 && profile_.rack_size < options_.host_count;
     const size_t group_size = has_racks ? profile_.rack_size : 1;
@@ -40,16 +39,11 @@ class Generator {
     for (int index = 0; index < kSampleCount; ++index) {
       DrawCoflow(profile_.hub_rotation_s * index);
       for (const TraceFlow& flow : flows_) {
-        work_us += flow.work_us;
         if (has_racks && flow.sender / group_size == flow.receiver / group_size) continue;
         const auto wire_bytes = static_cast<double>(EstimateWireBytes(flow.bytes));
         totals[flow.sender / group_size * 2] += wire_bytes;
         totals[flow.receiver / group_size * 2 + 1] += wire_bytes;
       }
-    }
-    if (profile_.worker_load > 0) {
-      const double worker_count = options_.host_count * options_.job.handler.worker_count;
-      return profile_.worker_load * worker_count * 1e6 * kSampleCount / work_us;
     }
     const double mean_bits = 8 * std::ranges::max(totals) / kSampleCount;
     return profile_.busiest_port_load * group_mbps * 1e6 / mean_bits;

@@ -23,11 +23,9 @@ struct WorkloadProfile {
   WorkloadDescription description;
   // Sets the arrival rate: the offered load of the busiest port, as a share of the link rate.
   double busiest_port_load = 1.3;
-  double coflows_per_host_s = 0;  // If positive, sets the arrival rate instead.
-  double coflows_per_s = 0;       // The same, whatever the number of hosts.
-  double calls_per_host_s = 0;    // The same, whatever the number of leaves.
-  // The same: the mean utilization of the workers, without slow hosts.
-  double worker_load = 0;
+  double coflows_per_host_s = 0;                   // If positive, sets the arrival rate instead.
+  double coflows_per_s = 0;                        // The same, whatever the number of hosts.
+  double calls_per_host_s = 0;                     // The same, whatever the number of leaves.
   uint32_t hub_count = 8;                          // At most half of the hosts. Zero: every host.
   double hub_skew = 0.5;                           // The exponent of the hubs' Zipf distribution.
   std::pair<double, double> leaf_count{100, 400};  // Scaled down in a smaller cluster.

@@ -11,6 +11,7 @@
 #include "sim/frame_format.h"
 #include "sim/scripted_gather_job.h"
 #include "sim/scripted_job.h"
+#include "sim/seed_runner.h"
 #include "sim/trace_job.h"
 #include "wire/key.h"
 
@@ -286,24 +287,11 @@ SeedReport RunScenario(Scenario scenario, std::ostream* log) {
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,
                  const std::function<void(const SeedReport&)>& handle_report, FaultMix fault_mix) {
   std::signal(SIGABRT, WriteAbortMessage);
-  std::atomic<uint64_t> next_index = 0;
-  std::mutex mutex;
-  uint64_t next_reported_index = 0;
-  std::map<uint64_t, SeedReport> waiting_reports;
-  auto run_seeds = [&] {
-    for (uint64_t index = next_index++; index < seed_count; index = next_index++) {
-      abort_message = fmt::format("seed {}: aborted\n", first_seed + index);
-      SeedReport report = RunScenario(GenerateScenario(first_seed + index, fault_mix));
-      const std::lock_guard lock(mutex);
-      waiting_reports.emplace(index, std::move(report));
-      while (auto entry = waiting_reports.extract(next_reported_index)) {
-        handle_report(entry.mapped());
-        ++next_reported_index;
-      }
-    }
+  const auto run_seed = [fault_mix](uint64_t seed) {
+    abort_message = fmt::format("seed {}: aborted\n", seed);
+    return RunScenario(GenerateScenario(seed, fault_mix));
   };
-  std::vector<std::jthread> threads;
-  for (unsigned index = 0; index < thread_count; ++index) threads.emplace_back(run_seeds);
+  RunSeedsInOrder(first_seed, seed_count, thread_count, run_seed, handle_report);
 }
 
 }  // namespace coflow

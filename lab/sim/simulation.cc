@@ -53,6 +53,8 @@ Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& opti
                      cluster.fabric.mtu, cluster.fabric.port_buffer_bytes);
   }
   cluster.host_count = options.workload.host_count;
+  // Simulated daemons skip the handshakes from which real ones learn the round-trip time.
+  cluster.node.initial_rtt = std::max(cluster.node.initial_rtt, cluster.fabric.rtt);
   cluster.seed = options.workload.seed;
   cluster.fabric.link_mbps = options.workload.link_mbps;
   cluster.store_kind =
@@ -177,12 +179,19 @@ Result<SimulationResult> RunSimulation(const SimulationOptions& options, const T
     result.summary.violations.Add("progress", error);
   }
   const ShardTotals totals = replay.SumCounters();
+  CheckOptions check_options;
+  // The baselines may collapse; that is what a comparison with them measures.
+  if (!options.cluster.node.is_shedding_enabled ||
+      options.workload.job.handler.worker_policy != WorkerPolicy::kNode) {
+    check_options.min_complete_share = 0;
+  }
   result.json = BuildResult(
       options.workload, trace, result.summary,
       {.data_datagrams = totals.fabric.data_datagrams,
        .control_datagrams = totals.fabric.control_datagrams -
                             std::min(totals.fabric.control_datagrams, startup_datagram_count),
-       .dropped_datagrams = totals.fabric.port_drops + totals.fabric.socket_drops});
+       .dropped_datagrams = totals.fabric.port_drops + totals.fabric.socket_drops},
+      check_options);
   AddSimulatorKeys(options, totals, replay.GetTime(), result.json);
   result.json["startup_datagrams"] = startup_datagram_count;
   result.json["shard_count"] = *shard_count;
