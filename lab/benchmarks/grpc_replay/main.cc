@@ -1,5 +1,5 @@
 // Replays a workload's gathers over gRPC with TLS, on one of several machines. Each host is a
-// process with a server thread and a caller thread. `coflow bench merge` reads the records.
+// process with a server and a caller. `coflow bench merge` reads the records.
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -18,6 +18,8 @@ namespace {
 
 struct GrpcReplayOptions {
   WorkloadOptions workload;
+  GrpcCallerOptions caller;
+  uint32_t max_queued_count = UINT32_MAX;
   std::vector<std::string> machines;  // Host i is on machine i modulo their count.
   std::string machine;
   uint16_t base_port = 7800;
@@ -44,12 +46,17 @@ std::vector<std::shared_ptr<grpc::Channel>> ConnectChannels(const GrpcReplayOpti
   const auto credentials = LoadChannelCredentials(options.certificate_path);
   const auto deadline = std::chrono::system_clock::now() + (origin - Clock::now());
   std::vector<std::shared_ptr<grpc::Channel>> channels(host_count);
-  for (uint32_t offset = 0; offset < host_count; ++offset) {
-    const uint32_t peer = (host + offset) % host_count;
-    channels[peer] = CreateTunedChannel("ipv4:" + options.GetAddress(peer), credentials);
-    if (channels[peer]->WaitForConnected(deadline)) continue;
-    ExitWithError(fmt::format("host {} had made {} of {} connections at --start-at", host, offset,
-                              host_count));
+  constexpr uint32_t kHandshakeWindow = 8;
+  for (uint32_t offset = 0; offset < host_count + kHandshakeWindow; ++offset) {
+    if (const uint32_t peer = (host + offset) % host_count; offset < host_count) {
+      channels[peer] = CreateTunedChannel("ipv4:" + options.GetAddress(peer), credentials);
+      channels[peer]->GetState(/*try_to_connect=*/true);
+    }
+    if (offset < kHandshakeWindow) continue;
+    const uint32_t connected_count = offset - kHandshakeWindow;
+    if (channels[(host + connected_count) % host_count]->WaitForConnected(deadline)) continue;
+    ExitWithError(fmt::format("host {} had made {} of {} connections at --start-at", host,
+                              connected_count, host_count));
   }
   return channels;
 }
@@ -62,10 +69,12 @@ std::vector<std::shared_ptr<grpc::Channel>> ConnectChannels(const GrpcReplayOpti
   grpc::ServerBuilder builder;
   ConfigureTunedServer(builder, options.GetAddress(host), options.certificate_path,
                        options.key_path);
-  GrpcShard shard(trace, replay_options, host, builder);
+  GrpcShard shard(trace, replay_options, host, options.max_queued_count, builder);
   std::thread shard_thread([&] { shard.Run(end_time); });
 
-  GrpcCaller client(ConnectChannels(options, host, origin));
+  GrpcCaller client(options.caller, ConnectChannels(options, host, origin), host);
+  if (host == 0)
+    fmt::print(stderr, "connected {:.1f} s before the start\n", ToSeconds(origin - Clock::now()));
   Ledger ledger(trace);
   GatherCaller caller(trace, replay_options, host, client, ledger);
   caller.Start(origin);
@@ -88,9 +97,8 @@ void RunMachine(const GrpcReplayOptions& options) {
   const Time origin = Clock::now() + ToDuration(options.start_at) -
                       std::chrono::system_clock::now().time_since_epoch();
   const Trace trace = CheckResult(LoadWorkload(options.workload), "workload");
-  if (!std::ranges::all_of(trace.coflows, &TraceCoflow::is_gather) ||
-      GetWorkerCount(trace, options.workload.job)) {
-    ExitWithError("every coflow must be a gather, and workers must be unlimited");
+  if (!std::ranges::all_of(trace.coflows, &TraceCoflow::is_gather)) {
+    ExitWithError("every coflow must be a gather");
   }
   const size_t machine_index =
       std::ranges::find(options.machines, options.machine) - options.machines.begin();
@@ -119,11 +127,35 @@ void RunMachine(const GrpcReplayOptions& options) {
   CheckResult(WriteMachineRecord(record, options.record_path), "record");
 }
 
+void AddTuningFlags(CLI::App& app, GrpcReplayOptions& options) {
+  GrpcCallerOptions& caller = options.caller;
+  app.option_defaults()->always_capture_default();
+  app.add_option("--caller-threads", caller.thread_count, "Threads that share a query's calls")
+      ->check(CLI::Range(1, 64));
+  AddChoiceFlag(
+      app, "--balancing", caller.balancing,
+      {{"round-robin", Balancing::kRoundRobin}, {"least-request", Balancing::kLeastRequest}},
+      "How a caller chooses a replica");
+  AddChoiceFlag(
+      app, "--hedging", caller.hedging,
+      {{"latency", Hedging::kLatency}, {"query", Hedging::kQuery}, {"none", Hedging::kNone}},
+      "Hedge after a percentile of earlier latencies, or of the query's own replies");
+  app.add_option("--hedge-percentile", caller.hedge_percentile, "That percentile")
+      ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--hedge-share", caller.hedge_share, "Limit of hedges, as a share of the calls")
+      ->check(CLI::Range(0.0, 10.0));
+  app.add_option("--max-queued-calls", options.max_queued_count,
+                 "A server refuses calls while this many wait for a worker")
+      ->check(CLI::PositiveNumber);
+  app.option_defaults()->always_capture_default(false);
+}
+
 int RunGrpcReplay(int argc, char** argv) {
   CLI::App app("Replays a workload's gathers over gRPC with TLS, deadlines and hedging.");
   GrpcReplayOptions options;
   AddWorkloadFlags(app, options.workload);
   AddJobFlags(app, options.workload.job);
+  AddTuningFlags(app, options);
   app.add_option("--machines", options.machines, "The names or IPv4 addresses of all machines")
       ->delimiter(',')
       ->required();

@@ -1,6 +1,14 @@
 #include "queue_loop.h"
 
+#include <grpcpp/alarm.h>
+
 namespace coflow {
+
+void QueueLoop::Post(std::function<void()> callback) {
+  const auto alarm = std::make_shared<grpc::Alarm>();
+  alarm->Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC),
+             MakeTag([alarm, callback = std::move(callback)](bool /*is_ok*/) { callback(); }));
+}
 
 void QueueLoop::Run(Time end_time) {
   // gRPC rounds a wait up to whole milliseconds. Timers run up to that much early instead of late,

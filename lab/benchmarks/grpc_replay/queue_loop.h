@@ -22,6 +22,8 @@ class QueueLoop {
   void RunAt(Time time, std::function<void()> callback) {
     timers_.emplace(time, std::move(callback));
   }
+  // Runs `callback` on the loop's thread. Thread-safe.
+  void Post(std::function<void()> callback);
   // Returns at `end_time`.
   void Run(Time end_time);
 
