@@ -15,6 +15,8 @@ using ClientId = uint64_t;
 struct RequestHandle {
   ClientId client = 0;
   uint64_t request_id = 0;
+
+  bool operator==(const RequestHandle&) const = default;
 };
 
 // Replies: Done; with `watch`, those of WatchRequest instead.

@@ -41,10 +41,12 @@ namespace coflow {
   X(requests_sent, "Requests to shards, hedges and retries included")              \
   X(requests_retried, "Requests repeated for an overdue response")                 \
   X(requests_hedged, "Requests to a second replica of a late shard")               \
+  X(requests_moved, "Requests moved from a replica whose plan rejected them")      \
   X(requests_failed_over, "Requests moved from a failed or silent replica")        \
   X(requests_relayed, "Requests and grants forwarded for other leads")             \
   X(requests_expired, "Request frames that arrived after their deadline")          \
   X(calls_started, "Requests passed to a handler on this host")                    \
+  X(calls_rejected, "Calls that the plan of the workers rejected")                 \
   X(calls_cancelled, "Calls cancelled or expired before their answer")             \
   X(calls_evicted, "Calls freed before their deadline, to make room")              \
   X(call_errors_sent, "Errors sent instead of a reply")                            \

@@ -65,6 +65,28 @@ struct PayloadOffer {
   }
 };
 
+enum class CostSource : uint8_t {
+  kUnknown,
+  kHint,     // The caller's `expected_handler_time`.
+  kReplies,  // The lead's estimate from the gather's first replies.
+};
+
+// The expected time of one handler of a gather.
+struct HandlerCost {
+  CostSource source = CostSource::kUnknown;
+  uint32_t time_us = 0;
+
+  [[nodiscard]] Duration GetTime() const { return std::chrono::microseconds(time_us); }
+  bool operator==(const HandlerCost&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(source);
+    if (source != CostSource::kUnknown) codec(time_us);
+    codec.Require(source <= CostSource::kReplies && GetTime() <= 2 * kMaxGatherTimeout);
+  }
+};
+
 // What a host needs to start a call. It is the last field of its datagram.
 struct RequestBody {
   Bytes service;
@@ -74,12 +96,14 @@ struct RequestBody {
   Duration timeout{};
   uint32_t weight = 1;
   uint32_t shard_count = 1;
+  HandlerCost cost;
   std::optional<PayloadOffer> offer;  // Absent if `payload` is the whole request.
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, offer);
+    codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
+          offer);
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&
@@ -113,13 +137,14 @@ struct RequestFrame {
   // A smaller reply is not announced until another RequestFrame grants it.
   uint32_t min_announced_size = 0;
   bool is_retry = false;  // The lead expects a response at once, even if the handler still runs.
+  bool is_hedge = false;  // The calls may run only on spare workers.
   TargetList targets;
   std::optional<RequestBody> body;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(gather, issue_time, time_left, status, service_class, granted_size, min_announced_size,
-          is_retry);
+          is_retry, is_hedge);
     SerializeTargets(codec, targets);
     codec(body);
     codec.Require(time_left <= kMaxGatherTimeout && status <= Status::kDemoted &&
@@ -136,13 +161,14 @@ struct ReplyFrame {
   uint64_t size = 0;
   uint64_t checksum = 0;
   uint64_t ungranted_size = 0;   // The suffix that waits for GrantFrames.
-  uint32_t handler_time_us = 0;  // From the arrival of the request to the handler's answer.
+  uint32_t handler_time_us = 0;  // From the start of the handler to its answer.
+  uint32_t queue_time_us = 0;    // How long the call waited in the node's queue for a worker.
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, status, size, Fixed64{checksum}, ungranted_size,
-          handler_time_us);
+          handler_time_us, queue_time_us);
     SerializeTail(codec, payload);
     codec.Require(status <= Status::kMissed && size <= kMaxReplyBytes && ungranted_size <= size &&
                   payload.size() <= size - ungranted_size);
@@ -150,7 +176,7 @@ struct ReplyFrame {
 };
 
 // An upper bound on the encoded size of a ReplyFrame that a whole reply follows.
-inline constexpr size_t kMaxReplyHeaderBytes = 29;
+inline constexpr size_t kMaxReplyHeaderBytes = 33;
 
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.
@@ -178,18 +204,20 @@ struct CallProgressFrame {
   }
 };
 
-// Lead to unfinished senders, possibly through a relay: the gather is demoted, or with kMissed, the
-// lead no longer needs these calls. It is not acknowledged, because grants expire.
+// Lead to unfinished senders, possibly through a relay: the gather's status and cost. With kMissed,
+// the lead no longer needs these calls. Before a demotion it also revokes a sender's rejection of a
+// call whose cost it corrects. It is not acknowledged, because grants expire.
 struct GatherStatusFrame {
   GatherId gather;
   Status status = Status::kDemoted;
   TargetList targets;
+  HandlerCost cost;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(gather, status);
+    codec(gather, status, cost);
     SerializeTargets(codec, targets);
-    codec.Require(status == Status::kDemoted || status == Status::kMissed);
+    codec.Require(status <= Status::kDemoted || status == Status::kMissed);
   }
 };
 
@@ -197,10 +225,15 @@ struct GatherStatusFrame {
 struct GatherProposalFrame {
   CoflowKey key = 0;
   DemotionCause cause;
+  // These two are present only for Bottleneck::kHandler: the rejected call, and the cost by which
+  // the sender planned it.
+  uint16_t shard_index = 0;
+  HandlerCost cost;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, cause, cause.bottleneck);
+    if (cause.bottleneck == Bottleneck::kHandler) codec(shard_index, cost);
     codec.Require(cause.bottleneck <= Bottleneck::kHandler);
   }
 };

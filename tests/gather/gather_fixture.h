@@ -56,6 +56,7 @@ class GatherTest : public testing::Test {
     cluster->RunFor(1ms);
   }
   void Serve(HostId host, ServeOptions options = {}) {
+    options.concurrency = worker_count;
     cluster->GetHost(host).Submit(ServeRequest{kTestService, std::move(options)},
                                   [this, host](const NodeReply& reply) {
                                     if (const auto* call = std::get_if<ServiceCall>(&reply))
@@ -116,6 +117,7 @@ class GatherTest : public testing::Test {
   }
 
   uint64_t reply_size = 1000;
+  uint32_t worker_count = 1000;  // Of each host.
   std::function<Answer(HostId, const ServiceCall&)> handler =
       [this](HostId /*host*/, const ServiceCall& call) { return Answer{MakeReply(call)}; };
   std::vector<ReceivedCall> calls;
@@ -128,7 +130,8 @@ class GatherTest : public testing::Test {
     const auto [result, delay] = handler(host, call);
     SimulatedHost& server = cluster->GetHost(host);
     const AnswerRequest answer{call.call_id, server.GetLocalTime(),
-                               result ? ComputePayloadChecksum(*result) : 0, result};
+                               result ? ComputePayloadChecksum(*result) : 0, result,
+                               server.GetLocalTime() + delay};
     cluster->GetQueue().Schedule(cluster->GetTime() + delay,
                                  [&server, answer] { server.Submit(answer, nullptr); });
   }

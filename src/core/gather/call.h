@@ -1,13 +1,19 @@
 // A call is the request for one shard of a gather, at the host that serves it.
 #pragma once
 
+#include <list>
+
 #include "base/requests.h"
+#include "core/gather/handler_time_model.h"
 #include "core/transfer/outbound_transfer.h"
 
 namespace coflow {
 
+struct Service;
+
 enum class CallState : uint8_t {
-  kRunning,    // The service's client has the request, and has not answered.
+  kWaiting,    // It is in the service's queue.
+  kRunning,    // A client has the request, and has not answered.
   kAnswered,   // The reply waits for a grant, and the lead does not know of it.
   kAnnounced,  // The reply is being sent, or has been sent and is kept for a retry.
   kFailed,     // The error has been sent, and is kept for a retry.
@@ -16,14 +22,23 @@ enum class CallState : uint8_t {
 
 constexpr bool IsValidTransition(CallState from, CallState to) {
   using enum CallState;
-  return to == kCancelled || (from == kRunning && (to == kAnswered || to == kFailed)) ||
-         ((from == kAnswered || from == kAnnounced) && to == kAnnounced);
+  if (from == kWaiting) return to == kRunning || to >= kFailed;
+  if (from == kRunning) return to == kWaiting || to == kAnswered || to >= kFailed;
+  return to == kCancelled || (from <= kAnnounced && to == kAnnounced);
 }
+
+// Why a waiting call of a gather that is not demoted runs only on a spare worker.
+enum class SpareReason : uint8_t {
+  kNone,
+  kRejected,  // This host's plan has rejected it, and has told the lead.
+  kHedge,     // Another replica has the call too.
+};
 
 // The gather's key and the shard's index.
 using CallKey = std::pair<CoflowKey, uint16_t>;
 
 struct Call {
+  [[nodiscard]] bool IsUnanswered() const { return state <= CallState::kRunning; }
   [[nodiscard]] bool HasReply() const {
     return state == CallState::kAnswered || state == CallState::kAnnounced;
   }
@@ -31,19 +46,26 @@ struct Call {
   CallKey key;
   CoflowSpec spec;
   Time deadline;  // This host's estimate, which is never early.
-  CallState state = CallState::kRunning;
+  CallState state = CallState::kWaiting;
   Status status = Status::kPending;  // The latest that any frame has shown.
-  uint32_t min_announced_size = 0;   // See RequestFrame.
+  SpareReason spare_reason = SpareReason::kNone;
+  uint8_t retry_count = 0;
+  uint32_t min_announced_size = 0;  // See RequestFrame.
   InitialGrant grant;
 
+  // Null once the call is answered, or has left the queue because it cannot finish in time.
+  Service* service = nullptr;
   uint64_t call_id = 0;  // See ServiceCall.
+  Duration timeout{};
+  HandlerCost cost;
   Time arrival_time;
-  uint32_t handler_resource = 0;  // See HashServiceName.
+  uint32_t queue_time_us = 0;  // See ReplyFrame.
   uint32_t handler_time_us = 0;
-  uint8_t retry_count = 0;
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;
-  PayloadRef payload;  // The request while it runs; then the reply, or the message of the error.
+  PayloadRef payload;  // The request until the answer; then the reply, or the error's message.
+  // Once the call is not unanswered: its node in CallServer's list of finished calls.
+  std::list<Call*>::iterator eviction_position;
 };
 
 }  // namespace coflow

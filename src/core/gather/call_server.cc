@@ -8,7 +8,9 @@ namespace {
 
 // An upper bound on the encoded size of a CallProgressFrame, without its message.
 constexpr size_t kMaxErrorHeaderBytes = 17;
-// Bounds the work of MakeRoom when most calls are unfinished.
+// The memory of a call's entries in the tables of this class and of MessageSender.
+constexpr uint64_t kCallOverheadBytes = 1024;
+// Bounds the work of EvictFinishedCalls when many replies are still being sent.
 constexpr int kMaxSkippedCallCount = 64;
 
 }  // namespace
@@ -18,7 +20,7 @@ CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sende
       services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       router_(router),
-      service_table_(services_.options.host),
+      service_table_(services_),
       sender_(sender),
       // A client that outlives this node must not answer a later node's call by mistake.
       last_call_id_(services_.options.boot_id / 2),
@@ -31,15 +33,18 @@ Result<> CallServer::Serve(RequestHandle handle, uint32_t uid, ServeRequest requ
 }
 
 void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id) {
-  if (service_table_.Unregister(client, request_id) == 0) return;
-  const Error error{ErrorCode::kUnavailable,
-                    fmt::format("the service stopped on host {}", services_.options.host)};
-  absl::erase_if(running_calls_, [&](const auto& entry) {
-    const auto& [call, service] = entry.second;
-    if (service.client != client || (request_id && service.request_id != *request_id)) return false;
-    FailCall(*call, error);
-    return true;
-  });
+  FailCalls(service_table_.Unregister(client, request_id), "the service stopped");
+}
+
+void CallServer::Retire(RequestHandle handle) {
+  FailCalls(service_table_.Retire(handle.client, handle.request_id), "the service is stopping");
+}
+
+void CallServer::FailCalls(const std::vector<Call*>& calls, std::string_view reason) {
+  for (Call* call : calls) {
+    FailCall(*call, {ErrorCode::kUnavailable,
+                     fmt::format("{} on host {}", reason, services_.options.host)});
+  }
 }
 
 Time CallServer::BoundIssueTime(HostId peer, const RequestFrame& frame) {
@@ -104,12 +109,21 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   const Result<Call*> started = is_new ? StartCall(frame, key, deadline, payload) : &found->second;
   if (!started) return SendError(lead, key, started.error().code, AsBytes(started.error().message));
   Call& call = **started;
-  call.status = std::max(call.status, frame.status);
+  if (!is_new) {
+    const bool is_promoted = call.spare_reason == SpareReason::kHedge && !frame.is_hedge;
+    UpdateCall(call, frame.status, frame.body ? frame.body->cost : call.cost,
+               is_promoted ? SpareReason::kNone : call.spare_reason);
+    // The lead still counts on this call, so the proposal or its answer may have been lost.
+    if (call.state == CallState::kWaiting && call.spare_reason == SpareReason::kRejected &&
+        call.status != Status::kDemoted) {
+      SendProposal(call, {});
+    }
+  }
   // A relayed request without a grant can arrive after the grant that followed it.
   if (!is_new && frame.min_announced_size > 0) return;
   call.min_announced_size = frame.min_announced_size;
   // A retry grants little, but does not revoke a grant that is still unused.
-  const uint64_t unused_size = call.state == CallState::kRunning ? call.grant.size : 0;
+  const uint64_t unused_size = call.IsUnanswered() ? call.grant.size : 0;
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .service_class = frame.service_class,
                 .expiry = grant_expiry};
@@ -121,7 +135,7 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
 void CallServer::RespondToRetry(Call& call) {
   const auto [key, shard_index] = call.key;
   const HostId lead = call.spec.lead;
-  if (call.state == CallState::kRunning) {
+  if (call.IsUnanswered()) {
     return transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kRunning});
   }
   // A lead that has the announcement grants nothing in its retry.
@@ -144,17 +158,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
   if (!service) return tl::unexpected(service.error());
-  // The lead did not know this host's threshold. The error carries it.
-  LoadShedder& shedder = ports_.GetShedder();
-  const uint32_t handler = HashServiceName(body.service_owner_uid, AsText(body.service));
-  if (shedder.HasThresholds()) {
-    if (const auto cause = shedder.FindCause(
-            services_.options.host, body.caller_uid,
-            ComputeSheddingRank(key.first, body.weight) - kRefusalMargin, handler)) {
-      return tl::unexpected(MakeOverloadError(*cause));
-    }
-  }
-  if (!MakeRoom(1, body.payload.size())) {
+  if (!EvictFinishedCalls(1, body.payload.size())) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "host {} already has {} unfinished calls with {} bytes",
                      services_.options.host, calls_.size(), cached_bytes_);
@@ -163,24 +167,41 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.key = key;
   call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
   call.deadline = deadline;
-  call.handler_resource = handler;
-  shedder.NoteQuery(call.spec, handler);
+  call.status = sender_.MergeStatus(key.first, frame.status);
+  call.spare_reason = frame.is_hedge ? SpareReason::kHedge : SpareReason::kNone;
+  call.service = *service;
   call.call_id = ++last_call_id_;
+  call.timeout = body.timeout;
+  call.cost = body.cost;
   call.arrival_time = services_.now;
   calls_by_deadline_.emplace(deadline, key);
-  running_calls_.emplace(call.call_id, RunningCall{&call, (*service)->handle});
-  min_running_deadline_ = std::min(min_running_deadline_, deadline);
-  ++services_.metrics.calls_started;
+  unanswered_calls_.emplace(deadline, call.call_id);
   if (!payload) payload = MemoryPayload::Copy(body.payload);
   SetPayload(call, payload);
-  services_.environment.SendReply((*service)->handle, ServiceCall{.call_id = call.call_id,
-                                                                  .coflow_id = body.coflow_id,
-                                                                  .shard_index = key.second,
-                                                                  .caller_uid = body.caller_uid,
-                                                                  .caller_host = call.spec.lead,
-                                                                  .deadline = deadline,
-                                                                  .payload = payload});
+  call.service->queue.Insert(call);
+  call.service->RequestPoll();
   return &call;
+}
+
+void CallServer::UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason) {
+  if (status <= call.status && cost == call.cost && spare_reason == call.spare_reason) return;
+  call.status = std::max(call.status, status);
+  if (call.state != CallState::kWaiting || call.service == nullptr) return;
+  if (cost.source != CostSource::kUnknown) call.cost = cost;
+  call.spare_reason = spare_reason;
+  call.service->queue.Insert(call);
+  call.service->RequestPoll();
+}
+
+void CallServer::SendProposal(const Call& call, std::vector<CoflowId> competitors) {
+  transmitter_.Post(call.spec.lead,
+                    GatherProposalFrame{.key = call.key.first,
+                                        .cause = {.host = services_.options.host,
+                                                  .side = PortSide::kEgress,
+                                                  .competitors = std::move(competitors),
+                                                  .bottleneck = Bottleneck::kHandler},
+                                        .shard_index = call.key.second,
+                                        .cost = call.cost});
 }
 
 bool CallServer::IsUnfinished(const Call& call) {
@@ -192,47 +213,49 @@ bool CallServer::HasUnfinishedCalls() {
   return std::ranges::any_of(calls_, [&](const auto& entry) { return IsUnfinished(entry.second); });
 }
 
-bool CallServer::MakeRoom(size_t call_count, uint64_t size) {
+bool CallServer::EvictFinishedCalls(size_t call_count, uint64_t size) {
   const NodeOptions& options = services_.options;
-  auto position = calls_by_deadline_.begin();
-  for (int skipped_count = 0; calls_.size() + call_count > options.max_coflow_count ||
-                              cached_bytes_ + size > options.memory_quota_bytes;) {
-    if (position == calls_by_deadline_.end() || skipped_count == kMaxSkippedCallCount) return false;
-    const auto entry = *position;
-    Call& call = calls_.at(entry.second);
+  for (int skipped_count = 0;
+       calls_.size() + call_count > options.max_coflow_count ||
+       cached_bytes_ + size + (calls_.size() + call_count) * kCallOverheadBytes >
+           options.memory_quota_bytes;) {
+    if (finished_calls_.empty() || skipped_count == kMaxSkippedCallCount) return false;
+    Call& call = *finished_calls_.front();
     if (IsUnfinished(call)) {
       ++skipped_count;
+      finished_calls_.splice(finished_calls_.end(), finished_calls_, finished_calls_.begin());
     } else {
       ++services_.metrics.calls_evicted;
       EraseCall(call);
     }
-    position = calls_by_deadline_.upper_bound(entry);
   }
   return true;
 }
 
+void CallServer::FinishCall(Call& call, CallState state) {
+  SetState(call.state, state);
+  call.service = nullptr;
+  unanswered_calls_.erase({call.deadline, call.call_id});
+  call.eviction_position = finished_calls_.insert(finished_calls_.end(), &call);
+}
+
 void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
-  const auto found = running_calls_.find(answer.call_id);
-  if (found == running_calls_.end() || found->second.service.client != client) return;
-  Call& call = *found->second.call;
-  running_calls_.erase(found);
+  Call* const answered_call = service_table_.HandleAnswer(client, answer);
+  if (answered_call == nullptr) return;
+  Call& call = *answered_call;
   SetPayload(call, nullptr);
-  ports_.GetShedder().NoteDelay(
-      call.handler_resource,
-      std::clamp(answer.start_time, call.arrival_time, services_.now) - call.arrival_time);
-  if (services_.now >= call.deadline) return SetState(call.state, CallState::kCancelled);
+  if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return FailCall(call, reply.error());
-  if (const uint64_t size = (*reply)->GetSize(); !MakeRoom(0, size)) {
+  if (const uint64_t size = (*reply)->GetSize(); !EvictFinishedCalls(0, size)) {
     return FailCall(call, {ErrorCode::kResourceExhausted,
                            fmt::format("a reply of {} bytes exceeds what memory_quota leaves on "
                                        "host {}, which holds {} bytes of other calls",
                                        size, services_.options.host, cached_bytes_)});
   }
-  SetState(call.state, CallState::kAnswered);
+  FinishCall(call, CallState::kAnswered);
   SetPayload(call, std::move(*reply));
   call.checksum = answer.checksum;
-  call.handler_time_us = (services_.now - call.arrival_time) / 1us;
   Respond(call);
 }
 
@@ -243,7 +266,7 @@ void CallServer::SetPayload(Call& call, PayloadRef payload) {
 }
 
 void CallServer::FailCall(Call& call, const Error& error) {
-  SetState(call.state, CallState::kFailed);
+  FinishCall(call, CallState::kFailed);
   call.error_code = error.code;
   SetPayload(call, MemoryPayload::Copy(AsBytes(error.message)));
   Respond(call);
@@ -267,7 +290,8 @@ void CallServer::SendReply(Call& call) {
                          .status = call.status,
                          .size = bytes.size(),
                          .checksum = call.checksum,
-                         .handler_time_us = call.handler_time_us};
+                         .handler_time_us = call.handler_time_us,
+                         .queue_time_us = call.queue_time_us};
   SetState(call.state, CallState::kAnnounced);
   const bool is_one_granted_datagram =
       bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
@@ -293,21 +317,31 @@ void CallServer::SendError(HostId lead, CallKey key, ErrorCode code, Bytes messa
 void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   if (peer == frame.gather.lead) router_.Forward(frame);
   const CoflowKey key = frame.gather.GetKey();
-  if (frame.status == Status::kDemoted) {
-    sender_.MergeStatus(key, frame.status);
-    return;
-  }
+  if (frame.status == Status::kDemoted) sender_.MergeStatus(key, frame.status);
   for (const auto [host, shard_index] : frame.targets) {
     const auto found = calls_.find(CallKey(key, shard_index));
-    if (host == services_.options.host && found != calls_.end()) CancelCall(found->second);
+    if (host != services_.options.host || found == calls_.end()) continue;
+    Call& call = found->second;
+    if (frame.status == Status::kMissed) {
+      CancelCall(call);
+      continue;
+    }
+    const bool is_reinstated = call.spare_reason == SpareReason::kRejected &&
+                               (frame.cost != call.cost || frame.status == Status::kAdmitted);
+    UpdateCall(call, frame.status, frame.cost,
+               is_reinstated ? SpareReason::kNone : call.spare_reason);
   }
 }
 
 void CallServer::CancelCall(Call& call) {
-  if (call.state == CallState::kRunning) {
+  if (call.IsUnanswered()) {
     ++services_.metrics.calls_cancelled;
-    services_.environment.SendReply(running_calls_.extract(call.call_id).mapped().service,
-                                    CallCancelled{call.call_id});
+    if (call.state == CallState::kRunning) {
+      call.service->pool.Cancel(call);
+    } else if (call.service != nullptr) {
+      call.service->queue.Remove(call);
+    }
+    FinishCall(call, CallState::kCancelled);
   } else if (call.state == CallState::kAnnounced) {
     sender_.Remove(call.key.first, call.spec.lead, call.key.second);
   }
@@ -318,6 +352,7 @@ void CallServer::CancelCall(Call& call) {
 void CallServer::EraseCall(Call& call) {
   CancelCall(call);
   const CallKey key = call.key;
+  finished_calls_.erase(call.eviction_position);
   calls_by_deadline_.erase({call.deadline, key});
   calls_.erase(key);
 }
@@ -326,12 +361,16 @@ void CallServer::Poll() {
   while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
     EraseCall(calls_.at(calls_by_deadline_.begin()->second));
   }
-  if (running_calls_.empty()) min_running_deadline_ = kNever;
+  for (auto& [call, competitors] : service_table_.Poll()) {
+    SendProposal(*call, std::move(competitors));
+  }
   if (calls_.empty()) return expiry_timer_.Stop();
   // A handler is told of its deadline punctually. Answered calls only hold memory, so they usually
   // expire in a wake-up that has another cause.
   const Time deadline = calls_by_deadline_.begin()->first;
-  const Time timeout = std::clamp(min_running_deadline_, deadline, RoundUpToSecond(deadline + 1s));
+  const Time timeout =
+      std::min(unanswered_calls_.empty() ? kNever : unanswered_calls_.begin()->first,
+               RoundUpToSecond(deadline + 1s));
   if (timeout != expiry_timer_.GetTime()) expiry_timer_.Set(timeout);
 }
 

@@ -1,11 +1,10 @@
-// The sender's side of gathers: passes requests to the local services, and sends their replies as
+// The sender's side of gathers: queues requests for the local services, and sends their replies as
 // the leads grant them.
 //
 // It never retransmits by itself. A call stays in the table until its deadline, so that a repeated
 // request gets the same reply without running the handler again.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
@@ -22,28 +21,30 @@ class CallServer {
   Result<> Serve(RequestHandle handle, uint32_t uid, ServeRequest request);
   // Unregisters one service of `client`, or all of them, and fails their unanswered calls.
   void StopServing(ClientId client, std::optional<uint64_t> request_id);
+  void Retire(RequestHandle handle);
+  // While draining, a new call fails with kUnavailable.
+  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
+  void HandleDeferral(ClientId client, uint64_t call_id) {
+    service_table_.HandleDeferral(client, call_id);
+  }
   void HandleAnswer(ClientId client, AnswerRequest answer);
 
   // `payload` is null, or shares the bytes of the frame's payload.
   void HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload = nullptr);
   void HandleStatus(HostId peer, const GatherStatusFrame& frame);
-  // Frees the calls whose deadline has passed.
+  // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();
 
   [[nodiscard]] size_t GetCallCount() const { return calls_.size(); }
   [[nodiscard]] uint64_t GetCachedBytes() const { return cached_bytes_; }
-  // While draining, a new call fails with kUnavailable.
-  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
   [[nodiscard]] bool HasUnfinishedCalls();
+  [[nodiscard]] std::vector<ServiceReport> ListServices() const {
+    return service_table_.ListServices();
+  }
 
  private:
   // True until the call's reply or error has been sent once, or the call is cancelled.
   bool IsUnfinished(const Call& call);
-  struct RunningCall {
-    Call* call;
-    RequestHandle service;
-  };
-
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
   void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
@@ -52,7 +53,13 @@ class CallServer {
                           PayloadRef& payload);
   // Frees calls whose replies have been sent, until the table has room for `call_count` more calls
   // and `size` more bytes. Returns false if it cannot.
-  bool MakeRoom(size_t call_count, uint64_t size);
+  bool EvictFinishedCalls(size_t call_count, uint64_t size);
+  // Applies what a frame says about the gather to a call that exists.
+  void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);
+  void SendProposal(const Call& call, std::vector<CoflowId> competitors);
+  // Leaves kWaiting or kRunning.
+  void FinishCall(Call& call, CallState state);
+  void FailCalls(const std::vector<Call*>& calls, std::string_view reason);
   void SetPayload(Call& call, PayloadRef payload);
   void FailCall(Call& call, const Error& error);
   void CancelCall(Call& call);
@@ -71,12 +78,12 @@ class CallServer {
   MessageSender& sender_;
   absl::node_hash_map<CallKey, Call> calls_;
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
-  absl::btree_map<uint64_t, RunningCall> running_calls_;  // By call id.
+  absl::btree_set<std::pair<Time, uint64_t>> unanswered_calls_;  // Deadlines and call ids.
+  std::list<Call*> finished_calls_;  // The next candidate for an eviction is first.
   uint64_t last_call_id_;
   uint64_t cached_bytes_ = 0;
-  Time min_running_deadline_ = kNever;  // A lower bound.
-  Timer expiry_timer_;
   bool is_draining_ = false;
+  Timer expiry_timer_;
 };
 
 }  // namespace coflow

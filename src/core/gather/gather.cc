@@ -20,16 +20,23 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       resources_(resources),
       services_(resources.ports.GetServices()),
       handle_(handle),
-      table_(std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
+      table_(ComputeChecksum(AsBytes(request.service)) +
+                 request.service_owner_uid.value_or(caller_uid),
+             std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
       request_(std::move(request)),
       history_(std::move(history)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
               table_.GetSize(), caller_uid),
       scheduler_(resources.ports, request_, table_, writer_, *history_),
-      monitor_(resources.ports, request_, *this, table_, scheduler_, resources.model,
+      switcher_(services_, table_, scheduler_, writer_, resources.model.selector,
+                resources.model.hedge_budget),
+      monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), writer_.GetUploadTime()),
+      cost_(request_, table_.GetSize(), resources.ports.GetTransmitter().GetRtt().GetSmoothed(),
+            history_->WasContended()),
       timer_(services_.timers, [this] { HandleTimeout(); }),
       arena_(table_.GetSize()) {
+  writer_.SetCost(cost_.Get());
   // The lead decides before the client library's timer would.
   const Duration delay =
       std::min(kCallerDelay + 2 * services_.timer_lateness, request_.timeout / 8);
@@ -107,7 +114,8 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
   const uint64_t granted_size = frame.size - frame.ungranted_size;
   // The reservation's time may have passed while the handler ran. Further grants must still wait
   // for these bytes.
-  if (frame.ungranted_size > 0 && scheduler_.IsSlowHandler(frame.handler_time_us * 1us)) {
+  if (frame.ungranted_size > 0 &&
+      scheduler_.IsSlowHandler((frame.handler_time_us + frame.queue_time_us) * 1us)) {
     table_.ReleaseReservation(*shard, /*has_arrived=*/false);
   }
   table_.ExtendReservation(*shard, ComputeReplyWork(services_, granted_size));
@@ -142,7 +150,8 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     }
     shard.receiver.reset();
   }
-  const Duration handler_time = std::chrono::microseconds(frame.handler_time_us);
+  cost_.AddReply(frame.handler_time_us * 1us, frame.queue_time_us * 1us);
+  const Duration handler_time = (frame.handler_time_us + frame.queue_time_us) * 1us;
   scheduler_.NoteAnnouncement(shard, frame.size, handler_time);
   monitor_.NoteAnnouncement(shard, peer, handler_time);
   shard.host = peer;
@@ -198,7 +207,7 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
     return monitor_.HandleProgress(*shard, frame.progress);
   if (shard->receiver && shard->receiver->GetTransfer().GetSender() == peer)
     shard->receiver.reset();
-  if (monitor_.FailOver(*shard, peer, frame.error_code)) return UpdateDemand();
+  if (switcher_.TryFailOver(*shard, peer, frame.error_code)) return UpdateDemand();
   AddResult(*shard, peer, 0,
             tl::unexpected(Error{frame.error_code, std::string(AsText(frame.error_message))}));
 }
@@ -211,6 +220,8 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   if (result) {
     ++services_.metrics.flows_verified;
     delivered_bytes_ += (*result)->GetSize();
+    dropped_count_ -= std::exchange(shard.is_dropped, false) ? 1 : 0;
+    switcher_.HandleReply(shard, host);
   }
   progress_.results.push_back({shard.index, host, checksum, std::move(result)});
   UpdateDemand();
@@ -222,7 +233,37 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
     Stop(MissReason::kEnoughReplies);
   } else if (reply_count + table_.GetCount(ShardState::kFailed) == table_.GetSize()) {
     Stop(MissReason::kShardFailed);
+  } else if (shard.state == ShardState::kFailed && !DropShard(shard)) {
+    Demote(std::nullopt);
   }
+}
+
+bool Gather::DropShard(Shard& shard) {
+  dropped_count_ += std::exchange(shard.is_dropped, true) ? 0 : 1;
+  const uint32_t required_count =
+      request_.required_reply_count != 0 ? request_.required_reply_count : request_.min_reply_count;
+  return required_count != 0 && dropped_count_ + required_count <= table_.GetSize();
+}
+
+void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
+  if (frame.cause.bottleneck != Bottleneck::kHandler) return Demote(frame.cause);
+  Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
+  if (shard == nullptr || shard->host != peer || shard->receiver || GetStatus() == Status::kDemoted)
+    return;
+  cost_.RecordRejection();
+  if (GetStatus() == Status::kPending && frame.cost == cost_.Get()) {
+    if (!switcher_.TryMove(*shard) && !DropShard(*shard)) Demote(frame.cause);
+  } else {
+    writer_.SetCost(cost_.Get());
+    writer_.SendStatus({{{peer, shard->index}}}, GetStatus());
+  }
+  RequestPoll();
+}
+
+void Gather::SendCostIfDue() {
+  if (GetStatus() != Status::kPending || !cost_.TakeUpdate()) return;
+  writer_.SetCost(cost_.Get());
+  NotifyUnfinishedSenders(Status::kPending);
 }
 
 bool Gather::Decide(Status status) {
@@ -244,13 +285,12 @@ void Gather::Demote(std::optional<DemotionCause> cause) {
   NotifyUnfinishedSenders(Status::kDemoted);
 }
 
-// A sender without a grant learns of a demotion from its grant.
 void Gather::NotifyUnfinishedSenders(Status status) {
-  const ShardState first_state =
-      status == Status::kDemoted ? ShardState::kAwaited : ShardState::kUngranted;
   std::vector<CallTarget> targets;
   for (const Shard& shard : table_.GetShards()) {
-    if (shard.state < first_state || shard.HasResult()) continue;
+    if (shard.state == ShardState::kHeld || shard.HasResult() ||
+        (shard.receiver && status == Status::kPending))
+      continue;
     for (const HostId host :
          table_.ListReplicas(shard, shard.chosen_replicas & ~shard.failed_replicas)) {
       targets.push_back({host, shard.index});
@@ -266,6 +306,7 @@ void Gather::Stop(MissReason reason) {
   miss_reason_ = services_.now >= request_.deadline ? MissReason::kDeadline : reason;
   Unschedule();
   RequestPoll();
+  if (miss_reason_ == MissReason::kDeadline) switcher_.HandleMiss();
   // Senders know the deadline themselves.
   if (miss_reason_ > MissReason::kDeadline) NotifyUnfinishedSenders(Status::kMissed);
 }
@@ -278,6 +319,7 @@ void Gather::HandleTimeout() {
   if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
     scheduler_.ReleaseHeldRequests();
   }
+  if (now >= cost_.GetTimeout()) cost_.HandleTimeout();
   if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
   RequestPoll();
 }
@@ -339,7 +381,8 @@ bool Gather::Poll() {
   }
   if (phase_ == Phase::kEnded) return false;
 
-  Time timeout = std::min(request_.deadline, monitor_.GetCheckTime());
+  SendCostIfDue();
+  Time timeout = std::min({request_.deadline, monitor_.GetCheckTime(), cost_.GetTimeout()});
   if (GetStatus() == Status::kPending) timeout = std::min(timeout, demotion_deadline_);
   if (GetStatus() != Status::kDemoted) timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
   if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {
@@ -365,6 +408,7 @@ void Gather::RecordOutcome() {
     }
   }
   scheduler_.UpdateHistory();
+  history_->SetContended(cost_.WasContended());
   const bool is_demoted = GetStatus() == Status::kDemoted;
   services_.environment.RecordOutcome(
       {.id = request_.id,
@@ -382,7 +426,7 @@ void Gather::RecordOutcome() {
        .delivered_flow_count = table_.GetCount(ShardState::kDelivered),
        .delivered_bytes = delivered_bytes_,
        .retry_count = monitor_.GetRetryCount(),
-       .hedge_count = monitor_.GetHedgeCount(),
+       .hedge_count = switcher_.GetHedgeCount(),
        .slow_flows = slow_flows});
 }
 

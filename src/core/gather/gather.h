@@ -2,6 +2,7 @@
 // to the caller. To the ingress port it is one demand.
 #pragma once
 
+#include "core/gather/cost_estimate.h"
 #include "core/gather/reply_arena.h"
 #include "core/gather/shard_monitor.h"
 
@@ -25,6 +26,9 @@ class Gather final : private InboundGroup {
   void HandleReply(HostId peer, const ReplyFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleProgress(HostId peer, const CallProgressFrame& frame);
+  // Reconciles a sender's proposal: corrects the sender's cost, moves the call to another replica,
+  // does without the shard, or else demotes the gather.
+  void HandleProposal(HostId peer, const GatherProposalFrame& frame);
   // These two do nothing unless the gather is pending.
   void Admit();
   void Demote(std::optional<DemotionCause> cause);
@@ -72,6 +76,9 @@ class Gather final : private InboundGroup {
   void AcceptData(Shard& shard, uint64_t offset, Bytes bytes);
   void DiscardCorruptReply(Shard& shard);
   void AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result);
+  // Returns false if the gather cannot do without the shard.
+  bool DropShard(Shard& shard);
+  void SendCostIfDue();
   void NotifyUnfinishedSenders(Status status);
   void RecordOutcome();
 
@@ -83,7 +90,9 @@ class Gather final : private InboundGroup {
   const std::shared_ptr<ServiceHistory> history_;
   RequestWriter writer_;
   RequestScheduler scheduler_;
+  ReplicaSwitcher switcher_;
   ShardMonitor monitor_;
+  CostEstimate cost_;
   Timer timer_;
 
   Phase phase_ = Phase::kPlanning;
@@ -95,6 +104,7 @@ class Gather final : private InboundGroup {
   GatherProgress progress_;  // Not yet reported.
   ReplyArena arena_;
 
+  uint32_t dropped_count_ = 0;
   uint64_t delivered_bytes_ = 0;
   const Shard* last_shard_ = nullptr;  // The last one that got a result.
 };

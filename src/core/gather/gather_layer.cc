@@ -24,17 +24,18 @@ Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
   return {};
 }
 
-Result<> GatherLayer::HandleRequest(RequestHandle /*handle*/, uint32_t /*uid*/,
-                                    DeferRequest /*request*/) {
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/, DeferRequest request) {
+  server_.HandleDeferral(handle.client, request.call_id);
   return {};
 }
 
-Result<> GatherLayer::HandleRequest(RequestHandle /*handle*/, uint32_t /*uid*/,
+Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t /*uid*/,
                                     RetireRequest /*request*/) {
+  server_.Retire(handle);
   return {};
 }
 
-std::vector<ServiceReport> GatherLayer::ListServices() const { return {}; }
+std::vector<ServiceReport> GatherLayer::ListServices() const { return server_.ListServices(); }
 
 void GatherLayer::HandleDisconnect(ClientId client) {
   lead_.Cancel(client, std::nullopt);
@@ -49,8 +50,8 @@ void GatherLayer::HandleFrame(HostId peer, const CallProgressFrame& frame) {
   if (Gather* gather = lead_.Find(frame.key)) gather->HandleProgress(peer, frame);
 }
 
-void GatherLayer::HandleFrame(HostId /*peer*/, const GatherProposalFrame& frame) {
-  if (Gather* gather = lead_.Find(frame.key)) gather->Demote(frame.cause);
+void GatherLayer::HandleFrame(HostId peer, const GatherProposalFrame& frame) {
+  if (Gather* gather = lead_.Find(frame.key)) gather->HandleProposal(peer, frame);
 }
 
 bool GatherLayer::HandleData(HostId peer, const DataFrame& frame) {

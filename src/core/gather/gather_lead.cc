@@ -17,14 +17,19 @@ GatherLead::GatherLead(Ports& ports, RequestRouter& router)
           {ReplicaSelector(services_, ports.GetPeers()), HedgeBudget(services_.options.gather)},
           {.quota_bytes = services_.options.memory_quota_bytes}} {}
 
-Result<> GatherLead::CheckRequest(const GatherRequest& request) const {
+Result<> GatherLead::CheckRequest(GatherRequest& request) const {
   const NodeOptions& options = services_.options;
   for (size_t index = 0; index < request.shards.size(); ++index) {
-    for (const HostId host : request.shards[index]) {
-      if (options.membership->Contains(host)) continue;
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "shards[{}] lists host {}, which is not in the cluster", index, host);
-    }
+    // Callers learn of a host's removal late, and the other replicas can still answer.
+    ReplicaList& replicas = request.shards[index];
+    const HostId first_host = replicas.front();
+    replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
+                                  [&](HostId host) { return !options.membership->Contains(host); }),
+                   replicas.end());
+    if (!replicas.empty()) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "shards[{}] lists host {}, which is not in the cluster, and no other that is",
+                     index, first_host);
   }
   if (gathers_.size() >= options.max_coflow_count ||
       shard_count_ + request.shards.size() > options.max_flow_count) {

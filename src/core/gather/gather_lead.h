@@ -4,7 +4,7 @@
 #include <map>
 
 #include "core/gather/gather.h"
-#include "core/gather/service_table.h"
+#include "core/gather/service_name.h"
 
 namespace coflow {
 
@@ -26,7 +26,8 @@ class GatherLead {
   [[nodiscard]] std::optional<Time> GetLatestDeadline() const;
 
  private:
-  [[nodiscard]] Result<> CheckRequest(const GatherRequest& request) const;
+  // Also removes the replicas that are not in the cluster.
+  [[nodiscard]] Result<> CheckRequest(GatherRequest& request) const;
   std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
 
   NodeServices& services_;

@@ -1,55 +1,103 @@
 #include "core/gather/replica_selector.h"
 
+#include "base/payload.h"
+
 namespace coflow {
 namespace {
 
-// A host's lateness halves in this time without a sample, so an avoided host is tried again.
-constexpr Duration kLatenessHalfLife = 10s;
+// What the lead has learned about a host halves in this time without a sample.
+constexpr Duration kHostRecordHalfLife = 10s;
 constexpr int kLatenessWindow = 4;
-// A later replica is chosen only if it is faster by this much, so that noise does not move load.
-constexpr Duration kMinReplicaAdvantage = 1ms;
 constexpr Duration kSilentHostPenalty = 2 * kMaxGatherTimeout;
 constexpr Duration kSilentHostProbeInterval = 200ms;
+// A host keeps some of its turns, whose successes soon end the skipping.
+constexpr double kMaxSkipShare = 0.95;
+constexpr double kMinSkipShare = 0.05;
+constexpr double kSkipShareAfterSuccess = 0.5;
+constexpr size_t kMaxSkipRecordCount = 1 << 16;
 
 }  // namespace
 
-Duration ReplicaSelector::GetLateness(const HostRecord& record) const {
-  return Scale(record.lateness, 1.0 * kLatenessHalfLife /
-                                    (kLatenessHalfLife + (services_.now - record.sample_time)));
+uint32_t ReplicaSelector::TakeOffset(ServiceKey service, const ReplicaList& first_shard) {
+  // Callers that alternate between sets of shards have a counter for each. Counters, and leads,
+  // start at different turns.
+  const uint64_t hash = service + ComputeChecksum(std::as_bytes(std::span(first_shard)));
+  std::optional<uint32_t>& turn = next_turns_[hash % next_turns_.size()];
+  if (!turn) turn = services_.options.host + used_counter_count_++;
+  return (*turn)++;
 }
 
-Duration ReplicaSelector::GetPenalty(HostId host) {
-  if (host >= hosts_.size()) return {};
-  HostRecord& record = hosts_[host];
-  record.is_silent = record.is_silent && peers_.GetLastHeardTime(host) < record.sample_time;
-  if (!record.is_silent) return GetLateness(record);
-  peers_.ProbePeer(host, kSilentHostProbeInterval);
-  return kSilentHostPenalty;
-}
-
-std::optional<uint8_t> ReplicaSelector::Select(const ReplicaList& replicas, ReplicaSet excluded) {
+std::optional<uint8_t> ReplicaSelector::Select(ServiceKey service, const ReplicaList& replicas,
+                                               uint32_t offset, ReplicaSet excluded) {
+  const size_t count = replicas.size();
   std::optional<uint8_t> best_index;
-  Duration max_penalty = Duration::max();
-  for (size_t index = 0; index < replicas.size() && max_penalty > Duration::zero(); ++index) {
+  double min_skip_share = 2;
+  // The turns that a replica loses go to the others equally.
+  const size_t shift = count > 2 ? offset / count % (count - 1) : 0;
+  for (size_t step = 0; step < count; ++step) {
+    const uint8_t index = (offset + (step == 0 ? 0 : 1 + (step - 1 + shift) % (count - 1))) % count;
     if ((excluded >> index & 1) != 0) continue;
-    const Duration penalty = replicas.size() > 1 ? GetPenalty(replicas[index]) : Duration::zero();
-    if (penalty >= max_penalty) continue;
-    best_index = index;
-    max_penalty = penalty * 3 / 4 - kMinReplicaAdvantage;
+    if (count == 1) return index;
+    const double skip_share =
+        IsSilent(replicas[index]) ? 1 : GetSkipShare(service, replicas[index]);
+    if (skip_share == 0 || std::generate_canonical<double, 32>(services_.random) >= skip_share) {
+      return index;
+    }
+    if (skip_share < min_skip_share) best_index = index;
+    min_skip_share = std::min(min_skip_share, skip_share);
   }
   return best_index;
 }
 
-void ReplicaSelector::NoteResponse(HostId host, Duration lateness) {
+double ReplicaSelector::GetDecayFactor(Time since) const {
+  return 1.0 * kHostRecordHalfLife / (kHostRecordHalfLife + (services_.now - since));
+}
+
+double ReplicaSelector::GetSkipShare(ServiceKey service, HostId host) const {
+  const auto found = skips_.find(std::pair(service, host));
+  return found == skips_.end() ? 0 : found->second.share * GetDecayFactor(found->second.time);
+}
+
+void ReplicaSelector::RecordSuccess(ServiceKey service, HostId host) {
+  const auto found = skips_.find(std::pair(service, host));
+  if (found == skips_.end()) return;
+  found->second.share *= kSkipShareAfterSuccess;
+  if (found->second.share < kMinSkipShare) skips_.erase(found);
+}
+
+void ReplicaSelector::RecordLoss(ServiceKey service, HostId host, double weight) {
+  if (skips_.size() == kMaxSkipRecordCount) skips_.clear();
+  const double share = GetSkipShare(service, host);
+  skips_[{service, host}] = {share + weight * (kMaxSkipShare - share), services_.now};
+}
+
+ReplicaSelector::HostRecord& ReplicaSelector::GetHostRecord(HostId host) {
   if (host >= hosts_.size()) hosts_.resize(host + 1);
-  HostRecord& record = hosts_[host];
-  const Duration mean = GetLateness(record);
+  return hosts_[host];
+}
+
+bool ReplicaSelector::IsSilent(HostId host) {
+  HostRecord& record = GetHostRecord(host);
+  record.is_silent = record.is_silent && peers_.GetLastHeardTime(host) < record.sample_time;
+  if (record.is_silent) peers_.ProbePeer(host, kSilentHostProbeInterval);
+  return record.is_silent;
+}
+
+Duration ReplicaSelector::GetPenalty(HostId host) {
+  if (IsSilent(host)) return kSilentHostPenalty;
+  return Scale(hosts_[host].lateness, GetDecayFactor(hosts_[host].sample_time));
+}
+
+void ReplicaSelector::RecordResponse(HostId host, Duration lateness) {
+  HostRecord& record = GetHostRecord(host);
+  const Duration mean = Scale(record.lateness, GetDecayFactor(record.sample_time));
   record = {mean + (lateness - mean) / kLatenessWindow, services_.now};
 }
 
-void ReplicaSelector::NoteSilence(HostId host, Duration lateness) {
-  NoteResponse(host, lateness);
-  hosts_[host].is_silent = host != services_.options.host;
+void ReplicaSelector::RecordSilence(HostId host) {
+  HostRecord& record = GetHostRecord(host);
+  record = {Scale(record.lateness, GetDecayFactor(record.sample_time)), services_.now,
+            host != services_.options.host};
 }
 
 }  // namespace coflow

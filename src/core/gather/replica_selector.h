@@ -1,6 +1,12 @@
-// Chooses among the replicas of a shard. It avoids hosts that are silent or have recently been
-// slow, and otherwise keeps the caller's order.
+// Chooses among the replicas of a shard, for all gathers of one lead.
+//
+// Replicas take turns, so equal ones share the load equally. A lead's knowledge of a host is too
+// old to balance load by it; senders do that, by rejecting calls. The lead only skips a host that
+// is silent, and, for a bounded share of its turns, one whose calls of the service other replicas
+// have had to answer. See journal/replica-choice.md.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include "base/gather_requests.h"
 #include "core/peer/peers.h"
@@ -11,20 +17,30 @@ namespace coflow {
 using ReplicaSet = uint8_t;
 static_assert(kMaxReplicaCount <= 8);
 
+// A hash of a service's owner and name.
+using ServiceKey = uint64_t;
+
 class ReplicaSelector {
  public:
-  ReplicaSelector(const NodeServices& services, Peers& peers)
-      : services_(services), peers_(peers) {}
+  ReplicaSelector(NodeServices& services, Peers& peers) : services_(services), peers_(peers) {}
 
-  // The index of the best replica that is not in `excluded`, if there is one.
-  std::optional<uint8_t> Select(const ReplicaList& replicas, ReplicaSet excluded);
-  // How much later than other hosts `host` is expected to respond; very large if it is silent.
+  // The replica index, modulo the replica count, at which the shards of a new gather start. One
+  // offset for all keeps shards with shifted replica lists on different hosts.
+  uint32_t TakeOffset(ServiceKey service, const ReplicaList& first_shard);
+  // The index of the replica to use, starting from `offset`; absent if all are in `excluded`.
+  std::optional<uint8_t> Select(ServiceKey service, const ReplicaList& replicas, uint32_t offset,
+                                ReplicaSet excluded);
+  // `host` answered a call of `service`; or it had the call, and another replica answered.
+  void RecordSuccess(ServiceKey service, HostId host);
+  void RecordLoss(ServiceKey service, HostId host, double weight);
+
+  // How much later than other hosts `host` is expected to forward a frame; very large if it is
+  // silent. Relays are chosen by it.
   Duration GetPenalty(HostId host);
-
-  // `host` responded `lateness` later than other hosts did.
-  void NoteResponse(HostId host, Duration lateness);
-  // The same for a host that has not responded yet. It is avoided until it is heard from.
-  void NoteSilence(HostId host, Duration lateness);
+  // The network delayed a response of `host` by `lateness` more than those of other hosts.
+  void RecordResponse(HostId host, Duration lateness);
+  // `host` is avoided until it is heard from.
+  void RecordSilence(HostId host);
 
  private:
   struct HostRecord {
@@ -32,12 +48,23 @@ class ReplicaSelector {
     Time sample_time;
     bool is_silent = false;
   };
+  struct SkipRecord {
+    double share = 0;  // Of the host's turns, as of `time`.
+    Time time;
+  };
 
-  [[nodiscard]] Duration GetLateness(const HostRecord& record) const;
+  HostRecord& GetHostRecord(HostId host);
+  bool IsSilent(HostId host);
+  [[nodiscard]] double GetDecayFactor(Time since) const;
+  [[nodiscard]] double GetSkipShare(ServiceKey service, HostId host) const;
 
-  const NodeServices& services_;
+  NodeServices& services_;
   Peers& peers_;
   std::vector<HostRecord> hosts_;  // Indexed by HostId.
+  absl::flat_hash_map<std::pair<ServiceKey, HostId>, SkipRecord> skips_;
+  // Indexed by a hash of the service and the gather's first shard.
+  std::array<std::optional<uint32_t>, 256> next_turns_;
+  uint32_t used_counter_count_ = 0;
 };
 
 }  // namespace coflow

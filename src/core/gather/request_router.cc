@@ -6,7 +6,7 @@ namespace coflow {
 namespace {
 
 // Upper bounds on the encoded sizes, apart from the service's name and the payload.
-constexpr size_t kMaxRequestHeaderBytes = 92;
+constexpr size_t kMaxRequestHeaderBytes = 98;
 constexpr size_t kMaxTargetBytes = 5;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 
@@ -104,7 +104,8 @@ void RequestRouter::Forward(const GatherStatusFrame& frame) {
   ForEachTargetHost(frame.targets, [&](HostId host, std::span<const CallTarget> targets) {
     if (host == services_.options.host) return;
     ports_.GetTransmitter().Post(
-        host, GatherStatusFrame{frame.gather, frame.status, {targets.begin(), targets.end()}});
+        host, GatherStatusFrame{
+                  frame.gather, frame.status, {targets.begin(), targets.end()}, frame.cost});
   });
 }
 

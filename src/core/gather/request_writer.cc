@@ -86,6 +86,7 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
   const bool has_body = shards.front()->needs_body;
   const bool is_shared = !has_body || request_.requests.size() == 1;
   (has_body ? services_.metrics.requests_sent : services_.metrics.grants_sent) += shards.size();
+  last_grant_ = grant;
   targets_.clear();
   for (const Shard* shard : shards) targets_.push_back({shard->host, shard->index});
   RequestFrame frame = MakeFrame(grant);
@@ -110,8 +111,16 @@ void RequestWriter::SendRetry(Shard& shard, const ReplyGrant& grant) {
                                     router_.GetMaxInlineSize(shard.host, 1, body_.service.size()));
 }
 
+void RequestWriter::SendHedge(const Shard& shard, HostId host) {
+  ++services_.metrics.requests_sent;
+  RequestFrame frame = MakeFrame({.size = last_grant_.size});
+  frame.is_hedge = true;
+  frame.targets = {{host, shard.index}};
+  SendFrame(frame, /*has_body=*/true);
+}
+
 void RequestWriter::SendStatus(std::span<const CallTarget> targets, Status status) {
-  GatherStatusFrame frame{id_, status};
+  GatherStatusFrame frame{.gather = id_, .status = status, .cost = body_.cost};
   for (; !targets.empty(); targets = targets.subspan(frame.targets.size())) {
     // A few unfinished hosts are likely the slow ones, which make bad relays.
     const size_t count = targets.size() > relay_group_size_ ? CountGroup(targets) : 1;

@@ -27,6 +27,10 @@ class RequestWriter {
   void SendRequests(std::span<Shard* const> shards, const ReplyGrant& grant);
   // A retry never uses a relay, which may be what failed.
   void SendRetry(Shard& shard, const ReplyGrant& grant);
+  // A hedge grants what the last first request did, without a reservation at the port.
+  void SendHedge(const Shard& shard, HostId host);
+  // Later requests and statuses carry `cost`.
+  void SetCost(HandlerCost cost) { body_.cost = cost; }
   void SendStatus(std::span<const CallTarget> targets, Status status);
 
   [[nodiscard]] CoflowSpec MakeSpec() const;
@@ -53,7 +57,8 @@ class RequestWriter {
   const Demand& demand_;
   const GatherId id_;
   const GatherRequest& request_;
-  const RequestBody body_;  // Without a payload.
+  RequestBody body_;  // Without a payload.
+  ReplyGrant last_grant_;
   size_t relay_group_size_ = 1;
   Duration upload_time_{};
   std::vector<CallTarget> targets_;

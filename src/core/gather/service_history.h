@@ -48,8 +48,12 @@ class ServiceHistory {
     return gather_count_ > 0 ? std::optional(tail_handler_time_) : std::nullopt;
   }
   LatencyEstimator& GetHandlerTime() { return handler_time_; }
+  // Whether the last gather's calls waited for workers; see CostEstimate.
+  [[nodiscard]] std::optional<bool> WasContended() const { return was_contended_; }
+  void SetContended(bool is_contended) { was_contended_ = is_contended; }
 
  private:
+  std::optional<bool> was_contended_;
   LatencyEstimator handler_time_;
   Duration tail_handler_time_{};
   int gather_count_ = 0;

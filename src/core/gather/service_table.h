@@ -3,39 +3,63 @@
 
 #include <map>
 
-#include "base/requests.h"
+#include "core/gather/service_name.h"
+#include "core/gather/worker_queue.h"
 
 namespace coflow {
 
 struct Service {
-  RequestHandle handle;  // Of the ServeRequest.
-  ServeOptions options;  // With sorted `allowed_uids`.
-};
+  Service(NodeServices& services, std::vector<Service*>& changed)
+      : changed_services(changed),
+        user_loads(services),
+        pool(services, user_loads),
+        queue(services, pool, user_loads, [this] { RequestPoll(); }) {}
 
-// A service is identified by its owner's uid and its name.
-using ServiceName = std::pair<uint32_t, std::string>;
-using ServiceNameView = std::pair<uint32_t, std::string_view>;
+  void RequestPoll() {
+    if (!std::exchange(is_poll_due, true)) changed_services.push_back(this);
+  }
 
-struct ServiceNameLess {
-  using is_transparent = void;  // NOLINT(readability-identifier-naming): std::map requires it.
-  bool operator()(ServiceNameView left, ServiceNameView right) const { return left < right; }
+  std::vector<Service*>& changed_services;
+  bool is_poll_due = false;
+  UserLoads user_loads;
+  WorkerPool pool;
+  WorkerQueue queue;
 };
 
 class ServiceTable {
  public:
-  static constexpr size_t kMaxServicesPerUser = 1024;
+  static constexpr size_t kMaxRegistrationsPerUser = 1024;
 
-  explicit ServiceTable(HostId host) : host_(host) {}
+  explicit ServiceTable(NodeServices& services) : services_(services) {}
 
   Result<> Register(RequestHandle handle, uint32_t uid, ServeRequest request);
-  // Unregisters the service of one request of `client`, or all of its services. Returns the count.
-  size_t Unregister(ClientId client, std::optional<uint64_t> request_id);
-  // Fails unless the service exists and `caller_uid` may call it.
+  // These apply to the registration of one request of `client`, or to all of its registrations.
+  // They return the unanswered calls that no worker is left to answer.
+  std::vector<Call*> Retire(ClientId client, std::optional<uint64_t> request_id);
+  std::vector<Call*> Unregister(ClientId client, std::optional<uint64_t> request_id);
+  // Fails unless the service has workers and `caller_uid` may call it.
   Result<Service*> Authorize(ServiceNameView name, uint32_t caller_uid);
 
+  // These pass a message of `client` to the service whose call it concerns; see WorkerPool.
+  void HandleDeferral(ClientId client, uint64_t call_id);
+  Call* HandleAnswer(ClientId client, const AnswerRequest& answer);
+  // Polls the queue of each service that has requested it.
+  std::vector<CallRejection> Poll();
+
+  [[nodiscard]] std::vector<ServiceReport> ListServices() const;
+
  private:
-  const HostId host_;
-  std::map<ServiceName, Service, ServiceNameLess> services_;
+  using ServiceMap = std::map<ServiceName, Service, ServiceNameLess>;
+  using RegistrationMap = std::map<std::pair<ClientId, uint64_t>, ServiceMap::iterator>;
+
+  std::ranges::subrange<RegistrationMap::iterator> FindRegistrations(
+      ClientId client, std::optional<uint64_t> request_id);
+  Service* FindServiceOfCall(ClientId client, uint64_t call_id);
+
+  NodeServices& services_;
+  std::vector<Service*> changed_services_;
+  ServiceMap services_by_name_;
+  RegistrationMap registrations_;  // By client and request id.
 };
 
 }  // namespace coflow

@@ -12,8 +12,6 @@ constexpr Duration kMinResponseTimeout = 500us;
 constexpr Duration kMinCheckInterval = 250us;
 // Retries also renew grants, so they are more frequent than those expire.
 constexpr Duration kMaxRetryBackoff = 50ms;
-// A host that returns an error, or whose egress port is busy, counts as this late.
-constexpr Duration kUnhealthyLateness = 20ms;
 // As in a slow start, retries multiply while they bring replies.
 constexpr double kRetriesPerUsefulRetry = 1.5;
 constexpr double kRetriesPerResponse = 0.25;
@@ -24,7 +22,8 @@ constexpr double kMaxLateShare = 0.25;
 }  // namespace
 
 ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Demand& demand,
-                           ShardTable& table, RequestScheduler& scheduler, ResponseModel& model,
+                           ShardTable& table, RequestScheduler& scheduler,
+                           ReplicaSwitcher& switcher, ResponseModel& model,
                            LatencyEstimator& handler_time, Duration upload_time)
     : ports_(ports),
       services_(ports.GetServices()),
@@ -32,6 +31,7 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
       demand_(demand),
       table_(table),
       scheduler_(scheduler),
+      switcher_(switcher),
       model_(model),
       handler_time_(handler_time),
       upload_time_(upload_time),
@@ -114,11 +114,6 @@ bool ShardMonitor::IsRelayLate(const Shard& shard) const {
          !group_delays_[shard.group_index];
 }
 
-void ShardMonitor::NoteSilence(const Shard& shard) {
-  const Time usual_time = ComputeTimeouts(0).GetDueTime(shard);
-  model_.selector.NoteSilence(shard.host, std::max(services_.now - usual_time, Duration::zero()));
-}
-
 void ShardMonitor::NoteRequests() {
   const Timeouts timeouts = ComputeHedgeTimeouts();
   const Duration handler_time = response_count_ == 0 ? timeouts.handler : Duration{};
@@ -147,9 +142,8 @@ void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_
   // A delay that the whole group shares is not the fault of this host.
   if (is_first) first_delay_ = delay;
   std::optional<Duration>& group_delay = group_delays_[shard.group_index];
-  model_.selector.NoteResponse(host, std::max(delay - group_delay.value_or(first_delay_) +
-                                                  handler_time - handler_time_.GetMean(),
-                                              Duration::zero()));
+  model_.selector.RecordResponse(
+      host, std::max(delay - group_delay.value_or(first_delay_), Duration::zero()));
   if (!group_delay) group_delay = delay;
 }
 
@@ -162,8 +156,6 @@ void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
     return;
   }
   const bool is_sending = shard.receiver && shard.receiver->GetTransfer().GetSender() == shard.host;
-  if (progress == CallProgress::kQueued)
-    model_.selector.NoteResponse(shard.host, kUnhealthyLateness);
   table_.SetState(shard, is_sending                          ? ShardState::kReceiving
                          : progress == CallProgress::kQueued ? ShardState::kQueued
                                                              : ShardState::kRunning);
@@ -177,22 +169,6 @@ void ShardMonitor::RepeatRequest(Shard& shard) {
   scheduler_.QueueRetry(shard);
 }
 
-bool ShardMonitor::FailOver(Shard& shard, HostId host, ErrorCode code) {
-  shard.failed_replicas |= table_.GetReplicaSet(shard, host);
-  if (host != shard.host) return true;
-  if (!table_.HasReplicaOutside(shard, shard.failed_replicas)) return false;
-  model_.selector.NoteResponse(host, kUnhealthyLateness);
-  // Moving all the work of an overloaded replica would overload the next one.
-  if (code == ErrorCode::kResourceExhausted &&
-      !model_.hedge_budget.TryTakeToken(/*is_urgent=*/true)) {
-    return false;
-  }
-  table_.SwitchReplica(shard, shard.failed_replicas);
-  ++services_.metrics.requests_failed_over;
-  scheduler_.QueueRetry(shard);
-  return true;
-}
-
 bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
   const auto late_count = std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
     return shard.state == ShardState::kAwaited && shard.request_count == 1 &&
@@ -201,31 +177,14 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
   return late_count <= 1 + kMaxLateShare * response_count_;
 }
 
-bool ShardMonitor::TryHedge(Shard& shard) {
-  if (IsBackground(demand_.GetServiceClass()) ||
-      !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
-      !model_.hedge_budget.TryTakeToken(IsUrgent())) {
-    return false;
-  }
-  NoteSilence(shard);
-  table_.SwitchReplica(shard, shard.chosen_replicas);
-  ++hedge_count_;
-  ++services_.metrics.requests_hedged;
-  scheduler_.QueueRetry(shard);
-  return true;
-}
-
 void ShardMonitor::Retry(Shard& shard) {
   model_.backoff.NoteRetry(shard.host, services_.now);
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
-  // A host that ignores a direct retry too is dead or cut off, so another replica adds no load.
   if (shard.timeout_count > 1) {
-    NoteSilence(shard);
     if (request_.requests.size() > 1 || request_.requests.front()->GetSize() > 256) {
       ports_.GetPeers().CheckPathMtu(shard.host);
     }
-    services_.metrics.requests_failed_over += table_.SwitchReplica(
-        shard, shard.failed_replicas | table_.GetReplicaSet(shard, shard.host));
+    switcher_.LeaveSilentHost(shard);
   }
   --retry_credit_;
   ++retry_count_;
@@ -253,16 +212,16 @@ void ShardMonitor::CheckShards() {
       continue;
     }
     const bool is_relay_late = IsRelayLate(shard);
-    if (is_relay_late ||
-        (has_replicas_ && table_.HasReplicaOutside(shard, shard.chosen_replicas))) {
+    if (is_relay_late || (has_replicas_ && !shard.is_hedged &&
+                          table_.HasReplicaOutside(shard, shard.chosen_replicas))) {
       const Time hedge_time = hedge_timeouts.GetDueTime(shard);
       if (hedge_time > now || !is_hedging) {
         next_time = std::min(next_time, std::max(hedge_time, now + (now - hedge_time) / 4));
       } else if (is_relay_late && retry_credit_ >= 1) {
         Retry(shard);
         continue;
-      } else if (!is_relay_late && TryHedge(shard)) {
-        continue;
+      } else if (!is_relay_late && !IsBackground(demand_.GetServiceClass())) {
+        switcher_.TryHedge(shard, IsUrgent());
       }
     }
     const Time retry_time = ComputeRetryTime(shard, retry_timeouts);

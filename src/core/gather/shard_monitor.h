@@ -7,9 +7,8 @@
 // shard responds, only a few are asked again. See journal/gather-hedging.md.
 #pragma once
 
-#include "core/gather/hedge_budget.h"
 #include "core/gather/host_backoff.h"
-#include "core/gather/request_scheduler.h"
+#include "core/gather/replica_switcher.h"
 
 namespace coflow {
 
@@ -25,8 +24,8 @@ struct ResponseModel {
 class ShardMonitor {
  public:
   ShardMonitor(Ports& ports, const GatherRequest& request, const Demand& demand, ShardTable& table,
-               RequestScheduler& scheduler, ResponseModel& model, LatencyEstimator& handler_time,
-               Duration upload_time);
+               RequestScheduler& scheduler, ReplicaSwitcher& switcher, ResponseModel& model,
+               LatencyEstimator& handler_time, Duration upload_time);
 
   // Call after requests or grants have been sent.
   void NoteRequests();
@@ -36,8 +35,6 @@ class ShardMonitor {
   void HandleProgress(Shard& shard, CallProgress progress);
   // The shard's host lacks the call, or its reply was corrupt.
   void RepeatRequest(Shard& shard);
-  // `host` has returned an error. Returns false if that is the shard's result.
-  bool FailOver(Shard& shard, HostId host, ErrorCode code);
 
   [[nodiscard]] Time GetCheckTime() const { return check_time_; }
   void CheckShards();
@@ -48,7 +45,6 @@ class ShardMonitor {
   // True if the last check found a shard that has not responded even to a retry.
   [[nodiscard]] bool HasSilentShards() const { return has_silent_shards_; }
   [[nodiscard]] uint32_t GetRetryCount() const { return retry_count_; }
-  [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
 
  private:
   // The times after which a shard is overdue: since its handler started, and since its wait began.
@@ -69,8 +65,6 @@ class ShardMonitor {
   [[nodiscard]] bool IsUrgent() const;
   [[nodiscard]] bool IsRelayLate(const Shard& shard) const;
   void AddRetryCredit(double credit);
-  void NoteSilence(const Shard& shard);
-  bool TryHedge(Shard& shard);
   void Retry(Shard& shard);
 
   Ports& ports_;
@@ -79,6 +73,7 @@ class ShardMonitor {
   const Demand& demand_;
   ShardTable& table_;
   RequestScheduler& scheduler_;
+  ReplicaSwitcher& switcher_;
   ResponseModel& model_;
   LatencyEstimator& handler_time_;
   const Duration upload_time_;
@@ -91,7 +86,6 @@ class ShardMonitor {
   double retry_credit_ = 0;
   uint32_t response_count_ = 0;
   uint32_t retry_count_ = 0;
-  uint32_t hedge_count_ = 0;
   bool has_silent_shards_ = false;
 };
 

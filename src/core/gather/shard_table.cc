@@ -39,9 +39,11 @@ SlowFlow DescribeShard(const Shard& shard, Time start_time) {
   return flow;
 }
 
-ShardTable::ShardTable(std::vector<ReplicaList> replicas, ReplicaSelector& selector,
-                       IngressPort& ingress)
-    : replicas_(std::move(replicas)),
+ShardTable::ShardTable(ServiceKey service, std::vector<ReplicaList> replicas,
+                       ReplicaSelector& selector, IngressPort& ingress)
+    : service_(service),
+      replicas_(std::move(replicas)),
+      replica_offset_(selector.TakeOffset(service, replicas_.front())),
       selector_(selector),
       ingress_(ingress),
       shards_(replicas_.size()) {
@@ -49,6 +51,7 @@ ShardTable::ShardTable(std::vector<ReplicaList> replicas, ReplicaSelector& selec
   for (size_t index = 0; index < shards_.size(); ++index) {
     shards_[index].index = index;
     SwitchReplica(shards_[index], 0);
+    shards_[index].first_host = shards_[index].host;
   }
 }
 
@@ -76,12 +79,19 @@ void ShardTable::SetState(Shard& shard, ShardState state) {
   ++counts_[static_cast<size_t>(state)];
 }
 
-bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
+std::optional<HostId> ShardTable::AddReplica(Shard& shard, ReplicaSet excluded) {
   const ReplicaList& replicas = replicas_[shard.index];
-  const std::optional<uint8_t> index = selector_.Select(replicas, excluded);
-  if (!index) return false;
-  shard.host = replicas[*index];
+  const std::optional<uint8_t> index =
+      selector_.Select(service_, replicas, replica_offset_, excluded);
+  if (!index) return std::nullopt;
   shard.chosen_replicas |= 1 << *index;
+  return replicas[*index];
+}
+
+bool ShardTable::SwitchReplica(Shard& shard, ReplicaSet excluded) {
+  const std::optional<HostId> host = AddReplica(shard, excluded);
+  if (!host) return false;
+  shard.host = *host;
   shard.needs_body = true;
   shard.last_progress = CallProgress::kUnknown;
   return true;

@@ -36,7 +36,11 @@ struct Shard {
   uint16_t group_index = 0;    // The first shard of the frame that carried the first grant.
   HostId host = kUnknownHost;  // The replica that gets the next request, or sends the reply.
   ShardState state = ShardState::kHeld;
-  ReplicaSet chosen_replicas = 0;  // All that have been `host`.
+  HostId first_host = kUnknownHost;
+  ReplicaSet chosen_replicas = 0;     // All that have been `host`, or have had a hedge.
+  ReplicaSet rejecting_replicas = 0;  // Those whose plan has rejected the call.
+  bool is_hedged = false;
+  bool is_dropped = false;  // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
   bool is_relayed = false;  // The first grant went through another host.
   bool needs_body = true;   // `host` is not known to have been sent the request's body.
@@ -55,7 +59,8 @@ SlowFlow DescribeShard(const Shard& shard, Time start_time);
 class ShardTable {
  public:
   // Chooses a replica for each shard.
-  ShardTable(std::vector<ReplicaList> replicas, ReplicaSelector& selector, IngressPort& ingress);
+  ShardTable(ServiceKey service, std::vector<ReplicaList> replicas, ReplicaSelector& selector,
+             IngressPort& ingress);
   ShardTable(const ShardTable&) = delete;
   ShardTable& operator=(const ShardTable&) = delete;
   ~ShardTable();
@@ -64,7 +69,9 @@ class ShardTable {
   // asked.
   Shard* FindUnfinished(uint64_t index, HostId host);
   void SetState(Shard& shard, ShardState state);
-  // Moves the shard to the best replica outside `excluded`. Returns false if there is none.
+  // Chooses a replica outside `excluded`, if there is one, whose reply the shard then accepts.
+  std::optional<HostId> AddReplica(Shard& shard, ReplicaSet excluded);
+  // The same, but that replica also becomes the shard's `host`.
   bool SwitchReplica(Shard& shard, ReplicaSet excluded);
   // Reserves more port time if the shard has less than `work`.
   void ExtendReservation(Shard& shard, PortWork work);
@@ -73,6 +80,7 @@ class ShardTable {
 
   std::span<Shard> GetShards() { return shards_; }
   [[nodiscard]] std::span<const Shard> GetShards() const { return shards_; }
+  [[nodiscard]] ServiceKey GetServiceKey() const { return service_; }
   [[nodiscard]] uint32_t GetSize() const { return shards_.size(); }
   [[nodiscard]] uint32_t GetCount(ShardState state) const {
     return counts_[static_cast<size_t>(state)];
@@ -85,7 +93,9 @@ class ShardTable {
   }
 
  private:
+  const ServiceKey service_;
   const std::vector<ReplicaList> replicas_;
+  const uint32_t replica_offset_;
   ReplicaSelector& selector_;
   IngressPort& ingress_;
   std::vector<Shard> shards_;

@@ -1,0 +1,63 @@
+#include "core/gather/handler_time_model.h"
+
+#include <cmath>
+
+namespace coflow {
+namespace {
+
+constexpr int kRegressionWindow = 128;
+// The prior slope counts as much as samples whose squared deviations of x have this sum.
+constexpr double kPriorSlopeWeight = 0.5;
+constexpr double kMaxSlope = 1.2;
+// The bounds of a prediction, in standard deviations of the residuals.
+constexpr double kLowDeviationCount = 2;
+constexpr double kHighDeviationCount = 1.5;
+
+double ComputeLog(Duration time) { return std::log(static_cast<double>(time.count()) + 1); }
+
+}  // namespace
+
+void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
+  sample_count = std::min(sample_count + 1, kRegressionWindow);
+  const double gain = 1.0 / sample_count;
+  const double delta_x = x - mean_x;
+  const double delta_y = y - mean_y;
+  mean_x += gain * delta_x;
+  mean_y += gain * delta_y;
+  variance_x = (1 - gain) * (variance_x + gain * delta_x * delta_x);
+  variance_y = (1 - gain) * (variance_y + gain * delta_y * delta_y);
+  covariance = (1 - gain) * (covariance + gain * delta_x * delta_y);
+  const double prior = kPriorSlopeWeight * gain;
+  slope = std::clamp((covariance + prior * prior_slope) / (variance_x + prior), 0.0, kMaxSlope);
+  residual_deviation =
+      std::sqrt(std::max(variance_y - 2 * slope * covariance + slope * slope * variance_x, 0.0));
+  mean_time += gain * (std::exp(y) - mean_time);
+  mean_prediction += gain * (std::exp(PredictLog(x)) - mean_prediction);
+}
+
+void HandlerTimeModel::AddSample(HandlerCost cost, Duration timeout, Duration handler_time) {
+  const double y = ComputeLog(handler_time);
+  regressions_.front().Add(ComputeLog(timeout), y, /*prior_slope=*/0);
+  if (cost.source == CostSource::kUnknown) return;
+  regressions_[static_cast<size_t>(cost.source)].Add(ComputeLog(cost.GetTime()), y,
+                                                     /*prior_slope=*/1);
+}
+
+HandlerTimePrediction HandlerTimeModel::Predict(HandlerCost cost, Duration timeout) const {
+  const Regression& regression = regressions_[static_cast<size_t>(cost.source)];
+  if (regression.sample_count == 0) return {.mean = cost.GetTime(), .high = cost.GetTime()};
+  const double median = std::exp(regression.PredictLog(
+      ComputeLog(cost.source == CostSource::kUnknown ? timeout : cost.GetTime())));
+  const auto convert = [&](double nanoseconds) {
+    return Duration(static_cast<int64_t>(std::min<double>(nanoseconds, timeout.count())));
+  };
+  const double mean = median * regression.mean_time / regression.mean_prediction;
+  // Few samples understate the deviation.
+  const double low_deviation = regression.residual_deviation + 1.0 / regression.sample_count;
+  return {.mean = convert(mean),
+          .low = convert(median * std::exp(-kLowDeviationCount * low_deviation)),
+          .high = convert(std::max(
+              mean, median * std::exp(kHighDeviationCount * regression.residual_deviation)))};
+}
+
+}  // namespace coflow

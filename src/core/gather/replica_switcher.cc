@@ -1,0 +1,90 @@
+#include "core/gather/replica_switcher.h"
+
+namespace coflow {
+namespace {
+
+// If more of a gather's calls are rejected, the other replicas are overloaded too.
+constexpr double kMaxMovedShare = 0.5;
+// How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
+constexpr double kFailureWeight = 0.75;
+constexpr double kLatenessWeight = 0.25;
+// The hosts of a miss are blamed for it only if they are at most this share of the shards.
+constexpr double kMaxBlamedShare = 0.125;
+
+// The other errors are caused by the request, so every replica would return them.
+bool IsReplicaSpecific(ErrorCode code) {
+  using enum ErrorCode;
+  return code == kNotFound || code == kResourceExhausted || code == kDataLoss ||
+         code == kUnavailable || code == kInternal;
+}
+
+}  // namespace
+
+bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
+  if (shard.is_hedged || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
+      !hedge_budget_.TryTakeToken(is_urgent)) {
+    return false;
+  }
+  shard.is_hedged = true;
+  writer_.SendHedge(shard, *table_.AddReplica(shard, shard.chosen_replicas));
+  ++hedge_count_;
+  ++services_.metrics.requests_hedged;
+  return true;
+}
+
+bool ReplicaSwitcher::TryMove(Shard& shard) {
+  shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
+  if (move_count_ > 1 + kMaxMovedShare * table_.GetSize() ||
+      !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
+    return false;
+  }
+  ++move_count_;
+  ++services_.metrics.requests_moved;
+  scheduler_.QueueRetry(shard);
+  return true;
+}
+
+bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, ErrorCode code) {
+  shard.failed_replicas |= table_.GetReplicaSet(shard, host);
+  if (host != shard.host) return true;
+  if (!IsReplicaSpecific(code) || !table_.SwitchReplica(shard, shard.failed_replicas)) return false;
+  ++services_.metrics.requests_failed_over;
+  scheduler_.QueueRetry(shard);
+  return true;
+}
+
+// The host is dead or cut off, so another replica adds no load.
+void ReplicaSwitcher::LeaveSilentHost(Shard& shard) {
+  selector_.RecordSilence(shard.host);
+  services_.metrics.requests_failed_over +=
+      table_.SwitchReplica(shard, shard.failed_replicas | table_.GetReplicaSet(shard, shard.host));
+}
+
+void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
+  const ServiceKey service = table_.GetServiceKey();
+  selector_.RecordSuccess(service, host);
+  const ReplicaSet losers = shard.chosen_replicas & ~table_.GetReplicaSet(shard, host);
+  for (const HostId loser : table_.ListReplicas(shard, losers)) {
+    const ReplicaSet replica = table_.GetReplicaSet(shard, loser);
+    if ((replica & shard.failed_replicas) != 0) {
+      selector_.RecordLoss(service, loser, kFailureWeight);
+      continue;
+    }
+    writer_.SendStatus({{{loser, shard.index}}}, Status::kMissed);
+    if (loser == shard.first_host) selector_.RecordLoss(service, loser, kLatenessWeight);
+  }
+}
+
+void ReplicaSwitcher::HandleMiss() {
+  if (table_.GetSize() - table_.GetCount(ShardState::kDelivered) >
+      1 + kMaxBlamedShare * table_.GetSize()) {
+    return;
+  }
+  for (const Shard& shard : table_.GetShards()) {
+    if (!shard.HasResult() && shard.request_count > 0 && table_.HasReplicaOutside(shard, 1)) {
+      selector_.RecordLoss(table_.GetServiceKey(), shard.first_host, kLatenessWeight);
+    }
+  }
+}
+
+}  // namespace coflow

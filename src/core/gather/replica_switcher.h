@@ -1,0 +1,55 @@
+// Sends the calls of one gather to further replicas, and cancels those that lose.
+//
+// | Remedy   | Cause                                | Priority of the new call | Limit |
+// |----------|--------------------------------------|--------------------------|--------------------|
+// | Hedge    | The response is late                 | Only on a spare worker   | The HedgeBudget |
+// | Move     | The host's plan rejects the call     | The gather's             | A share of shards
+// | | Failover | The host fails, or ignores a retry   | The gather's             | Each replica
+// once  |
+//
+// See journal/replica-choice.md.
+#pragma once
+
+#include "core/gather/hedge_budget.h"
+#include "core/gather/request_scheduler.h"
+
+namespace coflow {
+
+class ReplicaSwitcher {
+ public:
+  ReplicaSwitcher(NodeServices& services, ShardTable& table, RequestScheduler& scheduler,
+                  RequestWriter& writer, ReplicaSelector& selector, HedgeBudget& hedge_budget)
+      : services_(services),
+        table_(table),
+        scheduler_(scheduler),
+        writer_(writer),
+        selector_(selector),
+        hedge_budget_(hedge_budget) {}
+
+  // These return false if the remedy is not available.
+  bool TryHedge(Shard& shard, bool is_urgent);
+  bool TryMove(Shard& shard);
+  // `host` has returned an error. If this returns false, that is the shard's result.
+  bool TryFailOver(Shard& shard, HostId host, ErrorCode code);
+  // The shard's host has ignored a retry. The caller sends the next one.
+  void LeaveSilentHost(Shard& shard);
+
+  // `host` has delivered the shard's reply.
+  void HandleReply(const Shard& shard, HostId host);
+  // The gather has reached its deadline.
+  void HandleMiss();
+
+  [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
+
+ private:
+  NodeServices& services_;
+  ShardTable& table_;
+  RequestScheduler& scheduler_;
+  RequestWriter& writer_;
+  ReplicaSelector& selector_;
+  HedgeBudget& hedge_budget_;
+  uint32_t hedge_count_ = 0;
+  uint32_t move_count_ = 0;
+};
+
+}  // namespace coflow

@@ -1,0 +1,196 @@
+#include "core/gather/worker_pool.h"
+
+#include "base/check.h"
+
+namespace coflow {
+namespace {
+
+constexpr int kMeanWindow = 32;
+// Calls are delivered ahead until they cover this many delays of an answer, but no longer than
+// kMaxLookaheadTime, because the plan cannot reorder them.
+constexpr int kLookaheadDelayCount = 16;
+constexpr Duration kMaxLookaheadTime = 2ms;
+constexpr double kMaxLookaheadCount = 256;
+// Handlers are not preempted, so calls without the normal priority leave the other workers free.
+constexpr double kSpareWorkerShare = 0.75;
+// A call that has outrun its prediction is expected to need this share of its age again.
+constexpr double kOverrunShare = 0.25;
+
+}  // namespace
+
+void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
+  const uint32_t worker_count = request.GetWorkerCount();
+  std::ranges::sort(request.options.allowed_uids);
+  registrations_.push_back({handle, std::move(request.options), worker_count});
+  worker_count_ += worker_count;
+}
+
+bool WorkerPool::Retire(RequestHandle handle) {
+  Registration& registration = *std::ranges::find(registrations_, handle, &Registration::handle);
+  if (std::exchange(registration.is_retired, true)) return false;
+  worker_count_ -= registration.worker_count;
+  held_count_ -= registration.held_count;
+  return true;
+}
+
+std::vector<Call*> WorkerPool::Unregister(RequestHandle handle) {
+  std::vector<Call*> calls;
+  absl::erase_if(deliveries_, [&](const auto& entry) {
+    const Delivery& delivery = entry.second;
+    if (delivery.registration->handle != handle) return false;
+    if (delivery.call != nullptr) calls.push_back(delivery.call);
+    return true;
+  });
+  registrations_.remove_if(
+      [&](const Registration& registration) { return registration.handle == handle; });
+  return calls;
+}
+
+const ServeOptions* WorkerPool::FindOptions() const {
+  const auto found = std::find_if(registrations_.rbegin(), registrations_.rend(),
+                                  [](const Registration& entry) { return !entry.is_retired; });
+  return found == registrations_.rend() ? nullptr : &found->options;
+}
+
+uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {
+  if (registration.is_retired) return 0;
+  const Duration lookahead_time =
+      std::min(kLookaheadDelayCount * mean_answer_delay_, kMaxLookaheadTime);
+  return registration.worker_count +
+         static_cast<uint32_t>(
+             std::min(1.0 * registration.worker_count * lookahead_time / (mean_handler_time_ + 1ns),
+                      kMaxLookaheadCount));
+}
+
+bool WorkerPool::CanDeliver() const {
+  return std::ranges::any_of(registrations_, [&](const Registration& registration) {
+    return registration.held_count < ComputeCapacity(registration);
+  });
+}
+
+bool WorkerPool::HasSpareWorker() const { return held_count_ < kSpareWorkerShare * worker_count_; }
+
+void WorkerPool::Deliver(Call& call, Duration expected_time) {
+  Registration& registration =
+      *std::ranges::min_element(registrations_, {}, [&](const Registration& entry) {
+        return entry.held_count < ComputeCapacity(entry)
+                   ? static_cast<double>(entry.held_count) / entry.worker_count
+                   : INFINITY;
+      });
+  COFLOW_CHECK(!registration.is_retired);
+  ++registration.held_count;
+  ++held_count_;
+  SetState(call.state, CallState::kRunning);
+  const Duration queue_time = services_.now - call.arrival_time;
+  call.queue_time_us = queue_time / 1us;
+  mean_queue_time_ += (queue_time - mean_queue_time_) / kMeanWindow;
+  deliveries_.emplace(call.call_id, Delivery{&call, &registration, services_.now, expected_time,
+                                             call.cost, call.timeout, call.spec.owner_uid,
+                                             std::max(1.0, 1.0 * registration.held_count /
+                                                               registration.worker_count)});
+  ++services_.metrics.calls_started;
+  services_.environment.SendReply(registration.handle,
+                                  ServiceCall{.call_id = call.call_id,
+                                              .coflow_id = call.spec.id,
+                                              .shard_index = call.key.second,
+                                              .caller_uid = call.spec.owner_uid,
+                                              .caller_host = call.spec.lead,
+                                              .deadline = call.deadline,
+                                              .payload = call.payload});
+}
+
+void WorkerPool::Cancel(const Call& call) {
+  const auto found = deliveries_.find(call.call_id);
+  Delivery& delivery = found->second;
+  services_.environment.SendReply(delivery.registration->handle, CallCancelled{call.call_id});
+  delivery.call = nullptr;
+  if (!delivery.holds_worker) deliveries_.erase(found);
+}
+
+bool WorkerPool::HasDelivered(ClientId client, uint64_t call_id) const {
+  const auto found = deliveries_.find(call_id);
+  return found != deliveries_.end() && found->second.registration->handle.client == client;
+}
+
+void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative) {
+  delivery.holds_worker = false;
+  --delivery.registration->held_count;
+  held_count_ -= delivery.registration->is_retired ? 0 : 1;
+  user_loads_.NoteQuery(delivery.uid, {}, handler_time / std::max(worker_count_, 1U), 0);
+  // A failed or cancelled call may have ended early, so its time is only a lower bound.
+  if (!is_representative && handler_time <= delivery.expected_time) return;
+  model_.AddSample(delivery.cost, delivery.timeout, handler_time);
+  sample_count_ = std::min(sample_count_ + 1, kMeanWindow);
+  mean_handler_time_ += (handler_time - mean_handler_time_) / sample_count_;
+  // By Little's law, the call's share of a worker is its time at the client divided by `depth`.
+  const Duration idle_time =
+      Scale(services_.now - delivery.time, 1 / delivery.depth) - handler_time;
+  mean_idle_time_ += (idle_time - mean_idle_time_) / (4 * kMeanWindow);
+}
+
+void WorkerPool::HandleDeferral(uint64_t call_id) {
+  const auto found = deliveries_.find(call_id);
+  if (!found->second.holds_worker) return;
+  Delivery& delivery = found->second;
+  // The client does not report the run time of such a handler, which is mostly that of the
+  // exchange.
+  const Duration time = Scale(services_.now - delivery.time, 1 / delivery.depth);
+  mean_answer_delay_ += (time / 2 - mean_answer_delay_) / kMeanWindow;
+  ReleaseWorker(delivery, time, delivery.call != nullptr);
+  if (delivery.call == nullptr) deliveries_.erase(found);
+}
+
+Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
+  const auto found = deliveries_.find(answer.call_id);
+  Delivery& delivery = found->second;
+  Call* const call = delivery.call;
+  const Time start_time = std::clamp(answer.start_time, delivery.time, services_.now);
+  const Time end_time = std::clamp(answer.end_time, start_time, services_.now);
+  if (call != nullptr) call->handler_time_us = (end_time - start_time) / 1us;
+  if (delivery.holds_worker) {
+    mean_answer_delay_ += (services_.now - end_time - mean_answer_delay_) / kMeanWindow;
+    ReleaseWorker(delivery, end_time - start_time, call != nullptr && answer.result);
+  }
+  deliveries_.erase(found);
+  return call;
+}
+
+void WorkerPool::ListBusyTimes(std::vector<Duration>& busy_times) const {
+  busy_times.clear();
+  Duration lookahead_work{};
+  for (const auto& [call_id, delivery] : deliveries_) {
+    if (!delivery.holds_worker || delivery.registration->is_retired) continue;
+    const Duration age = services_.now - delivery.time;
+    const Duration time = std::max(delivery.expected_time - age, Scale(age, kOverrunShare));
+    if (busy_times.size() < worker_count_) {
+      busy_times.push_back(time);
+    } else {
+      lookahead_work += delivery.expected_time;
+    }
+  }
+  busy_times.resize(worker_count_);
+  for (Duration& time : busy_times) time += lookahead_work / worker_count_;
+  std::ranges::sort(busy_times);
+}
+
+HandlerTimePrediction WorkerPool::Predict(const Call& call) const {
+  HandlerTimePrediction prediction = model_.Predict(call.cost, call.timeout);
+  const Duration idle_time = std::max(mean_idle_time_, Duration::zero());
+  prediction.mean += idle_time;
+  prediction.high += idle_time;
+  return prediction;
+}
+
+void WorkerPool::FillReport(ServiceReport& report) const {
+  report.process_count = registrations_.size();
+  report.worker_count = worker_count_;
+  for (const Registration& registration : registrations_) {
+    report.running_count += std::min(registration.held_count, registration.worker_count);
+    report.queued_count += registration.held_count;
+  }
+  report.queued_count -= report.running_count;
+  report.mean_handler_time = mean_handler_time_;
+  report.mean_queue_time = mean_queue_time_;
+}
+
+}  // namespace coflow

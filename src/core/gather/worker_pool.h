@@ -1,0 +1,91 @@
+// The workers that local processes contribute to one service, and the calls that they hold.
+//
+// A call holds a worker from its delivery until its answer, even if it is cancelled meanwhile. If
+// handlers are so short that a worker would spend much of its time waiting for the node's next
+// call, a few calls are delivered ahead.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+
+#include "core/gather/call.h"
+#include "core/port/user_loads.h"
+
+namespace coflow {
+
+class WorkerPool {
+ public:
+  WorkerPool(NodeServices& services, UserLoads& user_loads)
+      : services_(services), user_loads_(user_loads) {}
+
+  void Register(RequestHandle handle, ServeRequest request);
+  // The registration gets no further call. Returns false if it was retired already.
+  bool Retire(RequestHandle handle);
+  // Requires a retired registration. Returns the calls that it has not answered.
+  std::vector<Call*> Unregister(RequestHandle handle);
+
+  // These two are false once a delivery would have to wait.
+  [[nodiscard]] bool CanDeliver() const;
+  [[nodiscard]] bool HasSpareWorker() const;
+  // Requires CanDeliver. `expected_time` is the call's predicted handler time.
+  void Deliver(Call& call, Duration expected_time);
+  // Tells the client, and forgets `call`.
+  void Cancel(const Call& call);
+  [[nodiscard]] bool HasDelivered(ClientId client, uint64_t call_id) const;
+  // These two require HasDelivered. The second returns the call, or null if it is cancelled.
+  void HandleDeferral(uint64_t call_id);
+  Call* HandleAnswer(const AnswerRequest& answer);
+
+  // The time until each worker is expected to be free, ascending.
+  void ListBusyTimes(std::vector<Duration>& busy_times) const;
+  // The times include what a worker loses between two calls.
+  [[nodiscard]] HandlerTimePrediction Predict(const Call& call) const;
+
+  [[nodiscard]] bool HasRegistrations() const { return !registrations_.empty(); }
+  // Of the newest registration that is not retired; null if there is none.
+  [[nodiscard]] const ServeOptions* FindOptions() const;
+  // Not counting retired registrations.
+  [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
+  void FillReport(ServiceReport& report) const;
+
+ private:
+  struct Registration {
+    RequestHandle handle;
+    ServeOptions options;  // With sorted `allowed_uids`.
+    uint32_t worker_count = 0;
+    uint32_t held_count = 0;  // The delivered calls that hold a worker or wait for one.
+    bool is_retired = false;
+  };
+  struct Delivery {
+    Call* call;  // Null once it is cancelled.
+    Registration* registration;
+    Time time;
+    Duration expected_time;
+    HandlerCost cost;
+    Duration timeout;
+    uint32_t uid;
+    // The calls that the registration held with this one, for each of its workers; at least 1.
+    double depth;
+    bool holds_worker = true;
+  };
+
+  [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
+  void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
+
+  NodeServices& services_;
+  UserLoads& user_loads_;
+  std::list<Registration> registrations_;           // From the oldest to the newest.
+  absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
+  HandlerTimeModel model_;
+  uint32_t worker_count_ = 0;
+  uint32_t held_count_ = 0;
+  // Moving averages over recent calls.
+  int sample_count_ = 0;
+  Duration mean_handler_time_{};
+  Duration mean_queue_time_{};
+  Duration mean_answer_delay_{};  // From a handler's answer to its arrival at the node.
+  Duration mean_idle_time_{};     // How much longer than its handler a call occupies a worker.
+};
+
+}  // namespace coflow

@@ -1,0 +1,165 @@
+#include "core/gather/worker_queue.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/spec.h"
+#include "core/gather/cost_estimate.h"
+
+namespace coflow {
+namespace {
+
+// A plan covers the calls with the earliest deadlines, up to this count.
+constexpr size_t kMaxPlannedCallCount = 1024;
+// With this interval for each call, planning takes at most a few percent of a core.
+constexpr Duration kPlanIntervalPerCall = 2us;
+constexpr Duration kMinWorkerPlanExpiry = 500us;
+// Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
+constexpr double kMinWaitShare = 0.7;
+// An older gather has probably run more of its calls on other hosts. Its remaining work is taken to
+// fall with this power of the time that it has left.
+constexpr double kRemainingWorkExponent = 0.25;
+// A plan leaves this time for the reply to reach the caller.
+constexpr Duration kReplyAllowance = 500us;
+
+}  // namespace
+
+void WorkerQueue::Insert(Call& call) {
+  Remove(call);
+  const HandlerTimePrediction time = pool_.Predict(call);
+  Position position{Tier::kDeadline, call.deadline.time_since_epoch().count(), call.call_id};
+  if (HasDemotedPriority(call.status) || call.spare_reason != SpareReason::kNone) {
+    position.tier = Tier::kSpare;
+    position.order = time.mean.count() * call.spec.flow_count / call.spec.weight;
+  } else if (call.cost.source == CostSource::kUnknown &&
+             IsSampleCall(call.key.first, call.key.second, call.spec.flow_count)) {
+    position.tier = Tier::kSample;
+  }
+  // The lead demotes a gather that is still pending when the guard begins.
+  const Time latest_start = std::max(
+      call.deadline - std::max(time.high, GetMinRiskGuard(call.timeout)) - kReplyAllowance,
+      call.arrival_time + Scale(call.deadline - call.arrival_time - time.mean, kMinWaitShare));
+  entries_.emplace(position, Entry{&call, time, latest_start});
+  positions_.emplace(call.call_id, position);
+  newest_call_id_ = std::max(newest_call_id_, call.call_id);
+  is_plan_due_ |= position.tier != Tier::kSpare;
+}
+
+void WorkerQueue::Remove(const Call& call) {
+  if (const auto node = positions_.extract(call.call_id)) entries_.erase(node.mapped());
+}
+
+std::vector<Call*> WorkerQueue::TakeCalls() {
+  std::vector<Call*> calls;
+  for (const auto& [position, entry] : std::exchange(entries_, {})) calls.push_back(entry.call);
+  positions_.clear();
+  return calls;
+}
+
+void WorkerQueue::Poll(std::vector<CallRejection>& rejections) {
+  DeliverCalls(rejections);
+  newest_polled_call_id_ = newest_call_id_;
+  if (entries_.empty() || entries_.begin()->first.tier == Tier::kSpare) {
+    is_plan_due_ = false;
+    plan_timer_.Stop();
+  } else if (is_plan_due_ && services_.now < next_plan_time_) {
+    plan_timer_.SetIfEarlier(next_plan_time_);
+  } else if (std::exchange(is_plan_due_, false)) {
+    Plan(rejections);
+  }
+}
+
+void WorkerQueue::Reject(Call& call, std::vector<CoflowId> competitors,
+                         std::vector<CallRejection>& rejections) {
+  call.spare_reason = SpareReason::kRejected;
+  ++services_.metrics.calls_rejected;
+  rejections.push_back({&call, std::move(competitors)});
+}
+
+void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
+  while (!entries_.empty() && pool_.CanDeliver()) {
+    const auto [position, entry] = *entries_.begin();
+    if (position.tier == Tier::kSpare && !pool_.HasSpareWorker()) return;
+    Call& call = *entry.call;
+    Remove(call);
+    // A call that finds a free worker always starts, so a wrong prediction corrects itself.
+    if (call.call_id > newest_polled_call_id_ || services_.now + entry.time.low < call.deadline) {
+      pool_.Deliver(call, entry.time.mean);
+      continue;
+    }
+    call.service = nullptr;
+    if (position.tier != Tier::kSpare) Reject(call, {}, rejections);
+  }
+}
+
+// The workers are planned as one resource that is `worker_count` times as fast. A call fits if the
+// workers can do the work ahead of it before its latest start.
+void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
+  const Time now = services_.now;
+  const auto worker_count = static_cast<int64_t>(pool_.GetWorkerCount());
+  pool_.ListBusyTimes(busy_times_);
+  busy_time_sums_.assign(busy_times_.size() + 1, {});
+  std::partial_sum(busy_times_.begin(), busy_times_.end(), busy_time_sums_.begin() + 1);
+  const auto compute_free_time = [&](Duration horizon) {
+    const auto free_count = std::ranges::lower_bound(busy_times_, horizon) - busy_times_.begin();
+    return (free_count * horizon - busy_time_sums_[free_count]) / worker_count;
+  };
+  user_loads_.Decay();
+  jobs_.clear();
+  planned_calls_.clear();
+  for (const auto& [position, entry] : entries_) {
+    if (position.tier == Tier::kSpare || jobs_.size() == kMaxPlannedCallCount) break;
+    const Call& call = *entry.call;
+    const Duration work = entry.time.mean / worker_count;
+    const double remaining_share = std::max(1.0 * (call.deadline - now) / call.timeout, 1e-3);
+    jobs_.push_back(
+        {.work = work,
+         .time_left = compute_free_time(entry.latest_start - now) + work,
+         .weight = call.spec.weight /
+                   (call.spec.flow_count * std::pow(remaining_share, kRemainingWorkExponent)),
+         .is_evictable = call.status == Status::kPending,
+         .user = &user_loads_.GetUser(call.spec.owner_uid)});
+    planned_calls_.push_back(entry.call);
+  }
+  RunMooreHodgson(jobs_);
+
+  Duration finish{};
+  Duration min_slack = Duration::max();
+  std::optional<std::pair<uint32_t, std::vector<CoflowId>>> competitors;
+  for (size_t index = 0; index < jobs_.size(); ++index) {
+    const DeadlineJob& job = jobs_[index];
+    Call& call = *planned_calls_[index];
+    if (!job.is_rejected) {
+      finish += job.work;
+      min_slack = std::min(min_slack, job.time_left - finish);
+      continue;
+    }
+    const uint32_t uid = call.spec.owner_uid;
+    if (!competitors || competitors->first != uid) competitors.emplace(uid, ListCompetitors(uid));
+    Reject(call, competitors->second, rejections);
+    Insert(call);
+  }
+  next_plan_time_ = now + kPlanIntervalPerCall * (jobs_.size() + busy_times_.size());
+  // Even if the workers make no progress, the calls fit until then.
+  plan_timer_.Set(now + std::clamp<Duration>(min_slack, kMinWorkerPlanExpiry, 1s));
+}
+
+std::vector<CoflowId> WorkerQueue::ListCompetitors(uint32_t uid) const {
+  std::vector<std::pair<Duration, CoflowId>> kept;
+  for (size_t index = 0; index < jobs_.size(); ++index) {
+    const CoflowSpec& spec = planned_calls_[index]->spec;
+    if (!jobs_[index].is_rejected && spec.owner_uid == uid) {
+      kept.emplace_back(jobs_[index].work * spec.flow_count, spec.id);
+    }
+  }
+  std::ranges::sort(kept, std::greater());
+  std::vector<CoflowId> competitors;
+  for (const auto& [work, id] : kept) {
+    if (competitors.size() < 3 && std::ranges::count(competitors, id) == 0) {
+      competitors.push_back(id);
+    }
+  }
+  return competitors;
+}
+
+}  // namespace coflow
