@@ -39,7 +39,7 @@ uint64_t Recorder::ImportStamps(HostId host, const std::vector<StampLog>& logs, 
       Stamp stamp;
       if (std::sscanf(line.c_str(), "%" SCNd64 ",%u,%" SCNx64 ",%" SCNu64 ",%" SCNu16, &time_ns,
                       &kind, &stamp.key, &stamp.value, &stamp.destination) != 5 ||
-          Time(Duration(time_ns)) < origin || kind > static_cast<unsigned>(StampKind::kId)) {
+          Time(Duration(time_ns)) < origin || kind > static_cast<unsigned>(StampKind::kArrival)) {
         continue;
       }
       stamp.kind = static_cast<StampKind>(kind);

@@ -238,6 +238,7 @@ class SimCommand final : public Command {
   std::map<std::string, FaultMix> fault_mixes_{{"standard", FaultMix::kStandard},
                                                {"power-loss", FaultMix::kPowerLoss},
                                                {"long-outages", FaultMix::kLongOutages},
+                                               {"membership", FaultMix::kMembership},
                                                {"many-disks", FaultMix::kManyDisks}};
   std::string fault_mix_name_ = "standard";
   std::optional<unsigned> thread_count_;

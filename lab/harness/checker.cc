@@ -6,6 +6,8 @@
 #include <bit>
 #include <set>
 
+#include "net/port.h"
+
 namespace coflow {
 namespace {
 
@@ -178,6 +180,12 @@ class Checker {
   // Even then the read must fail with an error.
   void CheckFailedRead(const FailedRead& read) {
     if (!IsAcknowledged(read.coflow)) return;
+    if (read.is_not_found) {
+      return AddViolation("P1/false-release", read.coflow,
+                          fmt::format("Read on host {} got not_found at {:.6f} s, but no job had "
+                                      "released its flows",
+                                      read.host, ToSeconds(read.time)));
+    }
     for (FlowId id = 0; !read.status && id < trace_.coflows[read.coflow].flow_count; ++id) {
       if (read.flow_id.value_or(id) != id || !HasLostBothCopies(read, id)) continue;
       ++result_.exempt_read_failure_count;
@@ -205,7 +213,8 @@ class Checker {
                     ToMilliseconds(notice.stall)));
   }
 
-  // The queue of payload depends only on the priority and on the class, query or bulk.
+  // The queue of payload depends only on the priority and on the class, and the DSCP that reaches
+  // the receiver must be that of a queue that a sender chose.
   void CheckQueues(CoflowIndex coflow) {
     const CoflowRecord& record = summary_.coflows[coflow];
     if (std::popcount(record.normal_queues) > 1 || std::popcount(record.demoted_queues) > 1) {
@@ -213,6 +222,16 @@ class Checker {
                    fmt::format("payload used the queue mask {:#010b} when normal and {:#010b} when "
                                "demoted",
                                record.normal_queues, record.demoted_queues));
+    }
+    uint64_t expected_dscps = 0;
+    for (uint8_t queue = 0; queue < kQueueCount; ++queue) {
+      if (((record.normal_queues | record.demoted_queues) >> queue & 1) != 0)
+        expected_dscps |= uint64_t{1} << ConvertQueueToDscp(queue);
+    }
+    if (const uint64_t other_dscps = record.arrived_dscps & ~expected_dscps; other_dscps != 0) {
+      AddViolation("P3/wrong-dscp", coflow,
+                   fmt::format("payload arrived with DSCP {}, whose queue no sender chose",
+                               std::countr_zero(other_dscps)));
     }
   }
 

@@ -15,21 +15,13 @@ namespace {
 constexpr std::string_view kHeaderPrefix = "# coflow-history 2 ";
 constexpr std::string_view kColumnLine =
     "time_ns,event,host,coflow,value,status,error,flags,detail";
-constexpr auto kEventNames = std::to_array<std::string_view>({"open",          "gather",
-                                                              "watch",         "update",
-                                                              "send",          "send_result",
-                                                              "handler_reply", "delivery",
-                                                              "handler_run",   "read",
-                                                              "read_result",   "gather_result",
-                                                              "release",       "release_result",
-                                                              "get_status",    "status_result",
-                                                              "cancel",        "cancel_result",
-                                                              "move",          "move_result",
-                                                              "client_stop",   "key",
-                                                              "normal_stamp",  "demoted_stamp",
-                                                              "copy_stamp",    "daemon_stop",
-                                                              "stall",         "fault",
-                                                              "heal"});
+constexpr auto kEventNames = std::to_array<std::string_view>(
+    {"open",          "gather",        "watch",         "update",         "send",
+     "send_result",   "handler_reply", "delivery",      "handler_run",    "read",
+     "read_result",   "gather_result", "release",       "release_result", "get_status",
+     "status_result", "cancel",        "cancel_result", "move",           "move_result",
+     "client_stop",   "key",           "normal_stamp",  "demoted_stamp",  "copy_stamp",
+     "arrival_stamp", "daemon_stop",   "stall",         "fault",          "heal"});
 static_assert(kEventNames.size() == static_cast<size_t>(EventKind::kHeal) + 1);
 
 template <typename Enum>
@@ -119,7 +111,7 @@ void EventSink::RecordHeal(Duration time, const Fault& fault) {
 
 void EventSink::RecordStamp(Duration time, HostId host, const Stamp& stamp) {
   constexpr std::array kKinds{EventKind::kNormalStamp, EventKind::kDemotedStamp,
-                              EventKind::kCopyStamp, EventKind::kKey};
+                              EventKind::kCopyStamp, EventKind::kKey, EventKind::kArrivalStamp};
   Record({.time = time,
           .kind = kKinds.at(static_cast<size_t>(stamp.kind)),
           .host = stamp.kind == StampKind::kCopy ? stamp.destination : host,

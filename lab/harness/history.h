@@ -40,7 +40,8 @@ enum class EventKind : uint8_t {
   // `coflow`.
   kNormalStamp,
   kDemotedStamp,
-  kCopyStamp,   // `host` is the destination of the copy.
+  kCopyStamp,  // `host` is the destination of the copy.
+  kArrivalStamp,
   kDaemonStop,  // The daemon died. Must be in order with the host's stamps.
   kStall,       // The whole job on `host` (kUnknownHost: all) was stopped for `value` ns.
   kFault,       // `value`: the FaultKind. One event for each host of the fault.

@@ -100,6 +100,7 @@ void Ledger::Record(const Event& event) {
     case EventKind::kNormalStamp:
     case EventKind::kDemotedStamp:
     case EventKind::kCopyStamp:
+    case EventKind::kArrivalStamp:
       return RecordStampEvent(event);
     case EventKind::kDaemonStop:
       return stamps_.EndIncarnation(event.host);
@@ -208,7 +209,8 @@ void Ledger::RecordReadResult(const Event& event) {
   }
   if (CheckBytes(event) || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
   if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
-  summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, event.status});
+  summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, event.status,
+                                   event.error == ErrorCode::kNotFound});
 }
 
 void Ledger::RecordDelivery(const Event& event) {
@@ -253,7 +255,9 @@ void Ledger::RecordStampEvent(Event event) {
   const auto index = coflow_indices_.find(event.detail);
   if (index == coflow_indices_.end()) return;
   event.coflow = index->second;
-  event.kind == EventKind::kCopyStamp ? RecordCopyHolder(event) : stamps_.RecordStamp(event);
+  if (event.kind == EventKind::kCopyStamp) return RecordCopyHolder(event);
+  if (event.kind != EventKind::kArrivalStamp) return stamps_.RecordStamp(event);
+  summary_.coflows[event.coflow].arrived_dscps |= uint64_t{1} << (event.value % 64);
 }
 
 void Ledger::RecordFaultEvent(const Event& event) {

@@ -96,6 +96,7 @@ void CoflowRecord::Merge(const CoflowRecord& other) {
   KeepEarliest(first_direct_watch, other.first_direct_watch);
   normal_queues |= other.normal_queues;
   demoted_queues |= other.demoted_queues;
+  arrived_dscps |= other.arrived_dscps;
   KeepEarliest(first_demoted_stamp, other.first_demoted_stamp);
   for (const Interval interval : other.normal_intervals) AddNormalInterval(interval);
 }

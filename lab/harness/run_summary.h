@@ -64,6 +64,7 @@ struct CoflowRecord {
   std::optional<Duration> first_direct_watch;
   QueueSet normal_queues = 0;  // The queues that carried payload.
   QueueSet demoted_queues = 0;
+  uint64_t arrived_dscps = 0;  // A bit for each DSCP with which payload reached a receiver.
   std::optional<Duration> first_demoted_stamp;
   std::vector<Interval> normal_intervals;  // When a sender stamped normal; none contains another.
 
@@ -73,7 +74,7 @@ struct CoflowRecord {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(observations, verified_receiver_count, last_read_time, lead, first_direct_watch,
-          normal_queues, demoted_queues, first_demoted_stamp, normal_intervals);
+          normal_queues, demoted_queues, arrived_dscps, first_demoted_stamp, normal_intervals);
   }
 };
 
@@ -96,10 +97,11 @@ struct FailedRead {
   Duration time{};
   std::optional<FlowId> flow_id;  // Absent: the job read all the flows of its host.
   std::optional<Status> status;   // Absent after an error, or with allow_unknown_status.
+  bool is_not_found = false;      // The error says that the flows were released.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, host, time, flow_id, status);
+    codec(coflow, host, time, flow_id, status, is_not_found);
   }
 };
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "sim/frame_format.h"
+#include "sim/membership_operator.h"
 #include "sim/scripted_gather_job.h"
 #include "sim/scripted_job.h"
 #include "sim/seed_runner.h"
@@ -55,7 +56,8 @@ class SeedRun final : private EventSink {
         scripted_job_(cluster_, scenario_, checked_trace_, *this),
         gather_job_(cluster_, scenario_, checked_trace_, *this),
         ledger_(checked_trace_),
-        injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_, &gather_job_}) {
+        injector_(cluster_, scenario_.faults, *this, {&trace_job_, &scripted_job_, &gather_job_}),
+        membership_operator_(cluster_, scenario_) {
     cluster_.GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
       InspectDatagram(datagram);
       return true;
@@ -70,7 +72,7 @@ class SeedRun final : private EventSink {
     LogScenario();
     cluster_.RunFor(scenario_.last_heal);
     Violations violations;
-    if (RunUntilIdle() && RunAudit()) {
+    if (RunUntilIdle(scenario_.last_heal + Scenario::kCompletionTimeout) && RunAudit()) {
       violations = CheckTablesDrain();
     } else {
       violations.Add("P4/unfinished", "the jobs did not finish their steps");
@@ -96,6 +98,7 @@ class SeedRun final : private EventSink {
       report.complete_count += (coflow.observations & kSawComplete) != 0;
     }
     report.violations.Merge(violations);
+    report.violations.Merge(membership_operator_.GetViolations());
     for (const std::string& error : injector_.GetStartErrors()) {
       report.violations.Add("progress", error);
     }
@@ -118,21 +121,17 @@ class SeedRun final : private EventSink {
   }
 
   void ScheduleDrain(HostId id, Duration time, bool is_draining) {
-    cluster_.GetQueue().Schedule(Time(time), [&host = cluster_.GetHost(id), is_draining] {
-      if (host.IsRunning()) host.GetNode().SetDraining(is_draining);
-    });
+    cluster_.GetQueue().Schedule(
+        Time(time), [&host = cluster_.GetHost(id), is_draining] { host.SetDraining(is_draining); });
   }
 
-  // Returns false if a request does not end.
-  bool RunUntilIdle() {
+  // Returns false if a request of a coflow that starts by `time` does not end.
+  bool RunUntilIdle(Duration time) {
     // Old disks can revive a finish_late coflow, which then waits copy_retention for its flows.
     const Duration revival_time =
         scenario_.fault_mix == FaultMix::kManyDisks ? scenario_.cluster.node.copy_retention : 0s;
     return cluster_.RunUntil(
-        [&] {
-          return trace_job_.IsIdle() && gather_job_.IsIdle() &&
-                 scripted_job_.IsIdle(scenario_.audit_time);
-        },
+        [&] { return trace_job_.IsIdle() && gather_job_.IsIdle() && scripted_job_.IsIdle(time); },
         Scenario::kCompletionTimeout + revival_time);
   }
 
@@ -140,7 +139,7 @@ class SeedRun final : private EventSink {
     cluster_.RunFor(std::max<Duration>(0s, Time(scenario_.audit_time) - cluster_.GetTime()));
     Log("the audit starts");
     scripted_job_.StartAudit();
-    return RunUntilIdle();
+    return RunUntilIdle(scenario_.audit_time);
   }
 
   void Log(std::string_view text) {
@@ -156,6 +155,11 @@ class SeedRun final : private EventSink {
         options.host_count, options.fabric.link_mbps, options.fabric.rtt / 1us,
         options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes,
         options.node.max_coflow_count, options.max_clock_skew, scenario_.repair_time / 1ms));
+    for (const MembershipChange& change : scenario_.membership_changes) {
+      constexpr std::array kVerbs{"add", "remove", "drain and remove"};
+      Log(fmt::format("at {} ms: {} hosts {}", change.time / 1ms,
+                      kVerbs.at(static_cast<size_t>(change.kind)), fmt::join(change.hosts, ", ")));
+    }
   }
 
   void LogGauges() {
@@ -217,6 +221,7 @@ class SeedRun final : private EventSink {
     cluster_.RunFor(Time(scenario_.scripted_coflows.back().start) - cluster_.GetTime());
     cluster_.RunFor(2 * (node.copy_retention + node.retry_period));
     for (uint32_t id = 0; id < scenario_.trace.host_count; ++id) {
+      if (!cluster_.GetOptions().node.membership->Contains(id)) continue;
       SimulatedHost& host = cluster_.GetHost(id);
       const NodeMetrics metrics = host.GetMetrics();
       const StoreMetrics store = host.GetDiskStore()->GetMetrics();
@@ -265,6 +270,7 @@ class SeedRun final : private EventSink {
   ScriptedGatherJob gather_job_;
   Ledger ledger_;
   SimulatedFaultInjector injector_;
+  MembershipOperator membership_operator_;
 };
 
 }  // namespace

@@ -41,8 +41,19 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
 }
 
 void SimulatedCluster::SetMemberCount(size_t member_count) {
-  options_.node.membership = std::make_shared<Membership>(
-      Membership{std::vector(member_count, options_.fabric.link_mbps)});
+  SetMembership({std::vector(member_count, options_.fabric.link_mbps)});
+}
+
+void SimulatedCluster::SetMembers(const std::vector<HostId>& hosts, bool is_member) {
+  Membership membership = *options_.node.membership;
+  membership.link_mbps.resize(options_.host_count);
+  for (const HostId host : hosts)
+    membership.link_mbps[host] = is_member ? options_.fabric.link_mbps : 0;
+  SetMembership(std::move(membership));
+}
+
+void SimulatedCluster::SetMembership(Membership membership) {
+  options_.node.membership = std::make_shared<Membership>(std::move(membership));
   for (SimulatedHost& host : hosts_) {
     if (!host.IsRunning()) continue;
     host.GetNode().SetMembership(host.GetLocalTime(), options_.node.membership);

@@ -38,6 +38,8 @@ class SimulatedCluster {
 
   // Makes the first `member_count` hosts the cluster, as a reload of the cluster file does.
   void SetMemberCount(size_t member_count);
+  // Adds `hosts` to the cluster, or removes them, in the same way.
+  void SetMembers(const std::vector<HostId>& hosts, bool is_member);
 
   void RunFor(Duration duration);
   // Tests `condition` after each event. Returns false if `timeout` passes first.
@@ -47,6 +49,8 @@ class SimulatedCluster {
   }
 
  private:
+  void SetMembership(Membership membership);
+
   SimulatedClusterOptions options_;
   size_t shard_count_;
   EventQueue queue_;

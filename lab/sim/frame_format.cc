@@ -34,6 +34,9 @@ class TextEncoder {
                     GetName(field.miss_reason), field.finished_late ? ",finished_late" : "",
                     field.is_lead_lost ? ",lead_lost" : "", field.is_unknown ? ",unknown" : "");
   }
+  void Put(const Voters& field) {
+    text_ += fmt::format("[{}|{}]", fmt::join(field.witnesses, ","), fmt::join(field.spares, ","));
+  }
   template <typename T>
   void Put(const std::vector<T>& field) {
     text_ += fmt::format("[{}]", field.size());

@@ -192,6 +192,12 @@ void SimulatedHost::Resume() {
   Wake();
 }
 
+void SimulatedHost::SetDraining(bool is_draining) {
+  if (!node_) return;
+  node_->SetDraining(is_draining);
+  Wake();
+}
+
 void SimulatedHost::Wake() { wake_alarm_.SetIfEarlier(next_poll_time_); }
 
 NodeMetrics SimulatedHost::GetMetrics() const {
@@ -251,7 +257,8 @@ void SimulatedHost::RunDaemon() {
     ChargeCpuTime(*datagram);
     socket_buffer_bytes_ -= GetWireBytes(*datagram);
     if (options_.on_stamp)
-      stamp_decoder_.DecodeReceived(queue_.GetTime(), datagram->GetPlaintext());
+      stamp_decoder_.DecodeReceived(queue_.GetTime(), ConvertQueueToDscp(datagram->queue),
+                                    datagram->GetPlaintext());
     node_->NoteSocketDelay(now, queue_.GetTime() - datagram->arrival_time);
     node_->HandleDatagram(now, {datagram->source, datagram->boot_id, datagram->sequence},
                           datagram->GetPlaintext());

@@ -53,6 +53,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Result<> Start();
   void Pause() { is_paused_ = true; }
   void Resume();
+  // As `coflow drain` and `coflow undrain`. No effect unless the daemon runs.
+  void SetDraining(bool is_draining);
   // Polls the node soon; call it after changing the node or the disk directly.
   void Wake();
 

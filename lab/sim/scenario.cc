@@ -1,10 +1,12 @@
 #include "sim/scenario.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "harness/fault_timeline.h"
 #include "harness/random.h"
+#include "sim/membership_phase.h"
 
 namespace coflow {
 namespace {
@@ -45,7 +47,8 @@ class ScenarioGenerator {
     for (ScriptedCoflow& coflow : scenario_.scripted_coflows) DrawSourcesAndReleases(coflow);
     SetRepairTime();
     scenario_.audit_time = scenario_.last_heal + Scenario::kCompletionTimeout;
-    if (DrawChance(0.3)) DrawLossSequence();
+    const bool changes_membership = scenario_.fault_mix == FaultMix::kMembership;
+    if (!changes_membership && DrawChance(0.3)) DrawLossSequence();
     scenario_.audit_time += DrawDuration(1ms, 60s);
     AddRecoveryCoflow(scenario_.audit_time + kTableRecoveryTime, 5s);
     for (uint64_t count = sampler_.DrawIndex(kMaxGatherCount); count > 0; --count) DrawGather();
@@ -58,6 +61,7 @@ class ScenarioGenerator {
       if (coflow.options.timeout > kBulkTimeout && !coflow.options.finish_late && DrawChance(0.4))
         DrawMove(coflow);
     }
+    if (changes_membership) AddMembershipPhase();
     return std::move(scenario_);
   }
 
@@ -388,17 +392,34 @@ class ScenarioGenerator {
     return scenario_.cluster.node.max_coflow_count < NodeOptions{}.max_coflow_count;
   }
 
-  // A small flow between every pair of hosts.
+  void AddMembershipPhase() {
+    const Duration earlier_audit_time = scenario_.audit_time;
+    ScriptedCoflow last_coflow = std::move(scenario_.scripted_coflows.back());
+    scenario_.scripted_coflows.pop_back();
+    for (const ProgressCheck& check : DrawMembershipPhase(scenario_, sampler_)) {
+      if (!HasSmallTables())
+        AddAllToAllCoflow(check.time, Scenario::kProgressCheckTimeout, check.hosts);
+    }
+    last_coflow.start += scenario_.audit_time - earlier_audit_time;
+    scenario_.scripted_coflows.push_back(std::move(last_coflow));
+  }
+
   void AddRecoveryCoflow(Duration start, Duration timeout) {
+    std::vector<HostId> hosts(scenario_.cluster.host_count);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    AddAllToAllCoflow(start, timeout, hosts);
+  }
+
+  // A small flow between every pair of `hosts`.
+  void AddAllToAllCoflow(Duration start, Duration timeout, const std::vector<HostId>& hosts) {
     ScriptedCoflow& coflow = AddScriptedCoflow(start, timeout);
-    const auto host_count = static_cast<HostId>(scenario_.cluster.host_count);
     coflow.must_complete = true;
     coflow.options.weight = kMaxWeight;
-    coflow.lead = DrawHost();
+    coflow.lead = hosts[sampler_.DrawIndex(hosts.size())];
     coflow.steps.push_back({.action = Action::kOpen, .host = coflow.lead});
-    for (HostId receiver = 0; receiver < host_count; ++receiver) {
+    for (const HostId receiver : hosts) {
       coflow.steps.push_back({.action = Action::kRead, .host = receiver});
-      for (HostId sender = 0; sender < host_count; ++sender) {
+      for (const HostId sender : hosts) {
         const FlowId id = coflow.options.flows.size();
         coflow.options.flows.push_back({id, receiver, sender});
         coflow.steps.push_back({Action::kSend, sender, 0s, id, DrawContent(2000)});

@@ -47,6 +47,19 @@ struct Drain {
   Duration end{};
 };
 
+struct MembershipChange {
+  enum class Kind : uint8_t {
+    kAdd,             // All of `hosts` at once.
+    kRemove,          // They are stopped, and deleted from the cluster file.
+    kDrainAndRemove,  // One after the other, each as soon as its drain has ended.
+  };
+  static constexpr Duration kDrainTimeout = std::chrono::seconds(30);
+
+  Kind kind = Kind::kAdd;
+  Duration time{};
+  std::vector<HostId> hosts;
+};
+
 enum class FaultMix : uint8_t {
   kStandard,  // Every kind of fault, within the fault model.
   // Disks are slow, and all hosts lose power at once, again and again. No copy in memory survives,
@@ -58,6 +71,8 @@ enum class FaultMix : uint8_t {
   // Some faults last up to 100 s, which is longer than the protocol's timeouts. Some clusters have
   // only two hosts.
   kLongOutages,
+  // The standard faults, and then those of membership_phase.h.
+  kMembership,
 };
 
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,
@@ -65,6 +80,8 @@ enum class FaultMix : uint8_t {
 struct Scenario {
   // Each request of a phase must end within this time after the phase's faults.
   static constexpr Duration kCompletionTimeout = std::chrono::seconds(50);
+  // Of a coflow that must complete while hosts are lost.
+  static constexpr Duration kProgressCheckTimeout = std::chrono::seconds(10);
 
   SimulatedClusterOptions cluster;
   Trace trace;
@@ -73,6 +90,8 @@ struct Scenario {
   FaultMix fault_mix = FaultMix::kStandard;
   std::vector<Fault> faults;
   std::vector<Drain> drains;
+  std::vector<HostId> initially_absent_hosts;  // Not in the cluster file.
+  std::vector<MembershipChange> membership_changes;
   Duration last_heal{};  // Of the first phase.
   Duration audit_time{};
   Duration repair_time{};  // The limit for rebuilding a lost copy.

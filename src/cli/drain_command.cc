@@ -18,18 +18,23 @@ struct HeldWork {
   uint64_t inbound_coflows = 0;
   uint64_t outbound_coflows = 0;
   uint64_t stored_bytes = 0;
+  uint64_t witnessed_hosts = 0;
+  uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
 
-  [[nodiscard]] uint64_t CountCoflows() const {
-    return running_lead_coflows + inbound_coflows + outbound_coflows;
+  [[nodiscard]] uint64_t CountItems() const {
+    return running_lead_coflows + inbound_coflows + outbound_coflows + witnessed_hosts +
+           catching_up;
   }
   [[nodiscard]] std::string Describe() const {
-    return fmt::format("leads {}, receives {} ({}), holds sent copies of {}",
+    if (catching_up != 0) return "has not caught up with its witnesses";
+    return fmt::format("leads {}, receives {} ({}), holds sent copies of {}, is a witness of {}",
                        DescribeCount(running_lead_coflows, "coflow"), inbound_coflows,
-                       FormatSize(stored_bytes), outbound_coflows);
+                       FormatSize(stored_bytes), outbound_coflows,
+                       DescribeCount(witnessed_hosts, "host"));
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, inbound_coflows,
-                                   outbound_coflows, stored_bytes)
+                                   outbound_coflows, stored_bytes, witnessed_hosts, catching_up)
 
 class DrainCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
@@ -57,14 +62,14 @@ class DrainCommand final : public DaemonCommand {
       const auto sample = ExecuteAdmin(admin, AdminCommand::kGetInfo);
       if (!sample) return tl::unexpected(sample.error());
       work = sample->at("node").get<HeldWork>();
-      if (work.CountCoflows() == 0 || Clock::now() >= deadline) break;
-      max_count = std::max(max_count, work.CountCoflows());
-      progress.Update(1 - static_cast<double>(work.CountCoflows()) / static_cast<double>(max_count),
+      if (work.CountItems() == 0 || Clock::now() >= deadline) break;
+      max_count = std::max(max_count, work.CountItems());
+      progress.Update(1 - static_cast<double>(work.CountItems()) / static_cast<double>(max_count),
                       work.Describe());
       std::this_thread::sleep_for(kPollInterval);
     }
     progress.Clear();
-    const bool is_drained = work.CountCoflows() == 0;
+    const bool is_drained = work.CountItems() == 0;
     const std::string host = info.at("host_name");
     nlohmann::json json = work;
     json.update({{"host", host}, {"is_drained", is_drained}});

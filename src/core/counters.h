@@ -54,7 +54,7 @@ namespace coflow {
   X(copies_rebuilt, "Lost second copies that receivers have rebuilt on this host") \
   X(flows_recovered, "Flows that this host lost and got back from their holders")  \
   X(flows_lost, "Requests for a lost flow whose holder had lost it too")           \
-  X(witnesses_replaced, "Changes of this host's witnesses")                        \
+  X(witnesses_replaced, "Changes of the witnesses of this or an absent host")      \
   X(copies_spilled, "Copies of sent flows written to disk")
 
 // X(name, help) for each current value of a node.
@@ -68,8 +68,9 @@ namespace coflow {
   X(unrepaired_flows, "Flows whose two copies are being checked or rebuilt")           \
   X(own_facts, "Statuses and parts of manifests that this host replicates")            \
   X(witness_facts, "Those that it stores as a witness of other hosts")                 \
+  X(witnessed_hosts, "Hosts whose facts depend on this host as a witness")             \
   X(catching_up, "1 until this host has caught up with its witnesses")                 \
-  X(lagging_witnesses, "Witnesses of this host that are silent or not up to date")     \
+  X(lagging_witnesses, "Witnesses of this or an absent host that are not up to date")  \
   X(commit_latency_ns, "Smoothed latency of a write to a majority of the witnesses")   \
   X(stored_bytes, "Bytes announced or received, and not released")                     \
   X(copy_memory_bytes, "Memory held by copies of sent flows")                          \

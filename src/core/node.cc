@@ -123,9 +123,12 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
   NodeServices& services = impl_->services;
   services.now = now;
   ++services.metrics.datagrams_received;
-  if (origin.peer == services.options.host || !services.options.membership->Contains(origin.peer) ||
-      origin.boot_id == 0) {
+  if (origin.peer == services.options.host || origin.boot_id == 0) {
     ++services.metrics.malformed_datagrams;
+    return;
+  }
+  if (!services.options.membership->Contains(origin.peer)) {
+    ++services.metrics.stale_datagrams;
     return;
   }
   impl_->ports.GetIngress().NoteDatagram(origin.peer, plaintext.size());

@@ -156,7 +156,7 @@ void Daemon::RunIteration(std::span<const epoll_event> events) {
     // The time must not precede the datagram's departure, or the time_left in a lead's answer would
     // put a watcher's deadline too late. This thread can be descheduled within a batch.
     now_ = Clock::now();
-    if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.plaintext);
+    if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
     socket_delay_ = now_ - datagram.arrival;
     node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
     node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},

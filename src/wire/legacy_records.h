@@ -1,4 +1,5 @@
-// The log records that only disk formats 1 and 2 write. core/retention/migration.h converts them.
+// The log records that only earlier disk formats write. core/retention/migration.h converts those
+// of formats 1 and 2.
 #pragma once
 
 #include "wire/facts.h"
@@ -111,6 +112,21 @@ struct RemovalRecord {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(flow_id);
+  }
+};
+
+// kReplica and kAlternateReplica, in format 3.
+struct ReplicaRecord {
+  HostId owner = 0;
+  uint64_t number = 0;
+  uint64_t epoch = 0;
+  std::vector<HostId> witnesses;
+  FactVersion watermark;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(owner, number, epoch, witnesses, watermark);
+    codec.Require(witnesses.size() <= kWitnessCount);
   }
 };
 

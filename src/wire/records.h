@@ -97,19 +97,21 @@ struct FactRecord {
 struct ReplicaRecord {
   HostId owner = 0;
   uint64_t number = 0;
+  Ballot ballot;
   WitnessSet witnesses;
   FactVersion watermark;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(owner, number, witnesses, watermark);
+    codec(owner, number, ballot, witnesses, watermark);
   }
 };
 
 // The order is the disk format: append only.
-using Record = std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord,
-                            legacy::TombstoneRecord, legacy::CopyRecord, legacy::LeadRecord,
-                            FlowListRecord, legacy::WitnessRecord, legacy::RemovalRecord,
-                            FlowBatchRecord, SpecRecord, CopyRecord, FactRecord, ReplicaRecord>;
+using Record =
+    std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
+                 legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
+                 legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
+                 legacy::ReplicaRecord, ReplicaRecord>;
 
 }  // namespace coflow

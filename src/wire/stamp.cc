@@ -37,14 +37,16 @@ void StampDecoder::DecodeSent(Time now, HostId destination, uint8_t queue, Bytes
   VisitStamps(destination, queue, plaintext, [&](const Stamp& stamp) { EmitStamp(now, stamp); });
 }
 
-void StampDecoder::DecodeReceived(Time now, Bytes plaintext) {
+void StampDecoder::DecodeReceived(Time now, uint8_t dscp, Bytes plaintext) {
   VisitStamps(kUnknownHost, kControlQueue, plaintext, [&](const Stamp& stamp) {
     if (stamp.kind == StampKind::kId) EmitStamp(now, stamp);
+    if (stamp.kind == StampKind::kNormal) EmitStamp(now, {StampKind::kArrival, stamp.key, dscp});
   });
 }
 
 void StampDecoder::EmitStamp(Time now, const Stamp& stamp) {
-  RecentStamp& recent = recent_stamps_[stamp.key % recent_stamps_.size()];
+  RecentStamp& recent =
+      recent_stamps_[(stamp.key + static_cast<size_t>(stamp.kind)) % recent_stamps_.size()];
   if (recent.stamp == stamp && now < recent.time + kStampInterval) return;
   recent = {stamp, now};
   handler_(now, stamp);

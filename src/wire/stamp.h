@@ -15,6 +15,7 @@ enum class StampKind : uint8_t {
   kDemoted,  // Payload in a queue of the demoted priority. `value` is the queue.
   kCopy,     // Bytes of a second copy of a stored flow. `value` is the flow's id.
   kId,       // Not payload: the frame shows that the coflow with this key has the id `value`.
+  kArrival,  // Payload has arrived, and `value` is the DSCP of its IP header.
 };
 
 struct Stamp {
@@ -34,8 +35,8 @@ class StampDecoder {
   explicit StampDecoder(Handler handler) : handler_(std::move(handler)) {}
 
   void DecodeSent(Time now, HostId destination, uint8_t queue, Bytes plaintext);
-  // Finds only kId stamps. The senders of a gather learn its id from its request.
-  void DecodeReceived(Time now, Bytes plaintext);
+  // Finds kArrival and kId stamps. The senders of a gather learn its id from its request.
+  void DecodeReceived(Time now, uint8_t dscp, Bytes plaintext);
 
  private:
   struct RecentStamp {
@@ -46,7 +47,7 @@ class StampDecoder {
   void EmitStamp(Time now, const Stamp& stamp);
 
   Handler handler_;
-  std::array<RecentStamp, 16> recent_stamps_{};  // Indexed by the low bits of the key.
+  std::array<RecentStamp, 16> recent_stamps_{};  // Indexed by the key and the kind.
 };
 
 }  // namespace coflow

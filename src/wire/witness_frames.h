@@ -12,6 +12,7 @@ namespace coflow {
 // A frame with one fact of this size fits the smallest path MTU.
 inline constexpr size_t kMaxFactBytes = 420;
 inline constexpr size_t kWitnessCount = 3;
+inline constexpr size_t kSpareCount = 4;
 
 // A time that survives a restart of the node, but not a reboot of the host with that clock.
 struct ClockTime {
@@ -75,36 +76,74 @@ struct Fact {
   }
 };
 
-// An owner's witnesses. The set with the highest epoch is the current one.
-struct WitnessSet {
-  uint64_t epoch = 0;
-  std::vector<HostId> hosts;
+// The hosts that vote on an owner's witness set. The witnesses also keep its facts.
+struct Voters {
+  std::vector<HostId> witnesses;
+  std::vector<HostId> spares;
+
+  bool operator==(const Voters&) const = default;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(epoch, hosts);
-    codec.Require(hosts.size() <= kWitnessCount);
+    codec(witnesses, spares);
+    codec.Require(witnesses.size() <= kWitnessCount && spares.size() <= kSpareCount);
   }
 };
 
-// Owner to any host: requests a WitnessStateFrame. With `witnesses`, the host first stores that
-// set. It then starts a session if the set includes it, and discards the owner's facts otherwise.
-struct WitnessOpenFrame {
-  uint64_t request_id = 0;
-  std::optional<WitnessSet> witnesses;
+// The set with the highest version is the current one. Version zero is no set.
+struct WitnessSet {
+  FactVersion version;
+  Voters current;
+  std::optional<Voters> next;  // During a change, which needs quorums of both.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{request_id}, witnesses);
+    codec(version, current, next);
+  }
+};
+
+// The claim of one coordinator, which is the owner or a deputy, to an epoch. A host that has stored
+// a ballot refuses every other one up to that epoch.
+struct Ballot {
+  uint64_t epoch = 0;
+  uint64_t coordinator_id = 0;  // Random.
+
+  bool operator==(const Ballot&) const = default;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(epoch, Fixed64{coordinator_id});
+  }
+};
+
+// Coordinator to any host: requests a WitnessStateFrame. Unless the epoch of `ballot` is 0, the
+// host first stores it, and `witnesses` if that set is newer than its own. Without `needs_session`,
+// a host that its set does not name as a witness then discards the owner's facts.
+struct WitnessOpenFrame {
+  HostId owner = kUnknownHost;
+  uint64_t request_id = 0;
+  Ballot ballot;
+  WitnessSet witnesses;
+  bool needs_session = false;
+  bool is_irreplaceable = false;  // The host is draining, but no other can become a witness.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(owner, Fixed64{request_id}, ballot, witnesses);
+    SerializeFlags(codec, needs_session, is_irreplaceable);
   }
 };
 
 struct WitnessStateFrame {
+  HostId owner = kUnknownHost;
   uint64_t request_id = 0;
-  bool has_store = false;  // A host without one cannot be a witness.
-  // The owner has compared this replica with its own since the witness started, so the witness's
-  // disk is not an old one.
+  bool has_store = false;  // A host without one cannot vote.
+  bool is_draining = false;
+  // A coordinator has compared this replica with its own since the witness started, so the
+  // witness's disk is not an old one.
   bool is_verified = false;
+  bool has_other_coordinator = false;  // Another host has coordinated these facts recently.
+  Ballot ballot;
   WitnessSet witnesses;
   FactVersion watermark;  // See FactTable::GetWatermark.
   uint64_t session = 0;   // 0 if the request started none.
@@ -112,13 +151,25 @@ struct WitnessStateFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    SerializeFlags(codec, has_store, is_verified);
-    codec(Fixed64{request_id}, witnesses, watermark, Fixed64{session}, clock);
+    SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator);
+    codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock);
   }
 };
 
-// Owner to witness: the changes of a session from position `first_index`, to be applied in order.
+// Witness to coordinator: requests a WitnessOpenFrame.
+struct WitnessNoticeFrame {
+  HostId owner = kUnknownHost;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(owner);
+  }
+};
+
+// Coordinator to witness: the changes of a session from position `first_index`, to be applied in
+// order.
 struct WitnessWriteFrame {
+  HostId owner = kUnknownHost;
   uint64_t session = 0;
   uint64_t first_index = 0;
   std::vector<Fact> changes;
@@ -128,17 +179,18 @@ struct WitnessWriteFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{session}, first_index, changes, watermark, sync_delay);
+    codec(owner, Fixed64{session}, first_index, changes, watermark, sync_delay);
   }
 };
 
 enum class WriteResult : uint8_t {
   kDurable,    // The changes before `index` are on disk.
   kGap,        // The change at `index` has not arrived, but a later one has.
-  kNoSession,  // The witness has restarted.
+  kNoSession,  // The witness has restarted, or has stored another ballot.
 };
 
 struct WitnessAckFrame {
+  HostId owner = kUnknownHost;
   uint64_t session = 0;
   WriteResult result = WriteResult::kDurable;
   uint64_t index = 0;
@@ -146,13 +198,14 @@ struct WitnessAckFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{session}, result, index, time);
+    codec(owner, Fixed64{session}, result, index, time);
     codec.Require(result <= WriteResult::kNoSession);
   }
 };
 
-// Owner to witness: requests the facts in [begin, end), unless they have this digest.
+// Coordinator to witness: requests the facts in [begin, end), unless they have this digest.
 struct WitnessScanFrame {
+  HostId owner = kUnknownHost;
   uint64_t session = 0;
   FactId begin;
   FactId end;
@@ -160,13 +213,15 @@ struct WitnessScanFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{session}, begin, end, Fixed64{digest});
+    codec(owner, Fixed64{session}, begin, end, Fixed64{digest});
     codec.Require(begin < end);
   }
 };
 
-// Witness to owner: all of its facts in [begin, end), which is a prefix of the requested range.
+// Witness to coordinator: all of its facts in [begin, end), which is a prefix of the requested
+// range.
 struct WitnessPageFrame {
+  HostId owner = kUnknownHost;
   uint64_t session = 0;
   FactId begin;
   FactId end;
@@ -174,25 +229,18 @@ struct WitnessPageFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{session}, begin, end, facts);
+    codec(owner, Fixed64{session}, begin, end, facts);
     codec.Require(begin < end);
   }
 };
 
-// Witness to witness, while `owner` is silent: the source's facts in [begin, end). The destination
-// acknowledges it with a frame that has no `witnesses`.
-struct WitnessRefillFrame {
-  HostId owner = kUnknownHost;
-  FactId begin;
-  FactId end;
-  std::optional<WitnessSet> witnesses;
-  std::vector<Fact> facts;
+template <typename Message>
+concept WitnessRequest = std::is_same_v<Message, WitnessOpenFrame> ||
+    std::is_same_v<Message, WitnessWriteFrame> || std::is_same_v<Message, WitnessScanFrame>;
 
-  template <typename Codec>
-  void Serialize(Codec& codec) {
-    codec(owner, begin, end, witnesses, facts);
-    codec.Require(begin < end);
-  }
-};
+template <typename Message>
+concept WitnessResponse =
+    std::is_same_v<Message, WitnessStateFrame> || std::is_same_v<Message, WitnessNoticeFrame> ||
+    std::is_same_v<Message, WitnessAckFrame> || std::is_same_v<Message, WitnessPageFrame>;
 
 }  // namespace coflow

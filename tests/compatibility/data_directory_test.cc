@@ -150,6 +150,39 @@ TEST_P(ReleasedDataDirectoryTest, ConvertedFlowsSurviveTheLossOfTheDisk) {
   ExpectUnreleasedFlows();
 }
 
+TEST_P(ReleasedDataDirectoryTest, RestoringTheDirectoryDoesNotUndoARelease) {
+  const CoflowSpec spec = LoadSpec("complete");
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{spec})), std::nullopt);
+  for (const Duration delay : {1s, 90s, 3600s}) {
+    cluster->RunFor(delay);
+    GetHost(0).Kill();
+    GetHost(0).GetFileSystem().Wipe();
+    CopyDataDirectory(GetParam(), GetHost(0).GetFileSystem());
+    ASSERT_TRUE(IsOk(GetHost(0).Start()));
+    EXPECT_NE(GetError(GetHost(0).Submit(ReadRequest{spec})), std::nullopt);
+    EXPECT_THAT(ReadFlows(0, "retried"), ElementsAre(Pair(0, 100), Pair(1, 200)));
+  }
+}
+
+TEST_P(ReleasedDataDirectoryTest, ConversionSurvivesAPowerLossAtAnyTime) {
+  for (Duration delay = 100us; delay < 10ms; delay += 100us) {
+    SetUp();
+    cluster->RunFor(delay);
+    GetHost(0).LosePower();
+    ASSERT_TRUE(IsOk(GetHost(0).Start()));
+    ExpectUnreleasedFlows();
+  }
+}
+
+TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsNotCalledReleased) {
+  for (const HostId host : {1, 2}) {
+    for (const char* name : {"sent", "complete"}) {
+      EXPECT_THAT(GetError(GetHost(host).Submit(ReadRequest{LoadSpec(name), {0}})),
+                  testing::Optional(testing::Ne(ErrorCode::kNotFound)));
+    }
+  }
+}
+
 TEST_P(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {
   const Coflow coflow = Launch(0, {.timeout = 1s, .flows = MakeFanIn(0, 1, 2)}, 100'000);
   ExpectOnTime(coflow);

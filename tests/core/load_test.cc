@@ -33,7 +33,8 @@ TEST_F(LoadTest, SlowDiskBoundsTheUnscheduledBytesThatWaitForIt) {
     Launch(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 8)}, 30'000);
     cluster->RunFor(500us);
   }
-  EXPECT_GT(GetHost(0).GetMetrics().payload_bytes_received, 63 << 20);
+  // The limit of 64 MiB includes the headers of the log records.
+  EXPECT_GT(GetHost(0).GetMetrics().payload_bytes_received, (64 << 20) - (256 << 10));
   EXPECT_LT(GetHost(0).GetMetrics().payload_bytes_received, 80 << 20);
 }
 

@@ -41,6 +41,7 @@ TEST_P(RecomputableTest, RunningCoflowSurvivesARestartOfAReceiver) {
   const Coflow coflow = LaunchShuffle();
   cluster->RunFor(3s);
   Restart(4);
+  cluster->RunFor(10ms);  // Host 5 has its whole flow in its socket, and would report at once.
   GetHost(5).Resume();
   ExpectOnTime(coflow);
   EXPECT_THAT(ReadVerified(coflow, 4, GetParam()), ElementsAre(0, 1));

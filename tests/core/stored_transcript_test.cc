@@ -42,13 +42,17 @@ class StoredTranscriptTest : public testing::Test {
         responses_.emplace_back(peer, PongFrame{.nonce = ping.nonce});
       }
       for (const auto& open : node_.ListFrames<WitnessOpenFrame>(peer)) {
-        if (open.witnesses) witnesses_ = open.witnesses->hosts;
-        responses_.emplace_back(peer, WitnessStateFrame{.request_id = open.request_id,
-                                                        .has_store = peer != storeless_peer_,
-                                                        .session = open.witnesses ? kSession : 0});
+        if (open.ballot.epoch != 0) witnesses_ = open.witnesses.current.witnesses;
+        responses_.emplace_back(peer,
+                                WitnessStateFrame{.owner = 0,
+                                                  .request_id = open.request_id,
+                                                  .has_store = peer != storeless_peer_,
+                                                  .ballot = open.ballot,
+                                                  .witnesses = open.witnesses,
+                                                  .session = open.needs_session ? kSession : 0});
       }
       for (const auto& scan : node_.ListFrames<WitnessScanFrame>(peer)) {
-        responses_.emplace_back(peer, WitnessPageFrame{kSession, scan.begin, scan.end});
+        responses_.emplace_back(peer, WitnessPageFrame{0, kSession, scan.begin, scan.end});
       }
       for (const auto& write : node_.ListFrames<WitnessWriteFrame>(peer)) {
         written_counts_[peer] = write.first_index + write.changes.size();
@@ -64,7 +68,7 @@ class StoredTranscriptTest : public testing::Test {
     }
   }
   void AcknowledgeWrites(HostId witness) {
-    Feed(witness, WitnessAckFrame{kSession, WriteResult::kDurable, written_counts_[witness]});
+    Feed(witness, WitnessAckFrame{0, kSession, WriteResult::kDurable, written_counts_[witness]});
   }
   // Makes the node the receiver of flow 0 of a new coflow.
   void ListFlow() {
@@ -86,7 +90,7 @@ class StoredTranscriptTest : public testing::Test {
   }
   // Makes the node a witness of kLead, and returns the session.
   uint64_t OpenSession(uint64_t epoch) {
-    Feed(kLead, WitnessOpenFrame{epoch, WitnessSet{epoch, {0}}});
+    Feed(kLead, WitnessOpenFrame{kLead, epoch, Ballot{epoch}, WitnessSet{{epoch, 0}, {{0}}}, true});
     return witness_state_.session;
   }
   size_t CountWitnessedFacts() { return node_.GetHost().GetMetrics().witness_facts; }
@@ -163,8 +167,8 @@ TEST_F(StoredTranscriptTest, WitnessAppliesEachChangeOnceAndInOrder) {
   RunFor(50ms);
   const uint64_t session = OpenSession(1);
   const std::vector<std::byte> value(5);
-  const WitnessWriteFrame write{session, 0, {{{9}, {1, 1}, value}}, {}, 0s};
-  const WitnessWriteFrame erasure{session, 1, {{{9}, {1, 2}, {}}}, {}, 0s};
+  const WitnessWriteFrame write{kLead, session, 0, {{{9}, {1, 1}, value}}, {}, 0s};
+  const WitnessWriteFrame erasure{kLead, session, 1, {{{9}, {1, 2}, {}}}, {}, 0s};
   Feed(kLead, erasure);
   EXPECT_EQ(witness_ack_.result, WriteResult::kGap);
   Feed(kLead, write);
@@ -181,7 +185,7 @@ TEST_F(StoredTranscriptTest, WitnessIgnoresAnEarlierEpoch) {
   EXPECT_NE(OpenSession(2), 0);
   EXPECT_EQ(OpenSession(1), 0);
   const std::vector<std::byte> value(5);
-  Feed(kLead, WitnessWriteFrame{session, 0, {{{9}, {1, 1}, value}}, {}, 0s});
+  Feed(kLead, WitnessWriteFrame{kLead, session, 0, {{{9}, {1, 1}, value}}, {}, 0s});
   EXPECT_EQ(witness_ack_.result, WriteResult::kNoSession);
   EXPECT_EQ(CountWitnessedFacts(), 0);
 }

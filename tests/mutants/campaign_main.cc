@@ -12,7 +12,8 @@ int main(int argc, char** argv) {
     std::cerr << "usage: mutant_campaign SEED\n";
     return 2;
   }
-  for (const FaultMix fault_mix : {FaultMix::kStandard, FaultMix::kPowerLoss}) {
+  for (const FaultMix fault_mix :
+       {FaultMix::kStandard, FaultMix::kPowerLoss, FaultMix::kMembership}) {
     const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
     for (const std::string& example : report.violations.examples) std::cout << example << std::endl;
   }

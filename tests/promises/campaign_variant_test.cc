@@ -26,6 +26,10 @@ TEST(LongOutageTest, EveryPromiseHoldsWhenFaultsOutlastTheTimeouts) {
   ExpectNoViolations(FaultMix::kLongOutages);
 }
 
+TEST(MembershipCampaignTest, EveryPromiseHoldsWhileHostsAreLostRemovedAndAdded) {
+  ExpectNoViolations(FaultMix::kMembership);
+}
+
 TEST(PowerLossTest, EveryPromiseHoldsWhenAllHostsLosePowerTogether) {
   ExpectNoViolations(FaultMix::kPowerLoss);
 }

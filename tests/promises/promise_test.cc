@@ -50,6 +50,7 @@ TEST_F(PromiseTest, BulkCoflowEndsAlthoughItsWitnessesNeverReturn) {
   EXPECT_THAT(GetStatuses(coflow.watch), ElementsAre(Status::kDemoted, Status::kMissed));
   cluster->RunFor(200s);
   EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
+  EXPECT_EQ(GetHost(0).GetMetrics().unreachable_peers, 0U);
   EXPECT_EQ(GetHost(0).GetMetrics().own_facts, 0U);
   EXPECT_EQ(GetHost(0).GetMetrics().lagging_witnesses, 2U);
 }

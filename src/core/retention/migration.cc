@@ -38,16 +38,8 @@ bool Migration::HasFact(CoflowKey key, FactKind kind) const {
   return facts_.GetTable().GetFacts().contains({key, kind, 0});
 }
 
-// The old records stay beside their flows. If this disk has facts about the coflow, they were
-// converted, and must not be converted again after catching up has erased those facts.
-void Migration::FinishReplay() {
-  for (auto& [key, coflow] : coflows_) {
-    if (HasFact(key, FactKind::kReceiver)) coflow.inbound.reset();
-  }
-}
-
 void Migration::WriteFacts() {
-  for (const auto& [key, coflow] : std::exchange(coflows_, {})) {
+  for (const auto& [key, coflow] : coflows_) {
     if (coflow.lead && !HasFact(key, FactKind::kLead)) WriteLeadFacts(key, *coflow.lead, coflow);
     if (HasFact(key, FactKind::kReceiver)) continue;
     if (coflow.tombstone) {
@@ -60,9 +52,11 @@ void Migration::WriteFacts() {
       WriteReceiverFacts(key, *coflow.inbound, coflow);
     }
   }
-  facts_.WaitUntilCommitted(obsolete_groups_.empty() ? kLazySync : 0s, [this] {
-    for (const Group group : std::exchange(obsolete_groups_, {})) log_.GetStore().Drop(group);
-  });
+}
+
+void Migration::DropRecords() {
+  coflows_.clear();
+  for (const Group group : std::exchange(obsolete_groups_, {})) log_.GetStore().Drop(group);
 }
 
 void Migration::WriteLeadFacts(CoflowKey key, const legacy::LeadRecord& record,

@@ -21,10 +21,12 @@ class Migration {
   void Restore(CoflowKey key, const legacy::TombstoneRecord& record);
   void Restore(CoflowKey key, const legacy::LeadRecord& record, const PayloadRef& payload);
   void Restore(CoflowKey key, const legacy::WitnessRecord& record);
-  void FinishReplay();
 
-  // Call once the facts have caught up, and before the lead and the inventory read them.
+  // Call only if this host has never caught up before. Otherwise the records are those of an old
+  // disk, and the facts say what has happened since.
   void WriteFacts();
+  // Call once this host has caught up.
+  void DropRecords();
 
  private:
   struct Coflow {

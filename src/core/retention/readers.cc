@@ -170,7 +170,15 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                      host, spec.id)
         .value();
   }
-  if (holding != nullptr ? holding->state == HoldingState::kReleased : outcome.IsSuccess()) {
+  // A release is recorded only for retry_period, so no record is no proof of a release or a loss.
+  if (holding == nullptr && outcome.IsSuccess()) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "coflow {} has succeeded, but neither host {} nor its witnesses have a record "
+                     "of flows that it received",
+                     spec.id, services_.options.host)
+        .value();
+  }
+  if (holding != nullptr && holding->state == HoldingState::kReleased) {
     return MakeError(ErrorCode::kNotFound,
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();

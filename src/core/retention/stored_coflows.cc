@@ -12,7 +12,9 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       peers_(ports.GetPeers()),
       log_(services_, store),
       witness_(services_, transmitter_, peers_, log_),
-      facts_(services_, transmitter_, peers_, log_, [this] { HandleCaughtUp(); }),
+      facts_(
+          services_, transmitter_, peers_, log_, [this] { migration_.WriteFacts(); },
+          [this] { HandleCaughtUp(); }),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
@@ -44,6 +46,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       receiver_(ports, log_, facts_, timing_, announcer_, follower_, sinks_, inventory_, receipts_,
                 repairer_) {
   ReplayLog();
+  witness_.HandleMembership();
   facts_.GetWitnessGroup().Start();
 }
 
@@ -77,6 +80,9 @@ void StoredCoflows::ReplayLog() {
             [&](const ReplicaRecord& record) {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
             },
+            [&](const legacy::ReplicaRecord& record) {
+              get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
+            },
             restore_copy,
             [&](const legacy::CopyRecord& record) {
               restore_copy({record.spec,
@@ -97,11 +103,10 @@ void StoredCoflows::ReplayLog() {
     }
   });
   loader_.FinishReplay();
-  migration_.FinishReplay();
 }
 
 void StoredCoflows::HandleCaughtUp() {
-  migration_.WriteFacts();
+  migration_.DropRecords();
   lead_.StartRecovery([this] { follower_.HandleRestart(services_.options.host); });
   loader_.StartRecovery([this] {
     receiver_.HandleRecovery();
@@ -313,6 +318,7 @@ void StoredCoflows::HandleDisconnect(ClientId client) {
 
 void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   facts_.GetWitnessGroup().HandleIncarnation(peer, has_restarted);
+  witness_.HandleIncarnation(peer, has_restarted);
   lead_.HandleRestart(peer);
   follower_.HandleRestart(peer);
   repairer_.CheckHolder(peer);
@@ -322,6 +328,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
 
 void StoredCoflows::HandleMembership() {
   facts_.GetWitnessGroup().HandleMembership();
+  witness_.HandleMembership();
   repairer_.CheckHolder(services_.options.host);
 }
 
@@ -365,6 +372,11 @@ void StoredCoflows::HandleEgressEvents() {
   copy_sender_.HandlePortEvents();
 }
 
+void StoredCoflows::SetDraining(bool is_draining) {
+  receiver_.SetDraining(is_draining);
+  witness_.SetDraining(is_draining);
+}
+
 void StoredCoflows::PrepareShutdown() {
   sender_.SpillAllFlows();
   copies_.SpillAllCopies();
@@ -378,8 +390,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.receiving_coflows = receiver_.GetCoflowCount();
   metrics.outbound_coflows = sender_.GetCoflowCount() + copies_.GetCoflowCount();
   metrics.unrepaired_flows = repairer_.CountPendingFlows();
-  metrics.witness_facts = witness_.CountFacts();
   metrics.sync_latency_ns = log_.GetSyncLatency().count();
+  witness_.AddGauges(metrics);
   facts_.AddGauges(metrics);
 }
 

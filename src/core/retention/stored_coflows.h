@@ -36,22 +36,14 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
     copies_.HandleObsoleteCopies(peer, frame);
   }
-  void HandleFrame(HostId peer, const WitnessOpenFrame& frame) { witness_.HandleOpen(peer, frame); }
-  void HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
-    witness_.HandleWrite(peer, frame);
+  void HandleFrame(HostId peer, const WitnessRequest auto& frame) {
+    witness_.HandleFrame(peer, frame);
   }
-  void HandleFrame(HostId peer, const WitnessRefillFrame& frame) {
-    witness_.HandleRefill(peer, frame);
-  }
-  void HandleFrame(HostId peer, const WitnessScanFrame& frame) { witness_.HandleScan(peer, frame); }
-  void HandleFrame(HostId peer, const WitnessStateFrame& frame) {
-    facts_.GetWitnessGroup().HandleState(peer, frame);
-  }
-  void HandleFrame(HostId peer, const WitnessAckFrame& frame) {
-    facts_.GetWitnessGroup().HandleAck(peer, frame);
-  }
-  void HandleFrame(HostId peer, const WitnessPageFrame& frame) {
-    facts_.GetWitnessGroup().HandlePage(peer, frame);
+  void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
+    WitnessGroup* group = frame.owner == services_.options.host
+                              ? &facts_.GetWitnessGroup()
+                              : witness_.FindDeputyGroup(frame.owner);
+    if (group != nullptr) group->HandleFrame(peer, frame);
   }
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request);
@@ -71,7 +63,7 @@ class StoredCoflows {
   void HandleIngressEvents();
   void HandleEgressEvents();
 
-  void SetDraining(bool is_draining) { receiver_.SetDraining(is_draining); }
+  void SetDraining(bool is_draining);
   void PrepareShutdown();
   void AddGauges(NodeMetrics& metrics) const;
 

@@ -9,7 +9,9 @@ namespace coflow {
 template <typename Message>
 void RefuseStoredFrame(Transmitter& transmitter, HostId peer, const Message& frame) {
   if constexpr (std::is_same_v<Message, WitnessOpenFrame>) {
-    transmitter.Post(peer, WitnessStateFrame{.request_id = frame.request_id, .has_store = false});
+    transmitter.Post(peer,
+                     WitnessStateFrame{
+                         .owner = frame.owner, .request_id = frame.request_id, .has_store = false});
   } else if constexpr (std::is_same_v<Message, FlowListFrame>) {
     transmitter.Post(peer, ReportFrame{ComputeKey(frame.spec), {.failure = MissReason::kRefused}});
   } else if constexpr (std::is_same_v<Message, OfferFrame>) {

@@ -16,11 +16,12 @@ constexpr int kChangeBurstSpacing = 6;
 }  // namespace
 
 ChangeStream::ChangeStream(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                           const LogWriter& log, HostId witness)
+                           const LogWriter& log, HostId owner, HostId witness)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
       log_(log),
+      owner_(owner),
       witness_(witness),
       send_timer_(services.timers, [this] { SendChanges(); }),
       retry_(peers, [this] { HandleTimeout(); }) {}
@@ -62,7 +63,7 @@ void ChangeStream::SendChanges() {
   const size_t capacity = GetFactCapacity(transmitter_, witness_);
   size_t burst_size = 0;
   do {
-    WitnessWriteFrame frame{session_, send_index_};
+    WitnessWriteFrame frame{owner_, session_, send_index_};
     for (size_t size = 0; send_index_ < end_index; ++send_index_) {
       const FactChange& change = changes_[send_index_ - first_index_];
       const Fact fact{change.id, change.version,

@@ -5,22 +5,14 @@
 #include "core/peer/peers.h"
 #include "core/peer/retry.h"
 #include "core/peer/transmitter.h"
-#include "core/status/log_writer.h"
+#include "core/status/fact_table.h"
 
 namespace coflow {
-
-struct FactChange {
-  FactId id = kEndFactId;  // No fact has this id, so by default only the watermark changes.
-  FactVersion version;
-  PayloadRef value;       // Null in an erasure.
-  uint64_t sequence = 0;  // 0 if the change only repairs this witness's replica.
-  FactVersion watermark;
-};
 
 class ChangeStream {
  public:
   ChangeStream(NodeServices& services, Transmitter& transmitter, Peers& peers, const LogWriter& log,
-               HostId witness);
+               HostId owner, HostId witness);
 
   // Discards the queued changes. Session 0 is none.
   void StartSession(uint64_t session);
@@ -33,6 +25,9 @@ class ChangeStream {
 
   // The highest FactChange::sequence that the witness has synced.
   [[nodiscard]] uint64_t GetDurableSequence() const { return durable_sequence_; }
+  // Positions in the session: of the first change that is not durable, and of the next new one.
+  [[nodiscard]] uint64_t GetDurableIndex() const { return first_index_; }
+  [[nodiscard]] uint64_t GetEndIndex() const { return first_index_ + changes_.size(); }
   [[nodiscard]] size_t GetQueueLength() const { return changes_.size(); }
 
  private:
@@ -44,6 +39,7 @@ class ChangeStream {
   Transmitter& transmitter_;
   Peers& peers_;
   const LogWriter& log_;
+  HostId owner_;
   HostId witness_;
   uint64_t session_ = 0;
   std::deque<FactChange> changes_;  // Unacknowledged.

@@ -7,27 +7,18 @@ namespace {
 
 // Beyond this many changes, a host without a quorum refuses new coflows.
 constexpr size_t kMaxQueuedChangeCount = 200'000;
-// See HasReadQuorum.
-constexpr Duration kUnverifiedQuorumDelay = 500ms;
 constexpr Duration kWriteErrorPollInterval = 100ms;
-
-// Restores the order in which values were written, with the erasures last. A crash then leaves a
-// prefix in which no status lacks its manifest.
-void SortChanges(std::vector<FactChange>& changes) {
-  std::ranges::stable_sort(changes, {}, [](const FactChange& change) {
-    return std::pair(!change.value, change.version);
-  });
-}
 
 }  // namespace
 
 FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-                 std::function<void()> on_caught_up)
+                 std::function<void()> on_first_merge, std::function<void()> on_caught_up)
     : services_(services),
       log_(log),
+      on_first_merge_(std::move(on_first_merge)),
       on_caught_up_(std::move(on_caught_up)),
       table_(services, log, services.options.host),
-      group_(services, transmitter, peers, log, table_, *this),
+      group_(services, transmitter, peers, log, services.options.host, table_, *this),
       commit_latency_(log.GetSyncLatency() + services.options.initial_rtt),
       progress_timer_(services.timers,
                       [this] {
@@ -61,7 +52,7 @@ void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
     if (link.HasSession()) link.stream.AppendChange(change);
   }
   group_.StartHeartbeats();
-  if (group_.GetWriteQuorum() == 0) HandleProgress();
+  if (!group_.HasAllSessions() || group_.GetWitnesses().empty()) HandleProgress();
 }
 
 void FactLog::EraseFacts(CoflowKey key, FactKind kind) {
@@ -98,21 +89,20 @@ void FactLog::WaitUntilCommitted(std::optional<Duration> sync_delay,
   });
 }
 
-// Only a quorum is asked to sync. The spare witness gets the same changes later, with others,
+// Only a quorum is asked to sync. The third witness gets the same changes later, with others,
 // unless the commit is overdue.
 void FactLog::RequestWitnessSyncs(Duration sync_delay) {
   if (awaited_sequence_ <= committed_sequence_) commit_time_ = services_.now;
   awaited_sequence_ = last_sequence_;
-  std::list<WitnessLink>& links = group_.GetLinks();
-  const bool has_spare = group_.GetWriteQuorum() < links.size() &&
-                         std::ranges::all_of(links, &WitnessLink::HasSession);
-  if (has_spare && std::ranges::count(links, spare_witness_, &WitnessLink::host) == 0) {
-    spare_witness_ = links.back().host;
+  const std::vector<HostId>& witnesses = group_.GetWitnesses();
+  const bool can_defer = witnesses.size() > 1 && group_.HasAllSessions();
+  if (can_defer && std::ranges::count(witnesses, deferred_witness_) == 0) {
+    deferred_witness_ = witnesses.back();
   }
-  for (WitnessLink& link : links) {
-    if (!has_spare || link.host != spare_witness_) link.stream.RequestSync(sync_delay);
+  for (WitnessLink& link : group_.GetLinks()) {
+    if (!can_defer || link.host != deferred_witness_) link.stream.RequestSync(sync_delay);
   }
-  if (!has_spare) return;
+  if (!can_defer) return;
   const Time hedge_time = services_.now + sync_delay + 2 * commit_latency_;
   hedge_times_.emplace(hedge_time, last_sequence_);
   hedge_timer_.SetIfEarlier(hedge_time);
@@ -123,20 +113,17 @@ void FactLog::HedgeCommit() {
   std::list<WitnessLink>& links = group_.GetLinks();
   for (WitnessLink& link : links) link.stream.RequestSync(0s);
   const auto slowest = std::ranges::min_element(links, {}, [&](const WitnessLink& link) {
-    return std::pair(link.host == spare_witness_, link.stream.GetDurableSequence());
+    return std::tuple(!link.HasSession(), link.host == deferred_witness_,
+                      link.stream.GetDurableSequence());
   });
-  if (slowest != links.end()) spare_witness_ = slowest->host;
+  if (slowest != links.end()) deferred_witness_ = slowest->host;
 }
 
 void FactLog::AdvanceCommit() {
   if (group_.GetEpoch() == 0) return;
   for (const auto& call : std::exchange(deferred_calls_, {})) call();
 
-  std::array<uint64_t, kWitnessCount + 1> sequences{last_sequence_};
-  std::ranges::transform(group_.GetLinks(), sequences.begin() + 1,
-                         [](const WitnessLink& link) { return link.stream.GetDurableSequence(); });
-  std::ranges::sort(sequences, std::greater());
-  committed_sequence_ = std::max(committed_sequence_, sequences.at(group_.GetWriteQuorum()));
+  committed_sequence_ = std::max(committed_sequence_, group_.GetQuorumSequence(last_sequence_));
   while (!uncommitted_changes_.empty() &&
          uncommitted_changes_.front().sequence <= committed_sequence_) {
     uncommitted_changes_.pop_front();
@@ -161,108 +148,44 @@ void FactLog::AdvanceCommit() {
 }
 
 void FactLog::HandleSession(WitnessLink& link) {
-  link.differences.clear();
   for (const FactChange& change : uncommitted_changes_) link.stream.AppendChange(change);
   if (awaited_sequence_ > committed_sequence_) link.stream.RequestSync(0s);
 }
 
-FactChange FactLog::GetCurrentValue(const FactId& id) const {
-  const auto found = table_.GetFacts().find(id);
-  if (found == table_.GetFacts().end()) return {.id = id};
-  return {id, found->second.version, found->second.value};
-}
-
-void FactLog::HandleDifference(WitnessLink& link, const WitnessPageFrame& page) {
-  absl::btree_map<FactId, const Fact*> differences;
-  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the caller checked it.
-  for (const Fact& fact : *page.facts) {
-    if (!fact.value.empty()) differences.emplace(fact.id, &fact);
-  }
-  const FactTable::Map& facts = table_.GetFacts();
-  for (auto own = facts.lower_bound(page.begin); own != facts.end() && own->first < page.end;
-       ++own) {
-    const Fact* fact = differences[own->first];
-    if (fact != nullptr && fact->version == own->second.version) differences.erase(own->first);
-  }
-  for (const auto& [id, fact] : differences) {
-    if (state_ != CatchUpState::kMerging) {
-      link.stream.AppendChange(GetCurrentValue(id));
-      continue;
-    }
-    link.differences[id] = fact != nullptr
-                               ? FactChange{id, fact->version, MemoryPayload::Copy(fact->value)}
-                               : FactChange{id};
-  }
-}
-
 // A status depends on the facts before it, so a replica is merged whole or not at all.
-void FactLog::HandleScanEnd(WitnessLink& link) {
-  std::vector<FactChange> changes;
-  for (const auto& [id, change] : link.differences) changes.push_back(change);
-  SortChanges(changes);
-  for (const FactChange& change : changes) {
+void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) {
+  for (const FactChange& change : differences) {
     if (state_ != CatchUpState::kMerging) {
-      link.stream.AppendChange(GetCurrentValue(change.id));
+      link.stream.AppendChange(table_.GetCurrentValue(change.id));
       continue;
     }
     differing_ids_.insert(change.id);
-    if (!claims_.contains({change.id.key, change.id.kind})) MergeFact(link, change);
+    if (claims_.contains({change.id.key, change.id.kind})) continue;
+    table_.MergeFact(change, GetErasedVersion(change.id, link), link.response.watermark);
   }
-  link.differences.clear();
+  if (state_ == CatchUpState::kMerging) has_history_ |= link.response.watermark != FactVersion{};
 }
 
-void FactLog::MergeFact(const WitnessLink& link, const FactChange& fact) {
-  const FactId& id = fact.id;
-  const FactChange own = GetCurrentValue(id);
-  if (!fact.value) {
-    if (own.version <= link.response.watermark) table_.ApplyChange(id, {}, nullptr);
-    return;
-  }
-  FactVersion known_version = own.version;
-  if (!own.value) {
-    // The replicas that were compared before lack the fact. One of them may know it to be erased.
-    known_version = table_.GetWatermark();
-    for (const WitnessLink& other : group_.GetLinks()) {
-      const auto unmerged = other.differences.find(id);
-      const bool has_fact = unmerged != other.differences.end() && unmerged->second.value;
-      if (other.scan_cursor > id && !has_fact)
-        known_version = std::max(known_version, other.response.watermark);
-    }
-  }
-  if (fact.version > known_version) table_.ApplyChange(id, fact.version, fact.value);
-}
-
-// A read quorum suffices if only one disk was lost. A witness that has restarted may have lost a
-// second one, so unless the quorum consists of verified replicas, the last witness is given time.
-bool FactLog::HasReadQuorum() {
-  size_t scanned_count = 0;
-  size_t verified_count = 0;
+FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& source) const {
+  FactVersion version = table_.GetWatermark();
   for (const WitnessLink& link : group_.GetLinks()) {
-    if (link.state != WitnessState::kScanned) continue;
-    ++scanned_count;
-    verified_count += link.response.is_verified;
+    const auto unmerged = link.differences.find(id);
+    const bool has_fact = unmerged != link.differences.end() && unmerged->second.value;
+    if (&link != &source && link.scan_cursor > id && !has_fact)
+      version = std::max(version, link.response.watermark);
   }
-  if (scanned_count < group_.GetReadQuorum()) return false;
-  if (verified_count >= group_.GetReadQuorum() || scanned_count == group_.GetLinks().size()) {
-    return true;
-  }
-  unverified_quorum_time_ =
-      std::min(unverified_quorum_time_, services_.now + kUnverifiedQuorumDelay);
-  if (services_.now < unverified_quorum_time_) {
-    progress_timer_.SetIfEarlier(unverified_quorum_time_);
-    return false;
-  }
-  return std::ranges::count(group_.GetLinks(), WitnessState::kScanning, &WitnessLink::state) == 0;
+  return version;
 }
 
 void FactLog::AdvanceCatchUp() {
   if (IsCaughtUp() || group_.GetEpoch() == 0) return;
   if (state_ == CatchUpState::kMerging) {
-    if (!HasReadQuorum()) return;
+    if (!group_.HasReadQuorum()) return;
     SetState(state_, CatchUpState::kRewriting);
     claims_.clear();
+    merged_sequence_ = last_sequence_;
     for (const FactId& id : std::exchange(differing_ids_, {}))
-      rewrites_.push_back(GetCurrentValue(id));
+      rewrites_.push_back(table_.GetCurrentValue(id));
     SortChanges(rewrites_);
     std::ranges::reverse(rewrites_);
   }
@@ -270,13 +193,16 @@ void FactLog::AdvanceCatchUp() {
     for (size_t count = 0; count < kSliceSize / 4 && !rewrites_.empty(); ++count) {
       const FactId id = rewrites_.back().id;
       rewrites_.pop_back();
-      ApplyChange(id, GetCurrentValue(id).value);
-      rewritten_sequence_ = last_sequence_;
-      rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();
+      ApplyChange(id, table_.GetCurrentValue(id).value);
     }
     if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
     SetState(state_, CatchUpState::kCommitting);
-    if (rewritten_sequence_ > 0) WaitUntilCommitted(0s, [] {});
+    if (!has_history_ && table_.GetWatermark() == FactVersion{}) on_first_merge_();
+    if (last_sequence_ > merged_sequence_) {
+      rewritten_sequence_ = last_sequence_;
+      rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();
+      WaitUntilCommitted(0s, [] {});
+    }
   }
   // As for the epoch, a full disk must not keep jobs from reading and releasing their flows.
   const Store& store = log_.GetStore();
@@ -286,6 +212,7 @@ void FactLog::AdvanceCatchUp() {
   }
   SetState(state_, CatchUpState::kCaughtUp);
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
+  group_.ScheduleUpdate();
   on_caught_up_();
 }
 
@@ -303,7 +230,7 @@ std::optional<Error> FactLog::GetWriteError() const {
     return std::nullopt;
   }
   return MakeError(ErrorCode::kUnavailable, "host {} cannot write to a majority of {}",
-                   services_.options.host, DescribeWitnesses())
+                   services_.options.host, group_.DescribeVoters())
       .value();
 }
 
@@ -316,11 +243,11 @@ Error FactLog::ExplainError(Error error) const {
     error.message += fmt::format(
         "; host {} has restarted, and has not caught up with a majority of {}, of which a "
         "permanently lost one must be removed from the cluster file",
-        host, DescribeWitnesses());
+        host, group_.DescribeVoters());
   } else if (!waiters_.empty() &&
              services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {
     error.message +=
-        fmt::format("; host {} is waiting for a majority of {}", host, DescribeWitnesses());
+        fmt::format("; host {} is waiting for a majority of {}", host, group_.DescribeVoters());
   }
   return error;
 }
@@ -328,16 +255,8 @@ Error FactLog::ExplainError(Error error) const {
 void FactLog::AddGauges(NodeMetrics& metrics) const {
   metrics.own_facts = table_.GetFacts().size();
   metrics.catching_up = !IsCaughtUp();
-  metrics.lagging_witnesses = std::ranges::count_if(group_.GetLinks(), [](const WitnessLink& link) {
-    return link.state != WitnessState::kScanned || link.silent_tick_count > 1;
-  });
+  metrics.lagging_witnesses += group_.CountLaggingWitnesses();
   metrics.commit_latency_ns = commit_latency_.count();
-}
-
-std::string FactLog::DescribeWitnesses() const {
-  std::vector<HostId> hosts;
-  for (const WitnessLink& link : group_.GetLinks()) hosts.push_back(link.host);
-  return fmt::format("its witnesses (hosts {})", fmt::join(hosts, ", "));
 }
 
 // A witness read its clock before the reading arrived, so the result is not later than `time`.
@@ -345,7 +264,8 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
   std::vector<ClockTime> times{{services_.options.clock_id, time}};
   for (const WitnessLink& link : group_.GetLinks()) {
     const ClockTime& clock = link.response.clock;
-    if (link.HasSession() && std::ranges::count(times, clock.clock_id, &ClockTime::clock_id) == 0) {
+    if (link.HasSession() && times.size() <= kWitnessCount &&
+        std::ranges::count(times, clock.clock_id, &ClockTime::clock_id) == 0) {
       times.push_back({clock.clock_id, link.ConvertTime(time, services_.now)});
     }
   }

@@ -21,14 +21,15 @@ constexpr bool IsValidTransition(CatchUpState from, CatchUpState to) {
 
 class FactLog final : private WitnessGroup::Delegate {
  public:
-  // `on_caught_up` runs once, from a timer.
+  // Both callbacks run at most once, from a timer. `on_first_merge` runs only if no incarnation has
+  // caught up before, and what it writes is committed before this one has.
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-          std::function<void()> on_caught_up);
+          std::function<void()> on_first_merge, std::function<void()> on_caught_up);
 
   [[nodiscard]] FactTable& GetTable() { return table_; }
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
 
-  [[nodiscard]] bool IsCaughtUp() const { return state_ == CatchUpState::kCaughtUp; }
+  [[nodiscard]] bool IsCaughtUp() const override { return state_ == CatchUpState::kCaughtUp; }
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
   void ClaimFacts(CoflowKey key, FactKind kind);
@@ -76,24 +77,22 @@ class FactLog final : private WitnessGroup::Delegate {
   };
 
   void HandleSession(WitnessLink& link) override;
-  void HandleDifference(WitnessLink& link, const WitnessPageFrame& page) override;
-  void HandleScanEnd(WitnessLink& link) override;
+  void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
 
   void ApplyChange(const FactId& id, PayloadRef value);
-  [[nodiscard]] FactChange GetCurrentValue(const FactId& id) const;
-  // `fact` has no value if the witness lacks it.
-  void MergeFact(const WitnessLink& link, const FactChange& fact);
+  // The highest watermark of the replicas, other than `source`, that were compared and lack the
+  // fact.
+  [[nodiscard]] FactVersion GetErasedVersion(const FactId& id, const WitnessLink& source) const;
   void RequestWitnessSyncs(Duration sync_delay);
   void HedgeCommit();
   void AdvanceCommit();
   void AdvanceCatchUp();
-  bool HasReadQuorum();
-  [[nodiscard]] std::string DescribeWitnesses() const;
 
   NodeServices& services_;
   LogWriter& log_;
+  std::function<void()> on_first_merge_;
   std::function<void()> on_caught_up_;
   FactTable table_;
   WitnessGroup group_;
@@ -102,7 +101,8 @@ class FactLog final : private WitnessGroup::Delegate {
   absl::btree_set<std::pair<CoflowKey, FactKind>> claims_;
   absl::btree_set<FactId> differing_ids_;
   std::vector<FactChange> rewrites_;  // The next one is last.
-  Time unverified_quorum_time_ = kNever;
+  bool has_history_ = false;          // A merged replica had a watermark.
+  uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;
 
@@ -113,9 +113,9 @@ class FactLog final : private WitnessGroup::Delegate {
   Time commit_time_;  // Of the last commit, or of the start of the wait for the next.
   std::deque<FactChange> uncommitted_changes_;
   std::deque<Waiter> waiters_;  // They wait only for the witnesses.
-  // When the spare witness is asked to sync too, unless the sequence is committed by then.
+  // When the deferred witness is asked to sync too, unless the sequence is committed by then.
   absl::btree_set<std::pair<Time, uint64_t>> hedge_times_;
-  HostId spare_witness_ = kUnknownHost;
+  HostId deferred_witness_ = kUnknownHost;
   Duration commit_latency_;
   Timer progress_timer_;
   Timer hedge_timer_;

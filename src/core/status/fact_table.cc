@@ -4,7 +4,7 @@ namespace coflow {
 namespace {
 
 constexpr Duration kWatermarkSaveInterval = 5s;
-constexpr size_t kMaxReplicaRecordCount = 16;
+constexpr size_t kMaxReplicaRecordCount = 4;
 
 Group GetFactGroup(HostId owner, const FactId& id) {
   return MakeGroup(id.key ^ ComputeFingerprint(owner, 0),
@@ -12,6 +12,12 @@ Group GetFactGroup(HostId owner, const FactId& id) {
 }
 
 }  // namespace
+
+void SortChanges(std::vector<FactChange>& changes) {
+  std::ranges::stable_sort(changes, {}, [](const FactChange& change) {
+    return std::pair(!change.value, change.version);
+  });
+}
 
 FactTable::FactTable(NodeServices& services, LogWriter& log, HostId owner)
     : services_(services),
@@ -33,6 +39,11 @@ void FactTable::Restore(GroupKind kind, const ReplicaRecord& record) {
   watermark_ = record.watermark;
   record_count_ = kind == record_kind_ ? record_count_ + 1 : 1;
   record_kind_ = kind;
+}
+
+void FactTable::Restore(GroupKind kind, const legacy::ReplicaRecord& record) {
+  Restore(kind, ReplicaRecord{record.owner, record.number, Ballot{record.epoch},
+                              WitnessSet{{record.epoch, 0}, {record.witnesses}}, record.watermark});
 }
 
 bool FactTable::EraseFromMemory(const FactId& id) {
@@ -60,6 +71,21 @@ void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef va
       log_.GetStore().Drop(group);
     }
   }
+}
+
+FactChange FactTable::GetCurrentValue(const FactId& id) const {
+  const auto found = facts_.find(id);
+  if (found == facts_.end()) return {.id = id};
+  return {id, found->second.version, found->second.value};
+}
+
+bool FactTable::MergeFact(const FactChange& fact, FactVersion own_watermark,
+                          FactVersion other_watermark) {
+  const FactChange own = GetCurrentValue(fact.id);
+  const bool is_newer = fact.value ? fact.version > (own.value ? own.version : own_watermark)
+                                   : own.value && own.version <= other_watermark;
+  if (is_newer) ApplyChange(fact.id, fact.version, fact.value);
+  return is_newer;
 }
 
 uint64_t FactTable::ComputeDigest(const FactId& begin, const FactId& end) const {
@@ -93,13 +119,24 @@ void FactTable::SaveWatermark() {
   });
 }
 
-void FactTable::SetWitnesses(WitnessSet witnesses) {
-  const HostId host = services_.options.host;
-  if (host != record_.owner && std::ranges::count(witnesses.hosts, host) == 0) {
-    record_.watermark = watermark_ = {};
-  }
-  record_.witnesses = std::move(witnesses);
+void FactTable::StoreVote(const Ballot& ballot, const WitnessSet& witnesses) {
+  const bool is_newer = witnesses.version > record_.witnesses.version;
+  if (is_newer) record_.witnesses = witnesses;
+  if (std::exchange(record_.ballot, ballot) != ballot || is_newer) AppendReplicaRecord();
+}
+
+void FactTable::ResetWatermark() {
+  watermark_timer_.Stop();
+  if (watermark_ == FactVersion{}) return;
+  record_.watermark = watermark_ = {};
   AppendReplicaRecord();
+}
+
+void FactTable::DropRecords() {
+  for (const GroupKind kind : {GroupKind::kReplica, GroupKind::kAlternateReplica}) {
+    log_.GetStore().Drop(MakeGroup(record_.owner, kind));
+  }
+  record_ = {.owner = record_.owner, .number = record_.number};
 }
 
 // The records alternate between two groups, so that the last one is never dropped.

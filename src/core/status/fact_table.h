@@ -8,6 +8,18 @@
 
 namespace coflow {
 
+struct FactChange {
+  FactId id = kEndFactId;  // No fact has this id, so by default only the watermark changes.
+  FactVersion version;
+  PayloadRef value;       // Null in an erasure.
+  uint64_t sequence = 0;  // 0 if the change only repairs one witness's replica.
+  FactVersion watermark;
+};
+
+// Restores the order in which values were written, with the erasures last. A crash then leaves a
+// prefix in which no status lacks its manifest.
+void SortChanges(std::vector<FactChange>& changes);
+
 class FactTable {
  public:
   struct Entry {
@@ -20,10 +32,17 @@ class FactTable {
 
   void Restore(const FactRecord& record, const PayloadRef& payload);
   void Restore(GroupKind kind, const ReplicaRecord& record);
+  void Restore(GroupKind kind, const legacy::ReplicaRecord& record);
 
   // Replaces the fact, or erases it if `value` is null.
   void ApplyChange(const FactId& id, FactVersion version, PayloadRef value);
   [[nodiscard]] const Map& GetFacts() const { return facts_; }
+  // The change that gives another replica this one's value of `id`, or erases it there.
+  [[nodiscard]] FactChange GetCurrentValue(const FactId& id) const;
+  // Adopts another replica's `fact`, which has no value if that replica lacks it, unless this one
+  // is newer. An absent fact counts as erased up to `own_watermark` or `other_watermark`. Returns
+  // true if the table changed.
+  bool MergeFact(const FactChange& fact, FactVersion own_watermark, FactVersion other_watermark);
   // Depends on the ids and versions in [begin, end).
   [[nodiscard]] uint64_t ComputeDigest(const FactId& begin, const FactId& end) const;
 
@@ -34,9 +53,13 @@ class FactTable {
   void AdvanceWatermark(FactVersion watermark);
 
   [[nodiscard]] const WitnessSet& GetWitnesses() const { return record_.witnesses; }
-  // Appends a record. If this host is neither the owner nor in the set, the watermark is reset, and
-  // once that is durable the facts may be erased.
-  void SetWitnesses(WitnessSet witnesses);
+  [[nodiscard]] const Ballot& GetBallot() const { return record_.ballot; }
+  // Appends a record, if `ballot` differs or `witnesses` is newer.
+  void StoreVote(const Ballot& ballot, const WitnessSet& witnesses);
+  // Once this is durable, facts may be erased although their owner has not erased them.
+  void ResetWatermark();
+  // Drops the last records of a table without facts.
+  void DropRecords();
 
  private:
   // Returns true if there was one.

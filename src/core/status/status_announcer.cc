@@ -1,6 +1,13 @@
 #include "core/status/status_announcer.h"
 
+#include "core/status/log_writer.h"
+
 namespace coflow {
+namespace {
+
+constexpr Duration kSweepInterval = 5s;
+
+}  // namespace
 
 void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Schedule& schedule) {
   const Id id{frame.key, host};
@@ -12,6 +19,7 @@ void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Sched
   frame.outcome.Merge(announcement.frame.outcome);
   if (!frame.flow_count) frame.flow_count = announcement.frame.flow_count;
   announcement.frame = frame;
+  sweep_timer_.SetIfEarlier(services_.now + kSweepInterval);
   announcement.retry.AwaitAnswer(
       host, schedule.ack_delay + 2 * transmitter_.GetRtt().GetRetransmissionTimeout(),
       schedule.urgency);
@@ -20,11 +28,28 @@ void StatusAnnouncer::AnnounceStatus(HostId host, StatusFrame frame, const Sched
 
 void StatusAnnouncer::HandleTimeout(Id id) {
   const Announcement& announcement = announcements_.at(id);
-  if (services_.now >= announcement.expiry || !services_.options.membership->Contains(id.second)) {
+  if (IsObsolete(id.second, announcement)) {
     announcements_.erase(id);
   } else {
     transmitter_.Post(id.second, announcement.frame);
   }
+}
+
+bool StatusAnnouncer::IsObsolete(HostId host, const Announcement& announcement) const {
+  return services_.now >= announcement.expiry || !services_.options.membership->Contains(host);
+}
+
+// A retry waits for as long as its host is unreachable, so it cannot notice its own expiry.
+void StatusAnnouncer::SweepSlice() {
+  auto entry = announcements_.lower_bound(sweep_cursor_);
+  for (size_t count = 0; count < kSliceSize && entry != announcements_.end(); ++count) {
+    entry = IsObsolete(entry->first.second, entry->second) ? announcements_.erase(entry)
+                                                           : std::next(entry);
+  }
+  const bool is_done = entry == announcements_.end();
+  sweep_cursor_ = is_done ? Id{} : entry->first;
+  if (!announcements_.empty())
+    sweep_timer_.Set(services_.now + (is_done ? kSweepInterval : kSliceInterval));
 }
 
 void StatusAnnouncer::HandleAck(HostId peer, const StatusAckFrame& frame) {

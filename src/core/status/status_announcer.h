@@ -44,11 +44,15 @@ class StatusAnnouncer {
   };
 
   void HandleTimeout(Id id);
+  [[nodiscard]] bool IsObsolete(HostId host, const Announcement& announcement) const;
+  void SweepSlice();
 
   NodeServices& services_;
   Transmitter& transmitter_;
   Peers& peers_;
   std::map<Id, Announcement> announcements_;
+  Id sweep_cursor_;
+  Timer sweep_timer_{services_.timers, [this] { SweepSlice(); }};
 };
 
 }  // namespace coflow

@@ -3,7 +3,25 @@
 namespace coflow {
 namespace {
 
-constexpr Duration kRefillInterval = 1s;
+// The witnesses of a set send this many notices, plus their index, so they take over in turn.
+constexpr int kNoticesBeforeTakeover = 2;
+
+// Returns the facts in [begin, end) that fit in `capacity`, and lowers `end` accordingly.
+std::vector<Fact> ReadPage(const FactTable::Map& table, size_t capacity, const FactId& begin,
+                           FactId& end) {
+  std::vector<Fact> facts;
+  size_t size = 0;
+  for (auto entry = table.lower_bound(begin); entry != table.end() && entry->first < end; ++entry) {
+    const Fact fact{entry->first, entry->second.version, entry->second.value->GetResidentBytes()};
+    size += BoundEncodedSize(fact);
+    if (!facts.empty() && size > capacity) {
+      end = fact.id;
+    } else {
+      facts.push_back(fact);
+    }
+  }
+  return facts;
+}
 
 }  // namespace
 
@@ -14,164 +32,115 @@ size_t BoundEncodedSize(const Fact& fact) {
 
 size_t GetFactCapacity(const Transmitter& transmitter, HostId peer) {
   constexpr size_t kMaxFactFrameBytes = 1190;
-  constexpr size_t kFrameHeaderBytes = 50;
+  constexpr size_t kFrameHeaderBytes = 53;
   return std::min(transmitter.GetMaxPlaintextSize(peer), kMaxFactFrameBytes) - kFrameHeaderBytes;
 }
 
-Witness::Replica::Replica(Witness& witness, HostId owner)
-    : table(witness.services_, witness.log_, owner),
+Witness::Replica::Replica(Witness& witness, HostId replica_owner)
+    : owner(replica_owner),
+      table(witness.services_, witness.log_, owner),
+      coordinator(owner),
+      contact_time(witness.services_.now),
       ack_timer(witness.services_.timers,
-                [this, &witness, owner] {
+                [this, &witness] {
                   witness.transmitter_.Post(
-                      owner, WitnessAckFrame{session.id, WriteResult::kDurable,
-                                             session.durable_count, witness.services_.now});
+                      coordinator, WitnessAckFrame{owner, session.id, WriteResult::kDurable,
+                                                   session.durable_count, witness.services_.now});
                 }),
-      idle_timer(witness.services_.timers,
-                 [this, &witness, owner] { witness.HandleIdleTimeout(owner, *this); }),
-      discard_timer(witness.services_.timers, [this, &witness] { witness.DiscardFacts(*this); }),
-      refill_timer(witness.services_.timers,
-                   [this, &witness, owner] { witness.RefillWitnesses(owner, *this); }) {
-  idle_timer.Set(witness.services_.now + witness.services_.options.host_loss_timeout);
-}
-
-// An owner with facts sends heartbeats to its witnesses, and dismisses any other host that writes.
-void Witness::HandleIdleTimeout(HostId owner, Replica& replica) {
-  if (replica.table.GetFacts().empty()) return;
-  transmitter_.Post(owner, WitnessAckFrame{.result = WriteResult::kNoSession});
-  replica.idle_timer.Set(services_.now + services_.options.host_loss_timeout);
-  RefillWitnesses(owner, replica);
-}
-
-void Witness::RefillWitnesses(HostId owner, Replica& replica) {
-  const Membership& membership = *services_.options.membership;
-  if (replica.table.GetFacts().empty() || !membership.Contains(owner)) return;
-  for (const HostId peer : replica.table.GetWitnesses().hosts) {
-    if (peer != services_.options.host && membership.Contains(peer))
-      SendRefill(owner, replica, peer);
-  }
-  replica.refill_timer.Set(services_.now + kRefillInterval);
-}
-
-void Witness::SendRefill(HostId owner, Replica& replica, HostId peer) {
-  Refill& refill = replica.refills[peer];
-  if (refill.boot_id != peers_.GetBootId(peer)) refill = {peers_.GetBootId(peer)};
-  if (refill.cursor == kEndFactId) return;
-  WitnessRefillFrame frame{owner, refill.cursor, kEndFactId, replica.table.GetWitnesses()};
-  frame.facts = ReadPage(replica, peer, frame.begin, frame.end);
-  transmitter_.Post(peer, frame);
-}
-
-// The watermark stays, so the result is no worse than an old disk, which catching up tolerates.
-void Witness::HandleRefill(HostId peer, const WitnessRefillFrame& frame) {
-  if (frame.owner == services_.options.host || !services_.options.membership->Contains(frame.owner))
-    return;
-  Replica& replica = GetReplica(frame.owner);
-  if (!frame.witnesses) {
-    const auto refill = replica.refills.find(peer);
-    if (refill == replica.refills.end() || refill->second.cursor != frame.begin) return;
-    refill->second.cursor = frame.end;
-    return SendRefill(frame.owner, replica, peer);
-  }
-  if (log_.GetStore().GetWriteError()) return;
-  FactTable& table = replica.table;
-  if (replica.session.id == 0 && table.GetWitnesses().epoch <= frame.witnesses->epoch) {
-    if (table.GetWitnesses().epoch < frame.witnesses->epoch) table.SetWitnesses(*frame.witnesses);
-    for (const Fact& fact : frame.facts) {
-      const auto own = table.GetFacts().find(fact.id);
-      if (!fact.value.empty() &&
-          fact.version >
-              (own == table.GetFacts().end() ? table.GetWatermark() : own->second.version)) {
-        table.ApplyChange(fact.id, fact.version, MemoryPayload::Copy(fact.value));
-        replica.refill_timer.SetIfEarlier(services_.now + kRefillInterval);
-      }
-    }
-  }
-  transmitter_.Post(peer, WitnessRefillFrame{frame.owner, frame.begin, frame.end});
-}
-
-std::vector<Fact> Witness::ReadPage(const Replica& replica, HostId peer, const FactId& begin,
-                                    FactId& end) const {
-  std::vector<Fact> facts;
-  const FactTable::Map& table = replica.table.GetFacts();
-  size_t size = 0;
-  for (auto entry = table.lower_bound(begin); entry != table.end() && entry->first < end; ++entry) {
-    const Fact fact{entry->first, entry->second.version, entry->second.value->GetResidentBytes()};
-    size += BoundEncodedSize(fact);
-    if (!facts.empty() && size > GetFactCapacity(transmitter_, peer)) {
-      end = fact.id;
-    } else {
-      facts.push_back(fact);
-    }
-  }
-  return facts;
-}
+      takeover_timer(witness.services_.timers,
+                     [this, &witness] { witness.HandleTakeoverTimeout(*this); }),
+      resignation_timer(witness.services_.timers,
+                        [this, &witness] { witness.HandleResignation(*this); }),
+      discard_timer(witness.services_.timers, [this, &witness] { witness.DiscardSlice(*this); }),
+      removal_timer(witness.services_.timers, [this, &witness] { witness.StartDiscard(*this); }) {}
 
 Witness::Replica& Witness::GetReplica(HostId owner) {
   return replicas_.try_emplace(owner, *this, owner).first->second;
 }
 
-Witness::Replica* Witness::FindSession(HostId owner, uint64_t session) {
-  Replica& replica = GetReplica(owner);
-  if (session != 0 && replica.session.id == session) return &replica;
-  transmitter_.Post(owner, WitnessAckFrame{session, WriteResult::kNoSession});
+WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
+  const auto found = replicas_.find(owner);
+  if (found == replicas_.end() || !found->second.deputy) return nullptr;
+  return &found->second.deputy->GetWitnessGroup();
+}
+
+Duration Witness::ConvertTicks(int tick_count) const {
+  return tick_count * GetWitnessTickInterval(services_.options);
+}
+
+bool Witness::IsNeeded(const Replica& replica) const {
+  const FactTable& table = replica.table;
+  return services_.options.membership->Contains(replica.owner) &&
+         (!table.GetFacts().empty() || table.GetWatermark() != FactVersion{});
+}
+
+WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
+                                           const WitnessOpenFrame& request) const {
+  WitnessStateFrame frame{.owner = request.owner,
+                          .request_id = request.request_id,
+                          .has_store = true,
+                          .is_draining = is_draining_,
+                          .clock = {services_.options.clock_id, services_.now}};
+  if (replica == nullptr) return frame;
+  frame.is_verified = replica->is_verified;
+  frame.has_other_coordinator =
+      replica->coordinator != peer &&
+      services_.now < replica->contact_time + ConvertTicks(WitnessTicks::kCoordinator);
+  frame.ballot = replica->table.GetBallot();
+  frame.witnesses = replica->table.GetWitnesses();
+  frame.watermark = replica->table.GetWatermark();
+  if (replica->session.request_id == request.request_id) frame.session = replica->session.id;
+  return frame;
+}
+
+void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
+  const HostId host = services_.options.host;
+  if (frame.owner == host || !services_.options.membership->Contains(frame.owner)) return;
+  const auto found = replicas_.find(frame.owner);
+  const Replica* known = found == replicas_.end() ? nullptr : &found->second;
+  const Ballot stored = known != nullptr ? known->table.GetBallot() : Ballot{};
+  if (frame.ballot.epoch == 0 || (frame.ballot.epoch <= stored.epoch && frame.ballot != stored)) {
+    return transmitter_.Post(peer, DescribeReplica(known, peer, frame));
+  }
+  // The coordinator repeats the frame, and in the end replaces a host that cannot write.
+  if (log_.GetStore().GetWriteError()) return;
+  Replica& replica = GetReplica(frame.owner);
+  if (peer != host) replica.deputy.reset();
+  replica.table.StoreVote(frame.ballot, frame.witnesses);
+  RecordContact(replica, peer);
+  replica.needs_review = false;
+  replica.is_irreplaceable = frame.is_irreplaceable;
+  if (frame.request_id != replica.session.request_id) {
+    replica.session = {frame.needs_session ? services_.random() | 1 : 0, frame.request_id};
+    replica.ack_timer.Stop();
+    replica.discard_timer.Stop();
+  }
+  if (!frame.needs_session && !IsWitness(replica.table.GetWitnesses(), host)) StartDiscard(replica);
+  log_.WaitUntilDurable(
+      0s, [this, &replica, peer, state = DescribeReplica(&replica, peer, frame)]() mutable {
+        state.clock.time = services_.now;
+        if (replica.session.request_id == state.request_id) transmitter_.Post(peer, state);
+      });
+}
+
+Witness::Replica* Witness::FindSession(HostId peer, HostId owner, uint64_t session) {
+  const auto found = replicas_.find(owner);
+  if (found != replicas_.end() && session != 0 && found->second.session.id == session) {
+    RecordContact(found->second, peer);
+    return &found->second;
+  }
+  transmitter_.Post(peer, WitnessAckFrame{owner, session, WriteResult::kNoSession});
   return nullptr;
 }
 
-void Witness::HandleOpen(HostId owner, const WitnessOpenFrame& frame) {
-  Replica& replica = GetReplica(owner);
-  if (!frame.witnesses || frame.witnesses->epoch < replica.table.GetWitnesses().epoch) {
-    return SendState(owner, frame.request_id);
-  }
-  // The owner repeats the frame, and in the end replaces a witness that cannot write.
-  if (log_.GetStore().GetWriteError()) return;
-  if (frame.request_id != replica.session.request_id) {
-    const bool is_member = std::ranges::count(frame.witnesses->hosts, services_.options.host) > 0;
-    replica.session = {is_member ? services_.random() | 1 : 0, frame.request_id};
-    replica.is_verified &= is_member;
-    replica.ack_timer.Stop();
-    replica.discard_timer.Stop();
-    replica.table.SetWitnesses(*frame.witnesses);
-  }
-  log_.WaitUntilDurable(0s, [this, &replica, owner, request_id = frame.request_id] {
-    if (replica.session.request_id != request_id) return;
-    if (replica.session.id == 0) DiscardFacts(replica);
-    SendState(owner, request_id);
-  });
-}
-
-void Witness::SendState(HostId owner, uint64_t request_id) {
-  const Replica& replica = GetReplica(owner);
-  const Session& session = replica.session;
-  transmitter_.Post(owner,
-                    WitnessStateFrame{.request_id = request_id,
-                                      .has_store = true,
-                                      .is_verified = replica.is_verified,
-                                      .witnesses = replica.table.GetWitnesses(),
-                                      .watermark = replica.table.GetWatermark(),
-                                      .session = session.request_id == request_id ? session.id : 0,
-                                      .clock = {services_.options.clock_id, services_.now}});
-}
-
-void Witness::DiscardFacts(Replica& replica) {
-  const FactTable::Map& facts = replica.table.GetFacts();
-  for (size_t count = 0; count < kSliceSize && !facts.empty(); ++count) {
-    const FactId id = facts.begin()->first;
-    replica.table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
-  }
-  if (!facts.empty()) replica.discard_timer.Set(services_.now + kSliceInterval);
-}
-
-void Witness::HandleWrite(HostId owner, const WitnessWriteFrame& frame) {
-  Replica* replica = FindSession(owner, frame.session);
+void Witness::HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
+  Replica* replica = FindSession(peer, frame.owner, frame.session);
   if (replica == nullptr || log_.GetStore().GetWriteError()) return;
-  replica->idle_timer.Set(services_.now + services_.options.host_loss_timeout);
-  replica->refill_timer.Stop();
-  replica->refills.clear();
   Session& session = replica->session;
   if (frame.first_index > session.applied_count) {
     if (std::exchange(session.reported_gap, session.applied_count) == session.applied_count) return;
-    return transmitter_.Post(owner, WitnessAckFrame{session.id, WriteResult::kGap,
-                                                    session.applied_count, services_.now});
+    return transmitter_.Post(peer, WitnessAckFrame{frame.owner, session.id, WriteResult::kGap,
+                                                   session.applied_count, services_.now});
   }
   for (; session.applied_count < frame.first_index + frame.changes.size();
        ++session.applied_count) {
@@ -188,20 +157,136 @@ void Witness::HandleWrite(HostId owner, const WitnessWriteFrame& frame) {
   });
 }
 
-void Witness::HandleScan(HostId owner, const WitnessScanFrame& frame) {
-  const Replica* replica = FindSession(owner, frame.session);
+void Witness::HandleFrame(HostId peer, const WitnessScanFrame& frame) {
+  const Replica* replica = FindSession(peer, frame.owner, frame.session);
   if (replica == nullptr) return;
-  WitnessPageFrame page{frame.session, frame.begin, frame.end};
+  WitnessPageFrame page{frame.owner, frame.session, frame.begin, frame.end};
   if (replica->table.ComputeDigest(frame.begin, frame.end) != frame.digest) {
-    page.facts = ReadPage(*replica, owner, page.begin, page.end);
+    page.facts = ReadPage(replica->table.GetFacts(), GetFactCapacity(transmitter_, peer),
+                          page.begin, page.end);
   }
-  transmitter_.Post(owner, page);
+  transmitter_.Post(peer, page);
 }
 
-size_t Witness::CountFacts() const {
-  size_t count = 0;
-  for (const auto& [owner, replica] : replicas_) count += replica.table.GetFacts().size();
-  return count;
+void Witness::RecordContact(Replica& replica, HostId coordinator) {
+  replica.coordinator = coordinator;
+  replica.contact_time = services_.now;
+  replica.notice_count = 0;
+  replica.takeover_timer.Set(services_.now + ConvertTicks(WitnessTicks::kTakeover));
+}
+
+void Witness::RequestReview(Replica& replica) {
+  replica.needs_review |= IsNeeded(replica);
+  if (replica.needs_review || !replica.table.GetFacts().empty())
+    replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
+}
+
+// A coordinator sends heartbeats while there are facts, and responds to a notice.
+void Witness::HandleTakeoverTimeout(Replica& replica) {
+  const bool must_leave = is_draining_ && IsNeeded(replica);
+  if (!services_.options.membership->Contains(replica.owner) ||
+      (replica.table.GetFacts().empty() && !replica.needs_review && !must_leave)) {
+    return;
+  }
+  replica.takeover_timer.Set(services_.now + ConvertTicks(1));
+  transmitter_.Post(replica.owner, WitnessNoticeFrame{replica.owner});
+  if (replica.coordinator != replica.owner)
+    transmitter_.Post(replica.coordinator, WitnessNoticeFrame{replica.owner});
+  const std::vector<HostId>& witnesses = replica.table.GetWitnesses().current.witnesses;
+  const auto index = std::ranges::find(witnesses, services_.options.host) - witnesses.begin();
+  if (replica.deputy || ++replica.notice_count <= kNoticesBeforeTakeover + index) return;
+  replica.deputy =
+      std::make_unique<Deputy>(services_, transmitter_, peers_, log_, replica.owner, replica.table,
+                               [this, &replica] { replica.resignation_timer.Set(services_.now); });
+}
+
+// A deputy may have found a newer set, in which other hosts have replaced this one.
+void Witness::HandleResignation(Replica& replica) {
+  const std::unique_ptr<Deputy> deputy = std::move(replica.deputy);
+  if (!deputy) return;
+  replica.notice_count = 0;
+  const WitnessSet& set = deputy->GetWitnessGroup().GetWitnessSet();
+  if (IsWitness(set, services_.options.host) ||
+      services_.now < replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator)) {
+    return;
+  }
+  replica.table.StoreVote(replica.table.GetBallot(), set);
+  replica.needs_review = false;
+  StartDiscard(replica);
+}
+
+void Witness::StartDiscard(Replica& replica) {
+  replica.deputy.reset();
+  replica.session.id = 0;
+  replica.is_verified = false;
+  replica.table.ResetWatermark();
+  log_.WaitUntilDurable(0s, [this, &replica] {
+    if (replica.session.id == 0 && replica.table.GetWatermark() == FactVersion{})
+      DiscardSlice(replica);
+  });
+}
+
+void Witness::DiscardSlice(Replica& replica) {
+  const FactTable::Map& facts = replica.table.GetFacts();
+  for (size_t count = 0; count < kSliceSize && !facts.empty(); ++count) {
+    const FactId id = facts.begin()->first;
+    replica.table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
+  }
+  if (!facts.empty()) return replica.discard_timer.Set(services_.now + kSliceInterval);
+  if (!services_.options.membership->Contains(replica.owner) && !replica.removal_timer.IsSet())
+    replica.table.DropRecords();
+}
+
+void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
+  for (auto& [owner, replica] : replicas_) {
+    if (replica.deputy) {
+      replica.deputy->GetWitnessGroup().HandleIncarnation(peer, has_restarted);
+    } else if (has_restarted && IsWitness(replica.table.GetWitnesses(), peer)) {
+      RequestReview(replica);
+    }
+    // The owner's search may not have come this far yet.
+    if (owner == peer && IsNeeded(replica)) transmitter_.Post(peer, WitnessNoticeFrame{owner});
+  }
+}
+
+// The cluster file may be wrong, so the facts of a removed owner are not freed at once.
+void Witness::HandleMembership() {
+  for (auto& [owner, replica] : replicas_) {
+    if (services_.options.membership->Contains(owner)) {
+      replica.removal_timer.Stop();
+      replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership()
+                     : RequestReview(replica);
+    } else {
+      replica.deputy.reset();
+      replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
+    }
+  }
+}
+
+void Witness::SetDraining(bool is_draining) {
+  if (std::exchange(is_draining_, is_draining) == is_draining) return;
+  for (auto& [owner, replica] : replicas_) {
+    if (!services_.options.membership->Contains(owner)) continue;
+    transmitter_.Post(replica.coordinator, WitnessNoticeFrame{owner});
+    RequestReview(replica);
+  }
+}
+
+void Witness::AddGauges(NodeMetrics& metrics) const {
+  for (const auto& [owner, replica] : replicas_) {
+    const bool has_facts = !replica.table.GetFacts().empty();
+    metrics.witness_facts += replica.table.GetFacts().size();
+    if (!IsNeeded(replica)) continue;
+    metrics.witnessed_hosts += has_facts || !replica.is_irreplaceable;
+    if (replica.deputy && replica.coordinator == services_.options.host) {
+      metrics.lagging_witnesses += replica.deputy->GetWitnessGroup().CountLaggingWitnesses();
+    } else {
+      // Nobody knows the state of the other replicas.
+      metrics.lagging_witnesses +=
+          has_facts &&
+          services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator);
+    }
+  }
 }
 
 }  // namespace coflow

@@ -1,12 +1,11 @@
-// Keeps replicas of other hosts' facts. A witness never interprets, expires or refuses a fact: each
-// owner bounds its own table, and erases what it no longer needs.
+// Keeps replicas of other hosts' facts, and votes on their witness sets. A witness never
+// interprets, expires or refuses a fact: each owner bounds its own table, and erases what it no
+// longer needs. If nobody coordinates a replica that needs it, the witness becomes the deputy.
 #pragma once
 
 #include <map>
 
-#include "core/peer/peers.h"
-#include "core/peer/transmitter.h"
-#include "core/status/fact_table.h"
+#include "core/status/deputy.h"
 
 namespace coflow {
 
@@ -18,16 +17,22 @@ class Witness {
   // For the replay of the log.
   FactTable& GetTable(HostId owner) { return GetReplica(owner).table; }
 
-  void HandleOpen(HostId owner, const WitnessOpenFrame& frame);
-  void HandleWrite(HostId owner, const WitnessWriteFrame& frame);
-  void HandleScan(HostId owner, const WitnessScanFrame& frame);
-  void HandleRefill(HostId peer, const WitnessRefillFrame& frame);
+  void HandleFrame(HostId peer, const WitnessOpenFrame& frame);
+  void HandleFrame(HostId peer, const WitnessWriteFrame& frame);
+  void HandleFrame(HostId peer, const WitnessScanFrame& frame);
+  void HandleIncarnation(HostId peer, bool has_restarted);
+  // Call it after the replay of the log too.
+  void HandleMembership();
+  // A draining host asks every coordinator to replace it.
+  void SetDraining(bool is_draining);
 
-  [[nodiscard]] size_t CountFacts() const;
+  // Null unless this host is the deputy of `owner`.
+  WitnessGroup* FindDeputyGroup(HostId owner);
+  void AddGauges(NodeMetrics& metrics) const;
 
  private:
-  // Sessions are in memory only. So an owner notices every restart of its witness, and a delayed
-  // write of an earlier session cannot undo a later one.
+  // Sessions are in memory only. So a coordinator notices every restart of its witness, and a
+  // delayed write of an earlier session cannot undo a later one.
   struct Session {
     uint64_t id = 0;
     uint64_t request_id = 0;  // Of the frame that started it.
@@ -35,43 +40,49 @@ class Witness {
     uint64_t durable_count = 0;
     std::optional<uint64_t> reported_gap;
   };
-  // The progress of sending a replica to one incarnation of another witness.
-  struct Refill {
-    BootId boot_id = 0;
-    FactId cursor;
-  };
   struct Replica {
-    Replica(Witness& witness, HostId owner);
+    Replica(Witness& witness, HostId replica_owner);
 
+    const HostId owner;
     FactTable table;
     Session session;
-    bool is_verified = false;  // See WitnessStateFrame.
-    Timer ack_timer;           // Lets the writes of one sync share an acknowledgement.
-    Timer idle_timer;          // Finds out whether the owner has replaced this witness.
+    bool is_verified = false;       // See WitnessStateFrame.
+    bool is_irreplaceable = false;  // See WitnessOpenFrame.
+    HostId coordinator;  // The host of the stored ballot, as far as this incarnation knows.
+    Time contact_time;   // Of its last frame.
+    // Since then, the voters may have changed. Even a replica without facts has a watermark.
+    bool needs_review = false;
+    int notice_count = 0;  // Since then.
+    std::unique_ptr<Deputy> deputy;
+    Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.
+    Timer takeover_timer;
+    Timer resignation_timer;
     Timer discard_timer;
-    std::map<HostId, Refill> refills;
-    Timer refill_timer;  // Runs while the owner is silent.
+    Timer removal_timer;  // Runs while the owner is not in the cluster.
   };
 
   Replica& GetReplica(HostId owner);
-  // Returns null, and tells the owner, unless `session` is current.
-  Replica* FindSession(HostId owner, uint64_t session);
-  void SendState(HostId owner, uint64_t request_id);
-  void HandleIdleTimeout(HostId owner, Replica& replica);
-  // A silent owner cannot repair the replica of a witness that restarts, so the others do.
-  void RefillWitnesses(HostId owner, Replica& replica);
-  void SendRefill(HostId owner, Replica& replica, HostId peer);
-  // Returns the facts in [begin, end) that fit in a frame to `peer`, and lowers `end` accordingly.
-  std::vector<Fact> ReadPage(const Replica& replica, HostId peer, const FactId& begin,
-                             FactId& end) const;
-  // Erases the facts of an owner that has replaced this witness.
-  void DiscardFacts(Replica& replica);
+  // Returns null, and tells `peer`, unless `session` is current.
+  Replica* FindSession(HostId peer, HostId owner, uint64_t session);
+  [[nodiscard]] WitnessStateFrame DescribeReplica(const Replica* replica, HostId peer,
+                                                  const WitnessOpenFrame& request) const;
+  // Whether the owner's facts or its watermark depend on this replica.
+  [[nodiscard]] bool IsNeeded(const Replica& replica) const;
+  [[nodiscard]] Duration ConvertTicks(int tick_count) const;
+
+  void RecordContact(Replica& replica, HostId coordinator);
+  void RequestReview(Replica& replica);
+  void HandleTakeoverTimeout(Replica& replica);
+  void HandleResignation(Replica& replica);
+  void StartDiscard(Replica& replica);
+  void DiscardSlice(Replica& replica);
 
   NodeServices& services_;
   Transmitter& transmitter_;
   Peers& peers_;
   LogWriter& log_;
   std::map<HostId, Replica> replicas_;
+  bool is_draining_ = false;
 };
 
 // An upper bound on the encoded size of `fact`.

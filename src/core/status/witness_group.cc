@@ -5,64 +5,51 @@
 namespace coflow {
 namespace {
 
-// A witness that responds to nothing during this many ticks is lost. Ticks are counted, and not
-// time, so that a pause of this host does not look like a loss of the others.
-constexpr int kTicksPerLossTimeout = 6;
-constexpr size_t kScanRangeFactCount = 64;
+// See HasReadQuorum.
+constexpr Duration kUnverifiedQuorumDelay = 500ms;
+constexpr size_t kVoterCount = kWitnessCount + kSpareCount;
 
-bool IsWitnessLost(const WitnessLink& link) {
-  return link.silent_tick_count > kTicksPerLossTimeout;
+Vote ConvertToVote(bool is_eligible, bool is_yes) {
+  if (!is_eligible) return Vote::kIneligible;
+  return is_yes ? Vote::kYes : Vote::kNo;
+}
+
+bool ContainsHost(const std::vector<HostId>& hosts, HostId host) {
+  return std::ranges::count(hosts, host) > 0;
 }
 
 }  // namespace
 
-WitnessLink::WitnessLink(WitnessGroup& group, HostId witness)
-    : host(witness),
-      request_id(group.services_.random()),
-      stream(group.services_, group.transmitter_, group.peers_, group.log_, witness),
-      retry(group.peers_, [this, &group] {
-        // Of the responses, only a page can exceed a path's MTU.
-        if (state == WitnessState::kScanning && retry.GetAttemptCount() > 2) {
-          group.peers_.CheckPathMtu(host);
-        }
-        group.SendRequest(*this);
-      }) {}
-
-Time WitnessLink::ConvertTime(Time time, Time now) const {
-  constexpr Duration kOffsetNoise = 100us;
-  const Duration lag = first_clock_offset - clock_offset;
-  if (time <= now || lag <= kOffsetNoise) return time + clock_offset;
-  const double lag_rate = std::chrono::duration<double>(lag) / (clock_offset_time - request_time);
-  return time + clock_offset -
-         Scale(time - clock_offset_time, std::min(lag_rate, kClockRateTolerance));
-}
-
 WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                           LogWriter& log, FactTable& table, Delegate& delegate)
+                           LogWriter& log, HostId owner, FactTable& table, Delegate& delegate)
     : services_(services),
-      transmitter_(transmitter),
-      peers_(peers),
-      log_(log),
       table_(table),
       delegate_(delegate),
-      candidate_request_id_(services.random()),
-      search_timer_(services.timers, [this] { FinishQueryIfReady(); }),
-      silence_timer_(services.timers,
-                     [this] {
-                       QueryHosts(ListFormerCandidates());
-                       silence_timer_.Set(services_.now + services_.options.outcome_timeout);
-                     }),
+      coordination_{services, transmitter, peers, log, owner, table},
+      update_timer_(services.timers, [this] { Update(); }),
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
 void WitnessGroup::Start() {
-  witnesses_ = table_.GetWitnesses();
-  silence_timer_.Set(services_.now + services_.options.outcome_timeout / 4);
-  HandleMembership();
+  coordination_.ballot = {table_.GetBallot().epoch, services_.random()};
+  search_.emplace(services_, coordination_.transmitter, coordination_.owner,
+                  [this] { ScheduleUpdate(); });
+  AdoptSet(table_.GetWitnesses());
+  StartHeartbeats();
 }
 
 void WitnessGroup::StartHeartbeats() {
-  if (tick_timer_.IsSet()) return;
-  tick_timer_.Set(services_.now + services_.options.host_loss_timeout / kTicksPerLossTimeout);
+  if (!tick_timer_.IsSet())
+    tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
+}
+
+bool WitnessGroup::IsEligible(HostId host) const {
+  return host != coordination_.owner && services_.options.membership->Contains(host) &&
+         !storeless_hosts_.contains(host);
+}
+
+const WitnessLink* WitnessGroup::FindLink(HostId host) const {
+  const auto link = std::ranges::find(links_, host, &WitnessLink::host);
+  return link == links_.end() ? nullptr : &*link;
 }
 
 WitnessLink* WitnessGroup::FindLink(HostId host) {
@@ -70,293 +57,471 @@ WitnessLink* WitnessGroup::FindLink(HostId host) {
   return link == links_.end() ? nullptr : &*link;
 }
 
-size_t WitnessGroup::GetDistance(HostId host) const {
-  return static_cast<HostId>(host - services_.options.host);
-}
-
-// A host whose only possible witness is lost goes on alone.
-size_t WitnessGroup::GetWriteQuorum() const {
-  return links_.size() == 1 && IsWitnessLost(links_.front()) ? 0 : (links_.size() + 1) / 2;
-}
-
-// A silent witness counts, because it may be paused while this host's own disk is the lost one.
-size_t WitnessGroup::GetReadQuorum() const { return links_.empty() ? 0 : links_.size() / 2 + 1; }
-
-std::vector<HostId> WitnessGroup::ListCandidates(size_t count) const {
-  const Membership& membership = *services_.options.membership;
-  const size_t id_count = membership.link_mbps.size();
-  std::vector<HostId> hosts;
-  for (size_t distance = 1; distance < id_count && hosts.size() < count; ++distance) {
-    const auto host = static_cast<HostId>((services_.options.host + distance) % id_count);
-    if (membership.Contains(host) && !storeless_hosts_.contains(host) &&
-        std::ranges::count(witnesses_.hosts, host) == 0) {
-      hosts.push_back(host);
-    }
-  }
-  return hosts;
-}
-
-bool WitnessGroup::UpdateLinks() {
-  std::vector<HostId>& hosts = witnesses_.hosts;
-  std::erase_if(hosts, [&](HostId host) {
-    return host == services_.options.host || !services_.options.membership->Contains(host) ||
-           storeless_hosts_.contains(host);
+// An owner whose only witness is lost goes on alone. That witness still counts for a read quorum,
+// because it may be paused while the owner's own disk is the lost one.
+bool WitnessGroup::HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
+                                 LinkPredicate predicate) const {
+  return HasQuorum(quorum, hosts, [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    const bool is_alone = quorum == Quorum::kWrite && hosts.size() == 1 && link != nullptr &&
+                          link->silent_tick_count >= WitnessTicks::kHostLossTimeout;
+    return ConvertToVote(IsEligible(host) && !is_alone, link != nullptr && predicate(*link));
   });
-  for (const HostId host : ListCandidates(kWitnessCount - hosts.size())) hosts.push_back(host);
-  bool has_changed = links_.remove_if([&](const WitnessLink& link) {
-    return std::ranges::count(hosts, link.host) == 0;
-  }) > 0;
-  for (const HostId host : hosts) {
-    if (FindLink(host) != nullptr) continue;
-    has_changed = true;
-    StartRequest(links_.emplace_back(*this, host));
+}
+
+bool WitnessGroup::IsLost(const WitnessLink& link) const {
+  return link.silent_tick_count >= loss_tick_count_;
+}
+
+bool WitnessGroup::HasAllSessions() const {
+  return !GetWitnessSet().next && std::ranges::all_of(GetWitnesses(), [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    return link != nullptr && link->HasSession();
+  });
+}
+
+uint64_t WitnessGroup::GetQuorumSequence(uint64_t last_sequence) const {
+  if (state_ != CoordinatorState::kElected) return 0;
+  const auto is_synced = [&](uint64_t sequence) {
+    return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
+      return HasLinkQuorum(Quorum::kWrite, voters.witnesses, [&](const WitnessLink& link) {
+        return link.stream.GetDurableSequence() >= sequence;
+      });
+    });
+  };
+  if (is_synced(last_sequence)) return last_sequence;
+  uint64_t highest = 0;
+  for (const WitnessLink& link : links_) {
+    const uint64_t sequence = link.stream.GetDurableSequence();
+    if (sequence > highest && is_synced(sequence)) highest = sequence;
   }
-  return has_changed;
+  return highest;
 }
 
-void WitnessGroup::HandleMembership() {
-  StartHeartbeats();
-  const bool has_changed = UpdateLinks();
-  if (is_querying_) {
-    FinishQueryIfReady();
-  } else if (has_changed) {
-    StartEpoch();
-  }
-}
-
-void WitnessGroup::FinishQueryIfReady() {
-  const size_t response_count =
-      std::ranges::count(links_, WitnessState::kIdle, &WitnessLink::state);
-  if (response_count < GetWriteQuorum() || (witnesses_.epoch == 0 && !FinishSearch())) return;
-  is_querying_ = false;
-  search_timer_.Stop();
-  silence_timer_.Stop();
-  candidate_request_id_ = services_.random();
-  StartEpoch();
-}
-
-absl::btree_set<HostId> WitnessGroup::ListFormerCandidates() const {
-  constexpr size_t kSearchedHostCount = 16;
-  std::vector<HostId> hosts = ListCandidates(kUnknownHost);
-  const auto count = static_cast<ptrdiff_t>(std::min(hosts.size(), kSearchedHostCount));
-  absl::btree_set<HostId> candidates(hosts.begin(), hosts.begin() + count);
-  std::ranges::partial_sort(hosts, hosts.begin() + count / 2);
-  candidates.insert(hosts.begin(), hosts.begin() + count / 2);
-  return candidates;
-}
-
-void WitnessGroup::QueryHosts(const absl::btree_set<HostId>& hosts) {
-  for (const HostId host : hosts) transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_});
-}
-
-// A host of which no witness has a record is usually new. But it may have lost its disk while hosts
-// were added behind it, so more hosts are queried.
-bool WitnessGroup::FinishSearch() {
-  constexpr int kMaxSearchRoundCount = 3;
-  if (search_round_count_ == 0) searched_hosts_ = ListFormerCandidates();
-  if (searched_hosts_.empty()) return true;
-  if (search_timer_.IsSet()) return false;
-  if (search_round_count_++ == kMaxSearchRoundCount) return true;
-  QueryHosts(searched_hosts_);
-  search_timer_.Set(services_.now + transmitter_.GetRtt().GetRetransmissionTimeout());
+// A read quorum suffices if only one disk was lost. A witness that has restarted may have lost a
+// second one, so unless the quorum consists of verified replicas, the last witness is given time.
+bool WitnessGroup::HasReadQuorum() {
+  const WitnessSet& set = GetWitnessSet();
+  const auto has_quorum = [&](bool needs_verified) {
+    return HoldsForBothSides(set, [&](const Voters& voters) {
+      return HasLinkQuorum(Quorum::kRead, voters.witnesses, [&](const WitnessLink& link) {
+        return link.state == WitnessState::kScanned &&
+               (!needs_verified || link.response.is_verified);
+      });
+    });
+  };
+  const auto has_witness_in = [&](WitnessState state) {
+    return std::ranges::any_of(links_, [&](const WitnessLink& link) {
+      return link.state == state && IsWitness(set, link.host);
+    });
+  };
+  if (state_ != CoordinatorState::kElected || !has_quorum(false)) return false;
+  if (has_quorum(true)) return true;
+  if (has_witness_in(WitnessState::kScanning)) return false;
+  unverified_quorum_time_ =
+      std::min(unverified_quorum_time_, services_.now + kUnverifiedQuorumDelay);
+  if (!has_witness_in(WitnessState::kOpening) || services_.now >= unverified_quorum_time_)
+    return true;
+  update_timer_.SetIfEarlier(unverified_quorum_time_);
   return false;
 }
 
-void WitnessGroup::StartEpoch(HostId new_host) {
-  ++witnesses_.epoch;
-  table_.SetWitnesses(witnesses_);
-  log_.WaitUntilDurable(0s, [this, epoch = witnesses_.epoch] {
-    durable_epoch_ = epoch;
-    AdoptEpochIfStored();
+size_t WitnessGroup::CountLaggingWitnesses() const {
+  const std::vector<HostId>& witnesses = GetWitnesses();
+  const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
+           link->silent_tick_count > 2;
   });
-  for (WitnessLink& link : links_) {
-    if (link.host != new_host) OpenSession(link);
-  }
+  return std::max<size_t>(count, target_.witnesses != witnesses);
 }
 
-// A host whose disk is full goes on without it, because its jobs must read and release their flows.
-void WitnessGroup::AdoptEpochIfStored() {
-  const size_t session_count = std::ranges::count_if(links_, &WitnessLink::HasSession);
-  if (!is_querying_ && session_count >= GetWriteQuorum() &&
-      (durable_epoch_ == witnesses_.epoch || log_.GetStore().GetWriteError())) {
-    epoch_ = witnesses_.epoch;
-    for (WitnessLink& link : links_) {
-      if (link.state < WitnessState::kOpening) OpenSession(link);
-    }
+std::string WitnessGroup::DescribeVoters() const {
+  const Voters& voters =
+      GetWitnessSet().version == FactVersion{} ? target_ : GetWitnessSet().current;
+  std::string text = fmt::format("its witnesses (hosts {})", fmt::join(voters.witnesses, ", "));
+  if (state_ == CoordinatorState::kElected || voters.spares.empty()) return text;
+  return text +
+         fmt::format(" and of those with its spares (hosts {})", fmt::join(voters.spares, ", "));
+}
+
+void WitnessGroup::Update() {
+  using enum CoordinatorState;
+  if (state_ == kSearching && FinishSearch()) StartElection();
+  if (state_ == kSearching || state_ == kResigned) return;
+  UpdateLinks();
+  if (state_ == kElecting && IsElected()) {
+    SetState(state_, kElected);
+    epoch_ = coordination_.ballot.epoch;
+    search_.reset();
   }
+  if (state_ == kElected && delegate_.IsCaughtUp()) AdvanceChange();
   delegate_.HandleProgress();
 }
 
-void WitnessGroup::OpenSession(WitnessLink& link) {
-  SetState(link.state, WitnessState::kOpening);
-  link.request_id = services_.random();
-  link.request_time = services_.now;
-  link.scan_cursor = {};
-  link.stream.StartSession(0);
-  StartRequest(link);
+void WitnessGroup::HandleSearchResponse(HostId peer, const WitnessStateFrame& frame) {
+  if (frame.witnesses.version != FactVersion{}) informed_hosts_.insert(peer);
+  if (state_ != CoordinatorState::kSearching) return;
+  coordination_.ballot.epoch = std::max(coordination_.ballot.epoch, frame.ballot.epoch);
+}
+
+// The election would reveal any newer set too, unless the voters have since lost their disks. The
+// facts move towards the owner, so nearer hosts may know what such voters have forgotten.
+bool WitnessGroup::FinishSearch() {
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): it is set until the first election.
+  const WitnessSearch& search = *search_;
+  const WitnessSet& set = GetWitnessSet();
+  if (set.version == FactVersion{}) return CreateFirstSet();
+  const std::vector<HostId>& witnesses = GetWitnesses();
+  const auto has_quorum = [&](auto predicate) {
+    return HasQuorum(Quorum::kWrite, witnesses,
+                     [&](HostId host) { return ConvertToVote(IsEligible(host), predicate(host)); });
+  };
+  if (!IsOwner()) {
+    if (!IsWitness(set, services_.options.host)) Resign();
+    return state_ == CoordinatorState::kSearching &&
+           has_quorum([&](HostId host) { return search.HasResponded(host); });
+  }
+  const auto is_informed = [&](HostId host) { return informed_hosts_.contains(host); };
+  if (!has_quorum(is_informed) || std::ranges::none_of(witnesses, is_informed))
+    return search.IsFinished();
+  size_t witness_count = 0;
+  bool is_awaited = false;
+  VisitRing(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
+    const bool is_witness = ContainsHost(witnesses, host);
+    witness_count += is_witness;
+    is_awaited = !is_witness && search.IsAwaited(host);
+    return !is_awaited && witness_count < witnesses.size();
+  });
+  return !is_awaited;
+}
+
+// No host knows a set, so this one is new. Silence proves nothing, so that also needs a quorum of
+// the hosts at which an earlier incarnation would have created its set.
+bool WitnessGroup::CreateFirstSet() {
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access): it is set until the first election.
+  const WitnessSearch& search = *search_;
+  std::vector<HostId> hosts;
+  const auto has_responded = [&](HostId host) { return search.HasResponded(host); };
+  const auto get_vote = [&](HostId host) { return ConvertToVote(true, has_responded(host)); };
+  VisitRing(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
+    if (IsEligible(host)) hosts.push_back(host);
+    return hosts.size() < kVoterCount;
+  });
+  const auto list_nearest = [&] {
+    return std::vector(hosts.data(), hosts.data() + std::min(hosts.size(), kWitnessCount));
+  };
+  target_ = {list_nearest()};
+  // A simulated cluster starts with its handshakes and this search done.
+  if (!search.IsFinished() && !services_.options.get_verified_boot_id) return false;
+  if (hosts.size() > 1 && !HasQuorum(Quorum::kWrite, target_.witnesses, get_vote)) {
+    if (!search.HasTimedOut() || !HasQuorum(Quorum::kRead, hosts, get_vote)) return false;
+    std::erase_if(hosts, std::not_fn(has_responded));
+    target_ = {list_nearest()};
+  }
+  target_.spares.assign(hosts.data() + target_.witnesses.size(), hosts.data() + hosts.size());
+  if (!target_.spares.empty() && !HasQuorum(Quorum::kRead, hosts, get_vote)) {
+    if (!search.IsFinished()) return false;
+    target_.spares.clear();
+  }
+  coordination_.witnesses = {{coordination_.ballot.epoch + 1, 0}, target_};
+  return true;
+}
+
+void WitnessGroup::StartElection() {
+  if (state_ != CoordinatorState::kElecting) SetState(state_, CoordinatorState::kElecting);
+  Ballot& ballot = coordination_.ballot;
+  ballot.epoch = std::max(ballot.epoch + 1, GetWitnessSet().version.epoch);
+  can_abandon_change_ = false;
+  for (WitnessLink& link : links_) link.Open(link.needs_session);
+  StartHeartbeats();
+  if (!IsOwner()) return;
+  table_.StoreVote(ballot, GetWitnessSet());
+  coordination_.log.WaitUntilDurable(0s, [this, epoch = ballot.epoch] {
+    durable_epoch_ = epoch;
+    ScheduleUpdate();
+  });
+}
+
+// An owner whose disk is full goes on without it, because its jobs must read and release their
+// flows.
+bool WitnessGroup::IsElected() const {
+  if (IsOwner() && durable_epoch_ != GetBallot().epoch &&
+      !coordination_.log.GetStore().GetWriteError()) {
+    return false;
+  }
+  return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
+    const auto has_voted = [](const WitnessLink& link) {
+      return link.state != WitnessState::kOpening;
+    };
+    return HasLinkQuorum(Quorum::kWrite, voters.witnesses, has_voted) &&
+           (voters.spares.empty() || HasLinkQuorum(Quorum::kRead, ListVoters(voters), has_voted));
+  });
+}
+
+// The ballot still counts where it is stored, but the new voters must store it too.
+void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
+  if (witnesses.version <= GetWitnessSet().version) return;
+  coordination_.witnesses = witnesses;
+  target_ = witnesses.next.value_or(witnesses.current);
+  can_abandon_change_ = false;
+  if (state_ == CoordinatorState::kSearching) {
+    for (const HostId host : GetWitnesses()) {
+      if (search_ && IsEligible(host)) search_->QueryHost(host);
+    }
+    return;
+  }
+  if (state_ == CoordinatorState::kElected) SetState(state_, CoordinatorState::kElecting);
+  if (IsOwner()) table_.StoreVote(GetBallot(), witnesses);
+  for (WitnessLink& link : links_) link.RequestState();
   StartHeartbeats();
 }
 
-void WitnessGroup::StartRequest(WitnessLink& link) {
-  const Duration sync_time = link.state == WitnessState::kOpening ? log_.GetSyncLatency() : 0s;
-  link.retry.AwaitAnswer(link.host, transmitter_.GetRtt().GetRetransmissionTimeout() + sync_time,
-                         Urgency{services_.now + services_.options.host_loss_timeout});
-  SendRequest(link);
+void WitnessGroup::Resign() {
+  SetState(state_, CoordinatorState::kResigned);
+  links_.clear();
+  tick_timer_.Stop();
+  delegate_.HandleProgress();
+}
+
+WitnessLink& WitnessGroup::AddLink(HostId host) {
+  const auto get_distance = [&](HostId other) {
+    return GetRingDistance(coordination_.owner, other);
+  };
+  const auto position = std::ranges::find_if(links_, [&](const WitnessLink& link) {
+    return get_distance(link.host) > get_distance(host);
+  });
+  WitnessLink& link = *links_.emplace(position, coordination_, host);
+  link.Open(IsWitness(GetWitnessSet(), host));
+  StartHeartbeats();
+  return link;
+}
+
+// A replaced witness keeps its replica until the new ones have stored their set.
+bool WitnessGroup::NeedsSession(const WitnessLink& link) const {
+  return IsWitness(GetWitnessSet(), link.host) || ContainsHost(target_.witnesses, link.host) ||
+         (link.HasSession() &&
+          !HasLinkQuorum(Quorum::kWrite, GetWitnesses(), &WitnessLink::HasStoredSet));
+}
+
+// Keeps a link to each voter, and to the nearest hosts until enough of them could be voters.
+void WitnessGroup::UpdateLinks() {
+  const WitnessSet& set = GetWitnessSet();
+  std::vector<HostId> hosts = ListVoters(set.current);
+  if (set.next) std::ranges::copy(ListVoters(*set.next), std::back_inserter(hosts));
+  size_t usable_count = 0;
+  VisitRing(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    if (IsEligible(host)) {
+      hosts.push_back(host);
+      usable_count += link == nullptr || !(IsLost(*link) || link->is_draining);
+    }
+    return usable_count < kVoterCount;
+  });
+  links_.remove_if([&](const WitnessLink& link) {
+    const bool is_dismissed = !link.needs_session && link.HasStoredSet();
+    return !IsEligible(link.host) ||
+           (!ContainsHost(hosts, link.host) && (is_dismissed || IsLost(link)));
+  });
+  for (const HostId host : hosts) {
+    if (IsEligible(host) && FindLink(host) == nullptr) AddLink(host);
+  }
+  for (WitnessLink& link : links_) {
+    if (link.needs_session == NeedsSession(link)) continue;
+    link.Open(!link.needs_session);
+    StartHeartbeats();
+  }
+}
+
+// A witness that nobody can replace stays if it is lost, because it may return. If it is draining,
+// it stays only until the facts are on two other hosts.
+Voters WitnessGroup::ChooseVoters() const {
+  const WitnessSet& set = GetWitnessSet();
+  Voters voters;
+  for (const WitnessLink& link : links_) {
+    if (IsLost(link) || link.is_draining || !(link.has_voted || IsVoter(set, link.host))) continue;
+    if (voters.witnesses.size() < kWitnessCount) {
+      voters.witnesses.push_back(link.host);
+    } else if (voters.spares.size() < kSpareCount) {
+      voters.spares.push_back(link.host);
+    }
+  }
+  const bool has_two_copies = voters.witnesses.size() + IsOwner() >= 2;
+  for (const WitnessLink& link : links_) {
+    if (voters.witnesses.size() < kWitnessCount && IsWitness(set, link.host) &&
+        (link.is_draining ? !has_two_copies : IsLost(link))) {
+      voters.witnesses.push_back(link.host);
+    }
+  }
+  std::ranges::sort(voters.witnesses, {}, std::bind_front(GetRingDistance, coordination_.owner));
+  return voters;
+}
+
+void WitnessGroup::AdvanceChange() {
+  const WitnessSet& set = GetWitnessSet();
+  if (!set.next || can_abandon_change_) {
+    if (Voters target = ChooseVoters(); target != target_) {
+      target_ = std::move(target);
+      UpdateLinks();
+    }
+    for (WitnessLink& link : links_) {
+      const bool is_irreplaceable = link.is_draining && ContainsHost(target_.witnesses, link.host);
+      if (std::exchange(link.is_irreplaceable, is_irreplaceable) != is_irreplaceable)
+        link.RequestState();
+    }
+    const bool is_filled = std::ranges::all_of(links_, [&](const WitnessLink& link) {
+      return !ContainsHost(target_.witnesses, link.host) || link.IsFilled() || IsLost(link);
+    });
+    if (target_ != set.next.value_or(set.current) && is_filled &&
+        HasLinkQuorum(Quorum::kWrite, target_.witnesses, &WitnessLink::IsFilled)) {
+      can_abandon_change_ = true;
+      return ProposeSet(set.current, target_);
+    }
+  }
+  if (!set.next) return;
+  // An earlier coordinator may have finished this change at hosts that did not vote.
+  if (set.version.epoch != GetBallot().epoch) return ProposeSet(set.current, set.next);
+  const bool is_chosen =
+      HasLinkQuorum(Quorum::kWrite, GetWitnesses(), &WitnessLink::HasStoredSet) ||
+      (!set.current.spares.empty() &&
+       HasLinkQuorum(Quorum::kWrite, ListVoters(set.current), &WitnessLink::HasStoredSet));
+  if (!is_chosen ||
+      !HasLinkQuorum(Quorum::kWrite, set.next->witnesses, [](const WitnessLink& link) {
+        return link.IsFilled() && link.HasStoredSet();
+      })) {
+    return;
+  }
+  if (set.next->witnesses != GetWitnesses()) {
+    ++services_.metrics.witnesses_replaced;
+    services_.environment.LogWarning(fmt::format(
+        "the witnesses of host {} are now hosts [{}] instead of [{}]", coordination_.owner,
+        fmt::join(set.next->witnesses, ", "), fmt::join(GetWitnesses(), ", ")));
+  }
+  ProposeSet(*set.next, std::nullopt);
+}
+
+void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
+  WitnessSet& set = coordination_.witnesses;
+  set = {{GetBallot().epoch, set.version.sequence + 1}, std::move(current), std::move(next)};
+  if (IsOwner()) table_.StoreVote(GetBallot(), set);
+  for (WitnessLink& link : links_) {
+    link.RequestState();
+    link.MarkFillIndex();
+    link.stream.RequestSync(0s);
+  }
+  StartHeartbeats();
+  ScheduleUpdate();
 }
 
 void WitnessGroup::RepeatRequests() {
-  const size_t session_count = std::ranges::count_if(links_, &WitnessLink::HasSession);
-  if (session_count >= GetWriteQuorum() || services_.now < next_repeat_time_) return;
-  next_repeat_time_ = services_.now + transmitter_.GetRtt().GetRetransmissionTimeout();
-  for (WitnessLink& link : links_) {
-    if (link.retry.IsRunning()) SendRequest(link);
-  }
-}
-
-void WitnessGroup::SendRequest(WitnessLink& link) {
-  if (!link.HasSession()) {
-    WitnessOpenFrame frame{link.request_id};
-    if (link.state == WitnessState::kOpening) frame.witnesses = witnesses_;
-    return transmitter_.Post(link.host, frame);
-  }
-  const FactTable::Map& facts = table_.GetFacts();
-  auto last = facts.lower_bound(link.scan_cursor);
-  for (size_t count = 0; count < kScanRangeFactCount && last != facts.end(); ++count) ++last;
-  const FactId end = last == facts.end() ? kEndFactId : last->first;
-  transmitter_.Post(link.host, WitnessScanFrame{link.stream.GetSession(), link.scan_cursor, end,
-                                                table_.ComputeDigest(link.scan_cursor, end)});
-}
-
-void WitnessGroup::HandleState(HostId peer, const WitnessStateFrame& frame) {
-  WitnessLink* link = FindLink(peer);
-  if (frame.request_id != (link != nullptr ? link->request_id : candidate_request_id_)) return;
-  searched_hosts_.erase(peer);
-  if (is_querying_ && frame.witnesses.epoch > witnesses_.epoch) witnesses_ = frame.witnesses;
-  if (!frame.has_store) {
-    storeless_hosts_.insert(peer);
-    return HandleMembership();
-  }
-  if (link == nullptr) return is_querying_ ? HandleMembership() : HandleCandidate(peer);
-  if (link->state != WitnessState::kQuerying && link->state != WitnessState::kOpening) return;
-  link->response = frame;
-  link->first_clock_offset = link->clock_offset = frame.clock.time - services_.now;
-  link->clock_offset_time = services_.now;
-  link->silent_tick_count = 0;
-  if (link->state == WitnessState::kQuerying) {
-    SetState(link->state, WitnessState::kIdle);
-    link->retry.Stop();
-    HandleMembership();
-  } else if (frame.session == 0) {
-    // An earlier incarnation left a higher epoch at fewer hosts than a quorum.
-    witnesses_.epoch = std::max(witnesses_.epoch, frame.witnesses.epoch);
-    StartEpoch();
-  } else {
-    SetState(link->state, WitnessState::kScanning);
-    link->stream.StartSession(frame.session);
-    delegate_.HandleSession(*link);
-    StartRequest(*link);
-    AdoptEpochIfStored();
-  }
-}
-
-void WitnessGroup::HandleAck(HostId peer, const WitnessAckFrame& frame) {
-  WitnessLink* link = FindLink(peer);
-  if (link == nullptr) return is_querying_ ? QueryHosts({peer}) : SendDismissal(peer);
-  if (!link->HasSession() || frame.session != link->stream.GetSession()) return;
-  if (frame.result == WriteResult::kNoSession) return OpenSession(*link);
-  link->clock_offset = frame.time - services_.now;
-  link->clock_offset_time = services_.now;
-  link->silent_tick_count = 0;
-  link->stream.HandleAck(frame);
-  delegate_.HandleProgress();
-}
-
-void WitnessGroup::HandlePage(HostId peer, const WitnessPageFrame& frame) {
-  WitnessLink* link = FindLink(peer);
-  if (link == nullptr || link->state != WitnessState::kScanning ||
-      frame.session != link->stream.GetSession() || frame.begin != link->scan_cursor) {
+  if (services_.now < next_repeat_time_ ||
+      (state_ == CoordinatorState::kElected &&
+       HasLinkQuorum(Quorum::kWrite, GetWitnesses(), &WitnessLink::HasSession))) {
     return;
   }
-  link->silent_tick_count = 0;
-  if (frame.facts) delegate_.HandleDifference(*link, frame);
-  link->scan_cursor = frame.end;
-  if (frame.end != kEndFactId) return StartRequest(*link);
-  link->retry.Stop();
-  delegate_.HandleScanEnd(*link);
-  SetState(link->state, WitnessState::kScanned);
+  next_repeat_time_ = services_.now + coordination_.transmitter.GetRtt().GetRetransmissionTimeout();
+  if (search_ && state_ == CoordinatorState::kSearching) search_->Accelerate();
+  for (WitnessLink& link : links_) link.RepeatRequests();
+}
+
+void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
+  WitnessLink* link = FindLink(peer);
+  const bool is_search = search_ && frame.request_id == search_->GetRequestId();
+  if (state_ == CoordinatorState::kResigned ||
+      !(is_search || (link != nullptr && frame.request_id == link->request_id))) {
+    return;
+  }
+  ScheduleUpdate();
+  if (is_search) search_->HandleResponse(peer);
+  if (!frame.has_store) {
+    storeless_hosts_.insert(peer);
+    return;
+  }
+  AdoptSet(frame.witnesses);
+  if (frame.has_other_coordinator && !IsOwner()) return Resign();
+  if (is_search) return HandleSearchResponse(peer, frame);
+  if (frame.ballot != GetBallot()) {
+    coordination_.ballot.epoch = std::max(GetBallot().epoch, frame.ballot.epoch);
+    return StartElection();
+  }
+  if (link->HandleState(frame)) delegate_.HandleSession(*link);
+}
+
+void WitnessGroup::HandleFrame(HostId peer, const WitnessNoticeFrame& /*frame*/) {
+  if (state_ == CoordinatorState::kResigned) return;
+  storeless_hosts_.erase(peer);
+  if (search_) search_->QueryHost(peer);
+  if (state_ == CoordinatorState::kSearching) return;
+  WitnessLink* link = FindLink(peer);
+  link != nullptr ? link->RequestState() : void(AddLink(peer));
+  StartHeartbeats();
+}
+
+void WitnessGroup::HandleFrame(HostId peer, const WitnessAckFrame& frame) {
+  WitnessLink* link = FindLink(peer);
+  if (link == nullptr) return;
+  const bool was_filled = link->IsFilled();
+  link->HandleAck(frame);
+  if (link->IsFilled() != was_filled) ScheduleUpdate();
+  delegate_.HandleProgress();
+}
+
+void WitnessGroup::HandleFrame(HostId peer, const WitnessPageFrame& frame) {
+  WitnessLink* link = FindLink(peer);
+  const auto differences = link != nullptr ? link->HandlePage(frame) : std::nullopt;
+  if (!differences) return;
+  delegate_.HandleScanEnd(*link, *differences);
   // The witness learns that its replica is complete, once this host has caught up.
   link->stream.AppendChange({.watermark = delegate_.GetCompleteVersion()});
-  delegate_.HandleProgress();
+  link->MarkFillIndex();
+  if (delegate_.IsCaughtUp()) link->stream.RequestSync(0s);
+  ScheduleUpdate();
+}
+
+void WitnessGroup::HandleMembership() {
+  if (search_) search_->RestartWalk();
+  ScheduleUpdate();
 }
 
 void WitnessGroup::HandleIncarnation(HostId peer, bool has_restarted) {
-  if (has_restarted) storeless_hosts_.erase(peer);
+  if (has_restarted && storeless_hosts_.erase(peer) > 0) ScheduleUpdate();
+  if (search_ && search_->IsQueried(peer)) search_->QueryHost(peer);
   WitnessLink* link = FindLink(peer);
-  if (link == nullptr) return QueryCandidates();
-  if (link->HasSession()) {
-    if (has_restarted) OpenSession(*link);
-  } else if (link->state != WitnessState::kIdle) {
-    StartRequest(*link);
-  }
+  if (link == nullptr) return;
+  has_restarted ? link->Open(link->needs_session) : link->RepeatRequests();
+  StartHeartbeats();
 }
 
-// A heartbeat is an empty change, so it also finds a witness that runs but cannot write.
+// A witness's heartbeat is an empty change, so it also finds one that runs but cannot write.
 void WitnessGroup::HandleTick() {
-  bool is_active = false;
+  const bool is_monitoring =
+      state_ != CoordinatorState::kElected || !delegate_.IsCaughtUp() || !table_.GetFacts().empty();
+  const bool needs_heartbeat = is_monitoring && ++tick_count_ % WitnessTicks::kHeartbeat == 0;
+  const bool has_quorum =
+      HasLinkQuorum(Quorum::kWrite, GetWitnesses(), [](const WitnessLink& link) {
+        return link.silent_tick_count + link.IsWaiting() < WitnessTicks::kStall;
+      });
+  loss_tick_count_ = has_quorum ? WitnessTicks::kLoss : WitnessTicks::kStall;
+  bool is_active = is_monitoring;
   for (WitnessLink& link : links_) {
-    if (link.state == WitnessState::kIdle) continue;
-    if (link.state == WitnessState::kScanned && link.stream.GetQueueLength() == 0) {
-      if (table_.GetFacts().empty()) continue;
-      link.stream.AppendChange({});
-    }
-    is_active = true;
-    if (++link.silent_tick_count != kTicksPerLossTimeout + 1) continue;
-    services_.environment.LogWarning(
-        fmt::format("witness host {} has stored nothing for host_loss_timeout", link.host));
-    if (link.HasSession()) OpenSession(link);  // Frees its queue.
-  }
-  if (is_active) StartHeartbeats();
-  if (is_querying_) return FinishQueryIfReady();
-  QueryCandidates();
-  AdoptEpochIfStored();
-}
-
-// A node with an empty disk queries the nearest hosts, so they become witnesses again on returning.
-void WitnessGroup::QueryCandidates() {
-  const bool has_lost_witness = std::ranges::any_of(links_, IsWitnessLost);
-  for (const HostId host : ListCandidates(2 * kWitnessCount)) {
-    const auto is_farther = [&](HostId other) { return GetDistance(other) > GetDistance(host); };
-    if (has_lost_witness || std::ranges::any_of(witnesses_.hosts, is_farther)) {
-      SendDismissal(host);
+    if (link.IsWaiting()) {
+      is_active |= !IsLost(link);
+      if (++link.silent_tick_count > 1) link.stream.RequestSync(0s);
+      if (link.silent_tick_count >= WitnessTicks::kLoss && link.HasSession())
+        link.Open(link.needs_session);  // Frees its queue.
+      if (needs_heartbeat && IsLost(link)) link.RepeatRequests();
+    } else if (needs_heartbeat) {
+      link.HasSession() ? link.stream.AppendChange({}) : link.RequestState();
     }
   }
-}
-
-// The host responds only after a sync, which shows that it could be a witness.
-void WitnessGroup::SendDismissal(HostId host) {
-  if (epoch_ != witnesses_.epoch || delegate_.GetCompleteVersion() == FactVersion{}) return;
-  transmitter_.Post(host, WitnessOpenFrame{candidate_request_id_, witnesses_});
-}
-
-void WitnessGroup::HandleCandidate(HostId host) {
-  const auto replaced = std::ranges::max_element(links_, {}, [&](const WitnessLink& link) {
-    return std::pair(IsWitnessLost(link), GetDistance(link.host));
-  });
-  const auto is_ready = [&](const WitnessLink& link) {
-    return &link == &*replaced ||
-           (link.state == WitnessState::kScanned && link.silent_tick_count <= 1);
-  };
-  if (replaced == links_.end() || !std::ranges::all_of(links_, is_ready) ||
-      (!IsWitnessLost(*replaced) && GetDistance(host) > GetDistance(replaced->host))) {
-    return;
+  if (is_active) {
+    StartHeartbeats();
+  } else if (!IsOwner()) {
+    return Resign();
+  } else {
+    std::ranges::for_each(links_, &WitnessLink::StopRetries);
   }
-  services_.environment.LogWarning(
-      fmt::format("host {} replaces host {} as a witness", host, replaced->host));
-  ++services_.metrics.witnesses_replaced;
-  std::ranges::replace(witnesses_.hosts, replaced->host, host);
-  candidate_request_id_ = services_.random();
-  UpdateLinks();
-  StartEpoch(host);
+  Update();
 }
 
 }  // namespace coflow

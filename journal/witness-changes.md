@@ -1,0 +1,60 @@
+# Changing the witnesses of an absent owner
+
+**Problem.** In 0.4.0 only a running owner replaced its witnesses, one at a time. On real nodes that lost data or stalled in four ways.
+
+| Steps | Result | Cause |
+|---|---|---|
+| A receiver loses its disk and stays away, while its witnesses are lost or removed 40 s apart | `Read` said "released" | Nobody replaced them, and no record was taken for a release |
+| A running receiver's witnesses are drained and removed in turn, and it loses its disk | The same | `drain` ignored the witness role, and the empty replacement of a removed witness counted in quorums at once |
+| Two witnesses die 40 s apart | The owner completed no coflow | An owner without facts monitors nobody, and a replacement needed both other witnesses |
+| One host is down, and another is added 5 s later | The same | A replacement needed both other witnesses to be ready, and the new host displaced a live one |
+
+The [state machines](../docs/state-machines.md#changing-the-witnesses) describe the result and argue its safety.
+
+## Who may change the set
+
+These options were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Witnesses copy their replicas to further hosts, without changing the set | The owner may be cut off and still committing, so such a copy can be stale. A returning owner cannot tell, and must wait for the dead set |
+| Two witnesses seal the epoch, and the sealed snapshot is copied freely | A live owner goes on in the next epoch, and would have to find and revoke every snapshot. That is a reconfiguration again |
+| One round that stores the set under a higher epoch, as in 0.4.0, from any host | A failed proposer leaves a stale set with a high epoch at one host, which later overwrites a chosen one. The promise and the value need separate versions |
+| Paxos with changes of one host at a time | Cannot leave two dead witnesses, and needs three changes after the cluster grows |
+| Paxos with joint consensus, run by the owner or by a deputy | Chosen. It replaced the refill frames, the dismissals and the special case for removals |
+
+A deputy was first meant to be a full incarnation of the owner, which rewrites differing facts under its own epoch. Its watermark would
+then cover versions that a cut-off owner had not committed yet, and make them look erased. So it only merges, and never makes a version.
+
+## An idle owner
+
+An owner without facts sends nothing, so it cannot notice losses. No fixed quorum system survives every unnoticed sequence of them.
+
+| Option | Cost |
+|---|---|
+| Heartbeats at all times | The simplest proof. An idle cluster is never silent, which the fault tests require |
+| The running owner moves without a quorum | After a disk loss and a changed partition, its successor reads the abandoned set. `OwnerThatLeftItsWitnessesBehindDoesNotReadFromThemAfterADiskLoss` is that order |
+| A majority of the whole cluster records such a move | Every restart would wait for half of 2,000 hosts |
+| A majority of seven voters records it | Chosen. Any three unnoticed losses are survived, and more cost availability but no data. A restart needs four of the seven |
+
+## Finding the set with an empty disk
+
+The facts follow the nearest hosts, so one batch of seven queries normally finds them. Otherwise the search visits every host, at the
+pace of the handshakes, which is about 4 s for 2,000 hosts (calculated). It speeds up when a coflow waits for it. Only a host's first
+start with a given id pays that. Starting at once under a provisional set and merging later was rejected: the watermarks of the two
+histories would erase each other's facts.
+
+## Disks of 0.3.0
+
+A marker fact for each converted host would keep its table from ever being empty, and so its heartbeats from ever stopping. The
+conversion now commits before the first watermark, so the watermark itself is the marker, and costs no state.
+
+## Wrong guesses
+
+| Guess | Counterexample | Now |
+|---|---|---|
+| A change that has begun can always be finished | A host was added while two witnesses were dead but unnoticed, so the new side had no quorum | The ballot that began a change may replace its target |
+| The order of the witnesses does not matter | Two dead witnesses were declared lost one tick apart, which reordered them and began a change that could not end | They are sorted |
+| Filled replicas mean safety | `lagging_witnesses` read 0 before the final set was stored, and removing two hosts then left the owner unavailable | It also waits for the set |
+| The search may wait a few retransmissions for any silent host | One dead host delayed a new cluster's first coflow from under 10 ms to 111 ms | One silent host cannot hide a set |
+| Dead witnesses were why a host kept pinging dead peers | An announcement to an unreachable host never expired, because only its retry checked that | A sweep frees it |

@@ -1,0 +1,29 @@
+// Carries out a scenario's changes of the membership, as docs/operations.md describes them.
+#pragma once
+
+#include "harness/run_summary.h"
+#include "sim/cluster.h"
+#include "sim/scenario.h"
+
+namespace coflow {
+
+class MembershipOperator {
+ public:
+  // Schedules the changes. The references must outlive the events.
+  MembershipOperator(SimulatedCluster& cluster, const Scenario& scenario);
+
+  // The drains that did not end.
+  [[nodiscard]] const Violations& GetViolations() const { return violations_; }
+
+ private:
+  void ApplyChange(const MembershipChange& change);
+  // Drains the first of `hosts`, removes it, and goes on with the others.
+  void DrainHosts(std::span<const HostId> hosts, std::optional<Time> expiry = std::nullopt);
+  void RemoveHosts(const std::vector<HostId>& hosts);
+
+  SimulatedCluster& cluster_;
+  const Scenario& scenario_;
+  Violations violations_;
+};
+
+}  // namespace coflow

@@ -1,0 +1,54 @@
+#include "core/status/deputy.h"
+
+namespace coflow {
+
+Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
+               HostId owner, FactTable& table, std::function<void()> on_resigned)
+    : host_(services.options.host),
+      table_(table),
+      on_resigned_(std::move(on_resigned)),
+      group_(services, transmitter, peers, log, owner, table, *this) {
+  group_.Start();
+}
+
+void Deputy::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) {
+  // Until this host has stored the ballot, its replica belongs to another coordinator's session.
+  if (table_.GetBallot() != group_.GetBallot()) return link.Open(link.needs_session);
+  if (link.host == host_) return;
+  std::vector<FactChange> adopted;
+  std::vector<FactChange> outdated;
+  for (const FactChange& fact : differences) {
+    const bool is_newer = table_.MergeFact(fact, table_.GetWatermark(), link.response.watermark);
+    (is_newer ? adopted : outdated).push_back(fact);
+  }
+  table_.AdvanceWatermark(link.response.watermark);
+  SendValues(link, std::move(outdated));
+  if (adopted.empty()) return;
+  for (WitnessLink& other : group_.GetLinks()) {
+    if (&other == &link || other.host == host_) continue;
+    // A replica that is not merged yet may be newer still, so it is compared again.
+    if (other.state == WitnessState::kScanning) other.Open(other.needs_session);
+    if (other.state == WitnessState::kScanned) SendValues(other, adopted);
+  }
+}
+
+void Deputy::SendValues(WitnessLink& link, std::vector<FactChange> changes) {
+  for (FactChange& change : changes) change = table_.GetCurrentValue(change.id);
+  SortChanges(changes);
+  for (FactChange& change : changes) link.stream.AppendChange(std::move(change));
+  link.stream.AppendChange({.watermark = GetCompleteVersion()});
+  link.MarkFillIndex();
+  link.stream.RequestSync(0s);
+}
+
+void Deputy::HandleProgress() {
+  if (group_.GetState() == CoordinatorState::kResigned) return on_resigned_();
+  if (is_caught_up_ || !group_.HasReadQuorum()) return;
+  is_caught_up_ = true;
+  for (WitnessLink& link : group_.GetLinks()) {
+    if (link.state == WitnessState::kScanned) SendValues(link, {});
+  }
+  group_.ScheduleUpdate();
+}
+
+}  // namespace coflow

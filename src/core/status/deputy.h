@@ -1,0 +1,38 @@
+// Coordinates the witnesses of a silent owner, on one of those witnesses.
+//
+// A deputy writes no fact and no version of its own. It merges the other replicas into this host's
+// and sends the result to them, so each replica stays one that the owner could have left behind.
+#pragma once
+
+#include "core/status/witness_group.h"
+
+namespace coflow {
+
+class Deputy final : private WitnessGroup::Delegate {
+ public:
+  // `table` is this host's replica. `on_resigned` must not destroy the deputy before it returns.
+  Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
+         HostId owner, FactTable& table, std::function<void()> on_resigned);
+
+  [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
+  [[nodiscard]] const WitnessGroup& GetWitnessGroup() const { return group_; }
+
+ private:
+  void HandleSession(WitnessLink& /*link*/) override {}
+  void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
+  void HandleProgress() override;
+  [[nodiscard]] bool IsCaughtUp() const override { return is_caught_up_; }
+  [[nodiscard]] FactVersion GetCompleteVersion() const override {
+    return is_caught_up_ ? table_.GetWatermark() : FactVersion{};
+  }
+
+  void SendValues(WitnessLink& link, std::vector<FactChange> changes);
+
+  HostId host_;
+  FactTable& table_;
+  std::function<void()> on_resigned_;
+  WitnessGroup group_;
+  bool is_caught_up_ = false;
+};
+
+}  // namespace coflow

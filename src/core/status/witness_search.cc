@@ -1,0 +1,104 @@
+#include "core/status/witness_search.h"
+
+#include "wire/witness_frames.h"
+
+namespace coflow {
+namespace {
+
+// A host that misses this many queries is silent, and is queried less often.
+constexpr int kPromptQueryCount = 4;
+constexpr Duration kSilentQueryInterval = 250ms;
+
+}  // namespace
+
+WitnessSearch::WitnessSearch(NodeServices& services, Transmitter& transmitter, HostId owner,
+                             std::function<void()> on_progress)
+    : services_(services),
+      transmitter_(transmitter),
+      owner_(owner),
+      on_progress_(std::move(on_progress)),
+      request_id_(services.random()),
+      start_time_(services.now),
+      timer_(services.timers, [this] { SendBatch(); }) {
+  timer_.Set(services.now);
+}
+
+void WitnessSearch::QueryHost(HostId host) {
+  if (!HasResponded(host)) SendQuery(host, queries_[host]);
+}
+
+void WitnessSearch::SendQuery(HostId host, Query& query) {
+  const Duration timeout = transmitter_.GetRtt().GetRetransmissionTimeout();
+  query.retry_time = services_.now + (query.attempt_count < kPromptQueryCount
+                                          ? timeout * (1 << query.attempt_count)
+                                          : kSilentQueryInterval);
+  query.attempt_count = std::min(query.attempt_count, kPromptQueryCount) + 1;
+  transmitter_.Post(host, WitnessOpenFrame{owner_, request_id_});
+}
+
+void WitnessSearch::HandleResponse(HostId host) {
+  if (host >= has_responded_.size()) has_responded_.resize(host + 1);
+  has_responded_[host] = true;
+  queries_.erase(host);
+}
+
+void WitnessSearch::Accelerate() {
+  is_accelerated_ = true;
+  for (auto& [host, query] : queries_) query.retry_time = std::min(query.retry_time, services_.now);
+  timer_.SetIfEarlier(services_.now);
+}
+
+// The first batch has the usual voters, and the second covers a small cluster. After them, as many
+// hosts may be awaited as handshakes may be.
+void WitnessSearch::SendBatch() {
+  const HandshakeOptions& options = services_.options.handshake;
+  const Membership& membership = *services_.options.membership;
+  const size_t window_size =
+      is_accelerated_ || batch_count_ == 1 ? options.burst_size : options.window_size;
+  std::erase_if(queries_, [&](const auto& entry) { return !membership.Contains(entry.first); });
+  size_t retry_count = 0;
+  for (auto& [host, query] : queries_) {
+    if (query.retry_time > services_.now) continue;
+    if (retry_count++ == options.burst_size) break;
+    SendQuery(host, query);
+  }
+  size_t count = CountAwaitedHosts();
+  offset_ = VisitRing(membership, owner_, offset_, [&](HostId host) {
+    if (count >= window_size) return false;
+    if (HasResponded(host) || queries_.contains(host)) return true;
+    ++count;
+    QueryHost(host);
+    return true;
+  });
+  Time next_time = services_.now + kSilentQueryInterval;
+  for (const auto& [host, query] : queries_) next_time = std::min(next_time, query.retry_time);
+  const Duration interval = is_accelerated_ || batch_count_++ == 0
+                                ? transmitter_.GetRtt().GetRetransmissionTimeout()
+                                : options.interval;
+  const Time batch_time = services_.now + interval;
+  timer_.Set(offset_ < membership.link_mbps.size() || retry_count > options.burst_size ? batch_time
+                                                                                       : next_time);
+  on_progress_();
+}
+
+bool WitnessSearch::IsAwaited(HostId host) const {
+  const auto query = queries_.find(host);
+  return query == queries_.end() ? !HasResponded(host)
+                                 : query->second.attempt_count <= kPromptQueryCount;
+}
+
+bool WitnessSearch::HasTimedOut() const {
+  return services_.now >= start_time_ + services_.options.outcome_timeout;
+}
+
+size_t WitnessSearch::CountAwaitedHosts() const {
+  return std::ranges::count_if(queries_, [&](const auto& entry) { return IsAwaited(entry.first); });
+}
+
+bool WitnessSearch::IsFinished() const {
+  if (offset_ < services_.options.membership->link_mbps.size()) return false;
+  return queries_.size() <= 1 ||
+         (CountAwaitedHosts() == 0 && (queries_.size() < kWitnessCount || HasTimedOut()));
+}
+
+}  // namespace coflow

@@ -1,0 +1,232 @@
+// What jobs see while hosts are lost for good, drained, removed and added.
+#include <numeric>
+
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+
+// Host 0 receives, and its first witnesses are hosts 1 to 3. The last host leads and sends.
+class MembershipTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kFlowBytes = 30'000;
+  static constexpr Duration kRepairTime = 32s;
+
+  void SetUp() override { StartCluster(10); }
+  void StartCluster(size_t host_count, const std::vector<HostId>& absent_hosts = {}) {
+    Start({.host_count = host_count});
+    for (const HostId host : absent_hosts) RemoveHost(host);
+    cluster->RunFor(1s);
+  }
+
+  Coflow StoreCoflow(Duration timeout = 500ms) {
+    const auto sender = static_cast<HostId>(cluster->GetOptions().host_count - 1);
+    Coflow coflow = Launch(sender, {.timeout = timeout, .flows = {{0, 0, sender}}}, kFlowBytes);
+    EXPECT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
+    EXPECT_EQ(GetError(coflow.sends[0]), std::nullopt);
+    return coflow;
+  }
+  void LoseHost(HostId host) {
+    GetHost(host).Kill();
+    GetHost(host).GetFileSystem().Wipe();
+  }
+  void RemoveHost(HostId host) {
+    LoseHost(host);
+    cluster->SetMembers({host}, false);
+  }
+  void DrainAndRemoveHost(HostId host) {
+    GetHost(host).SetDraining(true);
+    ASSERT_TRUE(
+        cluster->RunUntil([&] { return GetHost(host).GetMetrics().witnessed_hosts == 0; }, 20s));
+    RemoveHost(host);
+  }
+  void AddHosts(const std::vector<HostId>& hosts) {
+    cluster->SetMembers(hosts, true);
+    for (const HostId host : hosts) ASSERT_TRUE(GetHost(host).Start());
+  }
+  void ExpectFlowAfterDiskLoss(const Coflow& coflow) {
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0));
+  }
+};
+
+// The parameter is whether the receiver has lost its disk and stays away.
+class WitnessChangeTest : public MembershipTest, public testing::WithParamInterface<bool> {
+ protected:
+  Coflow PrepareReceiver() {
+    Coflow coflow = StoreCoflow();
+    if (GetParam()) {
+      LoseHost(0);
+      cluster->RunFor(kRepairTime);
+    }
+    return coflow;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Receivers, WitnessChangeTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Absent" : "Running"; });
+
+TEST_P(WitnessChangeTest, FlowsOutliveSixWitnessesThatAreLostInTurn) {
+  const Coflow coflow = PrepareReceiver();
+  for (HostId host = 1; host <= 6; ++host) {
+    LoseHost(host);
+    cluster->RunFor(kRepairTime);
+  }
+  ExpectFlowAfterDiskLoss(coflow);
+}
+
+TEST_P(WitnessChangeTest, FlowsOutliveSixWitnessesThatAreRemovedInTurn) {
+  const Coflow coflow = PrepareReceiver();
+  for (HostId host = 1; host <= 6; ++host) {
+    RemoveHost(host);
+    cluster->RunFor(kRepairTime);
+  }
+  ExpectFlowAfterDiskLoss(coflow);
+}
+
+TEST_P(WitnessChangeTest, FlowsOutliveSixWitnessesThatAreDrainedAndRemovedWithoutAPause) {
+  const Coflow coflow = PrepareReceiver();
+  for (HostId host = 1; host <= 6; ++host) DrainAndRemoveHost(host);
+  ExpectFlowAfterDiskLoss(coflow);
+}
+
+TEST_P(WitnessChangeTest, FlowsOutliveTwoWitnessesThatAreRemovedTogether) {
+  const Coflow coflow = PrepareReceiver();
+  cluster->RunFor(1s);
+  RemoveHost(1);
+  RemoveHost(2);
+  ExpectFlowAfterDiskLoss(coflow);
+}
+
+TEST_P(WitnessChangeTest, SilentWitnessLagsUntilItIsReplaced) {
+  const Coflow coflow = PrepareReceiver();
+  cluster->RunFor(100s);  // Only the receiver has facts now.
+  ASSERT_EQ(cluster->SumMetrics().lagging_witnesses, 0U);
+  LoseHost(1);
+  cluster->RunFor(7s);
+  EXPECT_GT(cluster->SumMetrics().lagging_witnesses, 0U);
+  ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().lagging_witnesses == 0; }, 25s));
+  RemoveHost(2);
+  RemoveHost(3);
+  ExpectFlowAfterDiskLoss(coflow);
+}
+
+TEST_P(WitnessChangeTest, EmptyHostFindsItsWitnessesBehindAHundredNewHosts) {
+  std::vector<HostId> new_hosts(100);
+  std::iota(new_hosts.begin(), new_hosts.end(), 1);
+  StartCluster(new_hosts.size() + 6, new_hosts);
+  const Coflow coflow = PrepareReceiver();
+  LoseHost(0);
+  AddHosts(new_hosts);
+  // Its witnesses cannot tell it where they are.
+  DropFrames<WitnessNoticeFrame>(INT_MAX);
+  ExpectFlowAfterDiskLoss(coflow);
+}
+
+TEST_F(MembershipTest, ReleaseOutlivesTheWitnessesOfAnAbsentReceiverWithoutFacts) {
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(1s);
+  const auto snapshot = GetHost(0).GetFileSystem().TakeSnapshot();
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(200s);
+  GetHost(0).Kill();
+  DrainAndRemoveHost(1);
+  for (const HostId host : {2, 3}) {
+    RemoveHost(host);
+    cluster->RunFor(kRepairTime);
+  }
+  GetHost(0).GetFileSystem().Restore(snapshot);
+  ASSERT_TRUE(GetHost(0).Start());
+  EXPECT_NE(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), std::nullopt);
+}
+
+TEST_F(MembershipTest, EveryHostCanDrainOnceNoFactsRemain) {
+  for (const size_t host_count : {2, 3, 10}) {
+    SCOPED_TRACE(host_count);
+    StartCluster(host_count);
+    const Coflow coflow = StoreCoflow();
+    for (size_t host = 0; host < host_count; ++host) GetHost(host).SetDraining(true);
+    cluster->RunFor(100s);
+    EXPECT_GT(cluster->SumMetrics().witnessed_hosts, 0U);
+    ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(65s);
+    EXPECT_EQ(cluster->SumMetrics().witnessed_hosts, 0U);
+  }
+}
+
+TEST_F(MembershipTest, IdleHostCompletesCoflowsAfterAllItsWitnessesHaveDied) {
+  for (const HostId host : {1, 2, 3}) {
+    LoseHost(host);
+    cluster->RunFor(40s);
+  }
+  ExpectFlowAfterDiskLoss(StoreCoflow(10s));
+}
+
+TEST_F(MembershipTest, HostThatIsDownIsReplacedAlthoughAnotherIsAdded) {
+  for (const size_t host_count : {4, 5, 10}) {
+    SCOPED_TRACE(host_count);
+    StartCluster(host_count, {2});
+    StoreCoflow();
+    LoseHost(1);
+    cluster->RunFor(5s);
+    AddHosts({2});
+    cluster->RunFor(kRepairTime);
+    ExpectFlowAfterDiskLoss(StoreCoflow());
+  }
+}
+
+TEST_F(MembershipTest, NewHostStartsAlthoughItsThreeNearestHostsAreDown) {
+  StartCluster(10, {0});
+  for (const HostId host : {1, 2, 3}) LoseHost(host);
+  AddHosts({0});
+  ExpectFlowAfterDiskLoss(StoreCoflow(10s));
+}
+
+// The owner and a deputy both try to change the set.
+TEST_F(MembershipTest, PartitionedOwnerKeepsItsFactsThroughADeputysChange) {
+  const Coflow earlier = StoreCoflow();
+  LoseHost(3);
+  cluster->GetFabric().Partition({0, 4, 5, 6});
+  cluster->RunFor(100s);
+  cluster->GetFabric().HealPartitions();
+  const Coflow later = StoreCoflow(10s);
+  ExpectFlowAfterDiskLoss(later);
+  EXPECT_THAT(ReadVerified(earlier, 0, kFlowBytes), ElementsAre(0));
+}
+
+TEST_F(MembershipTest, OwnerThatLeftItsWitnessesBehindDoesNotReadFromThemAfterADiskLoss) {
+  const Coflow coflow = StoreCoflow();
+  cluster->GetFabric().Partition({1, 2, 3});
+  cluster->RunFor(20s);
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->GetFabric().HealPartitions();
+  cluster->GetFabric().Partition({0, 1, 2, 3});
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
+  cluster->GetFabric().HealPartitions();
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+}
+
+TEST_F(MembershipTest, FactsOfARemovedHostAreFreedAfterCopyRetention) {
+  StoreCoflow();
+  cluster->RunFor(100s);
+  RemoveHost(0);
+  const Duration retention = cluster->GetOptions().node.copy_retention;
+  cluster->RunFor(retention - 1s);
+  EXPECT_GT(cluster->SumMetrics().witness_facts, 0U);
+  cluster->RunFor(2s);
+  EXPECT_EQ(cluster->SumMetrics().witness_facts, 0U);
+  for (const HostId host : {1, 2, 3}) Restart(host);
+  EXPECT_EQ(cluster->SumMetrics().witness_facts, 0U);
+}
+
+TEST_F(MembershipTest, HostWithoutARecordDoesNotSayThatFlowsWereReleased) {
+  const Coflow coflow = StoreCoflow();
+  for (HostId host = 0; host <= 3; ++host) LoseHost(host);
+  for (HostId host = 0; host <= 3; ++host) ASSERT_TRUE(GetHost(host).Start());
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+}
+
+}  // namespace
+}  // namespace coflow
