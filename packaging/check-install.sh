@@ -76,7 +76,7 @@ for package in coflow libcoflow0 python3-coflow; do
     exit 1
   fi
 done
-systemd-analyze verify --man=false coflow-grpc@nobody.service
+systemd-analyze verify --man=false coflow-grpc@coflow.service
 systemd-analyze security --offline=true --threshold=20 /lib/systemd/system/coflow-grpc@.service |
   tail -1
 dpkg-deb --fsys-tarfile "$source_directory"/dist/coflow-grpc_*.deb |

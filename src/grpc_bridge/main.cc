@@ -74,7 +74,7 @@ Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard, AggregatorBri
       pollfd{.fd = signal_descriptor, .events = POLLIN},
       pollfd{.fd = aggregator ? aggregator->GetListeningDescriptor() : -1, .events = POLLIN}};
   while (events[0].revents == 0) {
-    if (const auto updated = shard ? shard->UpdateRegistration() : Result<>(); !updated) {
+    if (auto updated = shard ? shard->UpdateRegistration() : Result<>(); !updated) {
       if (updated.error().code != ErrorCode::kUnavailable) return updated;
       LogEvent(spdlog::level::warn, "registration_failed", updated.error().message);
     }

@@ -8,6 +8,7 @@
 
 #include "cluster/local_cluster.h"
 #include "cluster/process.h"
+#include "coflow/client.h"
 #include "coflow_gather.grpc.pb.h"
 #include "grpc_bridge/call_metadata.h"
 #include "grpc_bridge/gather_messages.h"
@@ -146,6 +147,27 @@ TEST_F(GrpcBridgeTest, CallsCancelledAtAnyMomentLeaveTheBridgesUsable) {
     context.TryCancel();
   }
   EXPECT_EQ(Gather("a", 8).update().reply_count(), 8);
+}
+
+TEST_F(GrpcBridgeTest, NativeCallerNamesTheMethodInMetadata) {
+  const auto client = Client::Connect(cluster_->GetSocketPath(0)).value();
+  const auto call_shard = [&](Metadata metadata) {
+    std::string text;
+    const auto update = client->Gather(
+        {.service = "search", .timeout = 60s, .shards = {{1}}, .metadata = std::move(metadata)},
+        [&](const Reply& reply) {
+          text = reply.error ? reply.error->message : std::string(reply.payload.GetText());
+        });
+    EXPECT_TRUE(update);
+    return text;
+  };
+  const Metadata::value_type method{kMethodKey, "/test.Index/Search"};
+  test::Text expected;
+  expected.set_text("0");
+  EXPECT_EQ(call_shard({method, {"coflow-shard-id", "5"}}), expected.SerializeAsString());
+  EXPECT_THAT(call_shard({}), testing::HasSubstr("method must have the form"));
+  EXPECT_THAT(call_shard({method, {"key", "\n"}}), testing::HasSubstr("printable ASCII"));
+  EXPECT_THAT(call_shard({{method.first, "/a/b"}}), testing::StartsWith("gRPC status 12: "));
 }
 
 TEST(GrpcStatusTest, StatusThatWasNotFetchedIsMarkedAndValidUtf8) {

@@ -23,6 +23,13 @@ PROTO_DIRECTORY = pathlib.Path(__file__).parents[2] / "src/grpc_bridge"
 TIMEOUT = 50
 METHOD = "/test.Index/Search"
 Code = grpc.StatusCode
+FAILOVER_CODES = [
+    Code.UNAVAILABLE,
+    Code.RESOURCE_EXHAUSTED,
+    Code.NOT_FOUND,
+    Code.INTERNAL,
+    Code.DATA_LOSS,
+]
 
 
 @pytest.fixture(scope="module")
@@ -178,7 +185,7 @@ def test_server_receives_payload_metadata_shard_id_and_deadline(deployment: Depl
         assert 0 < remaining_seconds < TIMEOUT + 1  # gRPC rounds a timeout up.
 
 
-def test_every_status_arrives_exactly(deployment: Deployment) -> None:
+def test_every_status_arrives_exactly_and_only_some_fail_over(deployment: Deployment) -> None:
     for code in set(Code) - {Code.OK}:
         for size in (0, 10, 1500):
             message, details, calls = "é: %" * (size // 4), os.urandom(size), []
@@ -190,6 +197,13 @@ def test_every_status_arrives_exactly(deployment: Deployment) -> None:
             assert not error.is_truncated
             assert update.miss_reason == update.MISS_REASON_SHARD_FAILED
             assert (update.reply_count, update.absent_shards) == (0, [0])
+        # A hedge can also reach the second replica, so a final code gets several attempts.
+        call_counts = []
+        for _ in range(5):
+            calls.clear()
+            assert deployment.gather([[1, 2]])[0][0].error.code == code.value[0]
+            call_counts.append(len(calls))
+        assert min(call_counts) == (2 if code in FAILOVER_CODES else 1), code
 
 
 def test_unknown_method_service_and_disallowed_method(deployment: Deployment) -> None:
@@ -302,7 +316,7 @@ def test_bridges_continue_after_their_daemons_restart(deployment: Deployment) ->
         deployment.wait_for_shard(1)
 
 
-@pytest.mark.parametrize("host", [0])
+@pytest.mark.parametrize("host", [0, 1])
 def test_sigterm_lets_a_running_call_finish(deployment: Deployment, host: int) -> None:
     handler = deployment.backends[1].handler = BlockingHandler()
     stream = deployment.start_gather([[1]], request=b"query")
@@ -324,7 +338,7 @@ def test_embedded_node_replaces_the_daemon(deployment: Deployment) -> None:
     assert deployment.cluster.run_cli(1, "status").returncode == 0
 
 
-def test_each_side_works_with_a_native_peer(deployment: Deployment, lead: coflow.Client) -> None:
+def test_gather_reaches_a_native_service(deployment: Deployment, lead: coflow.Client) -> None:
     lead.serve("native", lambda request: b"hits")
     assert deployment.gather([[0]], service="native", method="")[0][0].reply == b"hits"
 
