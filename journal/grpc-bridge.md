@@ -43,9 +43,19 @@ The gain of these three is not established: on a machine that other builds had l
 10.8 ms without them and 11.7 ms with them, against 8.8 to 9.0 ms for direct calls, and the load differed
 between the runs.
 
+At light load a query passes through four more processes in each direction than a direct one: two bridges
+and two daemons. Embedding the nodes removes two of them, and lowers the added p50 from 1.27 to 0.80 ms. It
+is not the default, because a host may have other jobs and the bridge would hold the cluster's key.
+
+## Other languages
+
+The tests use C++ and Python. A Go 1.19 client and server with grpc-go 1.33 were also run once through two
+bridges, with metadata, a reply and a 400-byte status. Java was not run.
+
 ## Wrong guesses
 
 - The benchmark first had 24 shard hosts. On 8 CPUs direct calls then used 64% of the CPU and the bridges 98%,
   so it measured the CPU instead of the workers. It now has 12.
-- A deadline-ordered queue alone is no gain. Before the nodes planned their workers, the bridge missed 70% of
-  the queries where direct calls missed 20% to 26% (24 hosts, one run, with that CPU shortage).
+- The bridge gains nothing by itself. Before the nodes planned their workers, it missed 70% of the queries
+  where direct calls missed 20% to 26% (24 hosts, one run, with that CPU shortage). With the plan and 12 hosts,
+  the same seed gave 5.9% against 15.8% for least-request.
