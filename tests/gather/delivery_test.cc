@@ -11,9 +11,10 @@ TEST_F(GatherTest, SmallRepliesCostTwoDatagramsEach) {
   Start({.host_count = 101, .fabric = {.link_mbps = 10'000}});
   ExpectComplete(Launch({.timeout = 50ms, .shards = MakeShards(100)}));
   cluster->RunFor(3s);
-  // A probe of the port's capacity has two responses.
+  // A probe of the port's queue has two responses. Three more probes measure the base round trip,
+  // and have one each.
   EXPECT_EQ(GetFabricCounters().data_datagrams + GetFabricCounters().control_datagrams,
-            200 + 3 * GetLeadMetrics().queue_probes_sent);
+            200 + 3 * (GetLeadMetrics().queue_probes_sent - 3) + 2 * 3);
   EXPECT_GT(cluster->SumMetrics().requests_relayed, 50);
   EXPECT_EQ(cluster->SumMetrics().cached_calls, 0);
   EXPECT_EQ(cluster->SumMetrics().cached_reply_bytes, 0);
