@@ -33,9 +33,9 @@ int main(int argc, char** argv) try {
   if (argc < 2) return search::ReportError("usage: search_aggregator SHARD...");
   const auto shards = search::ParseShards({argv + 1, argv + argc});
   const auto client = search::Unwrap(coflow::Client::Connect());
-  search::ServeForever(*client, search::kAggregatorService, [&](const coflow::Request& request) {
-    StartQuery(*client, shards, request);
-  });
+  search::ServeUntilStopped(
+      *client, search::kAggregatorService,
+      [&](const coflow::Request& request) { StartQuery(*client, shards, request); });
 } catch (const std::exception& exception) {
   return search::ReportError(exception.what());
 }

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <coflow/client.h>
-#include <unistd.h>
 
+#include <csignal>
 #include <iostream>
 #include <set>
 #include <sstream>
@@ -68,11 +68,18 @@ inline std::vector<std::vector<coflow::HostId>> ParseShards(std::span<char*> arg
   return shards;
 }
 
-[[noreturn]] inline void ServeForever(coflow::Client& client, const std::string& service,
-                                      coflow::ServiceHandler handler) {
+// Returns at SIGINT or SIGTERM, once the running requests have been answered.
+inline void ServeUntilStopped(coflow::Client& client, const std::string& service,
+                              coflow::ServiceHandler handler) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // The client's own threads block every signal.
   Unwrap(client.Serve(service, std::move(handler)));
   std::cout << "serving " << service << " on host " << client.GetHostId() << std::endl;
-  while (true) pause();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  client.StopServing(service);
 }
 
 inline int ReportError(std::string_view message) {

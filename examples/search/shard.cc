@@ -35,7 +35,7 @@ int main(int argc, char** argv) try {
   for (std::string line; std::getline(corpus, line);) documents.push_back(line);
 
   const auto client = search::Unwrap(coflow::Client::Connect());
-  search::ServeForever(*client, search::kShardService, [&](const coflow::Request& request) {
+  search::ServeUntilStopped(*client, search::kShardService, [&](const coflow::Request& request) {
     request.Reply(FindHits(documents, request.GetPayload()).Serialize());
   });
 } catch (const std::exception& exception) {

@@ -24,7 +24,6 @@ struct CoflowOptions {
   uint32_t weight = 1;
   bool finish_late = false;
   std::vector<ExpectedFlow> flows;
-  bool has_fixed_senders = false;  // Has no effect. Use a gather for a query fan-out.
   // Each receiver releases the flows this long after the coflow has ended. With zero, those of a
   // complete coflow stay until the job releases them.
   std::chrono::seconds retention{};

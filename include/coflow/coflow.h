@@ -21,8 +21,6 @@ extern "C" {
 #define COFLOW_UNKNOWN_HOST 0xFFFF
 /* Keep transferring after a miss; the status stays missed. */
 #define COFLOW_FINISH_LATE 1u
-/* Has no effect. Use a gather for a query fan-out. */
-#define COFLOW_FIXED_SENDERS 2u
 /* Nothing is synced, copied or replicated, so a restart of a node can lose the coflow's status and
  * flows. For a job that can compute them again. */
 #define COFLOW_RECOMPUTABLE 4u
@@ -182,6 +180,20 @@ typedef struct coflow_gather_options {
   uint32_t weight;          /* By default 1. */
 } coflow_gather_options;
 
+typedef struct coflow_metadata_pair {
+  coflow_bytes key;
+  coflow_bytes value;
+} coflow_metadata_pair;
+
+/* The options of a gather that were added in 0.5.0. A field that is zero has no effect. */
+typedef struct coflow_gather_extras {
+  int64_t expected_handler_time_ns;
+  const coflow_metadata_pair* metadata;
+  size_t metadata_count;
+  const uint64_t* shard_ids; /* One for each shard. */
+  uint32_t required_reply_count;
+} coflow_gather_extras;
+
 /* The verified reply of one shard, or its error. */
 typedef struct coflow_shard_result {
   coflow_bytes payload;
@@ -223,6 +235,11 @@ typedef void (*coflow_gather_update_callback)(void* context, coflow_error error,
 const char* coflow_get_version(void);
 /* Describes the calling thread's latest error; valid until the thread's next error. */
 const char* coflow_get_error_message(void);
+/* For a language that may change threads between two calls, such as Go. A function that returns an
+ * error also sets errno to an id for that error, which such languages capture with the result. This
+ * copies the error's message, NUL-terminated and truncated to `size` bytes, on any thread. It fails
+ * with COFLOW_ERROR_NOT_FOUND once 16,384 later errors have occurred in the process. */
+coflow_error coflow_copy_error_message(int error_id, char* message, size_t size);
 
 /* A NULL `socket_path` means $COFLOW_SOCKET, or else /run/coflow/coflowd.sock. */
 coflow_error coflow_connect(const char* socket_path, coflow_client** client);
@@ -232,7 +249,8 @@ coflow_error coflow_connect(const char* socket_path, coflow_client** client);
 coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
                                    const char* data_directory, const char* socket_path,
                                    coflow_client** client);
-/* Unfinished requests fail with COFLOW_ERROR_UNAVAILABLE. Accepts NULL. */
+/* Stops every service as coflow_stop_serving does. Unfinished requests then fail with
+ * COFLOW_ERROR_UNAVAILABLE. Accepts NULL. */
 void coflow_close_client(coflow_client* client);
 
 coflow_error coflow_get_host_id(coflow_client* client, uint16_t* host_id);
@@ -246,9 +264,23 @@ coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callba
  * must stay valid until coflow_stop_serving or coflow_close_client returns. */
 coflow_error coflow_serve(coflow_client* client, const char* service, coflow_handler handler,
                           void* context, const coflow_serve_options* options);
-/* Unregisters `service` and cancels its requests. Unless it is called from a callback or a handler,
- * it waits for the running handlers. */
+/* The same for a job that answers from its own threads, and can work on `concurrency` requests at
+ * once. No more than that are then unanswered. */
+coflow_error coflow_serve_with_concurrency(coflow_client* client, const char* service,
+                                           coflow_handler handler, void* context,
+                                           const coflow_serve_options* options,
+                                           uint32_t concurrency);
+/* Sends new requests for `service` elsewhere, and cancels those that are still unanswered after 10
+ * s. Unless it is called from a callback or a handler, it waits for the answers and the handlers.
+ */
 coflow_error coflow_stop_serving(coflow_client* client, const char* service);
+coflow_error coflow_stop_serving_with_timeout(coflow_client* client, const char* service,
+                                              int64_t timeout_ns);
+/* The id that the caller chose for the shard, or else its index. */
+coflow_error coflow_get_shard_id(const coflow_request* request, uint64_t* shard_id);
+/* The pairs stay valid until `request` is answered. */
+coflow_error coflow_get_metadata(const coflow_request* request, const coflow_metadata_pair** pairs,
+                                 size_t* pair_count);
 /* Answers with a copy of `data`. It frees `request` even if it fails, and the caller of the gather
  * then gets the error too. */
 coflow_error coflow_reply(coflow_request* request, const void* data, size_t size);
@@ -265,6 +297,10 @@ coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback
 /* Sends a request to each shard and waits until the gather is complete or missed. */
 coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* options,
                            coflow_gather_result** result);
+/* `extras` may be NULL. */
+coflow_error coflow_gather_with_extras(coflow_client* client, const coflow_gather_options* options,
+                                       const coflow_gather_extras* extras,
+                                       coflow_gather_result** result);
 /* Accepts NULL. */
 void coflow_free_gather_result(coflow_gather_result* result);
 /* Starts a gather, and reports each shard's result and each change of the status. If it returns
@@ -274,13 +310,20 @@ coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_opti
                                  coflow_shard_result_callback on_result,
                                  coflow_gather_update_callback on_update, void* context,
                                  coflow_gather_handle** handle);
+/* `extras` may be NULL. */
+coflow_error coflow_start_gather_with_extras(coflow_client* client,
+                                             const coflow_gather_options* options,
+                                             const coflow_gather_extras* extras,
+                                             coflow_shard_result_callback on_result,
+                                             coflow_gather_update_callback on_update, void* context,
+                                             coflow_gather_handle** handle);
 /* Ends the gather, unless it has ended or its client is closed. */
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle);
 /* The gather keeps running. Accepts NULL. */
 void coflow_free_gather_handle(coflow_gather_handle* handle);
 
-/* Starts the timeout. `flags` is 0 or a bitwise OR of COFLOW_FINISH_LATE, COFLOW_RECOMPUTABLE and
- * COFLOW_FIXED_SENDERS. */
+/* Starts the timeout. `flags` is 0 or a bitwise OR of COFLOW_FINISH_LATE and
+ * COFLOW_RECOMPUTABLE. */
 coflow_error coflow_create_spec(coflow_client* client, uint64_t coflow_id, int64_t timeout_ns,
                                 uint32_t weight, uint32_t flags, const coflow_expected_flow* flows,
                                 size_t flow_count, coflow_spec* spec);

@@ -90,9 +90,9 @@ struct CoflowSpec {
   uint64_t rank = 0;  // The deadline, in nanoseconds on the lead's monotonic clock.
   uint32_t weight = 1;
   uint32_t flow_count = 0;
-  uint32_t max_fan_in = 0;           // The most flows that one host receives.
-  bool finish_late = false;          // Keep transferring after a miss; the status stays missed.
-  bool has_fixed_senders = false;    // See CoflowOptions.
+  uint32_t max_fan_in = 0;     // The most flows that one host receives.
+  bool finish_late = false;    // Keep transferring after a miss; the status stays missed.
+  bool reserved_flag = false;  // No effect. The keys of specs from before 0.5.0 can depend on it.
   std::chrono::seconds retention{};  // See CoflowOptions.
   bool recomputable = false;         // See CoflowOptions.
 
@@ -132,12 +132,13 @@ struct StatusUpdate {
 enum class FlowStage : uint8_t {
   kNotRequested,    // The lead held the request: its own port was busy, or it shed the coflow.
   kNoResponse,      // The lead heard nothing of the flow.
-  kHandlerRunning,  // The sender said that the request was queued for, or running in, its handler.
+  kHandlerRunning,  // The sender said that the request had a worker.
   kQueuedAtSender,  // The sender had the bytes, and its egress port served other coflows first.
   kTransferring,    // Some of the bytes had arrived, or their size was known.
   kSyncing,         // The receiver had verified the bytes, and its disk had not synced them.
   kFailed,          // The sender or the receiver returned an error.
   kDelivered,
+  kQueuedForWorker,  // The sender said that the request waited for a worker.
 };
 
 // What a receiver was waiting for when a stored coflow missed.

@@ -1,28 +1,77 @@
-"""What the blocking client and the asyncio client share: everything that does not wait."""
+"""What the blocking client and the asyncio client share: everything that does not wait.
 
+A request that has one result is defined here once, as a method that starts it and returns a
+`PendingResult`. Each client derives its public method from that one, with the same parameters and
+docstring.
+"""
+
+import contextlib
+import functools
 import os
 import weakref
 from collections.abc import Callable, Iterable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from coflow import _native
 from coflow._errors import InvalidArgumentError
 from coflow._native import GatherOptions, Operation, RequestQueue, Spec, StartedGather
-from coflow._serving import Request
+from coflow._serving import Request, Service
 from coflow._values import (
     Buffer,
+    CoflowReport,
     ExpectedFlow,
+    Metadata,
+    ReadResult,
+    StatusUpdate,
     check_integer,
+    decode_read_result,
+    decode_reports,
+    decode_update,
     encode_age,
     encode_flow,
     encode_flow_ids,
     encode_host,
+    encode_metadata,
     encode_timeout,
 )
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 Flows = Iterable[ExpectedFlow | int]
 GatherType = TypeVar("GatherType")
+SendHandleType = TypeVar("SendHandleType")
+UpdateIteratorType = TypeVar("UpdateIteratorType")
+ServiceType = TypeVar("ServiceType", bound=Service)
+ResultType = TypeVar("ResultType")
+
+
+class PendingResult(NamedTuple, Generic[ResultType]):
+    """A started request, and the conversion of its reply."""
+
+    operation: Operation
+    decode: Callable[[Any], ResultType]
+
+
+def describe_method(method: Any, start: Callable[..., Any]) -> Any:
+    """Gives `method` the parameters and docstring of `start`, and its name without the prefix."""
+    functools.update_wrapper(method, start, assigned=("__doc__",))
+    method.__name__ = method.__qualname__ = start.__name__.removeprefix("_start_")
+    return method
+
+
+def _decode_none(reply: None) -> None:
+    return reply
+
+
+class BaseSendHandle:
+    __slots__ = ("_operation", "_client")
+
+    def __init__(self, operation: Operation, client: Any) -> None:
+        self._operation = operation
+        self._client = client  # Also prevents its garbage collection, which would close it.
+
+    def is_done(self) -> bool:
+        """Returns True if the result has arrived."""
+        return self._operation.has_reply(0)
 
 
 def _encode_path(name: str, path: Path) -> bytes:
@@ -50,17 +99,17 @@ def start_embedded_node(
     )
 
 
-class BaseClient(Generic[GatherType]):
+class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, ServiceType]):
     _gather_class: Callable[[StartedGather, Any], GatherType]
+    _send_handle_class: Callable[[Operation, Any], SendHandleType]
+    _iterate_updates: Callable[[Any, Operation], UpdateIteratorType]
 
     def __init__(self, connection: _native.Connection) -> None:
         self._connection = connection
+        self._services: list[ServiceType] = []
         # Also runs when the client is garbage collected, and at interpreter exit.
         self._finalizer = weakref.finalize(self, connection.close)
-
-    def close(self) -> None:
-        """Fails unfinished requests with UnavailableError. Flows that the daemon holds go on."""
-        self._finalizer()
+        self._process_id = os.getpid()
 
     @property
     def host_id(self) -> int:
@@ -81,6 +130,10 @@ class BaseClient(Generic[GatherType]):
         weight: int = 1,
         coflow_id: int = 0,
         zero_copy: bool = False,
+        expected_handler_time: float = 0,
+        required_reply_count: int = 0,
+        metadata: Metadata = (),
+        shard_ids: Iterable[int] = (),
     ) -> GatherType:
         """Sends `request` to `service` on each shard, and returns the gather without a wait.
 
@@ -88,6 +141,10 @@ class BaseClient(Generic[GatherType]):
         request instead. `timeout` is in seconds. A gather with a `parent` needs none: it gets most
         of the time that the parent has left, and is cancelled with it. A nonzero `min_reply_count`
         stops the gather after that many replies.
+
+        `expected_handler_time`, in seconds, helps overloaded shards to choose what to demote. With a
+        `required_reply_count`, the gather is worth running while that many shards can answer.
+        Handlers get `metadata`, and their element of `shard_ids`; a nested gather inherits both.
 
         With `zero_copy`, payloads are read-only memoryviews. Set it for replies of megabytes, whose
         copy adds about a third to the gather's time (journal/python-binding.md). It is off because
@@ -108,6 +165,10 @@ class BaseClient(Generic[GatherType]):
             service_owner_uid,
             check_integer("weight", weight, 2**32),
             check_integer("coflow_id", coflow_id),
+            encode_age("expected_handler_time", expected_handler_time),
+            check_integer("required_reply_count", required_reply_count, 2**32),
+            encode_metadata(metadata) if metadata else [],
+            shard_ids,
         )
         return self._gather_class(self._connection.gather(options, not zero_copy), self)
 
@@ -119,7 +180,6 @@ class BaseClient(Generic[GatherType]):
         timeout: float,
         weight: int = 1,
         finish_late: bool = False,
-        has_fixed_senders: bool = False,
         retention: float = 0,
         recomputable: bool = False,
     ) -> Spec:
@@ -129,80 +189,53 @@ class BaseClient(Generic[GatherType]):
         With `recomputable` nothing is synced, copied or replicated, so a restart of a node can lose
         the coflow's status and flows.
         With a `retention`, each receiver releases its flows that many seconds after the coflow has
-        ended. `has_fixed_senders` has no effect.
+        ended.
         """
         return self._connection.create_spec(
             check_integer("coflow_id", coflow_id),
             encode_timeout("timeout", timeout),
             check_integer("weight", weight, 2**32),
             finish_late,
-            has_fixed_senders,
             encode_age("retention", retention),
             list(map(encode_flow, flows)),
             recomputable,
         )
 
-    def release_lazily(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
-        """`release` without a wait or a forced sync. An error is not reported."""
-        self._start_release(spec, flow_ids, force_sync=False)
+    def open_and_watch(self, spec: Spec, flows: Flows) -> UpdateIteratorType:
+        """`open` and `watch` in one request, without a wait. The iterator raises any error."""
+        operation = self._connection.open_and_watch(spec, list(map(encode_flow, flows)))
+        return self._iterate_updates(operation)
 
-    def _start_serve(
-        self, service: str, queue: RequestQueue, allowed_uids: Iterable[int], allow_all_users: bool
-    ) -> Operation:
-        uids = [check_integer("an element of allowed_uids", uid, 2**32) for uid in allowed_uids]
-        return self._connection.serve(service, queue, uids, allow_all_users)
+    def watch(self, spec: Spec) -> UpdateIteratorType:
+        """Yields each change, up to the final one."""
+        return self._iterate_updates(self._connection.watch(spec))
 
-    def _start_release(
-        self, spec: Spec, flow_ids: Iterable[int] | None, force_sync: bool
-    ) -> Operation:
-        return self._connection.release(spec, encode_flow_ids(flow_ids), force_sync)
-
-    def _start_move(self, spec: Spec, from_host: int, to_host: int) -> Operation:
-        return self._connection.move_receiver(
-            spec, encode_host("from_host", from_host), encode_host("to_host", to_host)
-        )
-
-    def _start_find(
-        self,
-        coflow_id: int | None,
-        owner_uid: int | None,
-        min_age: float | None,
-        running_only: bool = False,
-        should_release: bool = False,
-    ) -> Operation:
-        return self._connection.find_coflows(
-            None if coflow_id is None else check_integer("coflow_id", coflow_id),
-            None if owner_uid is None else check_integer("owner_uid", owner_uid, 2**32),
-            None if min_age is None else encode_age("min_age", min_age),
-            running_only,
-            should_release,
-        )
-
-    def _start_open(self, spec: Spec, flows: Flows) -> Operation:
-        return self._connection.open(spec, list(map(encode_flow, flows)))
-
-    def _start_open_and_watch(self, spec: Spec, flows: Flows) -> Operation:
-        return self._connection.open_and_watch(spec, list(map(encode_flow, flows)))
-
-    def _start_send(
-        self, spec: Spec, flow_id: int, data: Buffer, receiver: int | None
-    ) -> Operation:
-        return self._connection.send_buffer(
+    def send(
+        self, spec: Spec, flow_id: int, data: Buffer, receiver: int | None = None
+    ) -> SendHandleType:
+        """Starts one flow, to the lead by default. `data` must not change until the result."""
+        operation = self._connection.send_buffer(
             spec, check_integer("flow_id", flow_id), data, encode_host("receiver", receiver)
         )
+        return self._send_handle_class(operation, self)
 
-    def _start_send_file(
+    def send_file(
         self,
         spec: Spec,
         flow_id: int,
         path: Path,
-        receiver: int | None,
-        offset: int,
-        size: int | None,
-    ) -> Operation:
+        receiver: int | None = None,
+        *,
+        offset: int = 0,
+        size: int | None = None,
+    ) -> SendHandleType:
+        """Starts one flow from a file, which must not change until the receiver releases it.
+
+        With a `size`, the flow is only that many bytes, from `offset`.
+        """
         if size is None and offset != 0:
             raise InvalidArgumentError(f"offset needs a size, got offset {offset} and size None")
-        return self._connection.send_file(
+        operation = self._connection.send_file(
             spec,
             check_integer("flow_id", flow_id),
             _encode_path("path", path),
@@ -211,3 +244,115 @@ class BaseClient(Generic[GatherType]):
             if size is None
             else (check_integer("offset", offset), check_integer("size", size)),
         )
+        return self._send_handle_class(operation, self)
+
+    def release_lazily(self, spec: Spec, flow_ids: Iterable[int] | None = None) -> None:
+        """`release` without a wait or a forced sync. An error is not reported."""
+        self._connection.release(spec, encode_flow_ids(flow_ids), False)
+
+    def _start_serve(
+        self,
+        service: str,
+        allowed_uids: Iterable[int],
+        allow_all_users: bool,
+        thread_count: int,
+        concurrency: int,
+    ) -> tuple[RequestQueue, Operation]:
+        return self._connection.serve(
+            service,
+            [check_integer("an element of allowed_uids", uid, 2**32) for uid in allowed_uids],
+            allow_all_users,
+            check_integer("thread_count", thread_count, 2**32),
+            check_integer("concurrency", concurrency, 2**32),
+        )
+
+    def _start_drain(self, name: str | None, timeout: float) -> list[tuple[ServiceType, Operation]]:
+        """Retires the services called `name`, or all. Returns those for which the caller can wait."""
+        if self._process_id != os.getpid():  # They belong to the parent.
+            return []
+        services = [service for service in self._services if name in (None, service.name)]
+        drains = [(service, service.start_drain(timeout)) for service in services]
+        for service in services:
+            with contextlib.suppress(ValueError):  # Another thread is stopping it too.
+                self._services.remove(service)
+        return [] if any(service.is_in_handler() for service in services) else drains
+
+    def _start_list_hosts(self) -> PendingResult[dict[str, int]]:
+        """Returns the id of each host of the cluster, by name."""
+        return PendingResult(self._connection.list_hosts(), dict)
+
+    def _start_open(self, spec: Spec, flows: Flows) -> PendingResult[None]:
+        """Opens the coflow on the host that created `spec`, with the same `flows`."""
+        operation = self._connection.open(spec, list(map(encode_flow, flows)))
+        return PendingResult(operation, _decode_none)
+
+    def _start_read(
+        self,
+        spec: Spec,
+        flow_ids: Iterable[int] | None = None,
+        *,
+        allow_unknown_status: bool = False,
+    ) -> PendingResult[ReadResult]:
+        """Waits for the outcome, then returns this host's flows; all of them by default.
+
+        If the status cannot be established, it raises OutcomeUnknownError, or with
+        `allow_unknown_status` returns what this host has verified, which may be only a part.
+        """
+        operation = self._connection.read(spec, encode_flow_ids(flow_ids), allow_unknown_status)
+        return PendingResult(operation, decode_read_result)
+
+    def _start_release(
+        self, spec: Spec, flow_ids: Iterable[int] | None = None
+    ) -> PendingResult[None]:
+        """Durably frees this host's flows and the senders' copies; all of them by default."""
+        operation = self._connection.release(spec, encode_flow_ids(flow_ids), True)
+        return PendingResult(operation, _decode_none)
+
+    def _start_find_coflows(
+        self,
+        *,
+        coflow_id: int | None = None,
+        owner_uid: int | None = None,
+        min_age: float | None = None,
+        running_only: bool = False,
+    ) -> PendingResult[list[CoflowReport]]:
+        """Lists the caller's stored coflows (root: everyone's) on this host that match."""
+        return self._start_search(coflow_id, owner_uid, min_age, running_only, False)
+
+    def _start_release_coflows(
+        self, *, min_age: float, coflow_id: int | None = None, owner_uid: int | None = None
+    ) -> PendingResult[list[CoflowReport]]:
+        """Releases this host's flows of the ended coflows that match, and lists those coflows."""
+        return self._start_search(coflow_id, owner_uid, min_age, False, True)
+
+    def _start_search(
+        self,
+        coflow_id: int | None,
+        owner_uid: int | None,
+        min_age: float | None,
+        running_only: bool,
+        should_release: bool,
+    ) -> PendingResult[list[CoflowReport]]:
+        operation = self._connection.find_coflows(
+            None if coflow_id is None else check_integer("coflow_id", coflow_id),
+            None if owner_uid is None else check_integer("owner_uid", owner_uid, 2**32),
+            None if min_age is None else encode_age("min_age", min_age),
+            running_only,
+            should_release,
+        )
+        return PendingResult(operation, decode_reports)
+
+    def _start_move_receiver(self, spec: Spec, from_host: int, to_host: int) -> PendingResult[None]:
+        """At the lead: gives the flows of `from_host` to `to_host`. Then send them again."""
+        operation = self._connection.move_receiver(
+            spec, encode_host("from_host", from_host), encode_host("to_host", to_host)
+        )
+        return PendingResult(operation, _decode_none)
+
+    def _start_cancel(self, spec: Spec) -> PendingResult[StatusUpdate]:
+        """Asks the lead to end the coflow. The returned status can be complete."""
+        return PendingResult(self._connection.cancel(spec), decode_update)
+
+    def _start_get_status(self, spec: Spec) -> PendingResult[StatusUpdate]:
+        """Returns the current status."""
+        return PendingResult(self._connection.get_status(spec), decode_update)

@@ -3,6 +3,7 @@ from typing import Any
 
 VERSION: str
 MAX_FLOW_COUNT: int
+DEFAULT_DRAIN_TIMEOUT: float
 
 class Spec:
     def __init__(self, text: str | bytes) -> None: ...
@@ -21,8 +22,6 @@ class Spec:
     @property
     def finish_late(self) -> bool: ...
     @property
-    def has_fixed_senders(self) -> bool: ...
-    @property
     def owner_uid(self) -> int: ...
     @property
     def retention(self) -> int: ...
@@ -40,6 +39,8 @@ class Operation:
 class Request:
     payload: bytes
     shard_index: int
+    shard_id: int
+    metadata: list[tuple[bytes, bytes]]
     deadline: float
     coflow_id: int
     caller_host: int
@@ -52,6 +53,8 @@ class Request:
 class RequestQueue:
     def fileno(self) -> int: ...
     def take_request(self) -> Request | None: ...
+    def finish_handler(self, request: Request, /) -> None: ...
+    def drain(self, timeout_ns: int, /) -> Operation: ...
     def is_closed(self) -> bool: ...
 
 class GatherOptions:
@@ -67,6 +70,10 @@ class GatherOptions:
         service_owner_uid: int | None,
         weight: int,
         coflow_id: int,
+        expected_handler_time_ns: int,
+        required_reply_count: int,
+        metadata: list[tuple[bytes, bytes]],
+        shard_ids: Iterable[int],
         /,
     ) -> None: ...
 
@@ -81,16 +88,20 @@ class Connection:
     def list_hosts(self) -> Operation: ...
     def gather(self, options: GatherOptions, copies_payloads: bool, /) -> StartedGather: ...
     def serve(
-        self, service: str, queue: RequestQueue, allowed_uids: list[int], allow_all_users: bool, /
-    ) -> Operation: ...
-    def stop_serving(self, service: str, /) -> None: ...
+        self,
+        service: str,
+        allowed_uids: list[int],
+        allow_all_users: bool,
+        thread_count: int,
+        concurrency: int,
+        /,
+    ) -> tuple[RequestQueue, Operation]: ...
     def create_spec(
         self,
         coflow_id: int,
         timeout_ns: int,
         weight: int,
         finish_late: bool,
-        has_fixed_senders: bool,
         retention_ns: int,
         flows: list[tuple[int, int, int]],
         recomputable: bool,

@@ -9,10 +9,8 @@ from collections.abc import Awaitable, Callable
 
 from coflow import _native
 from coflow._errors import CoflowError, encode_error
-from coflow._values import Buffer
+from coflow._values import Buffer, decode_metadata, encode_age
 from coflow._waiting import wait_for_reply
-
-MAX_THREAD_COUNT = 1024
 
 _logger = logging.getLogger("coflow")
 
@@ -34,6 +32,24 @@ class Request:
     def shard_index(self) -> int:
         """The index of the requested shard in the caller's `shards`."""
         return self._native.shard_index
+
+    @property
+    def shard_id(self) -> int:
+        """The id that the caller chose for the shard in `shard_ids`, or else its index."""
+        return self._native.shard_id
+
+    @property
+    def metadata(self) -> dict[str, str]:
+        """The caller's metadata, with the first value of each key."""
+        metadata: dict[str, str] = {}
+        for key, value in self.metadata_items:
+            metadata.setdefault(key, value)
+        return metadata
+
+    @property
+    def metadata_items(self) -> list[tuple[str, str]]:
+        """Every pair of the metadata, in order. Bytes that are not UTF-8 are surrogate escapes."""
+        return decode_metadata(self._native.metadata)
 
     @property
     def deadline(self) -> float:
@@ -76,38 +92,46 @@ class Request:
 Handler = Callable[[Request], Buffer | None]
 
 
-class _Service:
+class Service:
+    """One registration of a handler. It takes a request only when it can start the handler."""
+
     def __init__(
         self, name: str, queue: _native.RequestQueue, handler: Handler, client: object
     ) -> None:
-        self._name = name
+        self.name = name
         self._queue = queue
         self._handler = handler
         self._client = client  # Prevents its garbage collection, which would close it.
 
-    def _handle_exception(self, request: Request, error: Exception) -> None:
+    def start_drain(self, timeout: float) -> _native.Operation:
+        """Retires the service. The operation ends once its requests are answered or cancelled."""
+        return self._queue.drain(encode_age("timeout", timeout))
+
+    def _handle_exception(self, request: Request, error: BaseException) -> None:
         request.fail(error)
         if not isinstance(error, CoflowError):
-            _logger.exception("the handler of service %r raised an exception", self._name)
+            _logger.exception("the handler of service %r raised an exception", self.name)
 
     def _handle_result(self, request: Request, result: Buffer | None) -> None:
-        if result is not None:
+        if result is None:
+            self._queue.finish_handler(request._native)
+        else:
             request.reply(result)
 
     def _handle_next_request(self) -> bool:
-        """Returns False if the queue is empty."""
+        """Returns False if no request can start."""
         native_request = self._queue.take_request()
         if native_request is None:
             return False
         request = Request(native_request)
         try:
             self._handle_result(request, self._handler(request))
-        except Exception as error:
+        except BaseException as error:  # Even SystemExit fails only this request.
             self._handle_exception(request, error)
         return True
 
 
-class ThreadService(_Service):
+class ThreadService(Service):
     """Runs a handler on threads of its own, until its queue is closed."""
 
     def __init__(
@@ -115,21 +139,25 @@ class ThreadService(_Service):
         name: str,
         queue: _native.RequestQueue,
         handler: Handler,
-        thread_count: int,
         client: object,
+        thread_count: int,
     ) -> None:
         super().__init__(name, queue, handler, client)
         self._threads = [
-            threading.Thread(target=self._serve_requests, name=f"coflow-{name}", daemon=True)
+            threading.Thread(target=self._serve_requests, name=f"coflow-{self.name}", daemon=True)
             for _ in range(thread_count)
         ]
+
+    def start_threads(self) -> None:
         for thread in self._threads:
             thread.start()
 
+    def is_in_handler(self) -> bool:
+        return threading.current_thread() in self._threads
+
     def wait_for_handlers(self) -> None:
-        if threading.current_thread() not in self._threads:
-            for thread in self._threads:
-                thread.join()
+        for thread in self._threads:
+            thread.join()
 
     def _serve_requests(self) -> None:
         poller = select.poll()
@@ -138,8 +166,11 @@ class ThreadService(_Service):
             poller.poll()
 
 
-class LoopService(_Service):
-    """Runs a handler in the running event loop, until its queue is closed."""
+class LoopService(Service):
+    """Runs a handler in the running event loop, until its queue is closed.
+
+    Without a stated concurrency the loop is the only worker, and a task holds it for its first step.
+    """
 
     # The requests that are started before the loop's other callbacks get a turn.
     _BATCH_SIZE = 32
@@ -157,9 +188,12 @@ class LoopService(_Service):
         self._loop.add_reader(self._queue, self._start_handlers)
         self._loop.add_reader(self._cancellations, self._cancel_tasks)
 
+    def is_in_handler(self) -> bool:
+        return asyncio.current_task() in self._tasks.values()
+
     async def wait_for_handlers(self) -> None:
         self._close()
-        if self._tasks and asyncio.current_task() not in self._tasks.values():
+        if self._tasks:
             await asyncio.wait(self._tasks.values())
 
     def _start_handlers(self) -> None:
@@ -167,10 +201,16 @@ class LoopService(_Service):
             if not self._handle_next_request():
                 break
         if self._new_requests:
-            self._loop.call_soon(self._watch_cancellations, self._new_requests)
+            self._loop.call_soon(self._watch_suspended_tasks, self._new_requests)
             self._new_requests = {}
         if self._queue.is_closed():
             self._close()
+
+    def _handle_exception(self, request: Request, error: BaseException) -> None:
+        if isinstance(error, KeyboardInterrupt):  # It is meant for the loop's thread.
+            request.fail(error)
+            raise error
+        super()._handle_exception(request, error)
 
     def _handle_result(self, request: Request, result: Buffer) -> None:
         if hasattr(result, "__await__"):
@@ -184,18 +224,19 @@ class LoopService(_Service):
     async def _await_result(self, token: int, request: Request, result: Awaitable[Buffer]) -> None:
         try:
             super()._handle_result(request, await result)
-        except Exception as error:
-            self._handle_exception(request, error)
-        except asyncio.CancelledError:
+        except (asyncio.CancelledError, GeneratorExit):
             request.fail(CoflowError("the handler's task was cancelled"))
             raise
+        except BaseException as error:
+            self._handle_exception(request, error)
         finally:
             del self._tasks[token]
 
-    def _watch_cancellations(self, requests: dict[int, Request]) -> None:
+    def _watch_suspended_tasks(self, requests: dict[int, Request]) -> None:
         """Runs after the first step of the requests' tasks, at which many have already ended."""
         for token, request in requests.items():
             if task := self._tasks.get(token):
+                self._queue.finish_handler(request._native)
                 cancellation = request._native.watch_cancellation()
                 if not cancellation.subscribe(0, self._cancellations, token):
                     task.cancel()

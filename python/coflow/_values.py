@@ -3,7 +3,7 @@
 import dataclasses
 import enum
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from coflow._errors import InvalidArgumentError
@@ -15,6 +15,7 @@ _MAX_AGE_SECONDS = 365 * 24 * 3600
 
 # Any C-contiguous object with the buffer protocol; Python 3.11 has no static type for it.
 Buffer = Any
+Metadata = Mapping[str, str | bytes] | Iterable[tuple[str, str | bytes]]
 
 
 class Status(enum.StrEnum):
@@ -115,6 +116,25 @@ def encode_age(name: str, seconds: float) -> int:
     if not 0 <= seconds <= _MAX_AGE_SECONDS:
         raise InvalidArgumentError(f"{name} must be 0 to {_MAX_AGE_SECONDS} s, got {seconds}")
     return round(seconds * 1e9)
+
+
+def encode_metadata(metadata: Metadata) -> list[tuple[bytes, bytes]]:
+    def encode_text(text: str | bytes) -> bytes:
+        if isinstance(text, str):
+            return text.encode(errors="surrogateescape")
+        if isinstance(text, bytes):
+            return text
+        raise TypeError(f"a key or value of metadata must be str or bytes, got {text!r}")
+
+    pairs = metadata.items() if isinstance(metadata, Mapping) else metadata
+    return [(encode_text(key), encode_text(value)) for key, value in pairs]
+
+
+def decode_metadata(pairs: list[tuple[bytes, bytes]]) -> list[tuple[str, str]]:
+    return [
+        (key.decode(errors="surrogateescape"), value.decode(errors="surrogateescape"))
+        for key, value in pairs
+    ]
 
 
 def encode_host(name: str, host_id: int | None) -> int:

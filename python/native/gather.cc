@@ -53,6 +53,16 @@ HostId ConvertReplica(py::handle replica) {
                           kUnknownHost - 1, std::string(py::repr(replica)))});
 }
 
+uint64_t ConvertShardId(py::handle shard_id) {
+  const auto integer = py::reinterpret_steal<py::object>(PyNumber_Index(shard_id.ptr()));
+  const uint64_t id = integer ? PyLong_AsUnsignedLongLong(integer.ptr()) : 0;
+  if (PyErr_Occurred() == nullptr) return id;
+  PyErr_Clear();
+  RaiseError({ErrorCode::kInvalidArgument,
+              fmt::format("an element of shard_ids must be an integer from 0 to 2**64 - 1, got {}",
+                          std::string(py::repr(shard_id)))});
+}
+
 std::vector<HostId> ConvertShard(py::handle shard) {
   if (Py_TYPE(shard.ptr())->tp_iter == nullptr || PyUnicode_Check(shard.ptr()))
     return {ConvertReplica(shard)};
@@ -63,14 +73,20 @@ GatherOptions BuildGatherOptions(std::string service, py::handle shards, py::han
                                  py::handle shard_requests, int64_t timeout_ns,
                                  uint32_t min_reply_count, const Request* parent,
                                  std::optional<uint32_t> service_owner_uid, uint32_t weight,
-                                 CoflowId id) {
+                                 CoflowId id, int64_t expected_handler_time_ns,
+                                 uint32_t required_reply_count, Metadata metadata,
+                                 py::handle shard_ids) {
   GatherOptions options{.service = std::move(service),
                         .timeout = Duration(timeout_ns),
                         .min_reply_count = min_reply_count,
                         .parent = parent,
                         .service_owner_uid = service_owner_uid,
                         .weight = weight,
-                        .id = id};
+                        .id = id,
+                        .expected_handler_time = Duration(expected_handler_time_ns),
+                        .required_reply_count = required_reply_count,
+                        .metadata = std::move(metadata)};
+  options.shard_ids = ConvertElements("shard_ids", shard_ids, kMaxShardCount, ConvertShardId);
   options.request = ConvertBuffer(request);
   options.shards = ConvertElements("shards", shards, kMaxShardCount, ConvertShard);
   options.shard_requests =
@@ -86,11 +102,29 @@ ErrorCode FindErrorCode(std::string_view name) {
   return code;
 }
 
+OperationRef StartDrain(const std::shared_ptr<RequestQueue>& queue, int64_t timeout_ns) {
+  const Time deadline = Clock::now() + Duration(timeout_ns);
+  queue->Retire(deadline);
+  return StartInThread([queue, deadline] {
+    queue->WaitUntilDrained(deadline);
+    return Result<>();
+  });
+}
+
 void DefineRequest(py::module_& module) {
   py::class_<Request>(module, "Request")
       .def_property_readonly(
           "payload", [](const Request& request) { return ConvertToBytes(request.GetPayload()); })
       .def_property_readonly("shard_index", &Request::GetShardIndex)
+      .def_property_readonly("shard_id", &Request::GetShardId)
+      .def_property_readonly("metadata",
+                             [](const Request& request) {
+                               py::list pairs;
+                               for (const auto& [key, value] : request.GetMetadata()) {
+                                 pairs.append(py::make_tuple(py::bytes(key), py::bytes(value)));
+                               }
+                               return pairs;
+                             })
       .def_property_readonly("deadline",
                              [](const Request& request) {
                                return ConvertToSeconds(request.GetDeadline().time_since_epoch());
@@ -149,9 +183,10 @@ py::object ConvertGatherUpdate(const GatherUpdate& update) {
 void DefineGatherTypes(py::module_& module) {
   DefineRequest(module);
   py::class_<RequestQueue, std::shared_ptr<RequestQueue>>(module, "RequestQueue")
-      .def(py::init())
       .def("fileno", &RequestQueue::GetFileDescriptor)
       .def("take_request", &RequestQueue::TakeRequest)
+      .def("finish_handler", &RequestQueue::FinishHandler)
+      .def("drain", &StartDrain)
       .def("is_closed", &RequestQueue::IsClosed);
   // The caller keeps `parent` alive until it has started the gather.
   py::class_<GatherOptions>(module, "GatherOptions").def(py::init(&BuildGatherOptions));

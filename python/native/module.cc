@@ -3,11 +3,11 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <thread>
 #include <utility>
 
 #include "base/spec.h"
 #include "borrowed_buffer.h"
+#include "client/client_impl.h"
 #include "gather.h"
 #include "interpreter.h"
 #include "operation.h"
@@ -17,18 +17,6 @@ namespace coflow::python {
 namespace {
 
 using FlowTuples = std::vector<std::tuple<FlowId, HostId, HostId>>;
-
-// For the methods of Client that only block, so that they can be awaited and interrupted.
-template <typename Function>
-OperationRef StartInThread(Function function) {
-  auto operation = std::make_shared<Operation>();
-  std::thread([operation, function = std::move(function)]() mutable {
-    // The temporary, and its reference to the client, is gone before the reply is visible.
-    OperationReply reply = ConvertResult(Function(std::move(function))());
-    operation->AddReply(std::move(reply));
-  }).detach();
-  return operation;
-}
 
 Callback<StatusUpdate> MakeUpdateCallback(const OperationRef& operation, const CoflowSpec& spec) {
   return [operation, spec](Result<StatusUpdate> update) {
@@ -63,8 +51,12 @@ class Connection {
   explicit Connection(std::shared_ptr<Client> client) : client_(std::move(client)) {}
   Connection(Connection&&) = default;
 
+  // The Python layer has drained the services, if it could wait for their handlers.
   void Close() {
-    RunWithoutGil([client = std::move(client_)]() mutable { client.reset(); });
+    RunWithoutGil([client = std::move(client_)]() mutable {
+      if (client) Client::Impl::Get(*client).CancelServices();
+      client.reset();
+    });
     ReleaseReturnedBuffers();
   }
 
@@ -75,11 +67,10 @@ class Connection {
   }
 
   [[nodiscard]] CoflowSpec CreateSpec(CoflowId id, int64_t timeout_ns, uint32_t weight,
-                                      bool finish_late, bool has_fixed_senders,
-                                      int64_t retention_ns, const FlowTuples& flows,
-                                      bool recomputable) const {
+                                      bool finish_late, int64_t retention_ns,
+                                      const FlowTuples& flows, bool recomputable) const {
     return GetValueOrRaise(GetClient()->CreateSpec(
-        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows), has_fixed_senders,
+        {id, Duration(timeout_ns), weight, finish_late, ConvertFlows(flows),
          std::chrono::ceil<std::chrono::seconds>(Duration(retention_ns)), recomputable}));
   }
 
@@ -170,18 +161,17 @@ class Connection {
     return gather;
   }
 
-  [[nodiscard]] OperationRef Serve(std::string service, const std::shared_ptr<RequestQueue>& queue,
-                                   std::vector<uint32_t> allowed_uids, bool allow_all_users) const {
-    return StartRequest([&](Client& client, const OperationRef& operation) {
-      client.ServeAsync(
-          std::move(service), RequestQueue::CreateHandler(queue),
-          {.allowed_uids = std::move(allowed_uids), .allow_all_users = allow_all_users},
+  [[nodiscard]] std::pair<std::shared_ptr<RequestQueue>, OperationRef> Serve(
+      std::string service, std::vector<uint32_t> allowed_uids, bool allow_all_users,
+      uint32_t thread_count, uint32_t concurrency) const {
+    std::shared_ptr<RequestQueue> queue;
+    OperationRef registered = StartRequest([&](Client& client, const OperationRef& operation) {
+      queue = std::make_shared<RequestQueue>(
+          client, std::move(service),
+          ServeOptions{std::move(allowed_uids), allow_all_users, thread_count, concurrency},
           MakeCallback<>(operation));
     });
-  }
-
-  void StopServing(const std::string& service) const {
-    RunWithoutGil([&, client = GetClient()] { client->StopServing(service); });
+    return {std::move(queue), std::move(registered)};
   }
 
  private:
@@ -274,7 +264,6 @@ void DefineSpec(py::module_& module) {
       .def_readonly("flow_count", &CoflowSpec::flow_count)
       .def_readonly("recomputable", &CoflowSpec::recomputable)
       .def_readonly("finish_late", &CoflowSpec::finish_late)
-      .def_readonly("has_fixed_senders", &CoflowSpec::has_fixed_senders)
       .def_property_readonly("timeout",
                              [](const CoflowSpec& spec) { return ConvertToSeconds(spec.timeout); })
       .def_readonly("owner_uid", &CoflowSpec::owner_uid)
@@ -346,7 +335,6 @@ void DefineConnection(py::module_& module) {
       .def("list_hosts", &Connection::ListHosts)
       .def("gather", &Connection::Gather)
       .def("serve", &Connection::Serve)
-      .def("stop_serving", &Connection::StopServing)
       .def("create_spec", &Connection::CreateSpec)
       .def("open", &Connection::Open)
       .def("open_and_watch", &Connection::OpenAndWatch)
@@ -367,6 +355,8 @@ void DefineConnection(py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   module.attr("VERSION") = COFLOW_VERSION;
   module.attr("MAX_FLOW_COUNT") = coflow::kMaxFlowCount;
+  module.attr("DEFAULT_DRAIN_TIMEOUT") =
+      coflow::python::ConvertToSeconds(coflow::kDefaultDrainTimeout);
   coflow::python::DefineSpec(module);
   coflow::python::DefineOperations(module);
   coflow::python::DefineGatherTypes(module);

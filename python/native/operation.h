@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <variant>
 #include <vector>
 
@@ -81,6 +82,18 @@ OperationReply ConvertResult(Result<T> result) {
 template <typename T = void>
 Callback<T> MakeCallback(const OperationRef& operation) {
   return [operation](Result<T> result) { operation->AddReply(ConvertResult(std::move(result))); };
+}
+
+// For a function that only blocks, so that it can be awaited and interrupted.
+template <typename Function>
+OperationRef StartInThread(Function function) {
+  auto operation = std::make_shared<Operation>();
+  std::thread([operation, function = std::move(function)]() mutable {
+    // The temporary, and its reference to the client, is gone before the reply is visible.
+    OperationReply reply = ConvertResult(Function(std::move(function))());
+    operation->AddReply(std::move(reply));
+  }).detach();
+  return operation;
 }
 
 }  // namespace coflow::python

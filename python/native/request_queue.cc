@@ -1,52 +1,33 @@
 #include "request_queue.h"
 
-#include <utility>
+#include "client/client_impl.h"
 
 namespace coflow::python {
 
-ServiceHandler RequestQueue::CreateHandler(const std::shared_ptr<RequestQueue>& queue) {
-  const std::shared_ptr<RequestQueue> producer(queue.get(),
-                                               [queue](RequestQueue* /*same*/) { queue->Close(); });
-  return [producer](Request request) { producer->AddRequest(std::move(request)); };
-}
-
-void RequestQueue::AddRequest(Request request) {
-  {
-    const std::lock_guard lock(mutex_);
-    requests_.push_back(std::move(request));
-    if (requests_.size() > 1) return;
-  }
-  notifier_.Notify(0);
-}
-
-std::optional<Request> RequestQueue::PopRequest() {
-  const std::lock_guard lock(mutex_);
-  std::optional<Request> request;
-  if (!requests_.empty()) {
-    request = std::move(requests_.front());
-    requests_.pop_front();
-  }
-  if (requests_.empty() && !is_closed_) notifier_.TakeTokens();
-  return request;
-}
+RequestQueue::RequestQueue(Client& client, std::string service, ServeOptions options,
+                           Callback<> on_registered)
+    : runner_(Client::Impl::Get(client).StartService(
+          {std::move(service), std::move(options)},
+          {.on_ready = [signal = signal_] { signal->Raise(); }}, std::move(on_registered))) {}
 
 std::optional<Request> RequestQueue::TakeRequest() {
-  std::optional<Request> request = PopRequest();
-  while (request && request->IsCancelled()) request = PopRequest();
+  if (auto request = runner_->TakeRequest()) return request;
+  signal_->notifier.TakeTokens();
+  signal_->is_raised = false;
+  // A request or the stop may have come while the signal was still raised.
+  auto request = runner_->TakeRequest();
+  if (request || IsClosed()) signal_->Raise();
   return request;
 }
 
-bool RequestQueue::IsClosed() {
-  const std::lock_guard lock(mutex_);
-  return is_closed_;
+void RequestQueue::FinishHandler(const Request& request) {
+  runner_->FinishHandler(ServiceRunner::GetCallId(request));
 }
 
-void RequestQueue::Close() {
-  std::deque<Request> requests;  // Destroyed without the mutex, because that answers them.
-  const std::lock_guard lock(mutex_);
-  requests.swap(requests_);
-  is_closed_ = true;
-  notifier_.Notify(0);
-}
+void RequestQueue::Retire(Time deadline) { runner_->Retire(deadline); }
+
+void RequestQueue::WaitUntilDrained(Time deadline) { runner_->WaitUntilDrained(deadline); }
+
+bool RequestQueue::IsClosed() const { return runner_->IsStopped(); }
 
 }  // namespace coflow::python

@@ -1,34 +1,46 @@
-// The hand-off of a service's requests to Python. Like operation.h, it never uses the interpreter.
+// A service whose calls run on Python's threads. They take each request from the client's own
+// queue, so the node sees all of the waiting. Like operation.h, it never uses the interpreter.
 #pragma once
 
-#include <deque>
+#include <atomic>
 
 #include "operation.h"
 
+namespace coflow {
+class ServiceRunner;
+}
+
 namespace coflow::python {
 
-// The node's limit on a service's unanswered requests bounds the queue.
 class RequestQueue {
  public:
-  // Returns the handler that fills `queue`. The client destroys it when the service ends for any
-  // reason, which closes the queue.
-  static ServiceHandler CreateHandler(const std::shared_ptr<RequestQueue>& queue);
+  // Registers the service. `on_registered` gets the result.
+  RequestQueue(Client& client, std::string service, ServeOptions options, Callback<> on_registered);
 
-  // The descriptor is readable while the queue has a request or is closed.
-  [[nodiscard]] int GetFileDescriptor() const { return notifier_.GetFileDescriptor(); }
+  // The descriptor is readable while the queue may have a request, and once it is closed.
+  [[nodiscard]] int GetFileDescriptor() const { return signal_->notifier.GetFileDescriptor(); }
   // Skips cancelled requests. It does not block.
   std::optional<Request> TakeRequest();
-  bool IsClosed();
+  // See ServiceRunner::FinishHandler.
+  void FinishHandler(const Request& request);
+  // Starts a graceful stop, which ends by `deadline`.
+  void Retire(Time deadline);
+  // Blocks until the stop has ended.
+  void WaitUntilDrained(Time deadline);
+  [[nodiscard]] bool IsClosed() const;
 
  private:
-  void AddRequest(Request request);
-  std::optional<Request> PopRequest();
-  void Close();
+  struct Signal {
+    void Raise() {
+      if (!is_raised.exchange(true)) notifier.Notify(0);
+    }
 
-  Notifier notifier_;
-  std::mutex mutex_;
-  std::deque<Request> requests_;
-  bool is_closed_ = false;
+    Notifier notifier;
+    std::atomic<bool> is_raised = false;
+  };
+
+  std::shared_ptr<Signal> signal_ = std::make_shared<Signal>();
+  std::shared_ptr<ServiceRunner> runner_;
 };
 
 }  // namespace coflow::python

@@ -1,6 +1,6 @@
 # libcoflow: the C API and the C++ client, with everything else hidden. The C API refers to every
 # object file of the client, so the linker takes them all from the static library.
-add_library(coflow_shared SHARED capi.cc gather.cc)
+add_library(coflow_shared SHARED capi.cc errors.cc gather.cc)
 add_library(coflow::coflow ALIAS coflow_shared)
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(coflow_shared PROPERTIES

@@ -21,7 +21,7 @@ struct RequiredArgument {
 };
 using RequiredArguments = std::initializer_list<RequiredArgument>;
 
-// Stores `message` for coflow_get_error_message, and returns `code`.
+// Stores `message` for coflow_get_error_message, sets errno to its id, and returns `code`.
 coflow_error ReportError(ErrorCode code, std::string_view message);
 
 // Checks `arguments` for NULL, runs `body`, and converts its error or exception to a code.

@@ -19,9 +19,6 @@ static_assert(COFLOW_ERROR_INTERNAL == static_cast<int>(ErrorCode::kInternal));
 static_assert(COFLOW_STATUS_MISSED == static_cast<int>(Status::kMissed));
 static_assert(sizeof(coflow_update) == 24, "programs allocate it, so its size is fixed");
 
-// A fixed buffer, so that reporting a failed allocation does not allocate.
-thread_local char error_message[1024];
-
 struct OwnedReportList : coflow_report_list {
   std::vector<coflow_report> storage;
 };
@@ -142,11 +139,6 @@ coflow_error RunUpdateCall(coflow_client* handle, const char* text, coflow_updat
 
 }  // namespace
 
-coflow_error ReportError(ErrorCode code, std::string_view message) {
-  error_message[message.copy(error_message, sizeof(error_message) - 1)] = '\0';
-  return static_cast<coflow_error>(code);
-}
-
 }  // namespace coflow
 
 using coflow::Client;
@@ -159,8 +151,6 @@ using coflow::RunCall;
 using coflow::RunSpecCall;
 
 const char* coflow_get_version(void) { return COFLOW_VERSION; }
-
-const char* coflow_get_error_message(void) { return coflow::error_message; }
 
 coflow_error coflow_connect(const char* socket_path, coflow_client** client) {
   return RunCall({{"client", client}}, [&] {
@@ -220,13 +210,14 @@ coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t c
                                                int64_t retention_seconds,
                                                const coflow_expected_flow* flows, size_t flow_count,
                                                coflow_spec* spec) {
+  constexpr uint32_t kIgnoredFlag = 2;  // Programs that were built before 0.5.0 may pass it.
   return RunCall(
       {{"client", client}, {"flows", flows, flow_count > 0}, {"spec", spec}}, [&]() -> Result<> {
-        if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_RECOMPUTABLE | COFLOW_FIXED_SENDERS)) != 0) {
-          return MakeError(ErrorCode::kInvalidArgument,
-                           "flags may contain only COFLOW_FINISH_LATE, COFLOW_RECOMPUTABLE and "
-                           "COFLOW_FIXED_SENDERS, got {:#x}",
-                           flags);
+        if ((flags & ~(COFLOW_FINISH_LATE | COFLOW_RECOMPUTABLE | kIgnoredFlag)) != 0) {
+          return MakeError(
+              ErrorCode::kInvalidArgument,
+              "flags may contain only COFLOW_FINISH_LATE and COFLOW_RECOMPUTABLE, got {:#x}",
+              flags);
         }
         return coflow::ConvertFlows(flows, flow_count)
             .and_then([&](std::vector<coflow::ExpectedFlow> converted) {
@@ -236,7 +227,6 @@ coflow_error coflow_create_spec_with_retention(coflow_client* client, uint64_t c
                    .weight = weight,
                    .finish_late = (flags & COFLOW_FINISH_LATE) != 0,
                    .flows = std::move(converted),
-                   .has_fixed_senders = (flags & COFLOW_FIXED_SENDERS) != 0,
                    .retention = std::chrono::seconds(retention_seconds),
                    .recomputable = (flags & COFLOW_RECOMPUTABLE) != 0});
             })

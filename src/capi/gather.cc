@@ -32,9 +32,14 @@ struct OwnedRequest : coflow_request {
                        .shard_index = request.GetShardIndex(),
                        .caller_uid = request.GetCallerUid(),
                        .caller_host = request.GetCallerHost()},
-        source(std::move(request)) {}
+        source(std::move(request)) {
+    for (const auto& [key, value] : source.GetMetadata()) {
+      metadata.push_back({{key.data(), key.size()}, {value.data(), value.size()}});
+    }
+  }
 
   Request source;
+  std::vector<coflow_metadata_pair> metadata;
   std::shared_ptr<CancelGuard> guard = std::make_shared<CancelGuard>();
 };
 
@@ -68,7 +73,26 @@ Result<Buffer> CopyBoundedBytes(std::string_view name, coflow_bytes bytes, size_
       .map([](std::span<const std::byte> view) { return Buffer(view); });
 }
 
-Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) {
+Result<> AddExtras(const coflow_gather_extras& extras, GatherOptions& options) {
+  options.expected_handler_time = Duration(extras.expected_handler_time_ns);
+  options.required_reply_count = extras.required_reply_count;
+  if (extras.shard_ids != nullptr) {
+    options.shard_ids.assign(extras.shard_ids, extras.shard_ids + options.shards.size());
+  }
+  const auto pairs =
+      ViewArray("metadata", extras.metadata, extras.metadata_count, kMaxMetadataCount);
+  if (!pairs) return tl::unexpected(pairs.error());
+  for (const coflow_metadata_pair& pair : *pairs) {
+    const auto key = CopyBoundedBytes("a key of metadata", pair.key, kMaxMetadataBytes);
+    const auto value = CopyBoundedBytes("a value of metadata", pair.value, kMaxMetadataBytes);
+    if (!key || !value) return tl::unexpected(key ? value.error() : key.error());
+    options.metadata.emplace_back(key->GetText(), value->GetText());
+  }
+  return {};
+}
+
+Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source,
+                                           const coflow_gather_extras* extras) {
   if (source.service == nullptr)
     return MakeError(ErrorCode::kInvalidArgument, "service must not be NULL");
   const auto shards = ViewArray("shards", source.shards, source.shard_count, kMaxShardCount);
@@ -96,7 +120,8 @@ Result<GatherOptions> ConvertGatherOptions(const coflow_gather_options& source) 
     if (!request) return tl::unexpected(request.error());
     options.shard_requests.push_back(*request);
   }
-  return options;
+  if (extras == nullptr) return options;
+  return AddExtras(*extras, options).map([&] { return std::move(options); });
 }
 
 coflow_shard_result ViewReply(const Reply& reply) {
@@ -149,6 +174,13 @@ coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callba
 
 coflow_error coflow_serve(coflow_client* client, const char* service, coflow_handler handler,
                           void* context, const coflow_serve_options* options) {
+  return coflow_serve_with_concurrency(client, service, handler, context, options, 0);
+}
+
+coflow_error coflow_serve_with_concurrency(coflow_client* client, const char* service,
+                                           coflow_handler handler, void* context,
+                                           const coflow_serve_options* options,
+                                           uint32_t concurrency) {
   const coflow_serve_options source = options != nullptr ? *options : coflow_serve_options{};
   const auto serve = [&](std::span<const uint32_t> uids) {
     return client->client->Serve(service,
@@ -157,7 +189,8 @@ coflow_error coflow_serve(coflow_client* client, const char* service, coflow_han
                                  },
                                  {.allowed_uids = {uids.begin(), uids.end()},
                                   .allow_all_users = source.allow_all_users != 0,
-                                  .thread_count = std::max<uint32_t>(source.thread_count, 1)});
+                                  .thread_count = std::max<uint32_t>(source.thread_count, 1),
+                                  .concurrency = concurrency});
   };
   return RunCall({{"client", client},
                   {"service", service},
@@ -170,8 +203,34 @@ coflow_error coflow_serve(coflow_client* client, const char* service, coflow_han
 }
 
 coflow_error coflow_stop_serving(coflow_client* client, const char* service) {
-  return RunCall({{"client", client}, {"service", service}}, [&] {
-    client->client->StopServing(service);
+  return coflow_stop_serving_with_timeout(client, service, coflow::kDefaultDrainTimeout.count());
+}
+
+coflow_error coflow_stop_serving_with_timeout(coflow_client* client, const char* service,
+                                              int64_t timeout_ns) {
+  return RunCall({{"client", client}, {"service", service}}, [&]() -> Result<> {
+    if (timeout_ns < 0) {
+      return coflow::MakeError(coflow::ErrorCode::kInvalidArgument,
+                               "timeout_ns must not be negative, got {}", timeout_ns);
+    }
+    client->client->StopServing(service, coflow::Duration(timeout_ns));
+    return {};
+  });
+}
+
+coflow_error coflow_get_shard_id(const coflow_request* request, uint64_t* shard_id) {
+  return RunCall({{"request", request}, {"shard_id", shard_id}}, [&] {
+    *shard_id = static_cast<const coflow::OwnedRequest*>(request)->source.GetShardId();
+    return Result<>();
+  });
+}
+
+coflow_error coflow_get_metadata(const coflow_request* request, const coflow_metadata_pair** pairs,
+                                 size_t* pair_count) {
+  return RunCall({{"request", request}, {"pairs", pairs}, {"pair_count", pair_count}}, [&] {
+    const auto& metadata = static_cast<const coflow::OwnedRequest*>(request)->metadata;
+    *pairs = metadata.data();
+    *pair_count = metadata.size();
     return Result<>();
   });
 }
@@ -217,9 +276,15 @@ coflow_error coflow_add_cancel_callback(coflow_request* request, coflow_callback
 
 coflow_error coflow_gather(coflow_client* client, const coflow_gather_options* options,
                            coflow_gather_result** result) {
+  return coflow_gather_with_extras(client, options, nullptr, result);
+}
+
+coflow_error coflow_gather_with_extras(coflow_client* client, const coflow_gather_options* options,
+                                       const coflow_gather_extras* extras,
+                                       coflow_gather_result** result) {
   return RunCall({{"client", client}, {"options", options}, {"result", result}}, [&] {
-    return coflow::ConvertGatherOptions(*options).and_then(
-        [&](const coflow::GatherOptions& converted) {
+    return coflow::ConvertGatherOptions(*options, extras)
+        .and_then([&](const coflow::GatherOptions& converted) {
           return coflow::RunGather(*client->client, converted, result);
         });
   });
@@ -233,6 +298,16 @@ coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_opti
                                  coflow_shard_result_callback on_result,
                                  coflow_gather_update_callback on_update, void* context,
                                  coflow_gather_handle** handle) {
+  return coflow_start_gather_with_extras(client, options, nullptr, on_result, on_update, context,
+                                         handle);
+}
+
+coflow_error coflow_start_gather_with_extras(coflow_client* client,
+                                             const coflow_gather_options* options,
+                                             const coflow_gather_extras* extras,
+                                             coflow_shard_result_callback on_result,
+                                             coflow_gather_update_callback on_update, void* context,
+                                             coflow_gather_handle** handle) {
   const auto report_result = [=](const coflow::Reply& reply) {
     const coflow_shard_result view = coflow::ViewReply(reply);
     on_result(context, &view);
@@ -255,7 +330,7 @@ coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_opti
                   {"options", options},
                   {"on_result", reinterpret_cast<const void*>(on_result)},
                   {"on_update", reinterpret_cast<const void*>(on_update)}},
-                 [&] { return coflow::ConvertGatherOptions(*options).map(start); });
+                 [&] { return coflow::ConvertGatherOptions(*options, extras).map(start); });
 }
 
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle) {

@@ -93,8 +93,7 @@ nlohmann::json ToJson(const CoflowSpec& spec, const HostNames& hosts) {
           {"flow_count", spec.flow_count},
           {"recomputable", spec.recomputable},
           {"finish_late", spec.finish_late},
-          {"retention_ms", ConvertToMilliseconds(spec.retention)},
-          {"has_fixed_senders", spec.has_fixed_senders}};
+          {"retention_ms", ConvertToMilliseconds(spec.retention)}};
 }
 
 nlohmann::json ToJson(const CoflowSpec& spec, const StatusUpdate& update, const HostNames& hosts) {

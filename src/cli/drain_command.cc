@@ -20,17 +20,19 @@ struct HeldWork {
   uint64_t stored_bytes = 0;
   uint64_t witnessed_hosts = 0;
   uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
+  uint64_t unanswered_calls = 0;
 
   [[nodiscard]] uint64_t CountItems() const {
     return running_lead_coflows + inbound_coflows + outbound_coflows + witnessed_hosts +
-           catching_up;
+           catching_up + unanswered_calls;
   }
   [[nodiscard]] std::string Describe() const {
     if (catching_up != 0) return "has not caught up with its witnesses";
-    return fmt::format("leads {}, receives {} ({}), holds sent copies of {}, is a witness of {}",
-                       DescribeCount(running_lead_coflows, "coflow"), inbound_coflows,
-                       FormatSize(stored_bytes), outbound_coflows,
-                       DescribeCount(witnessed_hosts, "host"));
+    return fmt::format(
+        "leads {}, receives {} ({}), holds sent copies of {}, is a witness of {}, runs {}",
+        DescribeCount(running_lead_coflows, "coflow"), inbound_coflows, FormatSize(stored_bytes),
+        outbound_coflows, DescribeCount(witnessed_hosts, "host"),
+        DescribeCount(unanswered_calls, "call"));
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, inbound_coflows,
@@ -41,12 +43,11 @@ class DrainCommand final : public DaemonCommand {
     AddDurationOption(app, "-t,--timeout", timeout_, "How long to wait; 0 to only start draining");
     DaemonCommand::AddOptions(app);
     app.footer(
-        "The host refuses to lead or receive new coflows until `coflow undrain` or a restart. It\n"
-        "still sends, so stop scheduling jobs on it first. The command waits until running "
-        "coflows\n"
-        "have ended, and every flow that the host received or sent is released. The exit status "
-        "is\n"
-        "11 if work remains at the timeout. Needs root or the daemon's user.");
+        "The host refuses new calls, and to lead or receive new stored coflows, until `coflow\n"
+        "undrain` or a restart. It still leads gathers and sends flows. The command waits until\n"
+        "running calls and coflows have ended, and every flow that the host received or sent is\n"
+        "released. The exit status is 11 if work remains at the timeout. Needs root or the\n"
+        "daemon's user.");
   }
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
@@ -62,6 +63,10 @@ class DrainCommand final : public DaemonCommand {
       const auto sample = ExecuteAdmin(admin, AdminCommand::kGetInfo);
       if (!sample) return tl::unexpected(sample.error());
       work = sample->at("node").get<HeldWork>();
+      for (const nlohmann::json& service : sample->at("services")) {
+        work.unanswered_calls += service.at("running_calls").get<uint64_t>() +
+                                 service.at("queued_calls").get<uint64_t>();
+      }
       if (work.CountItems() == 0 || Clock::now() >= deadline) break;
       max_count = std::max(max_count, work.CountItems());
       progress.Update(1 - static_cast<double>(work.CountItems()) / static_cast<double>(max_count),
@@ -72,7 +77,8 @@ class DrainCommand final : public DaemonCommand {
     const bool is_drained = work.CountItems() == 0;
     const std::string host = info.at("host_name");
     nlohmann::json json = work;
-    json.update({{"host", host}, {"is_drained", is_drained}});
+    json.update(
+        {{"host", host}, {"is_drained", is_drained}, {"unanswered_calls", work.unanswered_calls}});
     output.PrintResult(json, is_drained
                                  ? host + ": drained"
                                  : fmt::format("{}: still draining: {}; see `coflow top --all`",
@@ -96,7 +102,7 @@ class UndrainCommand final : public DaemonCommand {
 
 const CommandRegistrar<DrainCommand> kDrain(
     "drain", CommandGroup::kAdministration,
-    "Refuse new coflows, and wait until the host holds none");
+    "Refuse new calls and coflows, and wait until the host holds none");
 const CommandRegistrar<UndrainCommand> kUndrain("undrain", CommandGroup::kAdministration,
                                                 "Accept new coflows again");
 

@@ -55,6 +55,18 @@ class GatherCommand final : public Command {
     AddDurationOption(app, "-t,--timeout", options_.timeout, "Time from now to the deadline");
     app.add_option("--min-replies", options_.min_reply_count, "Stop after this many replies")
         ->type_name("N");
+    app.add_option("--required-replies", options_.required_reply_count,
+                   "The gather is worth running while this many shards can answer")
+        ->type_name("N");
+    AddDurationOption(app, "--handler-time", options_.expected_handler_time,
+                      "How long one shard's handler is expected to run; 0 if unknown");
+    app.add_option("-m,--metadata", metadata_texts_, "A pair for the handlers. Repeatable")
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false);
+    app.add_option("--shard-ids", options_.shard_ids, "An id for each shard, for its handler")
+        ->type_name("ID,ID")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     app.add_option("-o,--output", output_directory_,
                    "Write each reply to DIRECTORY/shard-INDEX; with -, write its bytes to stdout")
         ->type_name("DIRECTORY");
@@ -120,6 +132,14 @@ class GatherCommand final : public Command {
         if (!host) return tl::unexpected(host.error());
         replicas.push_back(*host);
       }
+    }
+    for (const std::string& text : metadata_texts_) {
+      const size_t separator = text.find('=');
+      if (separator == std::string::npos) {
+        return MakeError(ErrorCode::kInvalidArgument, "--metadata must be KEY=VALUE, got {:?}",
+                         text);
+      }
+      options_.metadata.emplace_back(text.substr(0, separator), text.substr(separator + 1));
     }
     std::vector<Buffer> requests(request_texts_.begin(), request_texts_.end());
     for (const std::string& path : request_paths_) {
@@ -188,6 +208,7 @@ class GatherCommand final : public Command {
   std::vector<std::string> shards_;
   std::vector<std::string> request_texts_;
   std::vector<std::string> request_paths_;
+  std::vector<std::string> metadata_texts_;
   std::string id_;
   std::string output_directory_;
   bool overwrite_ = false;

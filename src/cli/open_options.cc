@@ -90,8 +90,7 @@ std::vector<CLI::Option*> OpenOptions::AddOptions(CLI::App& app) {
       app.add_flag("--finish-late", finish_late_,
                    "Keep transferring after the deadline; the status stays missed"),
       AddDurationOption(app, "--retention", retention_,
-                        "Release the flows this long after the coflow has ended"),
-      app.add_flag("--fixed-senders", has_fixed_senders_, "Has no effect")};
+                        "Release the flows this long after the coflow has ended")};
 }
 
 Result<CoflowOptions> OpenOptions::Resolve(const HostNames& hosts) const {
@@ -101,7 +100,6 @@ Result<CoflowOptions> OpenOptions::Resolve(const HostNames& hosts) const {
                         .timeout = timeout_,
                         .weight = weight_,
                         .finish_late = finish_late_,
-                        .has_fixed_senders = has_fixed_senders_,
                         .retention = std::chrono::ceil<std::chrono::seconds>(retention_),
                         .recomputable = recomputable_};
   if (flows_.empty()) {

@@ -29,7 +29,6 @@ class OpenOptions {
   uint32_t weight_ = 1;
   bool recomputable_ = false;
   bool finish_late_ = false;
-  bool has_fixed_senders_ = false;
   uint32_t flow_count_ = 1;
   std::vector<std::string> flows_;
 };

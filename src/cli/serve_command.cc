@@ -1,4 +1,6 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -11,10 +13,13 @@
 #include "base/error.h"
 #include "cli/connection.h"
 #include "cli/file_io.h"
+#include "cli/quantity.h"
 #include "ipc/descriptor.h"
 
 namespace coflow {
 namespace {
+
+constexpr Duration kSignalPollInterval = std::chrono::milliseconds(20);
 
 // One run of the service's program, in a process group of its own. Kill is thread-safe.
 class HandlerProcess {
@@ -74,7 +79,15 @@ class HandlerProcess {
 std::vector<std::string> BuildEnvironment(const Request& request) {
   std::vector<std::string> variables{
       fmt::format("COFLOW_REQUEST_SHARD_INDEX={}", request.GetShardIndex()),
+      fmt::format("COFLOW_REQUEST_SHARD_ID={}", request.GetShardId()),
       fmt::format("COFLOW_REQUEST_CALLER_UID={}", request.GetCallerUid())};
+  absl::flat_hash_set<std::string> names;
+  for (const auto& [key, value] : request.GetMetadata()) {
+    std::string name = absl::AsciiStrToUpper(key);
+    std::ranges::replace_if(name, std::not_fn(absl::ascii_isalnum), '_');
+    if (value.find('\0') != std::string::npos || !names.insert(name).second) continue;
+    variables.push_back(fmt::format("COFLOW_REQUEST_METADATA_{}={}", name, value));
+  }
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (!std::string_view(*variable).starts_with("COFLOW_REQUEST_"))
       variables.emplace_back(*variable);
@@ -119,6 +132,8 @@ class ServeCommand final : public Command {
     app.add_option("--threads", options_.thread_count, "How many requests are handled at once")
         ->type_name("N")
         ->capture_default_str();
+    AddDurationOption(app, "--drain-timeout", drain_timeout_,
+                      "How long a stop waits for the running requests");
     app.add_option("--allow-uid", options_.allowed_uids,
                    "Let this user call the service. Repeatable")
         ->type_name("UID")
@@ -126,10 +141,10 @@ class ServeCommand final : public Command {
     app.add_flag("--allow-all-users", options_.allow_all_users, "Let every user call the service");
     AddSocketOption(app, socket_path_);
     app.footer(
-        "Runs until it is interrupted. PROGRAM reads the request from stdin and writes the reply "
-        "to\n"
-        "stdout; a nonzero exit status is the shard's error. Without PROGRAM or --reply-file, the\n"
-        "reply is the request itself.");
+        "Runs until it is interrupted, and then answers the running requests; a second signal\n"
+        "cancels them. PROGRAM reads the request from stdin and writes the reply to stdout; a\n"
+        "nonzero exit status is the shard's error. Without PROGRAM or --reply-file, the reply is\n"
+        "the request itself.");
   }
 
   Result<ExitCode> Run(const Output& output) override {
@@ -158,7 +173,14 @@ class ServeCommand final : public Command {
                          fmt::format("serving {:?} on {}", service_, host));
       int signal_number = 0;
       sigwait(&stop_signals, &signal_number);
-      connection->client->StopServing(service_);
+      Client& client = *connection->client;
+      const auto stopped =
+          std::async(std::launch::async, [&] { client.StopServing(service_, drain_timeout_); });
+      const timespec no_wait{};
+      while (stopped.wait_for(kSignalPollInterval) == std::future_status::timeout) {
+        if (sigtimedwait(&stop_signals, nullptr, &no_wait) > 0)
+          client.StopServing(service_, Duration());
+      }
       return ExitCode::kSuccess;
     });
   }
@@ -168,6 +190,7 @@ class ServeCommand final : public Command {
   std::vector<std::string> command_;
   std::string reply_path_;
   ServeOptions options_;
+  Duration drain_timeout_ = kDefaultDrainTimeout;
   std::string socket_path_;
 };
 

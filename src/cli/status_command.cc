@@ -37,19 +37,39 @@ std::string DescribeDaemon(const nlohmann::json& info) {
                                get_count("coflows_missed"), get_count("coflows_demoted"))}});
 }
 
+std::string DescribeServices(const nlohmann::json& services) {
+  if (services.empty()) return "";
+  std::vector<std::vector<std::string>> rows{{"SERVICE", "UID", "PROCESSES", "WORKERS", "RUNNING",
+                                              "QUEUED", "QUEUE TIME", "HANDLER TIME"}};
+  for (const nlohmann::json& service : services) {
+    std::vector<std::string>& row = rows.emplace_back();
+    row.push_back(fmt::format("{:?}", service.at("name").get<std::string>()));
+    for (const char* name :
+         {"owner_uid", "processes", "workers", "running_calls", "queued_calls"}) {
+      row.push_back(service.at(name).dump());
+    }
+    for (const char* name : {"mean_queue_time_ns", "mean_handler_time_ns"}) {
+      row.push_back(FormatDuration(Duration(service.at(name).get<int64_t>())));
+    }
+  }
+  return "\n" + FormatTable(rows);
+}
+
 class StatusCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
     CLI::Option* coflow = AddCoflowArgument(app, coflow_);
     app.add_flag("-w,--wait", waits_, "Wait for the final status")->needs(coflow);
     DaemonCommand::AddOptions(app);
-    app.footer("Without COFLOW, describes the daemon. The exit status is 3 for a missed coflow.");
+    app.footer(
+        "Without COFLOW, describes the daemon and its services.\n"
+        "The exit status is 3 for a missed coflow.");
     coflow_option_ = coflow;
   }
 
   Result<ExitCode> RunOnDaemon(AdminClient& /*admin*/, const nlohmann::json& info,
                                const Output& output) override {
     if (coflow_option_->count() == 0) {
-      output.PrintResult(info, DescribeDaemon(info));
+      output.PrintResult(info, DescribeDaemon(info) + DescribeServices(info.at("services")));
       return ExitCode::kSuccess;
     }
     const auto connection = Connection::Open(socket_path_);

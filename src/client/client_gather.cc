@@ -200,6 +200,11 @@ std::vector<std::shared_ptr<ServiceRunner>> Client::Impl::ListServices(
   return runners;
 }
 
+void Client::Impl::CancelServices() {
+  if (connection->GetDispatcher().IsInherited()) return;
+  for (const auto& runner : ListServices(std::nullopt)) runner->Retire(Time());
+}
+
 void Client::Impl::Close() {
   const auto runners = ListServices(std::nullopt);
   const Time drain_deadline = Clock::now() + (CanWaitForHandlers() ? drain_timeout : Duration());

@@ -73,6 +73,7 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
   if (!channel) return tl::unexpected(channel.error());
   connection->host_ = channel->identity.host;
   connection->session_.SetHost(connection->host_);
+  channel->socket.SetCloseOnFork();
   connection->socket_ = std::make_shared<ipc::Descriptor>(std::move(channel->socket));
   connection->ResetWriter();
   connection->HandleConnect(channel->identity);
@@ -408,6 +409,7 @@ void DaemonConnection::Reconnect() {
   reader_ = {};
   auto socket = ConnectSocket();
   if (!socket) return DetachSocket();
+  socket->SetCloseOnFork();
   socket_ = std::make_shared<ipc::Descriptor>(std::move(*socket));
   ipc::FrameWriter hello;  // It always fits a new socket.
   ipc::WriteClientHello(hello);

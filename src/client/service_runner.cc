@@ -30,6 +30,7 @@ struct Request::State {
   // The service's mutex guards changes of the following.
   std::atomic<bool> is_cancelled = false;
   bool holds_worker = false;
+  bool is_deferred = false;
   bool is_answered = false;
   std::vector<std::function<void()>> cancel_callbacks;
 };
@@ -167,7 +168,8 @@ std::optional<Request> ServiceRunner::TakeRequest() {
 void ServiceRunner::FinishHandler(uint64_t call_id) {
   if (concurrency_ != 0) return;
   std::unique_lock lock(mutex_);
-  if (!unanswered_calls_.contains(call_id)) return;
+  const auto call = unanswered_calls_.find(call_id);
+  if (call == unanswered_calls_.end() || std::exchange(call->second->is_deferred, true)) return;
   lock.unlock();
   connection_->Continue(0, DeferRequest{call_id});
 }

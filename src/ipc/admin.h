@@ -13,6 +13,8 @@ enum class AdminCommand : uint8_t {
   // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
   // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
   // "client_count", "wakeups"}, "iteration_seconds": {"upper_bounds", "counts"}}.
+  // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
+  // see those of other users.
   kGetInfo,
   // Result: {"hosts": [{"id", "name"}]}.
   kListHosts,

@@ -34,6 +34,7 @@ ErrorCode ClassifyError(int error_number) {
 
 void Descriptor::Close() {
   if (value_ < 0) return;
+  fork_guard_.Reset();
   const int value = std::exchange(value_, -1);
   if (!closes_in_background_) {
     close(value);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/fork_guard.h"
 
 namespace coflow::ipc {
 
@@ -16,10 +17,12 @@ class Descriptor {
   explicit Descriptor(int value = -1) : value_(value) {}
   Descriptor(Descriptor&& other) noexcept
       : value_(std::exchange(other.value_, -1)),
-        closes_in_background_(other.closes_in_background_) {}
+        closes_in_background_(other.closes_in_background_),
+        fork_guard_(std::move(other.fork_guard_)) {}
   Descriptor& operator=(Descriptor&& other) noexcept {
     std::swap(value_, other.value_);
     std::swap(closes_in_background_, other.closes_in_background_);
+    std::swap(fork_guard_, other.fork_guard_);
     other.Close();
     return *this;
   }
@@ -31,10 +34,16 @@ class Descriptor {
   // For a descriptor that an event loop holds. Closing a file waits for its FUSE or NFS server,
   // and closing an unlinked one frees its pages and blocks.
   void SetCloseInBackground() { closes_in_background_ = true; }
+  // See ForkGuard.
+  void SetCloseOnFork() {
+    fork_guard_.Reset();
+    fork_guard_ = ForkGuard(value_);
+  }
 
  private:
   int value_;
   bool closes_in_background_ = false;
+  ForkGuard fork_guard_;
 };
 
 // "`operation`: <description of error_number>".

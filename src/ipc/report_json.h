@@ -13,6 +13,8 @@ inline std::string_view GetStageName(FlowStage stage) {
       return "not_requested";
     case FlowStage::kNoResponse:
       return "no_response";
+    case FlowStage::kQueuedForWorker:
+      return "queued_for_worker";
     case FlowStage::kHandlerRunning:
       return "handler_running";
     case FlowStage::kQueuedAtSender:

@@ -54,6 +54,8 @@ UdpSocket::UdpSocket(const LinkOptions& options)
       log_warning_(options.log_warning) {}
 
 UdpSocket::~UdpSocket() {
+  send_fork_guard_.Reset();
+  fork_guard_.Reset();
   if (send_descriptor_ >= 0) close(send_descriptor_);
   if (descriptor_ >= 0) close(descriptor_);
 }
@@ -98,6 +100,7 @@ Result<> UdpSocket::Configure(const LinkOptions& options) {
   close(*exclusive);
   if (!shared) return tl::unexpected(shared.error());
   descriptor_ = *shared;
+  fork_guard_ = ForkGuard(descriptor_);
   sock_filter select_first_socket = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{.len = 1, .filter = &select_first_socket};
   if (setsockopt(descriptor_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) !=
@@ -122,6 +125,7 @@ Result<> UdpSocket::ReplaceSendSocket() {
                      {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE},
                      {IPPROTO_IPV6, IPV6_RECVERR, 1}})
       .map([&](int descriptor) {
+        send_fork_guard_ = ForkGuard(descriptor);
         if (send_descriptor_ >= 0) close(send_descriptor_);
         send_descriptor_ = descriptor;
       });

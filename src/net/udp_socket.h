@@ -9,6 +9,7 @@
 
 #include <atomic>
 
+#include "base/fork_guard.h"
 #include "net/link.h"
 
 namespace coflow {
@@ -71,6 +72,8 @@ class UdpSocket {
 
   int descriptor_ = -1;
   int send_descriptor_ = -1;
+  ForkGuard fork_guard_;
+  ForkGuard send_fork_guard_;
   SocketAddress address_;
   int buffer_bytes_;
   SocketCalls& calls_;

@@ -96,6 +96,7 @@ void ClientServer::AddConnection(ipc::Descriptor socket) {
 
   const ClientId id = next_client_id_++;
   if (!ControlEpoll(EPOLL_CTL_ADD, socket.Get(), id, EPOLLIN)) return;
+  socket.SetCloseOnFork();
   ipc::EnlargeSendBuffer(socket.Get());
   Connection& connection = *(connections_[id] = std::make_unique<Connection>());
   connection.id = id;

@@ -126,7 +126,7 @@ class Daemon final : private Environment, private RequestHandler {
   Result<nlohmann::json> ExecuteAdminCommand(uint32_t uid, AdminCommand command,
                                              const std::string& arguments_json);
   Result<> SetDiskFaults(const nlohmann::json& arguments);
-  [[nodiscard]] nlohmann::json GetInfo() const;
+  [[nodiscard]] nlohmann::json GetInfo(uint32_t uid) const;
   [[nodiscard]] std::vector<Metric> CollectMetrics() const;
   Result<> StartMetrics();
   void StartReload();

@@ -44,7 +44,7 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(uint32_t uid, AdminCommand co
   const auto make_empty = [] { return nlohmann::json::object(); };
   switch (command) {
     case AdminCommand::kGetInfo:
-      return GetInfo();
+      return GetInfo(uid);
     case AdminCommand::kListHosts: {
       auto hosts = nlohmann::json::array();
       for (const HostInfo& host : ListHosts()) {
@@ -108,7 +108,7 @@ Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
   return {};
 }
 
-nlohmann::json Daemon::GetInfo() const {
+nlohmann::json Daemon::GetInfo(uint32_t uid) const {
   const auto write_error = GetStoreProblem();
   nlohmann::json info{
       {"version", COFLOWD_VERSION},
@@ -131,6 +131,13 @@ nlohmann::json Daemon::GetInfo() const {
   info["iteration_seconds"] = {{"upper_bounds", iteration_seconds_.GetUpperBounds()},
                                {"counts", iteration_seconds_.GetCounts()}};
   for (const Metric& metric : CollectMetrics()) info[metric.section][metric.name] = metric.value;
+  nlohmann::json& services = info["services"] = nlohmann::json::array();
+  for (const ServiceReport& service : node_->ListServices()) {
+    if (uid != 0 && uid != geteuid() && uid != service.owner_uid) continue;
+    services.push_back({{"name", service.name}, {"owner_uid", service.owner_uid}});
+    for (const Metric& metric : ListServiceMetrics(service))
+      services.back()[metric.name] = metric.value;
+  }
   return info;
 }
 
@@ -148,7 +155,7 @@ Result<> Daemon::StartMetrics() {
     tasks_.Post([this, promise] {
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
                           is_draining_ ? "the host is draining" : GetStoreProblem(),
-                          iteration_seconds_});
+                          iteration_seconds_, node_->ListServices()});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;

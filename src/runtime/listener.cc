@@ -36,6 +36,7 @@ Result<std::unique_ptr<Listener>> Listener::Open(const std::filesystem::path& pa
   const std::string lock_path = path.string() + ".lock";
   ipc::Descriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock.IsOpen()) return ipc::MakeSystemError(errno, failure);
+  lock.SetCloseOnFork();
   if (flock(lock.Get(), LOCK_EX | LOCK_NB) != 0) {
     return MakeError(ErrorCode::kUnavailable, "another coflowd or coflow-grpc is using {}",
                      path.string());
@@ -43,6 +44,7 @@ Result<std::unique_ptr<Listener>> Listener::Open(const std::filesystem::path& pa
   if (auto removed = RemoveStaleSocket(path); !removed) return tl::unexpected(removed.error());
 
   ipc::Descriptor listening(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  listening.SetCloseOnFork();
   if (!listening.IsOpen() ||
       bind(listening.Get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
       chmod(path.c_str(), 0666) != 0 || listen(listening.Get(), SOMAXCONN) != 0) {

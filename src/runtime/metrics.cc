@@ -22,6 +22,20 @@ uint64_t GetResidentBytes() {
 
 }  // namespace
 
+std::vector<Metric> ListServiceMetrics(const ServiceReport& service) {
+  const auto count_ns = [](Duration time) { return static_cast<uint64_t>(time.count()); };
+  return {
+      {"service", "processes", "Registrations of the service", false, service.process_count},
+      {"service", "workers", "Workers of those registrations", false, service.worker_count},
+      {"service", "running_calls", "Calls that hold a worker", false, service.running_count},
+      {"service", "queued_calls", "Calls that wait for a worker", false, service.queued_count},
+      {"service", "mean_queue_time_ns", "Recent calls' wait for a worker", false,
+       count_ns(service.mean_queue_time)},
+      {"service", "mean_handler_time_ns", "Recent calls' time on a worker", false,
+       count_ns(service.mean_handler_time)},
+  };
+}
+
 std::vector<Metric> ListMetrics(const NodeMetrics& node, const LinkCounters& link,
                                 const StoreMetrics& store, const LoopMetrics& loop) {
   std::vector<Metric> metrics{

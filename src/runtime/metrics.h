@@ -1,6 +1,7 @@
 // The daemon's metrics, as one list from which the JSON and the Prometheus forms are made.
 #pragma once
 
+#include "base/gather_requests.h"
 #include "core/counters.h"
 #include "net/link.h"
 #include "runtime/outcome_statistics.h"
@@ -9,7 +10,7 @@
 namespace coflow {
 
 struct Metric {
-  std::string_view section;  // "node", "link", "store" or "process".
+  std::string_view section;  // "node", "link", "store", "process" or "service".
   std::string_view name;
   std::string_view help;
   bool is_counter = false;
@@ -32,8 +33,11 @@ struct MetricsSnapshot {
   std::vector<OutcomeGroup> outcomes;
   std::optional<std::string> health_problem;  // Why the host cannot take new coflows.
   Histogram iteration_seconds{kIterationSecondsBounds};
+  std::vector<ServiceReport> services;
 };
 
+// The metrics of one service, in the section "service".
+std::vector<Metric> ListServiceMetrics(const ServiceReport& service);
 // Adds the process's CPU time and memory.
 std::vector<Metric> ListMetrics(const NodeMetrics& node, const LinkCounters& link,
                                 const StoreMetrics& store, const LoopMetrics& loop);

@@ -123,6 +123,7 @@ class MetricsServer {
         accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
     if (!socket.IsOpen()) return errno == EAGAIN || errno == ECONNABORTED;
     if (connections_.size() == kMaxHttpConnectionCount) connections_.pop_front();
+    socket.SetCloseOnFork();
     connections_.emplace_back(std::move(socket));
     return true;
   }
@@ -145,6 +146,7 @@ Result<std::shared_ptr<void>> StartMetricsServer(const std::string& address, Met
   ipc::Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
   ipc::Descriptor listener(
       socket(resolved->GetFamily(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  listener.SetCloseOnFork();
   const int enabled = 1;
   if (!stop_event.IsOpen() || !listener.IsOpen() ||
       setsockopt(listener.Get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||

@@ -17,7 +17,7 @@ class FamilyList {
  public:
   // Follows the Prometheus conventions: seconds, and "_total" for a counter.
   void AddMetric(const Metric& metric, Labels labels = {}) {
-    const bool has_section_prefix = metric.section == "store" || metric.section == "process";
+    const bool has_section_prefix = metric.section != "node" && metric.section != "link";
     std::string name = has_section_prefix ? fmt::format("coflow_{}_{}", metric.section, metric.name)
                                           : fmt::format("coflow_{}", metric.name);
     auto value = static_cast<double>(metric.value);
@@ -124,6 +124,11 @@ std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot)
                                            : families.AddMetric(metric);
     }
     for (const OutcomeGroup& group : snapshot->outcomes) AddOutcomeGroup(families, group);
+    for (const ServiceReport& service : snapshot->services) {
+      const Labels labels{{"user", std::to_string(service.owner_uid)},
+                          {"service", absl::CHexEscape(service.name)}};
+      for (const Metric& metric : ListServiceMetrics(service)) families.AddMetric(metric, labels);
+    }
     families.AddHistogram("coflow_event_loop_iteration_seconds",
                           "Duration of the iterations of the event loop",
                           snapshot->iteration_seconds);

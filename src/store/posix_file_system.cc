@@ -12,6 +12,7 @@
 #include <filesystem>
 
 #include "base/background.h"
+#include "base/fork_guard.h"
 #include "store/directory_monitor.h"
 #include "store/file_system.h"
 #include "store/try.h"
@@ -41,6 +42,7 @@ class PosixFile final : public File {
   PosixFile& operator=(const PosixFile&) = delete;
   // The event loop can hold the last reference, and closing a removed file frees all its blocks.
   ~PosixFile() override {
+    fork_guard_.Reset();
     struct statx status {};
     if (statx(descriptor_, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) == 0 &&
         status.stx_nlink > 0) {
@@ -145,6 +147,7 @@ class PosixFile final : public File {
   }
 
   int descriptor_;
+  ForkGuard fork_guard_{descriptor_};
   std::string name_;
   std::string path_;
   std::shared_ptr<DirectoryMonitor> monitor_;
@@ -253,6 +256,7 @@ class PosixFileSystem final : public FileSystem {
   std::string path_;
   DirectoryHandle directory_;  // Holds the lock.
   std::shared_ptr<DirectoryMonitor> monitor_ = std::make_shared<DirectoryMonitor>(path_);
+  ForkGuard fork_guard_{GetDirectoryDescriptor()};  // The descriptor holds the lock.
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 #define _POSIX_C_SOURCE 200809L /* NOLINT(bugprone-reserved-identifier) */
 
 #include <arpa/inet.h>
+#include <errno.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <unistd.h>
 
@@ -141,8 +143,62 @@ static void test_rejects_bad_arguments(coflow_client* client) {
   EXPECT_ERROR(coflow_gather(client, &options, &result), invalid, "timeout");
   EXPECT(result == NULL);
   EXPECT_ERROR(coflow_serve(client, "other", NULL, NULL, NULL), invalid, "handler");
-  EXPECT_ERROR(coflow_serve(client, "echo", echo_request, NULL, NULL), COFLOW_ERROR_CONFLICT,
-               "echo");
+  EXPECT_ERROR(coflow_serve_with_concurrency(client, "other", echo_request, NULL, NULL, 1000000),
+               invalid, "concurrency");
+  EXPECT_ERROR(coflow_stop_serving_with_timeout(client, "other", -1), invalid, "timeout_ns");
+  const coflow_gather_extras extras = {.metadata_count = 1};
+  options = make_options("echo", 1);
+  EXPECT_ERROR(coflow_gather_with_extras(client, &options, &extras, &result), invalid, "metadata");
+}
+
+static void reply_with_metadata(void* context, coflow_request* request) {
+  (void)context;
+  uint64_t shard_id;
+  const coflow_metadata_pair* pairs;
+  size_t pair_count;
+  EXPECT_OK(coflow_get_shard_id(request, &shard_id));
+  EXPECT_OK(coflow_get_metadata(request, &pairs, &pair_count));
+  EXPECT(shard_id == 4711 && pair_count == 1 && has_text(pairs[0].key, "traceparent"));
+  EXPECT_OK(coflow_reply(request, pairs[0].value.data, pairs[0].value.size));
+}
+
+static void test_extras_reach_the_handler(coflow_client** clients) {
+  EXPECT_OK(
+      coflow_serve_with_concurrency(clients[1], "traced", reply_with_metadata, NULL, NULL, 4));
+  const coflow_metadata_pair pair = {{"traceparent", 11}, {"00-ab", 5}};
+  const uint64_t shard_id = 4711;
+  const coflow_gather_extras extras = {.expected_handler_time_ns = 1000000,
+                                       .metadata = &pair,
+                                       .metadata_count = 1,
+                                       .shard_ids = &shard_id,
+                                       .required_reply_count = 1};
+  const coflow_gather_options options = make_options("traced", 1);
+  coflow_gather_result* result;
+  EXPECT_OK(coflow_gather_with_extras(clients[0], &options, &extras, &result));
+  EXPECT(result->shard_result_count == 1 && has_text(result->shard_results[0].payload, "00-ab"));
+  coflow_free_gather_result(result);
+}
+
+static void* fail_on_another_thread(void* error_id) {
+  EXPECT(coflow_stop_serving(NULL, "echo") == COFLOW_ERROR_INVALID_ARGUMENT);
+  *(int*)error_id = errno;
+  return NULL;
+}
+
+static void test_error_id_finds_the_message_on_any_thread(void) {
+  int error_id = 0;
+  pthread_t thread;
+  EXPECT(pthread_create(&thread, NULL, fail_on_another_thread, &error_id) == 0);
+  EXPECT(pthread_join(thread, NULL) == 0);
+  EXPECT(coflow_cancel_gather(NULL) == COFLOW_ERROR_INVALID_ARGUMENT);
+  char message[100];
+  EXPECT_OK(coflow_copy_error_message(error_id, message, sizeof(message)));
+  EXPECT(strcmp(message, "client must not be NULL") == 0);
+  EXPECT_OK(coflow_copy_error_message(error_id, message, 7));
+  EXPECT(strcmp(message, "client") == 0);
+  for (int count = 0; count < 16384; ++count) coflow_cancel_gather(NULL);
+  EXPECT_ERROR(coflow_copy_error_message(error_id, message, sizeof(message)),
+               COFLOW_ERROR_NOT_FOUND, "error_id");
 }
 
 static int find_free_port(void) {
@@ -185,6 +241,8 @@ int main(int argc, char** argv) {
   test_error_is_the_result_of_its_shard(clients[0]);
   test_cancel_reaches_the_handler(clients);
   test_rejects_bad_arguments(clients[0]);
+  test_extras_reach_the_handler(clients);
+  test_error_id_finds_the_message_on_any_thread();
   test_embedded_node_of_a_one_host_cluster();
 
   for (int host = 0; host < 3; ++host) coflow_close_client(clients[host]);

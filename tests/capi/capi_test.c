@@ -136,12 +136,9 @@ static void test_cancel_fails_sends(coflow_client* lead, coflow_client* sender) 
   coflow_free_read_result(result);
 }
 
-static void test_fixed_senders_flag(coflow_client* lead, coflow_client* sender) {
-  const uint32_t flags = COFLOW_FIXED_SENDERS | COFLOW_FINISH_LATE;
+static void test_flag_of_earlier_releases_is_ignored(coflow_client* lead, coflow_client* sender) {
+  const uint32_t flags = 2 | COFLOW_FINISH_LATE;
   coflow_spec spec;
-  EXPECT_ERROR(coflow_create_spec(lead, 5, kTimeoutNs, 1, flags, kFlows, 3, &spec),
-               COFLOW_ERROR_INVALID_ARGUMENT, "flow 7 has no sender");
-
   const coflow_expected_flow flow = {7, COFLOW_UNKNOWN_HOST, 1};
   EXPECT_OK(coflow_create_spec(lead, 5, kTimeoutNs, 1, flags, &flow, 1, &spec));
   EXPECT_OK(coflow_open(lead, spec.text, &flow, 1));
@@ -166,7 +163,7 @@ static void test_rejects_bad_arguments(coflow_client* client) {
   coflow_send* send = NULL;
   EXPECT_ERROR(coflow_create_spec(client, 3, 0, 1, 0, kFlows, 3, &spec), invalid, "timeout");
   EXPECT_ERROR(coflow_create_spec(client, 3, INT64_MAX, 1, 0, kFlows, 3, &spec), invalid, "24 h");
-  EXPECT_ERROR(coflow_create_spec(client, 3, 1, 1, 4, kFlows, 3, &spec), invalid, "flags");
+  EXPECT_ERROR(coflow_create_spec(client, 3, 1, 1, 8, kFlows, 3, &spec), invalid, "flags");
   EXPECT_ERROR(coflow_create_spec(client, 3, 1, 1, 0, NULL, 3, &spec), invalid, "flows");
   EXPECT_ERROR(coflow_create_spec(client, 3, 1, 1, 0, kFlows, SIZE_MAX, &spec), invalid, "count");
   EXPECT_ERROR(coflow_wait(NULL, "", &update), invalid, "client");
@@ -227,7 +224,7 @@ int main(int argc, char** argv) {
   test_sends_a_byte_range(lead, sender);
   test_moves_finds_and_releases_a_coflow(lead, sender);
   test_cancel_fails_sends(lead, sender);
-  test_fixed_senders_flag(lead, sender);
+  test_flag_of_earlier_releases_is_ignored(lead, sender);
   test_finds_hosts(sender);
   test_forked_child_gets_errors_and_leaves_parent_connected(lead, sender);
   test_rejects_bad_arguments(lead);

@@ -62,6 +62,15 @@ TEST_F(CliGatherTest, FailedProgramIsAShardErrorThatAReplicaOrAMinimumCovers) {
               Succeeds());
 }
 
+TEST_F(CliGatherTest, ProgramGetsTheShardIdAndTheMetadata) {
+  StartService(1,
+               {"--", "sh", "-c", "echo $COFLOW_REQUEST_SHARD_ID $COFLOW_REQUEST_METADATA_X_TAG"});
+  EXPECT_EQ(RunOn(0, {"gather", "test", "--shard-ids", "4711", "1", "-m", "x-tag=a=b",
+                      "--handler-time", "1ms", "--required-replies", "1", "-o", "-", "-t", "60s"})
+                .output,
+            "4711 a=b\n");
+}
+
 TEST_F(CliGatherTest, EndlessOutputFailsTheShard) {
   StartService(1, {"--", "yes"});
   EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-t", "60s"}),
@@ -86,8 +95,10 @@ TEST_F(CliGatherTest, RejectsBadArguments) {
               FailsWith(ExitCode::kUsage, "at most 1048576 bytes"));
   EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-t", "2m"}),
               FailsWith(ExitCode::kUsage, "timeout"));
-  StartService(1, {});
-  EXPECT_THAT(RunOn(1, {"serve", "test"}), FailsWith(ExitCode::kConflict, "test"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-m", "key"}),
+              FailsWith(ExitCode::kUsage, "KEY=VALUE"));
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1", "--shard-ids", "1,2"}),
+              FailsWith(ExitCode::kUsage, "shard_ids"));
 }
 
 }  // namespace

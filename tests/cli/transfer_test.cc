@@ -57,16 +57,6 @@ TEST_F(CliTransferTest, DeliversToSeveralReceivers) {
   EXPECT_EQ(ReadText(directory_ / "two/flow-9"), "nine");
 }
 
-TEST_F(CliTransferTest, FixedSendersMustBeListed) {
-  EXPECT_THAT(RunOn(0, {"recv", "--fixed-senders", "-o", "out"}),
-              FailsWith(ExitCode::kUsage, "flow 0 has no sender"));
-
-  const std::string spec = OpenOn(0, {"--fixed-senders", "--flow", "0:host0:host1"});
-  EXPECT_THAT(StartSend(1, spec, 0, "fixed").Wait(), Succeeds());
-  EXPECT_EQ(RunOn(0, {"recv", spec, "-o", "out", "--json"}).ParseJson()["has_fixed_senders"], true);
-  EXPECT_EQ(ReadText(directory_ / "out/flow-0"), "fixed");
-}
-
 TEST_F(CliTransferTest, KeepsAnExistingFileAndTheFlow) {
   create_directory(directory_ / "out");
   WriteText(directory_ / "out/flow-0", "old");

@@ -22,10 +22,9 @@ TYPED_TEST(LostFrameTest, CoflowStillCompletes) {
   EXPECT_EQ(this->dropped_count, 2);
 }
 
-TEST_F(ScenarioTest, FixedSendersMaySendLongAfterTheOpen) {
+TEST_F(ScenarioTest, ListedSendersMaySendLongAfterTheOpen) {
   Start({.host_count = 101});
-  Coflow coflow =
-      Create(0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100), .has_fixed_senders = true});
+  Coflow coflow = Create(0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100)});
   Open(coflow);
   for (const ExpectedFlow& flow : coflow.flows) {
     if (flow.id % 10 == 0) cluster->RunFor(15ms);
@@ -37,8 +36,7 @@ TEST_F(ScenarioTest, FixedSendersMaySendLongAfterTheOpen) {
 
 TEST_F(ScenarioTest, EverySenderOfAWideCoflowLearnsOfACancellationBeforeTheDeadline) {
   Start({.host_count = 101});
-  const Coflow coflow =
-      Launch(0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100), .has_fixed_senders = true}, 5000);
+  const Coflow coflow = Launch(0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 100)}, 5000);
   Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
   for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), ErrorCode::kMissed);
   EXPECT_LT(cluster->GetTime(), coflow.deadline);

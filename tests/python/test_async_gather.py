@@ -72,7 +72,7 @@ def test_task_of_a_handler_is_cancelled(run_with_clients, ending):
         if ending == "cancel":
             gather.cancel()
         elif ending == "stop_serving":
-            await slow_shard.stop_serving("test")
+            await slow_shard.stop_serving("test", timeout=0.01)
             assert has_ended.is_set()
         else:
             slow_shard.close()
@@ -80,6 +80,60 @@ def test_task_of_a_handler_is_cancelled(run_with_clients, ending):
         outcome = [event async for event in gather.watch()][-1]
         expected = MissReason.CANCELLED if ending == "cancel" else MissReason.SHARD_FAILED
         assert (outcome.miss_reason, outcome.absent_shards) == (expected, [0])
+
+
+@pytest.mark.parametrize("method", ["stop_serving", "aclose"])
+def test_stop_delivers_the_reply_of_a_running_task(run_with_clients, method):
+    @run_with_clients
+    async def _(lead, shard, other_shard):
+        has_started = asyncio.Event()
+
+        async def reply_slowly(request):
+            has_started.set()
+            await asyncio.sleep(0.1)
+            return b"hits"
+
+        await shard.serve("test", reply_slowly)
+        gather = lead.gather("test", [1], timeout=TIMEOUT)
+        await has_started.wait()
+        await (shard.aclose(TIMEOUT) if method == "aclose" else shard.stop_serving("test", TIMEOUT))
+        assert (await gather).status == Status.COMPLETE
+
+
+@pytest.mark.parametrize("concurrency, expected_count", [(0, 6), (3, 3)])
+def test_concurrency_limits_the_tasks(run_with_clients, concurrency, expected_count):
+    @run_with_clients
+    async def _(lead, shard, other_shard):
+        barrier, running, counts = asyncio.Barrier(expected_count), set(), []
+
+        async def count_tasks(request):
+            running.add(request)
+            await barrier.wait()
+            await asyncio.sleep(0.01)
+            counts.append(len(running))
+            running.remove(request)
+            return b"hits"
+
+        await shard.serve("test", count_tasks, concurrency=concurrency)
+        assert (await lead.gather("test", [1] * 6, timeout=TIMEOUT)).status == Status.COMPLETE
+        assert max(counts) == expected_count
+
+
+@pytest.mark.parametrize("error_class", [SystemExit, asyncio.CancelledError])
+def test_any_exception_of_a_handler_fails_only_its_request(run_with_clients, error_class):
+    def raise_error(request):
+        raise error_class
+
+    async def raise_error_in_task(request):
+        raise error_class
+
+    @run_with_clients
+    async def _(lead, shard, other_shard):
+        await shard.serve("test", raise_error)
+        await other_shard.serve("test", raise_error_in_task)
+        for _ in range(2):
+            outcome = await lead.gather("test", [1, 2], timeout=TIMEOUT)
+            assert outcome.miss_reason == MissReason.SHARD_FAILED
 
 
 def test_cancellations_do_not_affect_other_requests(cluster, run_with_clients):

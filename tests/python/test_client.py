@@ -229,17 +229,6 @@ def test_recomputable_flows_are_read(lead, senders):
     assert lead.read(spec).flows == {0: b"partition"}
 
 
-def test_fixed_senders_must_be_listed(lead, senders):
-    with pytest.raises(ValueError, match="flow 0 has no sender"):
-        open_coflow(lead, [0], has_fixed_senders=True)
-
-    flows = [coflow.ExpectedFlow(0, sender=senders[0].host_id)]
-    spec = open_coflow(lead, flows, has_fixed_senders=True)
-    assert (spec.has_fixed_senders, spec.finish_late) == (True, False)
-    senders[0].send(spec, 0, b"fixed").wait()
-    assert lead.read(spec).flows == {0: b"fixed"}
-
-
 def test_spec_survives_str_and_pickle(lead):
     spec = lead.create_spec(2**64 - 1, range(3), timeout=1.5, weight=4, finish_late=True)
     assert (spec.id, spec.lead, spec.timeout) == (2**64 - 1, 0, 1.5)

@@ -1,5 +1,6 @@
 """Gathers and services through the blocking client."""
 
+import asyncio
 import os
 import queue
 import random
@@ -165,11 +166,9 @@ def test_handlers_run_concurrently_on_thread_count_threads(lead, senders):
     assert sorted(payloads.values()) == [b"\0", b"\1", b"\2"]
 
 
-def test_service_is_exclusive_until_it_is_stopped(lead, senders):
+def test_stopped_service_ends_its_threads_and_can_be_served_again(lead, senders):
     thread_count = threading.active_count()
     senders[0].serve("test", lambda request: b"old")
-    with pytest.raises(coflow.ConflictError):
-        senders[0].serve("test", lambda request: b"new")
     assert collect_payloads(lead.gather("test", [1], timeout=TIMEOUT)) == {0: b"old"}
     senders[0].stop_serving("test")
     wait_until(lambda: threading.active_count() <= thread_count)
@@ -178,6 +177,102 @@ def test_service_is_exclusive_until_it_is_stopped(lead, senders):
     assert collect_payloads(lead.gather("test", [1], timeout=TIMEOUT)) == {0: b"new"}
     other_owner = lead.gather("test", [1], timeout=TIMEOUT, service_owner_uid=os.geteuid() + 1)
     assert other_owner.wait().miss_reason == MissReason.SHARD_FAILED
+
+
+def test_metadata_and_shard_ids_reach_handlers_and_nested_gathers(lead, senders):
+    def describe_request(request):
+        return repr((request.shard_id, request.metadata, request.metadata_items[-1])).encode()
+
+    def forward_request(request):
+        return next(iter(senders[0].gather("leaf", [2], parent=request))).payload
+
+    senders[0].serve("test", forward_request)
+    senders[1].serve("leaf", describe_request)
+    gather = lead.gather(
+        "test",
+        [1, 1],
+        timeout=TIMEOUT,
+        metadata=[("traceparent", "00-ab"), ("traceparent", b"\xff")],
+        shard_ids=[7, 2**64 - 1],
+        expected_handler_time=0.001,
+        required_reply_count=1,
+    )
+    assert collect_payloads(gather) == {
+        index: repr((shard_id, {"traceparent": "00-ab"}, ("traceparent", "\udcff"))).encode()
+        for index, shard_id in enumerate([7, 2**64 - 1])
+    }
+
+
+@pytest.mark.parametrize("error_class", [SystemExit, KeyboardInterrupt, asyncio.CancelledError])
+def test_any_exception_of_a_handler_fails_only_its_request(lead, senders, error_class):
+    def fail_first_shard(request):
+        if request.shard_index == 0:
+            raise error_class
+        return b"hits"
+
+    senders[0].serve("test", fail_first_shard)
+    for _ in range(2):
+        replies = sorted(lead.gather("test", [1, 1], timeout=TIMEOUT))
+        assert error_class.__name__ in str(replies[0].error)
+        assert replies[1].payload == b"hits"
+
+
+def test_no_more_requests_are_unanswered_than_the_concurrency(lead, senders):
+    requests = queue.Queue()
+    senders[0].serve("test", requests.put, concurrency=2)
+    senders[0].serve("echo", lambda request: request.payload)
+    gather = lead.gather("test", [1] * 5, timeout=TIMEOUT)
+    for remaining_count in range(5, 0, -1):
+        wait_until(lambda: requests.qsize() >= min(remaining_count, 2))
+        lead.gather("echo", [1], timeout=TIMEOUT).wait()  # A surplus request would precede it.
+        assert requests.qsize() == min(remaining_count, 2)
+        requests.get().reply(b"hits")
+    assert gather.wait().status == Status.COMPLETE
+
+
+@pytest.mark.parametrize("method", ["stop_serving", "close"])
+def test_stop_delivers_the_reply_of_a_running_handler(lead, senders, method):
+    has_started = threading.Event()
+
+    def forward_request(request):
+        has_started.set()
+        time.sleep(0.1)
+        return next(iter(senders[0].gather("leaf", [2], parent=request))).payload
+
+    senders[0].serve("test", forward_request)
+    senders[1].serve("leaf", lambda request: b"hits")
+    gather = lead.gather("test", [1], timeout=TIMEOUT)
+    has_started.wait()
+    if method == "close":
+        senders[0].close(timeout=TIMEOUT)
+    else:
+        senders[0].stop_serving("test", timeout=TIMEOUT)
+    assert collect_payloads(gather) == {0: b"hits"}
+
+
+def test_forked_child_holds_nothing_of_an_embedded_node(cluster, cluster_directory, lead):
+    cluster.kill_host(1)
+    script = """if True:
+        import coflow, multiprocessing, sys
+        cluster_file, data_directory, socket_path = sys.argv[1:]
+        options = {"data_directory": data_directory, "socket_path": socket_path}
+        node = coflow.Client.start_embedded(cluster_file, 1, **options)
+        with multiprocessing.get_context("fork").Pool(2) as pool:
+            node.close()
+            with coflow.Client.start_embedded(cluster_file, 1, **options) as node:
+                node.serve("test", lambda request: b"hits")
+                assert node.gather("test", [1], timeout=60).wait().status == "complete"
+            assert pool.map(abs, [-1]) == [1]
+    """
+    paths = [
+        cluster_directory / "cluster.toml",
+        cluster.get_data_directory(1),
+        cluster.get_socket_path(1),
+    ]
+    result = subprocess.run(
+        [sys.executable, "-c", script, *paths], capture_output=True, timeout=120
+    )
+    assert result.returncode == 0, result.stderr
 
 
 def test_service_survives_a_daemon_restart_and_a_gather_reports_one(cluster, lead, senders):
@@ -191,6 +286,7 @@ def test_service_survives_a_daemon_restart_and_a_gather_reports_one(cluster, lea
     wait_until(requests.qsize)
     cluster.kill_host(0)
     assert gather.wait().miss_reason == MissReason.NODE_LOST
+    senders[0].stop_serving("test", timeout=0)
 
 
 def test_embedded_node_serves_and_gathers(cluster, cluster_directory, lead):
@@ -220,6 +316,11 @@ def test_embedded_node_serves_and_gathers(cluster, cluster_directory, lead):
         ({"request": bytes(2 << 20)}, str(2 << 20)),
         ({"request": b"x", "shard_requests": [b"y"]}, "shard_requests"),
         ({"weight": 0}, "weight"),
+        ({"shard_ids": [1, 2]}, "shard_ids"),
+        ({"shard_ids": [-1]}, "got -1"),
+        ({"metadata": {"": "value"}}, "empty key"),
+        ({"required_reply_count": 2}, "required_reply_count"),
+        ({"expected_handler_time": -1}, "expected_handler_time"),
     ],
 )
 def test_invalid_arguments_are_named(lead, options, text):

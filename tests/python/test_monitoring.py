@@ -94,6 +94,7 @@ def test_outcomes_are_counted_by_user_service_and_reason(fetch_page, lead, sende
 
 
 def test_alert_rules_and_docs_use_only_exported_metrics(fetch_page, lead):
+    lead.serve("test", lambda request: b"hits")
     lead.gather("absent", [0], timeout=TIMEOUT).wait()
     pattern = re.compile(r"\bcoflow_\w+(?![\w:])")
     exported_names = set(pattern.findall(fetch_page("/metrics")[1]))

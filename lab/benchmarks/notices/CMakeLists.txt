@@ -1,3 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(late_notices_bench EXCLUDE_FROM_ALL late_notices.cc)
 target_link_libraries(late_notices_bench PRIVATE coflow_cluster CLI11::CLI11)
+add_executable(gather_notices_bench EXCLUDE_FROM_ALL gather_notices.cc)
+target_link_libraries(gather_notices_bench PRIVATE coflow_cluster coflow_runtime CLI11::CLI11)

@@ -1,0 +1,3 @@
+find_package(CLI11 REQUIRED)
+add_executable(rolling_restart_bench EXCLUDE_FROM_ALL rolling_restart.cc)
+target_link_libraries(rolling_restart_bench PRIVATE coflow_cluster coflow_runtime CLI11::CLI11)
