@@ -69,6 +69,28 @@ struct GatherTuning {
   // The other requests are held for between these two shares of the timeout.
   double min_hold_share = 0.01;
   double max_hold_share = 1;
+  // The port is contended if other coflows need it for this share of the gather's timeout...
+  double contended_timeout_share = 0.005;
+  // ...and busy if all coflows together need it for this share.
+  double busy_timeout_share = 0.25;
+  // A request grants this multiple of the mean reply size, and at least `min_grant_bytes`.
+  double grant_factor = 4;
+  uint32_t min_grant_bytes = 256;
+  // Unannounced replies are planned this many standard errors below the sample's mean.
+  double sample_margin = 0.5;
+  // Replies count as spread over this many standard deviations of the handlers' time, plus this
+  // many mean deviations of the network's delay.
+  double handler_spread_factor = 1.25;
+  double network_spread_factor = 3;
+  // Requests wait for the sample on a contended port, and for room in the reply window, for at most
+  // this share of the timeout each.
+  double max_wait_share = 0.016;
+  // Each granted reply is followed by spare port time: its own, times this factor, times its share
+  // of the port buffer. The factor falls to `min_headroom_factor` as the port becomes busy.
+  double headroom_factor = 6;
+  double min_headroom_factor = 1.2;
+  // A reply whose handler takes longer has missed the port time that was reserved for it.
+  Duration min_slow_handler_time = std::chrono::milliseconds(1);
   // A gather uses relays if its requests would otherwise take at least this many datagrams.
   uint32_t min_relayed_datagram_count = 48;
   // A request that spans several datagrams sends this many bytes without a grant.

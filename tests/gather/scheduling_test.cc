@@ -58,20 +58,46 @@ TEST_F(GatherTest, SlowHandlersComputeWhileTheGatherWaitsForItsTurn) {
   ExpectComplete(first);
 }
 
-TEST_F(GatherTest, HandlersThatEndTogetherOverflowThePortAtMostOnce) {
+TEST_F(GatherTest, HandlersThatEndTogetherDoNotOverflowThePort) {
   Start({.host_count = 401, .fabric = {.link_mbps = 1000}});
   reply_size = 12'000;
   Time end_time;
   handler = [&](HostId, const ServiceCall& call) {
     return Answer{MakeReply(call), std::max(end_time - cluster->GetTime(), Duration::zero())};
   };
-  uint64_t first_drop_count = 0;
   for (int round = 0; round < 6; ++round) {
     end_time = cluster->GetTime() + 60ms;
     ExpectComplete(Launch({.timeout = 300ms, .shards = MakeShards(400)}));
-    if (round == 0) first_drop_count = GetFabricCounters().port_drops;
   }
-  EXPECT_EQ(GetFabricCounters().port_drops, first_drop_count);
+  EXPECT_EQ(GetFabricCounters().port_drops, 0);
+}
+
+// The handlers of each gather take their own time, so that all replies are ready together.
+TEST_F(GatherTest, GathersWithDifferentHandlerTimesDoNotCollide) {
+  Start({.host_count = 201, .fabric = {.link_mbps = 10'000}});
+  reply_size = 12'000;
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), 30ms - 5ms * call.coflow_id + host * 37 % 200 * 5us};
+  };
+  for (int round = 0; round < 3; ++round) {
+    std::vector<Observation*> gathers;
+    for (CoflowId id = 0; id < 4; ++id) {
+      gathers.push_back(&Launch({.id = id, .timeout = 60ms, .shards = MakeShards(200)}));
+      cluster->RunFor(5ms);
+    }
+    for (Observation* gather : gathers) ExpectComplete(*gather);
+  }
+  EXPECT_LT(GetFabricCounters().port_drops, cluster->SumMetrics().data_datagrams_sent / 300);
+}
+
+TEST_F(GatherTest, LargeEarlierGathersDoNotDemoteASmallOne) {
+  Start({.host_count = 9});
+  reply_size = 500'000;
+  for (int round = 0; round < 5; ++round)
+    ExpectComplete(Launch({.timeout = 1s, .shards = MakeShards(8)}));
+  reply_size = 1000;
+  ExpectComplete(Launch({.timeout = 50ms, .shards = MakeShards(8)}));
+  EXPECT_EQ(GetLeadMetrics().gathers_demoted, 0);
 }
 
 }  // namespace

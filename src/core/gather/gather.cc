@@ -12,6 +12,10 @@ constexpr int kAdmissionResponseCount = 4;
 // The time that a status takes to reach the caller.
 constexpr Duration kCallerDelay = 300us;
 
+Duration GetCallTime(const ReplyFrame& frame) {
+  return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
+}
+
 }  // namespace
 
 Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
@@ -104,6 +108,12 @@ Shard* Gather::FindUnfinishedShard(uint64_t index, HostId peer) {
 void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || !AcceptAnnouncement(*shard, peer, frame)) return;
+  // The reserved port time has passed while a slow handler ran. Grants to other flows must still
+  // leave room for these bytes, so they are charged again.
+  if ((frame.ungranted_size > 0 || resources_.ports.GetIngress().GetChargedSize() > 0) &&
+      scheduler_.IsSlowHandler(GetCallTime(frame))) {
+    table_.ReleaseReservation(*shard, /*has_arrived=*/false);
+  }
   if (frame.payload.size() == frame.size) {
     table_.ReleaseReservation(*shard, peer != services_.options.host);
     if (ComputeChecksum(frame.payload) != frame.checksum) return DiscardCorruptReply(*shard);
@@ -112,12 +122,6 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
                      arena_.Copy(frame.payload, GetUnannouncedCount()));
   }
   const uint64_t granted_size = frame.size - frame.ungranted_size;
-  // The reservation's time may have passed while the handler ran. Further grants must still wait
-  // for these bytes.
-  if (frame.ungranted_size > 0 &&
-      scheduler_.IsSlowHandler((frame.handler_time_us + frame.queue_time_us) * 1us)) {
-    table_.ReleaseReservation(*shard, /*has_arrived=*/false);
-  }
   table_.ExtendReservation(*shard, ComputeReplyWork(services_, granted_size));
   shard->receiver =
       std::make_unique<MessageReceiver>(static_cast<InboundGroup&>(*this), shard->index, frame.size,
@@ -151,8 +155,8 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     shard.receiver.reset();
   }
   cost_.AddReply(frame.handler_time_us * 1us, frame.queue_time_us * 1us);
-  const Duration handler_time = (frame.handler_time_us + frame.queue_time_us) * 1us;
-  scheduler_.NoteAnnouncement(shard, frame.size, handler_time);
+  const Duration handler_time = GetCallTime(frame);
+  scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
   monitor_.NoteAnnouncement(shard, peer, handler_time);
   shard.host = peer;
   return true;
@@ -357,8 +361,7 @@ void Gather::Launch() {
   SetState(phase_, Phase::kRunning);
   resources_.ports.GetShedder().NoteQuery(GetSpec(), kIngressResource);
   if (GetStatus() != Status::kDemoted) {
-    scheduler_.SendFirstRequests(history_->IsSynchronized() ? Duration::zero()
-                                                            : monitor_.ComputeResponseDeviation());
+    scheduler_.SendFirstRequests(monitor_.ComputeNetworkDeviation());
   }
   monitor_.NoteRequests();
 }

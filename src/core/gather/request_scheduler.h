@@ -1,17 +1,24 @@
 // Decides when each request of one gather leaves its lead, and how many bytes it grants.
 //
-// The first requests leave at once, with as many bytes as the port can take unscheduled. Their
-// replies are a sample of the sizes. The other requests are held, and leave at the port's rate in
-// the gather's turn, so that each is the only grant that its reply needs.
+// A request's grant takes effect when its handler ends, which the lead can neither choose nor
+// foresee. So the *reply window* bounds the bytes that requests have granted and that have not
+// arrived: to a part of the port buffer, plus what the port drains while the replies are spread
+// out.
 //
-// A held request hides a slow handler or a very large reply until it may be too late. So requests
-// that are still held at the *release time* leave without a grant, and get one in the gather's
-// turn. See journal/gather-requests.md.
+// 1. If all replies fit in the window, all requests leave at once. Otherwise only a sample does.
+// 2. The other requests are held, and leave at the port's rate in the gather's time slots, so that
+//    each is the only grant that its reply needs.
+// 3. If the window stays full, they grant at most one datagram. A larger reply then announces
+//    itself when it is ready, and its transfer grants the rest.
+// 4. A held request hides a slow handler or a very large reply until it may be too late. So those
+//    that are still held at the *release time* leave without a grant, and get one by rules 2 and 3.
+//
+// See journal/gather-requests.md and journal/reply-window.md.
 #pragma once
 
+#include "core/gather/reply_sample.h"
 #include "core/gather/request_writer.h"
 #include "core/gather/service_history.h"
-#include "core/gather/size_sample.h"
 
 namespace coflow {
 
@@ -20,8 +27,8 @@ class RequestScheduler {
   RequestScheduler(Ports& ports, const GatherRequest& request, ShardTable& table,
                    RequestWriter& writer, ServiceHistory& history);
 
-  // `response_deviation` is the mean deviation of the service's response times.
-  void SendFirstRequests(Duration response_deviation);
+  // `network_deviation` is the mean deviation of the network's delay.
+  void SendFirstRequests(Duration network_deviation);
   // The time at which to call ReleaseHeldRequests, or kNever.
   [[nodiscard]] Time ComputeReleaseTime() const;
   void ReleaseHeldRequests();
@@ -29,69 +36,86 @@ class RequestScheduler {
 
   // The time from which GrantNext has something to do, or kNever.
   [[nodiscard]] Time GetNextGrantTime() const;
-  // Takes one turn at the ingress port. Returns false if the port has no room.
+  // Takes one time slot at the ingress port. Returns false if the port has no room.
   bool GrantNext(ServiceClass service_class);
 
   // Call before the shard's state changes.
-  void NoteAnnouncement(const Shard& shard, uint64_t size, Duration handler_time);
+  void RecordAnnouncement(const Shard& shard, uint64_t size, Duration handler_time);
   // Call when the gather ends.
   void UpdateHistory();
   // The work of `reply_count` unannounced replies. Without a sample it is the least possible,
-  // because a demotion is final.
+  // because a demotion is final, and earlier gathers may have been unlike this one.
   [[nodiscard]] PortWork EstimateWork(uint32_t reply_count) const;
-  // True if the port's planned work, when the gather's size became known, left it little slack.
-  [[nodiscard]] bool IsPortBusy() const { return is_port_busy_; }
+  // True if the port's planned work leaves the gather little slack.
+  [[nodiscard]] bool IsPortBusy() const { return ComputePortLoad() > 1; }
   // True if a reply that is this much later than its grant misses the port time reserved for it.
   [[nodiscard]] bool IsSlowHandler(Duration handler_time) const;
+  [[nodiscard]] const ReplySample& GetSample() const { return sample_; }
 
  private:
   [[nodiscard]] uint32_t GetSampleSize() const {
-    return std::min(services_.options.gather.sample_size, table_.GetSize());
+    return std::min(tuning_.sample_size, table_.GetSize());
   }
-  [[nodiscard]] bool HasSample() const;
+  [[nodiscard]] bool HasSample() const { return 2 * sample_.GetCount() >= GetSampleSize(); }
   [[nodiscard]] size_t CountUngranted() const {
     return table_.GetCount(ShardState::kHeld) + table_.GetCount(ShardState::kUngranted);
   }
-  [[nodiscard]] bool IsSizeKnown() const { return HasSample() || history_.HasStableSize(); }
-  // The bytes to grant to each reply.
-  [[nodiscard]] uint32_t ComputeGrantSize() const;
-  [[nodiscard]] double GetMeanSize() const {
-    return HasSample() ? sample_.GetMeanSize() : history_.GetTypicalSize();
+  [[nodiscard]] bool IsSizeKnown() const {
+    return HasSample() || history_.GetReplySize().IsStable();
   }
+  [[nodiscard]] double GetMeanSize() const {
+    return HasSample() ? sample_.GetMeanSize() : history_.GetReplySize().Get();
+  }
+  // The bytes to grant to each reply while the window has room.
+  [[nodiscard]] uint32_t ComputeGrantSize() const;
   // The expected work of one reply's first `granted_size` bytes.
   [[nodiscard]] PortWork EstimateGrantWork(uint32_t granted_size) const;
+  [[nodiscard]] uint32_t GetDatagramCapacity() const {
+    return services_.GetMaxPlaintextSize() - kMaxReplyHeaderBytes;
+  }
+
+  // The port's planned work, as a multiple of that of a busy port.
+  [[nodiscard]] double ComputePortLoad() const;
+  // The time over which replies arrive if they are requested together.
+  [[nodiscard]] Duration ComputeSpread() const;
+  // The wire bytes of such replies that the port can take.
+  [[nodiscard]] double ComputeWindowSize() const;
+  [[nodiscard]] double ComputeWindowRoom() const;
+  [[nodiscard]] bool IsWindowFull() const { return ComputeWindowRoom() <= 0; }
   // The spare port time to leave after a grant, as a multiple of its expected `work`.
   [[nodiscard]] double ComputeHeadroom(PortWork work) const;
   [[nodiscard]] double ConvertToBytes(Duration port_time) const;
   // The payload of each of `reply_count` replies that share `wire_bytes`.
   [[nodiscard]] uint32_t DivideBudget(double wire_bytes, size_t reply_count) const;
-  void RequestSampleOnContendedPort(double burst_size);
-  void GrantOutOfTurn(size_t count, uint32_t granted_size);
+
+  void RequestSampleOnContendedPort(double window_room);
+  // Sends `count` requests without waiting for a time slot.
+  void GrantImmediately(size_t count, uint32_t granted_size);
   bool GrantRetry(ServiceClass service_class);
   // Sends the next `count` requests or grants, for each of which `work` is reserved.
   void GrantShards(size_t count, const ReplyGrant& grant, PortWork work, Duration port_delay);
   void MarkSent(Shard& shard, ShardState state, PortWork work, Time wait_time);
 
   NodeServices& services_;
+  const GatherTuning& tuning_;
   IngressPort& ingress_;
   const GatherRequest& request_;
   ShardTable& table_;
   RequestWriter& writer_;
   ServiceHistory& history_;
-  SizeSample sample_;
+  ReplySample sample_;
   // Shards are requested and granted in this order, in which those of one host are adjacent.
   std::vector<Shard*> order_;
   size_t next_index_ = 0;
-  Time sample_due_time_;           // Until then, further grants wait for the sample.
-  Time ungranted_ready_time_;      // When most replies to the released requests will be ready.
-  std::vector<Shard*> retries_;    // Includes shards that have left kRetrying since.
-  uint32_t blind_grant_size_ = 0;  // For each reply, until the size is known.
-  bool is_port_busy_ = false;
+  std::vector<Shard*> retries_;      // Includes shards that have left kRetrying since.
+  uint32_t initial_grant_size_ = 0;  // For each reply, until the size is known.
+  Duration network_deviation_{};
+  Time ungranted_ready_time_;  // When most replies to the released requests will be ready.
+  // Until these times, grants wait for the sample, and for room in the window.
+  Time sample_wait_end_;
+  std::optional<Time> window_wait_end_;
   uint64_t max_reply_size_ = 0;
   Duration max_handler_time_{};
-  Time first_request_time_ = kNever;
-  Time first_answer_time_ = kNever;  // When the first and the last handler ended.
-  Time last_answer_time_;
 };
 
 }  // namespace coflow

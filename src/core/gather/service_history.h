@@ -1,6 +1,8 @@
 // What a lead has learned about a service from its earlier gathers.
 #pragma once
 
+#include <cmath>
+
 #include "core/services.h"
 
 namespace coflow {
@@ -23,11 +25,29 @@ class LatencyEstimator {
   int sample_count_ = 0;
 };
 
+// A moving average, over gathers, of the logarithm of a positive quantity.
+class LogAverage {
+ public:
+  // `initial_value` counts only until the first sample.
+  explicit LogAverage(double initial_value) : mean_(std::log(initial_value)) {}
+
+  void AddSample(double value);
+  // The geometric mean, moved by `deviation_count` mean deviations.
+  [[nodiscard]] double Get(double deviation_count = 0) const {
+    return std::exp(mean_ + deviation_count * deviation_);
+  }
+  [[nodiscard]] bool IsStable() const;
+
+ private:
+  double mean_;
+  double deviation_ = 1;
+  int sample_count_ = 0;
+};
+
 struct GatherSummary {
   double mean_reply_size = 0;
   bool has_outlier = false;  // One reply was a large part of all the bytes.
-  // The handlers ended together although their requests were spread out, as after a barrier.
-  bool is_synchronized = false;
+  Duration spread{};         // See ReplySample::GetSpread.
   Duration max_handler_time{};
 };
 
@@ -35,18 +55,13 @@ class ServiceHistory {
  public:
   void AddGather(const GatherSummary& summary);
 
-  // The geometric mean, over gathers, of the mean size of a reply.
-  [[nodiscard]] double GetTypicalSize() const;
-  // A mean size that few gathers exceed.
-  [[nodiscard]] double GetLargeSize() const;
-  // True if the typical size predicts a gather's replies about as well as a sample of them would.
-  [[nodiscard]] bool HasStableSize() const;
+  // Of each gather's mean reply size.
+  [[nodiscard]] const LogAverage& GetReplySize() const { return reply_size_; }
+  // A spread of the replies in time that most gathers exceed.
+  [[nodiscard]] Duration GetLowSpread() const;
   [[nodiscard]] bool HasOutliers() const;
-  [[nodiscard]] bool IsSynchronized() const { return synchronized_gathers_left_ > 0; }
   // How long the slowest handler of a recent gather took.
-  [[nodiscard]] std::optional<Duration> GetTailHandlerTime() const {
-    return gather_count_ > 0 ? std::optional(tail_handler_time_) : std::nullopt;
-  }
+  [[nodiscard]] std::optional<Duration> GetTailHandlerTime() const { return tail_handler_time_; }
   LatencyEstimator& GetHandlerTime() { return handler_time_; }
   // Whether the last gather's calls waited for workers; see CostEstimate.
   [[nodiscard]] std::optional<bool> WasContended() const { return was_contended_; }
@@ -55,12 +70,9 @@ class ServiceHistory {
  private:
   std::optional<bool> was_contended_;
   LatencyEstimator handler_time_;
-  Duration tail_handler_time_{};
-  int gather_count_ = 0;
-  int synchronized_gathers_left_ = 0;
-  // Until the first gather ends, replies are assumed to have about 1 KB.
-  double log_size_ = 7;
-  double log_size_deviation_ = 1;
+  std::optional<Duration> tail_handler_time_;
+  LogAverage reply_size_{1100};
+  LogAverage spread_ns_{1};
   double outlier_share_ = 0;
 };
 

@@ -68,11 +68,8 @@ Duration ShardMonitor::ComputeResponseBound() const {
   return timeouts.handler + timeouts.network;
 }
 
-Duration ShardMonitor::ComputeResponseDeviation() const {
-  if (model_.network_delay.HasSamples()) {
-    // Handler times are skewed: most lie closer together than their deviation suggests.
-    return std::max(handler_time_.GetDeviation() / 2, model_.network_delay.GetDeviation());
-  }
+Duration ShardMonitor::ComputeNetworkDeviation() const {
+  if (model_.network_delay.HasSamples()) return model_.network_delay.GetDeviation();
   const RttEstimator& rtt = ports_.GetTransmitter().GetRtt();
   return std::max(rtt.GetUpperBound() - rtt.GetSmoothed(), rtt.GetBase()) / 4;
 }

@@ -39,9 +39,9 @@ class ShardMonitor {
   [[nodiscard]] Time GetCheckTime() const { return check_time_; }
   void CheckShards();
 
-  // A response time that few requests exceed, and the mean deviation of response times.
+  // A response time that few requests exceed, and the mean deviation of the network's delay.
   [[nodiscard]] Duration ComputeResponseBound() const;
-  [[nodiscard]] Duration ComputeResponseDeviation() const;
+  [[nodiscard]] Duration ComputeNetworkDeviation() const;
   // True if the last check found a shard that has not responded even to a retry.
   [[nodiscard]] bool HasSilentShards() const { return has_silent_shards_; }
   [[nodiscard]] uint32_t GetRetryCount() const { return retry_count_; }

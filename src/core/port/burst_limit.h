@@ -14,14 +14,11 @@ namespace coflow {
 class BurstLimit {
  public:
   void NoteGrant(uint64_t size, bool is_resend) { (is_resend ? resent_size_ : new_size_) += size; }
-  // Counts as `is_limiting` for the current period.
-  void NoteLimit() { was_limiting_ = true; }
 
   // `is_limiting`: grants wait while the port idles, and larger bursts would cover the polls' gaps.
   void Advance(Time now, bool is_limiting) {
     if (now < period_end_) return;
     period_end_ = now + kPeriod;
-    is_limiting |= std::exchange(was_limiting_, false);
     const uint64_t new_size = std::exchange(new_size_, 0);
     if (std::exchange(resent_size_, 0) * kBytesPerToleratedLoss > new_size) {
       if (factor_ > 1) growth_time_ = now + kPauseAfterLoss;
@@ -43,7 +40,6 @@ class BurstLimit {
   static constexpr double kMaxFactor = 16;
 
   double factor_ = 1;
-  bool was_limiting_ = false;
   Time period_end_;
   Time growth_time_;
   uint64_t new_size_ = 0;

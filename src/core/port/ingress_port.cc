@@ -67,15 +67,6 @@ bool IngressPort::HasRecentForeground() const {
   return services_.now < foreground_time_ + kForegroundMemory;
 }
 
-Duration IngressPort::ComputePlannedTime() const {
-  PortWork work;
-  for (const Demand* demand : planner_.GetDemands()) {
-    if (demand->GetServiceClass() == ServiceClass::kDeadline)
-      work += demand->MeasureSize().remaining;
-  }
-  return GetPortTime(work);
-}
-
 IngressPort::Limits IngressPort::ComputeLimits() const {
   const NodeOptions& options = services_.options;
   constexpr uint64_t kReferenceBytes = 1 << 20;
@@ -300,14 +291,15 @@ bool IngressPort::TryCharge(WindowCharge& charge, uint64_t size, ServiceClass se
   return true;
 }
 
-std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass service_class) {
+std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass service_class,
+                                                Duration lookahead) {
   const Duration time = GetPacingTime(work);
   // No window bounds reservations, so on a slow CPU they would all queue in the socket.
   if (cpu_idle_time_ > services_.now + kMaxQueueTime) {
     pacer_timer_.Set(cpu_idle_time_ - kMaxQueueTime / 2);
     return std::nullopt;
   }
-  if (!CheckPacerRoom(time, service_class)) return std::nullopt;
+  if (!CheckPacerRoom(time - lookahead, service_class)) return std::nullopt;
   const Duration offset = GetBacklog();
   ChargePacer(time, service_class);
   granted_bytes_ += work.wire_bytes;

@@ -73,8 +73,6 @@ class IngressPort {
   [[nodiscard]] uint64_t EstimateBufferSize() const {
     return static_cast<uint64_t>(services_.options.port_buffer_bytes * burst_limit_.GetFactor());
   }
-  // Call when a busy port is paced below its rate to protect that buffer.
-  void NoteBufferLimit() { burst_limit_.NoteLimit(); }
   // `size` new bytes arrived from `sender`. Those beyond `charge` are late if `was_granted`.
   void NoteArrival(WindowCharge& charge, HostId sender, uint64_t size, bool was_granted);
   // The charged bytes are no longer expected soon.
@@ -83,8 +81,10 @@ class IngressPort {
   // A reservation is port time for flows whose size and time of arrival are estimates. It counts
   // against the pacer but not against the window. These return its offset: how long the port is
   // busy with earlier grants. TryReserve is the counterpart of TryCharge. Reserve takes the time
-  // out of turn, can be called at any time, and delays every later grant.
-  std::optional<Duration> TryReserve(PortWork work, ServiceClass service_class);
+  // out of turn, can be called at any time, and delays every later grant. Flows that arrive spread
+  // over `lookahead` may be reserved that much earlier.
+  std::optional<Duration> TryReserve(PortWork work, ServiceClass service_class,
+                                     Duration lookahead = {});
   Duration Reserve(PortWork work);
   // Ends part of a reservation. If `has_arrived`, the real size of the datagrams replaces it.
   void ReleaseReservation(PortWork work, bool has_arrived);
@@ -100,7 +100,7 @@ class IngressPort {
     return std::max(port_idle_time_ - services_.now, Duration::zero());
   }
   // The port time that the planned demands in the deadline class still need.
-  [[nodiscard]] Duration ComputePlannedTime() const;
+  [[nodiscard]] Duration GetPlannedTime() const { return planner_.GetPlannedTime(); }
   // As of the last Poll that served demands.
   [[nodiscard]] const Limits& GetLimits() const { return limits_; }
   // After this time without data, the sender of the bytes in `charge` counts as stalled.

@@ -174,6 +174,7 @@ void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
       capacity_.GetBottleneck(demand.counted_total_) == Bottleneck::kCpu) {
     cpu_backlog_ += job.remaining_work;
   }
+  if (job.service_class == ServiceClass::kDeadline) planned_time_ += job.remaining_work;
   const bool proposes_admission = job.propose_admission && job.decision_deadline != kNever;
   if (job.status != Status::kPending || !(job.propose_demotion || proposes_admission)) return;
   Proposal proposal{.key = job.key,
@@ -220,6 +221,7 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   }
   const PortPlan plan = policy_.PlanPort(services_.options.host, side_, services_.now, jobs_);
   cpu_backlog_ = {};
+  planned_time_ = {};
   protected_share_ = plan.protected_share;
   bulk_throttle_.SetRequiredShare(ComputeRequiredBulkShare());
   for (size_t index = 0; index < jobs_.size(); ++index) {

@@ -35,6 +35,10 @@ class PortPlanner {
   [[nodiscard]] Duration GetCpuBacklog() const {
     return demands_.empty() ? Duration() : cpu_backlog_;
   }
+  // The port time that the demands in the deadline class needed at the last plan.
+  [[nodiscard]] Duration GetPlannedTime() const {
+    return demands_.empty() ? Duration() : planned_time_;
+  }
   // Sorted by service class and order as of the last plan, followed by the demands added since.
   [[nodiscard]] const std::vector<Demand*>& GetDemands() const { return demands_; }
   std::unique_ptr<CongestionControl> CreateCongestionControl();
@@ -92,6 +96,7 @@ class PortPlanner {
   Timer timer_;
   Timer share_timer_;
   Duration cpu_backlog_{};
+  Duration planned_time_{};
   Time next_plan_time_;
   Time next_rotation_time_;
   Time protected_time_;

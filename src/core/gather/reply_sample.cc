@@ -1,4 +1,4 @@
-#include "core/gather/size_sample.h"
+#include "core/gather/reply_sample.h"
 
 #include <cmath>
 
@@ -10,7 +10,17 @@ PortWork ComputeReplyWork(const NodeServices& services, uint64_t size) {
   return ComputePayloadWork(services, size + kExtraHeaderBytes);
 }
 
-void SizeSample::Sums::Add(const Sums& other) {
+void DurationMoments::Add(Duration value) {
+  const double error = static_cast<double>(value.count()) - mean_;
+  mean_ += error / ++count_;
+  squared_error_ += error * error * (count_ - 1) / count_;
+}
+
+Duration DurationMoments::GetDeviation() const {
+  return Duration(std::llround(std::sqrt(squared_error_ / std::max(count_, 1U))));
+}
+
+void ReplySample::Sums::Add(const Sums& other) {
   count += other.count;
   size += other.size;
   wire_bytes += other.wire_bytes;
@@ -18,7 +28,7 @@ void SizeSample::Sums::Add(const Sums& other) {
   datagram_count += other.datagram_count;
 }
 
-void SizeSample::Add(uint64_t size, PortWork work) {
+void ReplySample::AddSize(uint64_t size, PortWork work) {
   const auto wire_bytes = static_cast<double>(work.wire_bytes);
   Sums reply{1, static_cast<double>(size), wire_bytes, wire_bytes * wire_bytes,
              static_cast<double>(work.datagram_count)};
@@ -27,18 +37,23 @@ void SizeSample::Add(uint64_t size, PortWork work) {
   ++count_;
 }
 
-SizeSample::Sums SizeSample::GetTrimmedSums() const {
+void ReplySample::AddHandlerTime(Time start_time, Duration handler_time) {
+  handler_times_.Add(handler_time);
+  end_times_.Add(start_time.time_since_epoch() + handler_time);
+}
+
+ReplySample::Sums ReplySample::GetTrimmedSums() const {
   Sums sums = others_;
   if (largest_.wire_bytes * sums.count <= kOutlierFactor * sums.wire_bytes) sums.Add(largest_);
   return sums;
 }
 
-double SizeSample::GetMeanSize() const {
+double ReplySample::GetMeanSize() const {
   const Sums sums = GetTrimmedSums();
   return sums.size / sums.count;
 }
 
-PortWork SizeSample::EstimateWork(uint32_t reply_count, double margin) const {
+PortWork ReplySample::EstimateWork(uint32_t reply_count, double margin) const {
   const Sums sums = GetTrimmedSums();
   const double mean = sums.wire_bytes / sums.count;
   const double variance = std::max(0.0, sums.squared_wire_bytes / sums.count - mean * mean);
