@@ -83,7 +83,7 @@ struct GatherTuning {
   double handler_spread_factor = 1.25;
   double network_spread_factor = 3;
   // Requests wait for the sample on a contended port, and for room in the reply window, for at most
-  // this share of the timeout each.
+  // this share of the timeout each, and at most a retransmission timeout.
   double max_wait_share = 0.016;
   // Each granted reply is followed by spare port time: its own, times this factor, times its share
   // of the port buffer. The factor falls to `min_headroom_factor` as the port becomes busy.
@@ -91,6 +91,19 @@ struct GatherTuning {
   double min_headroom_factor = 1.2;
   // A reply whose handler takes longer has missed the port time that was reserved for it.
   Duration min_slow_handler_time = std::chrono::milliseconds(1);
+  // A shard is late this many mean deviations after the usual response time, plus this timeout.
+  int retry_deviation_count = 6;
+  Duration min_response_timeout = std::chrono::microseconds(500);
+  // Retries also renew grants, so they are more frequent than those expire.
+  Duration max_retry_backoff = std::chrono::milliseconds(50);
+  // All late shards are asked again if they are at most this many, plus this share of the shards.
+  uint32_t min_tail_size = 4;
+  double tail_share = 0.01;
+  // Otherwise this many are in each round, and this many more for each loss that a retry finds.
+  uint32_t probes_per_round = 2;
+  double probes_per_loss = 3;
+  // Each reply permits this many retries to silent hosts, and to the shards of a silent relay.
+  double retries_per_response = 0.25;
   // A gather uses relays if its requests would otherwise take at least this many datagrams.
   uint32_t min_relayed_datagram_count = 48;
   // A request that spans several datagrams sends this many bytes without a grant.

@@ -86,7 +86,7 @@ bool Gather::CanGrantUnannounced(ServiceClass /*service_class*/) const {
 
 bool Gather::GrantUnannounced(ServiceClass service_class) {
   if (!scheduler_.GrantNext(service_class)) return false;
-  monitor_.NoteRequests();
+  monitor_.RecordRequests();
   RequestPoll();
   return true;
 }
@@ -130,7 +130,7 @@ void Gather::HandleReply(HostId peer, const ReplyFrame& frame) {
     writer_.SendStatus({{{peer, shard->index}}}, Status::kDemoted);
   }
   AcceptData(*shard, 0, frame.payload);
-  if (!shard->HasResult()) monitor_.NoteRequests();
+  if (!shard->HasResult()) monitor_.RecordRequests();
 }
 
 bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame) {
@@ -157,7 +157,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
   cost_.AddReply(frame.handler_time_us * 1us, frame.queue_time_us * 1us);
   const Duration handler_time = GetCallTime(frame);
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
-  monitor_.NoteAnnouncement(shard, peer, handler_time);
+  monitor_.RecordAnnouncement(shard, peer, handler_time);
   shard.host = peer;
   return true;
 }
@@ -363,7 +363,7 @@ void Gather::Launch() {
   if (GetStatus() != Status::kDemoted) {
     scheduler_.SendFirstRequests(monitor_.ComputeNetworkDeviation());
   }
-  monitor_.NoteRequests();
+  monitor_.RecordRequests();
 }
 
 bool Gather::Poll() {

@@ -22,13 +22,15 @@ class HostBackoff {
     return now == found->second.retry_time ? found->second.previous_timeout : found->second.timeout;
   }
 
-  void NoteRetry(HostId host, Time now) {
+  // A request to `host` is repeated for the `timeout_count`th time in a row.
+  void RecordRetry(HostId host, Time now, int timeout_count) {
     const Duration timeout = GetTimeout(host, now);
+    if (timeout == Duration::zero() && timeout_count <= kMaxLossCount) return;
     entries_[host] = {now, timeout, std::clamp(kGrowthFactor * timeout, kMinTimeout, kMaxTimeout)};
   }
 
   // `host` has answered a request that was not repeated, `delay` later than planned.
-  void NoteResponse(HostId host, Duration delay) {
+  void RecordResponse(HostId host, Duration delay) {
     if (entries_.empty()) return;
     const auto found = entries_.find(host);
     if (found == entries_.end()) return;
@@ -38,6 +40,8 @@ class HostBackoff {
   }
 
  private:
+  // Random losses explain this many timeouts in a row.
+  static constexpr int kMaxLossCount = 2;
   static constexpr Duration kMinTimeout = 8ms;
   // Below the lifetime of a grant, which a retry renews.
   static constexpr Duration kMaxTimeout = 80ms;

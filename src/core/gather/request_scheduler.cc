@@ -79,6 +79,16 @@ double RequestScheduler::ComputeWindowRoom() const {
              .wire_bytes;
 }
 
+// The remaining shards share a third of a window more. A tiny reply is always granted, because its
+// announcement would be almost as large.
+uint32_t RequestScheduler::ComputeSmallGrantSize() const {
+  const double window_size = ComputeWindowSize();
+  const double share = (ComputeWindowRoom() + window_size / 3) / CountUngranted();
+  const uint32_t tiny_size =
+      std::min(tuning_.min_grant_bytes, DivideBudget(window_size / 2, table_.GetSize()));
+  return static_cast<uint32_t>(std::clamp<double>(share, tiny_size, GetDatagramCapacity()));
+}
+
 // Handlers end at random times. By the tail of the M/G/1 queue, about one reply in a thousand then
 // finds the buffer full at the full headroom. A busy port accepts more losses instead of idling.
 double RequestScheduler::ComputeHeadroom(PortWork work) const {
@@ -89,6 +99,11 @@ double RequestScheduler::ComputeHeadroom(PortWork work) const {
   }
   return std::max(tuning_.min_headroom_factor, tuning_.headroom_factor * (1 - ComputePortLoad())) *
          work.wire_bytes / buffer_size;
+}
+
+Time RequestScheduler::ComputeWaitEnd() const {
+  return services_.now + std::min(Scale(request_.timeout, tuning_.max_wait_share),
+                                  ingress_.GetRtt().GetRetransmissionTimeout());
 }
 
 double RequestScheduler::ConvertToBytes(Duration port_time) const {
@@ -135,7 +150,7 @@ void RequestScheduler::RequestSampleOnContendedPort(double window_room) {
     if (!IsSizeKnown()) GrantImmediately(GetSampleSize(), GetDatagramCapacity());
     return;
   }
-  sample_wait_end_ = services_.now + Scale(request_.timeout, tuning_.max_wait_share);
+  sample_wait_end_ = ComputeWaitEnd();
   // These bytes precede those of more urgent coflows, so they must take little time.
   const double budget = ConvertToBytes(Scale(request_.timeout, tuning_.sample_timeout_share));
   GrantImmediately(GetSampleSize(), DivideBudget(std::min(budget, window_room), GetSampleSize()));
@@ -194,18 +209,10 @@ bool RequestScheduler::GrantNext(ServiceClass service_class) {
   ReplyGrant grant{ComputeGrantSize(), service_class};
   if (IsWindowFull()) {
     if (!window_wait_end_) {
-      window_wait_end_ = services_.now + Scale(request_.timeout, tuning_.max_wait_share);
+      window_wait_end_ = ComputeWaitEnd();
       return true;
     }
-    // Half a window more is shared by the remaining shards. It always covers a tiny reply, whose
-    // announcement would be almost as large.
-    const double window_size = ComputeWindowSize();
-    const uint32_t share = std::max(
-        DivideBudget(ComputeWindowRoom() + window_size / 2 +
-                         ComputeReplyWork(services_, 0).wire_bytes * CountUngranted(),
-                     CountUngranted()),
-        std::min(tuning_.min_grant_bytes, DivideBudget(window_size / 2, table_.GetSize())));
-    grant.size = std::min({grant.size, GetDatagramCapacity(), share});
+    grant.size = std::min(grant.size, ComputeSmallGrantSize());
   }
   // Until the size is known, every reply may use its whole grant.
   const PortWork work =

@@ -66,8 +66,9 @@ class RequestScheduler {
   [[nodiscard]] double GetMeanSize() const {
     return HasSample() ? sample_.GetMeanSize() : history_.GetReplySize().Get();
   }
-  // The bytes to grant to each reply while the window has room.
+  // The bytes to grant to each reply while the window has room, and while it is full.
   [[nodiscard]] uint32_t ComputeGrantSize() const;
+  [[nodiscard]] uint32_t ComputeSmallGrantSize() const;
   // The expected work of one reply's first `granted_size` bytes.
   [[nodiscard]] PortWork EstimateGrantWork(uint32_t granted_size) const;
   [[nodiscard]] uint32_t GetDatagramCapacity() const {
@@ -82,6 +83,8 @@ class RequestScheduler {
   [[nodiscard]] double ComputeWindowSize() const;
   [[nodiscard]] double ComputeWindowRoom() const;
   [[nodiscard]] bool IsWindowFull() const { return ComputeWindowRoom() <= 0; }
+  // The end of a wait for replies that starts now.
+  [[nodiscard]] Time ComputeWaitEnd() const;
   // The spare port time to leave after a grant, as a multiple of its expected `work`.
   [[nodiscard]] double ComputeHeadroom(PortWork work) const;
   [[nodiscard]] double ConvertToBytes(Duration port_time) const;

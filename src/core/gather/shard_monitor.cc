@@ -3,19 +3,13 @@
 namespace coflow {
 namespace {
 
-// A shard is hedged, or asked again, this many mean deviations after the usual response time.
+// A shard is hedged this many mean deviations after the usual response time.
 constexpr int kHedgeDeviationCount = 4;
 constexpr int kUrgentHedgeDeviationCount = 0;
-constexpr int kRetryDeviationCount = 6;
-constexpr Duration kMinResponseTimeout = 500us;
 // Each check visits every shard, so checks are at least this far apart.
 constexpr Duration kMinCheckInterval = 250us;
-// Retries also renew grants, so they are more frequent than those expire.
-constexpr Duration kMaxRetryBackoff = 50ms;
-// As in a slow start, retries multiply while they bring replies.
-constexpr double kRetriesPerUsefulRetry = 1.5;
-constexpr double kRetriesPerResponse = 0.25;
-constexpr double kRetriesWithoutResponse = 4;
+// The mean deviation of a normal distribution, as a share of its standard deviation.
+constexpr double kMeanDeviationShare = 0.8;
 // If late shards exceed this share of those that have responded, the cause is not those hosts.
 constexpr double kMaxLateShare = 0.25;
 
@@ -27,6 +21,7 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
                            LatencyEstimator& handler_time, Duration upload_time)
     : ports_(ports),
       services_(ports.GetServices()),
+      tuning_(services_.options.gather),
       request_(request),
       demand_(demand),
       table_(table),
@@ -42,18 +37,34 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
                                         })),
       group_delays_(table.GetSize()) {}
 
+// The fastest handlers answer first, so a few replies say little about the others.
+bool ShardMonitor::HasOwnEstimate() const {
+  return response_count_ >=
+         std::max(tuning_.sample_size / 2,
+                  table_.GetCount(ShardState::kAwaited) + table_.GetCount(ShardState::kRunning));
+}
+
+uint32_t ShardMonitor::GetTailSize() const {
+  return tuning_.min_tail_size + static_cast<uint32_t>(tuning_.tail_share * table_.GetSize());
+}
+
 ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const {
   const Duration rtt = ports_.GetTransmitter().GetRtt().GetSmoothed();
-  const Duration handler_time = handler_time_.HasSamples()
-                                    ? handler_time_.GetBound(deviation_count)
-                                    : std::min(request_.timeout / 8, kMaxRetryBackoff);
+  Duration handler_time = std::min(request_.timeout / 8, tuning_.max_retry_backoff);
+  if (HasOwnEstimate()) {
+    const DurationMoments& times = scheduler_.GetSample().GetHandlerTimes();
+    handler_time =
+        times.GetMean() + Scale(times.GetDeviation(), kMeanDeviationShare * deviation_count);
+  } else if (handler_time_.HasSamples()) {
+    handler_time = std::min(handler_time_.GetBound(deviation_count), request_.timeout / 2);
+  }
   const Duration network_delay = model_.network_delay.GetBound(deviation_count);
-  return {handler_time + upload_time_, std::max(network_delay, rtt) + kMinResponseTimeout};
+  return {handler_time + upload_time_, std::max(network_delay, rtt) + tuning_.min_response_timeout};
 }
 
 ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
   const Duration timeout = ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout();
-  Timeouts timeouts = ComputeTimeouts(kRetryDeviationCount);
+  Timeouts timeouts = ComputeTimeouts(tuning_.retry_deviation_count);
   // A low switch queue can hold a reply for long. And late replies are more common than lost ones,
   // so a gather with time to spare waits a little longer.
   timeouts.network =
@@ -80,9 +91,9 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
   const Duration backoff =
       std::max(timeouts.network * (1 << std::min<int>(shard.timeout_count, 12)) / 2,
                shard.state == ShardState::kAwaited ? Duration{} : age);
-  timeouts.network =
-      std::max(timeouts.network, std::min({backoff, (request_.deadline - shard.wait_time) / 2,
-                                           std::max(kMaxRetryBackoff, request_.timeout / 32)}));
+  timeouts.network = std::max(
+      timeouts.network, std::min({backoff, (request_.deadline - shard.wait_time) / 2,
+                                  std::max(tuning_.max_retry_backoff, request_.timeout / 32)}));
   // The second retry of a shard with replicas goes to another host.
   if (!has_replicas_ || shard.timeout_count == 0) {
     timeouts.network = std::max(
@@ -111,30 +122,36 @@ bool ShardMonitor::IsRelayLate(const Shard& shard) const {
          !group_delays_[shard.group_index];
 }
 
-void ShardMonitor::NoteRequests() {
+void ShardMonitor::RecordRequests() {
   const Timeouts timeouts = ComputeHedgeTimeouts();
   const Duration handler_time = response_count_ == 0 ? timeouts.handler : Duration{};
   check_time_ = std::min(check_time_, services_.now + handler_time + timeouts.network);
 }
 
-void ShardMonitor::AddRetryCredit(double credit) {
-  const bool was_exhausted = retry_count_ > 0 && retry_credit_ < 1;
-  retry_credit_ += credit;
-  if (was_exhausted && retry_credit_ >= 1) {
-    check_time_ = std::min(check_time_, services_.now + kMinCheckInterval);
-  }
+void ShardMonitor::RequestCheck() {
+  check_time_ = std::min(check_time_, services_.now + kMinCheckInterval);
 }
 
-void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_time) {
+void ShardMonitor::RecordLoss() {
+  probe_credit_ += tuning_.probes_per_loss;
+  if (lacks_credit_) RequestCheck();
+}
+
+void ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration handler_time) {
   const bool is_first = response_count_++ == 0;
-  AddRetryCredit(shard.timeout_count > 0 ? kRetriesPerUsefulRetry : kRetriesPerResponse);
-  shard.timeout_count = 0;
+  silence_credit_ += tuning_.retries_per_response;
+  if (std::exchange(shard.timeout_count, 0) > 0) RecordLoss();
   handler_time_.AddSample(handler_time);
-  if (is_first) NoteRequests();
+  const uint32_t awaited_count =
+      table_.GetCount(ShardState::kAwaited) + table_.GetCount(ShardState::kRunning);
+  // The estimate of the handlers' time changes with these replies.
+  if (is_first || (HasOwnEstimate() && !std::exchange(has_had_own_estimate_, true)))
+    RecordRequests();
+  if (lacks_credit_ && awaited_count <= GetTailSize() + 1) RequestCheck();
   if (shard.state != ShardState::kAwaited || shard.request_count > 1) return;
   const Time ready_time = std::max(shard.start_time + upload_time_ + handler_time, shard.wait_time);
   const Duration delay = std::max(services_.now - ready_time, Duration::zero());
-  model_.backoff.NoteResponse(host, delay);
+  model_.backoff.RecordResponse(host, delay);
   model_.network_delay.AddSample(delay);
   // A delay that the whole group shares is not the fault of this host.
   if (is_first) first_delay_ = delay;
@@ -147,7 +164,7 @@ void ShardMonitor::NoteAnnouncement(Shard& shard, HostId host, Duration handler_
 void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
   if (shard.state != ShardState::kAwaited) return;
   if (progress == CallProgress::kStarted) {
-    AddRetryCredit(kRetriesPerUsefulRetry);
+    RecordLoss();
     shard.start_time = services_.now;
     shard.timeout_count = 0;
     return;
@@ -162,6 +179,7 @@ void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
 }
 
 void ShardMonitor::RepeatRequest(Shard& shard) {
+  RecordLoss();
   shard.needs_body = true;
   scheduler_.QueueRetry(shard);
 }
@@ -175,18 +193,30 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
 }
 
 void ShardMonitor::Retry(Shard& shard) {
-  model_.backoff.NoteRetry(shard.host, services_.now);
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
+  model_.backoff.RecordRetry(shard.host, services_.now, shard.timeout_count);
   if (shard.timeout_count > 1) {
     if (request_.requests.size() > 1 || request_.requests.front()->GetSize() > 256) {
       ports_.GetPeers().CheckPathMtu(shard.host);
     }
     switcher_.LeaveSilentHost(shard);
   }
-  --retry_credit_;
   ++retry_count_;
   ++services_.metrics.requests_retried;
   scheduler_.QueueRetry(shard);
+}
+
+bool ShardMonitor::TryTakeCredit(const Shard& shard) {
+  // Other hosts respond, so one that ignores a retry is cut off, and more may be.
+  if (shard.timeout_count > 0 && silence_credit_ >= 1) {
+    --silence_credit_;
+    if (shard.timeout_count == 1) ++probe_credit_;
+    return true;
+  }
+  // A host that has the call needs no retry until its reply can be the only one missing.
+  if (shard.state == ShardState::kRunning || probe_credit_ < 1) return false;
+  --probe_credit_;
+  return true;
 }
 
 void ShardMonitor::CheckShards() {
@@ -194,17 +224,28 @@ void ShardMonitor::CheckShards() {
   const Timeouts retry_timeouts = ComputeRetryTimeouts();
   const Timeouts hedge_timeouts = ComputeHedgeTimeouts();
   const bool is_hedging = HasFewLateShards(hedge_timeouts);
-  if (now >= next_probe_time_) {
-    retry_credit_ = std::max(retry_credit_, kRetriesWithoutResponse);
-    const Duration age = now - (request_.deadline - request_.timeout);
-    next_probe_time_ = now + std::max(retry_timeouts.network, std::min(age / 4, kMaxRetryBackoff));
-  }
+  const bool is_tail =
+      std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
+        return (shard.state == ShardState::kAwaited &&
+                (shard.request_count > 1 || retry_timeouts.GetDueTime(shard) <= now)) ||
+               shard.state == ShardState::kRunning;
+      }) <= GetTailSize();
+  const bool starts_round = now >= next_round_time_;
+  if (starts_round) probe_credit_ = std::max<double>(probe_credit_, tuning_.probes_per_round);
+  const uint32_t earlier_retry_count = retry_count_;
+  const Duration age = now - (request_.deadline - request_.timeout);
+  const Time round_end =
+      starts_round
+          ? now + std::max(retry_timeouts.network, std::min({age / 2, (request_.deadline - now) / 4,
+                                                             tuning_.max_retry_backoff}))
+          : next_round_time_;
+  lacks_credit_ = false;
   Time next_time = kNever;
   has_silent_shards_ = false;
   for (Shard& shard : table_.GetShards()) {
     if (shard.state == ShardState::kReceiving) {
       // The transfer recovers lost bytes itself, unless its sender has lost the reply.
-      if (!shard.receiver->IsStalled()) shard.wait_time = now + kMaxRetryBackoff / 10;
+      if (!shard.receiver->IsStalled()) shard.wait_time = now + tuning_.max_retry_backoff / 10;
     } else if (shard.state < ShardState::kAwaited || shard.state > ShardState::kQueued) {
       continue;
     }
@@ -214,7 +255,8 @@ void ShardMonitor::CheckShards() {
       const Time hedge_time = hedge_timeouts.GetDueTime(shard);
       if (hedge_time > now || !is_hedging) {
         next_time = std::min(next_time, std::max(hedge_time, now + (now - hedge_time) / 4));
-      } else if (is_relay_late && retry_credit_ >= 1) {
+      } else if (is_relay_late && silence_credit_ >= 1) {
+        --silence_credit_;
         Retry(shard);
         continue;
       } else if (!is_relay_late && !IsBackground(demand_.GetServiceClass())) {
@@ -222,13 +264,17 @@ void ShardMonitor::CheckShards() {
       }
     }
     const Time retry_time = ComputeRetryTime(shard, retry_timeouts);
-    if (retry_time <= now && retry_credit_ >= 1) {
+    if (retry_time > now) {
+      next_time = std::min(next_time, retry_time);
+    } else if (is_tail || TryTakeCredit(shard)) {
       Retry(shard);
     } else {
-      next_time = std::min(next_time, retry_time > now ? retry_time : next_probe_time_);
+      lacks_credit_ = true;
+      next_time = std::min(next_time, round_end);
     }
     has_silent_shards_ |= shard.timeout_count > 1;
   }
+  if (lacks_credit_ || retry_count_ > earlier_retry_count) next_round_time_ = round_end;
   check_time_ = std::max(next_time, now + kMinCheckInterval);
 }
 

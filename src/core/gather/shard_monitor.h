@@ -1,10 +1,12 @@
 // Finds the shards of one gather whose response is overdue, and decides what to do about each: to
 // repeat the request, to hedge it to another replica, or to fail over.
 //
-// A response is expected after the service's usual handler time plus the usual delay of the
-// network. Two limits keep the remedies from deepening an overload. Hedges need a token of the
-// HedgeBudget, and are only for the last few shards. Retries are clocked by responses, so if no
-// shard responds, only a few are asked again. See journal/gather-hedging.md.
+// A response is expected after the usual handler time of this gather's own replies, or until half
+// of those have arrived that of the service, plus the usual delay of the network. A *late* shard is
+// more often slow than lost, and only a retry can tell. So the last few late shards are all asked
+// again, but of many only a sample is, which grows while it finds losses. Hedges need a token of
+// the HedgeBudget, and are only for the last few shards. See journal/gather-retries.md and
+// journal/gather-hedging.md.
 #pragma once
 
 #include "core/gather/host_backoff.h"
@@ -28,9 +30,9 @@ class ShardMonitor {
                LatencyEstimator& handler_time, Duration upload_time);
 
   // Call after requests or grants have been sent.
-  void NoteRequests();
+  void RecordRequests();
   // Call for the first datagram of a reply, before the shard's state changes.
-  void NoteAnnouncement(Shard& shard, HostId host, Duration handler_time);
+  void RecordAnnouncement(Shard& shard, HostId host, Duration handler_time);
   // The shard's host has said that its handler runs, or that its reply is queued.
   void HandleProgress(Shard& shard, CallProgress progress);
   // The shard's host lacks the call, or its reply was corrupt.
@@ -64,11 +66,18 @@ class ShardMonitor {
   [[nodiscard]] bool HasFewLateShards(const Timeouts& timeouts) const;
   [[nodiscard]] bool IsUrgent() const;
   [[nodiscard]] bool IsRelayLate(const Shard& shard) const;
-  void AddRetryCredit(double credit);
+  [[nodiscard]] bool HasOwnEstimate() const;
+  [[nodiscard]] uint32_t GetTailSize() const;
+  void RequestCheck();
+  // A retry has found a loss, so other late shards may have one too.
+  void RecordLoss();
+  // Whether `shard`, which is one of many late ones, may be asked again now.
+  bool TryTakeCredit(const Shard& shard);
   void Retry(Shard& shard);
 
   Ports& ports_;
   NodeServices& services_;
+  const GatherTuning& tuning_;
   const GatherRequest& request_;
   const Demand& demand_;
   ShardTable& table_;
@@ -82,10 +91,14 @@ class ShardMonitor {
   Duration first_delay_{};
   std::vector<std::optional<Duration>> group_delays_;
   Time check_time_ = kNever;
-  Time next_probe_time_;  // When retries get credit without a response.
-  double retry_credit_ = 0;
+  Time next_round_time_;  // When `probe_credit_` is renewed.
+  // The retries that may still go to any late shard, and to hosts that ignored their last retry.
+  double probe_credit_ = 0;
+  double silence_credit_ = 0;
+  bool lacks_credit_ = false;  // The last check left a retry unsent.
   uint32_t response_count_ = 0;
   uint32_t retry_count_ = 0;
+  bool has_had_own_estimate_ = false;
   bool has_silent_shards_ = false;
 };
 
