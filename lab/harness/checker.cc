@@ -176,6 +176,17 @@ class Checker {
     });
   }
 
+  // A receiver needs its own memory, and the lead's until it has the outcome.
+  [[nodiscard]] bool HasLostRecomputableFlows(const FailedRead& read) const {
+    const TraceCoflow& entry = trace_.coflows[read.coflow];
+    return entry.is_recomputable &&
+           std::ranges::any_of(timeline_.FindFaults(read.coflow, {entry.start, read.time}),
+                               [&](const FaultRecord& fault) {
+                                 return KillsDaemon(fault.kind) &&
+                                        (fault.host == read.host || fault.host == entry.lead);
+                               });
+  }
+
   // Acknowledged data must survive unless both holders of one flow fail within the repair time.
   // Even then the read must fail with an error.
   void CheckFailedRead(const FailedRead& read) {
@@ -186,6 +197,7 @@ class Checker {
                                       "released its flows",
                                       read.host, ToSeconds(read.time)));
     }
+    if (!read.status && HasLostRecomputableFlows(read)) return;
     for (FlowId id = 0; !read.status && id < trace_.coflows[read.coflow].flow_count; ++id) {
       if (read.flow_id.value_or(id) != id || !HasLostBothCopies(read, id)) continue;
       ++result_.exempt_read_failure_count;

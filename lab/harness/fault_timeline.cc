@@ -42,9 +42,10 @@ bool FaultTimeline::HasLostBothCopies(HostId receiver, HostId holder, Interval w
   for (const FaultRecord& disk_loss : host_faults_[receiver]) {
     if (!LosesDisk(disk_loss.kind) || !Overlaps(disk_loss.interval, window)) continue;
     const Interval exposure{disk_loss.interval.start, ComputeRepairDeadline(disk_loss, holder)};
-    for (const FaultRecord& crash : host_faults_[holder]) {
-      if (KillsDaemon(crash.kind) && Overlaps(crash.interval, {window.start, holding_end}) &&
-          Overlaps(exposure, {crash.interval.start, ComputeRepairDeadline(crash, receiver)})) {
+    for (const FaultRecord& copy_loss : host_faults_[holder]) {
+      if (LosesDisk(copy_loss.kind) && Overlaps(copy_loss.interval, {window.start, holding_end}) &&
+          Overlaps(exposure,
+                   {copy_loss.interval.start, ComputeRepairDeadline(copy_loss, receiver)})) {
         return true;
       }
     }

@@ -37,8 +37,8 @@ class FaultTimeline {
   [[nodiscard]] std::vector<FaultRecord> FindFaults(CoflowIndex coflow, Interval window,
                                                     std::optional<HostId> other_host = {}) const;
   // Whether `receiver` lost its copy of a flow within `window`, `holder` lost its own by
-  // `holding_end`, and the second did so before the first copy had to be rebuilt. The receiver's
-  // copy is on its disk. The other can be in memory, so that any crash loses it.
+  // `holding_end`, and the second did so before the first copy had to be rebuilt. Both copies are
+  // synced, so only the loss of a disk counts.
   [[nodiscard]] bool HasLostBothCopies(HostId receiver, HostId holder, Interval window,
                                        Duration holding_end) const;
 

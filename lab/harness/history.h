@@ -32,7 +32,7 @@ enum class EventKind : uint8_t {
   kStatusResult,
   kCancel,
   kCancelResult,
-  kMove,  // MoveReceiver, or a Send to the receiver that it replaces.
+  kMove,  // MoveReceiver, or a request for the flows of the receiver that it replaces.
   kMoveResult,
   kClientStop,  // The host's job lost its unfinished requests.
   kKey,         // Datagrams name the coflow by the key `detail`. Must precede its stamps.
@@ -62,7 +62,7 @@ enum EventFlag : uint16_t {
   // With finish_late: `missed` need not be a failure, and a successful Send need not mean complete.
   kCanFinishLateFlag = 256,
   kFinishedLateFlag = 512,
-  kWrongResultFlag = 1024,  // A gather's result contradicts the replies that the caller got.
+  kWrongResultFlag = 1024,  // A gather's result contradicts its replies, or a move.
   kAnyStatusFlag = 2048,    // A read with allow_unknown_status.
 };
 

@@ -61,6 +61,10 @@ void Ledger::Record(const Event& event) {
       stamps_.RecordSend(event);
       return CountRequest(event, 1);
     case EventKind::kMoveResult:
+      if (event.HasFlag(kWrongResultFlag)) {
+        summary_.violations.Add("P4/moved-success", event,
+                                "a Send or a Read succeeded with the flows of a replaced receiver");
+      }
       // It may fail in any way, for example because the coflow has missed its deadline.
       return CountRequest(event, -1);
     case EventKind::kDelivery:

@@ -81,7 +81,7 @@ CoflowOptions Replay::MakeOptions(CoflowIndex coflow) const {
           .timeout = trace_.coflows[coflow].timeout,
           .weight = trace_.coflows[coflow].weight,
           .flows = ListFlows(coflow),
-          .recomputable = options_.job.recomputable};
+          .recomputable = trace_.coflows[coflow].is_recomputable};
 }
 
 // A coflow that is never opened counts as offered and not on time.

@@ -43,6 +43,7 @@ struct TraceCoflow {
   uint16_t user = 0;        // The jobs of different users run with different uids.
   // Replayed as a gather: the lead is the caller, and flow i is the reply of shard i.
   bool is_gather = false;
+  bool is_recomputable = false;
   // Derived by Trace::Normalize.
   uint64_t total_bytes = 0;
   uint32_t receiver_count = 0;

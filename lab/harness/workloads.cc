@@ -193,6 +193,7 @@ Result<> AssignApis(const JobOptions& job, Trace& trace) {
                      "replicas {} would put two replicas of a shard on one of {} hosts",
                      job.replica_count, trace.host_count);
   }
+  for (TraceCoflow& coflow : trace.coflows) coflow.is_recomputable = job.recomputable;
   for (CoflowIndex index = 0; job.uses_gathers && index < trace.coflows.size(); ++index) {
     TraceCoflow& coflow = trace.coflows[index];
     coflow.is_gather =

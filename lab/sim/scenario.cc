@@ -6,6 +6,7 @@
 
 #include "harness/fault_timeline.h"
 #include "harness/random.h"
+#include "sim/job_faults.h"
 #include "sim/membership_phase.h"
 
 namespace coflow {
@@ -477,6 +478,7 @@ Scenario GenerateScenario(uint64_t seed, FaultMix fault_mix) {
   Sampler sampler(seed);
   if (fault_mix == FaultMix::kPowerLoss) ReplaceFaultsWithPowerLosses(scenario, sampler);
   if (fault_mix == FaultMix::kManyDisks) AddDiskLosses(scenario, sampler);
+  AddJobFaults(scenario, seed);
   return scenario;
 }
 

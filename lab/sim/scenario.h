@@ -4,6 +4,7 @@
 #include "harness/content.h"
 #include "harness/faults.h"
 #include "sim/cluster_options.h"
+#include "sim/job_source.h"
 #include "sim/scripted_gather.h"
 
 namespace coflow {
@@ -19,8 +20,12 @@ struct ScriptedStep {
   std::optional<FlowId> flow_id;
   FlowContent content;              // For kSend.
   bool is_file = false;             // For kSend: the source is a file, not memory.
-  bool is_to_old_receiver = false;  // For kSend: see ScriptedCoflow::old_receiver.
+  bool is_to_old_receiver = false;  // See ScriptedCoflow::old_receiver.
   bool is_after_move = false;       // The delay counts from the reply to the kMove step instead.
+  bool needs_move = false;  // With is_after_move: the step is omitted if the move has failed.
+  // For kSend: what the job does to its source after the result, or `change_delay` after the call.
+  SourceChange source_change = SourceChange::kOverwrite;
+  std::optional<Duration> change_delay;
 };
 
 // A coflow that uses the parts of the API that a trace cannot express.

@@ -48,6 +48,7 @@ void AppendToTrace(const ScriptedCoflow& script, Trace& trace) {
     receivers.insert(flow.receiver);
   }
   trace.AddCoflow(script.start, script.options.timeout, script.options.weight, flows);
+  trace.coflows.back().is_recomputable = script.options.recomputable;
   trace.coflows.back().lead = script.lead;
   trace.coflows.back().receiver_count = receivers.size();
 }
@@ -55,6 +56,10 @@ void AppendToTrace(const ScriptedCoflow& script, Trace& trace) {
 // What a receiver does after its first read. It reads again after each release.
 std::deque<ScriptedStep> ListReceiverSteps(const ScriptedCoflow& script, const ScriptedStep& read) {
   std::deque<ScriptedStep> steps{read};
+  if (read.is_to_old_receiver) {
+    steps.emplace_back(read).action = Action::kRelease;
+    return steps;
+  }
   const std::optional<FlowId> flow_id = script.first_released_flow;
   if (flow_id && script.options.flows[*flow_id].receiver == read.host) {
     steps.push_back({Action::kRelease, read.host, 0s, flow_id});
@@ -69,6 +74,7 @@ std::deque<ScriptedStep> ListReceiverSteps(const ScriptedCoflow& script, const S
 
 // Whether a job repeats the request after `error`.
 bool NeedsRetry(Action action, const CoflowSpec& spec, std::optional<ErrorCode> error) {
+  if (action == Action::kSend && error == ErrorCode::kDataLoss) return spec.finish_late;
   if (error != ErrorCode::kUnavailable && error != ErrorCode::kResourceExhausted &&
       error != ErrorCode::kOutcomeUnknown) {
     return false;
@@ -136,7 +142,7 @@ void ScriptedJob::StartCoflow(Coflow& coflow) {
 
 void ScriptedJob::StartSteps(Coflow& coflow, bool is_after_move) {
   for (const ScriptedStep& step : coflow.script.steps) {
-    if (step.is_after_move != is_after_move) continue;
+    if (step.is_after_move != is_after_move || (step.needs_move && !coflow.has_moved)) continue;
     AddTask(coflow, step.action == Action::kRead ? ListReceiverSteps(coflow.script, step)
                                                  : std::deque{step});
   }
@@ -145,7 +151,7 @@ void ScriptedJob::StartSteps(Coflow& coflow, bool is_after_move) {
 void ScriptedJob::StartAudit() {
   for (Coflow& coflow : coflows_) {
     for (const ScriptedStep& step : coflow.script.steps) {
-      if (!coflow.has_started || step.action != Action::kRead) continue;
+      if (!coflow.has_started || step.action != Action::kRead || step.is_to_old_receiver) continue;
       std::deque<ScriptedStep> steps{{Action::kGetStatus, step.host}, {Action::kRead, step.host}};
       if (coflow.script.is_retained) steps.push_back({Action::kRelease, step.host});
       AddTask(coflow, std::move(steps)).has_read = true;
@@ -221,7 +227,7 @@ ClientRequest ScriptedJob::MakeRequest(const Task& task) {
       return WatchRequest{spec};
     case Action::kSend:
       return SendRequest{spec, flow_ids.at(0), flows[flow_ids[0]].receiver,
-                         step.content.ComputeChecksum(), step.content.MakePayload(step.is_file)};
+                         step.content.ComputeChecksum(), task.source};
     case Action::kCancel:
       return CancelRequest{spec};
     case Action::kGetStatus:
@@ -277,9 +283,19 @@ void ScriptedJob::IssueStep(Task& task) {
     event.value = checked_trace_.coflows[event.coflow].GetDeadline().count();
   }
   if (step.action == Action::kRelease) task.coflow.released_flows.merge(ListUnreleasedFlows(task));
+  if (step.action == Action::kSend) CreateSource(task);
   sink_.Record(event);
   host.Submit(MakeRequest(task),
               [this, &task](const NodeReply& reply) { HandleReply(task, reply); });
+}
+
+void ScriptedJob::CreateSource(Task& task) {
+  const ScriptedStep& step = task.steps.front();
+  task.source = std::make_shared<JobSource>(step.content, step.is_file);
+  if (!step.change_delay || task.failure_count > 0) return;
+  cluster_.GetQueue().Schedule(
+      cluster_.GetTime() + *step.change_delay,
+      [source = task.source, change = step.source_change] { source->Change(change); });
 }
 
 void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
@@ -297,8 +313,15 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
   } else {
     event.SetFlagIf(kCanFinishLateFlag, spec.finish_late);
     if (const auto* error = std::get_if<Error>(&reply)) event.error = error->code;
-    if (const auto* data = std::get_if<FlowData>(&reply)) VerifyFlows(task, *data, event);
+    const auto* data = std::get_if<FlowData>(&reply);
+    if (!step.is_to_old_receiver) {
+      if (data != nullptr) VerifyFlows(task, *data, event);
+    } else if (step.action != Action::kRelease && !event.error) {
+      event.SetFlagIf(kWrongResultFlag, data == nullptr || data->status == Status::kComplete);
+    }
   }
+  if (task.source) std::exchange(task.source, nullptr)->Change(step.source_change);
+  task.coflow.has_moved |= step.action == Action::kMove && !event.error;
 
   // A read of nothing but released flows is expected to fail.
   const bool expects_error = step.action == Action::kRead && ListUnreleasedFlows(task).empty();

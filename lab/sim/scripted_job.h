@@ -32,6 +32,7 @@ class ScriptedJob final : public SimulatedJob {
     const ScriptedCoflow& script;
     CoflowIndex index = 0;
     bool has_started = false;
+    bool has_moved = false;
     CoflowSpec spec;
     std::set<FlowId> released_flows;  // Whether or not the release has succeeded.
   };
@@ -47,6 +48,7 @@ class ScriptedJob final : public SimulatedJob {
     bool has_read = false;
     Task* parent = nullptr;  // Its current step ends when its last child has finished.
     size_t child_count = 0;
+    std::shared_ptr<JobSource> source;  // Of the current Send.
 
     [[nodiscard]] bool AllowsUnknownStatus() const {
       return coflow.script.allows_unknown_status && (failure_count > 0 || has_read);
@@ -61,6 +63,7 @@ class ScriptedJob final : public SimulatedJob {
   // Repeats the step after the last heal. Returns false if it has failed too often.
   bool RetryStep(Task& task);
   void FinishStep(Task& task);
+  void CreateSource(Task& task);
   void HandleReply(Task& task, const NodeReply& reply);
   // Compares the flows with what was sent, and fills in `result`.
   void VerifyFlows(const Task& task, const FlowData& data, Event& result);

@@ -55,7 +55,7 @@ namespace coflow {
   X(flows_recovered, "Flows that this host lost and got back from their holders")  \
   X(flows_lost, "Requests for a lost flow whose holder had lost it too")           \
   X(witnesses_replaced, "Changes of the witnesses of this or an absent host")      \
-  X(copies_spilled, "Copies of sent flows written to disk")
+  X(copies_damaged, "Second copies that this host found damaged, and erased")
 
 // X(name, help) for each current value of a node.
 #define COFLOW_NODE_GAUGES(X)                                                          \
@@ -65,7 +65,7 @@ namespace coflow {
   X(inbound_coflows, "Coflows that this host receives or has not released")            \
   X(outbound_coflows, "Coflows that this host sends or holds copies of")               \
   X(held_copies, "Second copies of flows that this host holds for their receivers")    \
-  X(unrepaired_flows, "Flows whose two copies are being checked or rebuilt")           \
+  X(unrepaired_flows, "Flows that are not known to have two copies")                   \
   X(own_facts, "Statuses and parts of manifests that this host replicates")            \
   X(witness_facts, "Those that it stores as a witness of other hosts")                 \
   X(witnessed_hosts, "Hosts whose facts depend on this host as a witness")             \
@@ -73,7 +73,7 @@ namespace coflow {
   X(lagging_witnesses, "Witnesses of this or an absent host that are not up to date")  \
   X(commit_latency_ns, "Smoothed latency of a write to a majority of the witnesses")   \
   X(stored_bytes, "Bytes announced or received, and not released")                     \
-  X(copy_memory_bytes, "Memory held by copies of sent flows")                          \
+  X(copy_memory_bytes, "Memory held by the sources of unfinished Sends")               \
   X(running_gathers, "Gathers that this host leads")                                   \
   X(cached_calls, "Calls that are running or kept for a retry")                        \
   X(cached_reply_bytes, "Memory held by the replies of those calls")                   \

@@ -89,7 +89,7 @@ struct Node::Impl {
       while (services.timers.FireNext(services.now)) {
       }
       DeliverLocally();
-      if (stored) stored->PrepareIngress();
+      if (stored) stored->PollStorage();
       ports.GetIngress().Poll();
       if (stored) stored->HandleIngressEvents();
       transmitter.FlushPosted();

@@ -87,11 +87,9 @@ struct ReceiverFact {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, digest, is_sealed, is_released, end_time);
-    if constexpr (Codec::kIsDecoder) {
-      if (codec.GetRemainingSize() > 0) codec(is_moved);  // Disk format 3 lacks it.
-    } else {
-      codec(is_moved);
-    }
+    // It is written only if it is set, so disk format 3 decodes too.
+    if constexpr (Codec::kIsDecoder) is_moved = codec.GetRemainingSize() > 0;
+    if (is_moved) codec(is_moved);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };

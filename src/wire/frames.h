@@ -19,6 +19,6 @@ using Frame = std::variant<PingFrame, PongFrame, QueueProbeFrame, ThresholdFrame
                            FlowListFrame, ReportFrame, StatusFrame, StatusAckFrame, CopyOfferFrame,
                            CopyRequestFrame, CopyResultFrame, HeldCopiesFrame, ObsoleteCopiesFrame,
                            WitnessOpenFrame, WitnessStateFrame, WitnessWriteFrame, WitnessAckFrame,
-                           WitnessScanFrame, WitnessPageFrame, WitnessNoticeFrame>;
+                           WitnessScanFrame, WitnessPageFrame, WitnessNoticeFrame, CopyLossFrame>;
 
 }  // namespace coflow

@@ -15,11 +15,13 @@ struct OfferFrame {
   Attempt attempt;
   uint64_t unscheduled_size = 0;   // The prefix that is sent without a grant.
   std::optional<CoflowSpec> spec;  // Only when repeated, since the receiver may not know the key.
+  // The sender has synced its copy of the attempt. Otherwise a CopyResultFrame says so later.
+  bool is_copied = false;
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, attempt, unscheduled_size, spec);
+    codec(Fixed64{key}, attempt, unscheduled_size, spec, is_copied);
     SerializeTail(codec, payload);
     codec.Require(unscheduled_size <= attempt.size && payload.size() <= unscheduled_size &&
                   (!spec || (ValidateSpec(*spec) && ComputeKey(*spec) == key)));
@@ -212,7 +214,7 @@ struct CopyRequestFrame {
 };
 
 enum class CopyResult : uint8_t {
-  kStored,   // The destination has the copy, or no longer needs it.
+  kStored,   // This host has synced the copy, or no longer needs it.
   kRefused,  // It cannot store the copy now.
   kCorrupt,  // The source's bytes are unreadable, or fail the checksum.
   kAbsent,   // The response to a CopyRequestFrame from a host without the copy.
@@ -227,6 +229,18 @@ struct CopyResultFrame {
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, result);
     codec.Require(result <= CopyResult::kAbsent);
+  }
+};
+
+// Holder to receiver, or to another holder: the source has found a copy damaged and erased it, so
+// the destination offers their shared flows again. Repeated until it is echoed with `is_ack`.
+struct CopyLossFrame {
+  uint64_t loss_count = 0;  // In this incarnation of the holder.
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(loss_count, is_ack);
   }
 };
 

@@ -98,7 +98,7 @@ TEST(ReleasedMessagesTest, FactsAndTheirRecords) {
   EXPECT_EQ(
       FormatHex(Encode(ReceiverFact{kSpec, kOutcome, {3, kNonce}, true, false, {kClockTime}})),
       "e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a0503282726252423222101000128272625"
-      "24232221e2a2f3ad0700");
+      "24232221e2a2f3ad07");
   EXPECT_EQ(FormatHex(Encode(ManifestEntry{attempt, 6, true})), "03d00f18171615141312110601");
 }
 

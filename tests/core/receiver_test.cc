@@ -19,11 +19,9 @@ class ReceiverTest : public ScenarioTest {
     }
     return flows;
   }
-  // The senders lose their copies, so only the receiver's disk has the flows.
   void RebootAllHosts() {
     for (HostId host = 0; host < 4; ++host) GetHost(host).LosePower();
     for (HostId host = 0; host < 4; ++host) ASSERT_TRUE(GetHost(host).Start());
-    ASSERT_EQ(cluster->SumMetrics().held_copies, 0U);
   }
 };
 
@@ -34,6 +32,7 @@ TEST_F(ReceiverTest, BatchedFlowsSurviveAPowerLoss) {
     ExpectOnTime(coflow);
     RebootAllHosts();
     EXPECT_THAT(ReadVerified(coflow, 0, flow_size), SizeIs(600));
+    EXPECT_EQ(GetHost(0).GetMetrics().flows_recovered, 0U);
   }
 }
 

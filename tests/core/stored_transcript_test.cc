@@ -86,6 +86,7 @@ class StoredTranscriptTest : public testing::Test {
                             {0, bytes.size(), ComputeChecksum(bytes)},
                             bytes.size(),
                             spec_,
+                            /*is_copied=*/true,
                             bytes});
   }
   // Makes the node a witness of kLead, and returns the session.

@@ -28,7 +28,6 @@ TEST_F(FileRangeTest, RangesOfAnUnlinkedFileArriveAndShareOneDescriptor) {
   const auto path = directory_.GetPath() / "partitions";
   WriteFile(path, contents);
   TestCoflow coflow = CreateCoflow(flows);
-  OpenCoflow(coflow);
   std::vector<FlowSource> sources;
   for (uint64_t offset = 0; const TestFlow& flow : flows) {
     sources.push_back(FlowSource::OpenFileRange(path, offset, flow.size).value());
@@ -39,10 +38,14 @@ TEST_F(FileRangeTest, RangesOfAnUnlinkedFileArriveAndShareOneDescriptor) {
   for (const TestFlow& flow : flows) {
     coflow.results.push_back(GetClient(1).Send(coflow.spec, flow.id, sources[flow.id]));
   }
-  ExpectComplete(coflow);
   for (const pid_t process_id : {getpid(), cluster_->GetProcessId(1)}) {
     EXPECT_TRUE(WaitUntil([&] { return CountDescriptorsOfFile(process_id, path) == 1; }));
   }
+  OpenCoflow(coflow);
+  ExpectComplete(coflow);
+  // The flows are not released, but the daemon has its own copies.
+  EXPECT_TRUE(
+      WaitUntil([&] { return CountDescriptorsOfFile(cluster_->GetProcessId(1), path) == 0; }));
 }
 
 TEST_F(FileRangeTest, ARangeBeyondTheFileIsRefused) {

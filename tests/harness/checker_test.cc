@@ -140,16 +140,17 @@ TEST_F(CheckerTest, ExemptsLostDataOnlyAfterTheLossOfBothCopies) {
   AddUpdate(800, Status::kComplete);
   AddRead(std::nullopt, 0);
   AddFault(FaultKind::kEmptyDisk, 0, 1000, 1100);
-  AddFault(FaultKind::kKill, 3, 1000, 1100);
+  AddFault(FaultKind::kEmptyDisk, 3, 1000, 1100);
+  AddFault(FaultKind::kPowerLoss, 1, 850, 890);
   EXPECT_EQ(FindViolations(), "P1");
-  AddFault(FaultKind::kKill, 1, 900, 950);
+  AddFault(FaultKind::kEmptyDisk, 1, 900, 950);
   EXPECT_EQ(FindViolations(), "");
   EXPECT_EQ(CheckHistory()["exempt_read_failures"], 1);
 }
 
 TEST_F(CheckerTest, FindsDataThatIsLostAfterTheRepairTime) {
   AddUpdate(800, Status::kComplete);
-  AddFault(FaultKind::kKill, 1, 900, 950);
+  AddFault(FaultKind::kEmptyDisk, 1, 900, 950);
   AddFault(FaultKind::kEmptyDisk, 0, 3000, 3100);
   AddRead(std::nullopt, 0, 4000);
   EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
@@ -161,8 +162,8 @@ TEST_F(CheckerTest, FindsDataThatIsLostAfterTheRepairTime) {
 TEST_F(CheckerTest, ExemptsOnlyTheFlowWhoseHoldersFailed) {
   AddUpdate(800, Status::kComplete);
   AddFault(FaultKind::kEmptyDisk, 0, 1000, 1100);
-  AddFault(FaultKind::kKill, 2, 1000, 1100);
-  AddFault(FaultKind::kKill, 3, 1000, 1100);
+  AddFault(FaultKind::kEmptyDisk, 2, 1000, 1100);
+  AddFault(FaultKind::kEmptyDisk, 3, 1000, 1100);
   AddRead(std::nullopt, kOneFlowFlag);
   EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
   history_.RecordStamp(milliseconds(850), 0, {StampKind::kCopy, kCoflowKey, 0, 3});

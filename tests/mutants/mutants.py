@@ -94,6 +94,35 @@ MUTANTS = [
         [(STORED_COFLOWS, "repairer_.ReplaceHolder(holder);", "std::ignore = holder;")],
     ),
     Mutant(
+        "claim-absent-copy",
+        "P1/lost-data",
+        [
+            (SENT_COFLOW, "std::nullopt, IsCopied(flow)}", "std::nullopt, true}"),
+            (SENT_COFLOW, "if (!flow.is_copy_pending ||", "if (true ||"),
+        ],
+    ),
+    Mutant(
+        "keep-source-as-copy",
+        "P1/lost-data",
+        [
+            (
+                "core/retention/copy_writer.cc",
+                "return AppendCopy(id, job, std::move(chunk));",
+                "return AppendCopy(id, job, job.source);",
+            )
+        ],
+    ),
+    Mutant(
+        "seal-without-second-copy",
+        "P1/lost-data",
+        [("core/retention/repairer.cc", "uncopied_flows_.insert(id);", "return;")],
+    ),
+    Mutant(
+        "hide-moved-receivers",
+        "P4/moved-success",
+        [(LED_COFLOW, "frame.moved_receivers.push_back(move.from);", "std::ignore = move;")],
+    ),
+    Mutant(
         "acknowledge-any-attempt",
         "P1/two-attempts",
         [(INVENTORY, "flow == nullptr || flow->attempt != attempt", "flow == nullptr")],

@@ -125,7 +125,7 @@ TEST_F(ConflictingAttemptTest, AttemptSentAfterBothCopiesWereLostIsNotRead) {
     for (const HostId conflicting_host : {0, 2}) {
       Coflow coflow = Launch(0, {.timeout = timeout, .flows = MakeFanIn(0, 1, 1)}, 100);
       ExpectOnTime(coflow);
-      Restart(1);
+      Restart(1, /*wipe_disk=*/true);
       Restart(0, /*wipe_disk=*/true);
       cluster->RunFor(100ms);
       const Log conflicting = Send(coflow, {0, 0, conflicting_host}, 101);

@@ -27,7 +27,7 @@ void CopyMirror::HandleSilence(HostId host) {
     StartPass(entry->second);
 }
 
-void CopyMirror::HandleIncarnation(HostId host) {
+void CopyMirror::CheckPartner(HostId host) {
   for (auto& [receiver, lost] : lost_receivers_) {
     if (lost.monitored_partners.contains(host)) StartPass(lost);
   }
@@ -36,10 +36,9 @@ void CopyMirror::HandleIncarnation(HostId host) {
 void CopyMirror::HandleOffer(HostId partner, HostId receiver, CoflowKey key) {
   const auto [entry, is_new] = lost_receivers_.try_emplace(receiver, *this, receiver);
   LostReceiver& lost = entry->second;
-  if (lost.partners.emplace(key, partner).second &&
-      lost.monitored_partners.insert(partner).second) {
-    monitor_.AddHost(partner);
-  }
+  // The coflow may have another partner, which gets this copy too if `partner` fails.
+  lost.partners.emplace(key, partner);
+  if (lost.monitored_partners.insert(partner).second) monitor_.AddHost(partner);
   if (is_new) StartPass(lost);
 }
 
@@ -63,6 +62,27 @@ void CopyMirror::HandleResult(HostId partner, HostId receiver, const CopyResultF
   RemovePartner(lost, partner);
   lost.position.emplace();
   lost.timer.Set(services_.now + kMirrorRetryDelay);
+}
+
+HostId CopyMirror::FindPartner(HostId receiver, CoflowKey key) const {
+  const auto lost = lost_receivers_.find(receiver);
+  if (lost == lost_receivers_.end()) return kUnknownHost;
+  const auto partner = lost->second.partners.find(key);
+  return partner == lost->second.partners.end() ? kUnknownHost : partner->second;
+}
+
+size_t CopyMirror::CountUnmirroredCopies() const {
+  const auto is_overdue = [&](HostId host) { return monitor_.IsOverdue(host); };
+  size_t total_count = 0;
+  for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
+    if (!is_overdue(receiver)) continue;
+    const auto lost = lost_receivers_.find(receiver);
+    if (lost == lost_receivers_.end() || lost->second.position || !lost->second.offers.empty() ||
+        std::ranges::any_of(lost->second.monitored_partners, is_overdue)) {
+      total_count += copy_count;
+    }
+  }
+  return total_count;
 }
 
 void CopyMirror::AdvancePass(HostId receiver) {
@@ -94,7 +114,8 @@ void CopyMirror::AdvancePass(HostId receiver) {
     if (lost.monitored_partners.insert(partner).second) monitor_.AddHost(partner);
     lost.offers.emplace(partner, key, copy->attempt.flow_id);
     copy_sender_.StartCopy(partner, key, {copy->spec, receiver, copy->attempt},
-                           copies_.FindPayload(key, receiver, copy->attempt));
+                           copies_.FindPayload(MakeCopyId(key, receiver, copy->attempt)),
+                           IfUnreachable::kRefuse);
   }
 }
 

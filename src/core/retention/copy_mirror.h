@@ -23,10 +23,16 @@ class CopyMirror {
         copy_sender_(copy_sender) {}
 
   void HandleSilence(HostId host);
-  void HandleIncarnation(HostId host);
+  // `host` has restarted, or has lost a copy.
+  void CheckPartner(HostId host);
   // `partner` has offered a copy that it holds for `receiver`.
   void HandleOffer(HostId partner, HostId receiver, CoflowKey key);
   void HandleResult(HostId partner, HostId receiver, const CopyResultFrame& frame);
+
+  // kUnknownHost if the coflow's copies are not mirrored.
+  [[nodiscard]] HostId FindPartner(HostId receiver, CoflowKey key) const;
+  // The copies for receivers that do not respond, unless a responding partner has them too.
+  [[nodiscard]] size_t CountUnmirroredCopies() const;
 
  private:
   struct LostReceiver {

@@ -43,7 +43,7 @@ const ManifestFlow* CopyReceiver::FindMissingFlow(CoflowKey key, const Attempt& 
 }
 
 void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer,
-                               bool is_held, bool is_draining) {
+                               bool is_copying, bool is_draining) {
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
   if (Sink* sink = FindSink(key, attempt.flow_id)) {
@@ -59,10 +59,13 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
     ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result});
   };
   const bool is_own = IsOwnFlow(offer);
-  if (is_own ? FindMissingFlow(key, attempt) == nullptr : is_held)
+  const CopyState state = copies_.RenewCopy(MakeCopyId(key, offer.receiver, attempt));
+  if (is_own ? FindMissingFlow(key, attempt) == nullptr : state == CopyState::kSynced)
     return respond(CopyResult::kStored);
-  if (log_.GetStore().GetWriteError() ||
-      (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative)))) {
+  if (log_.GetStore().GetWriteError()) return respond(CopyResult::kRefused);
+  if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
+  if (is_copying) return;
+  if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative))) {
     return respond(CopyResult::kRefused);
   }
   const CoflowKey transfer_key = offer.GetTransferKey();
@@ -72,9 +75,9 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   ScheduleCopy(*group, offer, now);
   Copy& copy = inbound_copies_[{key | 1, attempt.flow_id}];
   copy.group = group;
-  copy.sink = std::make_unique<Sink>(
-      *this, *group, key, offer,
-      is_own ? MakeGroup(key, GroupKind::kInbound) : GetCopyGroup(key, offer.receiver, attempt));
+  copy.sink =
+      std::make_unique<Sink>(*this, *group, key, offer,
+                             is_own ? MakeGroup(key, GroupKind::kInbound) : copies_.CreateGroup());
   copy.sink->source = peer;
   copy.sink->idle_timer.Set(now + kCopyIdleTimeout);
   copy.sink->Start(peer, 0);
@@ -114,11 +117,9 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
     const CopyRecord record{sink.offer.spec, sink.offer.receiver, attempt};
     sink.idle_timer.Stop();
     metrics.copies_rebuilt += !sink.offer.time_left;
-    payload = log_.AppendRecord(sink.group, record, std::move(payload));
-    return log_.WaitUntilDurable(0s, [this, &sink, record, payload] {
-      copies_.AddLoggedCopy(sink.key, record, sink.group, payload);
-      FinishCopy(sink, CopyResult::kStored);
-    });
+    copies_.AddCopy(key, record, sink.group, std::move(payload));
+    if (!sink.offer.time_left) copies_.MarkIdle(key, record.receiver);
+    return log_.WaitUntilDurable(0s, [this, &sink] { FinishCopy(sink, CopyResult::kStored); });
   }
   if (const ManifestFlow* flow = FindMissingFlow(key, attempt)) {
     Holding& holding = *inventory_.FindHolding(key);
@@ -140,8 +141,7 @@ void CopyReceiver::FinishCopy(Sink& sink, std::optional<CopyResult> result) {
                                  CopyResultFrame{sink.key, sink.offer.attempt, *result});
   const Group store_group = sink.group;
   const bool leaves_blob = result != CopyResult::kStored && !IsOwnFlow(sink.offer) &&
-                           sink.GetSize() > kMaxLoggedFlowBytes &&
-                           !copies_.FindPayload(sink.key, sink.offer.receiver, sink.offer.attempt);
+                           sink.GetSize() > kMaxLoggedFlowBytes;
   const auto found = inbound_copies_.find({sink.key | 1, sink.GetFlowId()});
   const std::weak_ptr<InboundGroup> group = found->second.group;
   inbound_copies_.erase(found);

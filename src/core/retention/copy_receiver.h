@@ -20,8 +20,8 @@ class CopyReceiver {
         inventory_(inventory),
         on_recovered_(std::move(on_recovered)) {}
 
-  // `is_held`: this host already holds the copy for its receiver.
-  void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_held,
+  // `is_copying`: a Send on this host is writing the copy, and reports it.
+  void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_copying,
                    bool is_draining);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);

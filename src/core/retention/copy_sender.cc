@@ -1,6 +1,11 @@
 #include "core/retention/copy_sender.h"
 
 namespace coflow {
+namespace {
+
+constexpr Duration kLivenessInterval = 20ms;
+
+}  // namespace
 
 void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
   if (demand.IsScheduled()) return;
@@ -16,7 +21,7 @@ void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
 }
 
 void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
-                           PayloadRef payload) {
+                           PayloadRef payload, IfUnreachable if_unreachable) {
   const Id id = MakeId(key, offer.attempt.flow_id, destination);
   const auto [entry, is_new] = copies_.try_emplace(id, *this, id);
   if (!is_new) return;
@@ -28,17 +33,27 @@ void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFra
   copy.payload = std::move(payload);
   copy.retry.AwaitAnswer(destination, ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
                          Urgency{now + kBulkTimeout / 4});
+  if (if_unreachable == IfUnreachable::kRefuse)
+    copy.liveness_timer.SetLazily(now + kLivenessInterval);
   ports_.GetTransmitter().Post(destination, offer);
 }
 
 void CopySender::RepeatOffer(const Id& id) {
   const Copy& copy = copies_.at(id);
   const HostId destination = std::get<HostId>(id);
-  if (!ports_.GetServices().options.membership->Contains(destination) ||
-      (copy.offer.time_left && ports_.GetPeers().IsUnreachable(destination))) {
+  if (!ports_.GetServices().options.membership->Contains(destination)) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
   }
   ports_.GetTransmitter().Post(destination, copy.offer);
+}
+
+void CopySender::CheckDestination(const Id& id) {
+  Copy& copy = copies_.at(id);
+  const HostId destination = std::get<HostId>(id);
+  if (ports_.GetPeers().IsUnreachable(destination)) {
+    return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
+  }
+  copy.liveness_timer.SetLazily(ports_.GetServices().now + kLivenessInterval);
 }
 
 void CopySender::CancelCopy(HostId destination, CoflowKey key, FlowId flow_id) {
@@ -81,7 +96,10 @@ void CopySender::HandlePortEvents() {
     const Copy& copy = found->second;
     ports_.GetServices().environment.LogWarning("a stored flow cannot be copied: " +
                                                 failure.error.message);
-    HandleResult(failure.receiver, {copy.key, copy.offer.attempt, CopyResult::kCorrupt});
+    // Another error, such as a lack of descriptors, says nothing about the bytes.
+    const bool is_damaged = failure.error.code == ErrorCode::kDataLoss;
+    HandleResult(failure.receiver, {copy.key, copy.offer.attempt,
+                                    is_damaged ? CopyResult::kCorrupt : CopyResult::kRefused});
   }
 }
 

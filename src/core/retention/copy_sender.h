@@ -12,6 +12,9 @@ namespace coflow {
 // How the ports schedule the transfer of `offer`, at both ends.
 void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now);
 
+// What becomes of a copy whose destination does not respond.
+enum class IfUnreachable : uint8_t { kWait, kRefuse };
+
 class CopySender {
  public:
   // `receiver` is that of the offer. The transfer is over by the time of the call.
@@ -21,10 +24,9 @@ class CopySender {
   CopySender(Ports& ports, ResultCallback on_result)
       : ports_(ports), on_result_(std::move(on_result)) {}
 
-  // Does nothing if the same copy is under way. A copy with a deadline counts as refused as soon as
-  // its destination is unreachable; another one waits.
-  void StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
-                 PayloadRef payload);
+  // Does nothing if the same copy is under way.
+  void StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer, PayloadRef payload,
+                 IfUnreachable if_unreachable);
   void CancelCopy(HostId destination, CoflowKey key, FlowId flow_id);
 
   // Returns false if the grant is not for a copy.
@@ -50,7 +52,9 @@ class CopySender {
   };
   struct Copy {
     Copy(CopySender& sender, const Id& id)
-        : retry(sender.ports_.GetPeers(), [&sender, id] { sender.RepeatOffer(id); }) {}
+        : retry(sender.ports_.GetPeers(), [&sender, id] { sender.RepeatOffer(id); }),
+          liveness_timer(sender.ports_.GetServices().timers,
+                         [&sender, id] { sender.CheckDestination(id); }) {}
 
     CoflowKey key = 0;
     CopyOfferFrame offer;
@@ -60,9 +64,11 @@ class CopySender {
     std::shared_ptr<Group> group;
     std::optional<OutboundTransfer> transfer;
     Retry retry;
+    Timer liveness_timer;  // `retry` does not fire while the destination is silent.
   };
 
   void RepeatOffer(const Id& id);
+  void CheckDestination(const Id& id);
 
   Ports& ports_;
   ResultCallback on_result_;

@@ -7,21 +7,14 @@ namespace {
 
 // Most copies are released before this age, and so cost no heartbeat.
 constexpr Duration kIdleCopyAge = 1s;
-// A copy is spilled at this age, or at the former one if the memory quota is exceeded.
-constexpr Duration kSpillAge = 10s;
 constexpr size_t kKeysPerHeartbeat = 40;
 
 }  // namespace
 
-Group GetCopyGroup(CoflowKey key, HostId receiver, const Attempt& attempt) {
-  const std::array<uint64_t, 4> fields{key, attempt.flow_id, receiver, attempt.checksum};
-  return MakeGroup(HashFields(fields), GroupKind::kCopy);
-}
-
 CopyStore::CopySet::CopySet(CopyStore& store, CoflowKey key, HostId receiver,
                             const CoflowSpec& coflow_spec)
-    : spec(coflow_spec), timer(store.services_.timers, [&store, key, receiver] {
-        store.HandleTimeout(key, receiver);
+    : spec(coflow_spec), idle_timer(store.services_.timers, [&store, key, receiver] {
+        store.MarkIdle(key, receiver);
       }) {}
 
 CopyStore::CopySet* CopyStore::FindSet(CoflowKey key, HostId receiver) {
@@ -31,106 +24,96 @@ CopyStore::CopySet* CopyStore::FindSet(CoflowKey key, HostId receiver) {
   return set == coflow->second.end() ? nullptr : &set->second;
 }
 
-std::pair<CopyStore::Copy&, bool> CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record) {
+const CopyStore::Copy* CopyStore::FindCopy(const CopyId& id) {
+  const CopySet* set = FindSet(id.key, id.receiver);
+  if (set == nullptr) return nullptr;
+  const auto found = set->copies.find({id.flow_id, id.checksum});
+  return found == set->copies.end() ? nullptr : &found->second;
+}
+
+void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
   CopySet& set = sets_[key]
                      .try_emplace(record.receiver, *this, key, record.receiver, record.spec)
                      .first->second;
   set.change_time = services_.now;
-  set.spill_cursor = {};
-  set.timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
-  const Attempt& attempt = record.attempt;
-  const auto [entry, is_new] =
-      set.copies.try_emplace({attempt.flow_id, attempt.checksum}, Copy{attempt.size});
-  services_.metrics.held_copies += is_new;
-  if (is_new) set.total_size += attempt.size;
-  return {entry->second, is_new};
+  set.idle_timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
+  set.total_size += copy.size;
+  total_size_ += copy.size;
+  ++copy_counts_[record.receiver];
+  ++services_.metrics.held_copies;
+  if (!copy.payload) blobs_.insert(MakeCopyId(key, record.receiver, record.attempt));
+  set.copies.emplace(std::pair(record.attempt.flow_id, record.attempt.checksum), std::move(copy));
 }
 
-void CopyStore::AddSentCopy(CoflowKey key, const CopyRecord& record, PayloadRef payload) {
-  const auto [copy, is_new] = InsertCopy(key, record);
-  if (!is_new) return;
-  if (!payload->IsOnDisk()) services_.metrics.copy_memory_bytes += copy.size;
-  copy.payload = std::move(payload);
-}
-
-void CopyStore::AddLoggedCopy(CoflowKey key, const CopyRecord& record, Group group,
-                              PayloadRef payload) {
-  Copy& copy = InsertCopy(key, record).first;
-  if (copy.group_key) return;
-  if (copy.payload && !copy.payload->IsOnDisk()) services_.metrics.copy_memory_bytes -= copy.size;
-  copy.payload = std::move(payload);
-  copy.group_key = group.key;
-  logged_bytes_ += copy.size;
-}
-
-PayloadRef CopyStore::SpillCopy(CoflowKey key, const CopyRecord& record, PayloadRef payload) {
-  AddSentCopy(key, record, std::move(payload));
-  Spill(key, record, InsertCopy(key, record).first);
-  return FindPayload(key, record.receiver, record.attempt);
-}
-
-void CopyStore::Spill(CoflowKey key, const CopyRecord& record, Copy& copy) {
-  if (copy.group_key || copy.payload->IsOnDisk() || log_.GetStore().GetWriteError()) return;
-  const Group group = GetCopyGroup(key, record.receiver, record.attempt);
-  copy.payload = log_.AppendRecord(group, record, std::move(copy.payload));
-  copy.group_key = group.key;
-  logged_bytes_ += copy.size;
-  services_.metrics.copy_memory_bytes -= copy.size;
-  ++services_.metrics.copies_spilled;
-}
-
-bool CopyStore::SpillSlice(CoflowKey key, HostId receiver, CopySet& set) {
-  constexpr uint64_t kSpillSliceBytes = 1 << 20;
-  const uint64_t end_bytes = logged_bytes_ + kSpillSliceBytes;
-  auto entry = set.copies.lower_bound(set.spill_cursor);
-  for (size_t count = 0;
-       entry != set.copies.end() && count < kSliceSize / 4 && logged_bytes_ < end_bytes;
-       ++entry, ++count) {
-    auto& [id, copy] = *entry;
-    Spill(key, {set.spec, receiver, {id.first, copy.size, id.second}}, copy);
-  }
-  set.spill_cursor = entry == set.copies.end() ? std::pair<FlowId, uint64_t>() : entry->first;
-  return entry == set.copies.end();
-}
-
-void CopyStore::SpillAllCopies() {
-  for (auto& [key, sets] : sets_) {
-    for (auto& [receiver, set] : sets) {
-      while (!SpillSlice(key, receiver, set)) {
-      }
-    }
+void CopyStore::RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload) {
+  const CoflowKey key = ComputeKey(record.spec);
+  const Copy* existing = FindCopy(MakeCopyId(key, record.receiver, record.attempt));
+  if (existing == nullptr) {
+    InsertCopy(key, record, {record.attempt.size, std::move(payload), group.key});
+  } else if (existing->group_key != group.key) {
+    duplicate_groups_.push_back(group);
   }
 }
 
-void CopyStore::HandleTimeout(CoflowKey key, HostId receiver) {
-  // Spilled bytes delay the syncs that coflows wait for, so only a few are unsynced at a time.
-  constexpr uint64_t kMaxUnsyncedSpillBytes = 2 << 20;
-  constexpr Duration kSpillRetryDelay = 20ms;
-  CopySet& set = *FindSet(key, receiver);
-  const Time now = services_.now;
+void CopyStore::FinishReplay() {
+  for (const Group group : std::exchange(duplicate_groups_, {})) log_.GetStore().Drop(group);
+}
+
+Group CopyStore::CreateGroup() {
+  return MakeGroup(ComputeFingerprint(++group_count_, services_.options.boot_id), GroupKind::kCopy);
+}
+
+void CopyStore::AddCopy(CoflowKey key, const CopyRecord& record, Group group, PayloadRef payload) {
+  Store& store = log_.GetStore();
+  if (RenewCopy(MakeCopyId(key, record.receiver, record.attempt)) != CopyState::kAbsent) {
+    if (!payload) store.Drop(group);
+    return;
+  }
+  payload = log_.AppendRecord(group, record, std::move(payload));
+  InsertCopy(key, record,
+             {record.attempt.size, std::move(payload), group.key, store.GetAppendedSequence()});
+}
+
+CopyState CopyStore::GetState(const CopyId& id) {
+  const Copy* copy = FindCopy(id);
+  if (copy == nullptr) return CopyState::kAbsent;
+  return copy->sequence <= log_.GetStore().GetDurableSequence() ? CopyState::kSynced
+                                                                : CopyState::kUnsynced;
+}
+
+CopyState CopyStore::RenewCopy(const CopyId& id) {
+  if (CopySet* set = FindSet(id.key, id.receiver)) set->change_time = services_.now;
+  return GetState(id);
+}
+
+void CopyStore::MarkIdle(CoflowKey key, HostId receiver) {
   if (!idle_sets_.contains(receiver)) monitor_.AddHost(receiver);
   idle_sets_[receiver].keys.insert(key);
-  heartbeat_timer_.SetIfEarlier(now + services_.AddJitter(kIdleCopyAge));
-  Store& store = log_.GetStore();
-  const bool is_due = now >= set.change_time + kSpillAge ||
-                      services_.metrics.copy_memory_bytes > services_.options.memory_quota_bytes;
-  if (!is_due) return set.timer.Set(RoundUpToSecond(set.change_time + kSpillAge));
-  if (store.GetWriteError()) return set.timer.Set(RoundUpToSecond(now + kSpillAge));
-  if (store.GetUnsyncedBytes() > kMaxUnsyncedSpillBytes) {
-    store.RequestSync();
-    return set.timer.Set(now + services_.AddJitter(kSpillRetryDelay + sets_.size() * 10us));
-  }
-  if (!SpillSlice(key, receiver, set)) set.timer.Set(now + kSliceInterval);
+  heartbeat_timer_.SetIfEarlier(services_.now + services_.AddJitter(kIdleCopyAge));
 }
 
-PayloadRef CopyStore::FindPayload(CoflowKey key, HostId receiver, const Attempt& attempt) {
-  const CopySet* set = FindSet(key, receiver);
-  if (set == nullptr) return nullptr;
-  const auto found = set->copies.find({attempt.flow_id, attempt.checksum});
-  if (found == set->copies.end() || found->second.size != attempt.size) return nullptr;
-  if (found->second.payload) return found->second.payload;
-  return log_.GetStore().GetBlob(GetCopyGroup(key, receiver, attempt), attempt.flow_id,
-                                 attempt.size);
+PayloadRef CopyStore::FindPayload(const CopyId& id) {
+  const Copy* copy = FindCopy(id);
+  if (copy == nullptr) return nullptr;
+  if (copy->payload) return copy->payload;
+  return log_.GetStore().GetBlob(MakeGroup(copy->group_key, GroupKind::kCopy), id.flow_id,
+                                 copy->size);
+}
+
+std::optional<CopyId> CopyStore::FindNextCopy(const CopyId& id) const {
+  for (auto coflow = sets_.lower_bound(id.key); coflow != sets_.end(); ++coflow) {
+    const auto& [key, sets] = *coflow;
+    for (auto set = key == id.key ? sets.lower_bound(id.receiver) : sets.begin(); set != sets.end();
+         ++set) {
+      const auto& copies = set->second.copies;
+      const auto next = key == id.key && set->first == id.receiver
+                            ? copies.upper_bound({id.flow_id, id.checksum})
+                            : copies.begin();
+      if (next != copies.end())
+        return CopyId{key, set->first, next->first.first, next->first.second};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<CopyRecord> CopyStore::TakeNextIdleCopy(HostId receiver, Position& position) {
@@ -150,19 +133,18 @@ std::optional<CopyRecord> CopyStore::TakeNextIdleCopy(HostId receiver, Position&
   return std::nullopt;
 }
 
-void CopyStore::EraseCopy(CoflowKey key, HostId receiver, FlowId flow_id, uint64_t checksum) {
+void CopyStore::EraseCopy(const CopyId& id) {
+  const auto [key, receiver, flow_id, checksum] = id;
   CopySet* set = FindSet(key, receiver);
   if (set == nullptr) return;
   const auto entry = set->copies.extract({flow_id, checksum});
   if (entry.empty()) return;
   const Copy& copy = entry.mapped();
-  if (copy.group_key) {
-    log_.GetStore().Drop(MakeGroup(*copy.group_key, GroupKind::kCopy));
-    logged_bytes_ -= copy.size;
-  } else if (!copy.payload->IsOnDisk()) {
-    services_.metrics.copy_memory_bytes -= copy.size;
-  }
+  log_.GetStore().Drop(MakeGroup(copy.group_key, GroupKind::kCopy));
+  if (!copy.payload) blobs_.erase(id);
+  if (--copy_counts_[receiver] == 0) copy_counts_.erase(receiver);
   --services_.metrics.held_copies;
+  total_size_ -= copy.size;
   set->total_size -= copy.size;
   if (!set->copies.empty()) return;
   sets_[key].erase(receiver);
@@ -176,7 +158,7 @@ void CopyStore::EraseCopy(CoflowKey key, HostId receiver, FlowId flow_id, uint64
 }
 
 void CopyStore::HandleReceipt(HostId receiver, const ReceiptFrame& frame) {
-  if (frame.is_released) return EraseCopy(frame.key, receiver, frame.flow_id, frame.checksum);
+  if (frame.is_released) return EraseCopy({frame.key, receiver, frame.flow_id, frame.checksum});
   if (CopySet* set = FindSet(frame.key, receiver)) set->outcome.Merge(frame.outcome);
 }
 
@@ -203,6 +185,9 @@ void CopyStore::SendHeldCopies(HostId receiver) {
     frame.keys.push_back(*key++);
   }
   idle.next_key = frame.keys.back() + 1;
+  // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
+  std::erase_if(frame.keys, is_sending_);
+  if (frame.keys.empty()) return;
   if (services_.options.membership->Contains(receiver)) return transmitter_.Post(receiver, frame);
   // The cluster file may be wrong, so the copies of a removed receiver are not freed at once.
   EraseSets(receiver, frame.keys, services_.now - services_.options.copy_retention);
@@ -223,20 +208,21 @@ bool CopyStore::EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time
          set != nullptr && set->change_time < max_change_time && count < kSliceSize;
          set = FindSet(key, receiver), ++count) {
       const auto [flow_id, checksum] = set->copies.begin()->first;
-      EraseCopy(key, receiver, flow_id, checksum);
+      EraseCopy({key, receiver, flow_id, checksum});
     }
   }
   return count > 0;
 }
 
 bool CopyStore::IsFull() const {
-  return logged_bytes_ >= services_.options.storage_quota_bytes ||
+  return total_size_ >= services_.options.storage_quota_bytes ||
          services_.metrics.held_copies >= kIdleCoflowMultiple * services_.options.max_flow_count;
 }
 
 void CopyStore::Describe(CoflowListing& listing) const {
   if (listing.IsRunningOnly()) return;
   listing.VisitTable(sets_, [&](CoflowKey key, const std::map<HostId, CopySet>& sets) {
+    if (is_sending_(key)) return;  // The sender reports those flows.
     CoflowReport* report = listing.AddReport(key, sets.begin()->second.spec);
     if (report == nullptr) return;
     for (const auto& [receiver, set] : sets) {

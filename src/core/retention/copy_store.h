@@ -1,8 +1,6 @@
-// The second copies that this host holds for receivers: its own flows after their Send has ended,
-// and flows that a receiver has copied here. A copy stays until the receiver releases it.
-//
-// A sender's copy starts in memory, or is the job's file, and is lost at a crash; the receiver then
-// replaces it. So it is written to the log only to free memory, or at a clean stop.
+// The second copies that this host holds for receivers: the flows that it sent, and those that a
+// receiver has copied here. Each is a log record or a blob, and stays until the receiver releases
+// it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -15,7 +13,22 @@
 
 namespace coflow {
 
-Group GetCopyGroup(CoflowKey key, HostId receiver, const Attempt& attempt);
+// NOLINTBEGIN(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
+struct CopyId {
+  CoflowKey key = 0;
+  HostId receiver = 0;
+  FlowId flow_id = 0;
+  uint64_t checksum = 0;
+
+  auto operator<=>(const CopyId&) const = default;
+};
+// NOLINTEND(modernize-use-nullptr)
+
+inline CopyId MakeCopyId(CoflowKey key, HostId receiver, const Attempt& attempt) {
+  return {key, receiver, attempt.flow_id, attempt.checksum};
+}
+
+enum class CopyState : uint8_t { kAbsent, kUnsynced, kSynced };
 
 class CopyStore {
  public:
@@ -24,29 +37,48 @@ class CopyStore {
     std::optional<std::pair<FlowId, uint64_t>> last_copy;
   };
 
-  // `monitor` monitors the receivers of idle copies.
-  CopyStore(NodeServices& services, Transmitter& transmitter, LogWriter& log, PeerMonitor& monitor)
+  // `monitor` monitors the receivers of idle copies. `is_sending` says whether this host still has
+  // Sends of a coflow, of which its receivers may not know yet.
+  CopyStore(NodeServices& services, Transmitter& transmitter, LogWriter& log, PeerMonitor& monitor,
+            std::function<bool(CoflowKey)> is_sending)
       : services_(services),
         transmitter_(transmitter),
         log_(log),
         monitor_(monitor),
+        is_sending_(std::move(is_sending)),
         heartbeat_timer_(services.timers, [this] { SendHeartbeat(); }) {}
 
-  void AddSentCopy(CoflowKey key, const CopyRecord& record, PayloadRef payload);
-  // The copy is in `group`: `payload`, or the blob if that is null.
-  void AddLoggedCopy(CoflowKey key, const CopyRecord& record, Group group, PayloadRef payload);
-  // Writes a payload that is in memory to the log, and returns its replacement.
-  PayloadRef SpillCopy(CoflowKey key, const CopyRecord& record, PayloadRef payload);
-  void SpillAllCopies();
+  // For the replay of the log. A null `payload` is the blob of `group`.
+  void RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload);
+  void FinishReplay();
 
-  [[nodiscard]] PayloadRef FindPayload(CoflowKey key, HostId receiver, const Attempt& attempt);
-  // Advances `position` to the next idle copy for `receiver`, and returns that copy.
-  std::optional<CopyRecord> TakeNextIdleCopy(HostId receiver, Position& position);
-  void EraseCopy(CoflowKey key, HostId receiver, FlowId flow_id, uint64_t checksum);
+  // A group for one new copy, so that two writers of the same attempt never share a blob.
+  Group CreateGroup();
+  // Appends the record of a verified copy: `payload`, or the synced blob of `group` if that is
+  // null.
+  void AddCopy(CoflowKey key, const CopyRecord& record, Group group, PayloadRef payload);
+  // The same as GetState. A response to an earlier heartbeat then no longer erases the copy.
+  CopyState RenewCopy(const CopyId& id);
+  // Starts the heartbeats for a coflow of which this host has copies, which otherwise takes a
+  // second.
+  void MarkIdle(CoflowKey key, HostId receiver);
+  void EraseCopy(const CopyId& id);
   void HandleReceipt(HostId receiver, const ReceiptFrame& frame);
   void HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame);
 
+  [[nodiscard]] CopyState GetState(const CopyId& id);
+  // A blob's payload can hold a descriptor, so it should not be kept.
+  [[nodiscard]] PayloadRef FindPayload(const CopyId& id);
+  // Advances `position` to the next idle copy for `receiver`, and returns that copy.
+  std::optional<CopyRecord> TakeNextIdleCopy(HostId receiver, Position& position);
+  // The first copy that follows `id`.
+  [[nodiscard]] std::optional<CopyId> FindNextCopy(const CopyId& id) const;
+  [[nodiscard]] const absl::btree_set<CopyId>& GetBlobs() const { return blobs_; }
+  // The number of copies of each receiver that has any.
+  [[nodiscard]] const std::map<HostId, uint64_t>& GetCopyCounts() const { return copy_counts_; }
+
   [[nodiscard]] bool IsFull() const;
+  [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
   void Describe(CoflowListing& listing) const;
 
@@ -54,7 +86,8 @@ class CopyStore {
   struct Copy {
     uint64_t size = 0;
     PayloadRef payload;  // Null for a blob.
-    std::optional<uint64_t> group_key;
+    uint64_t group_key = 0;
+    LogSequence sequence = 0;  // Of the record; 0 if it was replayed.
   };
   // The copies of one coflow for one receiver.
   struct CopySet {
@@ -64,18 +97,13 @@ class CopyStore {
     Outcome outcome;                                            // Only for listings.
     absl::btree_map<std::pair<FlowId, uint64_t>, Copy> copies;  // By flow id and checksum.
     uint64_t total_size = 0;
-    Time change_time;  // Of the last new copy.
-    std::pair<FlowId, uint64_t> spill_cursor;
-    Timer timer;
+    Time change_time;  // Of the last new or renewed copy.
+    Timer idle_timer;
   };
 
   [[nodiscard]] CopySet* FindSet(CoflowKey key, HostId receiver);
-  // Returns the copy, and whether it is new.
-  std::pair<Copy&, bool> InsertCopy(CoflowKey key, const CopyRecord& record);
-  void Spill(CoflowKey key, const CopyRecord& record, Copy& copy);
-  // Returns true if the set is done.
-  bool SpillSlice(CoflowKey key, HostId receiver, CopySet& set);
-  void HandleTimeout(CoflowKey key, HostId receiver);
+  [[nodiscard]] const Copy* FindCopy(const CopyId& id);
+  void InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy);
   // Erases a slice of the copies of the sets that are older than `max_change_time`, if there are
   // any.
   bool EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time max_change_time);
@@ -93,8 +121,13 @@ class CopyStore {
   Transmitter& transmitter_;
   LogWriter& log_;
   PeerMonitor& monitor_;
+  std::function<bool(CoflowKey)> is_sending_;
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
-  uint64_t logged_bytes_ = 0;
+  absl::btree_set<CopyId> blobs_;
+  std::map<HostId, uint64_t> copy_counts_;
+  uint64_t total_size_ = 0;
+  uint64_t group_count_ = 0;
+  std::vector<Group> duplicate_groups_;  // Found by the replay.
   std::map<HostId, IdleSets> idle_sets_;
   HostId next_receiver_ = 0;
   Timer heartbeat_timer_;

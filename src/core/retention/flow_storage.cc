@@ -3,7 +3,6 @@
 namespace coflow {
 namespace {
 
-constexpr uint64_t kEarlySyncBytes = 256 << 10;
 // Above this size, a copy into a batch costs more than a record.
 constexpr uint64_t kMaxBatchedFlowBytes = 16 << 10;
 constexpr uint64_t kMaxBatchBytes = 128 << 10;

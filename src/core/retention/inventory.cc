@@ -174,6 +174,7 @@ void Inventory::MarkMoved(CoflowKey key) {
 
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
+  if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
   if (state == HoldingState::kReleased) {
     holding.storage.DropFlows();
     holding.missing_flows = std::vector<FlowId>();

@@ -17,9 +17,12 @@ size_t BoundEntrySize(const Attempt& attempt) {
 
 }  // namespace
 
-Manifest::~Manifest() {
-  if (is_recomputable_) return;
-  for (const ManifestFlow& flow : flows_) holder_monitor_.RemoveHost(flow.holder);
+void Manifest::StopMonitoring() {
+  if (!is_monitoring_) return;
+  for (const ManifestFlow& flow : flows_) {
+    if (IsMonitored(flow)) holder_monitor_.RemoveHost(flow.holder);
+  }
+  is_monitoring_ = false;
 }
 
 void Manifest::Reserve(size_t flow_count) {
@@ -38,7 +41,7 @@ void Manifest::AddFlow(const ManifestFlow& flow) {
   digest_.Add(flow.attempt);
   total_size_ += flow.attempt.size;
   ++state_counts_.at(static_cast<size_t>(flow.state));
-  if (!is_recomputable_) holder_monitor_.AddHost(flow.holder);
+  if (IsMonitored(flow)) holder_monitor_.AddHost(flow.holder);
 }
 
 void Manifest::RemoveFlow(FlowId flow_id) {
@@ -49,7 +52,7 @@ void Manifest::RemoveFlow(FlowId flow_id) {
   digest_.sum -= ComputeFingerprint(flow_id, flow->attempt.checksum);
   total_size_ -= flow->attempt.size;
   --state_counts_.at(static_cast<size_t>(flow->state));
-  if (!is_recomputable_) holder_monitor_.RemoveHost(flow->holder);
+  if (IsMonitored(*flow)) holder_monitor_.RemoveHost(flow->holder);
   if (!positions_.empty()) positions_[flows_.back().attempt.flow_id] = flow - flows_.data();
   positions_.erase(flow_id);
   GetMutableFlow(*flow) = flows_.back();
@@ -70,6 +73,7 @@ const ManifestFlow* Manifest::FindFlow(FlowId flow_id) const {
 void Manifest::SetFlowState(const ManifestFlow& flow, FlowState state) {
   --state_counts_.at(static_cast<size_t>(flow.state));
   ++state_counts_.at(static_cast<size_t>(state));
+  if (state == FlowState::kReleased && IsMonitored(flow)) holder_monitor_.RemoveHost(flow.holder);
   SetState(GetMutableFlow(flow).state, state);
   if (state == FlowState::kReleased) NoteChange(flow);
 }
@@ -81,8 +85,11 @@ void Manifest::SetLocation(const ManifestFlow& flow, FlowLocation location) {
 
 void Manifest::SetHolder(const ManifestFlow& flow, HostId holder) {
   if (holder == flow.holder) return;
-  holder_monitor_.AddHost(holder);
-  holder_monitor_.RemoveHost(std::exchange(GetMutableFlow(flow).holder, holder));
+  if (IsMonitored(flow)) {
+    holder_monitor_.AddHost(holder);
+    holder_monitor_.RemoveHost(flow.holder);
+  }
+  GetMutableFlow(flow).holder = holder;
   NoteChange(flow);
 }
 

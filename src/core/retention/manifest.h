@@ -39,17 +39,21 @@ struct ManifestFlow {
 
 class Manifest {
  public:
-  // `holder_monitor` monitors each flow's holder. It must outlive the manifest. The manifest of a
-  // recomputable coflow is not written, and its holders are only the senders to be told the
-  // outcome.
+  // `holder_monitor` monitors the holder of each unreleased flow. It must outlive the manifest. The
+  // manifest of a recomputable coflow is not written, and its holders are only the senders to be
+  // told the outcome.
   Manifest(FactLog& facts, PeerMonitor& holder_monitor, CoflowKey key, bool is_recomputable)
       : facts_(facts),
         holder_monitor_(holder_monitor),
         key_(key),
-        is_recomputable_(is_recomputable) {}
+        is_recomputable_(is_recomputable),
+        is_monitoring_(!is_recomputable) {}
   Manifest(const Manifest&) = delete;
   Manifest& operator=(const Manifest&) = delete;
-  ~Manifest();
+  ~Manifest() { StopMonitoring(); }
+
+  // The flows no longer need second copies.
+  void StopMonitoring();
 
   void Reserve(size_t flow_count);
   // The flow's id must be new.
@@ -83,6 +87,9 @@ class Manifest {
   ManifestFlow& GetMutableFlow(const ManifestFlow& flow) {
     return flows_.at(&flow - flows_.data());
   }
+  [[nodiscard]] bool IsMonitored(const ManifestFlow& flow) const {
+    return is_monitoring_ && flow.state != FlowState::kReleased;
+  }
   void NoteChange(const ManifestFlow& flow);
   void WritePart(size_t part_index);
 
@@ -90,6 +97,7 @@ class Manifest {
   PeerMonitor& holder_monitor_;
   CoflowKey key_;
   bool is_recomputable_;
+  bool is_monitoring_;
   std::vector<ManifestFlow> flows_;
   // Positions in `flows_`. Empty in a small manifest, which is searched instead.
   absl::flat_hash_map<FlowId, uint32_t> positions_;

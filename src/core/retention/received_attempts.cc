@@ -45,6 +45,7 @@ void ReceivedCoflow::HoldOffer(HostId peer, const OfferFrame& frame) {
   receiver_.waiting_offer_count_ += is_new;
   WaitingOffer& offer = entry->second;
   offer.sender_boot_id = receiver_.peers_.GetBootId(peer);
+  offer.is_copied = frame.is_copied;
   if (!is_new && offer.attempt == frame.attempt) return;
   offer.attempt = frame.attempt;
   const Bytes bytes =
@@ -66,7 +67,8 @@ void ReceivedCoflow::TakeWaitingOffers() {
     --receiver_.waiting_offer_count_;
     receiver_.waiting_bytes_ -= offer.bytes.size();
     if (offer.sender_boot_id != receiver_.peers_.GetBootId(peer)) continue;
-    AcceptOffer(peer, {GetKey(), offer.attempt, offer.bytes.size(), std::nullopt, offer.bytes});
+    AcceptOffer(peer, {GetKey(), offer.attempt, offer.bytes.size(), std::nullopt, offer.is_copied,
+                       offer.bytes});
   }
 }
 
@@ -82,6 +84,8 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
                        flow->state == InboundFlowState::kStored ? AttemptResult::kStored
                                                                 : AttemptResult::kStandby);
   }
+  flow->is_copied = frame.is_copied;
+  if (frame.is_copied && flow->state == InboundFlowState::kStored) ConfirmCopy(peer, attempt);
   if (flow->state == InboundFlowState::kExpected) {
     if (const auto charged = receiver_.inventory_.ChargeBytes(*holding_, attempt.size); !charged) {
       HoldOffer(peer, frame);
@@ -171,13 +175,29 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
                                              listed_count_ - manifest.GetFlows().size())
                         : storage.AddFlow(attempt, flow.sender, std::move(payload)),
                     flow.sender});
-  if (holding_->NeedsCopies() &&
-      (flow.sender == services_.options.host ||
-       (sink && sink->sender_boot_id != receiver_.peers_.GetBootId(flow.sender)))) {
-    receiver_.repairer_.CheckFlow(*holding_, manifest.GetFlows().back());
+  flow.is_copied &= !sink || sink->sender_boot_id == receiver_.peers_.GetBootId(flow.sender);
+  if (holding_->NeedsCopies() && !flow.is_copied) {
+    const Duration delay =
+        receiver_.timing_.GetRetransmissionTimeout() + 4 * receiver_.log_.GetSyncLatency();
+    receiver_.repairer_.RequireCopy(*holding_, manifest.GetFlows().back(), delay);
   }
   manifest.WriteParts(/*includes_last_part=*/false);
   SealIfComplete();
+}
+
+void ReceivedCoflow::ConfirmCopy(HostId peer, const Attempt& attempt) {
+  const auto offer = waiting_offers_.find({attempt.flow_id, peer});
+  if (offer != waiting_offers_.end() && offer->second.attempt == attempt)
+    offer->second.is_copied = true;
+  Flow* flow = FindFlow(attempt.flow_id);
+  if (flow == nullptr || flow->sender != peer || flow->checksum != attempt.checksum) return;
+  flow->is_copied = true;
+  receiver_.repairer_.ConfirmCopy(peer, GetKey(), attempt);
+}
+
+void ReceivedCoflow::RevokeCopies(HostId peer) {
+  for (auto& [key, offer] : waiting_offers_) offer.is_copied &= key.second != peer;
+  for (Flow& flow : flows_) flow.is_copied &= flow.sender != peer;
 }
 
 void ReceivedCoflow::HandleData(HostId peer, const DataFrame& frame) {

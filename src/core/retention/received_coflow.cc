@@ -124,7 +124,7 @@ void ReceivedCoflow::AddListedFlow(const ListedFlow& listed) {
   SetState(flow.state, InboundFlowState::kStored);
   flow.sender = restored->holder;
   flow.checksum = restored->attempt.checksum;
-  receiver_.repairer_.CheckFlow(*holding_, *restored);
+  receiver_.repairer_.RequireCopy(*holding_, *restored, 0s);
 }
 
 void ReceivedCoflow::Refuse(const Error& cause) {
@@ -194,6 +194,7 @@ void ReceivedCoflow::HandleChange() {
     SetTimeout(relay_time_, services_.now);
   }
   SealIfComplete();
+  if (state_ == ReceiveState::kRepairing) AdvanceSync();
   UpdateDemand();
 }
 
@@ -206,21 +207,37 @@ void ReceivedCoflow::SealIfComplete() {
   if (!receiver_.inventory_.SealHolding(*holding_))
     return timer_.SetIfEarlier(services_.now + kSliceInterval);
   SetState(state_, ReceiveState::kSyncing);
-  const auto report = [&receiver = receiver_, key = GetKey(), flow_count = listed_count_] {
+  AdvanceSync();
+}
+
+std::function<void()> ReceivedCoflow::MakeSyncCallback(ReceiveState state) {
+  return [&receiver = receiver_, key = GetKey(), flow_count = listed_count_, from = state_, state] {
     ReceivedCoflow* coflow = receiver.FindCoflow(key);
-    if (coflow == nullptr || coflow->state_ != ReceiveState::kSyncing ||
-        coflow->listed_count_ != flow_count)
-      return;
-    SetState(coflow->state_, ReceiveState::kSynced);
-    coflow->view_->host_state.synced_flow_count = flow_count;
-    coflow->view_->ReportLazily();
+    if (coflow == nullptr || coflow->state_ != from || coflow->listed_count_ != flow_count) return;
+    SetState(coflow->state_, state);
+    coflow->AdvanceSync();
   };
-  if (view_->spec.recomputable) return report();
-  LogWriter& log = receiver_.log_;
-  // A lead on this host commits its decision after the manifest, and so commits both at once.
-  if (view_->spec.lead == services_.options.host) return log.WaitUntilDurable(0s, report);
-  receiver_.facts_.WaitUntilCommitted(log.ChooseSyncDelay(view_->spec, view_->GetDeadline()),
-                                      report);
+}
+
+void ReceivedCoflow::AdvanceSync() {
+  const CoflowSpec& spec = view_->spec;
+  if (state_ == ReceiveState::kSyncing) {
+    LogWriter& log = receiver_.log_;
+    std::function<void()> on_synced = MakeSyncCallback(ReceiveState::kChecking);
+    if (spec.recomputable) return on_synced();
+    // A lead on this host commits its decision after the manifest, and so commits both at once.
+    if (spec.lead == services_.options.host) return log.WaitUntilDurable(0s, std::move(on_synced));
+    receiver_.facts_.WaitUntilCommitted(log.ChooseSyncDelay(spec, view_->GetDeadline()),
+                                        std::move(on_synced));
+  } else if (state_ == ReceiveState::kChecking) {
+    receiver_.scrubber_.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
+  } else if (holding_->manifest->CountFlows(FlowState::kMissing) +
+                 holding_->manifest->CountFlows(FlowState::kLost) ==
+             0) {
+    SetState(state_, ReceiveState::kSynced);
+    view_->host_state.synced_flow_count = listed_count_;
+    view_->ReportLazily();
+  }
 }
 
 void ReceivedCoflow::HandleTimeout() {

@@ -19,9 +19,11 @@ enum class ReceiveState : uint8_t {
   kAnonymous,     // Offers have named the key, and the spec is unknown.
   kAwaitingList,  // Offers wait until the lead's flow list is complete.
   kReceiving,
-  kSyncing,  // The manifest is sealed. The flows are being synced, and the manifest committed.
-  kSynced,   // The lead has been told.
-  kClosing,  // The outcome is known, and the senders are being told.
+  kSyncing,    // The manifest is sealed. The flows are being synced, and the manifest committed.
+  kChecking,   // The blobs are checked, because one could have been deleted since it was written.
+  kRepairing,  // Missing flows are fetched from their holders.
+  kSynced,     // The lead has been told.
+  kClosing,    // The outcome is known, and the senders are being told.
   kClosed,
 };
 
@@ -49,6 +51,9 @@ class ReceivedCoflow final : public InboundGroup {
   void HandleOffer(HostId peer, const OfferFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, FlowId flow_id);
+  void ConfirmCopy(HostId peer, const Attempt& attempt);
+  // `peer` has lost a copy, so its confirmations no longer count.
+  void RevokeCopies(HostId peer);
   void HandleProposal(Proposal proposal);
   // Call after any change of the view or the holding.
   void HandleChange();
@@ -77,6 +82,7 @@ class ReceivedCoflow final : public InboundGroup {
     HostId sender = kUnknownHost;  // As listed, until an Offer arrives.
     InboundFlowState state = InboundFlowState::kExpected;
     bool needs_ack = false;  // The sender repeats its Offer unless a frame comes soon.
+    bool is_copied = false;  // The sender has confirmed its copy.
     uint64_t checksum = 0;
     std::unique_ptr<Sink> sink;
   };
@@ -84,6 +90,7 @@ class ReceivedCoflow final : public InboundGroup {
   struct WaitingOffer {
     Attempt attempt;
     BootId sender_boot_id = 0;
+    bool is_copied = false;
     std::vector<std::byte> bytes;  // The first ones.
   };
   using OfferKey = std::pair<FlowId, HostId>;
@@ -110,6 +117,9 @@ class ReceivedCoflow final : public InboundGroup {
   [[nodiscard]] bool HasSender(const Flow& flow) const;
   void StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes, PayloadRef payload);
   void SealIfComplete();
+  // Returns a callback that enters `state`, unless the list has grown or the coflow has ended.
+  std::function<void()> MakeSyncCallback(ReceiveState state);
+  void AdvanceSync();
 
   // Frames to senders; see received_notices.cc.
   void SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum, AttemptResult result,

@@ -159,9 +159,11 @@ void ReceivedCoflow::CloseSlice() {
     }
     if (flow.state == InboundFlowState::kExpected) {
       missing_flows_.push_back(flow.id);
-    } else if (flow.sender == services_.options.host) {
-      if (const ManifestFlow* stored = holding_->manifest->FindFlow(flow.id))
-        HoldOffer(flow.sender, {.attempt = stored->attempt});
+    } else if (const ManifestFlow* stored = flow.is_copied || spec.recomputable
+                                                ? nullptr
+                                                : holding_->manifest->FindFlow(flow.id);
+               stored != nullptr && stored->holder != flow.sender) {
+      HoldOffer(flow.sender, {.attempt = stored->attempt});
     } else if (flow.needs_ack && holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {
       receiver_.receipts_.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
     }

@@ -6,7 +6,8 @@ namespace coflow {
 
 Receiver::Receiver(Ports& ports, LogWriter& log, FactLog& facts, const Timing& timing,
                    StatusAnnouncer& announcer, Follower& follower, SinkPool& sinks,
-                   Inventory& inventory, ReceiptSender& receipts, Repairer& repairer)
+                   Inventory& inventory, ReceiptSender& receipts, Repairer& repairer,
+                   Scrubber& scrubber)
     : services_(ports.GetServices()),
       transmitter_(ports.GetTransmitter()),
       peers_(ports.GetPeers()),
@@ -19,7 +20,8 @@ Receiver::Receiver(Ports& ports, LogWriter& log, FactLog& facts, const Timing& t
       sinks_(sinks),
       inventory_(inventory),
       receipts_(receipts),
-      repairer_(repairer) {}
+      repairer_(repairer),
+      scrubber_(scrubber) {}
 
 ReceivedCoflow* Receiver::FindCoflow(CoflowKey key) {
   const auto found = coflows_.find(key);
@@ -116,6 +118,14 @@ bool Receiver::HandleData(HostId peer, const DataFrame& frame) {
 
 void Receiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {
   if (ReceivedCoflow* coflow = FindCoflow(frame.key)) coflow->HandleWithdraw(peer, frame.flow_id);
+}
+
+void Receiver::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
+  if (ReceivedCoflow* coflow = FindCoflow(key)) coflow->ConfirmCopy(peer, attempt);
+}
+
+void Receiver::RevokeCopies(HostId peer) {
+  for (auto& [key, coflow] : coflows_) coflow.RevokeCopies(peer);
 }
 
 void Receiver::HandleChange(CoflowKey key) {

@@ -5,6 +5,7 @@
 #include "core/retention/receipt_sender.h"
 #include "core/retention/received_coflow.h"
 #include "core/retention/repairer.h"
+#include "core/retention/scrubber.h"
 #include "core/status/status_announcer.h"
 
 namespace coflow {
@@ -13,13 +14,15 @@ class Receiver {
  public:
   Receiver(Ports& ports, LogWriter& log, FactLog& facts, const Timing& timing,
            StatusAnnouncer& announcer, Follower& follower, SinkPool& sinks, Inventory& inventory,
-           ReceiptSender& receipts, Repairer& repairer);
+           ReceiptSender& receipts, Repairer& repairer, Scrubber& scrubber);
 
   void HandleList(HostId peer, const FlowListFrame& frame);
   void HandleOffer(HostId peer, const OfferFrame& frame);
   // Returns false if the key is not that of a running coflow.
   bool HandleData(HostId peer, const DataFrame& frame);
   void HandleWithdraw(HostId peer, const WithdrawFrame& frame);
+  void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
+  void RevokeCopies(HostId peer);
   // Call after any change of the coflow's view or holding.
   void HandleChange(CoflowKey key);
   // Call once the inventory is recovered.
@@ -67,6 +70,7 @@ class Receiver {
   Inventory& inventory_;
   ReceiptSender& receipts_;
   Repairer& repairer_;
+  Scrubber& scrubber_;
   bool is_draining_ = false;
   size_t flow_count_ = 0;
   absl::btree_map<uint32_t, Usage> usage_;  // By owner_uid.

@@ -7,22 +7,27 @@ namespace {
 
 // For each holder. Copies that a deadline waits for may exceed the limit for repairs.
 constexpr size_t kMaxRepairTaskCount = 64;
-constexpr size_t kMaxLocalCopyTaskCount = 512;
+constexpr size_t kMaxFirstCopyTaskCount = 512;
 // Between the rounds in which every host refuses a copy.
 constexpr Duration kRefusalBackoff = 100ms;
+// After the bytes have failed their checksum. The scrubber finds out whether they are damaged here.
+constexpr Duration kCorruptionBackoff = 5s;
 constexpr uint32_t kMaxAlternativeHolderCount = 4;
 
 }  // namespace
 
 Repairer::Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                   const WitnessGroup& witnesses, Inventory& inventory, CopySender& copy_sender)
+                   const WitnessGroup& witnesses, const PeerMonitor& holder_monitor,
+                   Inventory& inventory, CopySender& copy_sender)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
       witnesses_(witnesses),
+      holder_monitor_(holder_monitor),
       inventory_(inventory),
       copy_sender_(copy_sender),
-      timer_(services.timers, [this] { AdvanceWork(); }) {}
+      timer_(services.timers, [this] { AdvanceWork(); }),
+      awaited_copy_timer_(services.timers, [this] { RequestOverdueCopies(); }) {}
 
 void Repairer::Start() {
   is_started_ = true;
@@ -58,7 +63,7 @@ void Repairer::AdvanceWork() {
     const HostId holder = *ready_holders_.begin();
     HolderQueue& queue = queues_[holder];
     if (queue.flows.empty() || queue.task_count >= (uncopied_flows_.contains(queue.flows.front().id)
-                                                        ? kMaxLocalCopyTaskCount
+                                                        ? kMaxFirstCopyTaskCount
                                                         : kMaxRepairTaskCount)) {
       ready_holders_.erase(holder);
       if (queue.task_count == 0) queues_.erase(holder);
@@ -98,14 +103,43 @@ void Repairer::SweepSlice() {
   sweep_ = {};
 }
 
-void Repairer::CopyLocalFlow(Holding& holding, const ManifestFlow& flow) {
-  uncopied_flows_.emplace(holding.key, flow.attempt.flow_id);
-  AssignHolder(holding, flow, 0);
+void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay) {
+  const Id id{holding.key, flow.attempt.flow_id};
+  uncopied_flows_.insert(id);
+  if (flow.holder == services_.options.host) return AssignHolder(holding, flow, 0);
+  if (delay == 0s) return EnqueueFlow(flow.holder, {id});
+  awaited_copies_.emplace_back(services_.now + delay, id);
+  awaited_copy_timer_.SetIfEarlier(awaited_copies_.front().first);
 }
 
-void Repairer::CheckFlow(Holding& holding, const ManifestFlow& flow) {
-  if (flow.holder == services_.options.host) return CopyLocalFlow(holding, flow);
-  EnqueueFlow(flow.holder, {{holding.key, flow.attempt.flow_id}});
+void Repairer::RequestOverdueCopies() {
+  for (size_t count = 0; !awaited_copies_.empty(); awaited_copies_.pop_front(), ++count) {
+    const auto [time, id] = awaited_copies_.front();
+    if (count == kSliceSize) return awaited_copy_timer_.Set(services_.now + kSliceInterval);
+    if (!uncopied_flows_.contains(id)) continue;
+    if (time > services_.now) return awaited_copy_timer_.Set(time);
+    if (const ManifestFlow* flow = FindFlow(id).second) EnqueueFlow(flow->holder, {id});
+  }
+}
+
+void Repairer::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
+  const Id id{key, attempt.flow_id};
+  if (!uncopied_flows_.contains(id)) return;
+  const ManifestFlow* flow = FindFlow(id).second;
+  if (flow == nullptr || flow->holder != peer || flow->attempt != attempt) return;
+  uncopied_flows_.erase(id);
+  FinishTask(key, attempt.flow_id);
+  if (!HasUncopiedFlows(key)) inventory_.NoteChange(key);
+}
+
+void Repairer::RecoverFlow(CoflowKey key, FlowId flow_id) {
+  const auto [holding, flow] = FindFlow({key, flow_id});
+  if (flow == nullptr || flow->holder == services_.options.host) return;
+  services_.environment.LogWarning(fmt::format(
+      "stored flow {} of coflow {} is missing or damaged; requesting the copy on host {}", flow_id,
+      holding->spec.id, flow->holder));
+  holding->manifest->SetFlowState(*flow, FlowState::kMissing);
+  EnqueueFlow(flow->holder, {{key, flow_id}});
 }
 
 bool Repairer::HasUncopiedFlows(CoflowKey key) const {
@@ -132,7 +166,8 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
   }
   holding.manifest->SetHolder(flow, hosts.empty() ? services_.options.host : hosts.front());
   holding.manifest->WriteParts(/*includes_last_part=*/false);
-  if (!hosts.empty()) return EnqueueFlow(hosts.front(), {id, refusal_count});
+  if (!hosts.empty())
+    return EnqueueFlow(hosts.front(), {id, refusal_count, /*is_new_holder=*/true});
   // A cluster of one host keeps one copy.
   if (uncopied_flows_.erase(id) > 0) inventory_.NoteChange(id.first);
 }
@@ -146,21 +181,26 @@ void Repairer::EnqueueFlow(HostId holder, QueuedFlow flow) {
 
 void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   const auto [holding, flow] = FindFlow(queued.id);
-  if (flow == nullptr || flow->holder != holder) return;
+  if (flow == nullptr ||
+      !(queued.is_search ? NeedsSearch(queued.id.first, *flow) : flow->holder == holder))
+    return;
   FinishTask(queued.id.first, queued.id.second);
   Task& task = tasks_.try_emplace(queued.id, *this, queued.id).first->second;
   task.holder = holder;
   task.refusal_count = queued.refusal_count;
   ++queues_[holder].task_count;
   if (flow->state != FlowState::kStored) {
-    holding->manifest->SetFlowState(*flow, FlowState::kMissing);
+    if (!queued.is_search) holding->manifest->SetFlowState(*flow, FlowState::kMissing);
     return task.retry.Start(holder, 0s, Urgency::kBackground);
   }
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
   offer.has_alternative = task.refusal_count < kMaxAlternativeHolderCount;
+  // A holder that may have the copy is awaited for host_loss_timeout, unless a deadline is running.
+  const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
   PayloadSlicer slicer(1);
-  copy_sender_.StartCopy(holder, holding->key, offer, holding->storage.GetPayload(*flow, slicer));
+  copy_sender_.StartCopy(holder, holding->key, offer, holding->storage.GetPayload(*flow, slicer),
+                         can_replace ? IfUnreachable::kRefuse : IfUnreachable::kWait);
 }
 
 void Repairer::HandleTimeout(Id id) {
@@ -179,7 +219,9 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
   Task& task = found->second;
   const auto [holding, flow] = FindFlow(id);
   if (frame.result == CopyResult::kAbsent) {
-    if (flow == nullptr || flow->state != FlowState::kMissing) return;
+    if (flow == nullptr || flow->state == FlowState::kStored) return;
+    if (flow->holder != peer || flow->state == FlowState::kLost)
+      return FinishTask(id.first, id.second);
     holding->manifest->SetFlowState(*flow, FlowState::kLost);
     // A sender rightly drops its copy of a coflow that missed while this host was down.
     if (holding->outcome.IsSuccess()) {
@@ -193,8 +235,10 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
     return task.retry.Start(
         peer, task.refusal_count < 2 * kMaxAlternativeHolderCount ? 0s : kRefusalBackoff,
         Urgency::kBackground);
-  } else if (frame.result == CopyResult::kStored && uncopied_flows_.erase(id) > 0) {
-    inventory_.NoteChange(id.first);
+  } else if (frame.result == CopyResult::kCorrupt) {
+    return task.retry.Start(peer, kCorruptionBackoff, Urgency::kBackground);
+  } else {
+    ConfirmCopy(peer, frame.key, frame.attempt);
   }
   FinishTask(id.first, id.second);
 }
@@ -228,20 +272,32 @@ void Repairer::RequestLostFlows(HostId peer, const Holding& holding) {
   }
   const std::vector<ManifestFlow>& flows = manifest.GetFlows();
   const size_t first_index = services_.random() % flows.size();
-  size_t request_count = 0;
-  for (size_t count = 0;
-       count < std::min(flows.size(), kSliceSize) && request_count < kMaxFlowsPerFrame; ++count) {
+  for (size_t count = 0; count < std::min(flows.size(), 4 * kSliceSize); ++count) {
     const ManifestFlow& flow = flows[(first_index + count) % flows.size()];
-    if (flow.state == FlowState::kLost ||
-        (flow.state == FlowState::kMissing && peers_.IsUnreachable(flow.holder))) {
-      transmitter_.Post(peer, CopyRequestFrame{holding.spec, flow.attempt});
-      ++request_count;
-    }
+    const auto queue = queues_.find(peer);
+    if (queue != queues_.end() && queue->second.flows.size() >= 4 * kSliceSize) return;
+    const bool is_candidate = flow.state == FlowState::kLost || flow.holder == peer ||
+                              holder_monitor_.IsOverdue(flow.holder);
+    if (is_candidate && NeedsSearch(holding.key, flow))
+      EnqueueFlow(peer, {.id = {holding.key, flow.attempt.flow_id}, .is_search = true});
   }
 }
 
-size_t Repairer::CountPendingFlows() const {
-  size_t count = tasks_.size();
+bool Repairer::NeedsSearch(CoflowKey key, const ManifestFlow& flow) const {
+  if (flow.state != FlowState::kMissing && flow.state != FlowState::kLost) return false;
+  const auto task = tasks_.find({key, flow.attempt.flow_id});
+  return task == tasks_.end() || peers_.IsUnreachable(task->second.holder);
+}
+
+size_t Repairer::CountUnrepairedFlows() const {
+  size_t count = tasks_.size() + (is_started_ ? 0 : inventory_.GetUnreleasedCount());
+  for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
+    const auto holder = static_cast<HostId>(index);
+    if (holder_monitor_.IsOverdue(holder) || sweep_.is_holder_lost.contains(holder) ||
+        next_sweep_.is_holder_lost.contains(holder)) {
+      count += holder_monitor_.GetReferenceCount(holder);
+    }
+  }
   for (const auto& [holder, queue] : queues_) count += queue.flows.size();
   return count;
 }

@@ -1,9 +1,12 @@
 // Keeps two copies of every flow that this host has stored: its own, and one at the flow's holder.
 //
-// Nothing is checked while no host fails. When a holder restarts, or this host does, each flow that
-// they share is offered to the holder, which takes it if it lacks it, or is requested from the
-// holder if this host lacks it. A holder that is silent for host_loss_timeout is replaced. A flow
-// that this host sent to itself has no holder at first, and gets one in the same way.
+// The holder is normally the flow's sender, which confirms its copy before the manifest is sealed.
+// If it does not, or if this host is the sender, the flow is offered to a host that takes it.
+//
+// Afterwards nothing is checked while no host fails. When a holder restarts or reports a damaged
+// copy, or this host restarts, each flow that they share is offered to the holder, which takes it
+// if it lacks it, or is requested from the holder if this host lacks it. A holder that is silent
+// for host_loss_timeout is replaced.
 #pragma once
 
 #include "core/retention/copy_sender.h"
@@ -14,7 +17,8 @@ namespace coflow {
 class Repairer {
  public:
   Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers,
-           const WitnessGroup& witnesses, Inventory& inventory, CopySender& copy_sender);
+           const WitnessGroup& witnesses, const PeerMonitor& holder_monitor, Inventory& inventory,
+           CopySender& copy_sender);
 
   // Call once the inventory is recovered.
   void Start();
@@ -23,12 +27,16 @@ class Repairer {
   void CheckHolder(HostId holder);
   void ReplaceHolder(HostId holder);
 
-  // Gives a flow of a running coflow its first holder, with the coflow's deadline.
-  void CopyLocalFlow(Holding& holding, const ManifestFlow& flow);
-  // The same, or a check of its holder, for a flow that an earlier incarnation stored.
-  void CheckFlow(Holding& holding, const ManifestFlow& flow);
+  // The flow of a running coflow has no confirmed second copy. Its holder is asked for one after
+  // `delay`, with the coflow's deadline, unless it has confirmed one by then.
+  void RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay);
+  // `peer` has synced a copy of the attempt.
+  void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
+  // Marks a stored flow whose bytes are damaged as missing, and requests it from its holder.
+  void RecoverFlow(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
-  // `peer` has copies of the coflow, which may include flows whose holder has lost them.
+  // `peer` has copies of the coflow, which may include flows whose holder is silent or has lost
+  // them.
   void RequestLostFlows(HostId peer, const Holding& holding);
 
   // Of a copy that this host sent or requested as the flow's receiver.
@@ -37,13 +45,16 @@ class Repairer {
   // Call after any change of the holding.
   void HandleChange(const Holding& holding);
 
-  [[nodiscard]] size_t CountPendingFlows() const;
+  // The flows that are not known to have two copies. A flow can be counted twice.
+  [[nodiscard]] size_t CountUnrepairedFlows() const;
 
  private:
   using Id = std::pair<CoflowKey, FlowId>;
   struct QueuedFlow {
     Id id;
     uint32_t refusal_count = 0;
+    bool is_new_holder = false;
+    bool is_search = false;  // The flow is requested from a host that need not be its holder.
   };
   struct HolderQueue {
     std::deque<QueuedFlow> flows;
@@ -66,7 +77,10 @@ class Repairer {
   };
 
   [[nodiscard]] std::pair<Holding*, const ManifestFlow*> FindFlow(Id id) const;
+  // Whether this host lacks the flow, and no responding host is being asked for it.
+  [[nodiscard]] bool NeedsSearch(CoflowKey key, const ManifestFlow& flow) const;
   void AdvanceWork();
+  void RequestOverdueCopies();
   void SweepSlice();
   void AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count);
   void EnqueueFlow(HostId holder, QueuedFlow flow);
@@ -77,6 +91,7 @@ class Repairer {
   Transmitter& transmitter_;
   Peers& peers_;
   const WitnessGroup& witnesses_;
+  const PeerMonitor& holder_monitor_;
   Inventory& inventory_;
   CopySender& copy_sender_;
   bool is_started_ = false;
@@ -85,8 +100,10 @@ class Repairer {
   std::map<HostId, HolderQueue> queues_;
   absl::btree_set<HostId> ready_holders_;  // Their queues may be able to start a task.
   std::map<Id, Task> tasks_;
-  absl::btree_set<Id> uncopied_flows_;  // Those of CopyLocalFlow.
+  absl::btree_set<Id> uncopied_flows_;              // Those of RequireCopy.
+  std::deque<std::pair<Time, Id>> awaited_copies_;  // Until their holders are asked.
   Timer timer_;
+  Timer awaited_copy_timer_;
 };
 
 }  // namespace coflow

@@ -39,7 +39,7 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   const NodeOptions& options = services_.options;
   const uint64_t pinned_bytes =
       services_.metrics.copy_memory_bytes + log_.GetStore().GetUnsyncedBytes();
-  if (flow_count_ >= options.max_flow_count || copies_.IsFull() ||
+  if (flow_count_ >= options.max_flow_count || (copies_.IsFull() && !request.spec.recomputable) ||
       (found == coflows_.end() && coflows_.size() >= options.max_coflow_count) ||
       pinned_bytes > kRefusalQuotaMultiple * options.memory_quota_bytes) {
     return MakeError(
@@ -117,15 +117,28 @@ void Sender::HandlePortEvents() {
   }
 }
 
-PayloadRef Sender::FindPayload(CoflowKey key, HostId receiver, const Attempt& attempt) {
-  const auto found = coflows_.find(key);
-  const SentFlow* flow =
-      found == coflows_.end() ? nullptr : found->second.FindFlow(receiver, attempt.flow_id);
-  return flow != nullptr && flow->GetAttempt() == attempt ? flow->GetPayload() : nullptr;
+SentFlow* Sender::FindFlow(const CopyId& id) {
+  const auto found = coflows_.find(id.key);
+  SentFlow* flow =
+      found == coflows_.end() ? nullptr : found->second.FindFlow(id.receiver, id.flow_id);
+  return flow != nullptr && flow->checksum == id.checksum ? flow : nullptr;
 }
 
-void Sender::SpillAllFlows() {
-  for (auto& [key, coflow] : coflows_) coflow.SpillAllFlows();
+bool Sender::FinishCopy(const CopyId& id) {
+  SentFlow* flow = FindFlow(id);
+  if (flow == nullptr) return false;
+  flow->coflow.ExtendCopy(*flow, flow->GetSize());
+  return flow->is_copy_pending;
+}
+
+void Sender::HandleCopyEnd(const CopyId& id) {
+  if (SentFlow* flow = FindFlow(id)) flow->coflow.HandleCopyEnd(*flow);
+}
+
+size_t Sender::CountCoflows() const {
+  return copies_.GetCoflowCount() + std::ranges::count_if(coflows_, [&](const auto& entry) {
+           return !copies_.HasCoflow(entry.first);
+         });
 }
 
 void Sender::Describe(CoflowListing& listing) const {

@@ -1,12 +1,12 @@
-// The flows that this host's jobs send, from Send until their result. A flow whose receiver may
-// still need it then moves to the copy store.
+// The flows that this host's jobs send, from Send until their result. Meanwhile each is copied
+// to the copy store, as its second copy.
 //
 // A receiver sends each Receipt once, so the sender repeats its Offer when one is overdue.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "core/retention/copy_store.h"
+#include "core/retention/copy_writer.h"
 #include "core/retention/sent_coflow.h"
 #include "core/status/lead.h"
 
@@ -14,7 +14,7 @@ namespace coflow {
 
 class Sender {
  public:
-  Sender(Ports& ports, const LogWriter& log, const Timing& timing, Follower& follower, Lead& lead,
+  Sender(Ports& ports, LogWriter& log, const Timing& timing, Follower& follower, Lead& lead,
          CopyStore& copies)
       : services_(ports.GetServices()),
         ports_(ports),
@@ -22,7 +22,8 @@ class Sender {
         timing_(timing),
         follower_(follower),
         lead_(lead),
-        copies_(copies) {}
+        copies_(copies),
+        copy_writer_(services_, log, copies, [this](const CopyId& id) { HandleCopyEnd(id); }) {}
 
   Result<> HandleSend(RequestHandle handle, CoflowKey key, const SendRequest& request);
   // Returns false if this host does not send the flow.
@@ -34,11 +35,15 @@ class Sender {
   // Call after each Poll of the egress port.
   void HandlePortEvents();
 
-  [[nodiscard]] PayloadRef FindPayload(CoflowKey key, HostId receiver, const Attempt& attempt);
-  // Writes the flows that are in memory to the log, since their receivers may have stored them.
-  void SpillAllFlows();
+  // Call before each Poll of the ports.
+  void WriteCopies() { copy_writer_.Poll(); }
+  // The receiver has the whole flow. Returns false unless a Send is going to produce its copy.
+  bool FinishCopy(const CopyId& id);
+
+  [[nodiscard]] bool HasCoflow(CoflowKey key) const { return coflows_.contains(key); }
   void Describe(CoflowListing& listing) const;
-  [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
+  // Includes the coflows of which only copies remain.
+  [[nodiscard]] size_t CountCoflows() const;
 
  private:
   friend class SentCoflow;
@@ -48,6 +53,8 @@ class Sender {
   template <typename Action>
   void UpdateCoflow(CoflowKey key, Action action);
   void HandleTimeout(CoflowKey key);
+  SentFlow* FindFlow(const CopyId& id);
+  void HandleCopyEnd(const CopyId& id);
   void RememberOutcome(CoflowKey key, const Outcome& outcome);
 
   NodeServices& services_;
@@ -57,6 +64,7 @@ class Sender {
   Follower& follower_;
   Lead& lead_;
   CopyStore& copies_;
+  CopyWriter copy_writer_;
   OutboundEvents events_;
   std::map<CoflowKey, SentCoflow> coflows_;
   size_t flow_count_ = 0;

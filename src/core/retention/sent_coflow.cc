@@ -9,7 +9,7 @@ namespace {
 
 // Spreads the Offers of all the senders of a coflow whose result is overdue.
 constexpr Duration kPollJitter = 40ms;
-// Above this multiple of the memory quota, a flow is written to the log before it is sent.
+// Above this multiple of the memory quota, a flow is copied at once, and sent from its copy.
 constexpr uint64_t kSpillQuotaMultiple = 8;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
@@ -32,6 +32,10 @@ Result<> SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) 
   handles.push_back(handle);
   coflow.progress_time_ = coflow.services_.now;
   return {};
+}
+
+CopyId SentFlow::GetCopyId() const {
+  return {coflow.GetKey(), GetReceiver(), GetFlowId(), checksum};
 }
 
 Error SentFlow::MakeFlowError(ErrorCode code, std::string_view cause) const {
@@ -81,13 +85,51 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   total_size_ += flow.GetSize();
   progress_time_ = services_.now;
   if (flow.is_in_memory) services_.metrics.copy_memory_bytes += flow.GetSize();
+  flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
+  // The second copy of a flow within this host is on another one, to which the receiver sends it.
+  flow.is_copy_pending =
+      !spec.recomputable && request.receiver != services_.options.host && !flow.is_copy_shared;
   UpdateDemand();
   if (IsOver()) return CheckFlow(flow);
-  if (services_.metrics.copy_memory_bytes >
-      kSpillQuotaMultiple * services_.options.memory_quota_bytes) {
-    SpillFlow(flow);
+  const InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
+  if (flow.is_in_memory && IsShortOfMemory()) {
+    ExtendCopy(flow, flow.GetSize());
+  } else if (!IsBulk(spec) || grant.size == flow.GetSize()) {
+    ExtendCopy(flow, grant.size);
   }
-  flow.Announce(ComputeUnscheduledGrant(sender_.ports_, *this, flow));
+  flow.Announce(grant);
+}
+
+bool SentCoflow::IsShortOfMemory() const {
+  return services_.metrics.copy_memory_bytes >
+         kSpillQuotaMultiple * services_.options.memory_quota_bytes;
+}
+
+bool SentCoflow::IsCopied(const SentFlow& flow) const {
+  return sender_.copies_.GetState(flow.GetCopyId()) == CopyState::kSynced;
+}
+
+void SentCoflow::ExtendCopy(SentFlow& flow, uint64_t granted_size) {
+  if (!flow.is_copy_pending || sender_.log_.GetStore().GetWriteError() ||
+      sender_.copies_.GetState(flow.GetCopyId()) != CopyState::kAbsent) {
+    return;
+  }
+  sender_.copy_writer_.ExtendCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
+                                  flow.GetPayload(), granted_size, deadline_);
+}
+
+// If the copy has failed, the receiver makes one from the bytes that it has verified.
+void SentCoflow::HandleCopyEnd(SentFlow& flow) {
+  flow.is_copy_pending = false;
+  if (!IsCopied(flow)) return;
+  if (flow.is_in_memory && IsShortOfMemory()) {
+    flow.is_in_memory = false;
+    services_.metrics.copy_memory_bytes -= flow.GetSize();
+    flow.SetPayload(sender_.copies_.FindPayload(flow.GetCopyId()));
+  }
+  if (flow.state == SendState::kQueued) return;
+  sender_.ports_.GetTransmitter().Post(flow.GetReceiver(),
+                                       CopyResultFrame{GetKey(), flow.GetAttempt()}, kPacedDelay);
 }
 
 void SentCoflow::UpdateDemand() {
@@ -183,7 +225,7 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
 
 Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t granted_size) {
   auto& flow = static_cast<SentFlow&>(transfer);
-  OfferFrame frame{GetKey(), flow.GetAttempt(), granted_size};
+  OfferFrame frame{GetKey(), flow.GetAttempt(), granted_size, std::nullopt, IsCopied(flow)};
   if (flow.state == SendState::kQueued) {
     SetState(flow.state, SendState::kOffered);
     const HostId receiver = flow.GetReceiver();
@@ -203,7 +245,9 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
 // An acknowledged flow is offered without payload, because this host may have missed a demotion.
 void SentCoflow::OfferAgainSoon(SentFlow& flow) {
   if (flow.state == SendState::kQueued) SetState(flow.state, SendState::kOffered);
-  flow.receiver_boot_id = sender_.ports_.GetPeers().GetBootId(flow.GetReceiver());
+  const BootId boot_id = sender_.ports_.GetPeers().GetBootId(flow.GetReceiver());
+  flow.is_copy_shared |= flow.receiver_boot_id != 0 && flow.receiver_boot_id != boot_id;
+  flow.receiver_boot_id = boot_id;
   flow.retry.AwaitAnswer(flow.GetReceiver(), services_.AddJitter(IsOver() ? kPollJitter : 4ms),
                          GetUrgency(spec, deadline_));
 }
@@ -223,8 +267,9 @@ void SentCoflow::RepeatOffer(SentFlow& flow) {
       std::min(deadline_, latest_deadline_ - Scale(spec.timeout, kClockRateTolerance));
   if (flow.state == SendState::kAcknowledged || services_.now > payload_expiry || IsOver() ||
       (services_.now > earliest_deadline && !spec.finish_late)) {
-    return transmitter.SendWithPayload(receiver, kControlQueue,
-                                       OfferFrame{GetKey(), flow.GetAttempt(), 0, spec}, {});
+    return transmitter.SendWithPayload(
+        receiver, kControlQueue, OfferFrame{GetKey(), flow.GetAttempt(), 0, spec, IsCopied(flow)},
+        {});
   }
   // Only a large Offer can exceed the path's MTU. A full port drops Offers too, and the probes of
   // all their senders would keep it full, so they wait for more losses than a burst causes.
@@ -272,7 +317,9 @@ void SentCoflow::HandleGrant(SentFlow& flow, const GrantFrame& frame) {
   // A grant can be addressed to an earlier incarnation of this host. The receiver then asks for the
   // Offer when the bytes arrive.
   Acknowledge(flow);
-  if (!IsOver()) flow.HandleGrant(frame);
+  if (IsOver()) return;
+  flow.HandleGrant(frame);
+  ExtendCopy(flow, frame.range.end);
 }
 
 void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
@@ -282,7 +329,9 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
   progress_time_ = services_.now;
   if (outcome_.IsFailure(spec)) return CheckFlow(flow);
   const auto fail = [&](ErrorCode code, std::string_view cause) {
-    RemoveFlow(flow, flow.MakeFlowError(code, cause), /*keeps_copy=*/false);
+    // A receiver without a store answers no heartbeat, so it would never free the copy.
+    RemoveFlow(flow, flow.MakeFlowError(code, cause),
+               /*keeps_copy=*/frame.result != AttemptResult::kNoStore || flow.is_copy_shared);
   };
   switch (frame.result) {
     case AttemptResult::kAccepted:
@@ -346,20 +395,7 @@ void SentCoflow::HandleSourceFailure(const SourceFailure& failure) {
   if (flow == nullptr) return;
   sender_.ports_.GetTransmitter().Post(failure.receiver, WithdrawFrame{GetKey(), failure.flow_id});
   RemoveFlow(*flow, flow->MakeFlowError(failure.error.code, failure.error.message),
-             /*keeps_copy=*/false);
-}
-
-void SentCoflow::SpillFlow(SentFlow& flow) {
-  if (spec.recomputable || !std::exchange(flow.is_in_memory, false)) return;
-  services_.metrics.copy_memory_bytes -= flow.GetSize();
-  flow.SetPayload(sender_.copies_.SpillCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
-                                            flow.GetPayload()));
-}
-
-void SentCoflow::SpillAllFlows() {
-  for (auto& [key, flow] : flows_) {
-    if (flow->IsFinished()) SpillFlow(*flow);
-  }
+             /*keeps_copy=*/true);
 }
 
 void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
@@ -370,11 +406,8 @@ void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
 void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy) {
   AnswerRequests(flow, reply);
   if (flow.is_in_memory) services_.metrics.copy_memory_bytes -= flow.GetSize();
-  // The second copy of a flow within this host is on another one.
-  if (keeps_copy && !spec.recomputable && flow.GetReceiver() != services_.options.host) {
-    sender_.copies_.AddSentCopy(GetKey(), {spec, flow.GetReceiver(), flow.GetAttempt()},
-                                flow.GetPayload());
-  }
+  sender_.copy_writer_.CancelCopy(flow.GetCopyId());
+  if (!keeps_copy) sender_.copies_.EraseCopy(flow.GetCopyId());
   --sender_.flow_count_;
   total_size_ -= flow.GetSize();
   flows_.erase(FlowKey(flow.GetReceiver(), flow.GetFlowId()));

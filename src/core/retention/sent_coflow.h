@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/requests.h"
+#include "core/retention/copy_store.h"
 #include "core/status/follower.h"
 #include "core/transfer/outbound_transfer.h"
 
@@ -26,6 +27,7 @@ struct SentFlow : OutboundTransfer {
   // Adds a repeated Send, which fails unless it has the same attempt.
   Result<> AddRequest(RequestHandle handle, const SendRequest& request);
   [[nodiscard]] Attempt GetAttempt() const { return {GetFlowId(), GetSize(), checksum}; }
+  [[nodiscard]] CopyId GetCopyId() const;
   [[nodiscard]] Error MakeFlowError(ErrorCode code, std::string_view cause) const;
 
   SentCoflow& coflow;
@@ -33,6 +35,10 @@ struct SentFlow : OutboundTransfer {
   const Time send_time;
   SendState state = SendState::kQueued;
   bool is_in_memory;
+  bool is_copy_pending = false;  // This Send has yet to produce the second copy.
+  // An earlier Send made the copy, or an earlier incarnation of the receiver may have stored the
+  // flow.
+  bool is_copy_shared = false;
   uint8_t offer_loss_count = 0;
   uint8_t poll_count = 0;
   BootId receiver_boot_id = 0;  // As of the last Offer.
@@ -59,7 +65,10 @@ class SentCoflow final : public OutboundGroup {
   // Makes the timer apply CheckFlow to every flow.
   void StartSweep();
 
-  void SpillAllFlows();
+  // Makes the copy cover at least `granted_size` bytes.
+  void ExtendCopy(SentFlow& flow, uint64_t granted_size);
+  void HandleCopyEnd(SentFlow& flow);
+
   void Describe(CoflowReport& report) const;
 
   const CoflowSpec spec;
@@ -81,8 +90,10 @@ class SentCoflow final : public OutboundGroup {
   void OfferAgainSoon(SentFlow& flow);
   void RepeatOffer(SentFlow& flow);
   void Acknowledge(SentFlow& flow, bool is_standby = false);
-  void SpillFlow(SentFlow& flow);
+  [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
+  [[nodiscard]] bool IsShortOfMemory() const;
   void AnswerRequests(SentFlow& flow, const NodeReply& reply);
+  // A copy that is kept stays until the receiver releases it, or calls it obsolete.
   void RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy);
 
   Sender& sender_;

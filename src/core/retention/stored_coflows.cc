@@ -25,26 +25,26 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       inventory_(services_, log_, facts_, holder_monitor_),
       loader_(inventory_),
       migration_(services_, log_, facts_, lead_, inventory_),
-      scrubber_(services_, inventory_,
-                [this](Holding& holding, const ManifestFlow& flow) {
-                  repairer_.CheckFlow(holding, flow);
-                }),
+      receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
+                        [this](HostId host) { mirror_.HandleSilence(host); }),
+      copies_(services_, transmitter_, log_, receiver_monitor_,
+              [this](CoflowKey key) { return sender_.HasCoflow(key); }),
+      loss_reporter_(services_, transmitter_, peers_),
+      scrubber_(services_, inventory_, copies_,
+                std::bind_front(&StoredCoflows::HandleDamage, this)),
       readers_(services_, facts_, lead_, inventory_, scrubber_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
-      receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
-                        [this](HostId host) { mirror_.HandleSilence(host); }),
-      copies_(services_, transmitter_, log_, receiver_monitor_),
       copy_sender_(ports, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
       copy_receiver_(ports, log_, sinks_, copies_, inventory_,
                      [this](CoflowKey key, FlowId flow_id) { repairer_.FinishTask(key, flow_id); }),
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
               copy_sender_),
-      repairer_(services_, transmitter_, peers_, facts_.GetWitnessGroup(), inventory_,
-                copy_sender_),
+      repairer_(services_, transmitter_, peers_, facts_.GetWitnessGroup(), holder_monitor_,
+                inventory_, copy_sender_),
       sender_(ports, log_, timing_, follower_, lead_, copies_),
       receiver_(ports, log_, facts_, timing_, announcer_, follower_, sinks_, inventory_, receipts_,
-                repairer_) {
+                repairer_, scrubber_) {
   ReplayLog();
   witness_.HandleMembership();
   facts_.GetWitnessGroup().Start();
@@ -57,8 +57,8 @@ void StoredCoflows::ReplayLog() {
   log_.GetStore().Replay([&](Group group, Bytes bytes, const PayloadRef& payload) {
     const CoflowKey key = group.key;
     const auto restore_copy = [&](const CopyRecord& record) {
-      copies_.AddLoggedCopy(ComputeKey(record.spec), record, group,
-                            record.attempt.size == 0 ? MemoryPayload::Allocate(0) : payload);
+      copies_.RestoreCopy(record, group,
+                          record.attempt.size == 0 ? MemoryPayload::Allocate(0) : payload);
     };
     Decoder decoder(bytes);
     DecodeTagged<Record>(
@@ -102,6 +102,7 @@ void StoredCoflows::ReplayLog() {
                       key, group.kind));
     }
   });
+  copies_.FinishReplay();
   loader_.FinishReplay();
 }
 
@@ -162,24 +163,20 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   }
 }
 
-PayloadRef StoredCoflows::FindHeldCopy(CoflowKey key, HostId receiver, const Attempt& attempt) {
-  PayloadRef payload = copies_.FindPayload(key, receiver, attempt);
-  return payload ? payload : sender_.FindPayload(key, receiver, attempt);
-}
-
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
   if (frame.receiver != peer && frame.receiver != services_.options.host)
     mirror_.HandleOffer(peer, frame.receiver, key);
   copy_receiver_.HandleOffer(peer, key, frame,
-                             FindHeldCopy(key, frame.receiver, frame.attempt) != nullptr,
+                             sender_.FinishCopy(MakeCopyId(key, frame.receiver, frame.attempt)),
                              receiver_.IsDraining());
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
-  if (PayloadRef payload = FindHeldCopy(key, peer, frame.attempt)) {
-    copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, std::move(payload));
+  if (PayloadRef payload = copies_.FindPayload(MakeCopyId(key, peer, frame.attempt))) {
+    copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, std::move(payload),
+                           IfUnreachable::kWait);
   } else {
     transmitter_.Post(peer, CopyResultFrame{key, frame.attempt, CopyResult::kAbsent});
   }
@@ -187,16 +184,36 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyResultFrame& frame) {
   if (frame.result == CopyResult::kAbsent) return repairer_.HandleResult(peer, frame);
+  if (frame.result == CopyResult::kStored) receiver_.ConfirmCopy(peer, frame.key, frame.attempt);
   copy_sender_.HandleResult(peer, frame);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const CopyLossFrame& frame) {
+  if (frame.is_ack) return loss_reporter_.HandleAck(peer, frame);
+  receiver_.RevokeCopies(peer);
+  repairer_.CheckHolder(peer);
+  mirror_.CheckPartner(peer);
+  transmitter_.Post(peer, CopyLossFrame{frame.loss_count, /*is_ack=*/true});
 }
 
 void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
                                      const CopyResultFrame& frame) {
   if (receiver == services_.options.host) return repairer_.HandleResult(destination, frame);
   if (destination != receiver) mirror_.HandleResult(destination, receiver, frame);
-  if (frame.result == CopyResult::kCorrupt) {
-    copies_.EraseCopy(frame.key, receiver, frame.attempt.flow_id, frame.attempt.checksum);
-  }
+  if (frame.result == CopyResult::kCorrupt)
+    HandleDamage(MakeCopyId(frame.key, receiver, frame.attempt));
+}
+
+void StoredCoflows::HandleDamage(const CopyId& id) {
+  if (id.receiver == services_.options.host) return repairer_.RecoverFlow(id.key, id.flow_id);
+  services_.environment.LogWarning(
+      fmt::format("the copy of flow {} for host {} is missing or damaged; requesting a new one",
+                  id.flow_id, id.receiver));
+  ++services_.metrics.copies_damaged;
+  copies_.EraseCopy(id);
+  loss_reporter_.ReportLoss(id.receiver);
+  if (const HostId partner = mirror_.FindPartner(id.receiver, id.key); partner != kUnknownHost)
+    loss_reporter_.ReportLoss(partner);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
@@ -322,7 +339,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   lead_.HandleRestart(peer);
   follower_.HandleRestart(peer);
   repairer_.CheckHolder(peer);
-  mirror_.HandleIncarnation(peer);
+  mirror_.CheckPartner(peer);
   sender_.HandleIncarnation(peer);
 }
 
@@ -362,6 +379,13 @@ bool StoredCoflows::AnswerClients() {
   return readers_.AnswerRequests();
 }
 
+void StoredCoflows::PollStorage() {
+  sender_.WriteCopies();
+  sinks_.Poll();
+  scrubber_.Poll();
+  queries_.RecordDelay(log_.TakeMaxQueueingTime());
+}
+
 void StoredCoflows::HandleIngressEvents() {
   receiver_.HandlePortEvents();
   copy_receiver_.HandlePortEvents();
@@ -377,19 +401,16 @@ void StoredCoflows::SetDraining(bool is_draining) {
   witness_.SetDraining(is_draining);
 }
 
-void StoredCoflows::PrepareShutdown() {
-  sender_.SpillAllFlows();
-  copies_.SpillAllCopies();
-  log_.GetStore().RequestSync();
-}
+void StoredCoflows::PrepareShutdown() { log_.GetStore().RequestSync(); }
 
 void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   sinks_.GetBuffers().drain.LimitIngressGauges(metrics);
   metrics.lead_coflows = lead_.GetCoflowCount();
   metrics.inbound_coflows = inventory_.GetUnreleasedCount();
   metrics.receiving_coflows = receiver_.GetCoflowCount();
-  metrics.outbound_coflows = sender_.GetCoflowCount() + copies_.GetCoflowCount();
-  metrics.unrepaired_flows = repairer_.CountPendingFlows();
+  metrics.outbound_coflows = sender_.CountCoflows();
+  metrics.unrepaired_flows = repairer_.CountUnrepairedFlows() + mirror_.CountUnmirroredCopies() +
+                             loss_reporter_.GetReportCount();
   metrics.sync_latency_ns = log_.GetSyncLatency().count();
   witness_.AddGauges(metrics);
   facts_.AddGauges(metrics);

@@ -3,6 +3,7 @@
 // docs/state-machines.md explains how they work together.
 #pragma once
 
+#include "core/retention/copy_loss_reporter.h"
 #include "core/retention/copy_mirror.h"
 #include "core/retention/copy_receiver.h"
 #include "core/retention/inventory_loader.h"
@@ -32,6 +33,7 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const CopyOfferFrame& frame);
   void HandleFrame(HostId peer, const CopyRequestFrame& frame);
   void HandleFrame(HostId peer, const CopyResultFrame& frame);
+  void HandleFrame(HostId peer, const CopyLossFrame& frame);
   void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
     copies_.HandleObsoleteCopies(peer, frame);
@@ -56,10 +58,7 @@ class StoredCoflows {
   // Shows the changes of views and holdings to the classes that depend on them.
   bool PropagateChanges();
   bool AnswerClients();
-  void PrepareIngress() {
-    sinks_.Poll();
-    queries_.RecordDelay(log_.TakeMaxQueueingTime());
-  }
+  void PollStorage();
   void HandleIngressEvents();
   void HandleEgressEvents();
 
@@ -71,8 +70,8 @@ class StoredCoflows {
   void ReplayLog();
   void HandleCaughtUp();
   void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
-  // The payload of a copy that this host holds for `receiver`, or null.
-  PayloadRef FindHeldCopy(CoflowKey key, HostId receiver, const Attempt& attempt);
+  // The disk no longer has a received flow or a copy intact.
+  void HandleDamage(const CopyId& id);
 
   Result<> Authorize(const CoflowSpec& spec, uint32_t uid) const;
   ViewRef GetView(const CoflowSpec& spec);
@@ -98,12 +97,13 @@ class StoredCoflows {
   Inventory inventory_;
   InventoryLoader loader_;
   Migration migration_;
+  PeerMonitor receiver_monitor_;
+  CopyStore copies_;
+  CopyLossReporter loss_reporter_;
   Scrubber scrubber_;
   Readers readers_;
   ReceiptSender receipts_;
   SinkPool sinks_;
-  PeerMonitor receiver_monitor_;
-  CopyStore copies_;
   CopySender copy_sender_;
   CopyReceiver copy_receiver_;
   CopyMirror mirror_;

@@ -17,6 +17,9 @@ namespace coflow {
 inline constexpr size_t kSliceSize = 1024;
 inline constexpr Duration kSliceInterval = 200us;
 
+// A writer of payloads starts a sync at this backlog, even if nothing waits for one yet.
+inline constexpr uint64_t kEarlySyncBytes = 256 << 10;
+
 // The sync delay of a write that nobody waits for. The store syncs it within a second.
 inline constexpr std::optional<Duration> kLazySync;
 

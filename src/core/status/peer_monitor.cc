@@ -33,6 +33,15 @@ void PeerMonitor::RemoveHost(HostId host) {
   host_count_ -= --hosts_[host].reference_count == 0;
 }
 
+bool PeerMonitor::IsOverdue(HostId host) const {
+  constexpr Duration kResponseTimeout = 500ms;
+  if (GetReferenceCount(host) == 0) return false;
+  const Time probe_time = hosts_[host].probe_time;
+  return !services_.options.membership->Contains(host) || peers_.GetBootId(host) == 0 ||
+         (peers_.GetLastHeardTime(host) < probe_time &&
+          services_.now > probe_time + kResponseTimeout);
+}
+
 void PeerMonitor::ScheduleHeartbeats() {
   interval_ = ComputeHeartbeatInterval(host_count_, timeout_);
   for (const Host& host : hosts_) {
@@ -58,6 +67,7 @@ void PeerMonitor::CheckHosts() {
       on_silence_(id);
     } else if (host.silence >= heartbeat_interval * 7 / 8) {
       unprobed_hosts_.push_back(id);
+      if (host.probe_time <= peers_.GetLastHeardTime(id)) host.probe_time = services_.now;
     }
   }
   SendProbes();

@@ -25,11 +25,20 @@ class PeerMonitor {
   void AddHost(HostId host);
   void RemoveHost(HostId host);
 
+  // Whether a monitored host is removed, or has not answered its heartbeat.
+  [[nodiscard]] bool IsOverdue(HostId host) const;
+  // How much more often `host` has been added than removed.
+  [[nodiscard]] size_t GetReferenceCount(HostId host) const {
+    return host < hosts_.size() ? hosts_[host].reference_count : 0;
+  }
+  [[nodiscard]] size_t GetHostIdLimit() const { return hosts_.size(); }
+
  private:
   struct Host {
     uint32_t reference_count = 0;
     // A sum of intervals, so that a pause of this host does not look like silence of the others.
     Duration silence{};
+    Time probe_time = Time::min();  // Of the first heartbeat since the host was last heard.
   };
 
   void ScheduleHeartbeats();
