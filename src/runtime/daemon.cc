@@ -82,7 +82,9 @@ Result<> Daemon::OpenStorage() {
   const auto seed = GenerateBootId();
   if (!seed) return tl::unexpected(seed.error());
   auto store = OpenStore(*file_system, *executor_,
-                         {.recovery_thread_count = kRecoveryThreadCount, .seed = *seed});
+                         {.max_segment_bytes = ChooseSegmentSize(options_.data_directory),
+                          .recovery_thread_count = kRecoveryThreadCount,
+                          .seed = *seed});
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
   return {};

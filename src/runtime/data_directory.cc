@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "config/key_file.h"
 #include "runtime/log.h"
 #include "store/directory_identity.h"
+#include "store/disk_store.h"
 
 namespace coflow {
 namespace {
@@ -53,6 +57,15 @@ std::optional<std::string> DescribeStoreProblem(const DiskStore& store) {
   if (store.GetStallTime() < kReportedStallTime) return std::nullopt;
   return fmt::format("a write to the log has not finished after {} s: the disk is stalled",
                      kReportedStallTime.count());
+}
+
+uint64_t ChooseSegmentSize(const std::filesystem::path& directory) {
+  constexpr uint64_t kMinSegmentCount = 32;
+  constexpr uint64_t kSmallDiskSegmentBytes = 1 << 20;
+  std::error_code ignored;  // The capacity is then the largest value.
+  const uint64_t capacity = std::filesystem::space(directory, ignored).capacity;
+  return std::clamp(std::bit_floor(capacity / kMinSegmentCount), kSmallDiskSegmentBytes,
+                    StoreOptions().max_segment_bytes);
 }
 
 }  // namespace coflow

@@ -32,4 +32,8 @@ class StoreHealthLogger {
 // What keeps the store from making writes durable now, if anything.
 std::optional<std::string> DescribeStoreProblem(const DiskStore& store);
 
+// The largest log segment for the file system of `directory`. A full disk recovers by retiring
+// whole segments, so it needs room for many.
+uint64_t ChooseSegmentSize(const std::filesystem::path& directory);
+
 }  // namespace coflow
