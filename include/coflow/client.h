@@ -46,7 +46,7 @@ class FlowSource {
   // Calls `fill` once with `size` zeroed bytes. Above 1 MiB the daemon reads them without a copy.
   static Result<FlowSource> Allocate(size_t size,
                                      const std::function<void(std::span<std::byte>)>& fill);
-  // Refers to a regular file, which must not change until the receiver releases the flow; it may be
+  // Refers to a regular file, which must not change until its Sends have ended; it may be
   // unlinked. Reads the whole file once, for the checksum, and fails if the file is modified
   // meanwhile. A file of up to 64 KiB is copied, and may be one of /proc or /sys.
   static Result<FlowSource> OpenFile(const std::filesystem::path& path);
@@ -74,6 +74,9 @@ struct ReadOptions {
   // If the status cannot be established, return the flows that this host has verified, without a
   // status, and not kOutcomeUnknown. They may be only a part of the coflow, or none of it.
   bool allow_unknown_status = false;
+  // Maps flows above 1 MiB from the node's files instead of copying them, so that the result can
+  // exceed the job's memory. A later failure of that disk then raises SIGBUS in the job.
+  bool map_files = false;
 };
 
 struct ReadResult {

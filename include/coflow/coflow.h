@@ -27,6 +27,9 @@ extern "C" {
 /* For coflow_read_with_flags: if the status cannot be established, return the flows that this host
  * has verified, which may be only a part of the coflow, and not COFLOW_ERROR_OUTCOME_UNKNOWN. */
 #define COFLOW_ALLOW_UNKNOWN_STATUS 1u
+/* For coflow_read_with_flags: map flows above 1 MiB from the node's files instead of copying them.
+ * A later failure of that disk then raises SIGBUS in the job. */
+#define COFLOW_MAP_FILES 2u
 
 typedef int32_t coflow_error;
 enum {
@@ -368,7 +371,7 @@ coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_updat
 /* Waits for the outcome, then returns this host's flows; all of them if `flow_id_count` is 0. */
 coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                          size_t flow_id_count, coflow_read_result** result);
-/* `flags` is 0 or COFLOW_ALLOW_UNKNOWN_STATUS. */
+/* `flags` is 0 or a bitwise OR of COFLOW_ALLOW_UNKNOWN_STATUS and COFLOW_MAP_FILES. */
 coflow_error coflow_read_with_flags(coflow_client* client, const char* spec,
                                     const uint64_t* flow_ids, size_t flow_id_count, uint32_t flags,
                                     coflow_read_result** result);

@@ -139,16 +139,19 @@ class ReplayPool::Shard final : public ReplayClient {
   void Read(const ReplayRequest& request, const CoflowSpec& spec) override {
     jobs_.at(request.host)
         ->GetClient()
-        .ReadAsync(spec, {}, [this, request](Result<ReadResult> result) {
-          const Time time = Clock::now();
-          pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
-            const auto summary = result.map([&](const ReadResult& read) {
-              return VerifyRead(pool_.trace_, options_.seed, request.coflow, request.host, read);
-            });
-            Post([=, this] { GetReplay().HandleRead(time, request.id, summary); });
-          });
-          ipc::SignalEvent(pool_.worker_event_.Get());
-        });
+        .ReadAsync(spec, {},
+                   [this, request](Result<ReadResult> result) {
+                     const Time time = Clock::now();
+                     pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
+                       const auto summary = result.map([&](const ReadResult& read) {
+                         return VerifyRead(pool_.trace_, options_.seed, request.coflow,
+                                           request.host, read);
+                       });
+                       Post([=, this] { GetReplay().HandleRead(time, request.id, summary); });
+                     });
+                     ipc::SignalEvent(pool_.worker_event_.Get());
+                   },
+                   {.map_files = true});
   }
 
  private:

@@ -51,6 +51,7 @@ struct ReadRequest {
   bool allow_unknown_status = false;
   // The node first verifies the stored bytes, and recovers the flows that are damaged.
   bool verify_storage = false;
+  bool map_files = false;  // Only the client library uses it; see ReadOptions.
 };
 
 // Reply: Done, once the release is durable.

@@ -318,11 +318,15 @@ coflow_error coflow_read_with_flags(coflow_client* client, const char* spec,
   return RunSpecCall(
       client, spec, {{"flow_ids", flow_ids, flow_id_count > 0}, {"result", result}},
       [&](Client& connection, const CoflowSpec& decoded) -> Result<> {
-        if (flags > COFLOW_ALLOW_UNKNOWN_STATUS) {
-          return MakeError(ErrorCode::kInvalidArgument,
-                           "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS, got {:#x}", flags);
+        if ((flags & ~(COFLOW_ALLOW_UNKNOWN_STATUS | COFLOW_MAP_FILES)) != 0) {
+          return MakeError(
+              ErrorCode::kInvalidArgument,
+              "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS and COFLOW_MAP_FILES, got {:#x}",
+              flags);
         }
-        const coflow::ReadOptions options{.allow_unknown_status = flags != 0};
+        const coflow::ReadOptions options{
+            .allow_unknown_status = (flags & COFLOW_ALLOW_UNKNOWN_STATUS) != 0,
+            .map_files = (flags & COFLOW_MAP_FILES) != 0};
         return coflow::ConvertFlowIds(flow_ids, flow_id_count)
             .and_then([&](auto ids) { return connection.Read(decoded, std::move(ids), options); })
             .map([&](coflow::ReadResult read) {

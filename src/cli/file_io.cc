@@ -12,6 +12,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "ipc/parallel_checksum.h"
 
 namespace coflow {
 namespace {
@@ -45,7 +46,8 @@ ssize_t ReadAll(int descriptor, MutableBytes buffer) {
   return static_cast<ssize_t>(size);
 }
 
-// Succeeds if `path` is a regular file that holds exactly `bytes`, and syncs it.
+// Succeeds if `path` is a regular file that holds exactly `bytes`, and syncs it. `bytes` can be a
+// mapping, so they are read in a way that turns a disk error into an error.
 Result<> AdoptExistingFile(const std::filesystem::path& path, Bytes bytes) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
   const absl::Cleanup closer = [&] { descriptor >= 0 && close(descriptor); };
@@ -55,8 +57,9 @@ Result<> AdoptExistingFile(const std::filesystem::path& path, Bytes bytes) {
   std::vector<std::byte> chunk;
   for (; is_equal && !bytes.empty(); bytes = bytes.subspan(chunk.size())) {
     chunk.resize(std::min(bytes.size(), kChunkBytes));
-    is_equal = ReadAll(descriptor, chunk) == std::ssize(chunk) &&
-               std::memcmp(chunk.data(), bytes.data(), chunk.size()) == 0;
+    is_equal =
+        ReadAll(descriptor, chunk) == std::ssize(chunk) &&
+        ipc::ComputeMappingChecksum(bytes.first(chunk.size()), {}, {}) == ComputeChecksum(chunk);
   }
   if (!is_equal) {
     return MakeError(ErrorCode::kConflict,

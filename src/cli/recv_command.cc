@@ -61,7 +61,7 @@ class RecvCommand final : public Command {
     connection->client->ReadAsync(
         *spec, *flow_ids,
         [promise](Result<ReadResult> read) { promise->set_value(std::move(read)); },
-        {.allow_unknown_status = partial_});
+        {.allow_unknown_status = partial_, .map_files = true});
     TransferMonitor monitor(*connection, *spec, PortSide::kIngress, output);
     const Result<ReadResult> read = monitor.WaitFor(std::move(future));
     if (!read) return tl::unexpected(read.error());

@@ -46,6 +46,14 @@ ReplyHandler MakeHandler(Callback<T> callback) {
   };
 }
 
+ReadRequest MakeReadRequest(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
+                            const ReadOptions& options) {
+  return {.spec = spec,
+          .flow_ids = std::move(flow_ids),
+          .allow_unknown_status = options.allow_unknown_status,
+          .map_files = options.map_files};
+}
+
 }  // namespace
 
 template <typename T>
@@ -174,14 +182,12 @@ Result<StatusUpdate> Client::Wait(const CoflowSpec& spec) {
 
 Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                                 const ReadOptions& options) {
-  return impl_->Call<ReadResult>(
-      ReadRequest{spec, std::move(flow_ids), options.allow_unknown_status});
+  return impl_->Call<ReadResult>(MakeReadRequest(spec, std::move(flow_ids), options));
 }
 
 void Client::ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                        Callback<ReadResult> on_read, const ReadOptions& options) {
-  impl_->Submit(ReadRequest{spec, std::move(flow_ids), options.allow_unknown_status},
-                std::move(on_read));
+  impl_->Submit(MakeReadRequest(spec, std::move(flow_ids), options), std::move(on_read));
 }
 
 Result<> Client::Release(const CoflowSpec& spec, std::vector<FlowId> flow_ids) {

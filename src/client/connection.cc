@@ -508,6 +508,8 @@ void DaemonConnection::FinishReads() {
       return true;
     }
     if (verifier_count_ == kMaxVerifierCount) return false;
+    const auto* request = std::get_if<ReadRequest>(session_.FindRequest(request_id));
+    if (request != nullptr && request->map_files) read.assembler.KeepMappings();
     StartVerification(request_id, std::move(read));
     return true;
   });

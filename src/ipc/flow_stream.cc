@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "ipc/available_memory.h"
 #include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
 
@@ -12,6 +13,8 @@ namespace coflow::ipc {
 namespace {
 
 constexpr size_t kFrameTargetBytes = 192 << 10;
+// Below this size, a copy is too quick to be worth a look at the available memory.
+constexpr uint64_t kMinCheckedCopyBytes = 64 << 20;
 
 // Returns a read-only descriptor if the payload has a file to itself. A file that holds anything
 // else, such as a log segment, must never reach a client.
@@ -189,7 +192,10 @@ void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool should_copy,
                                     const std::stop_token& stop) {
   const PayloadRef mapping = flow.payload;
   MutableBytes copy;
-  if (const auto memory = should_copy ? AllocatePages(mapping->GetSize()) : nullptr) {
+  if (should_copy) {
+    const std::shared_ptr<void> memory = AllocatePages(mapping->GetSize());
+    if (!memory)
+      return RecordError(flow.id, MakeSystemError(ENOMEM, "cannot allocate its buffer").value());
     copy = {static_cast<std::byte*>(memory.get()), mapping->GetSize()};
     flow.payload = BorrowBytes(copy, memory);
   }
@@ -197,12 +203,20 @@ void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool should_copy,
 }
 
 Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& stop) {
-  uint64_t copy_budget = kMaxCopiedBytesPerRead;
+  uint64_t copy_size = 0;
+  for (const auto& [flow, is_file_mapping] : large_flows_) {
+    if (is_file_mapping && !keeps_mappings_) copy_size += flow.payload->GetSize();
+  }
+  if (const uint64_t limit =
+          copy_size < kMinCheckedCopyBytes ? copy_size : EstimateAvailableMemory();
+      copy_size > limit) {
+    return MakeError(ErrorCode::kResourceExhausted,
+                     "the flows have {} bytes, and the job has {} bytes of memory available; pass "
+                     "flow_ids to read fewer, or set map_files",
+                     copy_size, limit);
+  }
   for (auto& [flow, is_file_mapping] : large_flows_) {
-    const uint64_t size = flow.payload->GetSize();
-    const bool should_copy = is_file_mapping && size <= copy_budget;
-    if (should_copy) copy_budget -= size;
-    if (!error_) VerifyLargeFlow(std::move(flow), should_copy, stop);
+    if (!error_) VerifyLargeFlow(std::move(flow), is_file_mapping && !keeps_mappings_, stop);
   }
   large_flows_.clear();
   if (!unfilled_bytes_.empty()) {

@@ -35,10 +35,6 @@ class FlowStreamWriter {
   uint64_t flow_offset_ = 0;
 };
 
-// A Read copies up to this much from the daemon's files into the job's own memory, where no later
-// disk failure can affect it. The rest stays mapped, so that a Read can exceed the job's memory.
-inline constexpr uint64_t kMaxCopiedBytesPerRead = 256 << 20;
-
 // Collects and verifies the flows of one Read.
 class FlowAssembler {
  public:
@@ -50,6 +46,9 @@ class FlowAssembler {
   // A flow of one frame is verified on arrival, while its bytes are in the CPU cache. TakeFlows
   // verifies the others, which can take seconds.
   [[nodiscard]] bool HasLargeFlows() const { return !large_flows_.empty(); }
+  // By default a flow in a file is copied into the job's own memory, where no later disk failure
+  // can affect it, and TakeFlows fails if that memory is not available.
+  void KeepMappings() { keeps_mappings_ = true; }
   // Call it after the last frame. Sorted by id.
   Result<std::vector<StoredFlow>> TakeFlows(const std::stop_token& stop = {});
 
@@ -68,6 +67,7 @@ class FlowAssembler {
   std::vector<StoredFlow> flows_;
   std::vector<LargeFlow> large_flows_;  // Not yet verified.
   std::optional<Error> error_;
+  bool keeps_mappings_ = false;
   // The flow whose chunks are arriving.
   MutableBytes unfilled_bytes_;
   StoredFlow partial_flow_;
