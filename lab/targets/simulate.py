@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the simulator on every case that has a target, and prints each figure beside its target.
 
-Shares are in percent. The exit status is 1 if a target is missed.
+With several seeds a figure is their median, followed by the worst. Shares are in percent. The exit
+status is 1 if a target is missed.
 """
 
 import argparse
@@ -9,10 +10,11 @@ import json
 import operator
 import random
 import re
+import statistics
 import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -37,6 +39,7 @@ class Figure:
     value: float
     relation: str = ""  # A key of RELATIONS; empty for a figure without a target.
     target: float = 0
+    worst: float | None = None  # Of several seeds, whose median is `value`.
 
     def is_missed(self) -> bool:
         return bool(self.relation) and not RELATIONS[self.relation](self.value, self.target)
@@ -47,10 +50,11 @@ class Simulator:
     """Runs the simulations of one case, and counts their violations."""
 
     args: argparse.Namespace
+    seed: int
     violation_count: int = field(default=0, init=False)
 
     def run(self, flags: str, trace: Path | None = None) -> Result:
-        command = [self.args.coflow, "sim", "--json", "--threads=1", f"--seed={self.args.seed}"]
+        command = [self.args.coflow, "sim", "--json", "--threads=1", f"--seed={self.seed}"]
         command += flags.split() + (["--trace", trace] if trace else [])
         command += [f"--set={setting}" for setting in self.args.set]
         if self.args.verbose:
@@ -151,14 +155,14 @@ def run_overload(
     bottleneck: Bottleneck, api: str, factor: int, simulator: Simulator
 ) -> Iterator[Figure]:
     flags = f"--hosts {OVERLOAD_HOST_COUNT} --link-mbps 10000 --api {api} {bottleneck.flags}"
-    trace = simulator.args.directory / f"{bottleneck.name}-{api}-{factor}.csv"
+    trace = simulator.args.directory / f"{bottleneck.name}-{api}-{factor}.{simulator.seed}.csv"
     capacity = bottleneck.capacity
     if capacity is None:
         light_rate = 300 if bottleneck.draw_flows is draw_uniform else 30
-        write_overload_trace(trace, bottleneck, simulator.args.seed, light_rate, light_rate)
+        write_overload_trace(trace, bottleneck, simulator.seed, light_rate, light_rate)
         light = simulator.run(flags, trace)
         capacity = light["offered"] / light["busiest_cpu_s"]
-    write_overload_trace(trace, bottleneck, simulator.args.seed, capacity / 2, capacity * factor)
+    write_overload_trace(trace, bottleneck, simulator.seed, capacity / 2, capacity * factor)
     result = simulator.run(flags, trace)
     # Coflows near either end of the overload can use idle time outside it, so they do not count.
     margin_s = TIMEOUT_RANGE_S[1]
@@ -177,7 +181,8 @@ def run_overload(
 
 
 def run_trace(name: str, flags: str, target: float, simulator: Simulator) -> Iterator[Figure]:
-    result = simulator.run(flags, simulator.args.traces / f"{name}.csv")
+    trace = simulator.args.traces / f"{name}.{simulator.seed}.csv"
+    result = simulator.run(flags, trace if trace.exists() else trace.with_name(f"{name}.csv"))
     yield Figure("on time", get_on_time(result), ">=", target)
 
 
@@ -228,10 +233,10 @@ def run_replicas(simulator: Simulator) -> Iterator[Figure]:
 
 
 def run_wrong_rate(simulator: Simulator) -> Iterator[Figure]:
-    trace = simulator.args.directory / "wrong-rate.csv"
+    trace = simulator.args.directory / f"wrong-rate.{simulator.seed}.csv"
     with trace.open("w") as file:
         flags = "bench trace --workload fanin --hosts 128 --duration-s 10 --link-mbps 200"
-        command = [simulator.args.coflow, *flags.split(), f"--seed={simulator.args.seed}"]
+        command = [simulator.args.coflow, *flags.split(), f"--seed={simulator.seed}"]
         subprocess.run(command, stdout=file, check=True)
 
     def measure_on_time(flags: str) -> float:
@@ -262,6 +267,54 @@ def run_large_bulk(simulator: Simulator) -> Iterator[Figure]:
     yield Figure("on time", get_on_time(result))
 
 
+def run_workers(flags: str, target: float | None, simulator: Simulator) -> Iterator[Figure]:
+    result = simulator.run(flags)
+    if target is None:
+        yield Figure("on time", get_on_time(result))
+        return
+    yield Figure("on time", get_on_time(result), ">=", target)
+    yield Figure(
+        "admitted missed", 100 * result["admitted_missed"] / max(result["admitted"], 1), "<", 1
+    )
+    yield Figure("at risk", 100 * result["at_risk"] / result["offered"], "<", 2)
+
+
+def run_varied_handlers(simulator: Simulator) -> Iterator[Figure]:
+    flags = "--workload varied-handlers --hosts 1000 --link-mbps 10000 --duration-s 3"
+    result = simulator.run(flags)
+    yield Figure("on time", get_on_time(result), ">=", 99.9)
+    yield Figure("dropped", 100 * result["drop_share"], "<", 0.3)
+
+
+def run_polling_aggregator(simulator: Simulator) -> Iterator[Figure]:
+    flags = "--workload aggregator --hosts 400 --link-mbps 10000 --duration-s 2"
+    result = simulator.run(f"{flags} --set poll_interval_us=100")
+    yield Figure("on time", get_on_time(result), ">=", 99)
+
+
+def format_compute_flags(load: float) -> str:
+    flags = "--workload compute --hosts 448 --link-mbps 10000"
+    return f"{flags} --load {load} --duration-s {4 if load >= 2 else 6}"
+
+
+def list_worker_cases() -> dict[str, Case]:
+    noisy = "--workload compute-noisy --hosts 448 --link-mbps 10000 --duration-s 6"
+    skewed = "--workload compute-skewed --hosts 896 --link-mbps 10000 --duration-s 4"
+    runs: dict[str, tuple[str, float | None]] = {}
+    for load, target in ((0.7, 99.5), (0.85, 98.5), (1, 94), (1.3, 86), (2, 72)):
+        runs[f"compute/{load}"] = format_compute_flags(load), target
+    for load, target in ((1, 96), (1.3, 88), (2, 75)):
+        runs[f"hints/{load}"] = f"{format_compute_flags(load)} --cost-hints", target
+    runs |= {
+        "noisy": (noisy, 92),
+        "skewed": (skewed, 89),
+        "noisy/3-replicas": (f"{noisy} --replicas 3", 95),
+        "skewed/3-replicas": (f"{skewed} --replicas 3", 95),
+        "no-proposals/1.3": (f"{format_compute_flags(1.3)} --policy no-sender-proposals", None),
+    }
+    return {f"workers/{name}": partial(run_workers, *run) for name, run in runs.items()}
+
+
 # The name of a file in --traces, its flags and the target of its on-time share.
 TRACES = [
     ("fanin", "--hosts 512 --link-mbps 100", 92.5),
@@ -276,6 +329,9 @@ BASELINE_WORKLOADS = "fanin mixed stragglers hot-senders crossed bursts hot-spot
 
 def list_cases(traces: Path | None) -> dict[str, Case]:
     cases: dict[str, Case] = {
+        **list_worker_cases(),
+        "varied-handlers": run_varied_handlers,
+        "polling-aggregator": run_polling_aggregator,
         "hot-senders": run_hot_senders,
         "incast": partial(run_incast, "--workload incast"),
         "synchronized/1g": partial(
@@ -302,16 +358,32 @@ def list_cases(traces: Path | None) -> dict[str, Case]:
     return cases
 
 
-def run_case(args: argparse.Namespace, name: str, case: Case) -> tuple[bool, str]:
-    """Returns whether the case met its targets, and its line of the report."""
-    simulator = Simulator(args)
+def run_case(args: argparse.Namespace, case: Case, seed: int) -> list[Figure]:
+    simulator = Simulator(args, seed)
+    return [*case(simulator), Figure("violations", simulator.violation_count, "<=", 0)]
+
+
+def combine_seeds(figures: tuple[Figure, ...]) -> Figure:
+    """Returns the median of one figure. A target of at most zero applies to every seed."""
+    first = figures[0]
+    values = [figure.value for figure in figures]
+    target = statistics.median(figure.target for figure in figures)
+    if first.relation == "<=" and target == 0:
+        return Figure(first.name, sum(values), first.relation, target)
+    worst = max(values) if first.relation in ("<", "<=") else min(values)
+    median = statistics.median(values)
+    return Figure(first.name, median, first.relation, target, worst if len(values) > 1 else None)
+
+
+def report_case(name: str, runs: list[Future[list[Figure]]]) -> tuple[bool, str]:
+    """Waits for the seeds. Returns whether the case met its targets, and its line of the report."""
     try:
-        figures = list(case(simulator))
+        figures = [combine_seeds(seeds) for seeds in zip(*(run.result() for run in runs))]
     except RuntimeError as error:
         return False, f"FAIL {name:<34} {error}"
-    figures.append(Figure("violations", simulator.violation_count, "<=", 0))
     texts = [
         f"{figure.name} {round(figure.value, 2):g}{'!' * figure.is_missed()}"
+        + (f", worst {round(figure.worst, 2):g}" if figure.worst is not None else "")
         + (f" ({figure.relation} {round(figure.target, 2):g})" if figure.relation else "")
         for figure in figures
     ]
@@ -330,10 +402,18 @@ def main() -> None:
     )
     default_program = Path(__file__).resolve().parents[2] / "build/bin/coflow"
     parser.add_argument("--coflow", type=Path, default=default_program, help="the program")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", type=int, default=4, help="cases that run at once")
+    parser.add_argument(
+        "--seeds",
+        "--seed",
+        type=lambda text: [int(seed) for seed in text.split(",")],
+        default=[1],
+        help="separated by commas",
+    )
+    parser.add_argument("--jobs", type=int, default=4, help="simulations that run at once")
     names = ", ".join(f"{name}.csv" for name, _, _ in TRACES)
-    parser.add_argument("--traces", type=Path, help=f"a directory with {names}")
+    parser.add_argument(
+        "--traces", type=Path, help=f"a directory with {names}, or a NAME.SEED.csv for each seed"
+    )
     parser.add_argument(
         "--set", action="append", default=[], metavar="NAME=VALUE", help="as for coflow sim"
     )
@@ -349,7 +429,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(args.jobs) as executor:
         args.directory = args.directory or Path(directory)
         args.directory.mkdir(parents=True, exist_ok=True)
-        for is_met, line in executor.map(partial(run_case, args), cases, cases.values()):
+        runs = {
+            name: [executor.submit(run_case, args, case, seed) for seed in args.seeds]
+            for name, case in cases.items()
+        }
+        for is_met, line in map(report_case, runs, runs.values()):
             print(line, flush=True)
             met_count += is_met
     print(f"{met_count} of {len(cases)} cases met their targets")
