@@ -20,6 +20,7 @@ constexpr int kTraceCoflowCount = 24;
 constexpr int kScriptedCoflowCount = 24;
 constexpr int kMaxGatherCount = 48;
 // A coflow that starts this long after the last heal must complete.
+constexpr Duration kMaxDrawnTimeout = 8s;
 constexpr Duration kRecoveryTime = 1500ms;
 // The same after the audit, by when even small tables must have room again.
 constexpr Duration kTableRecoveryTime = 400s;
@@ -53,6 +54,7 @@ class ScenarioGenerator {
     scenario_.audit_time += DrawDuration(1ms, 60s);
     AddRecoveryCoflow(scenario_.audit_time + kTableRecoveryTime, 5s);
     for (uint64_t count = sampler_.DrawIndex(kMaxGatherCount); count > 0; --count) DrawGather();
+    DrawWorkers();
     AddRecoveryGather();
     // With the default thresholds few of these gathers would use relays or hold requests back.
     if (DrawChance(0.5)) scenario_.cluster.node.gather.min_relayed_datagram_count = 3;
@@ -83,7 +85,7 @@ class ScenarioGenerator {
                                  : std::max<Duration>(0s, edge - DrawDuration(100us, 100ms));
   }
   Duration DrawTimeout() {
-    return DrawChance(0.2) ? DrawDuration(1100ms, 8s) : DrawDuration(10ms, 600ms);
+    return DrawChance(0.2) ? DrawDuration(1100ms, kMaxDrawnTimeout) : DrawDuration(10ms, 600ms);
   }
 
   void DrawCluster() {
@@ -374,18 +376,49 @@ class ScenarioGenerator {
     scenario_.gathers.push_back(std::move(gather));
   }
 
-  // A small reply from every host.
+  // In a quarter of the scenarios, every host keeps unlimited workers. It has its own sampler, so
+  // that the rest of a seed's scenario does not depend on it.
+  void DrawWorkers() {
+    Sampler sampler(HashValues(scenario_.cluster.seed, scenario_.gathers.size()));
+    for (ScriptedGather& gather : scenario_.gathers) {
+      if (sampler.DrawIndex(4) != 0) continue;
+      gather.required_reply_count = 1 + sampler.DrawIndex(gather.shards.size());
+    }
+    if (sampler.DrawIndex(4) == 0) return;
+    for (size_t host = 0; host < scenario_.cluster.host_count; ++host) {
+      const uint64_t registration_count = 1 + sampler.DrawIndex(3);
+      for (uint64_t index = 0; index < registration_count; ++index) {
+        ScriptedRegistration registration{.host = static_cast<HostId>(host), .options = {}};
+        const bool states_concurrency = sampler.DrawIndex(3) == 0;
+        (states_concurrency ? registration.options.concurrency
+                            : registration.options.thread_count) = 1 + sampler.DrawIndex(3);
+        registration.defers_answers = !states_concurrency && sampler.DrawIndex(4) == 0;
+        if (index > 0 && sampler.DrawIndex(2) == 0) {
+          registration.lifetime = ToDuration(sampler.DrawUniform(0, 2));
+        }
+        scenario_.registrations.push_back(registration);
+      }
+    }
+  }
+
+  // A small reply from every host. Handlers are not preempted, so earlier gathers can occupy every
+  // worker until their deadlines. The gather therefore runs twice: at once with its own workers,
+  // and after those deadlines with the shared ones, all of which must be free again.
   void AddRecoveryGather() {
     ScriptedGather gather{.caller = DrawHost(),
                           .start = scenario_.last_heal + kRecoveryTime,
                           .timeout = 900ms,
                           .weight = kMaxWeight,
                           .must_complete = !HasSmallTables(),
+                          .has_own_workers = true,
                           .requests = {DrawContent(200)}};
     for (size_t host = 0; host < scenario_.cluster.host_count; ++host) {
       gather.shards.push_back(
           {.replicas = {static_cast<HostId>(host)}, .reply = DrawContent(2000)});
     }
+    scenario_.gathers.push_back(gather);
+    gather.has_own_workers = false;
+    gather.start += kArrivalPeriod + kMaxDrawnTimeout;
     scenario_.gathers.push_back(std::move(gather));
   }
 

@@ -92,6 +92,7 @@ struct Scenario {
   Trace trace;
   std::vector<ScriptedCoflow> scripted_coflows;
   std::vector<ScriptedGather> gathers;
+  std::vector<ScriptedRegistration> registrations;  // A host with none has unlimited workers.
   FaultMix fault_mix = FaultMix::kStandard;
   std::vector<Fault> faults;
   std::vector<Drain> drains;

@@ -10,12 +10,14 @@ namespace {
 using Behavior = ScriptedShard::Behavior;
 
 constexpr std::string_view kScriptedService = "scripted";
+constexpr std::string_view kUnlimitedService = "scripted-unlimited";
 
 }  // namespace
 
 ScriptedGatherJob::ScriptedGatherJob(SimulatedCluster& cluster, const Scenario& scenario,
                                      Trace& checked_trace, EventSink& sink)
     : cluster_(cluster),
+      scenario_(scenario),
       checked_trace_(checked_trace),
       sink_(sink),
       first_index_(checked_trace.coflows.size()),
@@ -58,6 +60,9 @@ void ScriptedGatherJob::HandleClientStop(HostId host) {
   for (Gather& gather : gathers_) {
     if (gather.script.caller == host && gather.is_running) EndGather(gather);
   }
+  for (Registration& registration : registrations_) {
+    registration.has_job &= registration.script.host != host;
+  }
   std::erase_if(calls_, [host](const auto& entry) {
     if (entry.first.first != host) return false;
     entry.second.run.repetition_time = {};
@@ -66,30 +71,57 @@ void ScriptedGatherJob::HandleClientStop(HostId host) {
 }
 
 void ScriptedGatherJob::HandleClientStart(HostId host) {
-  cluster_.GetHost(host).Submit(
-      ServeRequest{std::string(kScriptedService)}, [this, host](const NodeReply& reply) {
-        if (const auto* call = std::get_if<ServiceCall>(&reply)) HandleCall(host, *call);
-        const auto* cancelled = std::get_if<CallCancelled>(&reply);
-        if (cancelled == nullptr) return;
-        for (auto call = calls_.lower_bound({host, 0});
-             call != calls_.end() && call->first.first == host;) {
-          const CallKey key = (call++)->first;
-          if (cancelled->call_id == kAllCalls || cancelled->call_id == key.second) {
-            AnswerCall(key, /*is_cancelled=*/true);
-          }
-        }
-      });
+  const size_t earlier_count = registrations_.size();
+  for (const ScriptedRegistration& script : scenario_.registrations) {
+    if (script.host == host) Register(kScriptedService, script);
+  }
+  if (registrations_.size() == earlier_count) Register(kScriptedService, {.host = host});
+  Register(kUnlimitedService, {.host = host});
+}
+
+void ScriptedGatherJob::Register(std::string_view service, const ScriptedRegistration& script) {
+  const ServeRequest request{std::string(service), script.options};
+  Registration& registration =
+      registrations_.emplace_back(Registration{script, request.GetWorkerCount()});
+  SimulatedHost& host = cluster_.GetHost(script.host);
+  const uint64_t request_id = host.Submit(request, [this, &registration](const NodeReply& reply) {
+    if (const auto* call = std::get_if<ServiceCall>(&reply)) {
+      HandleCall(registration, *call);
+    } else if (const auto* cancelled = std::get_if<CallCancelled>(&reply)) {
+      CancelCalls(registration, cancelled->call_id);
+    }
+    StartQueuedCalls(registration);
+  });
+  if (!script.lifetime) return;
+  cluster_.GetQueue().Schedule(cluster_.GetTime() + *script.lifetime,
+                               [&registration, &host, request_id] {
+                                 if (registration.has_job) host.Stop(request_id);
+                               });
+}
+
+void ScriptedGatherJob::CancelCalls(Registration& registration, uint64_t call_id) {
+  const HostId host = registration.script.host;
+  for (auto call = calls_.lower_bound({host, 0});
+       call != calls_.end() && call->first.first == host;) {
+    const bool is_own = &call->second.registration == &registration;
+    const CallKey key = (call++)->first;
+    if (is_own && (call_id == kAllCalls || call_id == key.second)) {
+      AnswerCall(key, /*is_cancelled=*/true);
+    }
+  }
 }
 
 void ScriptedGatherJob::StartGather(Gather& gather) {
   const ScriptedGather& script = gather.script;
   SimulatedHost& caller = cluster_.GetHost(script.caller);
-  GatherRequest request{.service = std::string(kScriptedService),
-                        .id = gather.result.coflow,
-                        .deadline = caller.GetLocalTime() + script.timeout,
-                        .timeout = script.timeout,
-                        .weight = script.weight,
-                        .min_reply_count = script.min_reply_count};
+  GatherRequest request{
+      .service = std::string(script.has_own_workers ? kUnlimitedService : kScriptedService),
+      .id = gather.result.coflow,
+      .deadline = caller.GetLocalTime() + script.timeout,
+      .timeout = script.timeout,
+      .weight = script.weight,
+      .min_reply_count = script.min_reply_count,
+      .required_reply_count = script.required_reply_count};
   for (const ScriptedShard& shard : script.shards) {
     request.shards.emplace_back(shard.replicas.begin(), shard.replicas.end());
   }
@@ -178,7 +210,8 @@ void ScriptedGatherJob::EndGather(Gather& gather) {
   --unfinished_count_;
 }
 
-void ScriptedGatherJob::HandleCall(HostId host_id, const ServiceCall& call) {
+void ScriptedGatherJob::HandleCall(Registration& registration, const ServiceCall& call) {
+  const HostId host_id = registration.script.host;
   const SimulatedHost& host = cluster_.GetHost(host_id);
   Gather& gather = gathers_.at(call.coflow_id - first_index_);
   const ScriptedGather& script = gather.script;
@@ -201,18 +234,45 @@ void ScriptedGatherJob::HandleCall(HostId host_id, const ServiceCall& call) {
   runs.push_back(
       {host_id, host.GetBootId(), host.ConvertToSimulatedTime(call.deadline), eviction_count});
   const CallKey key(host_id, call.call_id);
-  calls_.emplace(key, Call{gather, call.shard_index, runs.back(), host.GetLocalTime()});
-  if (shard.behavior == Behavior::kFirstReplicaStalls && host_id == shard.replicas.front()) return;
-  cluster_.GetQueue().Schedule(cluster_.GetTime() + shard.handler_time,
-                               [this, key] { AnswerCall(key, /*is_cancelled=*/false); });
+  calls_.emplace(key, Call{registration, gather, call.shard_index, runs.back()});
+  registration.queued_calls.push_back(key);
+}
+
+void ScriptedGatherJob::StartQueuedCalls(Registration& registration) {
+  SimulatedHost& host = cluster_.GetHost(registration.script.host);
+  while (registration.free_worker_count > 0 && !registration.queued_calls.empty()) {
+    const CallKey key = registration.queued_calls.front();
+    registration.queued_calls.pop_front();
+    const auto entry = calls_.find(key);
+    if (entry == calls_.end()) continue;  // It was cancelled.
+    Call& call = entry->second;
+    call.start_time = host.GetLocalTime();
+    if (registration.script.defers_answers) {
+      host.Submit(DeferRequest{key.second}, nullptr);
+    } else {
+      --registration.free_worker_count;
+    }
+    const ScriptedShard& shard = call.gather.script.shards[call.shard_index];
+    if (shard.behavior == Behavior::kFirstReplicaStalls && key.first == shard.replicas.front()) {
+      continue;
+    }
+    cluster_.GetQueue().Schedule(cluster_.GetTime() + shard.handler_time,
+                                 [this, key, &registration] {
+                                   AnswerCall(key, /*is_cancelled=*/false);
+                                   StartQueuedCalls(registration);
+                                 });
+  }
 }
 
 void ScriptedGatherJob::AnswerCall(CallKey key, bool is_cancelled) {
   const auto entry = calls_.extract(key);
   if (!entry) return;
-  const auto& [gather, shard_index, run, start_time] = entry.mapped();
+  const auto& [registration, gather, shard_index, run, start_time] = entry.mapped();
+  if (start_time && !registration.script.defers_answers) ++registration.free_worker_count;
+  const Time now = cluster_.GetHost(run.host).GetLocalTime();
   const ScriptedShard& shard = gather.script.shards[shard_index];
-  AnswerRequest answer{.call_id = key.second, .start_time = start_time};
+  AnswerRequest answer{
+      .call_id = key.second, .start_time = start_time.value_or(now), .end_time = now};
   if (is_cancelled || shard.behavior == Behavior::kFails ||
       (shard.behavior == Behavior::kFirstReplicaFails && run.host == shard.replicas.front())) {
     answer.result = tl::unexpected(

@@ -46,28 +46,41 @@ class ScriptedGatherJob final : public SimulatedJob {
     bool is_running = false;
     bool is_cancelled = false;
   };
+  using CallKey = std::pair<HostId, uint64_t>;
+  // As the client library does, it starts the delivered calls in order, as workers become free.
+  struct Registration {
+    ScriptedRegistration script;
+    uint32_t free_worker_count = 0;
+    std::deque<CallKey> queued_calls;
+    bool has_job = true;
+  };
   struct Call {
+    Registration& registration;
     Gather& gather;
     uint32_t shard_index = 0;
     HandlerRun& run;
-    Time start_time;  // On the host's clock.
+    std::optional<Time> start_time;  // On the host's clock. Absent while the call is queued.
   };
-  using CallKey = std::pair<HostId, uint64_t>;
 
   void StartGather(Gather& gather);
   void HandleGatherReply(Gather& gather, const NodeReply& reply);
   static void VerifyShardResult(Gather& gather, const ShardResult& result);
   [[nodiscard]] static bool MatchesReplies(const Gather& gather, const GatherUpdate& update);
   void EndGather(Gather& gather);
-  void HandleCall(HostId host, const ServiceCall& call);
+  void Register(std::string_view service, const ScriptedRegistration& script);
+  void HandleCall(Registration& registration, const ServiceCall& call);
+  void CancelCalls(Registration& registration, uint64_t call_id);
+  void StartQueuedCalls(Registration& registration);
   void AnswerCall(CallKey key, bool is_cancelled);
   [[nodiscard]] Event MakeEvent(const Gather& gather, EventKind kind, HostId host) const;
 
   SimulatedCluster& cluster_;
+  const Scenario& scenario_;
   Trace& checked_trace_;
   EventSink& sink_;
   CoflowIndex first_index_;
   std::deque<Gather> gathers_;
+  std::deque<Registration> registrations_;
   std::map<CallKey, Call> calls_;  // Those without an answer.
   size_t unfinished_count_;
 };
