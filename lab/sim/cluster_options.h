@@ -43,6 +43,8 @@ struct SimulatedClusterOptions {
   Duration steal_period = std::chrono::milliseconds(4);
   // Each clock starts at a random time, and its rate is off by up to this share.
   double max_clock_skew = 0;
+  // Datagrams lose their GatherProposalFrames, so no lead learns of a sender's victims.
+  bool drops_gather_proposals = false;
 
   // Makes the policy that all nodes share; empty for the deadline policy. Hosts start afterwards.
   std::function<std::unique_ptr<Policy>(SimulatedCluster&)> create_policy;

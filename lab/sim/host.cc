@@ -2,6 +2,7 @@
 
 #include "base/share.h"
 #include "sim/timing_store.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -14,6 +15,17 @@ constexpr size_t kMaxBatchSize = 512;
 
 uint64_t GetWireBytes(const SimulatedDatagram& datagram) {
   return datagram.size + kEnvelopeBytes + kFramingBytes;
+}
+
+void RemoveGatherProposals(SimulatedDatagram& datagram) {
+  std::vector<std::byte> plaintext;
+  DecodeFrames(datagram.GetPlaintext(), [&](const auto& frame) {
+    if constexpr (!std::is_same_v<decltype(frame), const GatherProposalFrame&>) {
+      EncodeFrame(plaintext, frame);
+    }
+  });
+  CopyBytes(plaintext, datagram.buffer.data());
+  datagram.size = static_cast<uint32_t>(plaintext.size());
 }
 
 // A clock's skew, as a share of the maximum, and its first reading.
@@ -305,6 +317,7 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
   datagram->queue = header.queue;
   datagram->has_payload = header.has_payload;
   datagram->size = static_cast<uint32_t>(size);
+  if (options_.drops_gather_proposals) RemoveGatherProposals(*datagram);
   if (options_.on_stamp) {
     stamp_decoder_.DecodeSent(queue_.GetTime(), header.peer, header.queue,
                               datagram->GetPlaintext());

@@ -4,7 +4,8 @@ namespace coflow {
 namespace {
 
 // The product's policy, except that a sender's pass never proposes a demotion. Comparing the two
-// shows what the senders' proposals gain.
+// shows what the senders' proposals gain. The workers' pass does not use a Policy, so RunSimulation
+// also sets SimulatedClusterOptions::drops_gather_proposals.
 class SilentSenderPolicy final : public Policy {
  public:
   explicit SilentSenderPolicy(const PolicyOptions& options)

@@ -55,6 +55,7 @@ Result<SimulatedClusterOptions> MakeClusterOptions(const SimulationOptions& opti
   cluster.host_count = options.workload.host_count;
   // Simulated daemons skip the handshakes from which real ones learn the round-trip time.
   cluster.node.initial_rtt = std::max(cluster.node.initial_rtt, cluster.fabric.rtt);
+  cluster.drops_gather_proposals = options.policy_name == "no-sender-proposals";
   cluster.seed = options.workload.seed;
   cluster.fabric.link_mbps = options.workload.link_mbps;
   cluster.store_kind =
