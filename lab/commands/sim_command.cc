@@ -134,7 +134,7 @@ class SimCommand final : public Command {
       }
     }
     app.add_option("--alternatives", performance_.alternatives,
-                   "Any of the default ones, no-sender-proposals, or a NAME=VALUE of --set")
+                   "Any of the default ones, none, no-sender-proposals, or a NAME=VALUE of --set")
         ->delimiter(',')
         ->capture_default_str()
         ->needs(campaign);

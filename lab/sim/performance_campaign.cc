@@ -31,6 +31,7 @@ Result<bool> ApplyAlternative(const std::string& name, const Trace& trace,
     options.cluster.node.is_shedding_enabled = false;
     return trace.has_work;
   }
+  if (name == "none") return false;
   if (name == "shedding-off") {
     options.cluster.node.is_shedding_enabled = false;
     return true;

@@ -31,15 +31,16 @@ bool IsSampleCall(CoflowKey key, uint16_t shard_index, uint32_t shard_count) {
 }
 
 CostEstimate::CostEstimate(const GatherRequest& request, uint32_t shard_count, Duration rtt,
-                           std::optional<bool> was_contended)
+                           QueueTimeAverage& queue_time)
     : timeout_(request.timeout),
-      sample_size_(ComputeSampleSize(shard_count)),
-      expects_contention_(was_contended.value_or(false)) {
+      shard_count_(shard_count),
+      queue_time_(queue_time),
+      is_contended_(queue_time.GetTimeoutShare() > kContendedQueueShare) {
   if (request.expected_handler_time > Duration::zero()) {
     SetTime(request.expected_handler_time);
     cost_.source = CostSource::kHint;
     sent_cost_ = cost_;
-  } else if (sample_size_ > 0 && was_contended.value_or(true)) {
+  } else if (ComputeSampleSize(shard_count) > 0 && (is_contended_ || !queue_time.HasSamples())) {
     sample_due_time_ = request.deadline - timeout_ + rtt + Scale(timeout_, kSampleTimeoutShare);
   }
 }
@@ -51,9 +52,10 @@ void CostEstimate::SetTime(Duration handler_time) {
 
 void CostEstimate::AddReply(Duration handler_time, Duration queue_time) {
   is_contended_ |= queue_time > Scale(timeout_, kContendedQueueShare);
+  queue_time_.AddSample(queue_time, timeout_, shard_count_);
   handler_time_sum_ += handler_time;
   // The first replies are the cheapest. Senders correct that bias, as long as it is constant.
-  if (++reply_count_ != sample_size_ / 2 + sample_size_ % 2 + (sample_size_ == 0) ||
+  if (++reply_count_ != std::max(1U, (ComputeSampleSize(shard_count_) + 1) / 2) ||
       cost_.source == CostSource::kHint) {
     return;
   }
@@ -65,13 +67,13 @@ void CostEstimate::RecordRejection() { is_contended_ = true; }
 
 void CostEstimate::HandleTimeout() {
   sample_due_time_ = kNever;
-  expects_contention_ = true;
+  is_contended_ = true;
   SetTime(Scale(timeout_, kSampleTimeoutShare * kLateSampleFactor));
 }
 
 bool CostEstimate::TakeUpdate() {
   const auto [low, high] = std::minmax(cost_.time_us, sent_cost_.time_us);
-  if (!(is_contended_ || expects_contention_) || high <= low * kMinCostChange) return false;
+  if (!is_contended_ || high <= low * kMinCostChange) return false;
   sent_cost_ = cost_;
   return true;
 }

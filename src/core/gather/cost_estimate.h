@@ -8,6 +8,7 @@
 
 #include "base/gather_requests.h"
 #include "base/units.h"
+#include "core/gather/queue_time_average.h"
 #include "wire/gather_frames.h"
 
 namespace coflow {
@@ -17,9 +18,8 @@ bool IsSampleCall(CoflowKey key, uint16_t shard_index, uint32_t shard_count);
 
 class CostEstimate {
  public:
-  // `was_contended` is WasContended of the service's previous gather, if there was one.
   CostEstimate(const GatherRequest& request, uint32_t shard_count, Duration rtt,
-               std::optional<bool> was_contended);
+               QueueTimeAverage& queue_time);
 
   void AddReply(Duration handler_time, Duration queue_time);
   // A sender's plan has rejected the gather.
@@ -31,20 +31,19 @@ class CostEstimate {
   bool TakeUpdate();
 
   [[nodiscard]] HandlerCost Get() const { return cost_; }
-  [[nodiscard]] bool WasContended() const { return is_contended_; }
 
  private:
   void SetTime(Duration handler_time);
 
   const Duration timeout_;
-  const uint32_t sample_size_;
+  const uint32_t shard_count_;
+  QueueTimeAverage& queue_time_;
   HandlerCost cost_;
   HandlerCost sent_cost_;
   Time sample_due_time_ = kNever;
   Duration handler_time_sum_{};
   uint32_t reply_count_ = 0;
-  bool is_contended_ = false;  // A call of this gather has waited for a worker.
-  bool expects_contention_;
+  bool is_contended_;  // Calls of this gather probably wait for workers.
 };
 
 }  // namespace coflow

@@ -37,7 +37,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), writer_.GetUploadTime()),
       cost_(request_, table_.GetSize(), resources.ports.GetTransmitter().GetRtt().GetSmoothed(),
-            history_->WasContended()),
+            history_->GetQueueTime()),
       timer_(services_.timers, [this] { HandleTimeout(); }),
       arena_(table_.GetSize()) {
   writer_.SetCost(cost_.Get());
@@ -256,7 +256,8 @@ void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
     return;
   cost_.RecordRejection();
   if (GetStatus() == Status::kPending && frame.cost == cost_.Get()) {
-    if (!switcher_.TryMove(*shard) && !DropShard(*shard)) Demote(frame.cause);
+    if (!switcher_.TryMove(*shard, history_->GetQueueTime()) && !DropShard(*shard))
+      Demote(frame.cause);
   } else {
     writer_.SetCost(cost_.Get());
     writer_.SendStatus({{{peer, shard->index}}}, GetStatus());
@@ -411,7 +412,6 @@ void Gather::RecordOutcome() {
     }
   }
   scheduler_.UpdateHistory();
-  history_->SetContended(cost_.WasContended());
   const bool is_demoted = GetStatus() == Status::kDemoted;
   services_.environment.RecordOutcome(
       {.id = request_.id,

@@ -3,7 +3,9 @@
 namespace coflow {
 namespace {
 
-// If more of a gather's calls are rejected, the other replicas are overloaded too.
+// If the service's calls wait for a larger share of their timeouts, or more of a gather's calls are
+// rejected, the other replicas are overloaded too. A move would then only delay a demotion.
+constexpr double kMaxQueueShareForMove = 0.45;
 constexpr double kMaxMovedShare = 0.5;
 // How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
 constexpr double kFailureWeight = 0.75;
@@ -32,9 +34,10 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
   return true;
 }
 
-bool ReplicaSwitcher::TryMove(Shard& shard) {
+bool ReplicaSwitcher::TryMove(Shard& shard, const QueueTimeAverage& queue_time) {
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
-  if (move_count_ > 1 + kMaxMovedShare * table_.GetSize() ||
+  if (queue_time.GetTimeoutShare() > kMaxQueueShareForMove ||
+      move_count_ > 1 + kMaxMovedShare * table_.GetSize() ||
       !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
     return false;
   }

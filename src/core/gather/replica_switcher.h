@@ -28,7 +28,7 @@ class ReplicaSwitcher {
 
   // These return false if the remedy is not available.
   bool TryHedge(Shard& shard, bool is_urgent);
-  bool TryMove(Shard& shard);
+  bool TryMove(Shard& shard, const QueueTimeAverage& queue_time);
   // `host` has returned an error. If this returns false, that is the shard's result.
   bool TryFailOver(Shard& shard, HostId host, ErrorCode code);
   // The shard's host has ignored a retry. The caller sends the next one.

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "core/gather/queue_time_average.h"
 #include "core/services.h"
 
 namespace coflow {
@@ -63,12 +64,10 @@ class ServiceHistory {
   // How long the slowest handler of a recent gather took.
   [[nodiscard]] std::optional<Duration> GetTailHandlerTime() const { return tail_handler_time_; }
   LatencyEstimator& GetHandlerTime() { return handler_time_; }
-  // Whether the last gather's calls waited for workers; see CostEstimate.
-  [[nodiscard]] std::optional<bool> WasContended() const { return was_contended_; }
-  void SetContended(bool is_contended) { was_contended_ = is_contended; }
+  QueueTimeAverage& GetQueueTime() { return queue_time_; }
 
  private:
-  std::optional<bool> was_contended_;
+  QueueTimeAverage queue_time_;
   LatencyEstimator handler_time_;
   std::optional<Duration> tail_handler_time_;
   LogAverage reply_size_{1100};

@@ -82,8 +82,11 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
     if (position.tier == Tier::kSpare && !pool_.HasSpareWorker()) return;
     Call& call = *entry.call;
     Remove(call);
-    // A call that finds a free worker always starts, so a wrong prediction corrects itself.
-    if (call.call_id > newest_polled_call_id_ || services_.now + entry.time.low < call.deadline) {
+    // A first call that finds a free worker always starts, so a wrong prediction corrects itself.
+    const Duration time_left = call.deadline - services_.now;
+    if (call.spare_reason == SpareReason::kHedge
+            ? entry.time.mean < time_left
+            : call.call_id > newest_polled_call_id_ || entry.time.low < time_left) {
       pool_.Deliver(call, entry.time.mean);
       continue;
     }
