@@ -125,12 +125,13 @@ struct WitnessOpenFrame {
   Ballot ballot;
   WitnessSet witnesses;
   bool needs_session = false;
-  bool is_irreplaceable = false;  // The host is draining, but no other can become a witness.
+  // The host is draining and no other can replace it, but no job's flows depend on the facts.
+  bool may_leave = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner, Fixed64{request_id}, ballot, witnesses);
-    SerializeFlags(codec, needs_session, is_irreplaceable);
+    SerializeFlags(codec, needs_session, may_leave);
   }
 };
 

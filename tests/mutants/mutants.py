@@ -27,6 +27,8 @@ SENT_COFLOW = "core/retention/sent_coflow.cc"
 STORED_COFLOWS = "core/retention/stored_coflows.cc"
 LED_COFLOW = "core/status/led_coflow.cc"
 WATCHERS = "core/status/watchers.cc"
+WITNESS = "core/status/witness.cc"
+WITNESS_GROUP = "core/status/witness_group.cc"
 TRANSFER = "core/transfer/outbound_transfer.cc"
 
 MUTANTS = [
@@ -306,6 +308,37 @@ MUTANTS = [
                 "core/node.cc",
                 "void Node::SetDraining(bool is_draining) {",
                 r"\g<0> is_draining = true;",
+            )
+        ],
+    ),
+    Mutant(
+        "no-deputy",
+        "P1/lost-data",
+        [(WITNESS, "if (replica.deputy ||", "if (true ||")],
+    ),
+    Mutant(
+        "drain-ignores-witnesses",
+        "P1/lost-data",
+        [(WITNESS, "metrics.witnessed_hosts += !replica.may_leave;", "")],
+    ),
+    Mutant(
+        "keep-dead-witnesses",
+        "progress",
+        [(WITNESS_GROUP, "return link.silent_tick_count >= loss_tick_count_;", "return false;")],
+    ),
+    Mutant(
+        "call-lost-flows-released",
+        "P1/false-release",
+        [(READERS, "is_lost ? ErrorCode::kDataLoss", "is_lost ? ErrorCode::kNotFound")],
+    ),
+    Mutant(
+        "change-queue-after-stamp",
+        "P3/wrong-dscp",
+        [
+            (
+                "../lab/sim/host.cc",
+                "datagram->queue = header.queue;",
+                "datagram->queue = kBulkQueue;",
             )
         ],
     ),

@@ -141,7 +141,7 @@ TEST_F(MembershipTest, ReleaseOutlivesTheWitnessesOfAnAbsentReceiverWithoutFacts
   EXPECT_NE(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), std::nullopt);
 }
 
-TEST_F(MembershipTest, EveryHostCanDrainOnceNoFactsRemain) {
+TEST_F(MembershipTest, EveryHostCanDrainOnceAllFlowsAreReleased) {
   for (const size_t host_count : {2, 3, 10}) {
     SCOPED_TRACE(host_count);
     StartCluster(host_count);
@@ -150,7 +150,7 @@ TEST_F(MembershipTest, EveryHostCanDrainOnceNoFactsRemain) {
     cluster->RunFor(100s);
     EXPECT_GT(cluster->SumMetrics().witnessed_hosts, 0U);
     ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
-    cluster->RunFor(65s);
+    cluster->RunFor(2s);
     EXPECT_EQ(cluster->SumMetrics().witnessed_hosts, 0U);
   }
 }

@@ -68,6 +68,7 @@ class Inventory {
 
   [[nodiscard]] Holding* FindHolding(CoflowKey key) const;
   [[nodiscard]] const std::map<CoflowKey, HoldingRef>& GetHoldings() const { return holdings_; }
+  [[nodiscard]] bool IsRecovered() const { return is_recovered_; }
   // False while a restart leaves open what this host has of the coflow.
   [[nodiscard]] bool IsKnown(CoflowKey key) const;
 

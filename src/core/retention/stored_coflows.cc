@@ -12,9 +12,14 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       peers_(ports.GetPeers()),
       log_(services_, store),
       witness_(services_, transmitter_, peers_, log_),
-      facts_(
-          services_, transmitter_, peers_, log_, [this] { migration_.WriteFacts(); },
-          [this] { HandleCaughtUp(); }),
+      facts_(services_, transmitter_, peers_, log_,
+             {.on_first_merge = [this] { migration_.WriteFacts(); },
+              .on_caught_up = [this] { HandleCaughtUp(); },
+              .is_drained =
+                  [this] {
+                    return receiver_.IsDraining() && inventory_.IsRecovered() &&
+                           inventory_.GetUnreleasedCount() == 0;
+                  }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),

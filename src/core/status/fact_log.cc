@@ -12,11 +12,10 @@ constexpr Duration kWriteErrorPollInterval = 100ms;
 }  // namespace
 
 FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-                 std::function<void()> on_first_merge, std::function<void()> on_caught_up)
+                 Callbacks callbacks)
     : services_(services),
       log_(log),
-      on_first_merge_(std::move(on_first_merge)),
-      on_caught_up_(std::move(on_caught_up)),
+      callbacks_(std::move(callbacks)),
       table_(services, log, services.options.host),
       group_(services, transmitter, peers, log, services.options.host, table_, *this),
       commit_latency_(log.GetSyncLatency() + services.options.initial_rtt),
@@ -197,7 +196,7 @@ void FactLog::AdvanceCatchUp() {
     }
     if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
     SetState(state_, CatchUpState::kCommitting);
-    if (!has_history_ && table_.GetWatermark() == FactVersion{}) on_first_merge_();
+    if (!has_history_ && table_.GetWatermark() == FactVersion{}) callbacks_.on_first_merge();
     if (last_sequence_ > merged_sequence_) {
       rewritten_sequence_ = last_sequence_;
       rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();
@@ -213,7 +212,7 @@ void FactLog::AdvanceCatchUp() {
   SetState(state_, CatchUpState::kCaughtUp);
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
   group_.ScheduleUpdate();
-  on_caught_up_();
+  callbacks_.on_caught_up();
 }
 
 bool FactLog::IsBacklogged() const {

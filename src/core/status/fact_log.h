@@ -21,10 +21,16 @@ constexpr bool IsValidTransition(CatchUpState from, CatchUpState to) {
 
 class FactLog final : private WitnessGroup::Delegate {
  public:
-  // Both callbacks run at most once, from a timer. `on_first_merge` runs only if no incarnation has
-  // caught up before, and what it writes is committed before this one has.
+  struct Callbacks {
+    // Runs only if no incarnation has caught up before. What it writes is committed before this
+    // one has.
+    std::function<void()> on_first_merge;
+    std::function<void()> on_caught_up;  // Runs once, from a timer.
+    std::function<bool()> is_drained;    // Whether this host is draining, and holds no flows.
+  };
+
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-          std::function<void()> on_first_merge, std::function<void()> on_caught_up);
+          Callbacks callbacks);
 
   [[nodiscard]] FactTable& GetTable() { return table_; }
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
@@ -79,6 +85,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void HandleSession(WitnessLink& link) override;
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
+  [[nodiscard]] bool IsOwnerDrained() const override { return callbacks_.is_drained(); }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
 
   void ApplyChange(const FactId& id, PayloadRef value);
@@ -92,8 +99,7 @@ class FactLog final : private WitnessGroup::Delegate {
 
   NodeServices& services_;
   LogWriter& log_;
-  std::function<void()> on_first_merge_;
-  std::function<void()> on_caught_up_;
+  Callbacks callbacks_;
   FactTable table_;
   WitnessGroup group_;
 

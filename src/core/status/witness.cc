@@ -109,7 +109,7 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
   replica.needs_review = false;
-  replica.is_irreplaceable = frame.is_irreplaceable;
+  replica.may_leave = frame.may_leave;
   if (frame.request_id != replica.session.request_id) {
     replica.session = {frame.needs_session ? services_.random() | 1 : 0, frame.request_id};
     replica.ack_timer.Stop();
@@ -277,7 +277,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
     const bool has_facts = !replica.table.GetFacts().empty();
     metrics.witness_facts += replica.table.GetFacts().size();
     if (!IsNeeded(replica)) continue;
-    metrics.witnessed_hosts += has_facts || !replica.is_irreplaceable;
+    metrics.witnessed_hosts += !replica.may_leave;
     if (replica.deputy && replica.coordinator == services_.options.host) {
       metrics.lagging_witnesses += replica.deputy->GetWitnessGroup().CountLaggingWitnesses();
     } else {

@@ -46,10 +46,10 @@ class Witness {
     const HostId owner;
     FactTable table;
     Session session;
-    bool is_verified = false;       // See WitnessStateFrame.
-    bool is_irreplaceable = false;  // See WitnessOpenFrame.
-    HostId coordinator;  // The host of the stored ballot, as far as this incarnation knows.
-    Time contact_time;   // Of its last frame.
+    bool is_verified = false;  // See WitnessStateFrame.
+    bool may_leave = false;    // See WitnessOpenFrame.
+    HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.
+    Time contact_time;         // Of its last frame.
     // Since then, the voters may have changed. Even a replica without facts has a watermark.
     bool needs_review = false;
     int notice_count = 0;  // Since then.

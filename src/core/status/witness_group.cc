@@ -365,9 +365,9 @@ void WitnessGroup::AdvanceChange() {
       UpdateLinks();
     }
     for (WitnessLink& link : links_) {
-      const bool is_irreplaceable = link.is_draining && ContainsHost(target_.witnesses, link.host);
-      if (std::exchange(link.is_irreplaceable, is_irreplaceable) != is_irreplaceable)
-        link.RequestState();
+      const bool may_leave = link.is_draining && ContainsHost(target_.witnesses, link.host) &&
+                             (table_.GetFacts().empty() || delegate_.IsOwnerDrained());
+      if (std::exchange(link.may_leave, may_leave) != may_leave) link.RequestState();
     }
     const bool is_filled = std::ranges::all_of(links_, [&](const WitnessLink& link) {
       return !ContainsHost(target_.witnesses, link.host) || link.IsFilled() || IsLost(link);

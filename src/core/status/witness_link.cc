@@ -77,7 +77,7 @@ void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
 void WitnessLink::SendOpen() {
   coordination_.transmitter.Post(
       host, WitnessOpenFrame{coordination_.owner, request_id, coordination_.ballot,
-                             coordination_.witnesses, needs_session, is_irreplaceable});
+                             coordination_.witnesses, needs_session, may_leave});
 }
 
 void WitnessLink::RequestPage() {
