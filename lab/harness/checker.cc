@@ -108,7 +108,8 @@ class Checker {
       return (KillsDaemon(fault.kind) || fault.kind == FaultKind::kClientRestart) &&
              std::ranges::find(flows, fault.host, &TraceFlow::receiver) != flows.end();
     };
-    if (std::ranges::none_of(timeline_.FindFaults(coflow, {entry.start, Duration::max()}),
+    if (options_.do_jobs_resume ||
+        std::ranges::none_of(timeline_.FindFaults(coflow, {entry.start, Duration::max()}),
                              stops_receiving_job)) {
       AddViolation("P1/incomplete", coflow,
                    fmt::format("complete, but only {} of {} receivers read their flows", read_count,
@@ -211,6 +212,13 @@ class Checker {
   }
 
   void CheckLateNotice(const LateNotice& notice) {
+    if (notice.watch_start &&
+        !timeline_
+             .FindFaults(notice.coflow, {*notice.watch_start - kConvergenceLimit, notice.time},
+                         notice.host)
+             .empty()) {
+      return;
+    }
     const Duration lateness = notice.time - notice.due_time;
     if (lateness < notice.stall) {
       ++result_.stalled_watcher_count;

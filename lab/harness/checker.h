@@ -14,6 +14,8 @@ struct CheckOptions {
   double min_complete_share_with_faults = 0.1;
   std::vector<CoflowIndex> required_coflows;  // Each of these must complete.
   RepairLimits repair;
+  // A restarted job reads the coflows of its predecessor, so none may remain unread.
+  bool do_jobs_resume = false;
 };
 
 struct CheckResult {

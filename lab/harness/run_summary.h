@@ -114,10 +114,12 @@ struct LateNotice {
   // A status that must not come after the deadline. Absent: the watcher's first notice was late.
   std::optional<Status> status;
   Duration stall{};  // How long the watcher's whole job was stopped around that time.
+  // Only if the notice came while the library may still have waited for the lead's response.
+  std::optional<Duration> watch_start;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(coflow, host, due_time, time, status, stall);
+    codec(coflow, host, due_time, time, status, stall, watch_start);
   }
 };
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kStallWindow = std::chrono::milliseconds(20);
 // The library waits for the lead's answer for a quarter of the timeout, and at most this long.
 constexpr Duration kMaxLeadWait = std::chrono::milliseconds(250);
+// Without a fault, the lead responds within this time, retransmissions on a full port included.
+constexpr Duration kLeadResponseTime = std::chrono::milliseconds(50);
 
 // Allows for a lead's clock that is 8.3% fast while the watcher's is 8.3% slow.
 Duration ComputeLeadWait(Duration timeout) { return std::min(timeout / 4, kMaxLeadWait) * 6 / 5; }
@@ -130,11 +132,18 @@ void WatchLedger::CheckError(Watcher& watcher, const Event& event, ErrorCode err
 
 void WatchLedger::RecordNotice(Watcher& watcher, const Event& event) {
   if (!std::exchange(watcher.needs_notice, false) || event.time < watcher.deadline) return;
-  if (event.time < watcher.notice_due_time) {
-    ++summary_.late_watch_count;
-  } else {
-    summary_.late_notices.push_back(
+  if (event.time >= watcher.notice_due_time) {
+    return summary_.late_notices.push_back(
         {event.coflow, event.host, watcher.notice_due_time, event.time});
+  }
+  ++summary_.late_watch_count;
+  const Duration due_time = std::max(watcher.deadline, watcher.start + kLeadResponseTime);
+  if (event.time >= due_time) {
+    summary_.late_notices.push_back({.coflow = event.coflow,
+                                     .host = event.host,
+                                     .due_time = due_time,
+                                     .time = event.time,
+                                     .watch_start = watcher.start});
   }
 }
 

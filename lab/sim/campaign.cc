@@ -86,7 +86,8 @@ class SeedRun final : private EventSink {
                                              {.min_complete_share = 0,
                                               .min_complete_share_with_faults = 0,
                                               .required_coflows = required_coflows,
-                                              .repair = {.repair_time = scenario_.repair_time}});
+                                              .repair = {.repair_time = scenario_.repair_time},
+                                              .do_jobs_resume = true});
     SeedReport report{.seed = seed_,
                       .coflow_count = summary.coflows.size(),
                       .fault_count = scenario_.faults.size(),

@@ -15,10 +15,9 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       facts_(services_, transmitter_, peers_, log_,
              {.on_first_merge = [this] { migration_.WriteFacts(); },
               .on_caught_up = [this] { HandleCaughtUp(); },
-              .is_drained =
+              .has_no_flows =
                   [this] {
-                    return receiver_.IsDraining() && inventory_.IsRecovered() &&
-                           inventory_.GetUnreleasedCount() == 0;
+                    return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0;
                   }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),

@@ -26,7 +26,7 @@ class FactLog final : private WitnessGroup::Delegate {
     // one has.
     std::function<void()> on_first_merge;
     std::function<void()> on_caught_up;  // Runs once, from a timer.
-    std::function<bool()> is_drained;    // Whether this host is draining, and holds no flows.
+    std::function<bool()> has_no_flows;  // Whether this host is known to hold no flows.
   };
 
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -85,7 +85,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void HandleSession(WitnessLink& link) override;
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
-  [[nodiscard]] bool IsOwnerDrained() const override { return callbacks_.is_drained(); }
+  [[nodiscard]] bool IsOwnerWithoutFlows() const override { return callbacks_.has_no_flows(); }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
 
   void ApplyChange(const FactId& id, PayloadRef value);

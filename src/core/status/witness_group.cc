@@ -366,7 +366,7 @@ void WitnessGroup::AdvanceChange() {
     }
     for (WitnessLink& link : links_) {
       const bool may_leave = link.is_draining && ContainsHost(target_.witnesses, link.host) &&
-                             (table_.GetFacts().empty() || delegate_.IsOwnerDrained());
+                             (table_.GetFacts().empty() || delegate_.IsOwnerWithoutFlows());
       if (std::exchange(link.may_leave, may_leave) != may_leave) link.RequestState();
     }
     const bool is_filled = std::ranges::all_of(links_, [&](const WitnessLink& link) {

@@ -36,8 +36,8 @@ class WitnessGroup {
     virtual void HandleProgress() = 0;
     // Whether the table has every committed change.
     [[nodiscard]] virtual bool IsCaughtUp() const = 0;
-    // Whether the owner is draining too, and holds no flows.
-    [[nodiscard]] virtual bool IsOwnerDrained() const { return false; }
+    // Whether the owner is known to hold no flows.
+    [[nodiscard]] virtual bool IsOwnerWithoutFlows() const { return false; }
     // The table's watermark, once it has caught up; until then, zero.
     [[nodiscard]] virtual FactVersion GetCompleteVersion() const = 0;
   };
