@@ -99,6 +99,8 @@ The [documentation](../README.md#documentation) describes the current product.
 
 - [The baseline](baseline.md)
 - [The benchmark harness](harness.md)
+- [The performance campaign](performance-campaign.md)
+- [Tuning the gRPC peer](grpc-tuning.md)
 - [Replaying a trace as gathers](gather-replay.md)
 - [The replay's own cost on separate machines](replay-overhead.md)
 - [The gRPC bridge](grpc-bridge.md)
