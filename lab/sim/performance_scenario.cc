@@ -11,10 +11,10 @@ namespace {
 // A run has about kDatagramBudget datagrams, which take a CPU-second. It is longer if it needs that
 // to reach both minimums, without which noise or the start would decide a comparison.
 constexpr double kDatagramBudget = 150'000;
-constexpr double kMinGatherCount = 2500;
+constexpr double kMinGathersPerRun = 2500;
 constexpr double kMinTimeoutsPerRun = 10;
 // Narrow gathers are cheap in datagrams, but not in CPU time.
-constexpr double kMaxGatherCount = 12'000;
+constexpr double kMaxGathersPerRun = 12'000;
 // The gathers that start within the longest timeout: in the cluster, and on each of a few callers.
 constexpr double kMaxConcurrentCount = 1500;
 constexpr double kMaxConcurrentCountPerCaller = 200;
@@ -66,7 +66,7 @@ class PerformanceScenarioBuilder {
     const GatherCost cost = MeasureGatherCost(*sample, options_.cluster.fabric.mtu);
     const double gathers_per_s = DrawRate(cost);
     const double gather_count =
-        std::clamp(kDatagramBudget / cost.datagram_count, kMinGatherCount, kMaxGatherCount);
+        std::clamp(kDatagramBudget / cost.datagram_count, kMinGathersPerRun, kMaxGathersPerRun);
     workload_.duration_s =
         std::max(gather_count / gathers_per_s, kMinTimeoutsPerRun * profile_.timeout_s.second);
     DrawHotSpots();
