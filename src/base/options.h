@@ -104,6 +104,10 @@ struct GatherTuning {
   double probes_per_loss = 3;
   // Each reply permits this many retries to silent hosts, and to the shards of a silent relay.
   double retries_per_response = 0.25;
+  // The ingress port plans at most this many new gathers; the others wait in deadline order...
+  uint32_t max_planned_count = 256;
+  // ...and beyond this many, it does not plan those that only await small replies.
+  uint32_t max_idle_planned_count = 64;
   // A gather uses relays if its requests would otherwise take at least this many datagrams.
   uint32_t min_relayed_datagram_count = 48;
   // A request that spans several datagrams sends this many bytes without a grant.

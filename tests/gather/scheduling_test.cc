@@ -90,6 +90,57 @@ TEST_F(GatherTest, GathersWithDifferentHandlerTimesDoNotCollide) {
   EXPECT_LT(GetFabricCounters().port_drops, cluster->SumMetrics().data_datagrams_sent / 300);
 }
 
+TEST_F(GatherTest, GathersThatAwaitSlowHandlersDoNotFillThePlan) {
+  Start({.host_count = 3,
+         .fabric = {.link_mbps = 10'000},
+         .node = {.gather = {.max_planned_count = 8, .max_idle_planned_count = 2}}});
+  reply_size = 100;
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host == 1 ? 0ms : 60ms};
+  };
+  std::vector<Observation*> gathers(100);
+  for (Observation*& gather : gathers)
+    gather = &Launch({.timeout = 100ms, .shards = MakeShards(2)});
+  for (Observation* gather : gathers) ExpectComplete(*gather);
+}
+
+TEST_F(GatherTest, GatherThatWaitsForThePlanIsDemotedBeforeItsDeadline) {
+  Start({.host_count = 3, .node = {.gather = {.max_planned_count = 1}}});
+  reply_size = 1'000'000;
+  Observation& first = Launch({.timeout = 500ms, .shards = MakeShards(2)});
+  cluster->RunFor(1ms);
+  const Observation& second = RunGather({.timeout = 50ms, .shards = MakeShards(2)});
+  EXPECT_EQ(second.updates.front().status, Status::kDemoted);
+  EXPECT_LT(second.update_delays.front(), 50ms);
+  EXPECT_EQ(calls.size(), 2);
+  ExpectComplete(first);
+}
+
+TEST_F(GatherTest, LostReplyIsTimedByItsOwnGather) {
+  Start({.host_count = 41, .fabric = {.link_mbps = 10'000}});
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), call.coflow_id == 1 ? 100ms : 1ms};
+  };
+  ExpectComplete(Launch({.id = 1, .timeout = 300ms, .shards = MakeShards(40)}));
+  bool was_dropped = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.source != 7 || datagram.size < reply_size || std::exchange(was_dropped, true);
+  });
+  Observation& seen = Launch({.timeout = 300ms, .shards = MakeShards(40)});
+  ExpectComplete(seen);
+  EXPECT_TRUE(was_dropped);
+  EXPECT_LT(seen.update_delays.back(), 10ms);
+}
+
+TEST_F(GatherTest, ManySlowCallsCostFewRetries) {
+  Start({.host_count = 201, .fabric = {.link_mbps = 10'000}});
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host % 5 == 0 ? 200ms : 1ms};
+  };
+  ExpectComplete(Launch({.timeout = 300ms, .shards = MakeShards(200)}));
+  EXPECT_LT(GetLeadMetrics().requests_retried, 40);
+}
+
 TEST_F(GatherTest, LargeEarlierGathersDoNotDemoteASmallOne) {
   Start({.host_count = 9});
   reply_size = 500'000;

@@ -55,6 +55,13 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
   RequestPoll();
 }
 
+void Gather::Activate() {
+  if (phase_ != Phase::kWaiting) return;
+  SetState(phase_, Phase::kPlanning);
+  UpdatePortNeed();
+  RequestPoll();
+}
+
 PortWork Gather::EstimateUnannouncedWork() const {
   return scheduler_.EstimateWork(GetUnannouncedCount());
 }
@@ -95,6 +102,30 @@ void Gather::UpdateDemand() {
   SetUnannouncedCount(table_.GetSize() - GetUnreceivedCount() -
                       table_.GetCount(ShardState::kDelivered) -
                       table_.GetCount(ShardState::kFailed));
+}
+
+// Each Poll of the port visits every planned gather. So if there are many, one that only awaits
+// small replies leaves the plan, however long its handlers take.
+bool Gather::ComputePortNeed() const {
+  if (phase_ != Phase::kRunning) return phase_ == Phase::kPlanning;
+  const GatherTuning& tuning = services_.options.gather;
+  // Demoted gathers must not keep new ones waiting.
+  if (GetStatus() == Status::kDemoted && resources_.planned_count > tuning.max_planned_count / 2)
+    return false;
+  if ((needs_port_ && resources_.planned_count <= tuning.max_idle_planned_count) ||
+      GetUnreceivedCount() > 0 || scheduler_.GetNextGrantTime() != kNever) {
+    return true;
+  }
+  return resources_.ports.GetIngress().GetPortTime(MeasureSize().remaining) >
+         request_.timeout / tuning.max_planned_count;
+}
+
+void Gather::UpdatePortNeed() {
+  if (ComputePortNeed() == needs_port_) return;
+  needs_port_ = !needs_port_;
+  resources_.planned_count += needs_port_ ? 1 : -1;
+  resources_.has_new_demands |= needs_port_;
+  UpdateHasWork();
 }
 
 void Gather::RequestPoll() {
@@ -203,6 +234,7 @@ void Gather::DiscardCorruptReply(Shard& shard) {
 void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || (peer != shard->host && frame.progress != CallProgress::kFailed)) return;
+  RequestPoll();
   if (frame.progress == CallProgress::kUnknown) {
     if (shard->state == ShardState::kAwaited) monitor_.RepeatRequest(*shard);
     return;
@@ -319,14 +351,14 @@ void Gather::Stop(MissReason reason) {
 void Gather::HandleTimeout() {
   const Time now = services_.now;
   if (now >= request_.deadline) Stop(MissReason::kDeadline);
-  if (phase_ != Phase::kRunning) return;
   if (now >= demotion_deadline_) Demote(std::nullopt);
+  RequestPoll();
+  if (phase_ != Phase::kRunning) return;
   if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
     scheduler_.ReleaseHeldRequests();
   }
   if (now >= cost_.GetTimeout()) cost_.HandleTimeout();
   if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
-  RequestPoll();
 }
 
 std::optional<DemotionCause> Gather::AvoidOverloadedHosts() {
@@ -351,7 +383,7 @@ std::optional<DemotionCause> Gather::AvoidOverloadedHosts() {
   return std::nullopt;
 }
 
-void Gather::Launch() {
+void Gather::SendInitialRequests() {
   if (auto cause = AvoidOverloadedHosts()) {
     ++services_.metrics.gathers_shed;
     resources_.ports.GetShedder().NoteQuery(GetSpec(), kIngressResource, /*is_shed=*/true);
@@ -369,8 +401,9 @@ void Gather::Launch() {
 
 bool Gather::Poll() {
   if (services_.now >= request_.deadline) Stop(MissReason::kDeadline);
-  if (phase_ == Phase::kPlanning) Launch();
+  if (phase_ == Phase::kPlanning) SendInitialRequests();
   is_poll_due_ = false;
+  UpdatePortNeed();
   if (phase_ == Phase::kEnded) {
     if (progress_.update) {
       services_.environment.SendReply(handle_, GatherProgress{.update = progress_.update});
@@ -385,12 +418,15 @@ bool Gather::Poll() {
   }
   if (phase_ == Phase::kEnded) return false;
 
-  SendCostIfDue();
-  Time timeout = std::min({request_.deadline, monitor_.GetCheckTime(), cost_.GetTimeout()});
-  if (GetStatus() == Status::kPending) timeout = std::min(timeout, demotion_deadline_);
-  if (GetStatus() != Status::kDemoted) timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
-  if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {
-    timeout = std::min(timeout, grant_time);
+  Time timeout = GetStatus() == Status::kPending ? demotion_deadline_ : request_.deadline;
+  if (phase_ == Phase::kRunning) {
+    SendCostIfDue();
+    timeout = std::min({timeout, monitor_.GetCheckTime(), cost_.GetTimeout()});
+    if (GetStatus() != Status::kDemoted)
+      timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
+    if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {
+      timeout = std::min(timeout, grant_time);
+    }
   }
   if (timeout != timer_.GetTime()) timer_.Set(timeout);
   return true;

@@ -16,12 +16,17 @@ struct GatherResources {
   ReceiveBuffers buffers;
   std::vector<Proposal> proposals;
   std::vector<CoflowKey> changed_keys;  // The gathers whose Poll is due.
+  uint32_t planned_count = 0;           // The gathers that are in the ingress port's plan.
+  bool has_new_demands = false;         // One has joined it since the port's last Poll.
 };
 
 class Gather final : private InboundGroup {
  public:
   Gather(GatherResources& resources, const GatherId& id, RequestHandle handle, uint32_t caller_uid,
          GatherRequest request, std::shared_ptr<ServiceHistory> history);
+
+  // Lets the port plan the gather, unless it has ended. Its requests leave after that plan.
+  void Activate();
 
   void HandleReply(HostId peer, const ReplyFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
@@ -45,6 +50,7 @@ class Gather final : private InboundGroup {
 
  private:
   enum class Phase : uint8_t {
+    kWaiting,   // The port's plan is full.
     kPlanning,  // The port has not yet planned it, and may demote it before it costs anything.
     kRunning,
     kEnded,
@@ -54,7 +60,7 @@ class Gather final : private InboundGroup {
   [[nodiscard]] PortWork EstimateUnannouncedWork() const override;
   [[nodiscard]] bool IsEstimateReliable() const override;
   [[nodiscard]] bool HasSilentSenders() const override;
-  [[nodiscard]] bool GrantsUnannouncedFlows() const override { return true; }
+  [[nodiscard]] bool PlansUnannouncedFlows() const override { return needs_port_; }
   [[nodiscard]] bool CanGrantUnannounced(ServiceClass service_class) const override;
   bool GrantUnannounced(ServiceClass service_class) override;
 
@@ -66,10 +72,12 @@ class Gather final : private InboundGroup {
   // Moves the shards away from replicas that shed the gather. Returns the cause if the gather
   // cannot do without such a host.
   std::optional<DemotionCause> AvoidOverloadedHosts();
-  void Launch();
+  void SendInitialRequests();
   void RequestPoll();
   void HandleTimeout();
   void UpdateDemand();
+  [[nodiscard]] bool ComputePortNeed() const;
+  void UpdatePortNeed();
   bool Decide(Status status);
   // Returns false if the announcement repeats, or loses to, a reply that is being received.
   bool AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& frame);
@@ -95,7 +103,8 @@ class Gather final : private InboundGroup {
   CostEstimate cost_;
   Timer timer_;
 
-  Phase phase_ = Phase::kPlanning;
+  Phase phase_ = Phase::kWaiting;
+  bool needs_port_ = false;
   MissReason miss_reason_ = MissReason::kNone;
   Time demotion_deadline_;  // A gather that is still pending then is demoted.
   std::optional<Duration> decided_after_;

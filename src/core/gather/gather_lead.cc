@@ -60,6 +60,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
                      handle.request_id);
   }
   request.deadline = std::min(request.deadline, services_.now + request.timeout);
+  const Time deadline = request.deadline;
   ++services_.metrics.gathers_started;
   shard_count_ += request.shards.size();
   resources_.model.hedge_budget.AddRequests(request.shards.size());
@@ -69,8 +70,17 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
       std::make_unique<Gather>(resources_, id, handle, uid, std::move(request), std::move(history));
   indexed = gather.get();
   gathers_.emplace(id.GetKey(), std::move(gather));
-  has_new_gathers_ = true;
+  waiting_gathers_.emplace(deadline, id.GetKey());
+  ActivateGathers();
   return {};
+}
+
+void GatherLead::ActivateGathers() {
+  while (!waiting_gathers_.empty() &&
+         resources_.planned_count < services_.options.gather.max_planned_count) {
+    gathers_.at(waiting_gathers_.begin()->second)->Activate();
+    waiting_gathers_.erase(waiting_gathers_.begin());
+  }
 }
 
 void GatherLead::Cancel(ClientId client, std::optional<uint64_t> request_id) {
@@ -100,10 +110,12 @@ bool GatherLead::Poll() {
     if (gather.Poll()) continue;
     shard_count_ -= gather.GetShardCount();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
+    waiting_gathers_.erase({gather.GetDeadline(), key});
     gathers_.erase(found);
   }
   resources_.changed_keys.clear();
-  return std::exchange(has_new_gathers_, false);
+  ActivateGathers();
+  return std::exchange(resources_.has_new_demands, false);
 }
 
 }  // namespace coflow

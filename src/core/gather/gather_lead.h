@@ -1,6 +1,8 @@
 // The caller's side of gathers: the table of running gathers, and what they learn from each other.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "core/gather/gather.h"
@@ -29,15 +31,17 @@ class GatherLead {
   // Also removes the replicas that are not in the cluster.
   [[nodiscard]] Result<> CheckRequest(GatherRequest& request) const;
   std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
+  // Moves waiting gathers into the port's plan while it has room.
+  void ActivateGathers();
 
   NodeServices& services_;
   GatherResources resources_;
   std::map<ServiceName, std::shared_ptr<ServiceHistory>, ServiceNameLess> histories_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Gather>> gathers_;
   absl::btree_map<std::pair<ClientId, uint64_t>, Gather*> gathers_by_handle_;
+  absl::btree_set<std::pair<Time, CoflowKey>> waiting_gathers_;  // By deadline.
   uint64_t shard_count_ = 0;
   uint64_t last_sequence_ = 0;
-  bool has_new_gathers_ = false;
 };
 
 }  // namespace coflow

@@ -33,9 +33,7 @@ void InboundGroup::SetUnannouncedCount(uint32_t count) {
 
 // A coflow can wait for its senders for minutes, and must not lengthen every plan meanwhile.
 void InboundGroup::UpdateHasWork() {
-  const bool is_starting = announced_count_ > 0 && !IsBulk(GetSpec());
-  SetHasWork(unreceived_count_ > 0 ||
-             (unannounced_count_ > 0 && (is_starting || GrantsUnannouncedFlows())));
+  SetHasWork(unreceived_count_ > 0 || (unannounced_count_ > 0 && PlansUnannouncedFlows()));
 }
 
 void InboundGroup::AddWholeFlow(uint64_t size) {

@@ -49,10 +49,15 @@ class InboundGroup : public IngressDemand {
   [[nodiscard]] virtual bool HasSilentSenders() const {
     return unannounced_count_ > 0 || probed_count_ > 0;
   }
-  // An owner that grants unannounced flows with frames of its own overrides these three. While the
-  // second returns true, the port calls the third in the demand's turn, after its transfers. That
-  // reserves port time with IngressPort::TryReserve, and returns false if it gets none.
-  [[nodiscard]] virtual bool GrantsUnannouncedFlows() const { return false; }
+  // Whether the port plans the demand while all its missing flows are unannounced. Call
+  // UpdateHasWork when that changes.
+  [[nodiscard]] virtual bool PlansUnannouncedFlows() const {
+    return announced_count_ > 0 && !IsBulk(GetSpec());
+  }
+  void UpdateHasWork();
+  // An owner that grants unannounced flows with frames of its own overrides these two. While the
+  // first returns true, the port calls the second in the demand's time slot, after its transfers.
+  // That reserves port time with IngressPort::TryReserve, and returns false if it gets none.
   [[nodiscard]] virtual bool CanGrantUnannounced(ServiceClass /*service_class*/) const {
     return false;
   }
@@ -76,7 +81,6 @@ class InboundGroup : public IngressDemand {
                                           ServiceClass service_class) const;
   void AddAnnouncedFlow(uint64_t size);
   void RemoveAnnouncedFlow(uint64_t size);
-  void UpdateHasWork();
 
   Ports& ports_;
   ReceiveBuffers& buffers_;
