@@ -7,6 +7,9 @@ The [documentation](../README.md#documentation) describes the current product.
 ## Gathers
 
 - [When a gather's requests leave, and what they grant](gather-requests.md)
+- [Bounding the replies that can collide](reply-window.md)
+- [When a lead asks a shard again](gather-retries.md)
+- [The age of a grant, and one model of a peer's clock](grant-expiry.md)
 - [Relays, retries, hedges and expiring grants](gather-hedging.md)
 - [The client's side of a gather](gather-client.md)
 - [Where a service's handler runs](blocking-handlers.md)

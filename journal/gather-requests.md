@@ -42,6 +42,8 @@ handlers that still loses a point to never holding, because a gather that starts
 
 ## Grants in requests on a fast port
 
+[reply-window.md](reply-window.md) has since replaced the rules of this section, except the spare port time.
+
 At 10 Gbps a 128 KiB buffer lasts 0.1 ms, far less than handler times vary. Requests at line rate thus
 give random arrivals at a utilization of 1.
 

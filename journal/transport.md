@@ -40,3 +40,9 @@ over 20 or 400 ms. The collapse was seen before pulls and the longer acknowledge
 version just before them already held 86.8% on time with no drops.
 
 These changes did not remove the collapse; [overload.md](overload.md) has its cause and the fix.
+
+## Frames that a node can skip
+
+Wire format 3 gives each frame the size of its fields, which costs one byte below 128 bytes and no copy. A payload has no size: a bit
+in the frame's header says that it takes the rest of the datagram. An extension block, present only if another header bit is set, would
+have cost nothing today. But new frames would then have another layout than old ones, to save under 1% of the smallest reply.

@@ -1,0 +1,39 @@
+# When a lead asks a shard again
+
+**Problem.** A shard counted as overdue six deviations after the mean handler time of its service. If queries differ tenfold in
+cost, that is after the deadline of a cheap one, so one lost datagram made it miss. And a call that waits for a worker looks
+like a lost one. Retries were limited to a quarter of the replies, which slow calls used up before a loss had its turn.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| This gather's own mean and deviation, from its first replies | The fastest handlers answer first, so all other shards seem late. It is used once half have answered |
+| Ask every late shard when the slack runs out | Workers run calls by deadline, so on a busy service many end just then. It costs two datagrams for each, and delays every repair |
+| A retry budget from the lead's measured loss rate | One more estimator, and a flag in each reply. The budget would still go to the wrong shards |
+| **Ask all of the last few late shards; of many, ask a sample that grows with each loss found** | Chosen, and the only one built |
+
+A host's backoff across gathers began at its first retry, and held the second for 8 ms. At 2% loss, one gather of 100 shards in
+five needs a second retry, so the backoff now begins at the third timeout in a row.
+
+## Result
+
+Simulator at 10 Gbps, tuning seed 11. The first two rows compare with the commit before this change, and the others with 0.4.0.
+
+| Workload | On time before, % | After | Retries a flow before | After |
+|---|---|---|---|---|
+| compute | 95.5 | 95.5 | 0.019 | 0.008 |
+| compute at load 0.7, with 0.1% loss | 95.3 | 98.4 | 0.018 | 0.010 |
+| 100 shards of 2 KB within 20 ms, with 2% loss | 99.6 | 100 | 0.061 | 0.063 |
+| The same within 50 ms, with 8 KB requests | 99.8 | 100 | 0.059 | 0.062 |
+| `uniform` with 2% loss | 99.7 | 100 | 0.059 | 0.059 |
+
+The second row still misses about a point. My guess is that a lost request hides among calls that wait for a worker until the
+deadline is near.
+
+## Grants that expire in a worker's queue
+
+On compute, a third of the replies are ready after their grant has expired. Each costs an announcement and a grant, which is 0.66 of
+the 4.2 datagrams a flow; a reply window a hundred times as large changes that by only 0.06. Renewing the grants of all unanswered calls through
+the relays would cost one datagram for each call and each 80 ms, so about as many for calls that wait up to 300 ms. It would move that work from
+the lead to the relays, but make a gather periodic. It was not built.

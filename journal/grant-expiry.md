@@ -1,0 +1,35 @@
+# The age of a grant, and one model of a peer's clock
+
+**Problem.** P3 rests on grants that expire 90 ms after the lead issued them. On saturated machines, senders kept the
+normal priority for 202 to 243 ms with no injected fault. In the simulator, a sender whose lead had a slewed clock ignored
+every grant for 0.7 s. A sender had two models of the lead's clock: `PeerClock` for deadlines and `GrantClock` for grants.
+
+## Three causes, each reproduced by a transcript test
+
+| Input | `GrantClock` | Now |
+|---|---|---|
+| A grant every 50 ms, each delayed 5 ms more than the last | Used a grant that was 246 ms old, and would have gone on | Stops at 90 ms |
+| A Pong that took 95 ms to return; then a request that is 175 ms old | Used its grant | Only announces the reply |
+| The lead's clock is 14% slow, and it sends 20 retries | Ignored the next grant, and did not ask for the time | One Ping, then it sends |
+
+Each GrantFrame could move the estimated offset by 18% of the time since the last frame, to follow a slewed clock. A queue that
+grows by less than that looks the same, so the estimate absorbed it. Requests moved the estimate's base too, but with a
+tolerance of 0.02%, so retries used up the time from which grants would have caught up.
+
+The runs on machines were not repeated with a trace, so these are sufficient causes, and perhaps not the only ones.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A smaller tolerance for grants | Any tolerance accumulates, and a smaller one makes the slewed case worse |
+| A sound bound: a round trip, less 18% of the time since | It is useless after 0.5 s, and a sender hears from a given lead about once a second. Nearly every reply would need an announcement |
+| A Ping whenever a request seems older than 30 ms | In an overload all requests do, which would double the datagrams just then |
+| **Only a round trip raises the offset, and any frame can lower it** | Chosen |
+
+These were compared by reasoning; only the last was built. An announcement and its GrantFrame are a round trip, so the usual
+correction costs nothing more. A Ping follows only a GrantFrame that seems over 45 ms old, at most once in that time. The time
+for which a Ping waited in its responder's socket is taken off the round trip.
+
+What remains is a lead whose clock runs fast while all its frames are delayed. That hides as much delay as the clock gains,
+which is 50 ms in 250 s without slewing. After that long a silence the offset is discarded.
