@@ -56,5 +56,7 @@ conversion now commits before the first watermark, so the watermark itself is th
 | A change that has begun can always be finished | A host was added while two witnesses were dead but unnoticed, so the new side had no quorum | The ballot that began a change may replace its target |
 | The order of the witnesses does not matter | Two dead witnesses were declared lost one tick apart, which reordered them and began a change that could not end | They are sorted |
 | Filled replicas mean safety | `lagging_witnesses` read 0 before the final set was stored, and removing two hosts then left the owner unavailable | It also waits for the set |
+| An owner without facts has nothing to lose | Membership seed 7000232: its three witnesses lost their disks unnoticed, with the watermark, and its own old disk then revived released flows and ended a coflow a second time | The set carries the watermark of an empty table, so seven hosts have it |
+| A flow of an absent receiver is safe once it is mirrored | At least 12 of the first 60 membership seeds lost flows: a mirror did not monitor a second host that offered it copies | It monitors every one |
 | The search may wait a few retransmissions for any silent host | One dead host delayed a new cluster's first coflow from under 10 ms to 111 ms | One silent host cannot hide a set |
 | Dead witnesses were why a host kept pinging dead peers | An announcement to an unreachable host never expired, because only its retry checked that | A sweep frees it |

@@ -95,10 +95,13 @@ struct WitnessSet {
   FactVersion version;
   Voters current;
   std::optional<Voters> next;  // During a change, which needs quorums of both.
+  // The owner had erased every fact up to this version. Nobody monitors the witnesses of an owner
+  // without facts, so this watermark is kept by every host that knows the set.
+  FactVersion erased_version;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(version, current, next);
+    codec(version, current, next, erased_version);
   }
 };
 

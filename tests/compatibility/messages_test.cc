@@ -90,8 +90,9 @@ TEST(ReleasedMessagesTest, FactsAndTheirRecords) {
                        "0c06282726252423222101020304");
   ExpectTagged<Record>(legacy::ReplicaRecord{6, 2, 3, {7, 8}, {3, 4}}, "0d0602030207080304");
   // Since 0.5.0.
-  ExpectTagged<Record>(ReplicaRecord{6, 2, {3, kNonce}, {{3, 1}, {{7}, {8}}, Voters{{9}}}, {3, 4}},
-                       "0e0602032827262524232221030101070108010109000304");
+  ExpectTagged<Record>(
+      ReplicaRecord{6, 2, {3, kNonce}, {{3, 1}, {{7}, {8}}, Voters{{9}}, {2, 5}}, {3, 4}},
+      "0e06020328272625242322210301010701080101090002050304");
   EXPECT_EQ(FormatHex(Encode(LeadFact{kSpec, kOutcome, kNonce, true, {kClockTime}, {{1, 2}}})),
             "e724ac020807060504030201e80780c2d72f88b4e4f4cb03070504019a0528272625242322210101282726"
             "2524232221e2a2f3ad07010102");

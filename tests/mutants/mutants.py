@@ -88,7 +88,13 @@ MUTANTS = [
     Mutant(
         "no-repair-after-restart",
         "P1/lost-data",
-        [(STORED_COFLOWS, "repairer_.CheckHolder(peer);", "")],
+        [
+            (
+                STORED_COFLOWS,
+                "follower_.HandleRestart(peer); repairer_.CheckHolder(peer);",
+                "follower_.HandleRestart(peer);",
+            )
+        ],
     ),
     Mutant(
         "no-repair-after-host-loss",

@@ -141,6 +141,26 @@ TEST_F(MembershipTest, ReleaseOutlivesTheWitnessesOfAnAbsentReceiverWithoutFacts
   EXPECT_NE(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), std::nullopt);
 }
 
+TEST_F(MembershipTest, ReleaseOutlivesUnnoticedLossesOfAllWitnesses) {
+  for (const bool are_removed : {false, true}) {
+    SCOPED_TRACE(are_removed);
+    StartCluster(10);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(1s);
+    const auto snapshot = GetHost(0).GetFileSystem().TakeSnapshot();
+    ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(200s);
+    for (const HostId host : {0, 1, 2, 3}) {
+      LoseHost(host);
+      cluster->RunFor(kRepairTime);
+    }
+    for (const HostId host : {1, 2, 3}) are_removed ? RemoveHost(host) : AddHosts({host});
+    GetHost(0).GetFileSystem().Restore(snapshot);
+    ASSERT_TRUE(GetHost(0).Start());
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+  }
+}
+
 TEST_F(MembershipTest, EveryHostCanDrainOnceAllFlowsAreReleased) {
   for (const size_t host_count : {2, 3, 10}) {
     SCOPED_TRACE(host_count);

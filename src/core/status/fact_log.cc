@@ -176,11 +176,24 @@ FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& sourc
   return version;
 }
 
+// Every witness may have lost its disk since the owner erased them.
+void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
+  if (erased_version <= table_.GetWatermark()) return;
+  has_history_ = true;
+  std::vector<FactId> ids;
+  for (const auto& [id, entry] : table_.GetFacts()) {
+    if (entry.version <= erased_version && !claims_.contains({id.key, id.kind})) ids.push_back(id);
+  }
+  for (const FactId& id : ids) table_.ApplyChange(id, {}, nullptr);
+  differing_ids_.insert(ids.begin(), ids.end());
+}
+
 void FactLog::AdvanceCatchUp() {
   if (IsCaughtUp() || group_.GetEpoch() == 0) return;
   if (state_ == CatchUpState::kMerging) {
     if (!group_.HasReadQuorum()) return;
     SetState(state_, CatchUpState::kRewriting);
+    EraseObsoleteFacts(group_.GetWitnessSet().erased_version);
     claims_.clear();
     merged_sequence_ = last_sequence_;
     for (const FactId& id : std::exchange(differing_ids_, {}))

@@ -95,6 +95,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void RequestWitnessSyncs(Duration sync_delay);
   void HedgeCommit();
   void AdvanceCommit();
+  void EraseObsoleteFacts(FactVersion erased_version);
   void AdvanceCatchUp();
 
   NodeServices& services_;

@@ -241,7 +241,7 @@ void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
   for (auto& [owner, replica] : replicas_) {
     if (replica.deputy) {
       replica.deputy->GetWitnessGroup().HandleIncarnation(peer, has_restarted);
-    } else if (has_restarted && IsWitness(replica.table.GetWitnesses(), peer)) {
+    } else if (has_restarted && IsVoter(replica.table.GetWitnesses(), peer)) {
       RequestReview(replica);
     }
     // The owner's search may not have come this far yet.

@@ -231,7 +231,7 @@ bool WitnessGroup::CreateFirstSet() {
 void WitnessGroup::StartElection() {
   if (state_ != CoordinatorState::kElecting) SetState(state_, CoordinatorState::kElecting);
   Ballot& ballot = coordination_.ballot;
-  ballot.epoch = std::max(ballot.epoch + 1, GetWitnessSet().version.epoch);
+  ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   can_abandon_change_ = false;
   for (WitnessLink& link : links_) link.Open(link.needs_session);
   StartHeartbeats();
@@ -271,6 +271,7 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
     }
     return;
   }
+  if (witnesses.version.epoch >= GetBallot().epoch) return StartElection();
   if (state_ == CoordinatorState::kElected) SetState(state_, CoordinatorState::kElecting);
   if (IsOwner()) table_.StoreVote(GetBallot(), witnesses);
   for (WitnessLink& link : links_) link.RequestState();
@@ -400,9 +401,16 @@ void WitnessGroup::AdvanceChange() {
   ProposeSet(*set.next, std::nullopt);
 }
 
+FactVersion WitnessGroup::GetErasedVersion() const {
+  return table_.GetFacts().empty() ? delegate_.GetCompleteVersion() : FactVersion{};
+}
+
 void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
   WitnessSet& set = coordination_.witnesses;
-  set = {{GetBallot().epoch, set.version.sequence + 1}, std::move(current), std::move(next)};
+  set = {{GetBallot().epoch, set.version.sequence + 1},
+         std::move(current),
+         std::move(next),
+         std::max(set.erased_version, GetErasedVersion())};
   if (IsOwner()) table_.StoreVote(GetBallot(), set);
   for (WitnessLink& link : links_) {
     link.RequestState();
@@ -440,6 +448,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
   AdoptSet(frame.witnesses);
   if (frame.has_other_coordinator && !IsOwner()) return Resign();
   if (is_search) return HandleSearchResponse(peer, frame);
+  if (frame.request_id != link->request_id) return;  // The set has started another election.
   if (frame.ballot != GetBallot()) {
     coordination_.ballot.epoch = std::max(GetBallot().epoch, frame.ballot.epoch);
     return StartElection();
@@ -502,6 +511,10 @@ void WitnessGroup::HandleTick() {
         return link.silent_tick_count + link.IsWaiting() < WitnessTicks::kStall;
       });
   loss_tick_count_ = has_quorum ? WitnessTicks::kLoss : WitnessTicks::kStall;
+  if (!is_monitoring && !GetWitnessSet().next &&
+      GetErasedVersion() > GetWitnessSet().erased_version) {
+    ProposeSet(GetWitnessSet().current, std::nullopt);
+  }
   bool is_active = is_monitoring;
   for (WitnessLink& link : links_) {
     if (link.IsWaiting()) {

@@ -107,6 +107,7 @@ class WitnessGroup {
   [[nodiscard]] bool NeedsSession(const WitnessLink& link) const;
   [[nodiscard]] Voters ChooseVoters() const;
   void AdvanceChange();
+  [[nodiscard]] FactVersion GetErasedVersion() const;
   void ProposeSet(Voters current, std::optional<Voters> next);
   void HandleTick();
 
