@@ -62,6 +62,7 @@ class CoflowFinder {
     for (nlohmann::json& flow : outcome["slow_flows"]) {
       resolve(flow["sender"], nullptr);
       resolve(flow["receiver"], lead);
+      for (nlohmann::json& replica : flow["other_replicas"]) resolve(replica["host"], nullptr);
     }
   }
 

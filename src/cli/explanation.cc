@@ -77,16 +77,20 @@ std::string DescribeTimeline(CoflowJson& coflow) {
 }
 
 std::string DescribeDemotion(CoflowJson& cause, const std::vector<CoflowJson>& competitors) {
+  const std::string bottleneck = cause.value("bottleneck", "link");
+  const bool is_of_workers = bottleneck == "handler";
   std::string text =
-      fmt::format("\nDemotion\n  The {} port of {} could not fit it before the deadline.\n",
-                  GetText(cause["side"]), GetText(cause["host"]));
-  if (cause.value("bottleneck", "link") != "link") {
-    text += fmt::format("  That port was limited by the host's {}, not by link_mbps.\n",
-                        GetText(cause["bottleneck"]));
+      fmt::format("\nDemotion\n  The {} of {} could not fit it before the deadline.\n",
+                  is_of_workers ? "service's workers" : GetText(cause["side"]) + " port",
+                  GetText(cause["host"]));
+  if (!is_of_workers && bottleneck != "link") {
+    text +=
+        fmt::format("  That port was limited by the host's {}, not by link_mbps.\n", bottleneck);
   }
-  if (cause["competitors"].empty()) {
-    return text + "  Raise the timeout, or move fewer bytes through that port.\n";
-  }
+  const std::string_view remedy =
+      is_of_workers ? "add workers or replicas" : "move load off that port";
+  if (cause["competitors"].empty())
+    return text + fmt::format("  Raise the timeout, or {}.\n", remedy);
   text += "  It lost to:\n";
   for (const CoflowJson& id : cause["competitors"]) {
     text += "    coflow " + GetText(id);
@@ -98,7 +102,7 @@ std::string DescribeDemotion(CoflowJson& cause, const std::vector<CoflowJson>& c
     }
     text += '\n';
   }
-  return text + "  Raise its weight or timeout, or move load off that port.\n";
+  return text + fmt::format("  Raise its weight or timeout, or {}.\n", remedy);
 }
 
 std::string DescribeLateFlows(CoflowJson& coflow) {
@@ -130,14 +134,15 @@ std::string DescribeStage(CoflowJson& flow) {
   if (flow["is_host_unreachable"]) return "the host was unreachable; run `coflow doctor`";
   if (stage == "not_requested")
     return fmt::format("the ingress port of {} had no time to request it", receiver);
-  if (stage == "handler_running")
-    return "the handler was still running, or the request was in its queue";
+  if (stage == "queued_for_worker") return "the request was still waiting for a worker";
+  if (stage == "handler_running") return "the handler was still running";
   if (stage == "queued_at_sender")
     return fmt::format("the egress port of {} served other coflows first", sender);
   if (stage == "transferring")
     return fmt::format("the path from {} to {} did not deliver its bytes in time", sender,
                        receiver);
-  return "nothing came back, so the node was short of CPU or the path lost datagrams";
+  if (!flow["other_replicas"].empty()) return "it had not answered when the gather ended";
+  return "nothing came back, so the node was down or short of CPU, or the path lost datagrams";
 }
 
 std::string DescribeLateReceiver(CoflowJson& receiver) {
@@ -154,13 +159,30 @@ std::string DescribeLateReceiver(CoflowJson& receiver) {
                      host);
 }
 
+std::string DescribeOtherReplica(CoflowJson& replica) {
+  const std::string outcome = replica["outcome"];
+  return fmt::format("Replica {} {}.", GetText(replica["host"]),
+                     outcome == "silent" ? "was asked too, and did not answer; see `coflow doctor`"
+                     : outcome == "overloaded" ? "had no worker for it in time"
+                                               : "refused it or failed");
+}
+
 std::string DescribeSlowShard(CoflowJson& flow) {
   const std::string stage = DescribeStage(flow);
   std::string text =
       fmt::format("Shard {} on {}: {}", GetText(flow["id"]), GetText(flow["sender"]), stage);
-  if (flow["requested_after_ms"].is_null()) return text + ".";
-  return fmt::format("{} ({}, from {}).", text, DescribeCount(flow["request_count"], "request"),
-                     FormatMilliseconds(flow["requested_after_ms"]));
+  if (!flow["requested_after_ms"].is_null()) {
+    text += fmt::format(" ({}, from {})", DescribeCount(flow["request_count"], "request"),
+                        FormatMilliseconds(flow["requested_after_ms"]));
+  }
+  text += '.';
+  for (CoflowJson& replica : flow["other_replicas"])
+    text += "\n    " + DescribeOtherReplica(replica);
+  if (CoflowJson& error = flow["error"]; !error.is_null()) {
+    text += fmt::format("\n    Last error: {}: {:?}", GetText(error["code"]),
+                        GetText(error["message"]));
+  }
+  return text;
 }
 
 std::vector<std::string> ListCauses(CoflowJson& coflow) {

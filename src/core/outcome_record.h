@@ -8,21 +8,32 @@
 
 namespace coflow {
 
+// Why a replica that was asked for a shard is not the one on which the gather ended.
+enum class ReplicaOutcome : uint8_t { kSilent, kOverloaded, kFailed };
+
+struct OtherReplica {
+  HostId host = kUnknownHost;
+  ReplicaOutcome outcome = ReplicaOutcome::kSilent;
+};
+
 // Times count from the start of the coflow's timeout.
 struct SlowFlow {
   FlowId id = 0;  // In a gather: the shard's index.
   HostId sender = kUnknownHost;
   HostId receiver = kUnknownHost;  // kUnknownHost: the lead.
   FlowStage stage = FlowStage::kNoResponse;
-  bool is_host_unreachable = false;  // The flow's remote host was not answering at all.
-  uint32_t request_count = 0;        // In a gather; retries and hedged requests included.
-  std::optional<Duration> requested_after;
+  bool is_host_unreachable = false;         // The flow's remote host was not answering at all.
+  uint32_t request_count = 0;               // In a gather; retries and hedged requests included.
+  std::optional<Duration> requested_after;  // The first request to `sender`.
+  std::vector<OtherReplica> other_replicas;
+  std::optional<Error> error;  // The last one that any replica returned.
 };
 
 inline constexpr size_t kMaxSlowFlowCount = 8;
 
-// The views and the pointer are valid only during Environment::RecordOutcome, so that building a
-// record allocates nothing. Times count from the start of the coflow's timeout.
+// The views and the pointer are valid only during Environment::RecordOutcome, so that the
+// record of an uneventful coflow allocates nothing. Times count from the start of the coflow's
+// timeout.
 struct OutcomeRecord {
   CoflowId id = 0;
   uint32_t owner_uid = 0;

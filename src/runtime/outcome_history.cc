@@ -6,6 +6,24 @@
 #include "ipc/report_json.h"
 
 namespace coflow {
+namespace {
+
+nlohmann::json ConvertOtherReplicas(const SlowFlow& flow) {
+  constexpr std::array kOutcomeNames{"silent", "overloaded", "failed"};
+  auto replicas = nlohmann::json::array();
+  for (const auto [host, outcome] : flow.other_replicas) {
+    replicas.push_back(
+        {{"host", host}, {"outcome", kOutcomeNames.at(static_cast<size_t>(outcome))}});
+  }
+  return replicas;
+}
+
+nlohmann::json ConvertShardError(const std::optional<Error>& error) {
+  if (!error) return nullptr;
+  return {{"code", GetName(error->code)}, {"message", error->message}};
+}
+
+}  // namespace
 
 void OutcomeHistory::AddOutcome(Time now, const OutcomeRecord& record) {
   const bool is_failure = !IsSuccess(record) && record.miss_reason != MissReason::kCancelled;
@@ -67,6 +85,8 @@ nlohmann::json OutcomeHistory::ConvertEntry(Time now, const Entry& entry) {
                           {"stage", GetStageName(flow.stage)},
                           {"is_host_unreachable", flow.is_host_unreachable},
                           {"request_count", flow.request_count},
+                          {"other_replicas", ConvertOtherReplicas(flow)},
+                          {"error", ConvertShardError(flow.error)},
                           {"requested_after_ms", ConvertToMilliseconds(flow.requested_after)}});
   }
   const OutcomeRecord& record = entry.record;

@@ -181,9 +181,10 @@ inline constexpr size_t kMaxReplyHeaderBytes = 33;
 enum class CallProgress : uint8_t {
   kUnknown,  // The host has no such call, and needs the request's body.
   kStarted,  // A retry has started the call, so the first request was lost or is delayed.
-  kRunning,  // The request is arriving, waits for its handler, or is being handled.
+  kRunning,  // The request is arriving, or is being handled.
   kQueued,   // The reply waits for its turn at the egress port, or for a GrantFrame.
   kFailed,
+  kWaiting,  // The call waits for a worker.
 };
 
 // Sender to lead: the response for a call that has no reply.
@@ -198,7 +199,7 @@ struct CallProgressFrame {
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, progress);
     if (progress == CallProgress::kFailed) codec(error_code, error_message);
-    codec.Require(progress <= CallProgress::kFailed && error_code >= ErrorCode::kInvalidArgument &&
+    codec.Require(progress <= CallProgress::kWaiting && error_code >= ErrorCode::kInvalidArgument &&
                   error_code <= ErrorCode::kInternal &&
                   error_message.size() <= kMaxShardErrorBytes);
   }

@@ -89,6 +89,32 @@ TEST_F(CliGatherTest, LateProgramIsKilledAndExplainNamesItsShard) {
                     HasSubstr("Shard 1 on host2: the handler")));
 }
 
+TEST_F(CliGatherTest, ExplainAndStatusTellQueueingFromRunningAndShowErrors) {
+  StartService(1, {"--", "sleep", "100"});
+  StartService(2, {"--", "sh", "-c", "exit 7"});
+  CliProcess gather(directory_, {"gather", "test", "1", "1", "2", "-t", "3s", "--id", "42",
+                                 "--socket", cluster_->GetSocketPath(0)});
+  EXPECT_TRUE(WaitUntil([&] {
+    const nlohmann::json service = RunOn(1, {"status", "--json"}).ParseJson()["services"][0];
+    return service["workers"] == 1 && service["running_calls"] == 1 && service["queued_calls"] == 1;
+  }));
+  EXPECT_THAT(RunOn(1, {"status"}).output, AllOf(HasSubstr("HANDLER TIME"), HasSubstr("\"test\"")));
+  EXPECT_THAT(gather.Wait(), ExitsWith(ExitCode::kMissed));
+  EXPECT_THAT(RunOn(0, {"explain", "42"}).output,
+              AllOf(HasSubstr("on host1: the handler was still running"),
+                    HasSubstr("on host1: the request was still waiting for a worker"),
+                    HasSubstr("Last error: internal: \"the program ended with exit status 7\"")));
+}
+
+TEST_F(CliGatherTest, ExplainNamesADeadReplica) {
+  StartService(2, {"--", "sleep", "100"});
+  cluster_->KillHost(1);
+  EXPECT_THAT(RunOn(0, {"gather", "test", "1,2", "-t", "3s", "--id", "42"}),
+              ExitsWith(ExitCode::kMissed));
+  EXPECT_THAT(RunOn(0, {"explain", "42"}).output,
+              HasSubstr("Replica host1 was asked too, and did not answer"));
+}
+
 TEST_F(CliGatherTest, RejectsBadArguments) {
   EXPECT_THAT(RunOn(0, {"gather", "test", "host9"}), FailsWith(ExitCode::kUsage, "host9"));
   EXPECT_THAT(RunOn(0, {"gather", "test", "1", "-f", "/dev/zero"}),

@@ -136,7 +136,9 @@ void CallServer::RespondToRetry(Call& call) {
   const auto [key, shard_index] = call.key;
   const HostId lead = call.spec.lead;
   if (call.IsUnanswered()) {
-    return transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kRunning});
+    const CallProgress progress =
+        call.state == CallState::kWaiting ? CallProgress::kWaiting : CallProgress::kRunning;
+    return transmitter_.Post(lead, CallProgressFrame{key, shard_index, progress});
   }
   // A lead that has the announcement grants nothing in its retry.
   const auto* message = sender_.Find(key, lead, shard_index);

@@ -239,13 +239,20 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
     if (shard->state == ShardState::kAwaited) monitor_.RepeatRequest(*shard);
     return;
   }
-  if (frame.progress != CallProgress::kFailed)
-    return monitor_.HandleProgress(*shard, frame.progress);
+  if (frame.progress != CallProgress::kFailed) {
+    const bool is_waiting = frame.progress == CallProgress::kWaiting;
+    shard->progress_host = peer;
+    shard->progress_stage = is_waiting                                ? FlowStage::kQueuedForWorker
+                            : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender
+                                                                      : FlowStage::kHandlerRunning;
+    return monitor_.HandleProgress(*shard, is_waiting ? CallProgress::kRunning : frame.progress);
+  }
+  shard->last_error =
+      std::make_unique<Error>(Error{frame.error_code, std::string(AsText(frame.error_message))});
   if (shard->receiver && shard->receiver->GetTransfer().GetSender() == peer)
     shard->receiver.reset();
   if (switcher_.TryFailOver(*shard, peer, frame.error_code)) return UpdateDemand();
-  AddResult(*shard, peer, 0,
-            tl::unexpected(Error{frame.error_code, std::string(AsText(frame.error_message))}));
+  AddResult(*shard, peer, 0, tl::unexpected(*shard->last_error));
 }
 
 void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result) {
@@ -444,7 +451,7 @@ void Gather::RecordOutcome() {
        is_complete ? std::span(last_shard_, 1) : std::as_const(table_).GetShards()) {
     if ((shard.state == ShardState::kDelivered) == is_complete &&
         slow_flows.size() < kMaxSlowFlowCount) {
-      slow_flows.push_back(DescribeShard(shard, start_time));
+      slow_flows.push_back(table_.DescribeShard(shard, start_time));
     }
   }
   scheduler_.UpdateHistory();

@@ -22,20 +22,38 @@ FlowStage GetShardStage(const Shard& shard) {
       if (shard.timeout_count > 1 || shard.last_progress == CallProgress::kUnknown) {
         return FlowStage::kNoResponse;
       }
-      return shard.last_progress == CallProgress::kRunning ? FlowStage::kHandlerRunning
-                                                           : FlowStage::kQueuedAtSender;
+      return shard.progress_stage;
   }
 }
 
 }  // namespace
 
-SlowFlow DescribeShard(const Shard& shard, Time start_time) {
+SlowFlow ShardTable::DescribeShard(const Shard& shard, Time start_time) const {
   SlowFlow flow{.id = shard.index,
                 .sender = shard.host,
                 .stage = GetShardStage(shard),
                 .is_host_unreachable = shard.timeout_count > 2,
                 .request_count = shard.request_count};
   if (shard.request_count > 0) flow.requested_after = shard.start_time - start_time;
+  // Just before the deadline, the lead can leave a working replica for one that has never answered.
+  const ReplicaSet working_replica = GetReplicaSet(shard, shard.progress_host) &
+                                     ~shard.failed_replicas & ~shard.rejecting_replicas;
+  if (flow.stage == FlowStage::kNoResponse && shard.progress_host != shard.host &&
+      working_replica != 0) {
+    flow = {.id = shard.index,
+            .sender = shard.progress_host,
+            .stage = shard.progress_stage,
+            .request_count = shard.request_count};
+  }
+  if (shard.last_error) flow.error = *shard.last_error;
+  for (const HostId host : ListReplicas(shard, shard.chosen_replicas)) {
+    if (host == flow.sender) continue;
+    const ReplicaSet replica = GetReplicaSet(shard, host);
+    flow.other_replicas.push_back(
+        {host, (replica & shard.rejecting_replicas) != 0 ? ReplicaOutcome::kOverloaded
+               : (replica & shard.failed_replicas) != 0  ? ReplicaOutcome::kFailed
+                                                         : ReplicaOutcome::kSilent});
+  }
   return flow;
 }
 

@@ -51,10 +51,11 @@ struct Shard {
   Time wait_time;             // When the wait for a response, or for more bytes, began.
   PortWork reservation;       // At the ingress port, for granted bytes that have not arrived.
   std::unique_ptr<MessageReceiver> receiver;
+  // These three are only for `coflow explain`.
+  HostId progress_host = kUnknownHost;  // The last replica that reported progress.
+  FlowStage progress_stage = FlowStage::kNoResponse;
+  std::unique_ptr<Error> last_error;
 };
-
-// For `coflow explain`. The gather started at `start_time`.
-SlowFlow DescribeShard(const Shard& shard, Time start_time);
 
 class ShardTable {
  public:
@@ -88,6 +89,8 @@ class ShardTable {
   // The set that holds only `host`; empty if it is no replica of the shard.
   [[nodiscard]] ReplicaSet GetReplicaSet(const Shard& shard, HostId host) const;
   [[nodiscard]] ReplicaList ListReplicas(const Shard& shard, ReplicaSet set) const;
+  // For `coflow explain`. The gather started at `start_time`.
+  [[nodiscard]] SlowFlow DescribeShard(const Shard& shard, Time start_time) const;
   [[nodiscard]] bool HasReplicaOutside(const Shard& shard, ReplicaSet excluded) const {
     return std::cmp_less(std::popcount(excluded), replicas_[shard.index].size());
   }
