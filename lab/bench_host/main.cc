@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kIdlePollInterval = std::chrono::milliseconds(100);
 
 struct EmbeddedHostOptions {
-  DaemonOptions node;
+  RuntimeOptions node;
   std::filesystem::path source_directory;  // Holds the shared workload and large payloads.
   std::filesystem::path channel_path;
 };

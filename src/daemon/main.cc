@@ -13,7 +13,7 @@ namespace {
 constexpr int kUsageExitCode = 2;
 
 int RunDaemon(int argc, char** argv) {
-  coflow::DaemonOptions options;
+  coflow::RuntimeOptions options;
   std::string log_level = "info";
   uint32_t drain_timeout_ms = coflow::kDefaultDrainTimeout / std::chrono::milliseconds(1);
   CLI::App app("The coflow daemon; each host runs one.", "coflowd");

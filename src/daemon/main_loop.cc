@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "daemon/startup_monitor.h"
-#include "runtime/daemon.h"
+#include "runtime/node_runtime.h"
 #include "runtime/process.h"
 
 namespace coflow {
@@ -26,11 +26,11 @@ Result<ipc::Descriptor> OpenSignalDescriptor() {
 }
 
 // Returns true at a signal to stop. A further signal then stays pending.
-bool HandleSignals(int signal_descriptor, Daemon& daemon) {
+bool HandleSignals(int signal_descriptor, NodeRuntime& runtime) {
   signalfd_siginfo signal{};
   while (read(signal_descriptor, &signal, sizeof signal) == sizeof signal) {
     if (signal.ssi_signo != SIGHUP) return true;
-    daemon.RequestReload();
+    runtime.RequestReload();
   }
   return false;
 }
@@ -45,37 +45,38 @@ void IgnoreReloadSignal(int signal_descriptor) {
 
 }  // namespace
 
-Result<> RunMainLoop(DaemonOptions options, Duration drain_timeout) {
+Result<> RunMainLoop(RuntimeOptions options, Duration drain_timeout) {
   std::optional<StartupMonitor> startup_monitor(std::in_place);
   const auto signals = OpenSignalDescriptor();
   if (!signals) return tl::unexpected(signals.error());
   const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
-  epoll_event signal_event{.events = EPOLLIN, .data = {.u64 = Daemon::kDriverToken}};
+  epoll_event signal_event{.events = EPOLLIN, .data = {.u64 = NodeRuntime::kDriverToken}};
   if (!epoll.IsOpen() ||
       epoll_ctl(epoll.Get(), EPOLL_CTL_ADD, signals->Get(), &signal_event) != 0) {
     return ipc::MakeSystemError(errno, "cannot create the event loop");
   }
-  Daemon daemon(std::move(options), epoll.Get());
-  if (auto started = daemon.Start(); !started) return started;
+  NodeRuntime runtime(std::move(options), epoll.Get());
+  if (auto started = runtime.Start(); !started) return started;
   startup_monitor.reset();
   NotifyServiceManager("READY=1");
 
   std::array<epoll_event, 64> event_buffer{};
   bool is_stopping = false;
   for (std::span<const epoll_event> events;;) {
-    daemon.RunIteration(events);
-    if (daemon.IsDrained()) break;
-    if (Daemon::HasToken(events, Daemon::kDriverToken) && HandleSignals(signals->Get(), daemon)) {
+    runtime.RunIteration(events);
+    if (runtime.IsDrained()) break;
+    if (NodeRuntime::HasToken(events, NodeRuntime::kDriverToken) &&
+        HandleSignals(signals->Get(), runtime)) {
       if (std::exchange(is_stopping, true)) break;
       NotifyServiceManager("STOPPING=1");
-      daemon.StartStopping(Clock::now() + drain_timeout);
+      runtime.StartStopping(Clock::now() + drain_timeout);
     }
     const int event_count = epoll_wait(epoll.Get(), event_buffer.data(), event_buffer.size(), -1);
     if (event_count < 0 && errno != EINTR) return ipc::MakeSystemError(errno, "epoll_wait");
     events = std::span(event_buffer).first(std::max(event_count, 0));
   }
   IgnoreReloadSignal(signals->Get());
-  return daemon.ShutDown(signals->Get());
+  return runtime.ShutDown(signals->Get());
 }
 
 }  // namespace coflow

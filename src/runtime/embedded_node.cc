@@ -11,8 +11,8 @@
 
 #include "base/signal_mask.h"
 #include "client/client_impl.h"
-#include "runtime/daemon.h"
 #include "runtime/log.h"
+#include "runtime/node_runtime.h"
 
 namespace coflow {
 namespace {
@@ -24,12 +24,12 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   explicit EmbeddedNode(std::shared_ptr<EventDispatcher> dispatcher)
       : dispatcher_(std::move(dispatcher)) {}
 
-  Result<> Start(DaemonOptions options) {
+  Result<> Start(RuntimeOptions options) {
     AttachToLoop();
     const NodeLock lock(*this);
     const ScopedSignalBlock signal_block;
-    auto started = daemon_.emplace(std::move(options), dispatcher_->GetEpollDescriptor()).Start();
-    if (!started) daemon_.reset();
+    auto started = runtime_.emplace(std::move(options), dispatcher_->GetEpollDescriptor()).Start();
+    if (!started) runtime_.reset();
     return started;
   }
 
@@ -44,7 +44,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     const NodeLock lock(*this);
     if (!receiver_) receiver_ = std::move(receiver);
     requests_.Drain([](const QueuedRequest& /*obsolete*/) {});
-    if (daemon_) daemon_->ConnectLocalClient(std::move(node_socket));
+    if (runtime_) runtime_->ConnectLocalClient(std::move(node_socket));
     return client_socket;
   }
 
@@ -58,12 +58,12 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     if (is_held_.exchange(true)) return;  // The holder will see the requests.
     const NodeLock lock(*this, std::adopt_lock);
     RunIteration({});
-    if (daemon_ && daemon_->HasLocalReplies()) ScheduleIteration();
+    if (runtime_ && runtime_->HasLocalReplies()) ScheduleIteration();
   }
 
   std::vector<HostInfo> ListHosts() override {
     const NodeLock lock(*this);
-    return daemon_ ? daemon_->ListHosts() : std::vector<HostInfo>();
+    return runtime_ ? runtime_->ListHosts() : std::vector<HostInfo>();
   }
 
   void Stop(Time drain_deadline) override {
@@ -71,10 +71,10 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
     // The loop's thread runs the node meanwhile, unless it is this thread and the deadline is past.
     while (!IsDrained()) std::this_thread::sleep_for(kDrainPollInterval);
     const NodeLock lock(*this);
-    if (const auto stopped = daemon_->ShutDown(); !stopped) {
+    if (const auto stopped = runtime_->ShutDown(); !stopped) {
       LogEvent(spdlog::level::err, "failed", stopped.error().message);
     }
-    daemon_.reset();
+    runtime_.reset();
   }
 
  private:
@@ -107,17 +107,17 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   // Fails if the node does not run.
   bool StartStopping(Time drain_deadline) {
     const NodeLock lock(*this);
-    if (!daemon_) return false;
+    if (!runtime_) return false;
     RunIteration({});
-    daemon_->DisconnectLocalClient();
-    daemon_->StartStopping(drain_deadline);
+    runtime_->DisconnectLocalClient();
+    runtime_->StartStopping(drain_deadline);
     RunIteration({});
     return true;
   }
 
   bool IsDrained() {
     const NodeLock lock(*this);
-    return daemon_->IsDrained();
+    return runtime_->IsDrained();
   }
 
   // Waits, because the loop would discard an edge-triggered event that preceded the attachment.
@@ -147,10 +147,10 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   void RunOnLoop(std::span<const epoll_event> events) {
     {
       const NodeLock lock(*this);
-      if (daemon_) daemon_->NoteCallbackTime(std::exchange(callback_time_, {}));
+      if (runtime_) runtime_->NoteCallbackTime(std::exchange(callback_time_, {}));
       RunIteration(events);
-      if (!daemon_ || !daemon_->HasLocalReplies()) return;
-      daemon_->TakeLocalReplies(replies_);
+      if (!runtime_ || !runtime_->HasLocalReplies()) return;
+      runtime_->TakeLocalReplies(replies_);
     }
     const Time start_time = Clock::now();
     receiver_(replies_);
@@ -161,9 +161,9 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   // Needs a NodeLock.
   void RunIteration(std::span<const epoll_event> events) {
     requests_.Drain([this](QueuedRequest& queued) {
-      if (daemon_) daemon_->HandleLocalRequest(queued.request_id, std::move(queued.request));
+      if (runtime_) runtime_->HandleLocalRequest(queued.request_id, std::move(queued.request));
     });
-    if (daemon_) daemon_->RunIteration(events);
+    if (runtime_) runtime_->RunIteration(events);
   }
 
   const std::shared_ptr<EventDispatcher> dispatcher_;
@@ -173,7 +173,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   ReplyReceiver receiver_;  // Set once, before the first request.
 
   // Used only under a NodeLock.
-  std::optional<Daemon> daemon_;  // Absent after Stop.
+  std::optional<NodeRuntime> runtime_;  // Absent after Stop.
 
   // Used only by the loop's thread.
   std::vector<ipc::ReplyMessage> replies_;
@@ -182,7 +182,7 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
 
 }  // namespace
 
-Result<std::unique_ptr<Client>> StartEmbeddedClient(DaemonOptions node_options,
+Result<std::unique_ptr<Client>> StartEmbeddedClient(RuntimeOptions node_options,
                                                     ClientOptions options) {
   if (options.event_loop) {
     return MakeError(ErrorCode::kInvalidArgument, "event_loop must be null for an embedded node");

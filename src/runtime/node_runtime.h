@@ -12,12 +12,12 @@
 #include "core/node.h"
 #include "doctor/prober.h"
 #include "runtime/client_server.h"
-#include "runtime/daemon_options.h"
 #include "runtime/data_directory.h"
 #include "runtime/disk_faults.h"
 #include "runtime/metrics.h"
 #include "runtime/outcome_history.h"
 #include "runtime/payload_loader.h"
+#include "runtime/runtime_options.h"
 #include "runtime/stamp_log.h"
 #include "runtime/task_queue.h"
 #include "runtime/wake_timer.h"
@@ -25,17 +25,17 @@
 
 namespace coflow {
 
-class Daemon final : private Environment, private RequestHandler {
+class NodeRuntime final : private Environment, private RequestHandler {
  public:
   // An epoll token that is left for the driver's own use.
   static constexpr uint64_t kDriverToken = 0;
 
-  // The daemon adds its descriptors to `epoll_descriptor`, which must outlive it.
-  Daemon(DaemonOptions options, int epoll_descriptor)
+  // The runtime adds its descriptors to `epoll_descriptor`, which must outlive it.
+  NodeRuntime(RuntimeOptions options, int epoll_descriptor)
       : options_(std::move(options)), epoll_descriptor_(epoll_descriptor) {}
-  Daemon(const Daemon&) = delete;
-  Daemon& operator=(const Daemon&) = delete;
-  ~Daemon() override;
+  NodeRuntime(const NodeRuntime&) = delete;
+  NodeRuntime& operator=(const NodeRuntime&) = delete;
+  ~NodeRuntime() override;
 
   // Recovers the data directory and opens the sockets.
   Result<> Start();
@@ -110,7 +110,7 @@ class Daemon final : private Environment, private RequestHandler {
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
   void HandleDisconnect(ClientId client) override { node_->HandleDisconnect(client); }
 
-  // daemon.cc
+  // node_runtime.cc
   Result<> LoadHost();
   Result<> OpenEventSources();
   Result<> OpenStorage();
@@ -120,7 +120,7 @@ class Daemon final : private Environment, private RequestHandler {
   void ServeClients(std::span<const epoll_event> events);
   void AdvanceStopPhase();
 
-  // daemon_admin.cc
+  // node_runtime_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                           const std::string& arguments_json) override;
   Result<nlohmann::json> ExecuteAdminCommand(uint32_t uid, AdminCommand command,
@@ -134,7 +134,7 @@ class Daemon final : private Environment, private RequestHandler {
   // Returns whether the file has changes that need a restart.
   Result<bool> ApplyCluster(LoadedCluster loaded);
 
-  DaemonOptions options_;
+  RuntimeOptions options_;
   int epoll_descriptor_;
   ClusterConfig config_;
   HostConfig host_;

@@ -5,7 +5,7 @@
 
 namespace coflow {
 
-struct DaemonOptions {
+struct RuntimeOptions {
   std::filesystem::path cluster_file;
   std::string host;  // A name or an id.
   // Empty: the cluster file's, or none if `is_embedded`.

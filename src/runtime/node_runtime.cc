@@ -1,4 +1,4 @@
-#include "runtime/daemon.h"
+#include "runtime/node_runtime.h"
 
 #include <poll.h>
 #include <unistd.h>
@@ -10,7 +10,7 @@
 namespace coflow {
 namespace {
 
-enum Token : uint64_t { kLinkToken = Daemon::kDriverToken + 1, kTaskToken, kTimerToken };
+enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, kTimerToken };
 
 // Clients yield to the link and the timers after this long.
 constexpr Duration kClientTimeSlice = std::chrono::microseconds(300);
@@ -19,15 +19,16 @@ constexpr int kShutdownPollMilliseconds = 1000;
 
 }  // namespace
 
-Daemon::~Daemon() {
+NodeRuntime::~NodeRuntime() {
   if (executor_) executor_->Stop();
 }
 
-Result<> Daemon::Start() {
+Result<> NodeRuntime::Start() {
   start_time_ = Clock::now();
   for (const auto step :
-       {&Daemon::OpenEventSources, &Daemon::LoadHost, &Daemon::OpenStorage, &Daemon::OpenStampLog,
-        &Daemon::OpenNetwork, &Daemon::StartMetrics, &Daemon::OpenClientSocket}) {
+       {&NodeRuntime::OpenEventSources, &NodeRuntime::LoadHost, &NodeRuntime::OpenStorage,
+        &NodeRuntime::OpenStampLog, &NodeRuntime::OpenNetwork, &NodeRuntime::StartMetrics,
+        &NodeRuntime::OpenClientSocket}) {
     if (auto result = (this->*step)(); !result) return result;
   }
   if (options_.is_embedded) return {};
@@ -38,7 +39,7 @@ Result<> Daemon::Start() {
   return {};
 }
 
-Result<> Daemon::OpenEventSources() {
+Result<> NodeRuntime::OpenEventSources() {
   epoll_event task_event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTaskToken}};
   epoll_event timer_event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTimerToken}};
   if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, tasks_.GetDescriptor(), &task_event) != 0 ||
@@ -48,7 +49,7 @@ Result<> Daemon::OpenEventSources() {
   return GenerateBootId().map([this](BootId boot_id) { boot_id_ = boot_id; });
 }
 
-Result<> Daemon::LoadHost() {
+Result<> NodeRuntime::LoadHost() {
   auto config = LoadClusterConfig(options_.cluster_file);
   if (!config) return tl::unexpected(config.error());
   config_ = std::move(*config);
@@ -68,7 +69,7 @@ Result<> Daemon::LoadHost() {
   return {};
 }
 
-Result<> Daemon::OpenStorage() {
+Result<> NodeRuntime::OpenStorage() {
   executor_.emplace([this] { tasks_.Wake(); });
   if (options_.data_directory.empty()) return {};
   auto file_system = OpenDataDirectory(options_.data_directory, config_, host_);
@@ -90,14 +91,14 @@ Result<> Daemon::OpenStorage() {
   return {};
 }
 
-Result<> Daemon::OpenStampLog() {
+Result<> NodeRuntime::OpenStampLog() {
   if (options_.stamp_log.empty()) return {};
   return StampLogWriter::Open(options_.stamp_log).map([this](std::unique_ptr<StampLogWriter> log) {
     stamp_log_ = std::move(log);
   });
 }
 
-Result<> Daemon::OpenNetwork() {
+Result<> NodeRuntime::OpenNetwork() {
   auto link_options = BuildLinkOptions(config_, host_.id, boot_id_, [](std::string_view message) {
     LogEvent(spdlog::level::warn, "link", message);
   });
@@ -120,7 +121,7 @@ Result<> Daemon::OpenNetwork() {
   return {};
 }
 
-Result<> Daemon::OpenClientSocket() {
+Result<> NodeRuntime::OpenClientSocket() {
   Result<std::unique_ptr<Listener>> listener;
   if (!options_.socket_path.empty()) listener = Listener::Open(options_.socket_path);
   if (!listener) return tl::unexpected(listener.error());
@@ -135,7 +136,7 @@ Result<> Daemon::OpenClientSocket() {
   return {};
 }
 
-void Daemon::ConnectLocalClient(ipc::Descriptor socket) {
+void NodeRuntime::ConnectLocalClient(ipc::Descriptor socket) {
   local_uid_ = geteuid();
   DisconnectLocalClient();
   local_replies_.clear();
@@ -143,12 +144,12 @@ void Daemon::ConnectLocalClient(ipc::Descriptor socket) {
   tasks_.Wake();
 }
 
-bool Daemon::HasToken(std::span<const epoll_event> events, uint64_t token) {
+bool NodeRuntime::HasToken(std::span<const epoll_event> events, uint64_t token) {
   return std::ranges::any_of(events,
                              [&](const epoll_event& event) { return event.data.u64 == token; });
 }
 
-void Daemon::RunIteration(std::span<const epoll_event> events) {
+void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   ++wakeup_count_;
   const Time start_time = now_ = Clock::now();
   if (!events.empty()) timer_.NoteWakeUp(start_time);
@@ -190,7 +191,7 @@ void Daemon::RunIteration(std::span<const epoll_event> events) {
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.
-void Daemon::ServeClients(std::span<const epoll_event> events) {
+void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
   std::optional<Time> slice_end;
   for (size_t index = 0; index < events.size(); ++index) {
     const epoll_event& event = events[(index + wakeup_count_) % events.size()];
@@ -202,14 +203,14 @@ void Daemon::ServeClients(std::span<const epoll_event> events) {
   }
 }
 
-void Daemon::StartStopping(Time deadline) {
+void NodeRuntime::StartStopping(Time deadline) {
   stop_phase_ = StopPhase::kFinishingCalls;
   stop_deadline_ = deadline;
   node_->RefuseNewCalls();
   tasks_.Wake();
 }
 
-void Daemon::AdvanceStopPhase() {
+void NodeRuntime::AdvanceStopPhase() {
   if (stop_phase_ == StopPhase::kFinishingCalls && !node_->HasUnfinishedCalls()) {
     stop_phase_ = StopPhase::kFinishingGathers;
   }
@@ -220,7 +221,7 @@ void Daemon::AdvanceStopPhase() {
   stop_deadline_ = kNever;
 }
 
-Result<> Daemon::ShutDown(int abort_descriptor) {
+Result<> NodeRuntime::ShutDown(int abort_descriptor) {
   clients_->AnnounceRestart();
   clients_.reset();  // They repeat their requests to the next incarnation.
   node_->PrepareShutdown(Clock::now());
@@ -244,7 +245,7 @@ Result<> Daemon::ShutDown(int abort_descriptor) {
   return {};
 }
 
-void Daemon::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
+void NodeRuntime::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
   if (const auto* gather = std::get_if<GatherRequest>(&request);
       gather != nullptr && stop_phase_ >= StopPhase::kFinishingGathers &&
       gather->deadline >= node_->GetLatestGatherDeadline()) {
@@ -255,7 +256,7 @@ void Daemon::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest req
   node_->HandleRequest(now_, handle, uid, std::move(request));
 }
 
-void Daemon::SendReply(RequestHandle handle, NodeReply reply) {
+void NodeRuntime::SendReply(RequestHandle handle, NodeReply reply) {
   if (handle.client == kLocalClientId) {
     local_replies_.push_back({handle.request_id, std::move(reply)});
   } else if (clients_) {
@@ -263,7 +264,7 @@ void Daemon::SendReply(RequestHandle handle, NodeReply reply) {
   }
 }
 
-void Daemon::LogStamp(Time time, const Stamp& stamp) {
+void NodeRuntime::LogStamp(Time time, const Stamp& stamp) {
   if (!stamp_log_) return;
   if (const auto appended = stamp_log_->Append(time, stamp); !appended) {
     LogEvent(spdlog::level::err, "stamp_log_stopped", appended.error().message);
@@ -271,7 +272,7 @@ void Daemon::LogStamp(Time time, const Stamp& stamp) {
   }
 }
 
-void Daemon::LogWarning(std::string_view message) {
+void NodeRuntime::LogWarning(std::string_view message) {
   LogEvent(spdlog::level::warn, "protocol", message);
 }
 

@@ -3,9 +3,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/daemon.h"
 #include "runtime/log.h"
 #include "runtime/metrics_server.h"
+#include "runtime/node_runtime.h"
 
 namespace coflow {
 namespace {
@@ -16,8 +16,8 @@ constexpr double kMinDiskBytesPerSecond = 1e5;
 
 }  // namespace
 
-void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
-                                const std::string& arguments_json) {
+void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
+                                     const std::string& arguments_json) {
   const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
                          command == AdminCommand::kListOutcomes;
   if (!is_public && uid != 0 && uid != geteuid()) {
@@ -39,8 +39,8 @@ void Daemon::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand
   clients_->SendAdminReply(handle, std::move(result));
 }
 
-Result<nlohmann::json> Daemon::ExecuteAdminCommand(uint32_t uid, AdminCommand command,
-                                                   const std::string& arguments_json) {
+Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminCommand command,
+                                                        const std::string& arguments_json) {
   const auto make_empty = [] { return nlohmann::json::object(); };
   switch (command) {
     case AdminCommand::kGetInfo:
@@ -78,13 +78,13 @@ Result<nlohmann::json> Daemon::ExecuteAdminCommand(uint32_t uid, AdminCommand co
   }
 }
 
-std::vector<HostInfo> Daemon::ListHosts() const {
+std::vector<HostInfo> NodeRuntime::ListHosts() const {
   std::vector<HostInfo> hosts;
   for (const HostConfig& host : config_.hosts) hosts.push_back({host.id, host.name});
   return hosts;
 }
 
-Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
+Result<> NodeRuntime::SetDiskFaults(const nlohmann::json& arguments) {
   if (!disk_faults_) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "disk faults need shaping.enabled in the cluster file");
@@ -108,7 +108,7 @@ Result<> Daemon::SetDiskFaults(const nlohmann::json& arguments) {
   return {};
 }
 
-nlohmann::json Daemon::GetInfo(uint32_t uid) const {
+nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
   const auto write_error = GetStoreProblem();
   nlohmann::json info{
       {"version", COFLOWD_VERSION},
@@ -141,13 +141,13 @@ nlohmann::json Daemon::GetInfo(uint32_t uid) const {
   return info;
 }
 
-std::vector<Metric> Daemon::CollectMetrics() const {
+std::vector<Metric> NodeRuntime::CollectMetrics() const {
   return ListMetrics(
       node_->GetMetrics(), link_->GetCounters(), store_ ? store_->GetMetrics() : StoreMetrics{},
       {clients_->GetConnectionCount(), wakeup_count_, is_draining_, GetStoreProblem().has_value()});
 }
 
-Result<> Daemon::StartMetrics() {
+Result<> NodeRuntime::StartMetrics() {
   if (host_.metrics_address.empty()) return {};
   const auto source = [this] {
     auto promise = std::make_shared<std::promise<MetricsSnapshot>>();
@@ -165,13 +165,13 @@ Result<> Daemon::StartMetrics() {
 }
 
 // A running reload may have read the file before it changed, so a request waits for the next one.
-void Daemon::RequestReload(std::optional<RequestHandle> requester) {
+void NodeRuntime::RequestReload(std::optional<RequestHandle> requester) {
   is_reload_requested_ = true;
   if (requester) next_reload_requesters_.push_back(*requester);
   if (!reload_.valid()) StartReload();
 }
 
-void Daemon::StartReload() {
+void NodeRuntime::StartReload() {
   is_reload_requested_ = false;
   running_reload_requesters_ = std::exchange(next_reload_requesters_, {});
   // Resolving host names can block.
@@ -191,7 +191,7 @@ void Daemon::StartReload() {
   }
 }
 
-void Daemon::FinishReload(Result<LoadedCluster> loaded) {
+void NodeRuntime::FinishReload(Result<LoadedCluster> loaded) {
   reload_ = {};
   const Result<bool> applied = std::move(loaded).and_then(
       [this](LoadedCluster cluster) { return ApplyCluster(std::move(cluster)); });
@@ -209,7 +209,7 @@ void Daemon::FinishReload(Result<LoadedCluster> loaded) {
   if (is_reload_requested_) StartReload();
 }
 
-Result<bool> Daemon::ApplyCluster(LoadedCluster loaded) {
+Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   const auto host = loaded.config.GetEffectiveHost(host_.id);
   if (!host || host->name != host_.name) {
     return MakeError(ErrorCode::kInvalidArgument, "{} must list this host, {}, with id {}",
