@@ -81,6 +81,9 @@ The [documentation](../README.md#documentation) describes the current product.
 ## Interfaces and operation
 
 - [The Python binding](python-binding.md)
+- [The queue of a Python service, and other faults of the bindings](binding-queues.md)
+- [Metadata and shard ids](request-metadata.md)
+- [Stopping without a failed query](graceful-stop.md)
 - [A Dask shuffle over stored coflows](dask-shuffle.md)
 - [The start of a `coflow` command](cli-start.md)
 - [Monitoring and explanations](monitoring.md)
