@@ -127,7 +127,10 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
   call.grant = {.size = std::max<uint64_t>(frame.granted_size, unused_size),
                 .service_class = frame.service_class,
                 .expiry = grant_expiry};
-  if (!frame.is_retry) return Respond(call);
+  // A lead that issues the body again has returned from another replica, and expects a response.
+  const bool is_reissued = !is_new && frame.body && call.IsUnanswered() &&
+                           deadline - frame.time_left > call.arrival_time;
+  if (!frame.is_retry && !is_reissued) return Respond(call);
   if (!is_new) return RespondToRetry(call);
   transmitter_.Post(lead, CallProgressFrame{key.first, shard_index, CallProgress::kStarted});
 }
