@@ -132,6 +132,19 @@ TEST_F(GatherTest, LostReplyIsTimedByItsOwnGather) {
   EXPECT_LT(seen.update_delays.back(), 10ms);
 }
 
+TEST_F(GatherTest, GapInARequestIsRepairedWithoutATimeout) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 10'000}});
+  int full_datagram_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.size < 1400 || ++full_datagram_count != 2;
+  });
+  Observation& seen =
+      Launch({.timeout = 50ms, .shards = MakeShards(1), .requests = {MakeTestPayload(0, 8192)}});
+  ExpectComplete(seen);
+  EXPECT_GT(full_datagram_count, 5);
+  EXPECT_LT(seen.update_delays.back(), 1ms);
+}
+
 TEST_F(GatherTest, ManySlowCallsCostFewRetries) {
   Start({.host_count = 201, .fabric = {.link_mbps = 10'000}});
   handler = [&](HostId host, const ServiceCall& call) {

@@ -61,7 +61,8 @@ Duration RequestScheduler::ComputeSpread() const {
   return Scale(std::max(history_.GetLowSpread(), sample_.GetSpread()),
                tuning_.handler_spread_factor) +
          std::max(Scale(network_deviation_, tuning_.network_spread_factor) - buffer_time,
-                  Duration::zero());
+                  Duration::zero()) +
+         writer_.GetUploadTime() / 2;
 }
 
 double RequestScheduler::ComputeWindowSize() const {
@@ -217,9 +218,12 @@ bool RequestScheduler::GrantNext(ServiceClass service_class) {
   // Until the size is known, every reply may use its whole grant.
   const PortWork work =
       IsSizeKnown() ? EstimateGrantWork(grant.size) : ComputeReplyWork(services_, grant.size);
-  // The replies to one frame arrive together.
-  const size_t count = std::clamp<size_t>(ingress_.GetLimits().queue_size / 2 / work.wire_bytes, 1,
-                                          std::min(writer_.GetRelayGroupSize(), CountUngranted()));
+  // The replies to one frame arrive together, unless its relay uploads the request to each host.
+  const size_t max_count = std::min(writer_.GetRelayGroupSize(), CountUngranted());
+  const size_t count =
+      writer_.GetUploadTime() > Duration::zero()
+          ? max_count
+          : std::clamp<size_t>(ingress_.GetLimits().queue_size / 2 / work.wire_bytes, 1, max_count);
   const PortWork spare_work{static_cast<uint64_t>(ComputeHeadroom(work) * work.wire_bytes * count),
                             0};
   // The handlers smooth a burst of requests, so one Poll can keep the port busy until the next.

@@ -179,7 +179,6 @@ void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
 }
 
 void ShardMonitor::RepeatRequest(Shard& shard) {
-  RecordLoss();
   shard.needs_body = true;
   scheduler_.QueueRetry(shard);
 }

@@ -117,6 +117,11 @@ void InboundTransfer::Dequeue() {
   if (queue_ != nullptr) std::exchange(queue_, nullptr)->erase(queue_key_);
 }
 
+bool InboundTransfer::HasUrgentGap() const {
+  const RangeSet& ranges = reassembly_.GetRanges();
+  return ranges.GetEnd() > ranges.GetPrefixLength() && !IsBulk(group_.GetSpec());
+}
+
 uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   if (state_ == InboundTransferState::kDetached || IsReceived() || bytes.empty() ||
       offset + bytes.size() > granted_size_) {
@@ -131,6 +136,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
     return 0;
   }
   const bool has_advanced = offset <= reassembly_.GetRanges().GetPrefixLength();
+  const bool had_gap = HasUrgentGap();
   const uint64_t new_size = reassembly_.Insert(offset, bytes, granted_size_);
   if (new_size == 0) return 0;
   NodeServices& services = GetServices();
@@ -148,6 +154,8 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   if (probe_ == Probe::kSent) SetProbe(Probe::kAnswered);
   if (GetOutstandingSize() == 0) {
     StopAwaiting();
+  } else if (!had_gap && HasUrgentGap()) {
+    retry_.Start(sender_, GetPort().GetStallTimeout(charge_) / 2, Urgency::kUrgent);
   } else if (retry_.GetAttemptCount() > 0) {
     retry_.Start(sender_, GetPort().GetStallTimeout(charge_), Urgency::kUrgent);
   }
@@ -250,7 +258,9 @@ void InboundTransfer::HandleTimeout() {
   const bool may_be_queued =
       IsBackground(group_.GetServiceClass()) || (spec.max_fan_in <= 1 && HasSeveralReceivers(spec));
   // But bytes that later ones have overtaken are in no queue.
-  const bool is_overtaken = IsBulk(spec) && data_time_ > advance_time_ && probe_ != Probe::kSent;
+  const bool has_later_bytes =
+      data_time_ > advance_time_ || (HasUrgentGap() && probe_ == Probe::kNone);
+  const bool is_overtaken = has_later_bytes && probe_ != Probe::kSent;
   Duration response_timeout =
       group_.ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout() * (may_be_queued ? 4 : 1);
   // In a bulk shuffle, bytes often wait that long for their sender's window. Other flows keep the
@@ -274,7 +284,7 @@ void InboundTransfer::HandleTimeout() {
     return retry_.Start(sender_, std::min(stall_time, loss_time) - now, Urgency::kUrgent);
   }
   if (group_.IsScheduled()) ++GetServices().metrics.resend_requests_sent;
-  if (data_time_ > advance_time_ || probe_ == Probe::kAnswered || !group_.IsScheduled()) {
+  if (has_later_bytes || probe_ == Probe::kAnswered || !group_.IsScheduled()) {
     // Later bytes arrived, so the missing ones are lost: they are granted again in their turn.
     // No timer runs until then, so a charge that stayed could block the window forever.
     StopAwaiting();

@@ -71,6 +71,8 @@ class InboundTransfer {
   [[nodiscard]] IngressPort& GetPort() const { return group_.ports_.GetIngress(); }
   [[nodiscard]] uint64_t GetDatagramCapacity() const;
   [[nodiscard]] LostRanges FindLostRanges(uint64_t max_size) const;
+  // A query lacks bytes before others that have arrived, so it should not wait for a timeout.
+  [[nodiscard]] bool HasUrgentGap() const;
   void UpdateRemainingWork();
   void SetProbe(Probe probe);
   void StopAwaiting();
