@@ -1,0 +1,254 @@
+// The queue of a service's workers, its plan, and the lead's decisions on its proposals.
+#include "core/gather/handler_time_model.h"
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+
+// Each host has one worker. A call occupies it for as many milliseconds as its gather's id.
+class WorkerTest : public GatherTest {
+ protected:
+  WorkerTest() {
+    worker_count = 1;
+    handler = [this](HostId /*host*/, const ServiceCall& call) {
+      return Answer{MakeReply(call), static_cast<int64_t>(call.coflow_id) * 1ms};
+    };
+  }
+
+  void StartHosts(uint32_t host_count) {
+    Start({.host_count = host_count, .fabric = {.link_mbps = 10'000}});
+  }
+  Observation& LaunchHinted(int handler_ms, Duration timeout, std::vector<ReplicaList> shards) {
+    return Launch({.id = static_cast<CoflowId>(handler_ms),
+                   .timeout = timeout,
+                   .shards = std::move(shards),
+                   .expected_handler_time = handler_ms * 1ms});
+  }
+  // Starts `count` copies of `request`, `interval` apart, and waits until they have ended.
+  std::vector<Observation*> RunStream(const GatherRequest& request, int count, Duration interval) {
+    std::vector<Observation*> observations;
+    for (int index = 0; index < count; ++index) {
+      observations.push_back(&Launch(request));
+      cluster->RunFor(interval);
+    }
+    for (Observation* seen : observations) Finish(*seen);
+    return observations;
+  }
+  static bool IsComplete(const Observation* seen) {
+    return seen->updates.back().status == Status::kComplete;
+  }
+  [[nodiscard]] std::vector<CoflowId> ListStartedIds(HostId host) const {
+    std::vector<CoflowId> ids;
+    for (const ReceivedCall& received : calls) {
+      if (received.host == host) ids.push_back(received.call.coflow_id);
+    }
+    return ids;
+  }
+  [[nodiscard]] size_t CountCalls(HostId host) const { return ListStartedIds(host).size(); }
+};
+
+TEST_F(WorkerTest, CallsRunByDeadlineAndOneAtATime) {
+  StartHosts(2);
+  LaunchHinted(10, 300ms, {{1}});
+  cluster->RunFor(1ms);
+  Observation& last = LaunchHinted(3, 250ms, {{1}});
+  LaunchHinted(2, 100ms, {{1}});
+  ExpectComplete(last);
+  EXPECT_THAT(ListStartedIds(1), ElementsAre(10, 2, 3));
+  EXPECT_GE(calls[1].time - calls[0].time, 10ms);
+}
+
+TEST_F(WorkerTest, OneHostsVictimIsDemotedOnEveryHost) {
+  StartHosts(3);
+  LaunchHinted(10, 300ms, {{1}, {2}});
+  cluster->RunFor(1ms);
+  Observation& victim = LaunchHinted(40, 80ms, {{1}, {2}});
+  std::vector<Observation*> others;
+  others.reserve(8);
+  for (int index = 0; index < 8; ++index) others.push_back(&LaunchHinted(8, 90ms, {{1}}));
+  LaunchHinted(5, 200ms, {{2}});
+  for (Observation* seen : others) ExpectComplete(*seen);
+  EXPECT_EQ(victim.updates.front().status, Status::kDemoted);
+  EXPECT_LT(victim.update_delays.front(), 1ms);
+  EXPECT_THAT(ListStartedIds(2), ElementsAre(10, 5, 40));
+}
+
+TEST_F(WorkerTest, SampleRevealsAnExpensiveGatherWithoutAHint) {
+  StartHosts(17);
+  RunStream({.id = 2, .timeout = 100ms, .shards = MakeShards(16)}, 10, 1ms);
+  std::vector<Observation*> cheap;
+  std::vector<Observation*> expensive;
+  for (int index = 0; index < 400; ++index) {
+    const bool is_expensive = index % 10 == 9;
+    (is_expensive ? expensive : cheap)
+        .push_back(
+            &Launch({.id = is_expensive ? 30U : 2U, .timeout = 200ms, .shards = MakeShards(16)}));
+    cluster->RunFor(3ms);
+  }
+  cluster->RunFor(200ms);
+  // The workers are offered 160% of their time, and the cheap gathers need 60%.
+  EXPECT_GE(std::ranges::count_if(cheap, IsComplete), 350);
+  EXPECT_GE(std::ranges::count_if(expensive, IsComplete), 5);
+}
+
+TEST_F(WorkerTest, CallThatCannotFinishDoesNotStart) {
+  StartHosts(2);
+  RunStream({.id = 20, .timeout = 100ms, .shards = {{1}}}, 20, 25ms);
+  calls.clear();
+  Launch({.id = 20, .timeout = 100ms, .shards = {{1}}});
+  cluster->RunFor(1ms);
+  const Observation& late = RunGather({.id = 20, .timeout = 25ms, .shards = {{1}}});
+  cluster->RunFor(100ms);
+  EXPECT_EQ(late.updates.front().status, Status::kDemoted);
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(WorkerTest, TwiceTheCapacityKeepsTheWorkerUseful) {
+  StartHosts(2);
+  const auto observations = RunStream({.id = 20, .timeout = 100ms, .shards = {{1}}}, 600, 10ms);
+  EXPECT_GE(std::ranges::count_if(observations, IsComplete), 290);
+}
+
+TEST_F(WorkerTest, BacklogThatFitsItsTimeoutsLosesNothing) {
+  StartHosts(2);
+  const auto observations = RunStream({.id = 10, .timeout = 30s, .shards = {{1}}}, 1500, 1ms);
+  EXPECT_TRUE(std::ranges::all_of(observations, IsComplete));
+  EXPECT_EQ(GetLeadMetrics().gathers_demoted, 0);
+}
+
+TEST_F(WorkerTest, OverloadedShardIsDroppedAloneIfTheCallerCanSpareIt) {
+  StartHosts(25);
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host == 7 ? 15ms : 2ms};
+  };
+  const auto observations = RunStream(
+      {.timeout = 100ms, .shards = MakeShards(24), .required_reply_count = 23}, 300, 10ms);
+  for (const Observation* seen : observations) EXPECT_GE(seen->updates.back().reply_count, 23);
+  EXPECT_GE(std::ranges::count_if(observations, IsComplete), 180);
+}
+
+TEST_F(WorkerTest, RegistrationsOfOneServiceAddTheirWorkers) {
+  StartHosts(2);
+  Serve(1);
+  Serve(1);
+  cluster->RunFor(1ms);
+  Observation& seen = Launch({.id = 30, .timeout = 50ms, .shards = {{1}, {1}, {1}}});
+  ExpectComplete(seen);
+}
+
+TEST_F(WorkerTest, CancelledCallHoldsItsWorkerUntilItsAnswer) {
+  StartHosts(2);
+  RunGather({.id = 50, .timeout = 10ms, .shards = {{1}}});
+  ExpectComplete(Launch({.id = 1, .timeout = 200ms, .shards = {{1}}}));
+  EXPECT_GE(calls.at(1).time - calls.at(0).time, 50ms);
+}
+
+TEST_F(WorkerTest, FloodOfOneUserDoesNotDisplaceAnother) {
+  StartHosts(3);
+  Serve(1, {.allow_all_users = true});
+  SimulatedHost& other_caller = cluster->GetHost(2);
+  other_caller.SetUid(2000);
+  std::vector<Observation*> observations;
+  for (int index = 0; index < 1000; ++index) {
+    // The flood asks for 200% of the two workers, in cheaper calls of the highest weight.
+    other_caller.Submit(GatherRequest{.service = kTestService,
+                                      .service_owner_uid = kSimulatedUid,
+                                      .id = 4,
+                                      .deadline = other_caller.GetLocalTime() + 100ms,
+                                      .timeout = 100ms,
+                                      .weight = kMaxWeight,
+                                      .shards = {{1}},
+                                      .requests = {MakeTestPayload(0, 10)}});
+    if (index % 20 == 0) observations.push_back(&LaunchHinted(8, 100ms, {{1}}));
+    cluster->RunFor(1ms);
+  }
+  for (Observation* seen : observations) ExpectComplete(*seen);
+}
+
+TEST_F(WorkerTest, EqualReplicasShareTheLoadEqually) {
+  StartHosts(4);
+  const auto observations = RunStream({.id = 9, .timeout = 50ms, .shards = {{1, 2, 3}}}, 300, 4ms);
+  EXPECT_TRUE(std::ranges::all_of(observations, IsComplete));
+  for (HostId host = 1; host <= 3; ++host) EXPECT_NEAR(CountCalls(host), 100, 3);
+}
+
+TEST_F(WorkerTest, RejectedCallMovesToAnotherReplicaInsteadOfADemotion) {
+  StartHosts(3);
+  LaunchHinted(200, 900ms, {{1}});
+  cluster->RunFor(1ms);
+  for (int round = 0; round < 4; ++round) ExpectComplete(LaunchHinted(5, 20ms, {{1, 2}}));
+  EXPECT_GE(GetLeadMetrics().requests_moved, 1);
+  EXPECT_EQ(GetLeadMetrics().gathers_demoted, 0);
+  cluster->RunFor(300ms);
+  EXPECT_EQ(CountCalls(1), 1);
+}
+
+TEST_F(WorkerTest, ReplicaThatFailsAtOnceIsAvoidedUntilItRecovers) {
+  StartHosts(3);
+  bool is_failing = true;
+  handler = [&](HostId host, const ServiceCall& call) {
+    if (host == 1 || !is_failing) return Answer{MakeReply(call), 2ms};
+    return Answer{tl::unexpected(Error{ErrorCode::kResourceExhausted, "no memory"})};
+  };
+  const GatherRequest request{.timeout = 100ms, .shards = {{1, 2}}};
+  EXPECT_TRUE(std::ranges::all_of(RunStream(request, 400, 5ms), IsComplete));
+  EXPECT_LT(CountCalls(2), 40);
+  is_failing = false;
+  RunStream(request, 200, 5ms);
+  calls.clear();
+  RunStream(request, 100, 5ms);
+  EXPECT_NEAR(CountCalls(2), 50, 5);
+}
+
+TEST_F(WorkerTest, MissingServiceDoesNotMoveAnotherServicesCalls) {
+  StartHosts(3);
+  RunStream({.service = "other", .timeout = 100ms, .shards = {{1, 2}}}, 50, 1ms);
+  RunStream({.id = 1, .timeout = 100ms, .shards = {{1, 2}}}, 20, 5ms);
+  EXPECT_EQ(CountCalls(1), 10);
+}
+
+TEST_F(WorkerTest, ErrorOfTheRequestDoesNotFailOver) {
+  StartHosts(4);
+  handler = [](HostId /*host*/, const ServiceCall& /*call*/) {
+    return Answer{tl::unexpected(Error{ErrorCode::kInvalidArgument, "bad query"})};
+  };
+  const Observation& seen = RunGather({.timeout = 100ms, .shards = {{1, 2, 3}}});
+  EXPECT_EQ(seen.updates.back().miss_reason, MissReason::kShardFailed);
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(WorkerTest, LoserOfAHedgeIsCancelledAtOnce) {
+  StartHosts(3);
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host == 1 ? 800ms : 1ms};
+  };
+  ExpectComplete(Launch({.timeout = 900ms, .shards = {{1, 2}}}));
+  cluster->RunFor(1ms);
+  EXPECT_THAT(cancelled_hosts, ElementsAre(1));
+}
+
+TEST_F(WorkerTest, ReplicaOutsideTheClusterIsIgnored) {
+  StartHosts(2);
+  for (int round = 0; round < 2; ++round) {
+    ExpectComplete(Launch({.timeout = 100ms, .shards = {{9, 1}}}));
+  }
+  EXPECT_EQ(RunGather({.timeout = 100ms, .shards = {{9}}}).error, ErrorCode::kInvalidArgument);
+}
+
+TEST(HandlerTimeModelTest, CorrectsABiasedHintAndIgnoresAUselessOne) {
+  HandlerTimeModel biased;
+  HandlerTimeModel useless;
+  for (uint32_t index = 0; index < 400; ++index) {
+    const uint32_t hint_us = 1000U << index % 4;
+    biased.AddSample({CostSource::kHint, hint_us}, 1s, 3us * hint_us);
+    useless.AddSample({CostSource::kHint, hint_us}, 1s, 5ms);
+  }
+  const HandlerCost cost{CostSource::kHint, 16'000};
+  EXPECT_NEAR(biased.Predict(cost, 1s).mean / 1.0ms, 48, 2);
+  EXPECT_NEAR(useless.Predict(cost, 1s).mean / 1.0ms, 5, 0.5);
+}
+
+}  // namespace
+}  // namespace coflow
