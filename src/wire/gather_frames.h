@@ -239,6 +239,19 @@ struct GatherProposalFrame {
   }
 };
 
+// Sender to lead: a call of the gather's sample has run for longer than the service's calls usually
+// do, while others wait. It is sent again whenever that time has doubled.
+struct HandlerOverrunFrame {
+  CoflowKey key = 0;
+  uint16_t shard_index = 0;
+  uint32_t handler_time_us = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, shard_index, handler_time_us);
+  }
+};
+
 inline Bytes AsBytes(std::string_view text) { return std::as_bytes(std::span(text)); }
 inline std::string_view AsText(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};

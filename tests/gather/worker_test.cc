@@ -175,7 +175,7 @@ TEST_F(WorkerTest, EqualReplicasShareTheLoadEqually) {
 }
 
 TEST_F(WorkerTest, RejectedCallMovesToAnotherReplicaInsteadOfADemotion) {
-  StartHosts(3);
+  Start({.host_count = 3, .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
   LaunchHinted(200, 900ms, {{1}});
   cluster->RunFor(1ms);
   for (int round = 0; round < 4; ++round) ExpectComplete(LaunchHinted(5, 20ms, {{1, 2}}));

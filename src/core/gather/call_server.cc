@@ -366,7 +366,12 @@ void CallServer::Poll() {
   while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
     EraseCall(calls_.at(calls_by_deadline_.begin()->second));
   }
-  for (auto& [call, competitors] : service_table_.Poll()) {
+  WorkerEvents events = service_table_.Poll();
+  for (const auto& [call, time] : events.overruns) {
+    transmitter_.Post(call->spec.lead, HandlerOverrunFrame{call->key.first, call->key.second,
+                                                           static_cast<uint32_t>(time / 1us)});
+  }
+  for (auto& [call, competitors] : events.rejections) {
     SendProposal(*call, std::move(competitors));
   }
   if (calls_.empty()) return expiry_timer_.Stop();

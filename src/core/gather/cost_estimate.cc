@@ -9,10 +9,8 @@ namespace {
 constexpr uint32_t kMinSampledShardCount = 8;
 constexpr uint32_t kShardsPerSampleCall = 32;
 constexpr uint32_t kMaxSampleSize = 4;
-// If the sample takes longer than this share of the timeout, the cost is taken to be a multiple of
-// that time.
-constexpr double kSampleTimeoutShare = 0.1;
-constexpr double kLateSampleFactor = 3;
+// A call that has outrun the usual time is expected to take this multiple of its time so far.
+constexpr double kOverrunFactor = 2;
 // A call that waited for this share of its timeout shows that the workers are contended.
 constexpr double kContendedQueueShare = 0.02;
 // An estimate is sent again only if it has changed by this factor.
@@ -24,51 +22,54 @@ uint32_t ComputeSampleSize(uint32_t shard_count) {
              : std::clamp(shard_count / kShardsPerSampleCall, 1U, kMaxSampleSize);
 }
 
+HandlerCost MakeHandlerCost(CostSource source, Duration handler_time) {
+  return {source, static_cast<uint32_t>(std::min(handler_time, kMaxGatherTimeout) / 1us + 1)};
+}
+
 }  // namespace
 
 bool IsSampleCall(CoflowKey key, uint16_t shard_index, uint32_t shard_count) {
   return (key % shard_count + shard_index) % shard_count < ComputeSampleSize(shard_count);
 }
 
-CostEstimate::CostEstimate(const GatherRequest& request, uint32_t shard_count, Duration rtt,
+CostEstimate::CostEstimate(const GatherRequest& request, uint32_t shard_count,
                            QueueTimeAverage& queue_time)
     : timeout_(request.timeout),
       shard_count_(shard_count),
       queue_time_(queue_time),
       is_contended_(queue_time.GetTimeoutShare() > kContendedQueueShare) {
   if (request.expected_handler_time > Duration::zero()) {
-    SetTime(request.expected_handler_time);
-    cost_.source = CostSource::kHint;
-    sent_cost_ = cost_;
-  } else if (ComputeSampleSize(shard_count) > 0 && (is_contended_ || !queue_time.HasSamples())) {
-    sample_due_time_ = request.deadline - timeout_ + rtt + Scale(timeout_, kSampleTimeoutShare);
+    sent_cost_ = cost_ = MakeHandlerCost(CostSource::kHint, request.expected_handler_time);
   }
 }
 
-void CostEstimate::SetTime(Duration handler_time) {
-  cost_ = {CostSource::kReplies,
-           static_cast<uint32_t>(std::min(handler_time, kMaxGatherTimeout) / 1us + 1)};
+uint32_t CostEstimate::GetQuorum() const {
+  return std::max(1U, (ComputeSampleSize(shard_count_) + 1) / 2);
 }
 
-void CostEstimate::AddReply(Duration handler_time, Duration queue_time) {
+void CostEstimate::AddReply(uint16_t shard_index, Duration handler_time, Duration queue_time) {
   is_contended_ |= queue_time > Scale(timeout_, kContendedQueueShare);
   queue_time_.AddSample(queue_time, timeout_, shard_count_);
-  handler_time_sum_ += handler_time;
-  // The first replies are the cheapest. Senders correct that bias, as long as it is constant.
-  if (++reply_count_ != std::max(1U, (ComputeSampleSize(shard_count_) + 1) / 2) ||
-      cost_.source == CostSource::kHint) {
-    return;
-  }
-  sample_due_time_ = kNever;
-  SetTime(handler_time_sum_ / reply_count_);
+  AddObservation({shard_index, handler_time});
+  ++reply_count_;
 }
 
-void CostEstimate::RecordRejection() { is_contended_ = true; }
-
-void CostEstimate::HandleTimeout() {
-  sample_due_time_ = kNever;
+void CostEstimate::AddOverrun(uint16_t shard_index, Duration handler_time) {
   is_contended_ = true;
-  SetTime(Scale(timeout_, kSampleTimeoutShare * kLateSampleFactor));
+  AddObservation({shard_index, Scale(handler_time, kOverrunFactor)});
+}
+
+// The first replies are the cheapest. Senders correct that bias, which is constant because later
+// replies do not count.
+void CostEstimate::AddObservation(Observation observation) {
+  if (reply_count_ >= GetQuorum() || cost_.source == CostSource::kHint) return;
+  auto* found =
+      std::ranges::find(observations_, observation.shard_index, &Observation::shard_index);
+  (found == observations_.end() ? observations_.emplace_back() : *found) = observation;
+  if (observations_.size() < GetQuorum()) return;
+  Duration sum{};
+  for (const Observation& entry : observations_) sum += entry.handler_time;
+  cost_ = MakeHandlerCost(CostSource::kReplies, sum / observations_.size());
 }
 
 bool CostEstimate::TakeUpdate() {

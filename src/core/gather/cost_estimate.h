@@ -7,7 +7,6 @@
 #pragma once
 
 #include "base/gather_requests.h"
-#include "base/units.h"
 #include "core/gather/queue_time_average.h"
 #include "wire/gather_frames.h"
 
@@ -18,30 +17,33 @@ bool IsSampleCall(CoflowKey key, uint16_t shard_index, uint32_t shard_count);
 
 class CostEstimate {
  public:
-  CostEstimate(const GatherRequest& request, uint32_t shard_count, Duration rtt,
-               QueueTimeAverage& queue_time);
+  CostEstimate(const GatherRequest& request, uint32_t shard_count, QueueTimeAverage& queue_time);
 
-  void AddReply(Duration handler_time, Duration queue_time);
+  void AddReply(uint16_t shard_index, Duration handler_time, Duration queue_time);
+  // A sample call has run for `handler_time`, and still runs.
+  void AddOverrun(uint16_t shard_index, Duration handler_time);
   // A sender's plan has rejected the gather.
-  void RecordRejection();
-  // When to call HandleTimeout, or kNever.
-  [[nodiscard]] Time GetTimeout() const { return sample_due_time_; }
-  void HandleTimeout();
+  void RecordRejection() { is_contended_ = true; }
   // Returns true if the unfinished senders should be sent Get(), which it then counts as sent.
   bool TakeUpdate();
 
   [[nodiscard]] HandlerCost Get() const { return cost_; }
 
  private:
-  void SetTime(Duration handler_time);
+  struct Observation {
+    uint16_t shard_index;
+    Duration handler_time;
+  };
+
+  [[nodiscard]] uint32_t GetQuorum() const;
+  void AddObservation(Observation observation);
 
   const Duration timeout_;
   const uint32_t shard_count_;
   QueueTimeAverage& queue_time_;
   HandlerCost cost_;
   HandlerCost sent_cost_;
-  Time sample_due_time_ = kNever;
-  Duration handler_time_sum_{};
+  absl::InlinedVector<Observation, 4> observations_;
   uint32_t reply_count_ = 0;
   bool is_contended_;  // Calls of this gather probably wait for workers.
 };

@@ -36,8 +36,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
                 resources.model.hedge_budget),
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), writer_.GetUploadTime()),
-      cost_(request_, table_.GetSize(), resources.ports.GetTransmitter().GetRtt().GetSmoothed(),
-            history_->GetQueueTime()),
+      cost_(request_, table_.GetSize(), history_->GetQueueTime()),
       timer_(services_.timers, [this] { HandleTimeout(); }),
       arena_(table_.GetSize()) {
   writer_.SetCost(cost_.Get());
@@ -185,7 +184,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     }
     shard.receiver.reset();
   }
-  cost_.AddReply(frame.handler_time_us * 1us, frame.queue_time_us * 1us);
+  cost_.AddReply(shard.index, frame.handler_time_us * 1us, frame.queue_time_us * 1us);
   const Duration handler_time = GetCallTime(frame);
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
   monitor_.RecordAnnouncement(shard, peer, handler_time);
@@ -304,6 +303,12 @@ void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
   RequestPoll();
 }
 
+void Gather::HandleOverrun(HostId peer, const HandlerOverrunFrame& frame) {
+  if (FindUnfinishedShard(frame.shard_index, peer) == nullptr) return;
+  cost_.AddOverrun(frame.shard_index, frame.handler_time_us * 1us);
+  RequestPoll();
+}
+
 void Gather::SendCostIfDue() {
   if (GetStatus() != Status::kPending || !cost_.TakeUpdate()) return;
   writer_.SetCost(cost_.Get());
@@ -364,7 +369,6 @@ void Gather::HandleTimeout() {
   if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
     scheduler_.ReleaseHeldRequests();
   }
-  if (now >= cost_.GetTimeout()) cost_.HandleTimeout();
   if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
 }
 
@@ -428,7 +432,7 @@ bool Gather::Poll() {
   Time timeout = GetStatus() == Status::kPending ? demotion_deadline_ : request_.deadline;
   if (phase_ == Phase::kRunning) {
     SendCostIfDue();
-    timeout = std::min({timeout, monitor_.GetCheckTime(), cost_.GetTimeout()});
+    timeout = std::min(timeout, monitor_.GetCheckTime());
     if (GetStatus() != Status::kDemoted)
       timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
     if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {

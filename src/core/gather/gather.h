@@ -31,6 +31,7 @@ class Gather final : private InboundGroup {
   void HandleReply(HostId peer, const ReplyFrame& frame);
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleProgress(HostId peer, const CallProgressFrame& frame);
+  void HandleOverrun(HostId peer, const HandlerOverrunFrame& frame);
   // Reconciles a sender's proposal: corrects the sender's cost, moves the call to another replica,
   // does without the shard, or else demotes the gather.
   void HandleProposal(HostId peer, const GatherProposalFrame& frame);

@@ -54,6 +54,10 @@ void GatherLayer::HandleFrame(HostId peer, const GatherProposalFrame& frame) {
   if (Gather* gather = lead_.Find(frame.key)) gather->HandleProposal(peer, frame);
 }
 
+void GatherLayer::HandleFrame(HostId peer, const HandlerOverrunFrame& frame) {
+  if (Gather* gather = lead_.Find(frame.key)) gather->HandleOverrun(peer, frame);
+}
+
 bool GatherLayer::HandleData(HostId peer, const DataFrame& frame) {
   if (frame.flow_id < kFirstRequestFlowId) {
     Gather* gather = lead_.Find(frame.key);

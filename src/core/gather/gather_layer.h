@@ -38,6 +38,7 @@ class GatherLayer {
   void HandleFrame(HostId peer, const ReplyFrame& frame);
   void HandleFrame(HostId peer, const CallProgressFrame& frame);
   void HandleFrame(HostId peer, const GatherProposalFrame& frame);
+  void HandleFrame(HostId peer, const HandlerOverrunFrame& frame);
   // Stored coflows use these two frames too. They return false unless the frame is a gather's.
   bool HandleData(HostId peer, const DataFrame& frame);
   bool HandleGrant(HostId peer, const GrantFrame& frame);

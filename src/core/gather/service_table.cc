@@ -116,14 +116,14 @@ Call* ServiceTable::HandleAnswer(ClientId client, const AnswerRequest& answer) {
   return service->pool.HandleAnswer(answer);
 }
 
-std::vector<CallRejection> ServiceTable::Poll() {
-  std::vector<CallRejection> rejections;
+WorkerEvents ServiceTable::Poll() {
+  WorkerEvents events;
   for (Service* service : changed_services_) {
     service->is_poll_due = false;
-    service->queue.Poll(rejections);
+    service->queue.Poll(events);
   }
   changed_services_.clear();
-  return rejections;
+  return events;
 }
 
 std::vector<ServiceReport> ServiceTable::ListServices() const {

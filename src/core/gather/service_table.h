@@ -44,7 +44,7 @@ class ServiceTable {
   void HandleDeferral(ClientId client, uint64_t call_id);
   Call* HandleAnswer(ClientId client, const AnswerRequest& answer);
   // Polls the queue of each service that has requested it.
-  std::vector<CallRejection> Poll();
+  WorkerEvents Poll();
 
   [[nodiscard]] std::vector<ServiceReport> ListServices() const;
 

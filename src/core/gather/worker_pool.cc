@@ -112,6 +112,11 @@ bool WorkerPool::HasDelivered(ClientId client, uint64_t call_id) const {
   return found != deliveries_.end() && found->second.registration->handle.client == client;
 }
 
+const Call* WorkerPool::FindCall(uint64_t call_id) const {
+  const auto found = deliveries_.find(call_id);
+  return found == deliveries_.end() ? nullptr : found->second.call;
+}
+
 void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative) {
   delivery.holds_worker = false;
   --delivery.registration->held_count;

@@ -33,6 +33,8 @@ class WorkerPool {
   // Tells the client, and forgets `call`.
   void Cancel(const Call& call);
   [[nodiscard]] bool HasDelivered(ClientId client, uint64_t call_id) const;
+  // Null once the call is answered or cancelled.
+  [[nodiscard]] const Call* FindCall(uint64_t call_id) const;
   // These two require HasDelivered. The second returns the call, or null if it is cancelled.
   void HandleDeferral(uint64_t call_id);
   Call* HandleAnswer(const AnswerRequest& answer);

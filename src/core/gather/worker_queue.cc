@@ -19,6 +19,8 @@ constexpr double kMinWaitShare = 0.7;
 // An older gather has probably run more of its calls on other hosts. Its remaining work is taken to
 // fall with this power of the time that it has left.
 constexpr double kRemainingWorkExponent = 0.25;
+// A sample call is first reported at this multiple of its predicted time.
+constexpr double kFirstOverrunFactor = 1.5;
 // A plan leaves this time for the reply to reach the caller.
 constexpr Duration kReplyAllowance = 500us;
 
@@ -56,8 +58,9 @@ std::vector<Call*> WorkerQueue::TakeCalls() {
   return calls;
 }
 
-void WorkerQueue::Poll(std::vector<CallRejection>& rejections) {
-  DeliverCalls(rejections);
+void WorkerQueue::Poll(WorkerEvents& events) {
+  DeliverCalls(events.rejections);
+  ReportOverruns(events);
   newest_polled_call_id_ = newest_call_id_;
   if (entries_.empty() || entries_.begin()->first.tier == Tier::kSpare) {
     is_plan_due_ = false;
@@ -65,7 +68,7 @@ void WorkerQueue::Poll(std::vector<CallRejection>& rejections) {
   } else if (is_plan_due_ && services_.now < next_plan_time_) {
     plan_timer_.SetIfEarlier(next_plan_time_);
   } else if (std::exchange(is_plan_due_, false)) {
-    Plan(rejections);
+    Plan(events.rejections);
   }
 }
 
@@ -88,11 +91,30 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
             ? entry.time.mean < time_left
             : call.call_id > newest_polled_call_id_ || entry.time.low < time_left) {
       pool_.Deliver(call, entry.time.mean);
+      if (position.tier == Tier::kSample && (!entries_.empty() || !pool_.HasSpareWorker())) {
+        overrun_checks_.emplace(
+            services_.now +
+                std::max(Scale(entry.time.mean, kFirstOverrunFactor), call.timeout / 100),
+            call.call_id, services_.now);
+      }
       continue;
     }
     call.service = nullptr;
     if (position.tier != Tier::kSpare) Reject(call, {}, rejections);
   }
+}
+
+void WorkerQueue::ReportOverruns(WorkerEvents& events) {
+  const Time now = services_.now;
+  while (!overrun_checks_.empty() && std::get<0>(*overrun_checks_.begin()) <= now) {
+    const auto [due_time, call_id, start_time] =
+        overrun_checks_.extract(overrun_checks_.begin()).value();
+    const Call* call = pool_.FindCall(call_id);
+    if (call == nullptr || call->status != Status::kPending) continue;
+    events.overruns.emplace_back(call, now - start_time);
+    overrun_checks_.emplace(now + std::max<Duration>(now - start_time, 1us), call_id, start_time);
+  }
+  if (!overrun_checks_.empty()) overrun_timer_.SetIfEarlier(std::get<0>(*overrun_checks_.begin()));
 }
 
 // The workers are planned as one resource that is `worker_count` times as fast. A call fits if the

@@ -6,6 +6,7 @@
 // gathers run only on spare workers. See journal/worker-scheduling.md.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "core/gather/worker_pool.h"
@@ -18,24 +19,32 @@ struct CallRejection {
   std::vector<CoflowId> competitors;  // See DemotionCause.
 };
 
+// What WorkerQueue::Poll asks its owner to tell leads.
+struct WorkerEvents {
+  std::vector<CallRejection> rejections;
+  std::vector<std::pair<const Call*, Duration>> overruns;  // See HandlerOverrunFrame.
+};
+
 class WorkerQueue {
  public:
   WorkerQueue(NodeServices& services, WorkerPool& pool, UserLoads& user_loads,
-              std::function<void()> request_poll)
+              const std::function<void()>& request_poll)
       : services_(services),
         pool_(pool),
         user_loads_(user_loads),
-        plan_timer_(services.timers, [this, request_poll = std::move(request_poll)] {
-          is_plan_due_ = true;
-          request_poll();
-        }) {}
+        plan_timer_(services.timers,
+                    [this, request_poll] {
+                      is_plan_due_ = true;
+                      request_poll();
+                    }),
+        overrun_timer_(services.timers, request_poll) {}
 
   // Adds a waiting call, or moves it after a change of its cost, status or spare reason.
   void Insert(Call& call);
   void Remove(const Call& call);
   std::vector<Call*> TakeCalls();
   // Delivers calls to free workers, and plans the others.
-  void Poll(std::vector<CallRejection>& rejections);
+  void Poll(WorkerEvents& events);
 
   [[nodiscard]] size_t GetSize() const { return positions_.size(); }
 
@@ -57,6 +66,7 @@ class WorkerQueue {
   void Reject(Call& call, std::vector<CoflowId> competitors,
               std::vector<CallRejection>& rejections);
   void DeliverCalls(std::vector<CallRejection>& rejections);
+  void ReportOverruns(WorkerEvents& events);
   void Plan(std::vector<CallRejection>& rejections);
   [[nodiscard]] std::vector<CoflowId> ListCompetitors(uint32_t uid) const;
 
@@ -70,6 +80,9 @@ class WorkerQueue {
   bool is_plan_due_ = false;
   Time next_plan_time_;
   Timer plan_timer_;
+  // Running sample calls: when to report each, its id and its start.
+  absl::btree_set<std::tuple<Time, uint64_t, Time>> overrun_checks_;
+  Timer overrun_timer_;
   // The buffers of Plan.
   std::vector<Duration> busy_times_;
   std::vector<Duration> busy_time_sums_;
