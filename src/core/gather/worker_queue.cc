@@ -137,9 +137,11 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
     const Call& call = *entry.call;
     const Duration work = entry.time.mean / worker_count;
     const double remaining_share = std::max(1.0 * (call.deadline - now) / call.timeout, 1e-3);
+    // The first call in the queue is kept past its latest start, while it can probably finish.
+    const bool is_blocked = now + busy_times_.front() + entry.time.mean > call.deadline;
     jobs_.push_back(
         {.work = work,
-         .time_left = compute_free_time(entry.latest_start - now) + work,
+         .time_left = is_blocked ? -1ns : compute_free_time(entry.latest_start - now) + work,
          .weight = call.spec.weight /
                    (call.spec.flow_count * std::pow(remaining_share, kRemainingWorkExponent)),
          .is_evictable = call.status == Status::kPending,
