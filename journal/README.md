@@ -6,6 +6,8 @@ The [documentation](../README.md#documentation) describes the current product.
 
 ## Gathers
 
+- [Scheduling the shards' workers](worker-scheduling.md)
+- [Choosing replicas, moving calls and hedging](replica-choice.md)
 - [When a gather's requests leave, and what they grant](gather-requests.md)
 - [Bounding the replies that can collide](reply-window.md)
 - [When a lead asks a shard again](gather-retries.md)

@@ -129,7 +129,7 @@ struct GatherOptions {
   Buffer request;  // Sent to every shard. It must be empty if `shard_requests` is not.
   // Counts from the call of Gather. With a `parent` it may be zero.
   Duration timeout{};
-  // The replicas of each shard. Among equally fast replicas, the first is preferred.
+  // The replicas of each shard, which take turns.
   std::vector<std::vector<HostId>> shards;
   std::vector<Buffer> shard_requests;  // Empty, or one request for each shard.
   // If nonzero and less than the shard count, the gather stops after this many replies, not

@@ -1,0 +1,97 @@
+# Scheduling the shards' workers
+
+## Problem
+
+At 375 calls a second, four workers saturate at 11 ms a call while the link is under 1% busy. 0.4.0 kept a FIFO queue
+in each client and shed at random on its delay. On `compute`, at a utilization of 1.05, it had 59% on time where plain FIFO has 73%.
+
+Two things decide the result: all hosts must sacrifice the same gathers, and those must be the expensive ones. The
+second is the hard part, because nobody knows a query's cost until it has run somewhere.
+
+## Method
+
+The rules were first compared in a queueing model without a network,
+[worker-model.patch](../lab/experiments/worker-model.patch), on every fourth host of the reference traces (seed 1, one run
+each). Its figures are percent on time for `compute` at loads 0.7, 1, 1.3 and 2, `compute-noisy` and `compute-skewed`. The
+winner was then built in the node, and corrected with the simulator's performance campaign.
+
+## Learning the cost
+
+| Design (model, all hosts, 6 samples) | 0.7 | 1 | 1.3 | Noisy | Skewed | Messages a call |
+|---|---|---|---|---|---|---|
+| Hold the requests until the sample has answered | 99.0 | 91.7 | 83.9 | 95.3 | 90.6 | 2.0 |
+| Send all requests, and the cost afterwards; calls without a cost run last | 99.5 | 94.1 | 86.3 | 96.7 | 92.0 | 3.1 |
+| **The same, but calls without a cost keep their position** | 99.7 | 95.1 | 87.2 | 97.2 | 92.6 | 3.1 |
+
+The design proposed to hold the requests. Holding spends the slack of exactly those gathers that have little, and the round
+trip counts twice. With an 8 ms round trip, at loads 1, 1.3 and 2, holding had 89.2, 71.1 and 40.4, and the update had 90.6,
+80.6 and 58.8. The update costs a datagram for each call, but only while calls wait, and then a call costs a thousand
+times as much worker time. It also leaves the pacing of requests alone.
+
+| Change (model, every fourth host) | 1 | 1.3 | 2 |
+|---|---|---|---|
+| 6 samples of about 62 calls | 96.1 to 96.4 | 86.6 | 67.7 |
+| 3 samples | 96.9 | 88.8 | 75.1 |
+| 1 sample | 97.5 | 90.2 | 78.3 |
+| No priority for any call; the first replies give the cost | 97.0 | 82.3 | 61.0 |
+| A hint with an error of 0.4, and no sample | 97.6 | 90.0 | 78.1 |
+| That hint, refined by 6 samples | 95.8 | 88.9 | 75.9 |
+
+We expected a larger sample to be better. It is worse: the sample of every victim runs, ahead of everything, and victims are the
+expensive gathers. So the sample is one call in 32, at most 4, and a gather with a hint has none.
+
+An expensive sample answers late, which is when the cost matters most. The first version had the lead guess three times the wait
+after a tenth of the timeout. In the model with 4 workers that was as good as a report from the sample's host (97.3 against
+97.2), so we built the timer. With one worker it failed: a cheap sample that waits behind another gather's 30 ms call looks
+expensive. In a test with 2 ms and 30 ms gathers at 160% load, the timer completed 261 of 360 cheap gathers, and
+`HandlerOverrunFrame` 333. The report also removed the lead's timer and its dependence on the round trip.
+
+Hosts convert whatever they are told by one regression of log time on log signal, for each kind of signal. That one mechanism
+covers a biased hint, the bias of the first replies, a slow host, and a signal that predicts nothing. A call without a cost uses
+its timeout as the signal, because callers tend to give expensive queries more time. The mean comes from the ratio of observed
+to predicted time, not from the log-normal formula, which is far off for bimodal costs.
+
+## The order and the pass
+
+| Change by itself (model) | 1 | 1.3 | Kept |
+|---|---|---|---|
+| Order by latest start, as in TailGuard, instead of by deadline | -1.8 | -5.2 | No. Expensive calls then start before the pass can reject them |
+| Allow for a handler 2.5 deviations slow instead of 1 | -2.5 | -2.1 | No; 1.5 is used |
+| Leave 10% of each timeout unplanned | -0.8 | -1.5 | No |
+| Do not evict for a call that only running handlers delay | +0.8 | +1.0 | Yes |
+| Demoted calls may use 25%, 75% or 100% of the workers, instead of 50% | -0.3, +0.4, +0.2 | 0 | 75% |
+| The lead refuses a demotion if little of the gather remains | about 0 | +0.4, but -1.0 on skewed | No |
+| Hosts reject new gathers above twice the size of their recent victims | -1.5 | +0.5 | No |
+
+The workers are planned as one resource, so the ports' `RunMooreHodgson` serves unchanged. Only the capacity differs: up to a
+call's latest start, each worker contributes the time for which it is expected to be free. One hung handler therefore removes one
+worker, and does not look like unbounded work.
+
+A wrong guess: we first never rejected the head of the queue. A test showed that a call behind a 200 ms handler then waited until
+its deadline, although another replica was idle. It is now rejected once it cannot finish after the first worker becomes free.
+
+The rule that a call which cannot finish does not start has a trap. If the prediction is too high, no call runs, so nothing
+corrects it. A call that finds a free worker therefore always starts, and no estimate needs to expire.
+
+## The rival: deadline order with an adaptive cap
+
+The rival has no pass and no proposals. A lead demotes a gather whose estimated work exceeds a cap, which falls by 5% for each
+miss and rises by 0.05% for each success. In the model all leads even share one cap, and have hints.
+
+| Model, with hints | 0.7 | 1 | 1.3 | 2 | Noisy | Skewed |
+|---|---|---|---|---|---|---|
+| Adaptive cap | 100.0 | 95.5 | 76.9 | 61.5 | 86.8 | 88.3 |
+| Negotiation | 99.8 | 97.6 | 90.0 | 78.1 | 98.4 | 96.0 |
+
+The cap learns only from misses, a timeout late, and deadline order has collapsed by then. We tried one gain, so a tuned cap would do
+better, but needing that tuning is its weakness. Combining the two is the last row of the previous table, and did not pay.
+
+## Handlers that answer later
+
+A job of 0.4.0 could return from its handler and answer later, any number of times at once. If such a call held its worker, an
+aggregator with the default single thread would run one query at a time. So a call holds its worker until its answer only if
+the job states a `concurrency`. Otherwise the client reports that the handler has returned.
+
+Through `coflowd` a worker idles for two context switches between calls, which would cap a 10 µs handler at a fraction of its
+rate. The pool delivers calls ahead for 16 times the measured delay of an answer, at most 2 ms. For handlers of milliseconds that
+is no call at all. The idle time that remains is added to each prediction.
