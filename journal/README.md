@@ -27,7 +27,11 @@ The [documentation](../README.md#documentation) describes the current product.
 - [When to demote and when to admit](demotion-and-admission.md)
 - [Measuring a port's capacity](measured-capacity.md)
 - [Shedding whole coflows at their leads](shedding.md)
+- [Measuring the base round trip](base-round-trip.md)
 - [Overloaded rack uplinks](shared-uplinks.md)
+- [One delay-based window instead of three controllers](delay-based-window.md)
+- [Bulk beside queries](bulk-throttle.md)
+- [The gap to the fluid model on three traces](trace-gap.md)
 - [Fair shares between users, and protecting bulk by weight](fair-shares.md)
 - [Overload: why daemons collapsed, and the retransmission limiter](overload.md)
 - [Baseline schedulers](baselines.md)

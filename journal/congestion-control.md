@@ -76,6 +76,8 @@ time: 11.3.
 
 ## The targets
 
+The [bulk throttle](bulk-throttle.md) has since replaced the second window.
+
 Simulator. No single target serves both goals, so there are two windows, and the host's
 traffic selects one. Bytes by which a coflow is behind schedule use the larger, so yielding cannot make a
 reserved shuffle late.

@@ -156,7 +156,9 @@ Still open:
 
 - Seed 2022935, like 1009232: at 20 Mbps a sender fills its port with protected bulk for 900 ms, and a
   2 KB reply of the highest weight waits until its gather misses. A seed stops showing this after
-  almost any change, which is no evidence of a fix.
+  almost any change, which is no evidence of a fix. Protected bulk had a switch queue above the queries', so
+  it could overtake a reply below the scheduler, in the sender's own link. That queue is now gone, and
+  `ProtectedBulkTest` runs the scenario directly. Seed 2022935 does not reproduce on 0.4.0, so this cause is inferred.
 - Long 2030780: on an idle 1 Gbps port with slewed clocks, a sender answers every grant for 0.7 s by
   saying that its reply is queued, and the gather misses. It probably takes each grant for expired.
 - Many-disks 2001799, beyond the fault model: a watcher got `demoted` after `admitted`.

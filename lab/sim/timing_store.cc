@@ -101,12 +101,14 @@ std::unique_ptr<BlobWriter> TimingStore::OpenBlob(Group group, uint64_t name, ui
 }
 
 void TimingStore::StartBlobWrite(const std::shared_ptr<Blob>& blob) {
-  const uint64_t byte_count = blob->state.buffered_bytes;
+  const uint64_t byte_count = std::min(blob->state.buffered_bytes,
+                                       are_blobs_yielding_ ? kYieldingBlobWriteBytes : UINT64_MAX);
   if (blob->is_writing || byte_count == 0) return;
   blob->is_writing = true;
-  const uint64_t end = blob->appended_bytes;
-  const bool has_sync =
-      end == blob->size || end - blob->state.durable_bytes >= kBlobSyncIntervalBytes;
+  const uint64_t end = blob->appended_bytes - blob->state.buffered_bytes + byte_count;
+  const bool has_sync = end == blob->size || end - blob->state.durable_bytes >=
+                                                 (are_blobs_yielding_ ? kYieldingBlobWriteBytes / 2
+                                                                      : kBlobSyncIntervalBytes);
   auto completion = [this, blob, byte_count, end, has_sync] {
     blob->is_writing = false;
     blob->state.buffered_bytes -= byte_count;

@@ -39,6 +39,7 @@ class TimingStore final : public Store {
                                        uint64_t resume_offset) override;
   PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) override;
   [[nodiscard]] uint64_t GetBlobVersion() const override { return blob_version_; }
+  void SetBlobsYielding(bool is_yielding) override { are_blobs_yielding_ = is_yielding; }
   [[nodiscard]] std::optional<Error> GetWriteError() const override { return std::nullopt; }
   [[nodiscard]] uint64_t GetUnsyncedBytes() const override { return unsynced_bytes_; }
 
@@ -56,6 +57,7 @@ class TimingStore final : public Store {
   LogSequence durable_sequence_ = 0;
   uint64_t unsynced_bytes_ = 0;
   uint64_t blob_version_ = 0;
+  bool are_blobs_yielding_ = false;
   bool is_committing_ = false;
   bool is_flush_timer_set_ = false;
   std::map<Group, std::map<uint64_t, std::shared_ptr<Blob>>> blobs_;

@@ -193,7 +193,8 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
   if (!is_prefix && !std::exchange(stream->is_file_open, true)) ++open_file_count_;
   const uint64_t buffered_bytes = stream->state.buffered_bytes;
   if (!is_prefix && stream->offset >= kCachedPrefixBytes && !stream->error &&
-      buffered_bytes < kMinJobBytes && stream->offset + buffered_bytes < stream->size &&
+      buffered_bytes < (is_yielding_ ? kYieldingBlobWriteBytes / 2 : kMinJobBytes) &&
+      stream->offset + buffered_bytes < stream->size &&
       open_file_count_ <= kMaxGatheringFileCount) {
     return;
   }
@@ -206,13 +207,14 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
     task->byte_count = std::min(kMaxJobBytes, stream->resume_offset - stream->offset);
   } else {
     for (const PayloadRef& chunk : stream->chunks) {
-      if (task->byte_count >= kMaxJobBytes) break;
+      if (task->byte_count >= (is_yielding_ ? kYieldingBlobWriteBytes : kMaxJobBytes)) break;
       task->byte_count += chunk->GetSize();
       task->chunks.push_back(chunk);
     }
     const uint64_t end = stream->offset + task->byte_count;
     task->should_sync = end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
-                        end - stream->state.durable_bytes >= kSyncIntervalBytes;
+                        end - stream->state.durable_bytes >=
+                            (is_yielding_ ? kYieldingBlobWriteBytes / 2 : kSyncIntervalBytes);
   }
   const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
   stream->is_busy = true;

@@ -21,6 +21,8 @@ class BlobStore {
                                        uint64_t resume_offset);
   PayloadRef GetBlob(Group group, uint64_t name, uint64_t size);
   [[nodiscard]] uint64_t GetVersion() const { return version_; }
+  // See Store::SetBlobsYielding.
+  void SetYielding(bool is_yielding) { is_yielding_ = is_yielding; }
   [[nodiscard]] std::optional<Error> GetWriteError() const;
 
   // Stops the group's writers. Its files stay until the drop is durable, and writers opened in the
@@ -56,6 +58,7 @@ class BlobStore {
   std::vector<StreamRef> failed_streams_;
   uint64_t open_file_count_ = 0;
   uint64_t version_ = 0;
+  bool is_yielding_ = false;
   uint64_t disk_bytes_ = 0;
   uint64_t sync_count_ = 0;
   uint64_t write_error_count_ = 0;

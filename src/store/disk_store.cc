@@ -45,6 +45,7 @@ class LogAndBlobStore final : public DiskStore {
     return blobs_.GetBlob(group, name, size);
   }
   [[nodiscard]] uint64_t GetBlobVersion() const override { return blobs_.GetVersion(); }
+  void SetBlobsYielding(bool is_yielding) override { blobs_.SetYielding(is_yielding); }
 
   [[nodiscard]] std::optional<Error> GetWriteError() const override {
     const std::optional<Error> log_error = log_.GetWriteError();

@@ -32,6 +32,8 @@ struct BlobState {
   bool is_lost = false;
 };
 
+inline constexpr uint64_t kYieldingBlobWriteBytes = uint64_t{512} << 10;
+
 // Writes a large flow, in order, to a file of its own. Its syncs never delay the log's.
 // Destroying the writer keeps the file.
 class BlobWriter {
@@ -74,6 +76,9 @@ class Store {
   virtual PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) = 0;
   // Changes whenever the state of any blob writer does.
   [[nodiscard]] virtual uint64_t GetBlobVersion() const = 0;
+  // While set, blobs are written and synced in parts of about kYieldingBlobWriteBytes. That costs
+  // throughput, but a sync of the log then waits for at most one part on a device that they share.
+  virtual void SetBlobsYielding(bool is_yielding) = 0;
 
   // The cause, while writes fail (a full disk, for example).
   [[nodiscard]] virtual std::optional<Error> GetWriteError() const = 0;

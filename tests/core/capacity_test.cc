@@ -50,6 +50,23 @@ TEST_F(CapacityTest, SlowSenderDoesNotLowerTheCapacityOfItsReceiver) {
   EXPECT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
 }
 
+// The parameter is whether the path is long from the start.
+class LongPathTest : public CapacityTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LongPathTest, IsNotTakenForAQueue) {
+  Start({.host_count = kSenderCount + 1,
+         .fabric = {.link_mbps = 1000, .rtt = GetParam() ? Duration(2ms) : Duration(50us)}});
+  OfferFanIns(10, 20ms, 200'000);
+  if (!GetParam()) {
+    cluster->GetFabric().ChangeImpairments([](Impairments& link) { link.delay = 1ms; });
+    OfferFanIns(50, 20ms, 200'000);
+  }
+  EXPECT_EQ(CountComplete(OfferFanIns(50, 20ms, 200'000)), 50);
+  EXPECT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
+}
+
+INSTANTIATE_TEST_SUITE_P(Start, LongPathTest, testing::Bool());
+
 TEST_F(CapacityTest, SlowCpuIsNamed) {
   Start({.host_count = kSenderCount + 1,
          .fabric = kFastFabric,

@@ -73,6 +73,15 @@ TEST_F(BlobTest, ReportsAMissingPrefixOrAFailedSyncAsLost) {
   EXPECT_EQ(writer->GetState().durable_bytes, 0);
 }
 
+TEST_F(BlobTest, YieldingBlobIsSyncedAfterEachPart) {
+  const std::string part(kYieldingBlobWriteBytes, 'x');
+  store->SetBlobsYielding(true);
+  const auto writer = store->OpenBlob(kGroup, 7, 100 * part.size(), 0);
+  for (int index = 0; index < 3; ++index) writer->Append(MakePayload(part));
+  ASSERT_TRUE(executor.RunUntilIdle());
+  EXPECT_EQ(writer->GetState().durable_bytes, 3 * part.size());
+}
+
 TEST_F(BlobTest, RetriesOnAFullDisk) {
   disk->SetCapacity(disk->GetUsedBytes() + 4);
   const auto writer = store->OpenBlob(kGroup, 7, 8, 0);

@@ -11,17 +11,24 @@ RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, S
       table_(table),
       writer_(writer),
       history_(history) {
-  // A random first host spreads the work of relays, and varies the sample.
+  // Adjacent host ids often share a rack. In the order of the ids, a gather would draw its whole
+  // rate through one uplink at a time, and gathers would accumulate at the slowest one. So blocks
+  // of ids are shuffled; within a block, a relay's requests stay in its rack. The random offset
+  // spreads the work of relays, and varies the sample. See journal/shared-uplinks.md.
+  constexpr uint32_t kHostsPerBlock = 8;
+  constexpr uint32_t kGoldenRatio = 0x9E3779B9;
   const std::span<Shard> shards = table.GetShards();
   const HostId first_host = shards[services_.random() % shards.size()].host;
-  std::vector<uint32_t> sort_keys;
+  std::vector<uint64_t> sort_keys;
   sort_keys.reserve(shards.size());
   for (const Shard& shard : shards) {
-    sort_keys.push_back(static_cast<uint32_t>(shard.host - first_host) << 16 | shard.index);
+    const uint32_t offset = static_cast<uint16_t>(shard.host - first_host);
+    const uint32_t block_order = offset / kHostsPerBlock * kGoldenRatio;
+    sort_keys.push_back(uint64_t{block_order} << 32 | offset << 16 | shard.index);
   }
   std::ranges::sort(sort_keys);
   order_.reserve(shards.size());
-  for (const uint32_t sort_key : sort_keys) order_.push_back(&shards[sort_key & 0xFFFF]);
+  for (const uint64_t sort_key : sort_keys) order_.push_back(&shards[sort_key & 0xFFFF]);
 }
 
 uint32_t RequestScheduler::ComputeGrantSize() const {

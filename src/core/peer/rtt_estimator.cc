@@ -3,6 +3,12 @@
 namespace coflow {
 
 void RttEstimator::AddSample(Duration sample) {
+  if (deviation_ == Duration::zero()) {
+    // The first sample replaces initial_rtt, which may be far too low.
+    base_ = smoothed_ = std::clamp<Duration>(sample, 1us, std::max<Duration>(base_, 20ms));
+    deviation_ = base_ / 8;
+    return;
+  }
   // A paused peer must not raise the timeouts of all others.
   sample = std::clamp<Duration>(sample, 1us, 4 * GetUpperBound() + 1ms);
   base_ += sample < base_ ? (sample - base_) / 8 : std::min(sample - base_, base_) / 32;

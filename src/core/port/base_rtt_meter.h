@@ -1,8 +1,12 @@
 // Measures the round trip of the fabric without queues, against which the ports judge delays.
 //
 // A minimum of all round trips would select a daemon on the same machine, and under a lasting
-// overload it would include the queue. So the meter probes random hosts at a moment when both
-// ports are idle, and takes the median of the last responses. See
+// overload it would include the queue. So the base is the median of the last probes to random hosts
+// at moments when both ports were idle. Until then it is the estimate from the handshakes.
+//
+// A base that is too low makes the path look congested, and a port that is paced too slowly may
+// never be idle again. So a limited port also probes while it is busy. Its pacer keeps draining any
+// real queue, so a delay that every probe of a series meets belongs to the base. See
 // journal/base-round-trip.md.
 #pragma once
 
@@ -25,7 +29,6 @@ class BaseRttMeter {
   void RequestSample() { is_sample_requested_ = true; }
   void HandleResponse(const QueueProbeFrame& frame);
 
-  // The option initial_rtt, until the first responses.
   [[nodiscard]] Duration GetRtt() const { return rtt_; }
   // The longest round trip of a probe that meets no queue. A responder is assumed to wake up about
   // as late as this host does.
@@ -34,13 +37,21 @@ class BaseRttMeter {
   }
 
  private:
+  void SendProbes(size_t count, bool is_idle);
+  void AddIdleSample(Duration rtt);
+  void AddBusySample(Duration rtt);
+
   NodeServices& services_;
   Transmitter& transmitter_;
   Duration rtt_;
   std::array<Duration, 7> samples_{};
   size_t sample_count_ = 0;
+  // Of the current series of probes from a busy port.
+  size_t busy_sample_count_ = 0;
+  Duration min_busy_rtt_{};
   std::array<bool, 2> is_port_busy_{};  // By PortSide.
   Time probe_time_ = Time::min();
+  bool was_idle_ = false;  // At probe_time_.
   bool is_sample_requested_ = false;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/units.h"
+#include "core/port/port_tuning.h"
 
 namespace coflow {
 
@@ -18,27 +18,19 @@ class BurstLimit {
   // `is_limiting`: grants wait while the port idles, and larger bursts would cover the polls' gaps.
   void Advance(Time now, bool is_limiting) {
     if (now < period_end_) return;
-    period_end_ = now + kPeriod;
+    period_end_ = now + kPortTuning.burst.period;
     const uint64_t new_size = std::exchange(new_size_, 0);
-    if (std::exchange(resent_size_, 0) * kBytesPerToleratedLoss > new_size) {
-      if (factor_ > 1) growth_time_ = now + kPauseAfterLoss;
-      factor_ = std::max(1.0, factor_ * kDecrease);
+    if (std::exchange(resent_size_, 0) * kPortTuning.burst.bytes_per_tolerated_loss > new_size) {
+      if (factor_ > 1) growth_time_ = now + kPortTuning.burst.pause_after_loss;
+      factor_ = std::max(1.0, factor_ * kPortTuning.burst.decrease);
     } else if (is_limiting && new_size > 0 && now >= growth_time_) {
-      factor_ = std::min(factor_ * kIncrease, kMaxFactor);
+      factor_ = std::min(factor_ * kPortTuning.burst.increase, kPortTuning.burst.max_factor);
     }
   }
 
   [[nodiscard]] double GetFactor() const { return factor_; }
 
  private:
-  // Longer than the detection of a loss takes.
-  static constexpr Duration kPeriod = std::chrono::milliseconds(10);
-  static constexpr Duration kPauseAfterLoss = std::chrono::milliseconds(100);
-  static constexpr uint64_t kBytesPerToleratedLoss = 200;
-  static constexpr double kIncrease = 1.15;
-  static constexpr double kDecrease = 0.7;
-  static constexpr double kMaxFactor = 16;
-
   double factor_ = 1;
   Time period_end_;
   Time growth_time_;

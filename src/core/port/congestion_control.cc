@@ -9,24 +9,6 @@ namespace {
 constexpr int kOffsetBits = 40;
 constexpr uint64_t kOffsetMask = (uint64_t{1} << kOffsetBits) - 1;
 constexpr uint64_t kIdCount = uint64_t{1} << (64 - kOffsetBits);
-constexpr uint64_t kMinWindowBytes = 64 << 10;
-constexpr uint64_t kMinWindowDatagrams = 8;
-constexpr uint64_t kInitialWindowsPerMinimum = 4;
-constexpr uint64_t kPingsPerWindow = 4;
-// The share of the excess queue that one round removes, and the most of a window.
-constexpr double kDecreaseGain = 0.8;
-constexpr double kMaxDecrease = 0.5;
-// A lost byte takes this part of a byte from the window. Both ends react, each time.
-constexpr uint64_t kLossDivisor = 4;
-constexpr uint64_t kMaxIncreaseDivisor = 4;
-constexpr Duration kMinPongTimeout = std::chrono::milliseconds(2);
-constexpr Duration kMaxPongTimeout = std::chrono::milliseconds(500);
-constexpr int kMaxTimeoutCount = 4;
-constexpr Duration kCongestionMemory = std::chrono::milliseconds(500);
-// A window that the link cannot fill still grows to this much link time, which saves Pings.
-constexpr Duration kMaxUnusedWindowTime = std::chrono::milliseconds(2);
-// A delay that outlasts the minimum window by this time is not this coflow's queue.
-constexpr Duration kBaseRttLifetime = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -43,8 +25,9 @@ CongestionControl::CongestionControl(const NodeOptions& options, PortSide side, 
       start_time_(now),
       table_(table),
       id_(table.next_id),
-      min_window_size_(std::max(kMinWindowBytes, kMinWindowDatagrams * options.mtu)),
-      window_size_(kInitialWindowsPerMinimum * min_window_size_),
+      min_window_size_(std::max(kPortTuning.congestion.min_window_bytes,
+                                kPortTuning.congestion.min_window_datagrams * options.mtu)),
+      window_size_(kPortTuning.congestion.initial_windows_per_minimum * min_window_size_),
       ping_time_(now),
       timer_(timers, [this] { HandleTimeout(); }),
       base_rtt_(table.base_rtt),
@@ -63,7 +46,8 @@ bool CongestionControl::CheckRoom() {
   if (!timer_.IsSet()) {
     const Duration rtt = std::max(options_.initial_rtt, std::ranges::max(samples_));
     timer_.Set(now_ +
-               std::min((2 * rtt + kMinPongTimeout) * (1 << timeout_count_), kMaxPongTimeout));
+               std::min((2 * rtt + kPortTuning.congestion.min_pong_timeout) * (1 << timeout_count_),
+                        kPortTuning.congestion.max_pong_timeout));
   }
   return false;
 }
@@ -71,15 +55,16 @@ bool CongestionControl::CheckRoom() {
 // The last Pings or their answers are lost, or their peers do not run. Room for another Ping tests
 // that.
 void CongestionControl::HandleTimeout() {
-  const uint64_t size = (window_size_ << timeout_count_) / kPingsPerWindow;
+  const uint64_t size = (window_size_ << timeout_count_) / kPortTuning.congestion.pings_per_window;
   acknowledged_size_ = std::min(issued_size_, acknowledged_size_ + size);
-  timeout_count_ = std::min(timeout_count_ + 1, kMaxTimeoutCount);
+  timeout_count_ = std::min(timeout_count_ + 1, kPortTuning.congestion.max_timeout_count);
 }
 
 std::optional<PingFrame> CongestionControl::AddBytes(uint64_t size, bool has_queries) {
   issued_size_ += size;
   const bool is_overdue = has_queries && now_ >= ping_time_ + kPortTuning.max_bulk_ping_interval;
-  if (!is_overdue && issued_size_ - pinged_size_ < window_size_ / kPingsPerWindow)
+  if (!is_overdue &&
+      issued_size_ - pinged_size_ < window_size_ / kPortTuning.congestion.pings_per_window)
     return std::nullopt;
   ping_time_ = now_;
   pinged_size_ = issued_size_;
@@ -87,10 +72,12 @@ std::optional<PingFrame> CongestionControl::AddBytes(uint64_t size, bool has_que
   return PingFrame{.nonce = (id_ << kOffsetBits) | (issued_size_ & kOffsetMask), .sent_time = now_};
 }
 
-bool CongestionControl::IsCongested() const { return now_ < decrease_time_ + kCongestionMemory; }
+bool CongestionControl::IsCongested() const {
+  return now_ < decrease_time_ + kPortTuning.congestion.congestion_memory;
+}
 
 void CongestionControl::NoteLoss(uint64_t size) {
-  Shrink(window_size_ - std::min(size / kLossDivisor, window_size_ / 2));
+  Shrink(window_size_ - std::min(size / kPortTuning.congestion.loss_divisor, window_size_ / 2));
 }
 
 Duration CongestionControl::HandlePong(const PongFrame& frame, Duration min_base_rtt,
@@ -127,7 +114,7 @@ void CongestionControl::UpdateBaseRtt(Duration rtt) {
   base_rtt_ = std::min(base_rtt_, rtt);
   floor_rtt_ = std::min(floor_rtt_, rtt);
   if (window_size_ == min_window_size_) {
-    if (now_ < floor_time_ + kBaseRttLifetime) return;
+    if (now_ < floor_time_ + kPortTuning.congestion.base_rtt_lifetime) return;
     base_rtt_ = floor_rtt_;
   }
   floor_time_ = now_;
@@ -138,18 +125,21 @@ void CongestionControl::EndRound(Duration rtt, Duration base_rtt) {
   const Duration target = base_rtt + options_.transport.bulk_queue_delay;
   const Duration window_time =
       ComputeWireTime(window_size_, options_.membership->link_mbps[options_.host]);
-  const bool can_grow = was_full_ || (rtt < window_time && window_time < kMaxUnusedWindowTime);
+  const bool can_grow = was_full_ || (rtt < window_time &&
+                                      window_time < kPortTuning.congestion.max_unused_window_time);
   if (rtt > target) {
-    const double decrease =
-        std::min(kMaxDecrease, kDecreaseGain * (1 - std::chrono::duration<double>(target) / rtt));
+    const double decrease = std::min(
+        kPortTuning.congestion.max_decrease,
+        kPortTuning.congestion.decrease_gain * (1 - std::chrono::duration<double>(target) / rtt));
     // A stall of either host delays all Pings in flight, but only a queue outlasts their round.
     if (was_late_) Shrink(static_cast<uint64_t>(window_size_ * (1 - decrease)));
   } else if (can_grow && increase_size_ == 0) {
     window_size_ *= 2;
   } else if (can_grow) {
     // Equal steps share a bottleneck fairly, and growing ones find free capacity soon.
-    window_size_ += std::min(increase_size_, window_size_ / kMaxIncreaseDivisor);
-    increase_size_ += min_window_size_ / kMinWindowDatagrams;
+    window_size_ +=
+        std::min(increase_size_, window_size_ / kPortTuning.congestion.max_increase_divisor);
+    increase_size_ += min_window_size_ / kPortTuning.congestion.min_window_datagrams;
   }
   round_time_ = now_;
   was_late_ = rtt > target;
@@ -159,7 +149,7 @@ void CongestionControl::EndRound(Duration rtt, Duration base_rtt) {
 void CongestionControl::Shrink(uint64_t size) {
   window_size_ = std::max(size, min_window_size_);
   decrease_time_ = now_;
-  increase_size_ = min_window_size_ / kMinWindowDatagrams;
+  increase_size_ = min_window_size_ / kPortTuning.congestion.min_window_datagrams;
 }
 
 }  // namespace coflow

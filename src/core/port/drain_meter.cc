@@ -2,22 +2,9 @@
 
 #include <utility>
 
+#include "core/port/port_tuning.h"
+
 namespace coflow {
-namespace {
-
-// A consumer may leave a smaller backlog waiting for more bytes.
-constexpr uint64_t kMinFullBacklogBytes = 320 << 10;
-constexpr uint64_t kMinBatchBytes = 64 << 10;
-constexpr int kLongBatchMultiple = 4;
-constexpr uint32_t kMinBatchCount = 3;
-constexpr double kMaxBusyShare = 0.9;
-constexpr double kBatchDecay = 0.85;
-constexpr Duration kDrainEstimateLifetime = 1s;
-// The backlog may reach the time of this many of the shortest batches, so that their fixed latency
-// takes a small share of the consumer.
-constexpr int kMaxBacklogMultiple = 16;
-
-}  // namespace
 
 void DrainMeter::SetBacklog(const NodeServices& services, uint64_t backlog_bytes) {
   const Time now = services.now;
@@ -37,8 +24,8 @@ void DrainMeter::SetBacklog(const NodeServices& services, uint64_t backlog_bytes
   // loop feeds the consumer and sees its progress late, so the batch would measure that loop.
   const Duration busy_time =
       services.busy_time - std::exchange(batch_start_busy_time_, services.busy_time);
-  if (std::exchange(was_backlogged_, backlog_bytes >= kMinBatchBytes) &&
-      busy_time < Scale(time, kMaxBusyShare)) {
+  if (std::exchange(was_backlogged_, backlog_bytes >= kPortTuning.drain.min_batch_bytes) &&
+      busy_time < Scale(time, kPortTuning.drain.max_busy_share)) {
     AddBatch(now, previous_bytes - backlog_bytes + received_bytes, time);
   } else {
     batch_count_ = 0;
@@ -46,21 +33,21 @@ void DrainMeter::SetBacklog(const NodeServices& services, uint64_t backlog_bytes
 }
 
 void DrainMeter::AddBatch(Time now, uint64_t size, Duration time) {
-  if (time < kLongBatchMultiple * min_batch_time_) {
+  if (time < kPortTuning.drain.long_batch_multiple * min_batch_time_) {
     batch_count_ = 0;
     if (time < GetTime(size) / 2) expiry_ = now;
     return;
   }
-  const double decay = batch_count_++ == 0 ? 0 : kBatchDecay;
+  const double decay = batch_count_++ == 0 ? 0 : kPortTuning.drain.batch_decay;
   busy_nanoseconds_ = busy_nanoseconds_ * decay + time.count();
   drained_bytes_ = drained_bytes_ * decay + size;
-  if (batch_count_ < kMinBatchCount) return;
+  if (batch_count_ < kPortTuning.drain.min_batch_count) return;
   nanoseconds_per_byte_ = busy_nanoseconds_ / drained_bytes_;
-  expiry_ = now + kDrainEstimateLifetime + 2 * GetBacklogTime();
+  expiry_ = now + kPortTuning.drain.drain_estimate_lifetime + 2 * GetBacklogTime();
 }
 
 Duration DrainMeter::GetQueueingDelay(Time now) const {
-  if (backlog_bytes_ < kMinFullBacklogBytes) return GetBacklogTime();
+  if (backlog_bytes_ < kPortTuning.drain.min_full_backlog_bytes) return GetBacklogTime();
   return std::max({GetBacklogTime(), now - batch_start_time_, last_batch_time_}) -
          2 * min_batch_time_;
 }
@@ -72,8 +59,8 @@ void DrainMeter::LimitIngressGauges(NodeMetrics& metrics) const {
 }
 
 bool DrainMeter::IsFull() const {
-  return backlog_bytes_ >= kMinFullBacklogBytes &&
-         GetBacklogTime() > kMaxBacklogMultiple * min_batch_time_;
+  return backlog_bytes_ >= kPortTuning.drain.min_full_backlog_bytes &&
+         GetBacklogTime() > kPortTuning.drain.max_backlog_multiple * min_batch_time_;
 }
 
 }  // namespace coflow

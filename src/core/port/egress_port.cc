@@ -88,7 +88,7 @@ void EgressPort::Poll() {
   UpdateSlowdown();
   ProbeIfDue();
   const uint64_t control_count = services_.metrics.control_datagrams_sent;
-  planner_.NoteOverhead(capacity_.GetPathTime(
+  planner_.RecordOverhead(capacity_.GetPathTime(
       PortWork{kDatagramOverheadBytes + kTypicalControlFrameBytes, 1} *
       (control_count - std::exchange(control_datagram_count_, control_count))));
   planner_.PlanIfDue(1);
@@ -106,7 +106,7 @@ void EgressPort::Poll() {
     cpu_time += capacity_.GetCpuTime(work);
     planner_.ChargeService(service_class, GetPortTime(work));
     planner_.ChargeBulk(*demand, service_class, work);
-    planner_.NoteProgress();
+    planner_.RecordProgress();
     ProbeIfDue();
   }
 }

@@ -5,20 +5,6 @@
 namespace coflow {
 namespace {
 
-// The pacer's standing queue delays a more urgent coflow, so it is as short as the wake-ups allow,
-// but long enough for grants of several datagrams.
-constexpr uint64_t kMinQueueDatagrams = 12;
-constexpr Duration kMaxQueueTime = 4ms;
-// Below this share of the port, bursts beyond the configured port buffer are tried.
-constexpr double kMinUsableShare = 0.98;
-// Lower queues share the port buffer, so they get less of it for this long after deadline traffic.
-constexpr Duration kForegroundMemory = 100ms;
-// The uplink monitor needs probes at least this often, in multiples of their least spacing.
-constexpr uint64_t kQueryProbeSpacing = 8;
-constexpr uint64_t kOverloadedProbeSpacing = 2;
-// Above this level of overload, an uplink has no bandwidth left for demoted queries.
-constexpr double kMaxLeftoverLevel = 0.1;
-
 bool IsDemotedQuery(const Demand& demand) {
   return !IsBulk(demand.GetSpec()) && HasDemotedPriority(demand.GetTerms().status);
 }
@@ -36,7 +22,7 @@ IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Polic
       capacity_(services, transmitter, meters, PortSide::kIngress),
       planner_(services, policy, meters, capacity_, shedder),
       uplink_monitor_(services, capacity_),
-      leftover_window_(services, transmitter, meters.base_rtt),
+      demoted_window_(services, transmitter, meters.base_rtt),
       pacer_timer_(services.timers, [] {}),
       limits_(ComputeLimits()) {}
 
@@ -46,7 +32,7 @@ Duration IngressPort::GetPacingTime(PortWork work) const {
 
 void IngressPort::HandleProbeResponse(const QueueProbeFrame& frame) {
   if (frame.queue == kDemotedQueue) {
-    return leftover_window_.HandleResponse(
+    return demoted_window_.HandleResponse(
         frame, GetByteTime(received_bytes_ - std::min(frame.byte_count, received_bytes_)));
   }
   if (frame.queue == kQueryQueue) uplink_monitor_.HandleResponse(frame, received_bytes_);
@@ -64,7 +50,7 @@ Duration IngressPort::GetPayloadTime(uint64_t size) const {
 }
 
 bool IngressPort::HasRecentForeground() const {
-  return services_.now < foreground_time_ + kForegroundMemory;
+  return services_.now < foreground_time_ + kPortTuning.ingress.foreground_memory;
 }
 
 IngressPort::Limits IngressPort::ComputeLimits() const {
@@ -79,7 +65,8 @@ IngressPort::Limits IngressPort::ComputeLimits() const {
       std::max(minimum, static_cast<uint64_t>(buffer_size * options.transport.window_buffer_share));
   // Everything granted can end up in the socket while the daemon is descheduled.
   const uint64_t socket_size = std::max(minimum, options.socket_buffer_bytes * 3 / 4);
-  const uint64_t wake_up_size = get_bytes(std::min(services_.GetWakeUpAllowance(), kMaxQueueTime));
+  const uint64_t wake_up_size =
+      get_bytes(std::min(services_.GetWakeUpAllowance(), kPortTuning.ingress.max_queue_time));
   const bool is_shared = HasRecentForeground();
   if (const std::vector<Demand*>& demands = planner_.GetDemands(); demands.size() == 1) {
     // One sender cannot outrun this port, so only the socket bounds its window.
@@ -97,8 +84,9 @@ IngressPort::Limits IngressPort::ComputeLimits() const {
   const auto max_burst_size = static_cast<uint64_t>(excess_size * burst_limit_.GetFactor());
   const uint64_t burst_size = std::clamp(wake_up_size, excess_size, max_burst_size);
   const uint64_t window_size = std::min(path_size + burst_size, socket_size);
-  const uint64_t queue_size =
-      std::min(std::max<uint64_t>(wake_up_size, kMinQueueDatagrams * options.mtu), burst_size);
+  const uint64_t queue_size = std::min(
+      std::max<uint64_t>(wake_up_size, kPortTuning.ingress.min_queue_datagrams * options.mtu),
+      burst_size);
   return {.queue_size = queue_size,
           .flow_size = std::min(path_size + queue_size, window_size),
           .window_size = window_size,
@@ -126,12 +114,12 @@ void IngressPort::NoteArrival(WindowCharge& charge, HostId sender, uint64_t size
                               bool was_granted) {
   const uint64_t charged_size = std::min(size, charge.size);
   Uncharge(charge, charged_size);
-  planner_.NoteProgress();
+  planner_.RecordProgress();
   if (sender == services_.options.host) return;
   unscheduled_time_ -= GetPayloadTime(charged_size);
   // Granted bytes that come late delay the pacer, but they are part of the plan.
   if (was_granted && size > charged_size) {
-    planner_.NoteOverhead(-GetPayloadTime(size - charged_size));
+    planner_.RecordOverhead(-GetPayloadTime(size - charged_size));
   }
 }
 
@@ -152,7 +140,7 @@ void IngressPort::UpdatePacer() {
   const Time now = services_.now;
   meter_.Advance(now, port_idle_time_);
   const Duration unscheduled_time = std::exchange(unscheduled_time_, {});
-  planner_.NoteOverhead(unscheduled_time);
+  planner_.RecordOverhead(unscheduled_time);
   const Time latest_time = now + GetByteTime(services_.options.port_buffer_bytes);
   // One datagram may be in transmission, so only a longer gap shows that the port was idle.
   const Duration idle_time =
@@ -177,7 +165,8 @@ void IngressPort::Poll() {
   const double overload_level = uplink_monitor_.GetOverloadLevel();
   if (planner_.HasRecentQueries()) {
     capacity_.ProbeIfDue(received_bytes_, kQueryQueue,
-                         overload_level > 0 ? kOverloadedProbeSpacing : kQueryProbeSpacing);
+                         overload_level > 0 ? kPortTuning.ingress.overloaded_probe_spacing
+                                            : kPortTuning.ingress.query_probe_spacing);
   } else {
     capacity_.ProbeIfDue(received_bytes_, kBulkQueue);
   }
@@ -185,8 +174,9 @@ void IngressPort::Poll() {
   pacer_timer_.Stop();
   if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
   limits_ = ComputeLimits();
-  burst_limit_.Advance(services_.now,
-                       limits_.is_burst_limited && meter_.GetUsableShare() < kMinUsableShare);
+  burst_limit_.Advance(
+      services_.now,
+      limits_.is_burst_limited && meter_.GetUsableShare() < kPortTuning.ingress.min_usable_share);
   if (planner_.HasQueryCredit() && !ServeClass(ServiceClass::kDeadline)) return;
   for (const ServiceClass service_class :
        {ServiceClass::kProtected, ServiceClass::kDeadline, ServiceClass::kDemoted,
@@ -220,7 +210,8 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass se
     for (Demand* demand : demands) {
       auto* candidate = static_cast<IngressDemand*>(demand);
       if (IsDemotedQuery(*demand) &&
-          (!leftover_window_.HasRoom() || uplink_monitor_.GetOverloadLevel() > kMaxLeftoverLevel))
+          (!demoted_window_.HasRoom() ||
+           uplink_monitor_.GetOverloadLevel() > kPortTuning.ingress.max_demoted_service_level))
         continue;
       const std::optional<int64_t> flow_order = candidate->GetNextFlowOrder(service_class);
       if (flow_order && (next == nullptr || *flow_order < next_flow_order) &&
@@ -238,7 +229,7 @@ bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass se
     planner_.ChargeBulk(*next, service_class,
                         ComputePayloadWork(services_, granted_bytes_ - earlier_bytes));
     if (IsDemotedQuery(*next)) {
-      leftover_window_.AddBytes(granted_bytes_ - earlier_bytes, last_sender_, received_bytes_);
+      demoted_window_.AddBytes(granted_bytes_ - earlier_bytes, last_sender_, received_bytes_);
     }
   }
 }
@@ -295,8 +286,8 @@ std::optional<Duration> IngressPort::TryReserve(PortWork work, ServiceClass serv
                                                 Duration lookahead) {
   const Duration time = GetPacingTime(work);
   // No window bounds reservations, so on a slow CPU they would all queue in the socket.
-  if (cpu_idle_time_ > services_.now + kMaxQueueTime) {
-    pacer_timer_.Set(cpu_idle_time_ - kMaxQueueTime / 2);
+  if (cpu_idle_time_ > services_.now + kPortTuning.ingress.max_queue_time) {
+    pacer_timer_.Set(cpu_idle_time_ - kPortTuning.ingress.max_queue_time / 2);
     return std::nullopt;
   }
   if (!CheckPacerRoom(time - lookahead, service_class)) return std::nullopt;
@@ -323,7 +314,7 @@ void IngressPort::ReleaseReservation(PortWork work, bool has_arrived) {
   COFLOW_CHECK(reserved_work_.Covers(work));
   reserved_work_ -= work;
   if (has_arrived) unscheduled_time_ -= GetPacingTime(work);
-  planner_.NoteProgress();
+  planner_.RecordProgress();
 }
 
 }  // namespace coflow

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "core/port/burst_limit.h"
-#include "core/port/leftover_window.h"
+#include "core/port/demoted_traffic_window.h"
 #include "core/port/load_shedder.h"
 #include "core/port/port_meter.h"
 #include "core/port/port_planner.h"
@@ -133,7 +133,7 @@ class IngressPort {
   PortCapacity capacity_;
   PortPlanner planner_;
   UplinkMonitor uplink_monitor_;
-  LeftoverWindow leftover_window_;
+  DemotedTrafficWindow demoted_window_;
   PortMeter meter_;
   BurstLimit burst_limit_;
   // While the port has only bulk coflows. Their samples include their own queues, so they must not

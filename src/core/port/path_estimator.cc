@@ -3,26 +3,6 @@
 #include <cmath>
 
 namespace coflow {
-namespace {
-
-// Probes are at least this share of the port buffer apart, so a full buffer yields several samples.
-constexpr uint64_t kProbesPerBuffer = 6;
-constexpr uint64_t kMinSpacingDatagrams = 12;
-// The spacing grows to these multiples while probes find nothing, with and without an estimate.
-constexpr uint64_t kMaxLimitedSpacing = 4;
-constexpr uint64_t kMaxUnlimitedSpacing = 64;
-// A queue counts if it holds this share of the minimum spacing.
-constexpr double kMinQueueShare = 0.75;
-constexpr uint32_t kMinBusyCount = 3;
-// An estimate above this share of the link rate is taken for noise.
-constexpr double kMaxLinkShare = 0.9;
-constexpr double kDrainGain = 0.95;
-constexpr double kMinProbingGain = 1.03;
-constexpr double kMaxProbingGain = 2;
-// An estimate that no queue confirms doubles in this time.
-constexpr std::chrono::duration<double> kDoublingTime = 20s;
-
-}  // namespace
 
 double PathEstimator::Sample::GetMbps() const {
   return 8000.0 * bytes / std::max<int64_t>(time.count(), 1);
@@ -30,14 +10,14 @@ double PathEstimator::Sample::GetMbps() const {
 
 uint64_t PathEstimator::GetMinProbeSpacing() const {
   const NodeOptions& options = services_.options;
-  return std::max(
-      std::min(options.port_buffer_bytes, options.socket_buffer_bytes) / kProbesPerBuffer,
-      kMinSpacingDatagrams * options.mtu);
+  return std::max(std::min(options.port_buffer_bytes, options.socket_buffer_bytes) /
+                      kPortTuning.path.probes_per_buffer,
+                  kPortTuning.path.min_spacing_datagrams * options.mtu);
 }
 
 bool PathEstimator::StartProbe(uint64_t byte_count, uint64_t max_spacing, bool is_cpu_busy) {
-  const uint64_t spacing =
-      is_cpu_busy ? kMaxUnlimitedSpacing : std::min(spacing_multiple_, max_spacing);
+  const uint64_t spacing = is_cpu_busy ? kPortTuning.path.max_unlimited_spacing
+                                       : std::min(spacing_multiple_, max_spacing);
   if (byte_count - probed_bytes_ < GetMinProbeSpacing() * spacing) return false;
   probed_bytes_ = byte_count;
   return true;
@@ -84,14 +64,14 @@ std::optional<PathEstimator::Sample> PathEstimator::FindBusySample(
     sample = {current.passed_bytes - frame.byte_count, current.time - current.sent_time};
   }
   const double queue_bytes = sample.GetMbps() * current.queue_delay.count() / 8000;
-  if (queue_bytes < kMinQueueShare * GetMinProbeSpacing()) return std::nullopt;
+  if (queue_bytes < kPortTuning.path.min_queue_share * GetMinProbeSpacing()) return std::nullopt;
   return sample;
 }
 
 void PathEstimator::HandleBusySample(Sample sample) {
   samples_[busy_count_++ % kSampleCount] = sample;
   delivered_ = {};
-  if (busy_count_ >= kMinBusyCount) {
+  if (busy_count_ >= kPortTuning.path.min_busy_count) {
     Sample total;
     for (const Sample& recent :
          std::span(samples_).first(std::min<size_t>(busy_count_, kSampleCount))) {
@@ -99,33 +79,37 @@ void PathEstimator::HandleBusySample(Sample sample) {
     }
     SetMbps(total.GetMbps());
     max_base_rtt_ = base_rtt_.GetRtt() * 3 / 2 + services_.GetWakeUpAllowance();
-    pacing_gain_ = kDrainGain;
+    pacing_gain_ = kPortTuning.path.drain_gain;
   }
-  const bool is_slow =
-      sample.GetMbps() < kMaxLinkShare * services_.GetLinkMbps(services_.options.host);
-  spacing_multiple_ = is_slow || mbps_ ? 1 : std::min(2 * spacing_multiple_, kMaxUnlimitedSpacing);
+  const bool is_slow = sample.GetMbps() < kPortTuning.path.max_link_share *
+                                              services_.GetLinkMbps(services_.options.host);
+  spacing_multiple_ = is_slow || mbps_
+                          ? 1
+                          : std::min(2 * spacing_multiple_, kPortTuning.path.max_unlimited_spacing);
 }
 
 void PathEstimator::HandleIdleSample(Sample sample) {
   busy_count_ = 0;
-  spacing_multiple_ = std::min(
-      2 * spacing_multiple_, mbps_ ? uint64_t(kMaxLimitedSpacing) : uint64_t(kMaxUnlimitedSpacing));
+  spacing_multiple_ =
+      std::min(2 * spacing_multiple_, mbps_ ? uint64_t(kPortTuning.path.max_limited_spacing)
+                                            : uint64_t(kPortTuning.path.max_unlimited_spacing));
   if (!mbps_) return;
-  pacing_gain_ = std::max(pacing_gain_, kMinProbingGain);
-  double mbps = *mbps_ * std::exp2(std::min(sample.time / kDoublingTime, 32.0));
+  pacing_gain_ = std::max(pacing_gain_, kPortTuning.path.min_probing_gain);
+  double mbps = *mbps_ * std::exp2(std::min(sample.time / kPortTuning.path.doubling_time, 32.0));
   delivered_ = {delivered_.bytes + sample.bytes, delivered_.time + sample.time};
   if (delivered_.bytes >= kSampleCount * GetMinProbeSpacing()) {
     const double delivered_mbps = std::exchange(delivered_, {}).GetMbps();
     if (delivered_mbps > mbps) {
-      mbps = std::min(delivered_mbps, mbps * kMaxProbingGain);
-      pacing_gain_ = std::min(2 * pacing_gain_ - 1, kMaxProbingGain);
+      mbps = std::min(delivered_mbps, mbps * kPortTuning.path.max_probing_gain);
+      pacing_gain_ = std::min(2 * pacing_gain_ - 1, kPortTuning.path.max_probing_gain);
     }
   }
   SetMbps(mbps);
 }
 
 void PathEstimator::SetMbps(double mbps) {
-  const bool is_limit = mbps < kMaxLinkShare * services_.GetLinkMbps(services_.options.host);
+  const bool is_limit =
+      mbps < kPortTuning.path.max_link_share * services_.GetLinkMbps(services_.options.host);
   mbps_ = is_limit ? std::optional(mbps) : std::nullopt;
 }
 

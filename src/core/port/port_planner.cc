@@ -3,22 +3,9 @@
 namespace coflow {
 namespace {
 
-// A plan of this many coflows costs less than the wake-up that postponing it would.
-constexpr size_t kCheapPlanSize = 8;
-// With these intervals, planning takes at most a few percent of a core.
-constexpr Duration kMinPlanInterval = 100us;
-constexpr Duration kPlanIntervalPerCoflow = 4us;
-constexpr std::chrono::duration<double> kOverheadWindow = 200ms;
-constexpr std::chrono::duration<double> kSustainedWindow = 1s;
-constexpr Duration kMaxSustainedStep = 20ms;
 // A rejection costs at least this for each flow of a sample: its announcement, and a notice.
 constexpr uint32_t kMaxSampledFlowCount = 16;
 constexpr PortWork kRejectionWork{280, 2};
-constexpr size_t kMaxPlannedBulkCount = 256;  // For each user.
-constexpr Duration kBulkRotationInterval = 20ms;
-constexpr int kProtectedTimePerQueryCredit = 10;
-constexpr double kMaxOverheadShare = 0.9;
-constexpr Duration kProtectedBurst = 1ms;
 
 }  // namespace
 
@@ -41,7 +28,7 @@ void PortPlanner::Add(Demand& demand) {
     meters_.queries.RecordQuery(demand.spec_.timeout);
   } else if (!demand.is_planned_) {
     BulkDemands& bulk = bulk_demands_[demand.spec_.owner_uid];
-    if (bulk.planned_count == kMaxPlannedBulkCount) {
+    if (bulk.planned_count == kPortTuning.plan.max_planned_bulk_count) {
       demand.standby_position_ = bulk.standby.insert(bulk.standby.end(), &demand);
       return;
     }
@@ -80,9 +67,10 @@ void PortPlanner::Remove(Demand& demand) {
 // the waiting ones.
 void PortPlanner::RotateBulk() {
   if (bulk_demands_.empty() || services_.now < next_rotation_time_) return;
-  next_rotation_time_ = services_.now + kBulkRotationInterval;
+  next_rotation_time_ = services_.now + kPortTuning.plan.bulk_rotation_interval;
   size_t rotated_count = 0;
-  for (size_t index = entries_.size(); index-- > 0 && rotated_count < kMaxPlannedBulkCount / 8;) {
+  for (size_t index = entries_.size();
+       index-- > 0 && rotated_count < kPortTuning.plan.max_planned_bulk_count / 8;) {
     Demand& demand = *entries_[index].second;
     if (!IsBulk(demand.spec_) || bulk_demands_.at(demand.spec_.owner_uid).standby.empty()) continue;
     Remove(demand);
@@ -128,9 +116,10 @@ void PortPlanner::UpdateSustainedShare() {
   const PortWork work = PortWork{services_.options.mtu, 1} * 1000;
   const double share =
       std::chrono::duration<double>(capacity_.GetLinkTime(work)) / capacity_.GetTime(work);
-  const Duration elapsed =
-      std::min(services_.now - std::exchange(sustained_time_, services_.now), kMaxSustainedStep);
-  sustained_share_ = std::max(share, sustained_share_ / (1 + elapsed / kSustainedWindow));
+  const Duration elapsed = std::min(services_.now - std::exchange(sustained_time_, services_.now),
+                                    kPortTuning.plan.max_sustained_step);
+  sustained_share_ =
+      std::max(share, sustained_share_ / (1 + elapsed / kPortTuning.plan.sustained_window));
 }
 
 PortJob PortPlanner::DescribeJob(Demand& demand) {
@@ -191,20 +180,23 @@ void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
   demand.proposals_.push_back(std::move(proposal));
 }
 
-void PortPlanner::NoteOverhead(Duration work) {
+void PortPlanner::RecordOverhead(Duration work) {
   const Duration elapsed = services_.now - std::exchange(overhead_time_, services_.now);
-  overhead_share_ = overhead_share_ / (1 + elapsed / kOverheadWindow) + work / kOverheadWindow;
+  overhead_share_ = overhead_share_ / (1 + elapsed / kPortTuning.plan.overhead_window) +
+                    work / kPortTuning.plan.overhead_window;
 }
 
 void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   meters_.base_rtt.SetPortBusy(side_, !demands_.empty(), capacity_.GetPathMbps().has_value());
   if (demands_.empty() || !(has_change_ || has_progress_)) return;
-  if (services_.now < next_plan_time_ && !(has_change_ && demands_.size() <= kCheapPlanSize)) {
+  if (services_.now < next_plan_time_ &&
+      !(has_change_ && demands_.size() <= kPortTuning.plan.cheap_plan_size)) {
     if (has_change_) timer_.SetIfEarlier(next_plan_time_);
     return;
   }
   has_change_ = has_progress_ = false;
-  next_plan_time_ = services_.now + kMinPlanInterval + kPlanIntervalPerCoflow * demands_.size();
+  next_plan_time_ = services_.now + kPortTuning.plan.min_plan_interval +
+                    kPortTuning.plan.plan_interval_per_coflow * demands_.size();
 
   user_loads_.Decay();
   UpdateSustainedShare();
@@ -214,7 +206,8 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
     return std::pair(entry.first.deadline, entry.first.key);
   });
   jobs_.clear();
-  const double overhead_share = std::clamp(overhead_share_, 0.0, kMaxOverheadShare);
+  const double overhead_share =
+      std::clamp(overhead_share_, 0.0, kPortTuning.plan.max_overhead_share);
   for (const auto& entry : entries_) {
     jobs_.emplace_back(entry.first).available_share = usable_share * (1 - overhead_share);
     jobs_.back().uplink_overload_level = overload_level;
@@ -239,9 +232,9 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
   } else {
     timer_.Set(std::max(plan.expiry, services_.now + kMinPlanExpiry));
   }
-  if (demands_.size() < kMaxPlannedBulkCount) return;
+  if (demands_.size() < kPortTuning.plan.max_planned_bulk_count) return;
   RotateBulk();
-  timer_.SetIfEarlier(services_.now + kBulkRotationInterval);
+  timer_.SetIfEarlier(services_.now + kPortTuning.plan.bulk_rotation_interval);
 }
 
 double PortPlanner::ComputeRequiredBulkShare() const {
@@ -288,9 +281,10 @@ void PortPlanner::ChargeService(ServiceClass service_class, Duration work) {
   // A port that protects no coflow itself still honours protected grants, up to half of its time.
   const double share = side_ == PortSide::kEgress ? std::max(protected_share_, 0.5)
                                                   : std::max(protected_share_, 0.01);
-  query_credit_ = std::min(query_credit_ + work / kProtectedTimePerQueryCredit, kProtectedBurst);
-  protected_time_ =
-      std::max(protected_time_, services_.now - kProtectedBurst) + Scale(work, 1 / share);
+  query_credit_ = std::min(query_credit_ + work / kPortTuning.plan.protected_time_per_query_credit,
+                           kPortTuning.plan.protected_burst);
+  protected_time_ = std::max(protected_time_, services_.now - kPortTuning.plan.protected_burst) +
+                    Scale(work, 1 / share);
 }
 
 }  // namespace coflow

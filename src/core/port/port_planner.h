@@ -21,9 +21,9 @@ class PortPlanner {
   void Add(Demand& demand);
   void Remove(Demand& demand);
   // Bytes moved: plans at a later Poll, without waking up for it.
-  void NoteProgress() { has_progress_ = true; }
+  void RecordProgress() { has_progress_ = true; }
   // Port time went to bytes outside the plan; a negative `time` corrects an earlier call.
-  void NoteOverhead(Duration time);
+  void RecordOverhead(Duration time);
   // `usable_share` is the share of the port's time that can be used at all. See UplinkMonitor for
   // `overload_level`.
   void PlanIfDue(double usable_share, double overload_level = 0);

@@ -6,33 +6,168 @@
 
 namespace coflow {
 
-struct PortTuning {
-  using Milliseconds = std::chrono::milliseconds;
-  using Microseconds = std::chrono::microseconds;
+using namespace std::chrono_literals;
 
+struct PortTuning {
   // BaseRttMeter; journal/base-round-trip.md.
   // Probes are this far apart at first and while a path estimate limits a port, and otherwise...
-  Duration min_rtt_probe_interval = Milliseconds(20);
-  Duration max_rtt_probe_interval = Milliseconds(1000);  // ...this far.
+  Duration min_rtt_probe_interval = 20ms;
+  Duration max_rtt_probe_interval = 1000ms;  // ...this far.
   // A round trip above this multiple of the base has met a queue.
   double unqueued_rtt_multiple = 2.5;
 
   // QueryMonitor and BulkThrottle; journal/bulk-throttle.md.
   // A host takes part in queries for this long after a flow of one.
-  Duration query_memory = Milliseconds(1000);
+  Duration query_memory = 1000ms;
   // A delay is excessive above this share of the shortest timeout of the recent queries.
   double query_delay_share = 0.1;
   // Bulk coflows always get the rate that ends them after this share of their timeouts.
   double bulk_finish_share = 0.75;
   // For this long after an excess delay, the share grows slowly and may be below its initial value.
-  Duration bulk_recovery_time = Milliseconds(2000);
+  Duration bulk_recovery_time = 2000ms;
   double initial_bulk_share = 1.0 / 64;
   double min_bulk_share = 1.0 / 4096;
-  Duration fast_bulk_doubling_time = Milliseconds(100);
-  Duration slow_bulk_doubling_time = Milliseconds(700);
-  Duration bulk_usage_window = Milliseconds(100);  // Of the moving average of the used share.
+  Duration fast_bulk_doubling_time = 100ms;
+  Duration slow_bulk_doubling_time = 700ms;
+  Duration bulk_usage_window = 100ms;  // Of the moving average of the used share.
   // Beside queries, a Ping follows a bulk coflow's bytes at least this often.
-  Duration max_bulk_ping_interval = Milliseconds(5);
+  Duration max_bulk_ping_interval = 5ms;
+
+  // PathEstimator; journal/measured-capacity.md.
+  struct Path {
+    // Probes are at least this share of the port buffer apart, so a full buffer yields several
+    // samples.
+    uint64_t probes_per_buffer = 6;
+    uint64_t min_spacing_datagrams = 12;
+    // The spacing grows to these multiples while probes find nothing, with and without an estimate.
+    uint64_t max_limited_spacing = 4;
+    uint64_t max_unlimited_spacing = 64;
+    // A queue counts if it holds this share of the minimum spacing.
+    double min_queue_share = 0.75;
+    uint32_t min_busy_count = 3;
+    // An estimate above this share of the link rate is taken for noise.
+    double max_link_share = 0.9;
+    double drain_gain = 0.95;
+    double min_probing_gain = 1.03;
+    double max_probing_gain = 2;
+    // An estimate that no queue confirms doubles in this time.
+    std::chrono::duration<double> doubling_time = 20s;
+  } path;
+
+  // UplinkMonitor; journal/shared-uplinks.md. A fill is a delay as a share of a full buffer's.
+  struct Uplink {
+    // Shorter delays cannot be measured in user space.
+    Duration min_buffer_time = 1ms;
+    // The responder's own port normally holds up to this share of a buffer.
+    double ignored_fill = 0.08;
+    // A loss counts as this multiple of the mean fill, so that one without a queue counts for
+    // nothing.
+    double loss_fill_multiple = 3;
+    double max_overload_level = 8;
+    double fill_sample_weight = 0.3;
+    // The level rises above this fill of the upstream buffer, and falls below it...
+    double target_fill = 0.02;
+    // ...by this much a second for each unit of the difference.
+    double level_gain = 20;
+    // The level also decays with this time constant, so that the levels of all hosts converge.
+    double level_seconds = 10;
+    double slowdown_per_fill = 5;
+    Duration max_fill_sample_age = 30ms;
+  } uplink;
+
+  // DemotedTrafficWindow; journal/shared-uplinks.md.
+  struct Demoted {
+    uint64_t min_datagrams = 16;
+    uint64_t max_multiple = 256;
+    Duration response_timeout = 100ms;
+    // After this time without a probe, the window starts again at its minimum.
+    Duration idle_timeout = 100ms;
+    // Grants pause for this multiple of the time that a probe waited while the port was idle.
+    int pause_per_delay = 8;
+  } demoted;
+
+  // CongestionControl; journal/congestion-control.md.
+  struct Congestion {
+    uint64_t min_window_bytes = 64 << 10;
+    uint64_t min_window_datagrams = 8;
+    uint64_t initial_windows_per_minimum = 4;
+    uint64_t pings_per_window = 4;
+    // The share of the excess queue that one round removes, and the most of a window.
+    double decrease_gain = 0.8;
+    double max_decrease = 0.5;
+    // A lost byte takes this part of a byte from the window. Both ends react, each time.
+    uint64_t loss_divisor = 4;
+    uint64_t max_increase_divisor = 4;
+    Duration min_pong_timeout = 2ms;
+    Duration max_pong_timeout = 500ms;
+    int max_timeout_count = 4;
+    Duration congestion_memory = 500ms;
+    // A window that the link cannot fill still grows to this much link time, which saves Pings.
+    Duration max_unused_window_time = 2ms;
+    // A delay that outlasts the minimum window by this time is not this coflow's queue.
+    Duration base_rtt_lifetime = 2s;
+  } congestion;
+
+  // BurstLimit; journal/busiest-receiver.md.
+  struct Burst {
+    // Longer than the detection of a loss takes.
+    Duration period = 10ms;
+    Duration pause_after_loss = 100ms;
+    uint64_t bytes_per_tolerated_loss = 200;
+    double increase = 1.15;
+    double decrease = 0.7;
+    double max_factor = 16;
+  } burst;
+
+  // DrainMeter; journal/measured-capacity.md.
+  struct Drain {
+    // A consumer may leave a smaller backlog waiting for more bytes.
+    uint64_t min_full_backlog_bytes = 320 << 10;
+    uint64_t min_batch_bytes = 64 << 10;
+    int long_batch_multiple = 4;
+    uint32_t min_batch_count = 3;
+    double max_busy_share = 0.9;
+    double batch_decay = 0.85;
+    Duration drain_estimate_lifetime = 1s;
+    // The backlog may reach the time of this many of the shortest batches, so that their fixed
+    // latency takes a small share of the consumer.
+    int max_backlog_multiple = 16;
+  } drain;
+
+  // The pacer and the window of IngressPort; journal/grant-pacing.md.
+  struct Ingress {
+    // The pacer's standing queue delays a more urgent coflow, so it is as short as the wake-ups
+    // allow, but long enough for grants of several datagrams.
+    uint64_t min_queue_datagrams = 12;
+    Duration max_queue_time = 4ms;
+    // Below this share of the port, bursts beyond the configured port buffer are tried.
+    double min_usable_share = 0.98;
+    // Lower queues share the port buffer, so they get less of it for this long after deadline
+    // traffic.
+    Duration foreground_memory = 100ms;
+    // The uplink monitor needs probes at least this often, in multiples of their least spacing.
+    uint64_t query_probe_spacing = 8;
+    uint64_t overloaded_probe_spacing = 2;
+    // Above this level of overload, an uplink has no bandwidth left for demoted queries.
+    double max_demoted_service_level = 0.1;
+  } ingress;
+
+  // PortPlanner; journal/ports-and-transfers.md.
+  struct Plan {
+    // A plan of this many coflows costs less than the wake-up that postponing it would.
+    size_t cheap_plan_size = 8;
+    // With these intervals, planning takes at most a few percent of a core.
+    Duration min_plan_interval = 100us;
+    Duration plan_interval_per_coflow = 4us;
+    std::chrono::duration<double> overhead_window = 200ms;
+    std::chrono::duration<double> sustained_window = 1s;
+    Duration max_sustained_step = 20ms;
+    size_t max_planned_bulk_count = 256;  // For each user.
+    Duration bulk_rotation_interval = 20ms;
+    int protected_time_per_query_credit = 10;
+    double max_overhead_share = 0.9;
+    Duration protected_burst = 1ms;
+  } plan;
 };
 
 inline constexpr PortTuning kPortTuning;

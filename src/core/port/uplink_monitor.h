@@ -45,6 +45,7 @@ class UplinkMonitor {
   const NodeServices& services_;
   const PortCapacity& capacity_;
   absl::InlinedVector<FirstCopy, 8> first_copies_;
+  std::array<double, 2> last_fills_{};
   double mean_fill_ = 0;
   double level_ = 0;
   Time sample_time_;

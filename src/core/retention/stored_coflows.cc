@@ -388,6 +388,7 @@ void StoredCoflows::PollStorage() {
   sinks_.Poll();
   scrubber_.Poll();
   queries_.RecordDelay(log_.TakeMaxQueueingTime());
+  log_.GetStore().SetBlobsYielding(queries_.HasRecentQueries());
 }
 
 void StoredCoflows::HandleIngressEvents() {

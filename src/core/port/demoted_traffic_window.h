@@ -11,9 +11,10 @@
 
 namespace coflow {
 
-class LeftoverWindow {
+class DemotedTrafficWindow {
  public:
-  LeftoverWindow(NodeServices& services, Transmitter& transmitter, const BaseRttMeter& base_rtt);
+  DemotedTrafficWindow(NodeServices& services, Transmitter& transmitter,
+                       const BaseRttMeter& base_rtt);
 
   // Returns false if the window is full. A response or a timer then causes a Poll.
   [[nodiscard]] bool HasRoom() const {

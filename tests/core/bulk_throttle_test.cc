@@ -1,0 +1,76 @@
+// Bulk coflows beside queries, in virtual time.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+class BulkThrottleTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kBulkSize = 200'000'000;
+
+  void SetUp() override {
+    Start({.host_count = 8, .fabric = {.link_mbps = 2000}, .store_kind = StoreKind::kTiming});
+  }
+  Coflow LaunchBulk(Duration timeout) {
+    return Launch(0, {.timeout = timeout, .flows = MakeFanIn(0, 1, 1)}, kBulkSize);
+  }
+  // Starts a query to host 0 every 25 ms, and returns the share that completes.
+  double RunQueries(const std::function<bool()>& is_done) {
+    std::vector<Coflow> queries;
+    while (!is_done()) {
+      queries.push_back(Launch(0, {.timeout = 250ms, .flows = MakeFanIn(0, 1, 4)}, 2000));
+      cluster->RunFor(25ms);
+    }
+    const auto complete_count = std::ranges::count_if(queries, [&](const Coflow& query) {
+      return GetStatuses(query.watch).back() == Status::kComplete;
+    });
+    return static_cast<double>(complete_count) / static_cast<double>(queries.size());
+  }
+  // Runs queries for a second, and then beside a bulk coflow. Returns that coflow's duration.
+  Duration RunBulkBesideQueries(
+      Duration timeout, const std::function<void()>& disturb = [] {}) {
+    const Time start = cluster->GetTime() + 1s;
+    RunQueries([&] { return cluster->GetTime() >= start; });
+    const Time bulk_start = cluster->GetTime();
+    const Coflow bulk = LaunchBulk(timeout);
+    EXPECT_GE(RunQueries([&] {
+                disturb();
+                return bulk.watch->is_finished;
+              }),
+              0.99);
+    ExpectOnTime(bulk);
+    return bulk.watch->times.back() - bulk_start;
+  }
+};
+
+TEST_F(BulkThrottleTest, BulkHasTheWholePortWithoutQueries) {
+  const Time start = cluster->GetTime();
+  const Coflow bulk = LaunchBulk(120s);
+  ExpectOnTime(bulk);
+  EXPECT_LT(bulk.watch->times.back() - start, ComputeWireTime(kBulkSize, 2000) * 5 / 4);
+}
+
+TEST_F(BulkThrottleTest, BulkReachesThePortRateIfItDelaysNoQuery) {
+  EXPECT_LT(RunBulkBesideQueries(120s), ComputeWireTime(kBulkSize, 2000) * 5 / 4 + 1s);
+}
+
+TEST_F(BulkThrottleTest, BulkYieldsASlowDiskAndUsesWhatIsLeft) {
+  GetHost(0).GetDisk().SetOptions({.bytes_per_second = 40e6});
+  EXPECT_LT(RunBulkBesideQueries(120s), 15s);
+}
+
+TEST_F(BulkThrottleTest, BulkKeepsTheRateOfItsDeadlineWhileTheEventLoopIsLate) {
+  int call_count = 0;
+  const Duration duration = RunBulkBesideQueries(8s, [&] {
+    if (call_count++ % 2 == 1) return;
+    GetHost(0).Pause();
+    // The datagrams of this query wait in the socket of the paused host.
+    Launch(2, {.timeout = 250ms, .flows = MakeFanIn(0, 2, 1)}, 100);
+    cluster->RunFor(40ms);
+    GetHost(0).Resume();
+  });
+  EXPECT_GT(duration, 4s);
+}
+
+}  // namespace
+}  // namespace coflow
