@@ -15,6 +15,9 @@ link. The figures are single runs of 21 daemons on 8 CPUs of one machine, whose 
 
 The two additions of the last row were not measured apart.
 
+On 24 VMs, whose round trip takes 2 to 3 ms, the same gathers were 98.7% and 100% on time with 0.4.0, and twice 100% now. Their median
+latency fell from 51 ms to 29 and 27.
+
 ## Options
 
 | Source | Why not alone |

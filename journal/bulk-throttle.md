@@ -1,0 +1,65 @@
+# Bulk beside queries
+
+**Problem.** Bulk yielded only the network. A shuffle with a timeout of 120 s ended within seconds, and took the CPU from
+the gathers meanwhile. A large flow to a slow disk made most stored queries miss. An earlier attempt had lowered a bulk
+coflow's [window](congestion-control.md#separate-machines), but the smallest window still passed 69 MB/s, where the
+deadline needed about 1.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Always pace bulk at the rate of its deadline | Not built. One query a second would make a flow of seconds take most of its hour |
+| A loop on the queries' misses | Not built. A shard does not learn of misses, and a lead sees too few to resolve 0.5 points |
+| A loop for each of the CPU, the disk and the path | Not built. They would all set the same rate |
+| **One rate, between that of the deadline and the link's, which halves at any long delay** | Chosen. It replaces the second window of each bulk coflow |
+
+A delay is long above a tenth of the shortest recent query timeout. On a machine that has such delays without any bulk, the
+rate stays at the deadline's. That is deliberate: the loop cannot tell who caused a delay.
+
+## A slow disk
+
+24 VMs with 4 vCPUs. One flow of 500 MB goes to a host whose disk is capped at 38 MiB/s, beside 40 stored queries a second for
+15 s, with timeouts of 250 ms.
+
+| Change, in order | Queries on time, % | The flow, s |
+|---|---|---|
+| 0.4.0 | 26.0 | 12.8 |
+| The throttle | 84.7 | 18.8 |
+| **Beside queries, blobs are written and synced in parts of 1 MiB** | 100, 100 | 17.9, 19.9 |
+
+I expected the rate limit to suffice. But the misses came in runs of about 0.75 s, which is one sync of 28 MiB at that
+disk's rate. No average rate helps against that burst. In the simulator, a part of 1 MiB alone then
+reached the delay target, and 200 MB took 19 s beside queries. The parts are now 512 KiB, which was not run on the VMs.
+
+## A shuffle
+
+The same VMs with 192 daemons, running `uniform` for 15 s. After 2 s, a shuffle of 2.15 GB in 24 x 24 flows starts, with a
+timeout of 120 s. Each run with the shuffle directly followed the run without it.
+
+| Version | Gathers on time without the shuffle, % | With it | The shuffle, s |
+|---|---|---|---|
+| 0.4.0 | 89.7, 99.6, 99.6 | 87.2, 98.8, 98.8 | 14.0, 4.2, 4.3 |
+| The throttle | 86.7, 99.3, 99.6 | 98.2, 96.9, 99.5 | 14.9, 14.9, 14.7 |
+| Also small blob writes and second copies | 82.0, 99.4, 97.8 | 98.9, 97.8, 95.0 | 15.1, 15.0, 15.2 |
+
+The throttle acts: the shuffle now ends only after the gathers do. But **these runs show no gain for the gathers**. The
+VMs vary by more than the target of 0.5 points, and leaving out each series' first pair, the shuffle cost 0.8 points in 0.4.0 and
+0.05 to 2.9 now. One known cost remains. A sender's throttle holds bytes that its receiver has granted, so they look lost:
+two runs had 44,000 and 57,000 resend requests, and 28% to 37% more control datagrams. A sender that reported its rate to the receiver would
+avoid that.
+
+## One machine
+
+`lab/benchmarks/stalls` on 8 CPUs, one run each, with the throttle and without the small blob writes. Other programs used the
+same disk.
+
+| Case | Stored queries on time, % | Gathers | The job, s |
+|---|---|---|---|
+| `alone` | 100 | 100 | |
+| `large-flow` | 98.96 | 100 | 20.1 |
+| `million-flows` | 96.7 | 98.3 | 18.6 |
+| `small-coflow-user` | 95.2 | 100 | |
+
+With a million flows, single iterations of the event loops took 20 to 100 ms, which no rate limit shortens. The last
+case has no bulk, so its gain over the 25% of 0.4.0 is not the throttle's; that figure came from a loaded machine.
