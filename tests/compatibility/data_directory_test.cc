@@ -22,7 +22,8 @@ struct Release {
     return std::filesystem::path(RELEASES_DIRECTORY) / version;
   }
 };
-constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}, Release{"0.3.0", 10}};
+constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}, Release{"0.3.0", 10},
+                               Release{"0.4.0", 7}};
 
 void PrintTo(const Release& release, std::ostream* stream) { *stream << release.version; }
 
