@@ -292,13 +292,18 @@ class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, Service
         flow_ids: Iterable[int] | None = None,
         *,
         allow_unknown_status: bool = False,
+        map_files: bool = False,
     ) -> PendingResult[ReadResult]:
         """Waits for the outcome, then returns this host's flows; all of them by default.
 
         If the status cannot be established, it raises OutcomeUnknownError, or with
         `allow_unknown_status` returns what this host has verified, which may be only a part.
+        `map_files` maps flows above 1 MiB instead of copying them, so that they can exceed the job's
+        memory; a later failure of the node's disk then raises SIGBUS.
         """
-        operation = self._connection.read(spec, encode_flow_ids(flow_ids), allow_unknown_status)
+        operation = self._connection.read(
+            spec, encode_flow_ids(flow_ids), allow_unknown_status, map_files
+        )
         return PendingResult(operation, decode_read_result)
 
     def _start_release(

@@ -123,10 +123,10 @@ class Connection {
   }
 
   [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
-                                  bool allow_unknown_status) const {
+                                  bool allow_unknown_status, bool map_files) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
       client.ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation),
-                       {.allow_unknown_status = allow_unknown_status});
+                       {.allow_unknown_status = allow_unknown_status, .map_files = map_files});
     });
   }
 

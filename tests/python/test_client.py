@@ -222,6 +222,24 @@ def test_unreferenced_clients_free_their_descriptors(cluster):
     assert count_descriptors_after(100) < initial_count + 50
 
 
+def test_large_flows_are_mapped_only_on_request(lead, senders):
+    def count_mapped_blobs() -> int:
+        with open("/proc/self/maps") as mappings:
+            return sum("/blob-" in line for line in mappings)
+
+    data = bytes(300 << 20)
+    spec = open_coflow(lead, [0], timeout=600)
+    senders[0].send(spec, 0, data)
+    copied = lead.read(spec)
+    assert copied.flows[0] == data
+    # The mapping from which the flow was copied is released in the background.
+    wait_until(lambda: count_mapped_blobs() == 0)
+    mapped = lead.read(spec, map_files=True)
+    assert mapped.flows[0] == data
+    assert count_mapped_blobs() == 1
+    lead.release(spec)
+
+
 def test_recomputable_flows_are_read(lead, senders):
     spec = open_coflow(lead, [0], recomputable=True)
     assert coflow.Spec(str(spec)).recomputable
