@@ -58,6 +58,18 @@ TEST_P(RecomputableTest, StatusIsUnknownAfterARestartOfTheLead) {
   EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
 }
 
+// Bytes that no sync waits for must not make the port take its disk for a slow one.
+TEST_P(RecomputableTest, SustainedLoadIsOnTime) {
+  Start({.host_count = 8, .fabric = {.link_mbps = 1000}});
+  std::vector<Coflow> coflows;
+  for (uint64_t index = 0; index < 60; ++index) {
+    coflows.push_back(Launch(
+        0, {.timeout = 200ms, .flows = MakeFanIn(0, 1, 6), .recomputable = true}, GetParam() / 6));
+    cluster->RunFor(50ms);
+  }
+  for (const Coflow& coflow : coflows) ExpectOnTime(coflow);
+}
+
 INSTANTIATE_TEST_SUITE_P(LogAndBlob, RecomputableTest, testing::Values(30'000, 3'000'000));
 
 }  // namespace

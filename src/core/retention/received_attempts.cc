@@ -1,10 +1,10 @@
 // How a ReceivedCoflow chooses among the attempts of a flow, and stores one.
-#include "core/retention/receiver.h"
+#include "core/retention/received_coflow.h"
 
 namespace coflow {
 
 ReceivedCoflow::Sink::Sink(ReceivedCoflow& coflow, const Attempt& attempt)
-    : FlowSink(coflow.receiver_.sinks_, coflow, attempt, coflow.holding_->storage.GetGroup(),
+    : FlowSink(coflow.layers_.sinks, coflow, attempt, coflow.holding_->storage.GetGroup(),
                !coflow.holding_->spec.recomputable),
       coflow_(coflow) {}
 
@@ -31,44 +31,27 @@ void ReceivedCoflow::HandleOffer(HostId peer, const OfferFrame& frame) {
   if (state_ > ReceiveState::kAwaitingList && state_ < ReceiveState::kClosing)
     return AcceptOffer(peer, frame);
   HoldOffer(peer, frame);
-  SetTimeout(offer_request_time_, services_.now + receiver_.timing_.GetRetransmissionTimeout());
+  SetTimeout(offer_request_time_, services_.now + layers_.timing.GetRetransmissionTimeout());
   const Attempt& attempt = frame.attempt;
-  if (frame.spec && waiting_offers_.contains({attempt.flow_id, peer})) {
+  if (frame.spec && waiting_offers_.GetOffers().contains({attempt.flow_id, peer})) {
     SendReceipt(peer, attempt.flow_id, attempt.checksum, AttemptResult::kPending);
   }
 }
 
 void ReceivedCoflow::HoldOffer(HostId peer, const OfferFrame& frame) {
-  const NodeOptions& options = services_.options;
-  if (receiver_.waiting_offer_count_ >= options.max_flow_count) return;
-  const auto [entry, is_new] = waiting_offers_.try_emplace({frame.attempt.flow_id, peer});
-  receiver_.waiting_offer_count_ += is_new;
-  WaitingOffer& offer = entry->second;
-  offer.sender_boot_id = receiver_.peers_.GetBootId(peer);
-  offer.is_copied = frame.is_copied;
-  if (!is_new && offer.attempt == frame.attempt) return;
-  offer.attempt = frame.attempt;
-  const Bytes bytes =
-      state_ < ReceiveState::kReceiving && receiver_.waiting_bytes_ < options.memory_quota_bytes / 4
-          ? frame.payload
-          : Bytes();
-  receiver_.waiting_bytes_ += bytes.size() - offer.bytes.size();
-  offer.bytes.assign(bytes.begin(), bytes.end());
+  waiting_offers_.AddOffer(peer, layers_.peers.GetBootId(peer), frame,
+                           /*keeps_payload=*/state_ < ReceiveState::kReceiving);
 }
 
 void ReceivedCoflow::TakeWaitingOffers() {
   for (size_t count = 0; offer_cursor_ && state_ > ReceiveState::kAwaitingList; ++count) {
     if (count == kSliceSize / 2) return timer_.SetIfEarlier(services_.now + kSliceInterval);
-    const auto next = waiting_offers_.lower_bound(*offer_cursor_);
-    if (next == waiting_offers_.end()) return offer_cursor_.reset();
-    const auto [flow_id, peer] = next->first;
-    const WaitingOffer offer = std::move(waiting_offers_.extract(next).mapped());
-    offer_cursor_ = {flow_id, peer + 1};
-    --receiver_.waiting_offer_count_;
-    receiver_.waiting_bytes_ -= offer.bytes.size();
-    if (offer.sender_boot_id != receiver_.peers_.GetBootId(peer)) continue;
-    AcceptOffer(peer, {GetKey(), offer.attempt, offer.bytes.size(), std::nullopt, offer.is_copied,
-                       offer.bytes});
+    const std::optional<WaitingOffer> offer = waiting_offers_.TakeOffer(*offer_cursor_);
+    if (!offer) return offer_cursor_.reset();
+    offer_cursor_ = {offer->attempt.flow_id, offer->sender + 1};
+    if (offer->sender_boot_id != layers_.peers.GetBootId(offer->sender)) continue;
+    AcceptOffer(offer->sender, {GetKey(), offer->attempt, offer->bytes.size(), std::nullopt,
+                                offer->is_copied, offer->bytes});
   }
 }
 
@@ -87,7 +70,7 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   flow->is_copied = frame.is_copied;
   if (frame.is_copied && flow->state == InboundFlowState::kStored) ConfirmCopy(peer, attempt);
   if (flow->state == InboundFlowState::kExpected) {
-    if (const auto charged = receiver_.inventory_.ChargeBytes(*holding_, attempt.size); !charged) {
+    if (const auto charged = layers_.inventory.ChargeBytes(*holding_, attempt.size); !charged) {
       HoldOffer(peer, frame);
       return Refuse(charged.error());
     }
@@ -95,7 +78,7 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   }
   if (flow->state == InboundFlowState::kTransferring) {
     if (!HasSender(*flow)) {
-      flow->sink->sender_boot_id = receiver_.peers_.GetBootId(peer);
+      flow->sink->sender_boot_id = layers_.peers.GetBootId(peer);
       flow->sink->Start(peer, frame.unscheduled_size);
     }
     flow->sink->AcceptBytes(0, frame.payload);
@@ -105,7 +88,7 @@ void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
 
 bool ReceivedCoflow::HasSender(const Flow& flow) const {
   return flow.sink->GetState() != InboundTransferState::kDetached &&
-         flow.sink->sender_boot_id == receiver_.peers_.GetBootId(flow.sender);
+         flow.sink->sender_boot_id == layers_.peers.GetBootId(flow.sender);
 }
 
 bool ReceivedCoflow::ChooseSender(Flow& flow, HostId peer, const OfferFrame& frame) {
@@ -116,7 +99,7 @@ bool ReceivedCoflow::ChooseSender(Flow& flow, HostId peer, const OfferFrame& fra
     if (flow.state == InboundFlowState::kStored || flow.sink->IsReceived()) return false;
     // A job starts a duplicate because the first is slow, so its first Offer takes the flow over.
     const bool is_abandoned =
-        !HasSender(flow) || peer == flow.sender || receiver_.peers_.IsUnreachable(flow.sender);
+        !HasSender(flow) || peer == flow.sender || layers_.peers.IsUnreachable(flow.sender);
     if (!is_abandoned && !(is_same_attempt && !frame.spec)) return false;
     if (HasSender(flow) && peer != flow.sender) {
       HoldOffer(flow.sender, {.attempt = flow.sink->GetAttempt()});
@@ -134,12 +117,11 @@ void ReceivedCoflow::StartAttempt(Flow& flow, const OfferFrame& frame) {
   flow.checksum = attempt.checksum;
   offer_time_ = services_.now;
   if (--expected_count_ > 0) {
-    SetTimeout(offer_request_time_, services_.now + receiver_.timing_.GetRetransmissionTimeout());
+    SetTimeout(offer_request_time_, services_.now + layers_.timing.GetRetransmissionTimeout());
   }
   // A flow that arrives in one piece needs no transfer.
   if (frame.payload.size() == attempt.size && FlowStorage::CanBatch(attempt) &&
-      !receiver_.sinks_.GetBuffers().is_paused &&
-      ComputeChecksum(frame.payload) == attempt.checksum) {
+      !layers_.sinks.GetBuffers().is_paused && ComputeChecksum(frame.payload) == attempt.checksum) {
     AddWholeFlow(attempt.size);
     ++services_.metrics.flows_verified;
     StoreFlow(flow, attempt, frame.payload, nullptr);
@@ -154,7 +136,7 @@ void ReceivedCoflow::StartAttempt(Flow& flow, const OfferFrame& frame) {
 }
 
 void ReceivedCoflow::AbandonAttempt(Flow& flow) {
-  receiver_.inventory_.RefundBytes(*holding_, flow.sink->GetSize());
+  layers_.inventory.RefundBytes(*holding_, flow.sink->GetSize());
   SetState(flow.state, InboundFlowState::kExpected);
   SetUnannouncedCount(++expected_count_);
   flow.needs_ack = false;
@@ -175,49 +157,38 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
                                              listed_count_ - manifest.GetFlows().size())
                         : storage.AddFlow(attempt, flow.sender, std::move(payload)),
                     flow.sender});
-  flow.is_copied &= !sink || sink->sender_boot_id == receiver_.peers_.GetBootId(flow.sender);
+  flow.is_copied &= !sink || sink->sender_boot_id == layers_.peers.GetBootId(flow.sender);
   if (holding_->NeedsCopies() && !flow.is_copied) {
     const Duration delay =
-        receiver_.timing_.GetRetransmissionTimeout() + 4 * receiver_.log_.GetSyncLatency();
-    receiver_.repairer_.RequireCopy(*holding_, manifest.GetFlows().back(), delay);
+        layers_.timing.GetRetransmissionTimeout() + 4 * layers_.log.GetSyncLatency();
+    layers_.repairer.RequireCopy(*holding_, manifest.GetFlows().back(), delay);
   }
   manifest.WriteParts(/*includes_last_part=*/false);
   SealIfComplete();
 }
 
 void ReceivedCoflow::ConfirmCopy(HostId peer, const Attempt& attempt) {
-  const auto offer = waiting_offers_.find({attempt.flow_id, peer});
-  if (offer != waiting_offers_.end() && offer->second.attempt == attempt)
-    offer->second.is_copied = true;
+  waiting_offers_.ConfirmCopy(peer, attempt);
   Flow* flow = FindFlow(attempt.flow_id);
   if (flow == nullptr || flow->sender != peer || flow->checksum != attempt.checksum) return;
   flow->is_copied = true;
-  receiver_.repairer_.ConfirmCopy(peer, GetKey(), attempt);
+  layers_.repairer.ConfirmCopy(peer, GetKey(), attempt);
 }
 
 void ReceivedCoflow::RevokeCopies(HostId peer) {
-  for (auto& [key, offer] : waiting_offers_) offer.is_copied &= key.second != peer;
+  waiting_offers_.RevokeCopies(peer);
   for (Flow& flow : flows_) flow.is_copied &= flow.sender != peer;
 }
 
 void ReceivedCoflow::HandleData(HostId peer, const DataFrame& frame) {
   Flow* flow = FindFlow(frame.flow_id);
   if (flow == nullptr || !flow->sink) {
-    const auto offer = waiting_offers_.find({frame.flow_id, peer});
-    if (state_ >= ReceiveState::kReceiving || offer == waiting_offers_.end()) return;
-    std::vector<std::byte>& bytes = offer->second.bytes;
-    if (bytes.empty() || frame.offset != bytes.size() ||
-        bytes.size() + frame.payload.size() >
-            std::min(offer->second.attempt.size, kMaxLoggedFlowBytes)) {
-      return;
-    }
-    receiver_.waiting_bytes_ += frame.payload.size();
-    bytes.insert(bytes.end(), frame.payload.begin(), frame.payload.end());
+    if (state_ < ReceiveState::kReceiving) waiting_offers_.AppendData(peer, frame);
     return;
   }
   if (flow->sender != peer || !IsStoring() || flow->sink->IsReceived()) return;
   // A delayed Grant has made a restarted sender believe that its Offer arrived.
-  if (!HasSender(*flow)) return receiver_.transmitter_.Post(peer, GrantFrame{GetKey(), flow->id});
+  if (!HasSender(*flow)) return layers_.transmitter.Post(peer, GrantFrame{GetKey(), flow->id});
   if (frame.status == Status::kDemoted && !demotion_time_)
     view_->MergeOutcome({.decision = Status::kDemoted});
   flow->sink->AcceptBytes(frame.offset, frame.payload);
@@ -231,10 +202,11 @@ void ReceivedCoflow::HandleWithdraw(HostId peer, FlowId flow_id) {
   }
   flow->sink->Detach();
   // The sender may have got the flow again since it sent the frame.
-  Transmitter& transmitter = receiver_.transmitter_;
+  Transmitter& transmitter = layers_.transmitter;
   transmitter.Post(peer, GrantFrame{GetKey(), flow_id});
-  for (auto offer = waiting_offers_.lower_bound({flow_id, 0});
-       offer != waiting_offers_.end() && offer->first.first == flow_id; ++offer) {
+  const auto& offers = waiting_offers_.GetOffers();
+  for (auto offer = offers.lower_bound({flow_id, 0});
+       offer != offers.end() && offer->first.first == flow_id; ++offer) {
     transmitter.Post(offer->first.second, GrantFrame{GetKey(), flow_id});
   }
 }

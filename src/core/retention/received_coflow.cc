@@ -1,34 +1,28 @@
 #include "core/retention/received_coflow.h"
 
 #include "base/error.h"
-#include "core/retention/receiver.h"
 
 namespace coflow {
 
-ReceivedCoflow::ReceivedCoflow(Receiver& receiver, CoflowKey key)
-    : InboundGroup(receiver.ports_, key, receiver.sinks_.GetBuffers(), receiver.proposals_),
-      receiver_(receiver),
-      services_(receiver.services_),
+ReceivedCoflow::ReceivedCoflow(const ReceiverLayers& layers, ReceiveLimits& limits,
+                               std::vector<Proposal>& proposals, CoflowKey key,
+                               std::function<void()> on_timeout)
+    : InboundGroup(layers.ports, key, layers.sinks.GetBuffers(), proposals),
+      layers_(layers),
+      limits_(limits),
+      services_(layers.ports.GetServices()),
+      waiting_offers_(services_.options, limits.GetOfferUsage()),
       expiry_(kNever),
-      timer_(services_.timers, [&receiver, key] { receiver.HandleTimeout(key); }) {
+      timer_(services_.timers, std::move(on_timeout)) {
   SetTimeout(expiry_, services_.now + services_.options.outcome_timeout);
 }
 
-ReceivedCoflow::~ReceivedCoflow() {
-  SetListedCount(0);
-  receiver_.waiting_offer_count_ -= waiting_offers_.size();
-  for (const auto& [key, offer] : waiting_offers_) receiver_.waiting_bytes_ -= offer.bytes.size();
-}
+ReceivedCoflow::~ReceivedCoflow() { SetListedCount(0); }
 
 void ReceivedCoflow::SetListedCount(uint32_t flow_count) {
-  const uint32_t previous_count = std::exchange(listed_count_, flow_count);
-  if (flow_count == previous_count) return;
-  const size_t change = size_t{flow_count} - previous_count;
-  receiver_.flow_count_ += change;
-  Receiver::Usage& usage = receiver_.usage_[view_->spec.owner_uid];
-  usage.flow_count += change;
-  usage.coflow_count += previous_count == 0;
-  if (flow_count == 0 && --usage.coflow_count == 0) receiver_.usage_.erase(view_->spec.owner_uid);
+  if (flow_count == listed_count_) return;
+  limits_.ChangeFlowCount(view_->spec.owner_uid, std::exchange(listed_count_, flow_count),
+                          flow_count);
 }
 
 void ReceivedCoflow::SetTimeout(Time& timeout, Time time) {
@@ -47,7 +41,7 @@ void ReceivedCoflow::SetSpec(const CoflowSpec& spec) {
   if (state_ != ReceiveState::kAnonymous) return;
   SetState(state_, ReceiveState::kAwaitingList);
   expiry_ = kNever;
-  view_ = receiver_.follower_.GetView(spec, GetKey());
+  view_ = layers_.follower.GetView(spec, GetKey());
 }
 
 void ReceivedCoflow::RequestList(const CoflowSpec& spec) {
@@ -73,14 +67,14 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   if (state_ > ReceiveState::kAwaitingList) SetState(state_, ReceiveState::kAwaitingList);
   // After the deadline, an earlier incarnation may have given up on the lead and released the
   // flows.
-  Inventory& inventory = receiver_.inventory_;
+  Inventory& inventory = layers_.inventory;
   if (frame.incarnation != static_cast<uint32_t>(services_.options.boot_id) ||
       frame.first_index > flows_.size() ||
       (frame.outcome.HasEnded() && !inventory.IsKnown(GetKey()))) {
     return RequestList(frame.spec);
   }
   if (frame.flow_count > listed_count_) {
-    if (const auto refusal = receiver_.GetRefusal(frame.spec, frame.flow_count);
+    if (const auto refusal = limits_.GetRefusal(frame.spec, frame.flow_count);
         refusal && inventory.FindHolding(GetKey()) == nullptr) {
       return Refuse(*refusal);
     }
@@ -100,12 +94,12 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     host_state.list_index = flows_.size();
     const bool is_slice_end = flows_.size() % kSliceSize == 0;
     return view_->QueryLeadAfter(is_slice_end ? kSliceInterval
-                                              : receiver_.timing_.GetRetransmissionTimeout());
+                                              : layers_.timing.GetRetransmissionTimeout());
   }
   host_state.list_index.reset();
   view_->ScheduleNextQuery();
   SetState(state_, ReceiveState::kReceiving);
-  offer_cursor_ = OfferKey();
+  offer_cursor_ = WaitingOffers::Key();
   TakeWaitingOffers();
   HandleChange();
 }
@@ -124,7 +118,7 @@ void ReceivedCoflow::AddListedFlow(const ListedFlow& listed) {
   SetState(flow.state, InboundFlowState::kStored);
   flow.sender = restored->holder;
   flow.checksum = restored->attempt.checksum;
-  receiver_.repairer_.RequireCopy(*holding_, *restored, 0s);
+  layers_.repairer.RequireCopy(*holding_, *restored, 0s);
 }
 
 void ReceivedCoflow::Refuse(const Error& cause) {
@@ -140,7 +134,7 @@ void ReceivedCoflow::Refuse(const Error& cause) {
 void ReceivedCoflow::UpdateDemand() {
   if (state_ >= ReceiveState::kSyncing) return Unschedule();
   if (state_ < ReceiveState::kReceiving) return;
-  const Timing& timing = receiver_.timing_;
+  const Timing& timing = layers_.timing;
   const CoflowSpec& spec = view_->spec;
   SetUnannouncedCount(expected_count_);
   // A bulk coflow can be open for long before its first Send, and must not slow each plan
@@ -166,7 +160,7 @@ void ReceivedCoflow::HandleProposal(Proposal proposal) {
 
 void ReceivedCoflow::HandleChange() {
   if (!view_ || state_ >= ReceiveState::kClosing) return;
-  Inventory& inventory = receiver_.inventory_;
+  Inventory& inventory = layers_.inventory;
   const Holding* holding = inventory.FindHolding(GetKey());
   const CoflowSpec& spec = view_->spec;
   if (holding_) holding_->deadline = view_->GetDeadline();
@@ -201,36 +195,37 @@ void ReceivedCoflow::HandleChange() {
 void ReceivedCoflow::SealIfComplete() {
   if (state_ != ReceiveState::kReceiving || !IsStoring() ||
       holding_->manifest->GetFlows().size() != listed_count_ ||
-      receiver_.repairer_.HasUncopiedFlows(GetKey())) {
+      layers_.repairer.HasUncopiedFlows(GetKey())) {
     return;
   }
-  if (!receiver_.inventory_.SealHolding(*holding_))
+  if (!layers_.inventory.SealHolding(*holding_))
     return timer_.SetIfEarlier(services_.now + kSliceInterval);
   SetState(state_, ReceiveState::kSyncing);
   AdvanceSync();
 }
 
 std::function<void()> ReceivedCoflow::MakeSyncCallback(ReceiveState state) {
-  return [&receiver = receiver_, key = GetKey(), flow_count = listed_count_, from = state_, state] {
-    ReceivedCoflow* coflow = receiver.FindCoflow(key);
-    if (coflow == nullptr || coflow->state_ != from || coflow->listed_count_ != flow_count) return;
-    SetState(coflow->state_, state);
-    coflow->AdvanceSync();
+  sync_token_ = std::make_shared<ReceivedCoflow*>(this);
+  return [token = std::weak_ptr(sync_token_), from = state_, state] {
+    const auto coflow = token.lock();
+    if (!coflow || (*coflow)->state_ != from) return;
+    SetState((*coflow)->state_, state);
+    (*coflow)->AdvanceSync();
   };
 }
 
 void ReceivedCoflow::AdvanceSync() {
   const CoflowSpec& spec = view_->spec;
   if (state_ == ReceiveState::kSyncing) {
-    LogWriter& log = receiver_.log_;
+    LogWriter& log = layers_.log;
     std::function<void()> on_synced = MakeSyncCallback(ReceiveState::kChecking);
     if (spec.recomputable) return on_synced();
     // A lead on this host commits its decision after the manifest, and so commits both at once.
     if (spec.lead == services_.options.host) return log.WaitUntilDurable(0s, std::move(on_synced));
-    receiver_.facts_.WaitUntilCommitted(log.ChooseSyncDelay(spec, view_->GetDeadline()),
-                                        std::move(on_synced));
+    layers_.facts.WaitUntilCommitted(log.ChooseSyncDelay(spec, view_->GetDeadline()),
+                                     std::move(on_synced));
   } else if (state_ == ReceiveState::kChecking) {
-    receiver_.scrubber_.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
+    layers_.scrubber.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
   } else if (holding_->manifest->CountFlows(FlowState::kMissing) +
                  holding_->manifest->CountFlows(FlowState::kLost) ==
              0) {
@@ -257,8 +252,8 @@ void ReceivedCoflow::HandleTimeout() {
 void ReceivedCoflow::Describe(CoflowListing& listing) const {
   CoflowReport* report = view_ ? listing.AddReport(GetKey(), view_->spec) : nullptr;
   if (report == nullptr) return;
-  if (const Holding* holding = receiver_.inventory_.FindHolding(GetKey())) {
-    receiver_.inventory_.DescribeHolding(*holding, *report);
+  if (const Holding* holding = layers_.inventory.FindHolding(GetKey())) {
+    layers_.inventory.DescribeHolding(*holding, *report);
   }
   report->update = view_->GetOutcome().ToUpdate();
   report->update.deadline = view_->GetDeadline();

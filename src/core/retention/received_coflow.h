@@ -8,12 +8,31 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "core/retention/flow_sink.h"
-#include "core/retention/inventory.h"
+#include "core/retention/receipt_sender.h"
+#include "core/retention/receive_limits.h"
+#include "core/retention/repairer.h"
+#include "core/retention/scrubber.h"
 #include "core/status/follower.h"
+#include "core/status/status_announcer.h"
 
 namespace coflow {
 
-class Receiver;
+// The classes that a receiver calls. None of them calls it.
+struct ReceiverLayers {
+  Ports& ports;
+  Transmitter& transmitter;
+  Peers& peers;
+  LogWriter& log;
+  FactLog& facts;
+  const Timing& timing;
+  StatusAnnouncer& announcer;
+  Follower& follower;
+  SinkPool& sinks;
+  Inventory& inventory;
+  ReceiptSender& receipts;
+  Repairer& repairer;
+  Scrubber& scrubber;
+};
 
 enum class ReceiveState : uint8_t {
   kAnonymous,     // Offers have named the key, and the spec is unknown.
@@ -42,7 +61,9 @@ constexpr bool IsValidTransition(InboundFlowState from, InboundFlowState to) {
 
 class ReceivedCoflow final : public InboundGroup {
  public:
-  ReceivedCoflow(Receiver& receiver, CoflowKey key);
+  // `on_timeout` calls HandleTimeout, and may then destroy the coflow.
+  ReceivedCoflow(const ReceiverLayers& layers, ReceiveLimits& limits,
+                 std::vector<Proposal>& proposals, CoflowKey key, std::function<void()> on_timeout);
   ~ReceivedCoflow() override;
 
   // For a coflow of which the log has flows.
@@ -86,14 +107,6 @@ class ReceivedCoflow final : public InboundGroup {
     uint64_t checksum = 0;
     std::unique_ptr<Sink> sink;
   };
-  // An Offer that came before the list, or from another sender than the flow's.
-  struct WaitingOffer {
-    Attempt attempt;
-    BootId sender_boot_id = 0;
-    bool is_copied = false;
-    std::vector<std::byte> bytes;  // The first ones.
-  };
-  using OfferKey = std::pair<FlowId, HostId>;
 
   [[nodiscard]] bool IsStoring() const {
     return state_ < ReceiveState::kClosing && holding_ && holding_->state == HoldingState::kOpen;
@@ -133,7 +146,8 @@ class ReceivedCoflow final : public InboundGroup {
   void CloseSlice();
   void ReportLateFlows();
 
-  Receiver& receiver_;
+  const ReceiverLayers& layers_;
+  ReceiveLimits& limits_;
   NodeServices& services_;
   ReceiveState state_ = ReceiveState::kAnonymous;
   ViewRef view_;
@@ -144,10 +158,11 @@ class ReceivedCoflow final : public InboundGroup {
   uint32_t listed_count_ = 0;
   uint32_t expected_count_ = 0;  // In state kExpected.
   bool is_sent_by_lead_ = false;
-  absl::btree_map<OfferKey, WaitingOffer> waiting_offers_;
+  WaitingOffers waiting_offers_;
+  std::shared_ptr<ReceivedCoflow*> sync_token_;  // Only the latest sync callback refers to it.
 
   // The positions of the passes that take several slices.
-  std::optional<OfferKey> offer_cursor_;
+  std::optional<WaitingOffers::Key> offer_cursor_;
   std::optional<size_t> flow_cursor_;
   absl::flat_hash_set<HostId> informed_senders_;
   std::vector<uint32_t> unacknowledged_flows_;

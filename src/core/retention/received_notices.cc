@@ -1,18 +1,18 @@
 // What a ReceivedCoflow tells its senders, apart from grants.
-#include "core/retention/receiver.h"
+#include "core/retention/received_coflow.h"
 
 namespace coflow {
 
 void ReceivedCoflow::SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum,
                                  AttemptResult result, Duration delay) {
-  receiver_.transmitter_.Post(
+  layers_.transmitter.Post(
       peer,
       ReceiptFrame{GetKey(), flow_id, checksum, result, /*is_released=*/false, view_->GetOutcome()},
       delay);
 }
 
 void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
-  const Holding* holding = receiver_.inventory_.FindHolding(GetKey());
+  const Holding* holding = layers_.inventory.FindHolding(GetKey());
   ReceiptFrame receipt{
       GetKey(),
       attempt.flow_id,
@@ -21,8 +21,8 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
       /*is_released=*/true,
       view_->GetOutcome()};
   if (view_->IsMoved(services_.options.host)) receipt.result = AttemptResult::kMoved;
-  if (holding != nullptr) receipt = receiver_.inventory_.MakeReceipt(*holding, attempt);
-  receiver_.transmitter_.Post(peer, receipt, kPacedDelay);
+  if (holding != nullptr) receipt = layers_.inventory.MakeReceipt(*holding, attempt);
+  layers_.transmitter.Post(peer, receipt, kPacedDelay);
 }
 
 // An acknowledgement that is not urgent waits here, where a Grant or the outcome can replace it. It
@@ -38,17 +38,17 @@ void ReceivedCoflow::AcknowledgeOffer(Flow& flow, bool is_urgent) {
   if (!std::exchange(flow.needs_ack, true)) unacknowledged_flows_.push_back(&flow - flows_.data());
   if (ack_time_ != kNever) return;
   const HostId host = services_.options.host;
-  const Duration delay = receiver_.timing_.GetAcknowledgementDelay(view_->spec, host);
+  const Duration delay = layers_.timing.GetAcknowledgementDelay(view_->spec, host);
   SetTimeout(ack_time_,
-             services_.now + std::max(delay / 2, delay * 3 / 4 - receiver_.timing_.GetSharingDelay(
+             services_.now + std::max(delay / 2, delay * 3 / 4 - layers_.timing.GetSharingDelay(
                                                                      view_->spec, host)));
 }
 
 void ReceivedCoflow::SendAcks() {
   const HostId host = services_.options.host;
   const Duration delay =
-      std::clamp(receiver_.timing_.GetSharingDelay(view_->spec, host), kPacedDelay,
-                 receiver_.timing_.GetAcknowledgementDelay(view_->spec, host) / 2 + kPacedDelay);
+      std::clamp(layers_.timing.GetSharingDelay(view_->spec, host), kPacedDelay,
+                 layers_.timing.GetAcknowledgementDelay(view_->spec, host) / 2 + kPacedDelay);
   for (size_t count = 0; !unacknowledged_flows_.empty(); ++count) {
     if (count == kSliceSize) return SetTimeout(ack_time_, services_.now + kSliceInterval);
     Flow& flow = flows_[unacknowledged_flows_.back()];
@@ -64,15 +64,15 @@ void ReceivedCoflow::SendAcks() {
 void ReceivedCoflow::RequestOverdueOffers() {
   constexpr int kMaxOfferRequestCount = 3;
   constexpr size_t kMinRequestedFlowCount = 4;
-  Transmitter& transmitter = receiver_.transmitter_;
+  Transmitter& transmitter = layers_.transmitter;
   // The list was lost, or the lead refused the coflow and sends none.
   if (state_ == ReceiveState::kAwaitingList) return RequestList(view_->spec);
-  const Duration timeout = receiver_.timing_.GetRetransmissionTimeout();
+  const Duration timeout = layers_.timing.GetRetransmissionTimeout();
   const Time time =
       offer_time_ + std::min(timeout * ((2 << offer_request_count_) - 1), kMaxUrgentBackoff);
   if (services_.now < time) return SetTimeout(offer_request_time_, time);
-  if (state_ == ReceiveState::kAnonymous && !waiting_offers_.empty()) {
-    const auto [flow_id, sender] = waiting_offers_.begin()->first;
+  if (state_ == ReceiveState::kAnonymous && !waiting_offers_.GetOffers().empty()) {
+    const auto [flow_id, sender] = waiting_offers_.GetOffers().begin()->first;
     transmitter.Post(sender, GrantFrame{GetKey(), flow_id});
   } else if (expected_count_ == 0 || flows_.size() > 4 * kSliceSize ||
              expected_count_ > kMinRequestedFlowCount + flows_.size() / 4) {
@@ -101,7 +101,7 @@ void ReceivedCoflow::RelayStatus(HostId sender) {
       spec.finish_late
           ? std::max(view_->GetDeadline(), services_.now) + services_.options.retry_period
           : view_->GetDeadline() + Scale(spec.timeout, kClockRateTolerance);
-  receiver_.announcer_.AnnounceStatus(
+  layers_.announcer.AnnounceStatus(
       sender, {GetKey(), outcome},
       {.send_delay = kPacedDelay,
        .ack_delay = outcome.HasEnded() ? kLazyDelay : 0s,
@@ -137,7 +137,7 @@ void ReceivedCoflow::CloseSlice() {
   constexpr Duration kMinRelayTime = 100ms;
   const CoflowSpec& spec = view_->spec;
   const Outcome outcome = view_->GetOutcome();
-  Inventory& inventory = receiver_.inventory_;
+  Inventory& inventory = layers_.inventory;
   // A sender asks for a lost Receipt at the deadline. If that is far, the status must reach it.
   const bool informs_all = outcome.IsFinal(spec) && (IsBulk(spec) || spec.finish_late);
   const bool informs_unfinished =
@@ -165,7 +165,7 @@ void ReceivedCoflow::CloseSlice() {
                stored != nullptr && stored->holder != flow.sender) {
       HoldOffer(flow.sender, {.attempt = stored->attempt});
     } else if (flow.needs_ack && holding_->state <= HoldingState::kSealed && !outcome.is_unknown) {
-      receiver_.receipts_.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
+      layers_.receipts.AddAcknowledgement(GetKey(), flow.sender, ack_time_);
     }
   }
   timer_.Set(services_.now + kSliceInterval);
@@ -173,7 +173,7 @@ void ReceivedCoflow::CloseSlice() {
   if (Holding* holding = inventory.FindHolding(GetKey())) {
     if (outcome.miss_reason == MissReason::kDeadline && flows_.size() == listed_count_ &&
         !flows_.empty()) {
-      receiver_.transmitter_.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
+      layers_.transmitter.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
     }
     if (!missing_flows_.empty()) {
       ReportLateFlows();
@@ -190,12 +190,10 @@ void ReceivedCoflow::CloseSlice() {
       inventory.RecordOutcome(*holding, recorded);
     }
   }
-  for (size_t count = 0; !waiting_offers_.empty(); ++count) {
+  for (size_t count = 1; const std::optional<WaitingOffer> offer = waiting_offers_.TakeOffer();
+       ++count) {
+    SendFinalReceipt(offer->sender, offer->attempt);
     if (count == kSliceSize) return;
-    const auto offer = waiting_offers_.extract(waiting_offers_.begin());
-    --receiver_.waiting_offer_count_;
-    receiver_.waiting_bytes_ -= offer.mapped().bytes.size();
-    SendFinalReceipt(offer.key().second, offer.mapped().attempt);
   }
   SetState(state_, ReceiveState::kClosed);
   // Without a holding, only this object can answer the other senders of a refused coflow.
@@ -213,7 +211,7 @@ void ReceivedCoflow::ReportLateFlows() {
     return;
   }
   std::ranges::sort(missing_flows_);
-  receiver_.transmitter_.Post(lead, ReportFrame{GetKey(), {.late_flows = missing_flows_}});
+  layers_.transmitter.Post(lead, ReportFrame{GetKey(), {.late_flows = missing_flows_}});
 }
 
 }  // namespace coflow

@@ -2,19 +2,16 @@
 // has its outcome, it leaves the table, and its holding answers late senders.
 #pragma once
 
-#include "core/retention/receipt_sender.h"
 #include "core/retention/received_coflow.h"
-#include "core/retention/repairer.h"
-#include "core/retention/scrubber.h"
-#include "core/status/status_announcer.h"
 
 namespace coflow {
 
 class Receiver {
  public:
-  Receiver(Ports& ports, LogWriter& log, FactLog& facts, const Timing& timing,
-           StatusAnnouncer& announcer, Follower& follower, SinkPool& sinks, Inventory& inventory,
-           ReceiptSender& receipts, Repairer& repairer, Scrubber& scrubber);
+  explicit Receiver(const ReceiverLayers& layers)
+      : services_(layers.ports.GetServices()),
+        layers_(layers),
+        limits_(services_.options, layers.inventory) {}
 
   void HandleList(HostId peer, const FlowListFrame& frame);
   void HandleOffer(HostId peer, const OfferFrame& frame);
@@ -30,23 +27,12 @@ class Receiver {
   // Call after each Poll of the ingress port.
   void HandlePortEvents();
 
-  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
-  [[nodiscard]] bool IsDraining() const { return is_draining_; }
-  // The cause, if this host cannot take a new coflow of which it receives `flow_count` flows.
-  [[nodiscard]] std::optional<Error> GetRefusal(const CoflowSpec& spec, size_t flow_count) const;
-
+  ReceiveLimits& GetLimits() { return limits_; }
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return coflows_.contains(key); }
   void Describe(CoflowListing& listing) const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
 
  private:
-  friend class ReceivedCoflow;
-
-  struct Usage {
-    size_t coflow_count = 0;
-    size_t flow_count = 0;
-  };
-
   ReceivedCoflow* FindCoflow(CoflowKey key);
   // Returns false if the table is full, and then tells the lead if `spec` names it.
   bool CreateCoflow(CoflowKey key, const CoflowSpec* spec);
@@ -58,24 +44,8 @@ class Receiver {
   [[nodiscard]] const Holding* FindClosedHolding(CoflowKey key) const;
 
   NodeServices& services_;
-  Transmitter& transmitter_;
-  Peers& peers_;
-  Ports& ports_;
-  LogWriter& log_;
-  FactLog& facts_;
-  const Timing& timing_;
-  StatusAnnouncer& announcer_;
-  Follower& follower_;
-  SinkPool& sinks_;
-  Inventory& inventory_;
-  ReceiptSender& receipts_;
-  Repairer& repairer_;
-  Scrubber& scrubber_;
-  bool is_draining_ = false;
-  size_t flow_count_ = 0;
-  absl::btree_map<uint32_t, Usage> usage_;  // By owner_uid.
-  size_t waiting_offer_count_ = 0;
-  uint64_t waiting_bytes_ = 0;
+  const ReceiverLayers layers_;
+  ReceiveLimits limits_;
   std::vector<Proposal> proposals_;
   std::map<CoflowKey, ReceivedCoflow> coflows_;
 };

@@ -47,8 +47,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       repairer_(services_, transmitter_, peers_, facts_.GetWitnessGroup(), holder_monitor_,
                 inventory_, copy_sender_),
       sender_(ports, log_, timing_, follower_, lead_, copies_),
-      receiver_(ports, log_, facts_, timing_, announcer_, follower_, sinks_, inventory_, receipts_,
-                repairer_, scrubber_) {
+      receiver_({ports, transmitter_, peers_, log_, facts_, timing_, announcer_, follower_, sinks_,
+                 inventory_, receipts_, repairer_, scrubber_}) {
   ReplayLog();
   witness_.HandleMembership();
   facts_.GetWitnessGroup().Start();
@@ -173,7 +173,7 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
     mirror_.HandleOffer(peer, frame.receiver, key);
   copy_receiver_.HandleOffer(peer, key, frame,
                              sender_.FinishCopy(MakeCopyId(key, frame.receiver, frame.attempt)),
-                             receiver_.IsDraining());
+                             receiver_.GetLimits().IsDraining());
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
@@ -298,7 +298,8 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
 }
 
 void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
-  lead_.Open(request.spec, std::move(request.flows), receiver_.GetRefusal(request.spec, 0),
+  lead_.Open(request.spec, std::move(request.flows),
+             receiver_.GetLimits().GetRefusal(request.spec, 0),
              [this, handle, spec = request.spec, watch = request.watch](Result<> opened) {
                if (opened && watch)
                  return watchers_.AddRequest(handle, Watchers::Kind::kWatch, GetView(spec));
@@ -402,7 +403,7 @@ void StoredCoflows::HandleEgressEvents() {
 }
 
 void StoredCoflows::SetDraining(bool is_draining) {
-  receiver_.SetDraining(is_draining);
+  receiver_.GetLimits().SetDraining(is_draining);
   witness_.SetDraining(is_draining);
 }
 
