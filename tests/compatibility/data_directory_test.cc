@@ -178,6 +178,12 @@ TEST_P(ReleasedDataDirectoryTest, ConversionSurvivesAPowerLossAtAnyTime) {
 TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsNotCalledReleased) {
   for (const HostId host : {1, 2}) {
     for (const char* name : {"sent", "complete"}) {
+      // From 0.4.0 on, host 0's disk has the manifest of host 1 as well as the copy.
+      if (GetParam().version >= std::string_view("0.4.0") && host == 1 &&
+          name == std::string_view("sent")) {
+        EXPECT_THAT(ReadFlows(host, name), ElementsAre(Pair(0, 5000)));
+        continue;
+      }
       EXPECT_THAT(GetError(GetHost(host).Submit(ReadRequest{LoadSpec(name), {0}})),
                   testing::Optional(testing::Ne(ErrorCode::kNotFound)));
     }
