@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "core/retention/sender.h"
+#include "core/transfer/reassembly.h"
 #include "core/transfer/unscheduled_grant.h"
 
 namespace coflow {
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration kPollJitter = 40ms;
 // Above this multiple of the memory quota, a flow is copied at once, and sent from its copy.
 constexpr uint64_t kSpillQuotaMultiple = 8;
+// An Offer waits for the sync of its copy for at most this long, and a quarter of the timeout. A
+// separate confirmation costs the receiver's port more than that wait (journal/second-copies.md).
+constexpr Duration kMaxCopyWait = 40ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
@@ -91,11 +95,13 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
       !spec.recomputable && request.receiver != services_.options.host && !flow.is_copy_shared;
   UpdateDemand();
   if (IsOver()) return CheckFlow(flow);
-  const InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
+  InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
   if (flow.is_in_memory && IsShortOfMemory()) {
     ExtendCopy(flow, flow.GetSize());
   } else if (!IsBulk(spec) || grant.size == flow.GetSize()) {
     ExtendCopy(flow, grant.size);
+    if (flow.is_copy_pending && flow.GetSize() <= kMaxLoggedFlowBytes)
+      grant.delay += std::min(spec.timeout / 4, kMaxCopyWait);
   }
   flow.Announce(grant);
 }
@@ -121,13 +127,19 @@ void SentCoflow::ExtendCopy(SentFlow& flow, uint64_t granted_size) {
 // If the copy has failed, the receiver makes one from the bytes that it has verified.
 void SentCoflow::HandleCopyEnd(SentFlow& flow) {
   flow.is_copy_pending = false;
-  if (!IsCopied(flow)) return;
-  if (flow.is_in_memory && IsShortOfMemory()) {
+  const bool is_copied = IsCopied(flow);
+  if (is_copied && flow.is_in_memory && IsShortOfMemory()) {
     flow.is_in_memory = false;
     services_.metrics.copy_memory_bytes -= flow.GetSize();
     flow.SetPayload(sender_.copies_.FindPayload(flow.GetCopyId()));
   }
-  if (flow.state == SendState::kQueued) return;
+  if (flow.state == SendState::kQueued && flow.GetState() == OutboundTransferState::kDelayed &&
+      !IsOver()) {
+    InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
+    if (grant.expiry != kNever) grant.expiry -= services_.now - flow.send_time;
+    flow.Announce(grant);
+  }
+  if (!is_copied || flow.state == SendState::kQueued) return;
   sender_.ports_.GetTransmitter().Post(flow.GetReceiver(),
                                        CopyResultFrame{GetKey(), flow.GetAttempt()}, kPacedDelay);
 }
