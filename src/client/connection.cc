@@ -508,6 +508,7 @@ void DaemonConnection::FinishReads() {
       return true;
     }
     if (verifier_count_ == kMaxVerifierCount) return false;
+    AcceptSubmissions();
     const auto* request = std::get_if<ReadRequest>(session_.FindRequest(request_id));
     if (request != nullptr && request->map_files) read.assembler.KeepMappings();
     StartVerification(request_id, std::move(read));
