@@ -290,7 +290,11 @@ bool Repairer::NeedsSearch(CoflowKey key, const ManifestFlow& flow) const {
 }
 
 size_t Repairer::CountUnrepairedFlows() const {
-  size_t count = tasks_.size() + (is_started_ ? 0 : inventory_.GetUnreleasedCount());
+  // A flow that waits for its first copy has not been acknowledged.
+  const auto is_repair = [&](const Id& id) { return !uncopied_flows_.contains(id); };
+  size_t count =
+      std::ranges::count_if(tasks_, [&](const auto& task) { return is_repair(task.first); });
+  if (!is_started_) count += inventory_.GetUnreleasedCount();
   for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
     const auto holder = static_cast<HostId>(index);
     if (holder_monitor_.IsOverdue(holder) || sweep_.is_holder_lost.contains(holder) ||
@@ -298,7 +302,9 @@ size_t Repairer::CountUnrepairedFlows() const {
       count += holder_monitor_.GetReferenceCount(holder);
     }
   }
-  for (const auto& [holder, queue] : queues_) count += queue.flows.size();
+  for (const auto& [holder, queue] : queues_) {
+    count += queue.flows.end() - std::ranges::find_if(queue.flows, is_repair, &QueuedFlow::id);
+  }
   return count;
 }
 
