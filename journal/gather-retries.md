@@ -31,6 +31,22 @@ Simulator at 10 Gbps, tuning seed 11. The first two rows compare with the commit
 The second row still misses about a point. My guess is that a lost request hides among calls that wait for a worker until the
 deadline is near.
 
+## Large requests
+
+A request of 8 KB crosses two hops as six datagrams each, so at 2% loss a fifth of the shards need a repair. A gap waited for the same
+timeouts as a silent sender, although later bytes had arrived. Timeouts are 50 ms, and the loss is 2%.
+
+| On time, % | 0.4.0 | The changes above | Gaps granted again after half a stall timeout |
+|---|---|---|---|
+| 300 shards at 1 Gbps | 90.0 | 100 | 100, and p50 falls from 20 to 13 ms |
+| The same with a round trip of 1 ms, and 0.5 ms of jitter | 23.3 | 26.0 | 78.0 |
+| 32 shards at 100 Mbps, 83 gathers a second | 82.5 | 30.5 | 96.3 |
+
+The last row's fall to 30.5 is only partly explained. The smaller window made the lead pace its requests in frames of a few shards, each with
+its own upload; whole relay groups gave 40.0. The rest is probably uploads repeated by earlier retries, on ports that are nearly full.
+
+With 32 embedded nodes on one machine at 1 Gbps, and before the last change, 0.4.0 and this version both had 99.0% to 99.8% on time, with and without large requests.
+
 ## Grants that expire in a worker's queue
 
 On compute, a third of the replies are ready after their grant has expired. Each costs an announcement and a grant, which is 0.66 of

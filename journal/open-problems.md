@@ -28,6 +28,17 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Gather transport
 
+- The three causes of priority splits in [grant-expiry.md](grant-expiry.md) are fixed in transcript tests. The runs on saturated
+  machines, and the count of second grants there, have not been repeated. A lead whose clock is being slewed forward can still hide delay.
+- With 2% loss, 8 KB requests to 300 shards and a jittery round trip of 1 ms, 78% of 50 ms gathers are on time; the target is 99%.
+  The loss of a flow's last datagram still waits for a timeout on each hop.
+- With jitter, `aggregator` drops 1.3% of its datagrams, and seeds have 97.3% to 99.7% on time; the target is 99%.
+- Slow handlers on a fast port cost 0.7 second grants a flow on varied-handlers, against 0.15 in 0.4.0. On `uniform` they rose from 0.07 to
+  0.09, and to 0.13 in a service's first gathers.
+- On compute, a third of the replies outlive their grant and cost two more datagrams. With 0.1% loss at load 0.7, 98.4% are on time.
+- A gather whose reply is announced is always planned, so thousands of such gathers still lengthen each poll of the port. With equal deadlines
+  that cost is quadratic. The limit of 256 planned gathers was measured only in the simulator, and an urgent gather cannot displace one of them.
+
 ## Interfaces
 
 ## gRPC bridge and packaging
