@@ -18,6 +18,7 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 
 struct Options {
   bool uses_daemons = false;
+  bool starts_in_callbacks = false;
   uint32_t host_count = 8;
   uint32_t shard_count = 64;
   int busy_thread_count = 24;
@@ -31,6 +32,19 @@ struct Record {
   Time return_time;  // Of GatherAsync.
   Time deadline;
   Time notice_time = Time::max();
+  bool was_blocked = false;  // A callback of its client was running at the deadline.
+};
+
+// Finds the callbacks of one client whose thread lost its CPU.
+struct StallDetector {
+  template <typename Function>
+  void RunCallback(Function function) {
+    const Time start = Clock::now();
+    function();
+    if (const Time end = Clock::now(); end - start > 1ms) last_stall = {start, end};
+  }
+
+  std::pair<Time, Time> last_stall;
 };
 
 template <typename Unit>
@@ -57,14 +71,18 @@ void ServeAllButTheFirstShard(Client& client) {
 void PrintMargins(const std::vector<Record>& records) {
   std::vector<double> margins_ms;
   int late_submission_count = 0;
+  int blocked_count = 0;
   for (const Record& record : records) {
     margins_ms.push_back(Milliseconds(record.deadline - record.notice_time).count());
+    blocked_count += margins_ms.back() <= 0 && record.was_blocked;
     late_submission_count += margins_ms.back() <= 0 && record.return_time >= record.deadline;
   }
   std::ranges::sort(margins_ms);
-  fmt::print("{} gathers, {} late ({} submitted late), least margin {:.1f} ms, median {:.1f} ms\n",
-             margins_ms.size(), std::ranges::upper_bound(margins_ms, 0.0) - margins_ms.begin(),
-             late_submission_count, margins_ms.front(), margins_ms[margins_ms.size() / 2]);
+  fmt::print(
+      "{} gathers, {} late ({} submitted late, {} behind a callback), least margin {:.1f} ms, "
+      "median {:.1f} ms\n",
+      margins_ms.size(), std::ranges::upper_bound(margins_ms, 0.0) - margins_ms.begin(),
+      late_submission_count, blocked_count, margins_ms.front(), margins_ms[margins_ms.size() / 2]);
 }
 
 void MeasureGatherNotices(const Options& options) {
@@ -73,6 +91,7 @@ void MeasureGatherNotices(const Options& options) {
           {.host_count = options.host_count, .link_mbps = 10'000, .shape_links = false})
           .value();
   std::vector<Record> records(std::max<size_t>(options.duration_s * options.gather_rate, 1));
+  std::vector<StallDetector> detectors(options.host_count);
   std::vector<std::unique_ptr<Client>> clients;
   for (const HostId host : cluster->GetHosts()) {
     clients.push_back(StartClient(*cluster, host, options.uses_daemons));
@@ -89,7 +108,7 @@ void MeasureGatherNotices(const Options& options) {
   while (gather.shards.size() < options.shard_count) {
     gather.shards.push_back({static_cast<HostId>(gather.shards.size() % options.host_count)});
   }
-  const auto merge_reply = [time = ConvertDuration<std::micro>(options.callback_us)](const Reply&) {
+  const auto merge_reply = [time = ConvertDuration<std::micro>(options.callback_us)] {
     for (const Time end = Clock::now() + time; Clock::now() < end;) continue;
   };
   std::mt19937_64 random(options.seed);
@@ -99,15 +118,26 @@ void MeasureGatherNotices(const Options& options) {
   for (Record& record : records) {
     std::this_thread::sleep_until(time += ConvertDuration<std::milli>(interval_ms(random)));
     gather.timeout = ConvertDuration<std::milli>(timeout_ms(random));
-    const auto note_update = [&record](const Result<GatherUpdate>& update) {
-      if (!update) return;
+    const size_t host = random() % clients.size();
+    StallDetector& detector = detectors[host];
+    const auto note_update = [&record, &detector](const Result<GatherUpdate>& update) {
+      if (!update || record.notice_time != Time::max()) return;
+      if (!update->at_risk && update->status < Status::kDemoted) return;
+      record.notice_time = Clock::now();
       record.deadline = update->deadline;
-      if (update->at_risk || update->status >= Status::kDemoted) {
-        record.notice_time = std::min(record.notice_time, Clock::now());
-      }
+      record.was_blocked = detector.last_stall.first < record.deadline &&
+                           record.deadline < detector.last_stall.second;
     };
-    clients[random() % clients.size()]->GatherAsync(gather, merge_reply, note_update);
-    record.return_time = Clock::now();
+    const auto start_gather = [=, &client = *clients[host], &record, &detector] {
+      client.GatherAsync(
+          gather, [=, &detector](const Reply&) { detector.RunCallback(merge_reply); }, note_update);
+      record.return_time = Clock::now();
+    };
+    if (options.starts_in_callbacks) {
+      clients[host]->RunAt(time, [=, &detector] { detector.RunCallback(start_gather); });
+    } else {
+      start_gather();
+    }
   }
   std::this_thread::sleep_for(500ms);
   busy_threads.clear();
@@ -123,6 +153,7 @@ int main(int argc, char** argv) try {
   CLI::App app("Counts the late notices of gathers with timeouts of 20 to 100 ms; use taskset");
   app.option_defaults()->always_capture_default();
   app.add_flag("--daemons", options.uses_daemons, "Use coflowd instead of embedded nodes");
+  app.add_flag("--in-callbacks", options.starts_in_callbacks, "Start each gather in a callback");
   app.add_option("--hosts", options.host_count)->check(CLI::Range(1, 1000));
   app.add_option("--shards", options.shard_count)->check(CLI::Range(1, 1000));
   app.add_option("--busy-threads", options.busy_thread_count);
