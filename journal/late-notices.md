@@ -102,6 +102,31 @@ The checker is unchanged. Its excuse is still the I/O thread's run-queue wait al
 delivers late, the replay asks the I/O thread to read that counter, because the kernel adds a wait only
 when it ends.
 
+## Gathers of embedded nodes
+
+Beside 24 busy loops on 6 CPUs, 2 of 2,171 gathers of embedded nodes got no notice before their deadline, and
+none of 7,137 through `coflowd`. `gather_notices_bench` has one silent shard in each gather, so each needs a notice.
+With gathers that a separate thread starts, none of 12,000 embedded ones was late, beside 4 busy threads for each CPU
+or the machine's other work. The embedded replay starts its gathers in callbacks, and that reproduced it:
+
+    taskset -c 4-5 gather_notices_bench --in-callbacks --busy-threads 8 --hosts 24 --rate 300 --callback-us 10
+
+The runs alternated, on two CPUs that other work also used.
+
+| Attempt | Late, without | Late, with |
+|---|---|---|
+| Wake the standbys and blocked callers only after the callback, since they could preempt it | 17 of 24,000 | 19 |
+| On top of that, widen the guard by the delay with which notices were delivered | 19 of 18,000 | 20 |
+
+The first three seeds of the first attempt gave 5 against 0, which looked like a confirmation. The next five
+reversed it. Both attempts are in `lab/experiments/notices-behind-callbacks.patch`.
+
+The benchmark then recorded what each client was doing at the deadline. In 15 of 16 late notices of embedded
+nodes, and in 9 of 11 through `coflowd`, the I/O thread had lost its CPU inside one of the job's own callbacks.
+Callbacks never overlap, so the standbys ran and could do nothing. The cause is therefore the
+share of time that a job spends in callbacks, and not the embedding. Only a notice that may overlap other callbacks
+would end it. That changes the threading contract, so it would have to be a separate, thread-safe callback.
+
 ## Not built
 
 | Option | Why not |
