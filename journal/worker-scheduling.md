@@ -56,7 +56,7 @@ to predicted time, not from the log-normal formula, which is far off for bimodal
 | Change by itself (model) | 1 | 1.3 | Kept |
 |---|---|---|---|
 | Order by latest start, as in TailGuard, instead of by deadline | -1.8 | -5.2 | No. Expensive calls then start before the pass can reject them |
-| Allow for a handler 2.5 deviations slow instead of 1 | -2.5 | -2.1 | No; 1.5 is used |
+| Allow for a handler 2.5 deviations slow instead of 1 | -2.5 | -2.1 | No; 1.2 is used |
 | Leave 10% of each timeout unplanned | -0.8 | -1.5 | No |
 | Do not evict for a call that only running handlers delay | +0.8 | +1.0 | Yes |
 | Demoted calls may use 25%, 75% or 100% of the workers, instead of 50% | -0.3, +0.4, +0.2 | 0 | 75% |
@@ -72,6 +72,21 @@ its deadline, although another replica was idle. It is now rejected once it cann
 
 The rule that a call which cannot finish does not start has a trap. If the prediction is too high, no call runs, so nothing
 corrects it. A call that finds a free worker therefore always starts, and no estimate needs to expire.
+
+## Constants
+
+Each constant was varied by itself on 24 to 40 worker-bound seeds of the performance campaign that have one replica (simulator).
+
+| Change | Mean, in points | Worst and best seed | Chosen |
+|---|---|---|---|
+| A sample from 4 or 16 shards, instead of 8 | -0.3, +0.3 | -3.3, +3.2 | 16; 32 is equal |
+| Remaining work as the power 1 or 0 of the time left, instead of 0.25 | -0.4, +0.1 | -3.7, +2.4 | 0.05, which only breaks ties |
+| A handler 2.2 or 1 deviations slow, instead of 1.5 | -0.65, +0.2 | -10.4, +6.3 | 1.2 |
+| A late handler needs 1 or 0.05 times its age again, instead of 0.25 | -2.4, +0.6 | -14.8, +12.5 | 0.1 |
+| A call may wait for 50% or 85% of its slack, instead of 70% | -0.3, +0.2 | -3.2, +1.3 | 70% |
+| Spare calls use 50% of the workers | -0.05 | -0.6, +0.1 | 75% |
+
+Every form of caution lost. A demotion is certain harm, and a tight plan is only a risk.
 
 ## The rival: deadline order with an adaptive cap
 

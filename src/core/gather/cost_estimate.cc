@@ -6,7 +6,7 @@ namespace coflow {
 namespace {
 
 // The sample of a demoted gather is wasted, so it is a small part of the calls.
-constexpr uint32_t kMinSampledShardCount = 8;
+constexpr uint32_t kMinSampledShardCount = 16;
 constexpr uint32_t kShardsPerSampleCall = 32;
 constexpr uint32_t kMaxSampleSize = 4;
 // A call that has outrun the usual time is expected to take this multiple of its time so far.

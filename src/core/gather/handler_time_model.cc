@@ -11,7 +11,7 @@ constexpr double kPriorSlopeWeight = 0.5;
 constexpr double kMaxSlope = 1.2;
 // The bounds of a prediction, in standard deviations of the residuals.
 constexpr double kLowDeviationCount = 2;
-constexpr double kHighDeviationCount = 1.5;
+constexpr double kHighDeviationCount = 1.2;
 
 double ComputeLog(Duration time) { return std::log(static_cast<double>(time.count()) + 1); }
 

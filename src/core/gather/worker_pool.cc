@@ -14,7 +14,7 @@ constexpr double kMaxLookaheadCount = 256;
 // Handlers are not preempted, so calls without the normal priority leave the other workers free.
 constexpr double kSpareWorkerShare = 0.75;
 // A call that has outrun its prediction is expected to need this share of its age again.
-constexpr double kOverrunShare = 0.25;
+constexpr double kOverrunShare = 0.1;
 
 }  // namespace
 

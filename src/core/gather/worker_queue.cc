@@ -16,9 +16,9 @@ constexpr Duration kPlanIntervalPerCall = 2us;
 constexpr Duration kMinWorkerPlanExpiry = 500us;
 // Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
 constexpr double kMinWaitShare = 0.7;
-// An older gather has probably run more of its calls on other hosts. Its remaining work is taken to
-// fall with this power of the time that it has left.
-constexpr double kRemainingWorkExponent = 0.25;
+// Among equal gathers, all hosts must choose the same victim, and the newest has run the fewest
+// calls. So a gather's work counts with this small power of the time that it has left.
+constexpr double kRemainingWorkExponent = 0.05;
 // A sample call is first reported at this multiple of its predicted time.
 constexpr double kFirstOverrunFactor = 1.5;
 // A plan leaves this time for the reply to reach the caller.
