@@ -152,13 +152,29 @@ None of these seeds violated P1.
 | | 42,000 | 0 | With the exemption for lost flows narrowed to the current second holder |
 | 4000000 | 100,000, and 1,500 of each other mix | 0 | Commit c045853; the longest split priority was 191 ms |
 
-Still open:
+Three seeds had no fix in 0.4.0, and none of them fails on its release any more, which is no evidence of one.
 
-- Seed 2022935, like 1009232: at 20 Mbps a sender fills its port with protected bulk for 900 ms, and a
-  2 KB reply of the highest weight waits until its gather misses. A seed stops showing this after
-  almost any change, which is no evidence of a fix. Protected bulk had a switch queue above the queries', so
-  it could overtake a reply below the scheduler, in the sender's own link. That queue is now gone, and
-  `ProtectedBulkTest` runs the scenario directly. Seed 2022935 does not reproduce on 0.4.0, so this cause is inferred.
-- Long 2030780: on an idle 1 Gbps port with slewed clocks, a sender answers every grant for 0.7 s by
-  saying that its reply is queued, and the gather misses. It probably takes each grant for expired.
-- Many-disks 2001799, beyond the fault model: a watcher got `demoted` after `admitted`.
+| Seed | Symptom | Since then |
+|---|---|---|
+| 2022935, 1009232 | Protected bulk kept a 2 KB reply waiting for 900 ms | Its switch queue was above the queries', so it could overtake a reply in the sender's own link. That cause is inferred. The queue is gone, and `ProtectedBulkTest` runs the scenario |
+| Long 2030780 | With slewed clocks, a sender seemed to take each grant of a gather for expired | The clock of grants was replaced |
+| Many-disks 2001799 | A watcher got `demoted` after `admitted`, beyond the fault model | By reading the code: one client never delivers both, so it was a restarted job and a lead that had lost its facts together with its witnesses. No node can detect that |
+
+Seed 8002403 then found a cancellation that overtook the flow list. The receiver acknowledged it, forgot it, and let the senders go on
+at the normal priority for 456 ms. A node now keeps its latest such announcements for views that do not exist yet.
+
+## The exemptions, reviewed for 0.5.0
+
+| Exemption | Could it hide a fault? | Change |
+|---|---|---|
+| The queue stood in for the DSCP | Yes: a wrong map or control message in the link | Receivers stamp the DSCP of the IP header. The senders' stamps still give the times, since a queue would delay the receivers' |
+| Bulk could use two normal queues | Yes: it hid senders that used two values for 235 ms | Removed |
+| A failed read after two lost copies | Yes: it also excused "released" | `P1/false-release` has no exemption |
+| A late remote watch, for the library's whole wait of up to 300 ms | Yes: a lead that responds slowly | 50 ms without a fault. It cannot be zero, because the watcher does not know the deadline |
+| A complete coflow that a failed receiver never read | Yes, in a campaign, whose jobs always resume | Only `bench` keeps it |
+| A stalled watcher; a refusal as a notice; a read after a requested release | No: the promises end there | Kept |
+
+Of the three fault tests that 0.4.0 weakened, one is strict again. Dead peers are no longer probed, and restoring that assertion
+found that announcements to an unreachable host never expired. The bound of 64 MiB on bytes that wait for a disk includes record
+headers, so the test now allows 256 KiB for them instead of 1 MiB. Silence 5 s after a release cannot be restored while the record of
+the release is replicated for `retry_period`.

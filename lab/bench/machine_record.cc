@@ -4,7 +4,9 @@
 #include <bit>
 
 #include "base/codec.h"
+#include "base/queues.h"
 #include "ipc/descriptor.h"
+#include "net/port.h"
 
 namespace coflow {
 
@@ -32,6 +34,11 @@ PackedCoflows PackCoflows(const std::vector<CoflowRecord>& coflows) {
     std::erase_if(record.normal_intervals, [&](Interval interval) {
       return !record.first_demoted_stamp && interval.end - interval.start < kMinKeptInterval;
     });
+    // Most senders' normal stamps are omitted, so the DSCP that arrived stands in for them.
+    for (const uint8_t queue : {kQueryQueue, kBulkQueue}) {
+      if ((record.arrived_dscps >> ConvertQueueToDscp(queue) & 1) != 0)
+        record.normal_queues |= 1U << queue;
+    }
     const bool has_details = record.observations >= kHasDetails || record.lead ||
                              record.verified_receiver_count > 0 || record.first_demoted_stamp ||
                              !record.normal_intervals.empty() || record.first_direct_watch ||

@@ -45,9 +45,9 @@ class DrainCommand final : public DaemonCommand {
     app.footer(
         "The host refuses new calls, and to lead or receive new stored coflows, until `coflow\n"
         "undrain` or a restart. It still leads gathers and sends flows. The command waits until\n"
-        "running calls and coflows have ended, and every flow that the host received or sent is\n"
-        "released. The exit status is 11 if work remains at the timeout. Needs root or the\n"
-        "daemon's user.");
+        "running calls and coflows have ended, every flow that the host received or sent is\n"
+        "released, and other hosts have replaced it as a witness. The exit status is 11 if work\n"
+        "remains at the timeout. Needs root or the daemon's user.");
   }
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,

@@ -162,6 +162,28 @@ TEST_F(RecoveryTest, ShortCoflowOfARestartedLeadHasAnUnknownOutcome) {
   EXPECT_THAT(data->flows, SizeIs(0));
 }
 
+TEST_F(RecoveryTest, CancellationThatOvertakesTheFlowListReachesTheSenders) {
+  cluster->RunFor(100ms);
+  std::vector<SimulatedDatagram> lists;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (!HasFrame<FlowListFrame>(datagram)) return true;
+    lists.push_back(datagram);
+    return false;
+  });
+  Coflow coflow = Create(0, {.timeout = 60s, .finish_late = true, .flows = {{0, 4, 5}}});
+  Open(coflow);
+  cluster->RunFor(1ms);
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(10ms);
+  cluster->GetFabric().SetFilter(nullptr);
+  ASSERT_FALSE(lists.empty());
+  cluster->GetFabric().Inject(cluster->GetTime(), lists.front());
+  cluster->RunFor(1ms);
+  const Log send = Send(coflow, coflow.flows[0], 100'000'000);
+  EXPECT_TRUE(cluster->RunUntilFinished(*send, 200ms));
+  EXPECT_EQ(GetError(send), ErrorCode::kMissed);
+}
+
 TEST_F(RecoveryTest, DeadWitnessDoesNotDelayABulkCoflow) {
   Start({.host_count = 3});
   GetHost(2).Kill();

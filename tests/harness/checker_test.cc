@@ -325,5 +325,13 @@ TEST_F(CheckerTest, FindsTooLittleProgress) {
   EXPECT_EQ(FindViolations(), "progress");
 }
 
+TEST_F(CheckerTest, ReportsADscpThatNoSenderChose) {
+  AddStamp(10, 1, StampKind::kNormal);
+  history_.RecordStamp(milliseconds(11), 0, {StampKind::kArrival, kCoflowKey, 4 * 8});
+  EXPECT_EQ(std::ranges::count(ListFailedChecks(), "P3/wrong-dscp"), 0);
+  history_.RecordStamp(milliseconds(12), 0, {StampKind::kArrival, kCoflowKey, 0});
+  EXPECT_EQ(std::ranges::count(ListFailedChecks(), "P3/wrong-dscp"), 1);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -13,7 +13,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   for (const FaultMix fault_mix :
-       {FaultMix::kStandard, FaultMix::kPowerLoss, FaultMix::kMembership}) {
+       {FaultMix::kStandard, FaultMix::kPowerLoss, FaultMix::kMembership, FaultMix::kManyDisks}) {
     const SeedReport report = RunScenario(GenerateScenario(seed, fault_mix));
     for (const std::string& example : report.violations.examples) std::cout << example << std::endl;
   }

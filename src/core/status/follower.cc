@@ -178,6 +178,10 @@ ViewRef Follower::GetView(const CoflowSpec& spec, CoflowKey key, const Outcome& 
   ViewRef view = existing != nullptr ? existing->shared_from_this()
                                      : std::make_shared<CoflowView>(*this, spec, key);
   view->MergeOutcome(known_outcome);
+  if (const EarlyStatus& early = early_statuses_[key % early_statuses_.size()];
+      existing == nullptr && early.key == key && early.lead == spec.lead) {
+    view->MergeOutcome(early.outcome);
+  }
   if (existing != nullptr || view->state_ == ViewState::kFinished) return view;
   if (spec.lead == services_.options.host) {
     view->QueryLead();
@@ -194,6 +198,11 @@ CoflowView* Follower::FindView(CoflowKey key) {
 }
 
 void Follower::HandleStatus(HostId peer, const StatusFrame& frame) {
+  if (frame.needs_ack && frame.outcome.HasLowPriority() && !frame.outcome.IsSuccess()) {
+    EarlyStatus& early = early_statuses_[frame.key % early_statuses_.size()];
+    if (early.key != frame.key || early.lead != peer) early = {frame.key, peer};
+    early.outcome.Merge(frame.outcome.GetStatuses());
+  }
   CoflowView* view = FindView(frame.key);
   if (view == nullptr) return;
   if (peer == view->spec.lead) return view->HandleLeadStatus(frame);

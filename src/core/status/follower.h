@@ -121,6 +121,15 @@ class Follower {
   const Timing& timing_;
   std::map<CoflowKey, CoflowView*> views_;
   std::vector<CoflowKey> changed_keys_;
+
+  // An announcement can overtake the flow list, and is not repeated once it is acknowledged. So
+  // the latest ones are kept for views that do not exist yet, indexed by the low bits of the key.
+  struct EarlyStatus {
+    CoflowKey key = 0;
+    HostId lead = kUnknownHost;
+    Outcome outcome;
+  };
+  std::array<EarlyStatus, 1024> early_statuses_{};
 };
 
 Error MakeUnknownOutcomeError(const CoflowSpec& spec);
