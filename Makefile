@@ -50,7 +50,7 @@ build-tests:
 test: build-tests
 	$(CTEST) build
 
-# DASK_PYTHON needs Dask and pytest, and the minor version of PYTHON. Debian's Dask is too old, so
+# DASK_PYTHON needs the packages below, and the minor version of PYTHON. Debian's Dask is too old, so
 # the default is an environment that micromamba creates.
 test-dask: build-tests $(DASK_PYTHON)
 	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
@@ -58,7 +58,7 @@ test-dask: build-tests $(DASK_PYTHON)
 
 build-dask/bin/python:
 	micromamba create -y -q -p $(CURDIR)/build-dask -c conda-forge python=3.11 dask-core=2026.8 \
-	  distributed=2026.8 pandas pyarrow pytest
+	  distributed=2026.8 pandas pyarrow pytest dask-geopandas
 
 # clang-tidy needs the compilation database and the generated protobuf headers.
 lint: build-tests

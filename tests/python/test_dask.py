@@ -2,24 +2,32 @@
 
 import json
 import os
+import pathlib
 import signal
 import subprocess
 import sys
 
 import dask
+import dask.bag
 import dask.dataframe
+import dask_geopandas
 import distributed
+import geopandas
 import numpy
 import pandas
 import pytest
 from conftest import HOST_COUNT, wait_until
 from dask.dataframe.utils import assert_eq
+from distributed.worker_state_machine import UnpauseEvent
 
 import coflow
 import coflow.dask
+from coflow.dask._frames import join_segments, split_frame
+from coflow.dask._spool import Spool, decode_flows
 
 ROW_COUNT = 20_000
 INPUT_COUNT = 6
+SLOW_LINK_MBPS = 40
 # Host 0 has two workers.
 WORKER_HOSTS = [0, 0, 1, 2]
 
@@ -91,6 +99,24 @@ def block_last_partition(frame, directory):
     return frame.map_partitions(wait_for_resume, meta=frame._meta)
 
 
+def list_spools(directory):
+    return list(directory.glob("dask-scratch-space/*/coflow-shuffle-*"))
+
+
+def count_splits(client):
+    return sum("coflow-split" in key[0] for keys in client.has_what().values() for key in keys)
+
+
+def get_worker_address(client, name):
+    names = client.run(lambda dask_worker: dask_worker.name)
+    return next(address for address in names if names[address] == name)
+
+
+def assert_partitions_equal(actual, expected):
+    for actual_partition, expected_partition in zip(actual, expected, strict=True):
+        pandas.testing.assert_frame_equal(actual_partition, expected_partition)
+
+
 def compute_partitions(frame):
     return dask.compute(*frame.to_delayed())
 
@@ -100,6 +126,7 @@ QUERIES = {
     "fewer outputs": lambda frame: frame.shuffle(["key", "text"], npartitions=2),
     "empty outputs": lambda frame: frame.shuffle("category", npartitions=20),
     "some outputs": lambda frame: frame.shuffle("key").partitions[[4, 1]],
+    "repeated outputs": lambda frame: frame.shuffle("key").partitions[[4, 1, 4]],
     "no rows": lambda frame: frame[frame.key < 0].shuffle("key"),
     "series": lambda frame: frame.key.drop_duplicates(split_out=3),
     "median": lambda frame: frame.groupby("key").value.median(),
@@ -110,7 +137,7 @@ QUERIES = {
 }
 
 
-def test_results_equal_those_of_dask(dask_client, sum_metric):
+def test_results_equal_those_of_dask(dask_client, cluster_directory, sum_metric):
     for name, query in QUERIES.items():
         print(name)
         with dask.config.set({"dataframe.shuffle.method": "tasks"}):
@@ -120,15 +147,14 @@ def test_results_equal_those_of_dask(dask_client, sum_metric):
             actual = pandas.concat(compute_partitions(query(create_dask_frame())))
         assert_eq(actual, expected, check_index=name != "series", sort_results="sort" not in name)
         assert sum_metric("coflows_completed") > completed_count
-    wait_until(lambda: sum_metric("stored_bytes") == 0)
+    wait_until(lambda: sum_metric("stored_bytes") == 0 and not list_spools(cluster_directory))
 
 
 def test_each_partition_has_the_rows_and_the_order_of_p2p(dask_client):
     expected = compute_partitions(create_dask_frame().shuffle("key", shuffle_method="p2p"))
     for _ in range(2):  # The second computation has the same task keys.
         actual = compute_partitions(create_dask_frame().shuffle("key", shuffle_method="coflow"))
-        for actual_partition, expected_partition in zip(actual, expected, strict=True):
-            pandas.testing.assert_frame_equal(actual_partition, expected_partition)
+        assert_partitions_equal(actual, expected)
 
 
 def test_dtypes_and_indexes_are_preserved(dask_client):
@@ -150,12 +176,146 @@ def test_dtypes_and_indexes_are_preserved(dask_client):
     pandas.testing.assert_frame_equal(pandas.concat(partitions).sort_index(), expected)
 
 
+class TaggedFrame(pandas.DataFrame):
+    _metadata = ["tag"]
+
+    @property
+    def _constructor(self):
+        return TaggedFrame
+
+
+def create_tagged_frame():
+    frame = TaggedFrame(create_frame())
+    frame.tag = "metadata"
+    frame.attrs["unit"] = "m"
+    return frame
+
+
+FRAMES = {
+    "subclass": create_tagged_frame,
+    "no columns": lambda: create_frame()[[]],
+    "repeated labels": lambda: create_frame().set_axis([0, 0, "a", None, (1, 2), 1.5], axis=1),
+    "multi-index": lambda: create_frame().set_index(["text", "category", "value", "time"]),
+    "integer level names": lambda: create_frame().set_index(["key", "row"]).rename_axis([1, 0]),
+    "one-level multi-index": lambda: create_frame().pipe(
+        lambda frame: frame.set_axis(pandas.MultiIndex.from_arrays([frame.key]))
+    ),
+    "tuple index": lambda: create_frame().pipe(
+        lambda frame: frame.set_axis(pandas.MultiIndex.from_frame(frame).to_flat_index())
+    ),
+    "extension arrays": lambda: create_frame().assign(
+        period=lambda frame: frame.time.dt.tz_localize(None).dt.to_period("M"),
+        naive=lambda frame: frame.time.dt.tz_localize(None),
+        interval=lambda frame: pandas.cut(frame.row, 5).astype("interval"),
+        sparse=lambda frame: frame.value.astype("Sparse[float]"),
+        arrow=lambda frame: frame.key.astype("int32[pyarrow]"),
+        python=lambda frame: frame.text.astype("string[python]"),
+        objects=lambda frame: frame.text.astype(object),
+        flag=lambda frame: frame.key > 3,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FRAMES)
+def test_spool_preserves_a_frame(tmp_path, name):
+    frame = FRAMES[name]()
+    outputs = numpy.random.default_rng(1).integers(0, 4, ROW_COUNT)
+    spool = Spool(tmp_path, bucket_count=1)
+    split_ids = []
+    # Input 1 is split twice, and the rows of its first split must not appear.
+    for input_index, rows in [(1, slice(0, 9)), (1, slice(900, None)), (0, slice(0, 900))]:
+        partition = frame.iloc[rows].assign(output=outputs[rows])
+        segments = split_frame(partition, "output", [3, 0, 7], [range(3)])
+        split_ids.append(spool.add_split(input_index, *segments)[0])
+    spool.select_splits(split_ids[:0:-1])
+    path, size = spool.finish_flow(0)
+    segments, template = decode_flows([memoryview(pathlib.Path(path).read_bytes()[:size])])
+    for index, output in enumerate([3, 0, 7]):
+        actual, expected = join_segments(segments, index, template), frame[outputs == output]
+        pandas.testing.assert_frame_equal(actual, expected, check_index_type=output != 7)
+        assert (type(actual), actual.attrs) == (type(frame), frame.attrs)
+        assert getattr(actual, "tag", None) == getattr(frame, "tag", None)
+
+
+def test_inputs_with_different_dtypes_are_combined(dask_client):
+    def convert_columns(partition, partition_info=None):
+        names = partition.key.mod(2).add(partition_info["number"]).astype(str)
+        row_dtype = ["int64", "float64"][partition_info["number"] % 2]
+        return partition.assign(category=names.astype("category")).astype({"row": row_dtype})
+
+    meta = dask.dataframe.utils.clear_known_categories(create_frame().iloc[:0])
+    frame = create_dask_frame().map_partitions(convert_columns, meta=meta)
+    actual = frame.shuffle("key", shuffle_method="coflow").compute()
+    assert_eq(actual, frame.compute(), check_categorical=False)
+
+
+def test_active_geometry_and_crs_are_preserved(dask_client):
+    rows = create_frame()[["key", "row"]]
+    expected = geopandas.GeoDataFrame(
+        rows.assign(
+            geometry=geopandas.points_from_xy(rows.key, rows.key, crs="EPSG:4326"),
+            location=geopandas.points_from_xy(rows.row, rows.key, crs="EPSG:3857"),
+        ),
+        geometry="location",
+    )
+    frame = dask_geopandas.from_geopandas(expected, npartitions=INPUT_COUNT)
+    partitions = compute_partitions(frame.shuffle("key", npartitions=600, shuffle_method="coflow"))
+    for partition in partitions:
+        assert (partition.geometry.name, partition.crs) == ("location", "EPSG:3857")
+        assert partition["geometry"].crs == "EPSG:4326"
+    actual = pandas.concat(partitions).sort_index()
+    pandas.testing.assert_frame_equal(actual, expected)
+
+
+@pytest.mark.parametrize("allow_other_workers", [False, True])
+def test_only_the_allowed_workers_get_rows(dask_client, allow_other_workers):
+    allowed = [get_worker_address(dask_client, name) for name in ("worker1", "worker3")]
+    frame = create_dask_frame().shuffle("key", npartitions=20, shuffle_method="coflow")
+    with distributed.get_task_stream() as stream:
+        future = dask_client.compute(
+            frame, workers=allowed, allow_other_workers=allow_other_workers
+        )
+        assert_eq(future.result(timeout=120), create_frame())
+    workers = {task["worker"] for task in stream.data if "coflowshuffle" in str(task["key"])}
+    assert workers == set(allowed)
+
+
+def test_both_sides_of_a_merge_go_to_the_same_workers(dask_client):
+    with distributed.get_task_stream() as stream, coflow.dask.configure_shuffles():
+        left, right = create_dask_frame(), create_dask_frame(2).drop_duplicates("key", split_out=1)
+        left.merge(right.repartition(npartitions=INPUT_COUNT), on="key").compute()
+    keys = [
+        (task["key"][1], task["worker"])
+        for task in stream.data
+        if "coflowshuffle" in str(task["key"])
+    ]
+    assert len(keys) == 2 * INPUT_COUNT and len(set(keys)) == INPUT_COUNT
+
+
+def test_other_users_of_the_shuffle_method_work(dask_client, sum_metric):
+    small_frame = dask.dataframe.from_pandas(create_frame(2), npartitions=2)
+    expected = create_frame().merge(create_frame(2), on="row")
+    with coflow.dask.configure_shuffles():
+        groups = dask.bag.from_sequence(range(6), npartitions=3).groupby(lambda item: item % 2)
+        assert {key: sum(items) for key, items in groups.compute()} == {0: 6, 1: 9}
+        merged = create_dask_frame().merge(small_frame, on="row", broadcast=True)
+        assert_eq(merged.compute(), expected, check_index=False)
+    assert sum_metric("coflows_completed") == 0
+
+
+def test_flow_count_does_not_depend_on_the_partition_counts(dask_client, sum_metric):
+    frame = dask.dataframe.from_pandas(create_frame()[["key", "row"]], npartitions=1001)
+    actual = dask_client.compute(frame.shuffle("row", shuffle_method="coflow")).result()
+    assert_eq(actual, create_frame()[["key", "row"]])
+    assert 0 < sum_metric("flows_verified") <= len(WORKER_HOSTS) ** 2
+
+
 def test_shuffle_resumes_after_every_daemon_is_killed(
     dask_client, cluster, cluster_directory, sum_metric
 ):
     frame = block_last_partition(create_dask_frame(), cluster_directory)
     future = dask_client.compute(frame.shuffle("key", shuffle_method="coflow"))
-    wait_until(lambda: sum_metric("flows_verified") >= INPUT_COUNT)
+    wait_until(lambda: count_splits(dask_client) == INPUT_COUNT - 1)
     for host_id in range(HOST_COUNT):
         cluster.kill_host(host_id)
         cluster.start_host(host_id)
@@ -164,9 +324,76 @@ def test_shuffle_resumes_after_every_daemon_is_killed(
     wait_until(lambda: sum_metric("stored_bytes") == 0)
 
 
+def create_wide_frame():
+    """Its 48 MB need several seconds on links of SLOW_LINK_MBPS."""
+    random = numpy.random.default_rng(1)
+    frame = create_frame()[["key", "row", "value"]]
+    frame["text"] = [random.bytes(1200).hex() for _ in range(ROW_COUNT)]
+    return dask.dataframe.from_pandas(frame, npartitions=INPUT_COUNT)
+
+
+@pytest.mark.parametrize("link_mbps", [SLOW_LINK_MBPS])
+@pytest.mark.parametrize("host_ids", [[0], [2], [0, 1, 2]], ids=str)
+def test_result_equals_p2p_after_daemons_are_killed_during_the_transfer(
+    dask_client, cluster, cluster_directory, sum_metric, host_ids
+):
+    frame = dask_client.persist(create_wide_frame())
+    expected = compute_partitions(frame.shuffle("row", npartitions=40, shuffle_method="p2p"))
+    shuffled = dask_client.persist(frame.shuffle("row", npartitions=40, shuffle_method="coflow"))
+    wait_until(lambda: sum_metric("coflows_completed") > 0)
+    for host_id in host_ids:
+        cluster.kill_host(host_id)
+    assert not all(future.done() for future in distributed.futures_of(shuffled))
+    for host_id in host_ids:
+        cluster.start_host(host_id)
+    distributed.wait(shuffled, timeout=120)
+    assert_partitions_equal(compute_partitions(shuffled), expected)
+    wait_until(lambda: sum_metric("stored_bytes") == 0 and not list_spools(cluster_directory))
+
+
+def test_flows_that_a_receiver_lost_are_sent_again(dask_client, cluster, sum_metric):
+    def resume_worker(dask_worker):
+        dask_worker.handle_stimulus(UnpauseEvent(stimulus_id="resume"))
+
+    class PauseAfterBarrier(distributed.WorkerPlugin):
+        """A paused worker starts no task, so it reads none of its complete coflows."""
+
+        def setup(self, worker):
+            self.worker = worker
+
+        def transition(self, key, start, finish, **kwargs):
+            if str(key).startswith("coflow-barrier") and finish == "memory":
+                self.worker.state.running = False
+
+    expected = compute_partitions(create_dask_frame().shuffle("key", shuffle_method="p2p"))
+    dask_client.register_plugin(PauseAfterBarrier())
+    shuffled = dask_client.persist(create_dask_frame().shuffle("key", shuffle_method="coflow"))
+    wait_until(lambda: sum_metric("coflows_completed") == INPUT_COUNT)
+    assert sum_metric("stored_bytes") > 0
+    for host_id in range(HOST_COUNT):
+        cluster.kill_host(host_id)
+        cluster.start_host(host_id)
+    dask_client.run(resume_worker)
+    distributed.wait(shuffled, timeout=120)
+    assert_partitions_equal(compute_partitions(shuffled), expected)
+
+
+def test_failed_send_fails_the_computation(dask_client, cluster_directory):
+    def fail_sends():
+        def raise_error(*arguments, **options):
+            raise coflow.ResourceExhaustedError("the disk is full")
+
+        coflow.Client.send_file = raise_error
+
+    dask_client.run(fail_sends)
+    future = dask_client.compute(create_dask_frame().shuffle("key", shuffle_method="coflow"))
+    with pytest.raises(coflow.ResourceExhaustedError, match="the disk is full"):
+        future.result(timeout=120)
+
+
 @pytest.mark.parametrize("worker_name", ["worker0", "worker3"])
 def test_worker_loss_does_not_mix_two_computations_of_a_partition(
-    dask_client, cluster_directory, sum_metric, worker_name
+    dask_client, cluster_directory, worker_name
 ):
     def assign_random_keys(partition):
         return partition.assign(key=numpy.random.default_rng().permutation(len(partition)))
@@ -174,7 +401,7 @@ def test_worker_loss_does_not_mix_two_computations_of_a_partition(
     frame = create_dask_frame().map_partitions(assign_random_keys)
     frame = block_last_partition(frame, cluster_directory)
     future = dask_client.compute(frame.shuffle("key", shuffle_method="coflow"))
-    wait_until(lambda: sum_metric("flows_sent") >= (INPUT_COUNT - 1) * INPUT_COUNT)
+    wait_until(lambda: count_splits(dask_client) == INPUT_COUNT - 1)
     process_ids = dict(
         dask_client.run(lambda dask_worker: (dask_worker.name, os.getpid())).values()
     )
@@ -197,31 +424,56 @@ def test_worker_loss_while_outputs_are_read_restarts_the_shuffle(dask_client, cl
     assert len(dask_client.nthreads()) == len(WORKER_HOSTS) - 1
 
 
+@pytest.mark.parametrize("link_mbps", [SLOW_LINK_MBPS])
+def test_worker_loss_during_the_transfer_restarts_the_shuffle(dask_client, sum_metric):
+    def assign_random_keys(partition):
+        return partition.assign(key=numpy.random.default_rng().permutation(len(partition)))
+
+    process_ids = dask_client.run(os.getpid)
+    frame = create_wide_frame().map_partitions(assign_random_keys)
+    future = dask_client.compute(frame.shuffle("key", npartitions=40, shuffle_method="coflow"))
+    wait_until(lambda: sum_metric("coflows_completed") > 0)
+    assert not future.done()
+    os.kill(process_ids[get_worker_address(dask_client, "worker3")], signal.SIGKILL)
+    assert sorted(future.result(timeout=120).row) == list(range(ROW_COUNT))
+
+
+@pytest.mark.parametrize("link_mbps", [SLOW_LINK_MBPS])
 @pytest.mark.parametrize("finish_late", [False, True])
-def test_missed_deadline(dask_client, cluster_directory, sum_metric, finish_late):
-    frame = block_last_partition(create_dask_frame(), cluster_directory)
-    with coflow.dask.configure_shuffles(timeout=2, finish_late=finish_late):
+def test_missed_deadline(dask_client, sum_metric, finish_late):
+    frame = create_wide_frame()
+    with coflow.dask.configure_shuffles(timeout=1, finish_late=finish_late):
         future = dask_client.compute(frame.shuffle("key"))
-    wait_until(lambda: sum_metric("coflows_missed") > 0)
-    (cluster_directory / "resume").touch()
     if finish_late:
-        assert_eq(future.result(timeout=120), create_frame())
+        assert_eq(future.result(timeout=120), frame.compute())
     else:
         with pytest.raises(coflow.MissedError):
             future.result(timeout=120)
+    assert sum_metric("coflows_missed") > 0
 
 
-def test_cancelled_computation_frees_its_coflow(dask_client, cluster_directory, sum_metric):
-    frame = block_last_partition(create_dask_frame(), cluster_directory)
-    future = dask_client.compute(frame.shuffle("key", shuffle_method="coflow"))
+@pytest.mark.parametrize("link_mbps", [SLOW_LINK_MBPS])
+def test_cancelled_computation_frees_its_coflows(dask_client, cluster_directory, sum_metric):
+    future = dask_client.compute(create_wide_frame().shuffle("key", shuffle_method="coflow"))
     wait_until(lambda: sum_metric("stored_bytes") > 0)
+    assert list_spools(cluster_directory)
     future.cancel()
     wait_until(lambda: sum_metric("running_lead_coflows") + sum_metric("stored_bytes") == 0)
+    wait_until(lambda: not list_spools(cluster_directory))
 
 
 def test_invalid_options_are_rejected():
     with pytest.raises(coflow.InvalidArgumentError, match="timeout must be positive"):
         coflow.dask.configure_shuffles(timeout=-1)
-    frame = create_dask_frame().shuffle("key", npartitions=200_000, shuffle_method="coflow")
-    with pytest.raises(coflow.InvalidArgumentError, match="got 6 x 200000"):
-        frame.compute()
+    with pytest.raises(coflow.InvalidArgumentError, match="weight must be"):
+        coflow.dask.configure_shuffles(weight=-1)
+    frame = create_dask_frame().shuffle("key", shuffle_method="coflow")
+    with pytest.raises(coflow.InvalidArgumentError, match="distributed.Client"):
+        frame.compute(scheduler="threads")
+
+
+@pytest.mark.parametrize("version", ["2026.7.1", "2026.9.0"])
+def test_untested_version_of_dask_is_rejected(version):
+    program = f"import dask, distributed; dask.__version__ = '{version}'; import coflow.dask"
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert f"needs dask>=2026.8,<2026.9, got {version}" in result.stderr

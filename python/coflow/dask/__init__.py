@@ -1,4 +1,4 @@
-"""Dask DataFrame shuffles over stored coflows; see docs/dask.md.
+"""Dask DataFrame shuffles over recomputable coflows; see docs/dask.md.
 
 Importing this module adds the shuffle method "coflow" to Dask.
 """
@@ -7,7 +7,8 @@ from contextlib import AbstractContextManager
 
 import dask
 
-from coflow.dask._expression import METHOD_NAME, OPTIONS_KEY, register_shuffle_method
+from coflow.dask import _version  # noqa: F401 (it must run before any import of Dask's internals)
+from coflow.dask._expression import METHOD_KEY, METHOD_NAME, OPTIONS_KEY, register_shuffle_method
 from coflow.dask._values import ShuffleOptions
 
 __all__ = ["configure_shuffles"]
@@ -23,11 +24,11 @@ def configure_shuffles(
 ) -> AbstractContextManager[object]:
     """Makes "coflow" Dask's shuffle method, for good or until the end of a `with` block.
 
-    `timeout` is in seconds, and starts when a shuffle's first input partition is ready. A shuffle
+    `timeout` is in seconds, and starts when all of a shuffle's inputs are ready. A shuffle
     that misses it continues at low priority if `finish_late`, and otherwise raises MissedError.
     """
     options = ShuffleOptions(timeout, weight, finish_late)
     scope: AbstractContextManager[object] = dask.config.set(
-        {"dataframe.shuffle.method": METHOD_NAME, OPTIONS_KEY: vars(options)}
+        {METHOD_KEY: METHOD_NAME, OPTIONS_KEY: vars(options)}
     )
     return scope

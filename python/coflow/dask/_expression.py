@@ -1,16 +1,21 @@
-"""The shuffle as a node of Dask's expression tree, and the tasks that it expands to."""
+"""The shuffle as a node of Dask's expression tree, and the patches that make Dask choose it."""
 
 import functools
+from collections.abc import Sequence
 from typing import Any
 
 import dask
+import dask.bag.core
+from dask.dataframe.dask_expr._merge import Merge
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
 from dask.task_spec import DataNode, Task, TaskRef
 
-from coflow.dask._tasks import confirm_run, receive_partition, send_partition, wait_for_group
+from coflow.dask._coordinator import get_barrier_key
+from coflow.dask._tasks import receive_partition, split_partition, start_shuffle
 from coflow.dask._values import ShuffleOptions, ShufflePlan
 
 METHOD_NAME = "coflow"
+METHOD_KEY = "dataframe.shuffle.method"
 OPTIONS_KEY = "coflow.shuffle"
 
 
@@ -23,47 +28,42 @@ class CoflowShuffle(SimpleShuffle):
 
     def _layer(self) -> dict[Any, Any]:
         token = self.deterministic_token
-        # Dask lists only the output partitions that the query uses.
-        outputs = DataNode(f"coflow-outputs-{token}", tuple(self._partitions))
-        plan = ShufflePlan(
-            f"coflow-barrier-{token}", self.frame.npartitions, len(self._partitions), self.options
-        )
-        sends = [
+        # Dask lists only the output partitions that the query uses, and may list one twice.
+        outputs: Sequence[int] = range(self.npartitions_out)
+        if self._filtered:
+            outputs = tuple(dict.fromkeys(self._partitions))
+        index_by_output = {output: index for index, output in enumerate(outputs)}
+        output_node = DataNode(f"coflow-outputs-{token}", outputs)
+        plan = ShufflePlan(get_barrier_key(token), len(outputs), self.options)
+        splits = [
             Task(
-                (f"coflow-send-{token}", index),
-                send_partition,
+                (f"coflow-split-{token}", index),
+                split_partition,
                 plan,
                 index,
                 TaskRef((self.frame._name, index)),
                 self.partitioning_index,
-                outputs,
+                output_node,
             )
-            for index in range(plan.input_count)
+            for index in range(self.frame.npartitions)
         ]
-        barrier = Task(plan.barrier_key, confirm_run, plan, *(send.ref() for send in sends))
-        waits = [
-            Task((f"coflow-wait-{token}", group), wait_for_group, barrier.ref(), group)
-            for group in range(plan.group_count)
-        ]
+        barrier = Task(plan.barrier_key, start_shuffle, plan, *(split.ref() for split in splits))
         receives = [
-            Task(
-                (self._name, index),
-                receive_partition,
-                barrier.ref(),
-                index,
-                waits[plan.get_group(index)].ref(),
-            )
-            for index in range(plan.output_count)
+            Task((self._name, index), receive_partition, barrier.ref(), index_by_output[output])
+            for index, output in enumerate(self._partitions)
         ]
-        return {task.key: task for task in [*sends, barrier, *waits, *receives]}
+        return {task.key: task for task in [*splits, barrier, *receives]}
 
 
-def register_shuffle_method() -> None:
-    """Wraps the function that chooses a shuffle's implementation, as Dask has no registry."""
+def _is_selected(method: str | None) -> bool:
+    return bool((method or dask.config.get(METHOD_KEY, None)) == METHOD_NAME)
+
+
+def _patch_shuffle() -> None:
     lower_builtin_method = Shuffle._lower
 
     def lower_shuffle(shuffle: Any) -> Any:
-        if (shuffle.method or dask.config.get("dataframe.shuffle.method", None)) != METHOD_NAME:
+        if not _is_selected(shuffle.method):
             return lower_builtin_method(shuffle)
         return CoflowShuffle(
             shuffle.frame,
@@ -75,3 +75,31 @@ def register_shuffle_method() -> None:
         )
 
     Shuffle._lower = lower_shuffle
+
+
+def _patch_broadcast_join() -> None:
+    """Dask considers a broadcast join only for the methods that it knows."""
+    builtin_property = Merge.is_broadcast_join
+
+    def is_broadcast_join(merge: Any) -> Any:
+        if _is_selected(merge.shuffle_method):
+            merge = merge.substitute_parameters({"shuffle_method": "tasks"})
+        return builtin_property.func(merge)
+
+    Merge.is_broadcast_join = functools.cached_property(is_broadcast_join)
+    Merge.is_broadcast_join.__set_name__(Merge, "is_broadcast_join")
+
+
+def _patch_bag() -> None:
+    """A Bag reads the DataFrames' setting, and uses "tasks" in place of P2P."""
+    get_builtin_method = dask.bag.core.get_default_shuffle_method
+    dask.bag.core.get_default_shuffle_method = lambda: (
+        "tasks" if _is_selected(None) else get_builtin_method()
+    )
+
+
+def register_shuffle_method() -> None:
+    """Wraps each function of Dask that interprets the method's name, as Dask has no registry."""
+    _patch_shuffle()
+    _patch_broadcast_join()
+    _patch_bag()

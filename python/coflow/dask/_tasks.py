@@ -1,83 +1,123 @@
-"""The tasks of a shuffle: sends, one barrier, a wait for each group of outputs, and receives."""
+"""The tasks of a shuffle: a split for each input, one barrier, and a receive for each output."""
 
-import itertools
-import tempfile
-from collections.abc import Callable
-from typing import Any
+import asyncio
+import concurrent.futures
+import functools
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVar
 
-from distributed import Reschedule, get_client, get_worker, secede
+from distributed import Reschedule, get_worker
 
-from coflow import CoflowError, DataLossError
-from coflow.dask._coordinator import Coordinator, call_coordinator
-from coflow.dask._frames import DataFrame, join_frames, split_frame, write_frame
-from coflow.dask._values import ShufflePlan, ShuffleRun
-from coflow.dask._worker import add_send, get_coflow_client
+from coflow import CoflowError, InvalidArgumentError, MissedError
+from coflow.dask._coordinator import Coordinator
+from coflow.dask._frames import DataFrame, split_frame
+from coflow.dask._transfer import start_transfers
+from coflow.dask._values import Routing, ShufflePlan, SplitResult
+from coflow.dask._worker import LocalRun, RunEndedError, RunTable, get_run_table
+
+Result = TypeVar("Result")
+
+# The wait before each repetition of a failed transfer. It also gives the scheduler time to notice
+# a lost worker, which ends the run.
+_RETRY_DELAYS_SECONDS = (0.1, 0.5, 2, 5)
+
+
+def _get_run_table() -> RunTable:
+    try:
+        return get_run_table(get_worker())
+    except ValueError:
+        raise InvalidArgumentError(
+            'the shuffle method "coflow" needs the workers of a distributed.Client, '
+            "but the task runs on a local scheduler"
+        ) from None
+
+
+def _wait_for_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    try:
+        return asyncio.run_coroutine_threadsafe(coroutine, get_worker().loop.asyncio_loop).result()
+    except RunEndedError:
+        raise Reschedule from None
 
 
 def _call_coordinator(method: Callable[..., Any], *arguments: Any) -> Any:
-    return get_client().run_on_scheduler(call_coordinator, method, *arguments)
+    return _wait_for_coroutine(_get_run_table().call_coordinator(method, *arguments))
 
 
-def send_partition(
-    plan: ShufflePlan, input_index: int, frame: DataFrame, column: str, outputs: tuple[int, ...]
-) -> int:
-    """Starts one flow to each output. Returns the id of the run."""
-    worker = get_worker()
-    # The file has no name, so it is freed when the daemon closes it, even if this worker crashes.
-    with tempfile.TemporaryFile(dir=worker.local_directory) as file:
-        offsets = [0]
-        for rows in split_frame(frame, column, outputs):
-            write_frame(rows, file)
-            offsets.append(file.tell())
-        file.flush()
-        sizes = [end - start for start, end in itertools.pairwise(offsets)]
-        run: ShuffleRun | None = _call_coordinator(
-            Coordinator.join_run, plan, worker.address, sizes
-        )
-        if run is None:
-            raise Reschedule
-        for output_index, size in enumerate(sizes):
-            send = get_coflow_client().send_file(
-                run.get_spec(output_index),
-                plan.get_flow_id(input_index, output_index),
-                f"/proc/self/fd/{file.fileno()}",
-                run.receivers[output_index],
-                offset=offsets[output_index],
-                size=size,
-            )
-            add_send(run.get_spec(output_index), send)
-    return run.id
+def _retry_transfer(local_run: LocalRun, operation: Callable[[], Result]) -> Result:
+    """Repeats `operation` after a daemon or a connection between workers has failed."""
+    delays = iter(_RETRY_DELAYS_SECONDS)
+    while not local_run.ended.done():
+        try:
+            return operation()
+        except RunEndedError:
+            break
+        except (CoflowError, OSError) as error:
+            delay = None if isinstance(error, MissedError) else next(delays, None)
+            if delay is None and not local_run.ended.done():
+                raise
+            concurrent.futures.wait([local_run.ended], delay)
+    raise Reschedule
 
 
-def confirm_run(plan: ShufflePlan, *run_ids: int) -> ShuffleRun:
-    """The barrier. `run_ids` are the results of the send tasks."""
-    run: ShuffleRun | None = _call_coordinator(Coordinator.confirm_run, plan, set(run_ids))
-    if run is None:
-        raise Reschedule
-    return run
-
-
-def wait_for_group(run: ShuffleRun, group: int) -> None:
-    """Returns once every flow of `group` is stored at its receiver."""
-    secede()  # Frees this thread's slot for other tasks.
-    if not _call_coordinator(Coordinator.wait_for_group, run, group):
-        raise Reschedule
-
-
-def receive_partition(run: ShuffleRun, output_index: int, _group_result: None) -> DataFrame:
-    """Returns an output partition, with its rows in the order of the input."""
-    client = get_coflow_client()
-    if client.host_id != run.receivers[output_index]:
-        key = get_worker().get_current_task()
-        _call_coordinator(Coordinator.restrict_task, run, key, run.receivers[output_index])
-        raise Reschedule
-    flow_ids = [run.plan.get_flow_id(index, output_index) for index in range(run.plan.input_count)]
+def split_partition(
+    plan: ShufflePlan, input_index: int, frame: DataFrame, column: str, outputs: Sequence[int]
+) -> SplitResult:
+    """Appends the rows of each bucket to this worker's spool."""
+    table = _get_run_table()
+    local_run = table.find_run(plan) or _wait_for_coroutine(
+        table.join_run(plan, int(frame.memory_usage().sum()))
+    )
+    run = local_run.run
+    output_ranges = [run.list_outputs(bucket) for bucket in range(run.bucket_count)]
     try:
-        result = client.read(run.get_spec(output_index), flow_ids)
-        if len(result.flows) != len(flow_ids):
-            raise DataLossError(f"output {output_index} lacks the flows {result.missing_flows}")
-    except CoflowError:
-        if _call_coordinator(Coordinator.is_current, run):
-            raise
-        raise Reschedule from None
-    return join_frames(result.flows.values())
+        split_id, bucket_sizes = local_run.spool.add_split(
+            input_index, *split_frame(frame, column, outputs, output_ranges)
+        )
+    except OSError:
+        if local_run.ended.done():  # The spool was deleted.
+            raise Reschedule from None
+        raise
+    return SplitResult(run.id, local_run.worker.address, split_id, bucket_sizes)
+
+
+def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
+    """The barrier. It assigns the buckets to workers, and starts their coflows."""
+    local_run = _wait_for_coroutine(_get_run_table().join_run(plan))
+    if any(split.run_id != local_run.run.id for split in splits):
+        reason = "a partition was split for an earlier run"
+        _call_coordinator(Coordinator.restart_shuffle, plan.barrier_key, reason)
+        raise Reschedule
+    split_ids_by_sender = defaultdict(list)
+    for split in splits:
+        split_ids_by_sender[split.worker].append(split.split_id)
+    bucket_sizes = list(map(sum, zip(*(split.bucket_sizes for split in splits))))
+    result: tuple[Routing, list[int]] | None = _call_coordinator(
+        Coordinator.route_run, local_run.run, tuple(split_ids_by_sender), bucket_sizes
+    )
+    if result is None:
+        raise Reschedule
+    routing, buckets = result
+    transfer = functools.partial(start_transfers, local_run, routing, buckets, split_ids_by_sender)
+    _retry_transfer(local_run, lambda: local_run.wait_for_coroutine(transfer()))
+    return routing
+
+
+def receive_partition(routing: Routing, output_index: int) -> DataFrame:
+    """Returns an output partition, with its rows in the order of the input."""
+    run, worker = routing.run, get_worker()
+    receiver = routing.receivers[run.get_bucket(output_index)]
+    if receiver != worker.address:  # Dask fused this task, so `route_run` did not find its key.
+        _call_coordinator(Coordinator.restrict_task, run, worker.get_current_task(), receiver)
+        raise Reschedule
+    local_run = _get_run_table().find_run(run.plan)
+    if local_run is None or local_run.run != run:
+        raise Reschedule
+
+    def start_transfer(bucket: int) -> None:
+        local_run.wait_for_coroutine(start_transfers(local_run, routing, [bucket], {}))
+
+    return _retry_transfer(
+        local_run,
+        lambda: local_run.inbox.read_output(output_index, len(routing.senders), start_transfer),
+    )

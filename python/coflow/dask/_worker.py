@@ -1,73 +1,124 @@
-"""A worker process's connection to its daemon, and the functions that the coordinator calls."""
+"""A Dask worker's part in the runs that it has joined, and its calls to the scheduler."""
 
 import asyncio
-import contextlib
-import secrets
+import collections
+import concurrent.futures
+import pickle
 import threading
-from collections import defaultdict
+from collections.abc import Callable, Coroutine
+from typing import Any
 
-from coflow import Client, CoflowError, SendHandle, Spec
+from distributed.core import clean_exception
+
+from coflow.dask._coordinator import DISCARD_OPERATION, Coordinator, call_coordinator
+from coflow.dask._inbox import Inbox
+from coflow.dask._spool import Spool
 from coflow.dask._values import ShufflePlan, ShuffleRun
 
-_client_lock = threading.Lock()
-_client: Client | None = None
-_sends_by_spec: defaultdict[Spec, list[SendHandle]] = defaultdict(list)
+_EXTENSION_NAME = "coflow-shuffle"
+# A discard can overtake the reply to a join, so a worker remembers this many of the latest.
+_MAX_DISCARDED_RUN_COUNT = 1024
 
-_SEND_POLL_SECONDS = 0.02
-# Frees the flows of a run whose Dask scheduler has crashed.
-_RETENTION_SECONDS = 7 * 24 * 3600
+_extension_lock = threading.Lock()
 
 
-def get_coflow_client() -> Client:
-    """Returns the process's client. It outlives tasks, to repeat sends after a daemon restart."""
-    global _client
-    with _client_lock:
-        _client = _client or Client()
-        return _client
+class RunEndedError(Exception):
+    """The scheduler has discarded the run, because it was cancelled or restarted."""
 
 
-def add_send(spec: Spec, send: SendHandle) -> None:
-    _sends_by_spec[spec].append(send)
+async def call_remote_function(
+    rpc: Callable[..., Any], function: Callable[..., Any], *arguments: Any
+) -> Any:
+    """`rpc` is a worker's `run` or the scheduler's `run_function`."""
+    response = await rpc(function=pickle.dumps(function), args=pickle.dumps(arguments))
+    if response["status"] != "OK":
+        raise clean_exception(**response)[1]
+    return response["result"]
 
 
-def get_host_id() -> int:
-    return get_coflow_client().host_id
+class LocalRun:
+    """What one worker holds of a run."""
+
+    def __init__(self, worker: Any, run: ShuffleRun) -> None:
+        self.worker = worker
+        self.run = run
+        self.spool = Spool(worker.local_directory, run.bucket_count)
+        self.inbox = Inbox(run)
+        self.ended: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._background_tasks: set[asyncio.Task[None]] = set()
+
+    def wait_for_coroutine(self, coroutine: Coroutine[Any, Any, Any]) -> Any:
+        """Runs `coroutine` on the worker's event loop. Raises RunEndedError if the run ends first."""
+        future = asyncio.run_coroutine_threadsafe(coroutine, self.worker.loop.asyncio_loop)
+        concurrent.futures.wait([future, self.ended], return_when="FIRST_COMPLETED")
+        if future.cancel():
+            raise RunEndedError
+        return future.result()
+
+    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """The task is cancelled when the run ends."""
+        task = asyncio.create_task(coroutine)
+        self._background_tasks.add(task)
+        task.add_done_callback(self._background_tasks.remove)
+
+    def end(self) -> None:
+        self.ended.set_result(None)
+        for task in self._background_tasks:
+            task.cancel()
+        loop = asyncio.get_running_loop()
+        loop.run_in_executor(None, self.inbox.close)
+        loop.run_in_executor(None, self.spool.delete)
 
 
-def open_run(plan: ShufflePlan, receivers: tuple[int, ...], group_order: list[int]) -> ShuffleRun:
-    """A coflow that is opened earlier has an earlier deadline, so the ports serve it first."""
-    client = get_coflow_client()
-    client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
-    flows = {group: list(plan.list_flows(group, receivers)) for group in group_order}
-    specs = {
-        group: client.create_spec(
-            secrets.randbits(48), flows[group], retention=_RETENTION_SECONDS, **vars(plan.options)
+class RunTable:
+    """The runs of one worker. Only the worker's event loop changes it."""
+
+    def __init__(self, worker: Any) -> None:
+        self._worker = worker
+        self._run_by_barrier: dict[str, LocalRun] = {}
+        self._discarded_run_ids: collections.deque[int] = collections.deque(
+            maxlen=_MAX_DISCARDED_RUN_COUNT
         )
-        for group in group_order
-    }
-    for group in group_order:
-        client.open(specs[group], flows[group])
-    return ShuffleRun(plan, tuple(specs[group] for group in sorted(specs)), receivers)
+        worker.stream_handlers[DISCARD_OPERATION] = self._discard_run
+
+    async def call_coordinator(self, method: Callable[..., Any], *arguments: Any) -> Any:
+        rpc = self._worker.scheduler.run_function
+        return await call_remote_function(rpc, call_coordinator, method, *arguments)
+
+    def find_run(self, plan: ShufflePlan) -> LocalRun | None:
+        return self._run_by_barrier.get(plan.barrier_key)
+
+    async def join_run(self, plan: ShufflePlan, input_size: int | None = None) -> LocalRun:
+        """Returns the current run of `plan`."""
+        if local_run := self.find_run(plan):
+            return local_run
+        address = self._worker.address
+        run = await self.call_coordinator(Coordinator.join_run, plan, address, input_size)
+        if run is None or run.id in self._discarded_run_ids:
+            raise RunEndedError
+        local_run = self.find_run(plan)
+        if local_run is None:
+            local_run = self._run_by_barrier[plan.barrier_key] = LocalRun(self._worker, run)
+        elif local_run.run != run:  # The discard of one of the two is in transit.
+            raise RunEndedError
+        return local_run
+
+    async def get_run(self, run: ShuffleRun) -> LocalRun:
+        local_run = await self.join_run(run.plan)
+        if local_run.run != run:
+            raise RunEndedError
+        return local_run
+
+    def _discard_run(self, run_id: int) -> None:
+        self._discarded_run_ids.append(run_id)
+        for barrier_key, local_run in list(self._run_by_barrier.items()):
+            if local_run.run.id == run_id:
+                self._run_by_barrier.pop(barrier_key).end()
 
 
-async def wait_for_sends(spec: Spec) -> None:
-    """Returns once the coflow is complete with exactly the bytes that this process sent."""
-    sends = set(_sends_by_spec.get(spec, ()))
-    # It checks all of them, because the others do not finish once one has failed.
-    while sends:
-        await asyncio.sleep(_SEND_POLL_SECONDS)
-        for send in list(filter(SendHandle.is_done, sends)):
-            send.wait()
-            sends.remove(send)
-
-
-def discard_run(run: ShuffleRun) -> None:
-    """Ends the run's unfinished coflows, and frees what this host stores of the run."""
-    client = get_coflow_client()
-    for group, spec in enumerate(run.specs):
-        _sends_by_spec.pop(spec, None)
-        # The lead may be gone, and another worker of this host may have released the flows.
-        with contextlib.suppress(CoflowError):
-            client.cancel(spec)
-        if client.host_id in run.receivers[group :: run.plan.group_count]:
-            client.release_lazily(spec)
+def get_run_table(worker: Any) -> RunTable:
+    with _extension_lock:
+        if _EXTENSION_NAME not in worker.extensions:
+            worker.extensions[_EXTENSION_NAME] = RunTable(worker)
+        table: RunTable = worker.extensions[_EXTENSION_NAME]
+        return table

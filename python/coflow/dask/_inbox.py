@@ -1,0 +1,127 @@
+"""The coflows by which a worker receives its buckets. The worker's host is their lead."""
+
+import contextlib
+import dataclasses
+import secrets
+import threading
+from collections import defaultdict
+from collections.abc import Callable
+
+from coflow import CoflowError, DataLossError, MissedError, MissReason, Spec
+from coflow.dask._connection import get_coflow_client
+from coflow.dask._frames import DataFrame, Segment, join_segments
+from coflow.dask._spool import decode_flows
+from coflow.dask._values import ShuffleRun
+
+# Frees the flows of a worker that has crashed.
+_RETENTION_SECONDS = 24 * 3600
+
+
+@dataclasses.dataclass
+class _Bucket:
+    read_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
+    spec: Spec | None = None
+    """The coflow, from its opening until it has been read."""
+    send_error: Exception | None = None
+    contents: tuple[list[tuple[bytes, Segment]], bytes] | None = None
+    """The result of `decode_flows`, while `unread_outputs` is not empty."""
+    unread_outputs: set[int] = dataclasses.field(default_factory=set)
+
+
+def _cancel_coflow(spec: Spec) -> None:
+    with contextlib.suppress(CoflowError):  # A daemon that restarted has forgotten the coflow.
+        get_coflow_client().cancel(spec)
+
+
+def _discard_coflow(spec: Spec) -> None:
+    _cancel_coflow(spec)
+    get_coflow_client().release_lazily(spec)
+
+
+class Inbox:
+    """Thread-safe. Every method can block."""
+
+    def __init__(self, run: ShuffleRun) -> None:
+        self._run = run
+        self._buckets: defaultdict[int, _Bucket] = defaultdict(_Bucket)
+        self._lock = threading.Lock()
+        self._is_closed = False
+
+    def open_coflows(self, buckets: list[int], flow_count: int) -> list[Spec]:
+        """A coflow that is opened earlier has an earlier deadline, so the ports serve it first."""
+        client = get_coflow_client()
+        client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
+        specs = []
+        with self._lock:
+            if self._is_closed:
+                raise DataLossError(f"shuffle {self._run.plan.barrier_key} has ended")
+            for bucket in buckets:
+                state = self._buckets[bucket]
+                if state.spec is not None:
+                    _discard_coflow(state.spec)
+                state.send_error = None
+                state.spec = client.create_spec(
+                    secrets.randbits(48),
+                    range(flow_count),
+                    retention=_RETENTION_SECONDS,
+                    recomputable=True,
+                    **vars(self._run.plan.options),
+                )
+                client.open(state.spec, range(flow_count))
+                specs.append(state.spec)
+        return specs
+
+    def fail_coflow(self, bucket: int, spec: Spec, send_error: Exception) -> None:
+        """Ends the wait for a coflow that one of its senders cannot complete."""
+        with self._lock:
+            if self._buckets[bucket].spec != spec:
+                return
+            self._buckets[bucket].send_error = send_error
+        _cancel_coflow(spec)
+
+    def read_output(
+        self, output_index: int, flow_count: int, start_transfer: Callable[[int], None]
+    ) -> DataFrame:
+        """Calls `start_transfer` with the bucket if it has no coflow, as after a failed read."""
+        bucket = self._run.get_bucket(output_index)
+        outputs = self._run.list_outputs(bucket)
+        with self._lock:
+            state = self._buckets[bucket]
+        with state.read_lock:
+            if state.contents is None:
+                try:
+                    if state.spec is None:
+                        start_transfer(bucket)
+                    state.contents = decode_flows(self._read_flows(state, flow_count))
+                finally:
+                    with self._lock:
+                        spec, state.spec = state.spec, None
+                    if spec is not None:
+                        _discard_coflow(spec)
+                state.unread_outputs = set(outputs)
+            segments, default_template = state.contents
+            state.unread_outputs.discard(output_index)
+            if not state.unread_outputs:
+                state.contents = None
+        return join_segments(segments, output_index - outputs.start, default_template)
+
+    def close(self) -> None:
+        """Frees the coflows, which ends any wait in `read_output`."""
+        with self._lock:
+            self._is_closed = True
+            specs = [state.spec for state in self._buckets.values() if state.spec is not None]
+        for spec in specs:
+            _discard_coflow(spec)
+
+    def _read_flows(self, state: _Bucket, flow_count: int) -> list[memoryview]:
+        client, spec = get_coflow_client(), state.spec
+        assert spec is not None
+        result = client.read(spec, range(flow_count))
+        if len(result.flows) == flow_count:
+            return list(result.flows.values())
+        options, reason = self._run.plan.options, client.get_status(spec).miss_reason
+        if reason == MissReason.DEADLINE and not options.finish_late:
+            raise MissedError(f"the shuffle missed its timeout of {options.timeout} s")
+        raise state.send_error or DataLossError(
+            f"coflow {spec.id} lacks the flows {result.missing_flows}; its miss reason is {reason}"
+        )
