@@ -326,10 +326,12 @@ def test_shuffle_resumes_after_every_daemon_is_killed(
 
 def create_wide_frame():
     """Its 48 MB need several seconds on links of SLOW_LINK_MBPS."""
-    random = numpy.random.default_rng(1)
-    frame = create_frame()[["key", "row", "value"]]
-    frame["text"] = [random.bytes(1200).hex() for _ in range(ROW_COUNT)]
-    return dask.dataframe.from_pandas(frame, npartitions=INPUT_COUNT)
+
+    def add_text(partition):
+        texts = [numpy.random.default_rng(row).bytes(1200).hex() for row in partition.row]
+        return partition.assign(text=pandas.Series(texts, partition.index, "string"))
+
+    return create_dask_frame()[["key", "row", "value"]].map_partitions(add_text)
 
 
 @pytest.mark.parametrize("link_mbps", [SLOW_LINK_MBPS])
@@ -368,7 +370,7 @@ def test_flows_that_a_receiver_lost_are_sent_again(dask_client, cluster, sum_met
     expected = compute_partitions(create_dask_frame().shuffle("key", shuffle_method="p2p"))
     dask_client.register_plugin(PauseAfterBarrier())
     shuffled = dask_client.persist(create_dask_frame().shuffle("key", shuffle_method="coflow"))
-    wait_until(lambda: sum_metric("coflows_completed") == INPUT_COUNT)
+    wait_until(lambda: sum_metric("coflows_completed") == len(WORKER_HOSTS))
     assert sum_metric("stored_bytes") > 0
     for host_id in range(HOST_COUNT):
         cluster.kill_host(host_id)

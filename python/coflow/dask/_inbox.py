@@ -15,6 +15,9 @@ from coflow.dask._values import ShuffleRun
 
 # Frees the flows of a worker that has crashed.
 _RETENTION_SECONDS = 24 * 3600
+# A worker's deadlines are spread over this last fraction of the timeout. With equal timeouts, all
+# buckets of the worker that opened its coflows first would precede the first of any other.
+_DEADLINE_SPREAD = 0.02
 
 
 @dataclasses.dataclass
@@ -48,14 +51,14 @@ class Inbox:
         self._is_closed = False
 
     def open_coflows(self, buckets: list[int], flow_count: int) -> list[Spec]:
-        """A coflow that is opened earlier has an earlier deadline, so the ports serve it first."""
-        client = get_coflow_client()
+        """The ports serve `buckets` in this order, interleaved with those of other workers."""
+        client, options = get_coflow_client(), self._run.plan.options
         client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
         specs = []
         with self._lock:
             if self._is_closed:
                 raise DataLossError(f"shuffle {self._run.plan.barrier_key} has ended")
-            for bucket in buckets:
+            for rank, bucket in enumerate(buckets):
                 state = self._buckets[bucket]
                 if state.spec is not None:
                     _discard_coflow(state.spec)
@@ -65,7 +68,9 @@ class Inbox:
                     range(flow_count),
                     retention=_RETENTION_SECONDS,
                     recomputable=True,
-                    **vars(self._run.plan.options),
+                    timeout=options.timeout * (1 - _DEADLINE_SPREAD * (1 - rank / len(buckets))),
+                    weight=options.weight,
+                    finish_late=options.finish_late,
                 )
                 client.open(state.spec, range(flow_count))
                 specs.append(state.spec)
