@@ -58,7 +58,7 @@ test-dask: build-tests $(DASK_PYTHON)
 
 build-dask/bin/python:
 	micromamba create -y -q -p $(CURDIR)/build-dask -c conda-forge python=3.11 dask-core=2026.8 \
-	  distributed=2026.8 pandas pyarrow pytest dask-geopandas
+	  distributed=2026.8 pandas pyarrow pytest dask-geopandas pyproj
 
 # clang-tidy needs the compilation database and the generated protobuf headers.
 lint: build-tests

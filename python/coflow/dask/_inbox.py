@@ -46,7 +46,9 @@ class Inbox:
 
     def __init__(self, run: ShuffleRun) -> None:
         self._run = run
+        # In the order of their transfers.
         self._buckets: defaultdict[int, _Bucket] = defaultdict(_Bucket)
+        self._deferred_outputs: set[int] = set()
         self._lock = threading.Lock()
         self._is_closed = False
 
@@ -83,6 +85,18 @@ class Inbox:
                 return
             self._buckets[bucket].send_error = send_error
         _cancel_coflow(spec)
+
+    def defer_output(self, output_index: int, thread_count: int) -> bool:
+        """Returns True, once for an output, if `thread_count` unread buckets arrive before its own."""
+        with self._lock:
+            pending = [bucket for bucket, state in self._buckets.items() if state.spec is not None]
+            if (
+                self._run.get_bucket(output_index) not in pending[thread_count:]
+                or output_index in self._deferred_outputs
+            ):
+                return False
+            self._deferred_outputs.add(output_index)
+            return True
 
     def read_output(
         self, output_index: int, flow_count: int, start_transfer: Callable[[int], None]

@@ -113,6 +113,9 @@ def receive_partition(routing: Routing, output_index: int) -> DataFrame:
     local_run = _get_run_table().find_run(run.plan)
     if local_run is None or local_run.run != run:
         raise Reschedule
+    # When many tasks become ready at once, a worker starts any one, before it considers priorities.
+    if local_run.inbox.defer_output(output_index, worker.state.nthreads):
+        raise Reschedule
 
     def start_transfer(bucket: int) -> None:
         local_run.wait_for_coroutine(start_transfers(local_run, routing, [bucket], {}))
