@@ -90,7 +90,7 @@ The [documentation](../README.md#documentation) describes the current product.
 - [The queue of a Python service, and other faults of the bindings](binding-queues.md)
 - [Metadata and shard ids](request-metadata.md)
 - [Stopping without a failed query](graceful-stop.md)
-- [A Dask shuffle over stored coflows](dask-shuffle.md)
+- [A Dask shuffle over coflows](dask-shuffle.md)
 - [The start of a `coflow` command](cli-start.md)
 - [Monitoring and explanations](monitoring.md)
 - [How `coflow doctor` probes peers](doctor-probes.md)

@@ -178,6 +178,13 @@ def print_phases(task_records: list[dict]) -> None:
         print(f"  {name[:16]} {start - origin:.1f}-{stop - origin:.1f} s, sum {duration:.1f} s")
 
 
+def select_method(method: str) -> contextlib.AbstractContextManager[object]:
+    name, _, timeout = method.partition(":")
+    if name != coflow.dask.METHOD_NAME:
+        return dask.config.set({"dataframe.shuffle.method": name})
+    return coflow.dask.configure_shuffles(**({"timeout": float(timeout)} if timeout else {}))
+
+
 def count_stored_partitions(client: distributed.Client) -> int:
     return sum(client.run(lambda dask_worker: len(dask_worker.data)).values())
 
@@ -192,7 +199,7 @@ def time_query(
     with (
         run_gathers(testbed),
         distributed.get_task_stream() if prints_phases else contextlib.nullcontext() as stream,
-        dask.config.set({"dataframe.shuffle.method": method}),
+        select_method(method),
     ):
         start_time, start_cpu_seconds = time.monotonic(), get_busy_cpu_seconds()
         futures = distributed.futures_of(client.persist(query()))
@@ -215,7 +222,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("build_directory", type=pathlib.Path)
     parser.add_argument("--query", choices=["group-by", "merge", "sort"], default="group-by")
     parser.add_argument("--phases", action="store_true", help="print when each kind of task ran")
-    parser.add_argument("--methods", nargs="+", default=["p2p", coflow.dask.METHOD_NAME])
+    parser.add_argument(
+        "--methods",
+        nargs="+",
+        default=["p2p", "coflow"],
+        help="p2p, coflow, or coflow:SECONDS to set the shuffle's timeout",
+    )
     parser.add_argument("--partitions", type=int, default=100)
     parser.add_argument("--partition-bytes", type=int, default=100_000_000)
     parser.add_argument("--hosts", type=int, default=8)

@@ -15,9 +15,10 @@ from coflow.dask._values import ShuffleRun
 
 # Frees the flows of a worker that has crashed.
 _RETENTION_SECONDS = 24 * 3600
-# A worker's deadlines are spread over this last fraction of the timeout. With equal timeouts, all
-# buckets of the worker that opened its coflows first would precede the first of any other.
-_DEADLINE_SPREAD = 0.02
+# A worker's deadlines are spread over the end of the timeout. With equal timeouts, all buckets of
+# the worker that opened its coflows first would precede the first of any other.
+_DEADLINE_SPREAD_FRACTION = 1 / 8
+_MAX_DEADLINE_SPREAD_SECONDS = 8
 
 
 @dataclasses.dataclass
@@ -56,6 +57,7 @@ class Inbox:
         """The ports serve `buckets` in this order, interleaved with those of other workers."""
         client, options = get_coflow_client(), self._run.plan.options
         client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
+        spread = min(options.timeout * _DEADLINE_SPREAD_FRACTION, _MAX_DEADLINE_SPREAD_SECONDS)
         specs = []
         with self._lock:
             if self._is_closed:
@@ -70,7 +72,7 @@ class Inbox:
                     range(flow_count),
                     retention=_RETENTION_SECONDS,
                     recomputable=True,
-                    timeout=options.timeout * (1 - _DEADLINE_SPREAD * (1 - rank / len(buckets))),
+                    timeout=options.timeout - spread * (1 - rank / len(buckets)),
                     weight=options.weight,
                     finish_late=options.finish_late,
                 )
