@@ -7,6 +7,7 @@ again, so the rows of two runs are never combined.
 
 import dataclasses
 import logging
+import operator
 import secrets
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -21,7 +22,7 @@ DISCARD_OPERATION = "coflow-discard-run"
 _BARRIER_PREFIX = "coflow-barrier-"
 # The number of tasks from a barrier to the merge of its output with another shuffle's.
 _MAX_MERGE_DISTANCE = 4
-# The values of a task's restrictions that Dask does not relax or widen.
+# The attributes by which Dask would also run a task on other workers than its assigned one.
 _NO_RESTRICTIONS = {
     "worker_restrictions": None,
     "host_restrictions": None,
@@ -36,7 +37,7 @@ def get_barrier_key(token: str) -> str:
 
 
 def _find_sibling_barriers(barrier: Any) -> Iterator[str]:
-    """Yields the keys of the other shuffles whose outputs a task combines with those of `barrier`."""
+    """Yields the keys of the shuffles whose outputs a task combines with those of `barrier`."""
     task = barrier
     for _ in range(_MAX_MERGE_DISTANCE):
         if not task.dependents:
@@ -92,7 +93,7 @@ class Coordinator(SchedulerPlugin):
     def route_run(
         self, run: ShuffleRun, senders: tuple[str, ...], bucket_sizes: list[int]
     ) -> tuple[Routing, list[int]] | None:
-        """Returns the routing and the order in which to send the buckets, or None if `run` ended."""
+        """Returns the routing and the order of the transfers, or None if `run` has ended."""
         state = self._find_state(run)
         if state is None:
             return None
@@ -104,7 +105,7 @@ class Coordinator(SchedulerPlugin):
         receivers = state.routing.receivers
         # A worker runs its receive tasks by priority, so its buckets should arrive in that order.
         buckets = []
-        for task in sorted(barrier.dependents, key=lambda task: task.priority):
+        for task in sorted(barrier.dependents, key=operator.attrgetter("priority")):
             # The arguments of a task that Dask has fused with others are not accessible.
             if getattr(getattr(task.run_spec, "func", None), "__name__", "") == "receive_partition":
                 _, output_index = task.run_spec.args

@@ -124,6 +124,12 @@ def _build_index(empty_index: Any, levels: list[Array]) -> Any:
     return indexes[0]
 
 
+def _get_block_key(column: tuple[Any, list[Array]]) -> object:
+    """Equal only for columns of the same NumPy dtype."""
+    dtype, _ = column
+    return str(dtype) if isinstance(dtype, numpy.dtype) else object()
+
+
 def _build_frame(template: _Template, array_lists: list[list[Array]]) -> DataFrame:
     empty_frame = template.empty_frame
     level_count = empty_frame.index.nlevels
@@ -132,10 +138,7 @@ def _build_frame(template: _Template, array_lists: list[list[Array]]) -> DataFra
     row_count = len(levels[0])
     blocks = []
     # Adjacent columns of one NumPy dtype form one block, which pandas processes in one pass.
-    for _, group in itertools.groupby(
-        columns[level_count:],
-        key=lambda column: column[0].str if isinstance(column[0], numpy.dtype) else object(),
-    ):
+    for _, group in itertools.groupby(columns[level_count:], key=_get_block_key):
         block_columns = list(group)
         dtype = block_columns[0][0]
         if isinstance(dtype, numpy.dtype):

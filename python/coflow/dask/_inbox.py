@@ -89,7 +89,7 @@ class Inbox:
         _cancel_coflow(spec)
 
     def defer_output(self, output_index: int, thread_count: int) -> bool:
-        """Returns True, once for an output, if `thread_count` unread buckets arrive before its own."""
+        """Returns True, once for an output, if `thread_count` unread buckets precede its own."""
         with self._lock:
             pending = [bucket for bucket, state in self._buckets.items() if state.spec is not None]
             if (

@@ -44,7 +44,7 @@ def _call_coordinator(method: Callable[..., Any], *arguments: Any) -> Any:
     return _wait_for_coroutine(_get_run_table().call_coordinator(method, *arguments))
 
 
-def _retry_transfer(local_run: LocalRun, operation: Callable[[], Result]) -> Result:
+def _retry_transfer(local_run: LocalRun, operation: Callable[[], Any]) -> Any:
     """Repeats `operation` after a daemon or a connection between workers has failed."""
     delays = iter(_RETRY_DELAYS_SECONDS)
     while not local_run.ended.done():
@@ -110,9 +110,7 @@ def receive_partition(routing: Routing, output_index: int) -> DataFrame:
     if receiver != worker.address:  # Dask fused this task, so `route_run` did not find its key.
         _call_coordinator(Coordinator.restrict_task, run, worker.get_current_task(), receiver)
         raise Reschedule
-    local_run = _get_run_table().find_run(run.plan)
-    if local_run is None or local_run.run != run:
-        raise Reschedule
+    local_run = _wait_for_coroutine(_get_run_table().get_run(run))
     # When many tasks become ready at once, a worker starts any one, before it considers priorities.
     if local_run.inbox.defer_output(output_index, worker.state.nthreads):
         raise Reschedule

@@ -1,4 +1,4 @@
-"""Refuses, on import, a version of Dask whose private interfaces this package was not tested with."""
+"""Refuses, on import, a version of Dask whose private interfaces have not been tested."""
 
 import re
 

@@ -48,7 +48,7 @@ class LocalRun:
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     def wait_for_coroutine(self, coroutine: Coroutine[Any, Any, Any]) -> Any:
-        """Runs `coroutine` on the worker's event loop. Raises RunEndedError if the run ends first."""
+        """Runs `coroutine` on the event loop. Raises RunEndedError if the run ends first."""
         future = asyncio.run_coroutine_threadsafe(coroutine, self.worker.loop.asyncio_loop)
         concurrent.futures.wait([future, self.ended], return_when="FIRST_COMPLETED")
         if future.cancel():
