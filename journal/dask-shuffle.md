@@ -7,7 +7,7 @@ results equal to Dask's own, also across a daemon restart, and a 10 GB group-by 
 fast as with Dask's P2P shuffle. **The speed target is missed**; the last section says by how much and why.
 
 All figures are from processes on one machine, with Dask 2026.8 and
-`lab/benchmarks/interfaces/dask_group_by.py`.
+`lab/benchmarks/interfaces/dask_queries.py`.
 
 ## Fitting into Dask
 
