@@ -22,6 +22,24 @@ An event loop is one worker, which a task holds until its first suspension. A co
 `await` is thereby planned correctly, and one that waits for I/O is as unlimited as before. The library cannot see
 what a suspended task waits for, so a job whose tasks queue for an executor states its `concurrency`.
 
+## The cost of a burst
+
+In one round of `lab/benchmarks/interfaces/gathers.py`, every interface was within 14% of 0.4.0 or faster, except for
+coroutine handlers with 32 trivial calls on each host: 4.0 ms against 2.2. The loop took up to 32 requests before it
+ran their tasks, so each call's handler time included the others'. That misleads the node's plan, and the node delivers
+fewer calls ahead to a worker that seems slow. Medians of nine alternating rounds, on a busy machine:
+
+| Handlers | ms (range) |
+|---|---|
+| Threads | 2.9 (2.2 to 5.1) |
+| Coroutines, 32 taken at once | 6.5 (4.5 to 8.6) |
+| Coroutines, 4 at once | 5.2 (4.2 to 8.4) |
+| **Coroutines, one at a time** | 4.7 (3.4 to 7.1) |
+
+The ranges overlap, and an earlier run of three rounds had the last row slowest. One at a time was chosen because its
+handler times are right. Running a coroutine's first step without a task would save the loop's iteration, but then
+`asyncio.timeout` fails in Python 3.11.
+
 ## One definition for two clients
 
 The blocking and the asyncio client repeated 13 methods. Returning either a value or a coroutine from one method

@@ -44,9 +44,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - A notice is late if the I/O thread loses its CPU inside one of the job's callbacks for longer than the guard: about
   1 in 1,000 gathers that need one, with 4 busy threads for each CPU. A thread-safe notice callback that may overlap
   the others would solve it; see [late-notices.md](late-notices.md#gathers-of-embedded-nodes).
-- An asyncio service with coroutine handlers takes 1.8 times as long as in 0.4.0 for a burst of 32 trivial calls on each
-  host (4.0 against 2.2 ms, one round). The probable cause is that the node delivers few calls ahead to its one worker.
-  A stated `concurrency` should avoid that; neither was measured.
+- For a burst of 32 trivial calls on each host, coroutine handlers take about 1.6 times as long as thread handlers. In
+  0.4.0 they were equal; see [binding-queues.md](binding-queues.md#the-cost-of-a-burst).
 - The two-tier search was compared with 0.4.0 only on 8 CPUs of a busy machine, and with a build without link-time
   optimization against a release build. CPU per flow was 4% higher through `coflowd` and 6% embedded, and p50 1% and 3%
   (medians of three alternating runs; the worst pair had 23% more CPU and 20% more p50, embedded).

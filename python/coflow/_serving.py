@@ -198,7 +198,9 @@ class LoopService(Service):
 
     def _start_handlers(self) -> None:
         for _ in range(self._BATCH_SIZE):
-            if not self._handle_next_request():
+            # A task's first step runs before the next request is taken, so that one request's
+            # handler time does not include another's.
+            if not self._handle_next_request() or self._new_requests:
                 break
         if self._new_requests:
             self._loop.call_soon(self._watch_suspended_tasks, self._new_requests)
