@@ -56,6 +56,7 @@ The [documentation](../README.md#documentation) describes the current product.
 
 - [Manifests, statuses and releases at witnesses](witnessed-manifests.md)
 - [Changing the witnesses of an absent owner](witness-changes.md)
+- [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)
 - [Who decides, and what a restart may say](lead-and-durability.md)
 - [Rival attempts of one flow](rival-attempts.md)

@@ -1,0 +1,88 @@
+# Two synced copies
+
+## Problem
+
+In 0.4.0 the second copy was whatever the sender had been given: the job's memory for 10 s, or a descriptor of the job's file
+for good. So acknowledged data was lost after a restart of all hosts and the loss of one disk, or when the job reused its file.
+100 jobs that exited with 100 unreleased file flows each also used up the daemon's descriptors. The checker hid all of that,
+because it let any crash of the holder excuse a failed read.
+
+## Options
+
+The first step was to make the receiver require a confirmed holder for every flow before it seals its manifest. It already did
+that for a flow within one host. The options then differ only in who writes the copy, and how it is confirmed.
+`lab/experiments/second-copy-options.patch` selects them with an environment variable.
+
+| Option | Sync | Confirmation |
+|---|---|---|
+| Witness | The receiver sends each flow on to its first witness, which syncs once for many flows | Its CopyResult |
+| Overlap | The sender, while it sends | In the Offer if the sync is over by then, else a CopyResult |
+| Overlap, batched | The same, but while syncs queue at the device, each waits for others | The same |
+| Overlap, late | The same, but each sync waits for an eighth of the timeout | The same |
+| **Wait** | The sender, before the Offer of a flow of up to 1 MiB | In the Offer. After a quarter of the timeout or 40 ms, as with overlap |
+
+Percent on time with `--api stored`, for seeds 21, 22 and 23. Simulator: the built-in workloads for 5 s on 16 hosts.
+
+| | fanin | mixed | crossed | Datagrams for each flow, fanin |
+|---|---|---|---|---|
+| 0.4.0 | 95.2, 94.2, 93.0 | 93.6, 93.4, 93.0 | 87.3, 88.3, 87.7 | 37.0 |
+| Witness | 76.1, 72.9, 74.7 | 63.1, 61.3, 64.5 | 64.6, 64.2, 65.6 | 55.9 |
+| Overlap | 94.7, 93.6, 92.9 | 91.5, 92.1, 92.6 | 86.0, 87.4, 86.5 | 39.2 |
+| **Wait** | 95.2, 94.2, 93.2 | 92.2, 92.4, 92.5 | 87.6, 88.6, 87.5 | 36.9 |
+| 0.4.0, syncs of 3 ms | 94.9, 93.0, 92.5 | 92.9, 92.6, 92.6 | 85.8, 87.6, 86.5 | 37.0 |
+| Overlap, 3 ms | 94.4, 93.0, 92.5 | 90.8, 91.6, 91.7 | 85.2, 86.5, 86.2 | 37.9 |
+| Wait, 3 ms | 94.4, 92.6, 91.9 | 90.6, 89.4, 91.5 | 84.6, 87.2, 85.6 | 36.9 |
+
+Processes on one machine: 32 daemons on 8 reserved CPUs and one disk, which other work also used, for 4 s, in turn.
+
+| | fanin | crossed |
+|---|---|---|
+| 0.4.0 | 93.3, 92.8, 91.7 | 90.7, 91.1, 90.0 |
+| Witness | 69.3, 69.6, 69.6 | 51.6, 47.1, 46.7 |
+| Overlap | 87.3, 88.4, 84.4 | 77.3, 81.4, 74.4 |
+| Overlap, in tmpfs | 88.6, 91.7, 88.2 | 84.6, 83.7, 85.9 |
+| Overlap, batched | 89.9, 90.8, 88.4 | 83.6, 86.2, 80.8 |
+| Overlap, late | 91.3, 92.3, 89.9 | 85.3, 85.5, 84.9 |
+| **Wait** | 92.6, 92.6, 91.1 | 88.0, 86.2, 82.9 |
+
+The witness loses because ingress ports are the bottleneck, and it doubles their load. Waiting loses up to 2 points to overlap
+when syncs take 3 ms in the simulator, and wins 4 to 11 on real daemons. The witness remains as the fallback: a sender
+whose disk is full refuses, and another host takes the copy. A node without a data directory cannot `Send`, and a cluster of two
+always has the other host.
+
+A reflink was not tried: the test machines' file systems have none, and the copy must be read once for its checksum anyway.
+
+## Large flows
+
+A copy at the disk's full speed would delay the log's syncs, and be wasted on a coflow that is never granted. So a blob is copied
+at most 2 MiB ahead of its grants, and inherits the ports' schedule. This was not compared with the alternative. A copy that fails its
+checksum is no error: the receiver sends back the bytes that it has verified.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| Overlapping the sync with the transfer must be faster than waiting | It lost even in tmpfs, where a sync is free. The confirmations are the likely cause: they are not paced, and arrive at the busiest port together |
+| A recomputable coflow needs no sync of the log at all | The backlog grew until the next flush, and the port took that for a slow disk: 19% of a simulated fanin were on time. The log now syncs at 256 KiB as before, and nothing waits for it |
+| A restarted receiver asks the manifest's holder, and then anyone | It asked only hosts that it had heard from, and others only while a request was pending. With a dead holder it never found the mirror |
+| A retry callback can notice that its destination is unreachable | Retries do not fire for a silent peer, so a dead host that was chosen as a holder stalled the copy. A timer checks it now |
+| A heartbeat can free any copy whose coflow the receiver does not know | A copy now exists before the `Open`, and an Offer relies on it. Heartbeats omit the coflows that are being sent |
+
+## Moved receivers
+
+A receiver whose flows had been moved took the coflow's success for the acceptance of its own manifest. A flow count of 0 could not
+tell it from a host that never received, and a success relayed by another participant had no count at all. Now every status lists the
+moved receivers, and a host believes the success of a bulk coflow only from its lead. The cost is that a watcher of a bulk coflow
+no longer learns of the success from a receiver while the lead is down.
+
+## Reads
+
+A span of bytes cannot report an I/O error, so a mapped flow can raise `SIGBUS`. Locking the mapping does not survive a truncation and
+needs a privilege, and a library must not install a signal handler. So `Read` copies everything, fails if that does not fit in memory,
+and maps only on request.
+
+## Small disks
+
+A log could block for good on a disk with room for only one or two segments ([full-disk.md](full-disk.md)). Segments are now at most
+1/32 of the file system. The failure did not recur, but neither did it with 0.4.0: five daemons on a shared tmpfs of 30 or 60 MB
+had no unfinished request in six runs of each version. Fewer coflows fit now, because each flow is stored twice.
