@@ -117,7 +117,12 @@ MUTANTS = [
                 "core/retention/copy_writer.cc",
                 "return AppendCopy(id, job, std::move(chunk));",
                 "return AppendCopy(id, job, job.source);",
-            )
+            ),
+            (
+                "core/retention/copy_store.cc",
+                "payload = log_.AppendRecord(group, record, std::move(payload));",
+                "log_.AppendRecord(group, record, payload);",
+            ),
         ],
     ),
     Mutant(

@@ -36,9 +36,8 @@ class SecondCopyTest : public ScenarioTest, public testing::WithParamInterface<u
     for (const FileInfo& file : files) {
       std::vector<std::byte> bytes(file.size);
       ASSERT_TRUE(disk.Open(file.name, OpenMode::kRead).value()->Read(0, bytes));
-      const auto found = std::ranges::search(bytes, prefix);
-      if (!found.empty())
-        damaged_count += disk.CorruptByte(file.name, found.begin() - bytes.begin());
+      const auto found = std::search(bytes.begin(), bytes.end(), prefix.begin(), prefix.end());
+      if (found != bytes.end()) damaged_count += disk.CorruptByte(file.name, found - bytes.begin());
     }
     ASSERT_GT(damaged_count, 0);
   }

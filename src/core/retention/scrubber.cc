@@ -222,7 +222,7 @@ std::optional<CopyId> Scrubber::TakeNextId(size_t& budget) {
   const std::optional<CopyId> id = copies_.FindNextCopy(last_copy_);
   last_copy_ = id.value_or(CopyId());
   if (!id) {
-    flow_cursor_.emplace();
+    flow_cursor_ = FlowCursor();
     pass_start_time_ = services_.now + kScrubPassInterval;
   }
   return id;
