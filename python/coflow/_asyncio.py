@@ -25,8 +25,9 @@ Parameters = ParamSpec("Parameters")
 def _make_coroutine(
     start: Callable[Parameters, PendingResult[ResultType]]
 ) -> Callable[Parameters, Coroutine[Any, Any, ResultType]]:
-    async def await_result(client: "AsyncClient", *arguments: Any, **options: Any) -> ResultType:
-        operation, decode = start(client, *arguments, **options)
+    async def await_result(*arguments: Any, **options: Any) -> ResultType:
+        client: AsyncClient = arguments[0]
+        operation, decode = start(*arguments, **options)
         return decode(await client._wait_for_reply(operation))
 
     return describe_method(await_result, start)
@@ -108,8 +109,8 @@ class AsyncClient(
         """See `Client.serve`. `handler` runs in the event loop, so it must not block.
 
         A coroutine function runs as one task for each request, which is cancelled with the request.
-        If the tasks wait for something of limited capacity, such as an executor, state that capacity
-        as `concurrency`. Without it, the number of tasks is not limited.
+        If the tasks wait for something of limited capacity, such as an executor, state that
+        capacity as `concurrency`. Without it, the number of tasks is not limited.
         """
         queue, registered = self._start_serve(
             service, allowed_uids, allow_all_users, 1, concurrency

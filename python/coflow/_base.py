@@ -5,6 +5,7 @@ A request that has one result is defined here once, as a method that starts it a
 docstring.
 """
 
+import abc
 import contextlib
 import functools
 import os
@@ -41,6 +42,7 @@ GatherType = TypeVar("GatherType")
 SendHandleType = TypeVar("SendHandleType")
 UpdateIteratorType = TypeVar("UpdateIteratorType")
 ServiceType = TypeVar("ServiceType", bound=Service)
+MethodType = TypeVar("MethodType", bound=Callable[..., Any])
 ResultType = TypeVar("ResultType")
 
 
@@ -51,7 +53,7 @@ class PendingResult(NamedTuple, Generic[ResultType]):
     decode: Callable[[Any], ResultType]
 
 
-def describe_method(method: Any, start: Callable[..., Any]) -> Any:
+def describe_method(method: MethodType, start: Callable[..., Any]) -> MethodType:
     """Gives `method` the parameters and docstring of `start`, and its name without the prefix."""
     functools.update_wrapper(method, start, assigned=("__doc__",))
     method.__name__ = method.__qualname__ = start.__name__.removeprefix("_start_")
@@ -99,10 +101,9 @@ def start_embedded_node(
     )
 
 
-class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, ServiceType]):
+class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType, ServiceType]):
     _gather_class: Callable[[StartedGather, Any], GatherType]
     _send_handle_class: Callable[[Operation, Any], SendHandleType]
-    _iterate_updates: Callable[[Any, Operation], UpdateIteratorType]
 
     def __init__(self, connection: _native.Connection) -> None:
         self._connection = connection
@@ -142,8 +143,8 @@ class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, Service
         of the time that the parent has left, and is cancelled with it. A nonzero `min_reply_count`
         stops the gather after that many replies.
 
-        `expected_handler_time`, in seconds, helps overloaded shards to choose what to demote. With a
-        `required_reply_count`, the gather is worth running while that many shards can answer.
+        `expected_handler_time`, in seconds, helps overloaded shards to choose what to demote. With
+        a `required_reply_count`, the gather is worth running while that many shards can answer.
         Handlers get `metadata`, and their element of `shard_ids`; a nested gather inherits both.
 
         With `zero_copy`, payloads are read-only memoryviews. Set it for replies of megabytes, whose
@@ -250,6 +251,10 @@ class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, Service
         """`release` without a wait or a forced sync. An error is not reported."""
         self._connection.release(spec, encode_flow_ids(flow_ids), False)
 
+    @abc.abstractmethod
+    def _iterate_updates(self, operation: Operation) -> UpdateIteratorType:
+        """Yields the updates of `operation`, up to the final one."""
+
     def _start_serve(
         self,
         service: str,
@@ -267,7 +272,7 @@ class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, Service
         )
 
     def _start_drain(self, name: str | None, timeout: float) -> list[tuple[ServiceType, Operation]]:
-        """Retires the services called `name`, or all. Returns those for which the caller can wait."""
+        """Retires the services called `name`, or all. Returns those that can be awaited."""
         if self._process_id != os.getpid():  # They belong to the parent.
             return []
         services = [service for service in self._services if name in (None, service.name)]
@@ -298,8 +303,8 @@ class BaseClient(Generic[GatherType, SendHandleType, UpdateIteratorType, Service
 
         If the status cannot be established, it raises OutcomeUnknownError, or with
         `allow_unknown_status` returns what this host has verified, which may be only a part.
-        `map_files` maps flows above 1 MiB instead of copying them, so that they can exceed the job's
-        memory; a later failure of the node's disk then raises SIGBUS.
+        `map_files` maps flows above 1 MiB instead of copying them, so that they can exceed the
+        job's memory; a later failure of the node's disk then raises SIGBUS.
         """
         operation = self._connection.read(
             spec, encode_flow_ids(flow_ids), allow_unknown_status, map_files

@@ -1,5 +1,6 @@
 """The shard's side of a gather: requests, and the threads or tasks that run a service's handler."""
 
+import abc
 import asyncio
 import itertools
 import logging
@@ -92,7 +93,7 @@ class Request:
 Handler = Callable[[Request], Buffer | None]
 
 
-class Service:
+class Service(abc.ABC):
     """One registration of a handler. It takes a request only when it can start the handler."""
 
     def __init__(
@@ -102,6 +103,10 @@ class Service:
         self._queue = queue
         self._handler = handler
         self._client = client  # Prevents its garbage collection, which would close it.
+
+    @abc.abstractmethod
+    def is_in_handler(self) -> bool:
+        """Returns True if the caller is one of this service's handlers."""
 
     def start_drain(self, timeout: float) -> _native.Operation:
         """Retires the service. The operation ends once its requests are answered or cancelled."""
@@ -169,7 +174,7 @@ class ThreadService(Service):
 class LoopService(Service):
     """Runs a handler in the running event loop, until its queue is closed.
 
-    Without a stated concurrency the loop is the only worker, and a task holds it for its first step.
+    Without a stated concurrency the loop is the only worker, which a task holds for one step.
     """
 
     # The requests that are started before the loop's other callbacks get a turn.
