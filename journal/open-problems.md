@@ -4,6 +4,18 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Copies and reads
 
+- Two synced copies cost 8 to 9 points on `mixed` and 2 to 6 on `crossed` when 32 daemons share one disk. The cause is not
+  separated; the shuffle's bytes are written twice to that disk. One large flow and separate machines were not measured again.
+- With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
+- On a machine that is short of CPU, a repair of 35 MB took 5 to 8 s, which exceeds the repair time. A host with an empty disk
+  spent up to 2.5 s of that catching up.
+- `unrepaired_flows` reads 0 for the 3 to 10 s in which a lost host's heartbeat is not yet overdue.
+- The checksum pass reads through the caches, so it finds damage on the device only after they have evicted the flow.
+- A blob that is deleted after its receiver has reported, while other receivers are still running, is rebuilt within seconds,
+  but the coflow can complete meanwhile. A `Read` waits for the rebuild.
+- A `Read` with `map_files` can raise `SIGBUS`.
+- A sender logs one record for each flow. A million small flows are not batched as they are at the receiver.
+
 ## Witnesses and the checker
 
 - A host without facts monitors nobody. If it restarts after two of its witnesses, or four of its seven voters, have died

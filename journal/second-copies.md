@@ -68,6 +68,22 @@ checksum is no error: the receiver sends back the bytes that it has verified.
 | A retry callback can notice that its destination is unreachable | Retries do not fire for a silent peer, so a dead host that was chosen as a holder stalled the copy. A timer checks it now |
 | A heartbeat can free any copy whose coflow the receiver does not know | A copy now exists before the `Open`, and an Offer relies on it. Heartbeats omit the coflows that are being sent |
 
+## The slow repair
+
+The independent check's seed 7 had lost flows because a repair of 34 MB ran at 60 of 200 Mbps. Polling the gauges during that
+workload (four daemons on one machine) showed two phases. The small flows return within a second. The few large ones are bulk, which
+yields to queries: first by a delay target of 1 ms, and now by the bulk throttle, whose floor counted only deadlines. A repair now
+raises that floor to the whole link, so only strict priority separates it from the queries.
+
+| Four daemons, 8 reserved CPUs | Receive rate during the repair, load included | Time for 28 to 36 MB of own flows, and the host's copies |
+|---|---|---|
+| Throttled | About 80 Mbps | Over 4.5 s, twice |
+| Not throttled | 170 and 110 Mbps | 2.3 s; 3.7 s but for two flows |
+
+With 70 runnable threads on 24 CPUs the rate stayed near 80 Mbps, and the catch-up alone took up to 2.5 s. Seed 7 passed there with its
+data in tmpfs. An earlier run on the shared disk lost one flow: the script's own `sync` delayed a host's return with an old disk
+by 3 s, so that the next disk was wiped 1.2 s after it.
+
 ## Moved receivers
 
 A receiver whose flows had been moved took the coflow's success for the acceptance of its own manifest. A flow count of 0 could not
