@@ -70,11 +70,12 @@ enum class PortSide : uint8_t { kEgress, kIngress };
 
 // The resource that limits a port.
 enum class Bottleneck : uint8_t {
-  kLink,     // The configured rate, link_mbps.
-  kPath,     // The network, which delivers less than that.
-  kDisk,     // The disk that stores the received flows.
-  kCpu,      // The node's event loop.
-  kHandler,  // The handler of a service, for which requests are queued.
+  kLink,       // The configured rate, link_mbps.
+  kPath,       // The network, which delivers less than that.
+  kDisk,       // The disk that stores the received flows.
+  kCpu,        // The node's event loop.
+  kHandler,    // The handler of a service, for which requests are queued.
+  kUnplanned,  // Queries expire in a queue that no plan sees, so their leads shed some.
 };
 
 constexpr bool IsTerminal(Status status) { return status >= Status::kComplete; }

@@ -11,6 +11,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/payload.h"
+#include "base/shedding_rank.h"
 #include "coflow/gather.h"
 
 namespace coflow {
@@ -31,6 +32,10 @@ struct GatherRequest {
   std::vector<PayloadRef> requests;   // One that all shards share, or one for each shard.
   Duration expected_handler_time{};   // 0: unknown.
   uint32_t required_reply_count = 0;  // 0: every shard.
+  // A nested gather has that of its parent. For any other the node computes it.
+  std::optional<SheddingRank> shedding_rank;
+  // For how long results currently wait for the client and its callbacks; see `report_time`.
+  Duration callback_delay{};
 };
 
 // Contributes workers to `service` of the caller's uid; any number of registrations may share a
@@ -86,6 +91,7 @@ struct ShardResult {
 struct GatherProgress {
   std::vector<ShardResult> results;
   std::optional<GatherUpdate> update;
+  std::optional<Time> report_time;  // When the core reported it; only with a final update.
 };
 
 struct ServiceCall {
@@ -98,6 +104,7 @@ struct ServiceCall {
   HostId caller_host = kUnknownHost;
   Time deadline;
   PayloadRef payload;
+  SheddingRank shedding_rank;
 };
 
 // The caller no longer needs the answer to an unanswered call. The core also sends this at the

@@ -55,7 +55,7 @@ std::string_view GetName(MissReason reason) {
 }
 
 std::string_view GetName(Bottleneck bottleneck) {
-  return LookUpName(std::array{"link", "path", "disk", "cpu", "handler"}, bottleneck);
+  return LookUpName(std::array{"link", "path", "disk", "cpu", "handler", "unplanned"}, bottleneck);
 }
 
 std::string_view GetName(ErrorCode code) {

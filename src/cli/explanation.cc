@@ -79,6 +79,12 @@ std::string DescribeTimeline(CoflowJson& coflow) {
 std::string DescribeDemotion(CoflowJson& cause, const std::vector<CoflowJson>& competitors) {
   const std::string bottleneck = cause.value("bottleneck", "link");
   const bool is_of_workers = bottleneck == "handler";
+  if (bottleneck == GetName(Bottleneck::kUnplanned)) {
+    return fmt::format(
+        "\nDemotion\n  It was shed before it started, because earlier queries that involved {} "
+        "expired.\n  Lower the load, or raise the weight.\n",
+        GetText(cause["host"]));
+  }
   std::string text =
       fmt::format("\nDemotion\n  The {} of {} could not fit it before the deadline.\n",
                   is_of_workers ? "service's workers" : GetText(cause["side"]) + " port",

@@ -483,7 +483,23 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
 
 void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
   if (!submissions_.IsEmpty()) AcceptSubmissions();
-  session_.HandleReply(Clock::now(), request_id, std::move(reply));
+  const Time now = Clock::now();
+  if (const auto* progress = std::get_if<GatherProgress>(&reply);
+      progress != nullptr && progress->report_time) {
+    // The first update of a batch has waited for the callbacks of the whole previous batch.
+    const Duration delay = now - *progress->report_time;
+    if (now + delay >= callback_delay_time_.load() + callback_delay_.load()) {
+      callback_delay_ = std::max(delay, Duration::zero());
+      callback_delay_time_ = now;
+    }
+  }
+  session_.HandleReply(now, request_id, std::move(reply));
+}
+
+Duration DaemonConnection::GetCallbackDelay(Time min_time) const {
+  return callback_delay_time_.load(std::memory_order_relaxed) >= min_time
+             ? callback_delay_.load(std::memory_order_relaxed)
+             : Duration::zero();
 }
 
 void DaemonConnection::HandleLocalReplies(std::span<ipc::ReplyMessage> messages) {

@@ -44,6 +44,9 @@ class DaemonConnection final : public EventHandler,
   void Reject(ReplyHandler handler, Error error);
 
   [[nodiscard]] EventDispatcher& GetDispatcher() const { return *dispatcher_; }
+  // How long the last final update of a gather took from the node to this client, or zero if it
+  // arrived before `min_time`.
+  [[nodiscard]] Duration GetCallbackDelay(Time min_time) const;
   [[nodiscard]] HostId GetHostId() const { return host_; }
   [[nodiscard]] const std::filesystem::path& GetSocketPath() const { return socket_path_; }
   // Fails while the daemon is unreachable.
@@ -126,6 +129,8 @@ class DaemonConnection final : public EventHandler,
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;
   std::atomic<Duration> node_clock_offset_{};  // See ipc/time_namespace.h.
+  std::atomic<Duration> callback_delay_{};
+  std::atomic<Time> callback_delay_time_{};
   std::atomic<uint64_t> last_request_id_ = 0;
   std::atomic<uint64_t> request_count_ = 0;
   // The estimated size of the requests that the loop's thread must write. No later one may pass.

@@ -89,6 +89,7 @@ struct Node::Impl {
       while (services.timers.FireNext(services.now)) {
       }
       DeliverLocally();
+      ports.GetShedder().Poll();
       if (stored) stored->PollStorage();
       ports.GetIngress().Poll();
       if (stored) stored->HandleIngressEvents();
@@ -157,7 +158,7 @@ void Node::NoteBusyTime(Duration time) { impl_->ports.NoteBusyTime(time); }
 
 void Node::NoteSocketDelay(Time now, Duration delay) {
   impl_->services.now = now;
-  impl_->ports.NoteSocketDelay(delay);
+  impl_->services.socket_delay = delay;
 }
 
 void Node::SetMembership(Time now, std::shared_ptr<const Membership> membership) {

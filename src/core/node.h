@@ -35,8 +35,7 @@ class Node {
   // Call after each iteration of the event loop, with the time that it took, including any wait for
   // a core. The ports then plan with the rate that the CPU sustains.
   void NoteBusyTime(Duration time);
-  // Call before HandleDatagram, with the time for which the datagram waited in the socket. The node
-  // sheds load while this stays long.
+  // Call before HandleDatagram, with the time for which the datagram waited in the socket.
   void NoteSocketDelay(Time now, Duration delay);
 
   // Takes effect at once; new hosts get a handshake.

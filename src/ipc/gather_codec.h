@@ -69,7 +69,7 @@ template <typename Codec>
 void SerializeBody(Codec& codec, GatherRequest& request) {
   codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
         request.weight, request.min_reply_count, request.required_reply_count,
-        request.expected_handler_time);
+        request.expected_handler_time, request.shedding_rank, request.callback_delay);
   SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
     SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
   });
@@ -111,14 +111,14 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
   codec(has_update);
   if (!has_update) return;
   GatherUpdate& update = progress.update ? *progress.update : progress.update.emplace();
-  codec(update.status, update.miss_reason);
+  codec(update.status, update.miss_reason, progress.report_time);
   codec.Require(update.status <= Status::kMissed);
 }
 
 template <typename Codec>
 void SerializeBody(Codec& codec, ServiceCall& call) {
   codec(Fixed64{call.call_id}, call.coflow_id, call.shard_index, call.caller_uid, call.caller_host,
-        call.deadline);
+        call.deadline, call.shedding_rank);
   codec.SerializePayload(call.payload);
 }
 

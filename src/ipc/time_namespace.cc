@@ -30,6 +30,9 @@ void ShiftTimes(ClientRequest& request, Duration offset) {
 
 void ShiftTimes(NodeReply& reply, Duration offset) {
   if (auto* update = std::get_if<StatusUpdate>(&reply)) ShiftDeadline(*update, offset);
+  if (auto* progress = std::get_if<GatherProgress>(&reply); progress && progress->report_time) {
+    *progress->report_time += offset;
+  }
   if (auto* call = std::get_if<ServiceCall>(&reply)) call->deadline += offset;
   if (auto* list = std::get_if<ReportList>(&reply)) {
     for (CoflowReport& report : list->reports) ShiftDeadline(report.update, offset);

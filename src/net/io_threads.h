@@ -12,7 +12,7 @@ namespace coflow {
 
 // In one iteration of the event loop. Timers, the log and the clients advance once in each, so
 // under overload they must get their turn before more is accepted.
-inline constexpr size_t kMaxReceiveDatagramCount = 512;
+inline constexpr size_t kMaxReceiveDatagramCount = 256;
 
 class SendThread {
  public:

@@ -29,7 +29,8 @@ ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<L
       handler_(handler),
       accept_resume_time_(listener_ ? Time() : kNever) {}
 
-void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind) {
+void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind,
+                               Time slice_end) {
   if (token == kFirstToken) return AcceptConnections();
   Connection* connection = FindConnection(token);
   if (connection == nullptr) return;
@@ -39,14 +40,18 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
   }
   if (epoll_events == EPOLLOUT) return;
   ReadPacer& pacer = connection->read_pacer;
-  if (is_network_behind && pacer.ShouldSkipRead()) return;
-  const auto received = connection->reader.Receive(
-      connection->socket->Get(),
-      scratch_.GetMutableBytes().first(pacer.StartRead(scratch_.GetSize())),
-      [&](ipc::Frame& frame) {
-        pacer.NoteFrame(ipc::kFrameHeaderBytes + frame.body.size());
-        return HandleFrame(*connection, frame);
-      });
+  if (is_network_behind && pacer.ShouldSkipIteration()) return;
+  pacer.StartIteration();
+  Result<> received;
+  do {
+    received = connection->reader.Receive(
+        connection->socket->Get(),
+        scratch_.GetMutableBytes().first(pacer.StartRead(scratch_.GetSize())),
+        [&](ipc::Frame& frame) {
+          pacer.RecordFrame(ipc::kFrameHeaderBytes + frame.body.size());
+          return HandleFrame(*connection, frame);
+        });
+  } while (received && pacer.ShouldReadAgain() && Clock::now() < slice_end);
   if (received) return;
   if (received.error().code == ErrorCode::kInvalidArgument) {
     LogClientWarning(fmt::format("closed a connection of uid {}: {}", connection->uid,
@@ -144,7 +149,13 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   return StartRequest(connection, handle.request_id, kind).map([&](bool is_accepted) {
     if (!is_accepted) return;
     if (!request) return SendReply(handle, std::move(request.error()));
+    // A shed Open is answered only in the next Poll, and the Sends of any other are paced.
+    const auto* open = std::get_if<OpenRequest>(&*request);
+    const bool is_query_open = open != nullptr && !IsBulk(open->spec);
     handler_.HandleRequest(handle, connection.uid, std::move(*request));
+    if (!is_query_open && connection.requests.contains(handle.request_id)) {
+      connection.read_pacer.RecordWork();
+    }
   });
 }
 

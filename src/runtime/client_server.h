@@ -52,8 +52,10 @@ class ClientServer {
 
   // Serves a connected, nonblocking socket.
   void AddConnection(ipc::Descriptor socket);
-  // Does a bounded amount of work. See ReadPacer for `is_network_behind`.
-  void HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind = false);
+  // Does a bounded amount of work, and starts no second read after `slice_end`. See ReadPacer for
+  // `is_network_behind`.
+  void HandleEvent(uint64_t token, uint32_t epoll_events, bool is_network_behind = false,
+                   Time slice_end = {});
   // These two never call the handler, and ignore a client that is gone.
   void SendReply(RequestHandle handle, NodeReply reply);
   void SendAdminReply(RequestHandle handle, Result<std::string> result_json);

@@ -12,8 +12,10 @@ namespace {
 
 enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, kTimerToken };
 
-// Clients yield to the link and the timers after this long.
-constexpr Duration kClientTimeSlice = std::chrono::microseconds(300);
+// Clients yield to the link and the timers after as long as the link has just taken, within these
+// bounds.
+constexpr Duration kMinClientTimeSlice = std::chrono::microseconds(300);
+constexpr Duration kMaxClientTimeSlice = std::chrono::microseconds(600);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr int kShutdownPollMilliseconds = 1000;
 
@@ -165,7 +167,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
     node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},
                           datagram.plaintext);
   });
-  ServeClients(events);
+  ServeClients(events, std::clamp(now_ - start_time, kMinClientTimeSlice, kMaxClientTimeSlice));
   if (HasToken(events, kTaskToken)) {
     executor_->RunCompletions();
     if (store_) store_health_.LogChanges(*store_);
@@ -191,15 +193,16 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.
-void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
+void NodeRuntime::ServeClients(std::span<const epoll_event> events, Duration time_slice) {
   std::optional<Time> slice_end;
   for (size_t index = 0; index < events.size(); ++index) {
     const epoll_event& event = events[(index + wakeup_count_) % events.size()];
     if (event.data.u64 < ClientServer::kFirstToken) continue;
     const Time now = Clock::now();
-    if (!slice_end) slice_end = now + kClientTimeSlice;
+    if (!slice_end) slice_end = now + time_slice;
     if (now > *slice_end) return;
-    clients_->HandleEvent(event.data.u64, event.events, socket_delay_ > ReadPacer::kMaxSocketDelay);
+    clients_->HandleEvent(event.data.u64, event.events, socket_delay_ > ReadPacer::kMaxSocketDelay,
+                          *slice_end);
   }
 }
 

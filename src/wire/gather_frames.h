@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/shedding_rank.h"
 #include "coflow/gather.h"
 #include "wire/transfer_frames.h"
 
@@ -96,6 +97,7 @@ struct RequestBody {
   Duration timeout{};
   uint32_t weight = 1;
   uint32_t shard_count = 1;
+  SheddingRank shedding_rank;
   HandlerCost cost;
   std::optional<PayloadOffer> offer;  // Absent if `payload` is the whole request.
   Bytes payload;
@@ -103,7 +105,7 @@ struct RequestBody {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
-          offer);
+          shedding_rank, offer);
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&

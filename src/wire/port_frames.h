@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "base/queues.h"
+#include "base/shedding_rank.h"
 #include "coflow/types.h"
 
 namespace coflow {
@@ -33,38 +34,44 @@ struct QueueProbeFrame {
   }
 };
 
-// The resources of a host that can have an admission threshold. An odd number is a service's
-// handler.
-inline constexpr uint32_t kCpuResource = 0;
-inline constexpr uint32_t kPathResource = 2;
-inline constexpr uint32_t kIngressResource = 4;  // The port, for the fan-ins that it receives.
-inline constexpr uint32_t kEgressResource = 6;
-inline constexpr uint32_t kDiskResource = 8;
+// The `service` of stored coflows. That of a gather is odd; see HashServiceName.
+inline constexpr uint32_t kStoredService = 0;
 
+enum class HostRole : uint8_t { kLead, kParticipant };
+
+// The queries of one user and one service in which `host` has `role`.
 struct ThresholdScope {
-  HostId host = kUnknownHost;
   uint32_t uid = 0;
-  uint32_t resource = kCpuResource;
+  uint32_t service = kStoredService;
+  HostRole role = HostRole::kLead;
+  HostId host = kUnknownHost;
 
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const ThresholdScope&) const = default;
 };
 
-inline constexpr double kThresholdScale = 64;
+// See core/port/overload_controller.h. A share of 1 is the largest value of its type.
+struct ControllerState {
+  std::optional<int32_t> threshold;  // A rank. Absent while the controller sheds nothing.
+  uint16_t timeout_ms = 0;
+  uint8_t delay = 0;
+  uint16_t baseline = 0;
+  uint8_t expired_share = 0;
+};
 
-// Any host to any host: `scope.host` sheds the queries of a user whose rank exceeds a threshold.
-// See core/port/load_shedder.h. The frame never has a datagram of its own.
+// Any host to any host: the state of the overload controller of `scope`.
 struct ThresholdFrame {
   ThresholdScope scope;
-  Bottleneck bottleneck = Bottleneck::kCpu;
-  int32_t threshold = 0;  // A rank, times kThresholdScale.
-  Time issue_time;        // On the clock of `scope.host`. It only orders the frames of one scope.
-  uint16_t age_ms = 0;
+  HostId author = kUnknownHost;  // The lead that last updated the state, `age_ms` ago.
+  uint32_t age_ms = 0;
+  uint8_t user_share = 0;  // Of `scope.uid` at the frame's sender, or 0; see UserShares.
+  ControllerState state;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(scope.host, scope.uid, scope.resource, bottleneck, threshold, issue_time, age_ms);
-    codec.Require(bottleneck <= Bottleneck::kHandler);
+    codec(scope.uid, scope.service, scope.role, scope.host, author, age_ms, user_share,
+          state.threshold, state.timeout_ms, state.delay, state.baseline, state.expired_share);
+    codec.Require(scope.role <= HostRole::kParticipant);
   }
 };
 

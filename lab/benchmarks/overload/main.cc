@@ -69,7 +69,7 @@ double MeasureCapacity(Testbed& testbed, Duration timeout) {
   constexpr Duration kWarmUpTime = 200ms;
   constexpr Duration kMeasurementTime = 800ms;
   double capacity = 0;
-  for (const size_t caller_count : {2, 4, 10}) {
+  for (const size_t caller_count : {3, 10, 32}) {
     ResultList results;
     const Time start_time = Clock::now() + kWarmUpTime;
     while (Clock::now() < start_time + kMeasurementTime) {

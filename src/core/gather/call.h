@@ -59,6 +59,7 @@ struct Call {
   Duration timeout{};
   HandlerCost cost;
   Time arrival_time;
+  SheddingRank shedding_rank;
   uint32_t queue_time_us = 0;  // See ReplyFrame.
   uint32_t handler_time_us = 0;
   ErrorCode error_code = ErrorCode::kInternal;

@@ -175,9 +175,11 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.status = sender_.MergeStatus(key.first, frame.status);
   call.spare_reason = frame.is_hedge ? SpareReason::kHedge : SpareReason::kNone;
   call.service = *service;
+  ports_.GetShedder().RecordFlows(body.caller_uid, 1);
   call.call_id = ++last_call_id_;
   call.timeout = body.timeout;
   call.cost = body.cost;
+  call.shedding_rank = body.shedding_rank;
   call.arrival_time = services_.now;
   calls_by_deadline_.emplace(deadline, key);
   unanswered_calls_.emplace(deadline, call.call_id);

@@ -19,18 +19,19 @@ Duration GetCallTime(const ReplyFrame& frame) {
 }  // namespace
 
 Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle handle,
-               uint32_t caller_uid, GatherRequest request, std::shared_ptr<ServiceHistory> history)
+               const Query& query, GatherRequest request, std::shared_ptr<ServiceHistory> history)
     : InboundGroup(resources.ports, id.GetKey(), resources.buffers, resources.proposals),
       resources_(resources),
       services_(resources.ports.GetServices()),
       handle_(handle),
-      table_(ComputeChecksum(AsBytes(request.service)) +
-                 request.service_owner_uid.value_or(caller_uid),
-             std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
+      query_(query),
+      table_(
+          ComputeChecksum(AsBytes(request.service)) + request.service_owner_uid.value_or(query.uid),
+          std::move(request.shards), resources.model.selector, resources.ports.GetIngress()),
       request_(std::move(request)),
       history_(std::move(history)),
       writer_(resources.ports, resources.router, resources.model.selector, *this, id, request_,
-              table_.GetSize(), caller_uid),
+              table_.GetSize(), query.uid),
       scheduler_(resources.ports, request_, table_, writer_, *history_),
       switcher_(services_, table_, scheduler_, writer_, resources.model.selector,
                 resources.model.hedge_budget),
@@ -184,6 +185,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     }
     shard.receiver.reset();
   }
+  shard.result_age = -Duration(frame.queue_time_us * 1us);
   cost_.AddReply(shard.index, frame.handler_time_us * 1us, frame.queue_time_us * 1us);
   const Duration handler_time = GetCallTime(frame);
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
@@ -258,6 +260,7 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   table_.SetState(shard, result ? ShardState::kDelivered : ShardState::kFailed);
   table_.ReleaseReservation(shard, /*has_arrived=*/false);
   shard.receiver.reset();
+  shard.result_age += GetAge();
   last_shard_ = &shard;
   if (result) {
     ++services_.metrics.flows_verified;
@@ -372,38 +375,8 @@ void Gather::HandleTimeout() {
   if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
 }
 
-std::optional<DemotionCause> Gather::AvoidOverloadedHosts() {
-  const LoadShedder& shedder = resources_.ports.GetShedder();
-  if (!shedder.HasThresholds()) return std::nullopt;
-  const uint32_t uid = GetSpec().owner_uid;
-  const double rank = ComputeSheddingRank(GetKey(), request_.weight);
-  if (auto cause = shedder.FindCause(services_.options.host, uid, rank, kIngressResource))
-    return cause;
-  const uint32_t handler =
-      HashServiceName(request_.service_owner_uid.value_or(uid), request_.service);
-  uint32_t spare_count =
-      request_.min_reply_count == 0 ? 0 : table_.GetSize() - request_.min_reply_count;
-  for (Shard& shard : table_.GetShards()) {
-    while (auto cause = shedder.FindCause(shard.host, uid, rank, handler)) {
-      if (table_.SwitchReplica(shard, shard.chosen_replicas)) continue;
-      if (spare_count-- == 0) return cause;
-      break;
-    }
-    shard.failed_replicas = shard.chosen_replicas & ~table_.GetReplicaSet(shard, shard.host);
-  }
-  return std::nullopt;
-}
-
 void Gather::SendInitialRequests() {
-  if (auto cause = AvoidOverloadedHosts()) {
-    ++services_.metrics.gathers_shed;
-    resources_.ports.GetShedder().NoteQuery(GetSpec(), kIngressResource, /*is_shed=*/true);
-    Unschedule();
-    Demote(std::move(cause));
-    return Stop(MissReason::kRefused);
-  }
   SetState(phase_, Phase::kRunning);
-  resources_.ports.GetShedder().NoteQuery(GetSpec(), kIngressResource);
   if (GetStatus() != Status::kDemoted) {
     scheduler_.SendFirstRequests(monitor_.ComputeNetworkDeviation());
   }
@@ -422,6 +395,7 @@ bool Gather::Poll() {
     const bool is_complete = miss_reason_ == MissReason::kNone;
     progress_.update = {.status = is_complete ? Status::kComplete : Status::kMissed,
                         .miss_reason = miss_reason_};
+    progress_.report_time = services_.now;
     RecordOutcome();
   }
   if (progress_.update || !progress_.results.empty()) {
@@ -459,6 +433,7 @@ void Gather::RecordOutcome() {
     }
   }
   scheduler_.UpdateHistory();
+  RecordGatherDelays(resources_.ports, query_, request_, table_, demotion_cause_);
   const bool is_demoted = GetStatus() == Status::kDemoted;
   services_.environment.RecordOutcome(
       {.id = request_.id,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/gather/cost_estimate.h"
+#include "core/gather/gather_shedding.h"
 #include "core/gather/reply_arena.h"
 #include "core/gather/shard_monitor.h"
 
@@ -22,7 +23,7 @@ struct GatherResources {
 
 class Gather final : private InboundGroup {
  public:
-  Gather(GatherResources& resources, const GatherId& id, RequestHandle handle, uint32_t caller_uid,
+  Gather(GatherResources& resources, const GatherId& id, RequestHandle handle, const Query& query,
          GatherRequest request, std::shared_ptr<ServiceHistory> history);
 
   // Lets the port plan the gather, unless it has ended. Its requests leave after that plan.
@@ -70,9 +71,6 @@ class Gather final : private InboundGroup {
     return services_.now - (request_.deadline - request_.timeout);
   }
   Shard* FindUnfinishedShard(uint64_t index, HostId peer);
-  // Moves the shards away from replicas that shed the gather. Returns the cause if the gather
-  // cannot do without such a host.
-  std::optional<DemotionCause> AvoidOverloadedHosts();
   void SendInitialRequests();
   void RequestPoll();
   void HandleTimeout();
@@ -94,6 +92,7 @@ class Gather final : private InboundGroup {
   GatherResources& resources_;
   NodeServices& services_;
   const RequestHandle handle_;
+  const Query query_;
   ShardTable table_;
   const GatherRequest request_;  // Without its shards.
   const std::shared_ptr<ServiceHistory> history_;

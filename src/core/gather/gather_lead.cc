@@ -49,26 +49,32 @@ std::shared_ptr<ServiceHistory> GatherLead::GetHistory(ServiceNameView name) {
 
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request) {
   if (auto checked = CheckRequest(request); !checked) return checked;
+  if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
+    return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
+                     handle.request_id);
+  }
   for (PayloadRef& payload : request.requests) {
     auto resident = MakeResident(std::move(payload));
     if (!resident) return tl::unexpected(resident.error());
     payload = std::move(*resident);
   }
-  Gather*& indexed = gathers_by_handle_[{handle.client, handle.request_id}];
-  if (indexed != nullptr) {
-    return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
-                     handle.request_id);
-  }
   request.deadline = std::min(request.deadline, services_.now + request.timeout);
   const Time deadline = request.deadline;
   ++services_.metrics.gathers_started;
+  const GatherId id{services_.options.host, services_.options.boot_id, ++last_sequence_};
+  Query query = DescribeQuery(request, uid, id.GetKey());
+  query.age = services_.now - (request.deadline - request.timeout);
+  if (const auto cause = CheckGather(resources_.ports.GetShedder(), query, request)) {
+    ReportShedGather(services_, handle, query, request, *cause);
+    return {};
+  }
+  request.shedding_rank = query.rank;
   shard_count_ += request.shards.size();
   resources_.model.hedge_budget.AddRequests(request.shards.size());
-  const GatherId id{services_.options.host, services_.options.boot_id, ++last_sequence_};
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
-  auto gather =
-      std::make_unique<Gather>(resources_, id, handle, uid, std::move(request), std::move(history));
-  indexed = gather.get();
+  auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
+                                         std::move(history));
+  gathers_by_handle_[{handle.client, handle.request_id}] = gather.get();
   gathers_.emplace(id.GetKey(), std::move(gather));
   waiting_gathers_.emplace(deadline, id.GetKey());
   ActivateGathers();

@@ -20,7 +20,8 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
             .coflow_id = request.id,
             .timeout = request.timeout,
             .weight = request.weight,
-            .shard_count = shard_count} {
+            .shard_count = shard_count,
+            .shedding_rank = request.shedding_rank.value_or(SheddingRank{})} {
   uint64_t upload_size = 0;
   for (const PayloadRef& payload : request.requests) {
     if (payload->GetSize() > services_.GetMaxPlaintextSize()) upload_size += payload->GetSize();

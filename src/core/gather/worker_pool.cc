@@ -96,7 +96,8 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
                                               .caller_uid = call.spec.owner_uid,
                                               .caller_host = call.spec.lead,
                                               .deadline = call.deadline,
-                                              .payload = call.payload});
+                                              .payload = call.payload,
+                                              .shedding_rank = call.shedding_rank});
 }
 
 void WorkerPool::Cancel(const Call& call) {

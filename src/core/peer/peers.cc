@@ -135,6 +135,13 @@ void Peers::ProbePeer(HostId peer, Duration interval) {
   transmitter_.PostProbe(peer, MakePing(peer));
 }
 
+bool Peers::IsResponsive(HostId peer, Time time) {
+  const Peer& entry = GetPeer(peer);
+  return peer == services_.options.host || entry.last_heard_time > time ||
+         (entry.last_probe_time > services_.now - 1s &&
+          entry.last_heard_time > entry.last_probe_time);
+}
+
 void Peers::CheckPathMtu(HostId peer) {
   if (peer != services_.options.host && !retry_limiter_.IsCongested(peer)) {
     path_mtu_prober_.StartProbe(peer);

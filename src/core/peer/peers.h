@@ -69,6 +69,8 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] Time BoundDeadline(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return retry_limiter_.IsUnreachable(peer); }
   [[nodiscard]] Time GetLastHeardTime(HostId peer) { return GetPeer(peer).last_heard_time; }
+  // Whether `peer` has been heard after `time`, or after a recent Ping of ProbePeer.
+  [[nodiscard]] bool IsResponsive(HostId peer, Time time);
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
   // Up to `count` other hosts in an order given by `seed`; reachable ones first.

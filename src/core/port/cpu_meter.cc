@@ -4,8 +4,6 @@ namespace coflow {
 namespace {
 
 constexpr Duration kCpuPeriod = 10ms;
-constexpr std::chrono::duration<double> kUtilizationWindow = 100ms;
-constexpr std::chrono::duration<double> kMinCostDoublingTime = 30s;
 constexpr double kSaturatedUtilization = 0.8;
 // A period with less traffic was a stall or other work, and says nothing about the cost of
 // datagrams.
@@ -24,12 +22,6 @@ void CpuMeter::NoteBusyTime(Duration time) {
   const Period period = std::exchange(period_, {});
   const double utilization =
       std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
-  utilization_ += (utilization - utilization_) * (elapsed / (elapsed + kUtilizationWindow));
-  if (period.cost_bytes >= kMinPeriodCostBytes) {
-    const double cost = static_cast<double>(period.busy_time.count()) / period.cost_bytes;
-    const double limit = min_nanoseconds_per_byte_ * (1 + elapsed / kMinCostDoublingTime);
-    min_nanoseconds_per_byte_ = limit > 0 ? std::min(cost, limit) : cost;
-  }
   if (utilization < kSaturatedUtilization) {
     saturated_count_ = 0;
     return;

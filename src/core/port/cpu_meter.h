@@ -22,18 +22,12 @@ class CpuMeter {
   // The loop ran, or waited for a core, for `time`.
   void NoteBusyTime(Duration time);
 
-  // The share of about the last 100 ms in which the loop was busy.
-  [[nodiscard]] double GetUtilization() const { return utilization_; }
   // Datagrams may be waiting for the loop, so their delay says nothing about the network.
   [[nodiscard]] bool IsBusy() const { return services_.now < busy_expiry_; }
   // The loop's time for `work`, or zero unless the loop has recently been saturated.
   [[nodiscard]] Duration GetTime(PortWork work) const {
     if (services_.now >= expiry_) return {};
     return Duration(static_cast<int64_t>(ComputeCostBytes(work) * nanoseconds_per_byte_));
-  }
-  // The same at the lowest cost that the loop has recently had, saturated or not.
-  [[nodiscard]] Duration GetMinTime(PortWork work) const {
-    return Duration(static_cast<int64_t>(ComputeCostBytes(work) * min_nanoseconds_per_byte_));
   }
 
  private:
@@ -54,9 +48,7 @@ class CpuMeter {
   Period period_;
   std::array<Period, kSampleCount> samples_;
   uint32_t saturated_count_ = 0;  // Of consecutive periods.
-  double utilization_ = 0;
   double nanoseconds_per_byte_ = 0;
-  double min_nanoseconds_per_byte_ = 0;
   Time busy_expiry_ = Time::min();
   Time expiry_ = Time::min();
 };

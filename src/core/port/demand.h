@@ -116,7 +116,6 @@ class Demand {
   Status proposed_status_ = Status::kPending;
   bool is_scheduled_ = false;
   bool has_work_ = false;
-  bool is_waste_counted_ = false;
   bool is_planned_ = false;
   std::optional<std::list<Demand*>::iterator> standby_position_;
   std::unique_ptr<CongestionControl> congestion_;

@@ -19,7 +19,6 @@ void DrainMeter::SetBacklog(const NodeServices& services, uint64_t backlog_bytes
   const Duration time = now - std::exchange(batch_start_time_, now);
   // The minimum rises slowly, to follow a device that has become slower.
   min_batch_time_ = std::clamp<Duration>(time, 20us, min_batch_time_ + min_batch_time_ / 256);
-  last_batch_time_ = was_backlogged_ ? time : Duration();
   // A batch that starts without a backlog behind it may have waited for more bytes. A saturated
   // loop feeds the consumer and sees its progress late, so the batch would measure that loop.
   const Duration busy_time =
@@ -44,12 +43,6 @@ void DrainMeter::AddBatch(Time now, uint64_t size, Duration time) {
   if (batch_count_ < kPortTuning.drain.min_batch_count) return;
   nanoseconds_per_byte_ = busy_nanoseconds_ / drained_bytes_;
   expiry_ = now + kPortTuning.drain.drain_estimate_lifetime + 2 * GetBacklogTime();
-}
-
-Duration DrainMeter::GetQueueingDelay(Time now) const {
-  if (backlog_bytes_ < kPortTuning.drain.min_full_backlog_bytes) return GetBacklogTime();
-  return std::max({GetBacklogTime(), now - batch_start_time_, last_batch_time_}) -
-         2 * min_batch_time_;
 }
 
 void DrainMeter::LimitIngressGauges(NodeMetrics& metrics) const {

@@ -20,10 +20,7 @@ class DrainMeter {
   [[nodiscard]] Duration GetTime(uint64_t size) const {
     return Duration(static_cast<int64_t>(size * nanoseconds_per_byte_));
   }
-  [[nodiscard]] uint64_t GetBacklogBytes() const { return backlog_bytes_; }
   [[nodiscard]] Duration GetBacklogTime() const { return GetTime(backlog_bytes_); }
-  // For how long bytes wait for the consumer, beyond its fixed latency.
-  [[nodiscard]] Duration GetQueueingDelay(Time now) const;
   // More bytes would only wait for the consumer, where they cannot be reordered.
   [[nodiscard]] bool IsFull() const;
   // Reports a disk as the ingress bottleneck, if the consumer is slower than the gauges say.
@@ -38,7 +35,6 @@ class DrainMeter {
   bool was_backlogged_ = false;       // At that time.
   Duration batch_start_busy_time_{};  // NodeServices::busy_time at that time.
   Duration min_batch_time_ = 50ms;
-  Duration last_batch_time_{};
   // Sums over the recent long batches, with exponential forgetting.
   double busy_nanoseconds_ = 0;
   double drained_bytes_ = 0;

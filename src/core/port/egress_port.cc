@@ -25,12 +25,12 @@ void EgressDemand::SetNextTurn(std::optional<EgressTurn> turn) {
 }
 
 EgressPort::EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                       HostMeters& meters, LoadShedder& shedder)
+                       HostMeters& meters)
     : services_(services),
       transmitter_(transmitter),
       queries_(meters.queries),
       capacity_(services, transmitter, meters, PortSide::kEgress),
-      planner_(services, policy, meters, capacity_, shedder),
+      planner_(services, policy, meters, capacity_),
       yield_timer_(services.timers, [] {}) {}
 
 bool EgressPort::CanSend(EgressDemand& demand, ServiceClass service_class) {

@@ -45,8 +45,7 @@ class EgressDemand : public Demand {
 
 class EgressPort {
  public:
-  EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters,
-             LoadShedder& shedder);
+  EgressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters);
 
   // Tells the CPU meter what has been sent since the last call.
   void CountSentDatagrams();

@@ -15,12 +15,11 @@ IngressDemand::IngressDemand(IngressPort& port, CoflowKey key, std::vector<Propo
     : Demand(port.GetPlanner(), key, proposals) {}
 
 IngressPort::IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy,
-                         HostMeters& meters, LoadShedder& shedder)
+                         HostMeters& meters)
     : services_(services),
       rtt_(transmitter.GetRtt()),
-      shedder_(shedder),
       capacity_(services, transmitter, meters, PortSide::kIngress),
-      planner_(services, policy, meters, capacity_, shedder),
+      planner_(services, policy, meters, capacity_),
       uplink_monitor_(services, capacity_),
       demoted_window_(services, transmitter, meters.base_rtt),
       pacer_timer_(services.timers, [] {}),
@@ -159,7 +158,6 @@ void IngressPort::UpdatePacer() {
 }
 
 void IngressPort::Poll() {
-  shedder_.Poll();
   capacity_.SetUplinkSlowdown(uplink_monitor_.GetSlowdown());
   UpdatePacer();
   const double overload_level = uplink_monitor_.GetOverloadLevel();

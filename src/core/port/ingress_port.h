@@ -10,7 +10,6 @@
 
 #include "core/port/burst_limit.h"
 #include "core/port/demoted_traffic_window.h"
-#include "core/port/load_shedder.h"
 #include "core/port/port_meter.h"
 #include "core/port/port_planner.h"
 #include "core/port/uplink_monitor.h"
@@ -54,8 +53,7 @@ class IngressPort {
     bool is_burst_limited;  // `queue_size` does not cover the time until the next Poll.
   };
 
-  IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters,
-              LoadShedder& shedder);
+  IngressPort(NodeServices& services, Transmitter& transmitter, Policy& policy, HostMeters& meters);
 
   // Call for every datagram from the network. It counts as unscheduled, and so delays later grants,
   // unless NoteArrival or ReleaseReservation follows.
@@ -129,7 +127,6 @@ class IngressPort {
 
   NodeServices& services_;
   RttEstimator& rtt_;
-  LoadShedder& shedder_;
   PortCapacity capacity_;
   PortPlanner planner_;
   UplinkMonitor uplink_monitor_;

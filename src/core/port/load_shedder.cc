@@ -1,180 +1,220 @@
 #include "core/port/load_shedder.h"
 
-#include <fmt/format.h>
-
-#include <cmath>
+#include "base/error.h"
 
 namespace coflow {
 namespace {
 
-constexpr Duration kThresholdInterval = 5ms;
-// The tolerable queueing delay, as a share of the mean timeout of the host's queries.
-constexpr double kTolerableTimeoutShare = 0.125;
-constexpr double kFullUtilizationPressure = 0.9;
-// Shedding may not shorten a delay on the path, so a longer one is tolerated there.
-constexpr int kPathDelayMultiple = 2;
+constexpr size_t kMaxLedServiceCount = 4096;
+constexpr Duration kFollowTime = 1500ms;
+// The peaks of a Service fall to 1/e in this time.
+constexpr std::chrono::duration<double> kPeakDecayTime = 3s;
+// Smaller counts are too noisy to give the share of the offered queries that can be on time.
+constexpr double kMinPeakOnTimeCount = 4;
+// Without such a peak, this many offered queries still show a surge, down to that share.
+constexpr double kMinSurgeCount = 16;
+constexpr double kMinSurgeShare = 0.15;
+// After this many expiries of demoted queries in a row, every demoted miss is one.
+constexpr uint64_t kCollapseExpiryCount = 3;
+// So many running queries are no sign of a backlog, however low the rate is.
+constexpr double kUncountedQueryCount = 1;
+// A sender that refuses its flow wastes the work of the other senders. So it refuses only a rank
+// that exceeds the threshold by this margin, which allows for the age of the threshold.
+constexpr double kRefusalMargin = 0.1;
+// Its senders send their first datagrams unasked, so a demoted stored coflow costs much of what a
+// complete one does.
+constexpr uint32_t kStoredDemotionsPerExpiry = 3;
 
-// A steady queue that costs no deadline is no overload, so shedding begins only at this multiple of
-// the tolerable delay.
-constexpr double kMinDelayPressure = 2.5;
-// Queries that take less than this share of a CPU or of a disk's backlog are not shed for it.
-constexpr double kMinQueryShare = 0.3;
-constexpr std::chrono::duration<double> kRecentWorkWindow = 200ms;
-// This many bytes cost about as much as one more flow.
-constexpr double kBytesPerFlowCost = 8192;
-
-bool IsHandlerResource(uint32_t resource) { return resource % 2 == 1; }
-
-bool IsIngressResource(uint32_t resource) {
-  return resource == kIngressResource || resource == kDiskResource;
+DemotionCause MakeCause(HostId host, PortSide side) {
+  return {.host = host, .side = side, .bottleneck = Bottleneck::kUnplanned};
 }
 
-absl::InlinedVector<uint32_t, 4> ListResources(uint32_t resource) {
-  if (IsHandlerResource(resource)) return {kCpuResource, kPathResource, kEgressResource, resource};
-  if (resource == kDiskResource) return {kCpuResource, kPathResource, kIngressResource, resource};
-  return {kCpuResource, kPathResource, resource};
+double ComputeDelayShare(const Query& query, const HostDelay& delay) {
+  return delay.has_expired ? 1 : std::clamp(1.0 * delay.delay / query.timeout, 0.0, 1.0);
+}
+
+bool IsSlower(const HostDelay& left, const HostDelay& right) {
+  return std::tie(left.has_expired, left.delay) > std::tie(right.has_expired, right.delay);
 }
 
 }  // namespace
-
-double ComputeSheddingRank(CoflowKey key, uint32_t weight) {
-  const uint64_t hash = ComputeChecksum(std::as_bytes(std::span(&key, 1))) | 1;
-  return std::log(static_cast<double>(hash) * 0x1p-64 / weight);
-}
 
 uint32_t HashServiceName(uint32_t owner_uid, std::string_view name) {
   return (ComputeChecksum(std::as_bytes(std::span(name))) + 2 * owner_uid) | 1;
 }
 
-Error MakeOverloadError(const DemotionCause& cause) {
-  return {ErrorCode::kResourceExhausted,
-          fmt::format("host {} sheds this coflow, because its {} is overloaded", cause.host,
-                      GetName(cause.bottleneck))};
+Query DescribeStoredQuery(const CoflowSpec& spec, CoflowKey key) {
+  return {.uid = spec.owner_uid,
+          .rank = ComputeSheddingRank(key, spec.flow_count, spec.weight),
+          .timeout = spec.timeout,
+          .demotions_per_expiry = kStoredDemotionsPerExpiry};
 }
 
-void LoadShedder::NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_shed) {
-  mean_timeout_ += (spec.timeout - mean_timeout_) / 64;
-  const uint32_t flow_count = IsIngressResource(resource) ? spec.max_fan_in : 1;
-  if (!is_shed) {
-    recent_flow_count_ += flow_count;
-    // Bytes do not count here, because an overloaded host moves fewer than usual.
-    usual_rates_.NoteFlows(spec.owner_uid, flow_count);
+LoadShedder::Service& LoadShedder::GetService(const Query& query) {
+  const std::pair key(query.uid, query.service);
+  if (led_services_.size() >= kMaxLedServiceCount && !led_services_.contains(key)) {
+    led_services_.clear();
   }
-  CountFlows(spec, ListResources(resource), flow_count, is_shed);
-}
-
-void LoadShedder::CountFlows(const CoflowSpec& spec, std::span<const uint32_t> ids,
-                             double flow_count, bool is_shed) {
-  if (resources_.empty()) return;
-  for (const uint32_t id : ids) {
-    const auto found = resources_.find(id);
-    if (found != resources_.end())
-      found->second.controller.NoteQuery(spec, flow_count, *services_.options.membership, is_shed);
+  Service& service = led_services_[key];
+  const double rank_bound = query.rank.upper_bound / kRankScale;
+  const Time previous_time = std::exchange(service.query_time, services_.now);
+  if (previous_time == Time::min()) {
+    service.max_rank_bound = rank_bound;
+    return service;
   }
+  const Duration elapsed = services_.now - previous_time;
+  service.max_rank_bound = std::max(rank_bound, service.max_rank_bound - elapsed / kPeakDecayTime);
+  const double decay =
+      1 / (1 + 1.0 * elapsed / std::max(query.timeout, service.controller.GetTimeout()));
+  service.peak_on_time_count =
+      std::max(service.peak_on_time_count, service.on_time_count) / (1 + elapsed / kPeakDecayTime);
+  service.offered_count *= decay;
+  service.on_time_count *= decay;
+  return service;
 }
 
-void LoadShedder::NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint64_t size) {
-  if (CanShed(spec)) {
-    static constexpr std::array kIds{kCpuResource, kPathResource, kIngressResource, kEgressResource,
-                                     kDiskResource};
-    recent_bytes_ += size;
-    if (size > 0) CountFlows(spec, kIds, size / kBytesPerFlowCost, /*is_shed=*/false);
-    return;
-  }
-  if (resources_.empty()) return;
-  for (const uint32_t id : {kCpuResource, kPathResource, kDiskResource}) {
-    const auto found = resources_.find(id);
-    if (found != resources_.end())
-      found->second.controller.NoteOtherWork(flow_count + size / kBytesPerFlowCost);
-  }
-}
-
-void LoadShedder::NoteDelay(uint32_t resource, Duration delay) {
-  const double pressure =
-      delay / (mean_timeout_ * kTolerableTimeoutShare + services_.options.initial_rtt);
-  if (resource == kPathResource)
-    return NotePressure(resource, pressure / kPathDelayMultiple, Bottleneck::kPath);
-  NotePressure(resource, pressure,
-               resource == kCpuResource    ? Bottleneck::kCpu
-               : resource == kDiskResource ? Bottleneck::kDisk
-                                           : Bottleneck::kHandler);
-}
-
-void LoadShedder::NotePressure(uint32_t resource, double pressure, Bottleneck bottleneck) {
-  if (!services_.options.is_shedding_enabled) return;
-  if (pressure <= 1 && !resources_.contains(resource)) return;
-  Resource& entry = resources_[resource];
-  entry.bottleneck = bottleneck;
-  entry.detector.AddSample(services_.now, pressure);
-}
-
-void LoadShedder::NoteDiskBacklog(Duration delay, uint64_t size) {
-  disk_backlog_bytes_ = size;
-  NoteDelay(kDiskResource, delay);
-}
-
-bool LoadShedder::IsOverloadedByQueries(uint32_t id, const Resource& resource) const {
-  const bool is_port = id == kIngressResource || id == kEgressResource;
-  if (!resource.detector.IsOverloaded(services_.now, is_port ? 1 : kMinDelayPressure)) return false;
-  if (id == kDiskResource) return recent_bytes_ > kMinQueryShare * disk_backlog_bytes_;
-  return resource.bottleneck != Bottleneck::kCpu || query_cpu_share_ > kMinQueryShare;
-}
-
-void LoadShedder::AgeRecentWork(Duration elapsed) {
-  // Besides its bytes, a flow takes its announcement and a request or a receipt.
-  const PortWork work =
-      ComputePayloadWork(services_, recent_bytes_) +
-      PortWork{kDatagramOverheadBytes, 1} * static_cast<uint64_t>(2 * recent_flow_count_);
-  // The peak is kept, because requests that expire in a long queue are not counted.
-  query_cpu_share_ = std::max(cpu_.GetMinTime(work) / (kRecentWorkWindow + elapsed / 2),
-                              query_cpu_share_ * std::exp(-(elapsed / (10 * kRecentWorkWindow))));
-  const double decay = std::exp(-(elapsed / kRecentWorkWindow));
-  recent_flow_count_ *= decay;
-  recent_bytes_ *= decay;
-}
-
-void LoadShedder::Poll() {
+void LoadShedder::FollowOtherLeads(const Query& query, Service& service) const {
   const Time now = services_.now;
-  if (now < update_time_ + kThresholdInterval) return;
-  const Duration elapsed = now - std::exchange(update_time_, now);
-  AgeRecentWork(elapsed);
-  usual_rates_.Update(elapsed, /*is_calm=*/resources_.empty());
-  if (resources_.empty() && table_.IsEmpty()) return;
-  const HostId self = services_.options.host;
-  for (auto& entry : resources_) {
-    Resource& resource = entry.second;
-    double pressure = resource.detector.GetPressure(now);
-    // A delay appears only at saturation, so the utilization slows a threshold that rises towards
-    // it.
-    if (entry.first == kCpuResource) {
-      pressure = std::max(pressure, kFullUtilizationPressure * std::pow(cpu_.GetUtilization(), 2));
-    }
-    resource.controller.Update(elapsed, pressure, IsOverloadedByQueries(entry.first, resource),
-                               IsHandlerResource(entry.first) ? nullptr : &usual_rates_);
-    resource.controller.VisitThresholds([&](uint32_t uid, double threshold) {
-      table_.Add(self, {.scope = {self, uid, entry.first},
-                        .bottleneck = resource.bottleneck,
-                        .threshold = static_cast<int32_t>(threshold * kThresholdScale),
-                        .issue_time = now});
-    });
+  if (service.sample_time >= service.follow_expiry) return;
+  const OverloadController* newest = table_.Find(GetAnyLeadScope(GetLeadScope(query)));
+  if (newest != nullptr && newest->IsShedding(now) &&
+      now > service.sample_time + newest->GetTimeout() / 2 &&
+      (!service.controller.IsShedding(now) ||
+       newest->GetUpdateTime() > service.controller.GetUpdateTime())) {
+    service.controller.SetState(newest->GetState(), newest->GetUpdateTime());
   }
-  absl::erase_if(resources_, [&](const auto& entry) {
-    return !entry.second.controller.HasThresholds() && entry.second.detector.IsCalm(now);
-  });
-  table_.Update();
 }
 
-std::optional<DemotionCause> LoadShedder::FindCause(HostId host, uint32_t uid, double rank,
-                                                    uint32_t resource) const {
-  for (const uint32_t id : ListResources(resource)) {
-    if (const auto bottleneck = table_.FindBottleneck({host, uid, id}, rank)) {
-      return DemotionCause{
-          .host = host,
-          .side = IsIngressResource(resource) ? PortSide::kIngress : PortSide::kEgress,
-          .bottleneck = *bottleneck};
+std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
+  Service& service = GetService(query);
+  // The queries that have collected during a pause of this host are no surge.
+  service.offered_count += std::clamp(1 - 1.0 * query.age / query.timeout, 0.0, 1.0);
+  FollowOtherLeads(query, service);
+  if (query.age < query.timeout) query.token = service.token;
+  if (HasThresholds() && service.peak_on_time_count >= kMinPeakOnTimeCount) {
+    // By Little's law, this is the share of the timeout that the running queries take.
+    const double backlog =
+        (service.token.use_count() - 2 - kUncountedQueryCount) / service.peak_on_time_count;
+    query.backlog_penalty = service.controller.ComputeBacklogPenalty(
+        backlog, table_.GetShares().ComputeShare(query.uid));
+  }
+  if (query.rank.value / kRankScale + query.backlog_penalty <=
+      service.controller.GetThreshold(services_.now)) {
+    return std::nullopt;
+  }
+  return MakeCause(services_.options.host, PortSide::kIngress);
+}
+
+bool LoadShedder::ExceedsThreshold(const ThresholdScope& scope, double rank) const {
+  const OverloadController* controller = table_.Find(scope);
+  return controller != nullptr && rank > controller->GetThreshold(services_.now);
+}
+
+std::optional<DemotionCause> LoadShedder::CheckHost(const Query& query, HostId host) const {
+  if (!ExceedsThreshold({query.uid, query.service, HostRole::kParticipant, host},
+                        query.rank.value / kRankScale + query.backlog_penalty)) {
+    return std::nullopt;
+  }
+  return MakeCause(host, PortSide::kEgress);
+}
+
+Result<> LoadShedder::CheckSend(const Query& query, HostId lead, HostId receiver) const {
+  for (const auto& [role, host] : {std::pair(HostRole::kLead, lead),
+                                   {HostRole::kParticipant, receiver},
+                                   {HostRole::kParticipant, services_.options.host}}) {
+    if (ExceedsThreshold({query.uid, query.service, role, host},
+                         query.rank.value / kRankScale - kRefusalMargin)) {
+      return MakeError(ErrorCode::kResourceExhausted,
+                       "this coflow is shed, because host {} is overloaded", host);
     }
   }
-  return std::nullopt;
+  return {};
+}
+
+void LoadShedder::AddSample(OverloadController& controller, const Query& query,
+                            const Service& service, const HostDelay& delay) {
+  SampleContext context{.max_rank_bound = service.max_rank_bound,
+                        .user_share = table_.GetShares().ComputeShare(query.uid)};
+  if (service.peak_on_time_count >= kMinPeakOnTimeCount) {
+    context.supported_share = service.peak_on_time_count / std::max(service.offered_count, 1.0);
+  } else if (service.offered_count >= kMinSurgeCount) {
+    context.supported_share = std::max(kMinPeakOnTimeCount / service.offered_count, kMinSurgeShare);
+  }
+  controller.AddSample(services_.now,
+                       {.delay = ComputeDelayShare(query, delay),
+                        .has_expired = delay.has_expired,
+                        .timeout = query.timeout,
+                        .rank_bound = query.rank.upper_bound / kRankScale},
+                       context);
+}
+
+void LoadShedder::AddLeadSample(const Query& query, Service& service, const HostDelay& delay) {
+  const Time now = services_.now;
+  OverloadController& controller = service.controller;
+  if (controller.IsElevated(ComputeDelayShare(query, delay)))
+    service.follow_expiry = now + kFollowTime;
+  FollowOtherLeads(query, service);
+  service.sample_time = now;
+  const bool was_shedding = controller.IsShedding(now);
+  AddSample(controller, query, service, delay);
+  if (!was_shedding && !controller.IsShedding(now)) return;
+  const ThresholdScope scope = GetLeadScope(query);
+  if (query.service == kStoredService) table_.Publish(scope, controller);
+  // A lead with many queries may be the only bottleneck, so other leads must not follow it.
+  const bool has_many_queries = service.peak_on_time_count >= kMinPeakOnTimeCount;
+  table_.Publish(has_many_queries ? scope : GetAnyLeadScope(scope), controller);
+}
+
+void LoadShedder::AddHostSample(const Query& query, const Service& service, const HostDelay& delay,
+                                bool may_create) {
+  const ThresholdScope scope{query.uid, query.service, HostRole::kParticipant, delay.host};
+  const OverloadController* known = table_.Find(scope);
+  if (known == nullptr && !(may_create && delay.has_expired)) return;
+  OverloadController controller =
+      known != nullptr ? *known
+                       : OverloadController::CopyBaseline(service.controller, services_.now);
+  AddSample(controller, query, service, delay);
+  table_.Publish(scope, controller);
+}
+
+void LoadShedder::RecordDelays(const Query& query, std::span<const HostDelay> delays) {
+  if (delays.empty() || query.age >= query.timeout || !services_.options.is_shedding_enabled)
+    return;
+  Service& service = GetService(query);
+  const HostDelay slowest = *std::ranges::min_element(delays, IsSlower);
+  if (!slowest.has_expired) {
+    service.demotion_count = 0;
+    ++service.on_time_count;
+  }
+  // The lead's own sample is that of the second slowest host, which no single host can raise.
+  std::optional<HostDelay> second;
+  for (const HostDelay& delay : delays) {
+    if (delay.host != slowest.host && (!second || IsSlower(delay, *second))) second = delay;
+  }
+  if (!second) {
+    const HostDelay previous = std::exchange(service.last_single_host, slowest);
+    const bool is_shared = previous.has_expired && previous.host != slowest.host;
+    second = {.delay = slowest.delay, .has_expired = slowest.has_expired && is_shared};
+  }
+  AddLeadSample(query, service, slowest.host == services_.options.host ? slowest : *second);
+
+  const bool may_create = !second->has_expired && slowest.host != services_.options.host;
+  AddHostSample(query, service, slowest, may_create);
+  if (!HasThresholds()) return;
+  for (const HostDelay& delay : delays) {
+    if (delay.host != slowest.host) AddHostSample(query, service, delay, /*may_create=*/false);
+  }
+}
+
+void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
+  if (!services_.options.is_shedding_enabled) return;
+  Service& service = GetService(query);
+  const uint64_t count = ++service.demotion_count;
+  if (count % query.demotions_per_expiry != 0 &&
+      count < kCollapseExpiryCount * query.demotions_per_expiry)
+    return;
+  const HostDelay delay{demoting_host, query.timeout, /*has_expired=*/true};
+  RecordDelays(query, std::span(&delay, 1));
 }
 
 }  // namespace coflow

@@ -1,86 +1,118 @@
-// Sheds whole coflows before they cost anything, when a host cannot carry its offered load.
+// Sheds whole queries at their lead, before they cost anything, when queries expire in queues that
+// no plan sees: the kernel's, the network's, the run queue, a socket or a job's own.
 //
-// A port's plan rejects a coflow only after its first datagrams have arrived. Under a heavy
-// overload those alone use up a CPU or a path, and then no coflow completes. So every query has a
-// *rank*, which all hosts compute alike, and an overloaded host publishes an *admission threshold*.
-// A lead sheds a query whose rank exceeds the threshold of a host that it needs. Because the ranks
-// are the same everywhere, all overloaded hosts sacrifice the same coflows.
+// The lead measures each query from its start to each host's result, which contains all of those
+// queues. An OverloadController turns the delays into a threshold, and the lead sheds the queries
+// whose SheddingRank exceeds it. All hosts compute the same rank, so they shed the same queries.
 //
-// A threshold applies to one user, and to one resource of a host. See
+// A controller applies to one user and one service. If several hosts of a query are late, the cause
+// is the lead or the whole cluster, and the lead's own controller reacts. If a single host is late,
+// that host gets a controller, which affects only the queries that need it. See
 // journal/shedding.md.
 #pragma once
 
-#include "core/port/cpu_meter.h"
-#include "core/port/overload_detector.h"
-#include "core/port/threshold_controller.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "base/spec.h"
 #include "core/port/threshold_table.h"
 
 namespace coflow {
 
-// The logarithm of a hash of `key` between 0 and 1, divided by `weight`.
-double ComputeSheddingRank(CoflowKey key, uint32_t weight);
-// The resource that stands for a service's handler in a ThresholdScope.
 uint32_t HashServiceName(uint32_t owner_uid, std::string_view name);
-
-// A host that refuses its part of a coflow wastes the work of the other hosts. So it does that only
-// if the rank exceeds the threshold by this margin, as happens when the lead's threshold is stale.
-inline constexpr double kRefusalMargin = 0.1;
-
-Error MakeOverloadError(const DemotionCause& cause);
 
 constexpr bool CanShed(const CoflowSpec& spec) { return !IsBulk(spec) && !spec.finish_late; }
 
+// The shedder counts the copies of a token as running queries.
+using RunningToken = std::shared_ptr<const void>;
+
+struct Query {
+  uint32_t uid = 0;
+  uint32_t service = kStoredService;
+  SheddingRank rank;
+  Duration timeout{};
+  Duration age{};  // When its lead got it.
+  // This many queries in a row that a plan demoted, and that missed, count as one expiry.
+  uint32_t demotions_per_expiry = 1;
+
+  // CheckQuery sets these two.
+  RunningToken token;
+  double backlog_penalty = 0;  // Added to the rank; see OverloadController::ComputeBacklogPenalty.
+};
+
+// Requires CanShed(spec).
+Query DescribeStoredQuery(const CoflowSpec& spec, CoflowKey key);
+
+// How long a query waited for one host, less any wait that the host's plan chose.
+struct HostDelay {
+  HostId host = kUnknownHost;
+  Duration delay{};
+  bool has_expired = false;
+};
+
 class LoadShedder {
  public:
-  LoadShedder(NodeServices& services, Transmitter& transmitter, const CpuMeter& cpu)
-      : services_(services), cpu_(cpu), table_(services, transmitter), update_time_(services.now) {}
+  LoadShedder(const NodeServices& services, Transmitter& transmitter)
+      : services_(services), table_(services, transmitter) {}
 
-  // Call when this host takes on or sheds a query. Besides the CPU and the path it uses `resource`:
-  // a port, a handler and so the egress port too, or the disk and so the ingress port too.
-  void NoteQuery(const CoflowSpec& spec, uint32_t resource, bool is_shed = false);
-  // Call when this host takes on `flow_count` flows of any coflow, or has moved `size` of its
-  // bytes.
-  void NoteTransfer(const CoflowSpec& spec, uint32_t flow_count, uint64_t size);
-  // A datagram or a call has waited for `resource` for `delay`.
-  void NoteDelay(uint32_t resource, Duration delay);
-  void NoteDiskBacklog(Duration delay, uint64_t size);
-  // See OverloadDetector for `pressure`.
-  void NotePressure(uint32_t resource, double pressure, Bottleneck bottleneck);
-  void HandleThreshold(HostId peer, const ThresholdFrame& frame) { table_.Add(peer, frame); }
-  // Call in each Poll of the node, before anything is sent.
-  void Poll();
-
-  // If this is false, FindCause finds nothing.
+  // Call once for each query that this host leads. Returns the cause if this host sheds it.
+  std::optional<DemotionCause> CheckQuery(Query& query);
+  // Returns the cause if `query` must not use `host`.
+  [[nodiscard]] std::optional<DemotionCause> CheckHost(const Query& query, HostId host) const;
+  // For a sender, which starts without asking `lead`. Fails if that lead has certainly shed
+  // `query`.
+  [[nodiscard]] Result<> CheckSend(const Query& query, HostId lead, HostId receiver) const;
+  // If this is false, CheckHost and CheckSend find nothing.
   [[nodiscard]] bool HasThresholds() const { return !table_.IsEmpty(); }
-  // The reason why `host` sheds a query of `uid` with `rank` that uses `resource`, if it does.
-  [[nodiscard]] std::optional<DemotionCause> FindCause(HostId host, uint32_t uid, double rank,
-                                                       uint32_t resource) const;
+
+  // Call when this host starts flows of a query, in any role.
+  void RecordFlows(uint32_t uid, uint32_t flow_count) {
+    if (HasThresholds()) table_.GetShares().RecordFlows(uid, flow_count);
+  }
+  // The lead calls one of these two when a query that it has not shed ends. `delays` may list a
+  // host several times, and leaves out silent hosts.
+  void RecordDelays(const Query& query, std::span<const HostDelay> delays);
+  void RecordDemotedMiss(const Query& query, HostId demoting_host);
+
+  void HandleThreshold(HostId peer, const ThresholdFrame& frame) {
+    table_.HandleFrame(peer, frame);
+  }
+  void Poll() { table_.Poll(); }
 
  private:
-  struct Resource {
-    Bottleneck bottleneck = Bottleneck::kCpu;
-    OverloadDetector detector;
-    ThresholdController controller;
+  // The queries that this host leads for one user and service.
+  struct Service {
+    OverloadController controller;
+    RunningToken token = std::make_shared<char>();
+    double max_rank_bound = 0;  // Of the recent queries, shed ones included.
+    // Counts of queries, which decay over about one timeout, and the peak of the second.
+    double offered_count = 0;
+    double on_time_count = 0;
+    double peak_on_time_count = 0;
+    Time query_time = Time::min();
+    Time sample_time = Time::min();
+    // Until then, its own samples suggest that it is part of an overload of many leads.
+    Time follow_expiry = Time::min();
+    HostDelay last_single_host;   // Of the last query that had only one host.
+    uint64_t demotion_count = 0;  // Of demoted misses since a query was last on time.
   };
 
-  // Whether the resource is overloaded, and queries take enough of it to be the cause.
-  [[nodiscard]] bool IsOverloadedByQueries(uint32_t id, const Resource& resource) const;
-  void AgeRecentWork(Duration elapsed);
-  void CountFlows(const CoflowSpec& spec, std::span<const uint32_t> ids, double flow_count,
-                  bool is_shed);
+  [[nodiscard]] ThresholdScope GetLeadScope(const Query& query) const {
+    return {query.uid, query.service, HostRole::kLead, services_.options.host};
+  }
+  Service& GetService(const Query& query);
+  // A lead with few samples of its own continues from the newest state of any lead.
+  void FollowOtherLeads(const Query& query, Service& service) const;
+  void AddLeadSample(const Query& query, Service& service, const HostDelay& delay);
+  // Only an expiry with `may_create` gives the host a controller.
+  void AddHostSample(const Query& query, const Service& service, const HostDelay& delay,
+                     bool may_create);
+  void AddSample(OverloadController& controller, const Query& query, const Service& service,
+                 const HostDelay& delay);
+  [[nodiscard]] bool ExceedsThreshold(const ThresholdScope& scope, double rank) const;
 
-  NodeServices& services_;
-  const CpuMeter& cpu_;
+  const NodeServices& services_;
   ThresholdTable table_;
-  UsualRates usual_rates_;
-  absl::btree_map<uint32_t, Resource> resources_;  // Only those that have recently had pressure.
-  Duration mean_timeout_ = 100ms;
-  // Of all queries, summed with exponential forgetting.
-  double recent_flow_count_ = 0;
-  double recent_bytes_ = 0;
-  double query_cpu_share_ = 0;
-  uint64_t disk_backlog_bytes_ = 0;
-  Time update_time_;
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, Service> led_services_;
 };
 
 }  // namespace coflow

@@ -1,21 +1,13 @@
 #include "core/port/port_planner.h"
 
 namespace coflow {
-namespace {
-
-// A rejection costs at least this for each flow of a sample: its announcement, and a notice.
-constexpr uint32_t kMaxSampledFlowCount = 16;
-constexpr PortWork kRejectionWork{280, 2};
-
-}  // namespace
 
 PortPlanner::PortPlanner(NodeServices& services, Policy& policy, HostMeters& meters,
-                         const PortCapacity& capacity, LoadShedder& shedder)
+                         const PortCapacity& capacity)
     : services_(services),
       policy_(policy),
       meters_(meters),
       capacity_(capacity),
-      shedder_(shedder),
       side_(capacity.GetSide()),
       user_loads_(services),
       bulk_throttle_(services, meters.queries),
@@ -43,10 +35,7 @@ void PortPlanner::Remove(Demand& demand) {
     bulk_demands_.at(demand.spec_.owner_uid).standby.erase(*position);
   }
   if (!std::exchange(demand.is_planned_, false)) return;
-  if (!demand.has_work_) {
-    CountUserLoad(demand, demand.counted_total_, demand.counted_total_);
-    CountWaste(demand, /*is_rejected=*/false);
-  }
+  if (!demand.has_work_) CountUserLoad(demand, demand.counted_total_, demand.counted_total_);
   std::erase(demands_, &demand);
   has_progress_ = true;
   if (IsBulk(demand.spec_)) {
@@ -96,21 +85,6 @@ void PortPlanner::CountUserLoad(Demand& demand, PortWork total, PortWork service
                         take_increase(demand.counted_service_, service), weight);
 }
 
-void PortPlanner::CountWaste(Demand& demand, bool is_rejected) {
-  if (IsBulk(demand.spec_) || HasSeveralReceivers(demand.spec_) ||
-      std::exchange(demand.is_waste_counted_, true))
-    return;
-  std::optional<Duration> wasted_time;
-  if (is_rejected)
-    wasted_time =
-        std::max(capacity_.GetTime(demand.counted_service_),
-                 capacity_.GetTime(kRejectionWork * std::min(demand.MeasureSize().flow_count,
-                                                             kMaxSampledFlowCount)));
-  shedder_.NotePressure(side_ == PortSide::kIngress ? kIngressResource : kEgressResource,
-                        waste_meter_.AddQuery(services_.now, wasted_time),
-                        capacity_.GetBottleneck(demand.counted_total_));
-}
-
 // A demotion is final, so a bulk coflow must not be demoted for a brief drop of the capacity.
 void PortPlanner::UpdateSustainedShare() {
   const PortWork work = PortWork{services_.options.mtu, 1} * 1000;
@@ -156,12 +130,6 @@ void PortPlanner::ApplyJob(Demand& demand, const PortJob& job) {
     demand.service_class_ = job.service_class;
     demand.order_ = job.order;
     demand.HandleScheduleChange();
-  }
-  if (job.status != Status::kDemoted && IsBackground(job.service_class))
-    CountWaste(demand, /*is_rejected=*/true);
-  if (job.service_class == ServiceClass::kDeadline &&
-      capacity_.GetBottleneck(demand.counted_total_) == Bottleneck::kCpu) {
-    cpu_backlog_ += job.remaining_work;
   }
   if (job.service_class == ServiceClass::kDeadline) planned_time_ += job.remaining_work;
   const bool proposes_admission = job.propose_admission && job.decision_deadline != kNever;
@@ -213,7 +181,6 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
     jobs_.back().uplink_overload_level = overload_level;
   }
   const PortPlan plan = policy_.PlanPort(services_.options.host, side_, services_.now, jobs_);
-  cpu_backlog_ = {};
   planned_time_ = {};
   protected_share_ = plan.protected_share;
   bulk_throttle_.SetRequiredShare(ComputeRequiredBulkShare());

@@ -3,10 +3,8 @@
 
 #include "core/port/bulk_throttle.h"
 #include "core/port/demand.h"
-#include "core/port/load_shedder.h"
 #include "core/port/port_capacity.h"
 #include "core/port/user_loads.h"
-#include "core/port/waste_meter.h"
 
 namespace coflow {
 
@@ -16,7 +14,7 @@ inline constexpr Duration kMinPlanExpiry = 500us;
 class PortPlanner {
  public:
   PortPlanner(NodeServices& services, Policy& policy, HostMeters& meters,
-              const PortCapacity& capacity, LoadShedder& shedder);
+              const PortCapacity& capacity);
 
   void Add(Demand& demand);
   void Remove(Demand& demand);
@@ -31,10 +29,6 @@ class PortPlanner {
   [[nodiscard]] HostId GetHost() const { return services_.options.host; }
   // Without queries, only the windows of bulk coflows adapt to the measured capacity, and no pacer.
   [[nodiscard]] bool HasRecentQueries() const { return meters_.queries.HasRecentQueries(); }
-  // The CPU time that the queries of the last plan need, if the CPU is the bottleneck.
-  [[nodiscard]] Duration GetCpuBacklog() const {
-    return demands_.empty() ? Duration() : cpu_backlog_;
-  }
   // The port time that the demands in the deadline class needed at the last plan.
   [[nodiscard]] Duration GetPlannedTime() const {
     return demands_.empty() ? Duration() : planned_time_;
@@ -74,7 +68,6 @@ class PortPlanner {
   void RotateBulk();
   void CountUserLoad(Demand& demand, PortWork total, PortWork service);
   PortJob DescribeJob(Demand& demand);
-  void CountWaste(Demand& demand, bool is_rejected);
   void UpdateSustainedShare();
   void ApplyJob(Demand& demand, const PortJob& job);
   // The largest coflows of the same user that the port keeps ahead of `job`.
@@ -84,8 +77,6 @@ class PortPlanner {
   Policy& policy_;
   HostMeters& meters_;
   const PortCapacity& capacity_;
-  LoadShedder& shedder_;
-  WasteMeter waste_meter_;
   PortSide side_;
   UserLoads user_loads_;
   BulkThrottle bulk_throttle_;
@@ -95,7 +86,6 @@ class PortPlanner {
   std::map<uint32_t, BulkDemands> bulk_demands_;  // By uid.
   Timer timer_;
   Timer share_timer_;
-  Duration cpu_backlog_{};
   Duration planned_time_{};
   Time next_plan_time_;
   Time next_rotation_time_;

@@ -10,9 +10,9 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
       peers_(peers),
       policy_(policy),
       meters_(services, transmitter),
-      shedder_(services, transmitter, meters_.cpu),
-      ingress_(services, transmitter, policy, meters_, shedder_),
-      egress_(services, transmitter, policy, meters_, shedder_) {}
+      shedder_(services, transmitter),
+      ingress_(services, transmitter, policy, meters_),
+      egress_(services, transmitter, policy, meters_) {}
 
 void Ports::HandlePong(const PongFrame& frame) {
   CongestionControl* control = meters_.congestion.Find(frame);
@@ -31,14 +31,6 @@ void Ports::HandlePong(const PongFrame& frame) {
       control->GetWindowSize();
 }
 
-// The ports pace at the CPU's rate, so a part of its queue waits in their plans.
-void Ports::NoteSocketDelay(Duration delay) {
-  services_.socket_delay = delay;
-  meters_.queries.RecordDelay(delay);
-  shedder_.NoteDelay(kCpuResource, delay + ingress_.GetPlanner().GetCpuBacklog() +
-                                       egress_.GetPlanner().GetCpuBacklog());
-}
-
 void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
   frame.hold_time = std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay;
   if (frame.role == ProbeRole::kRequest) {
@@ -48,10 +40,6 @@ void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
     // The reference leaves second, so that only a switch queue can make it arrive first.
     frame.role = ProbeRole::kReference;
     return SendQueueProbe(transmitter_, peer, frame);
-  }
-  if (frame.role == ProbeRole::kReference && frame.sent_time <= services_.now &&
-      frame.sent_time > services_.now - 1min) {
-    shedder_.NoteDelay(kPathResource, services_.now - frame.sent_time - frame.hold_time);
   }
   if (frame.queue == kControlQueue) return meters_.base_rtt.HandleResponse(frame);
   if (frame.side == PortSide::kIngress) return ingress_.HandleProbeResponse(frame);

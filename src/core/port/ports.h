@@ -7,6 +7,7 @@
 #include "core/peer/peers.h"
 #include "core/port/egress_port.h"
 #include "core/port/ingress_port.h"
+#include "core/port/load_shedder.h"
 
 namespace coflow {
 
@@ -18,7 +19,6 @@ class Ports {
   void HandlePong(const PongFrame& frame);
   void HandleQueueProbe(HostId peer, QueueProbeFrame frame);
   // See the methods of Node.
-  void NoteSocketDelay(Duration delay);
   void NoteBusyTime(Duration time) {
     egress_.CountSentDatagrams();
     services_.busy_time += time;

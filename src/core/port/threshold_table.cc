@@ -1,72 +1,104 @@
 #include "core/port/threshold_table.h"
 
-#include <limits>
-
 namespace coflow {
 namespace {
 
-constexpr Duration kThresholdLifetime = 600ms;
-// An expired threshold is remembered, so that a delayed copy of it does not count as new.
-constexpr Duration kThresholdMemory = 2s;
-constexpr double kThresholdRisePerSecond = 0.7;
-// Counts for the time on the way, so that a threshold that is passed on and on still expires.
-constexpr Duration kThresholdHopAge = 2ms;
-constexpr size_t kMaxThresholdCount = 8192;
-constexpr size_t kMaxCarriedOwnCount = 3;
+constexpr Duration kThresholdInterval = 5ms;
+// Counts for the time on the way, so that a state that is passed on and on still becomes stale.
+constexpr Duration kThresholdHopAge = 3ms;
+constexpr size_t kMaxThresholdCount = 4096;
+// A datagram carries this many states about its sender, and as many about other hosts.
+constexpr size_t kMaxCarriedCount = 2;
 
 }  // namespace
 
-double ThresholdTable::Entry::GetThreshold(Time now) const {
-  const std::chrono::duration<double> age = now - issue_time;
-  if (age > kThresholdLifetime) return std::numeric_limits<double>::infinity();
-  return frame.threshold / kThresholdScale + kThresholdRisePerSecond * age.count();
+ThresholdTable::Entry* ThresholdTable::FindOrCreateEntry(const ThresholdScope& scope) {
+  return entries_.size() < kMaxThresholdCount || entries_.contains(scope) ? &entries_[scope]
+                                                                          : nullptr;
 }
 
-void ThresholdTable::Add(HostId peer, const ThresholdFrame& frame) {
-  const HostId self = services_.options.host;
-  if (frame.scope.host == self && peer != self) return;
-  const auto found = entries_.find(frame.scope);
-  if (found == entries_.end() ? entries_.size() >= kMaxThresholdCount && peer != self
-                              : frame.issue_time <= found->second.frame.issue_time) {
+const OverloadController* ThresholdTable::Find(const ThresholdScope& scope) const {
+  const auto found = entries_.find(scope);
+  return found == entries_.end() ? nullptr : &found->second.controller;
+}
+
+void ThresholdTable::HandleFrame(HostId peer, const ThresholdFrame& frame) {
+  const ThresholdScope& scope = frame.scope;
+  if (frame.user_share > 0)
+    shares_.RecordRemoteShare(scope.uid, 1.0 * frame.user_share / UINT8_MAX);
+  if (frame.author == services_.options.host) return;
+  // The threshold of one lead concerns only the hosts that it calls.
+  if (scope.role != HostRole::kLead || scope.host == kUnknownHost || scope.host == peer) {
+    MergeFrame(scope, frame);
+  }
+}
+
+void ThresholdTable::MergeFrame(const ThresholdScope& scope, const ThresholdFrame& frame) {
+  const Time now = services_.now;
+  const Time update_time = now - frame.age_ms * 1ms - services_.socket_delay;
+  Entry* entry = FindOrCreateEntry(scope);
+  if (entry == nullptr) return;
+  // The author of a state without a threshold may not have heard of the overload yet.
+  const bool is_shedding = entry->controller.IsShedding(now);
+  if (frame.state.threshold.has_value() == is_shedding
+          ? update_time <= entry->controller.GetUpdateTime()
+          : is_shedding) {
     return;
   }
-  entries_.insert_or_assign(found, frame.scope, Entry{frame, services_.now - frame.age_ms * 1ms});
+  entry->controller.SetState(frame.state, update_time);
+  entry->author = frame.author;
 }
 
-void ThresholdTable::Update() {
+void ThresholdTable::Publish(const ThresholdScope& scope, const OverloadController& controller) {
+  Entry* entry = FindOrCreateEntry(scope);
+  if (entry == nullptr) return;
+  const bool is_updated = controller.GetUpdateTime() != entry->controller.GetUpdateTime();
+  entry->controller = controller;
+  if (!is_updated) return;
+  entry->author = services_.options.host;
+  // One lead seldom calls a host often enough to find its overload, so the host collects the
+  // evidence of all leads.
+  if (scope.role == HostRole::kParticipant && !controller.IsShedding(services_.now)) {
+    transmitter_.Post(scope.host, MakeFrame(scope, *entry));
+  }
+}
+
+ThresholdFrame ThresholdTable::MakeFrame(const ThresholdScope& scope, const Entry& entry) const {
+  const Duration age = services_.now - entry.controller.GetUpdateTime() + kThresholdHopAge;
+  const std::optional<double> share = shares_.ComputeLocalShare(scope.uid);
+  return {.scope = scope,
+          .author = entry.author,
+          .age_ms = static_cast<uint32_t>(age / 1ms),
+          .user_share = static_cast<uint8_t>(share ? std::ceil(*share * UINT8_MAX) : 0),
+          .state = entry.controller.GetState()};
+}
+
+void ThresholdTable::Poll() {
   const Time now = services_.now;
-  absl::erase_if(entries_,
-                 [&](const auto& pair) { return now > pair.second.issue_time + kThresholdMemory; });
-  const auto get_threshold = [&](const Entry* entry) { return entry->GetThreshold(now); };
-  std::vector<const Entry*> carried;
-  const Entry* strictest_heard = nullptr;
+  if (entries_.empty() || now < poll_time_ + kThresholdInterval) return;
+  shares_.Decay(now - std::exchange(poll_time_, now));
+  absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.controller.IsActive(now); });
+  std::vector<ThresholdScope> own_scopes;
+  std::vector<ThresholdScope> other_scopes;
   for (const auto& [scope, entry] : entries_) {
-    if (now > entry.issue_time + kThresholdLifetime) continue;
     if (scope.host == services_.options.host) {
-      carried.push_back(&entry);
-    } else if (strictest_heard == nullptr ||
-               get_threshold(&entry) < get_threshold(strictest_heard)) {
-      strictest_heard = &entry;
+      own_scopes.push_back(scope);
+    } else if (entry.controller.IsShedding(now) &&
+               (scope.role != HostRole::kLead || scope.host == kUnknownHost ||
+                shares_.ComputeLocalShare(scope.uid))) {
+      // The state of one lead is returned only for its `user_share`.
+      other_scopes.push_back(scope);
     }
   }
-  std::ranges::stable_sort(carried, {}, get_threshold);
-  carried.resize(std::min(carried.size(), kMaxCarriedOwnCount));
-  if (strictest_heard != nullptr) carried.push_back(strictest_heard);
   std::vector<std::byte> frames;
-  for (const Entry* entry : carried) {
-    ThresholdFrame frame = entry->frame;
-    frame.age_ms = (now - entry->issue_time + kThresholdHopAge) / 1ms;
-    EncodeFrame(frames, frame);
+  for (const auto& scopes : {std::span(own_scopes), std::span(other_scopes)}) {
+    for (size_t index = 0; index < std::min(scopes.size(), kMaxCarriedCount); ++index) {
+      const ThresholdScope& scope = scopes[(rotation_index_ + index) % scopes.size()];
+      EncodeFrame(frames, MakeFrame(scope, entries_.at(scope)));
+    }
   }
+  rotation_index_ += kMaxCarriedCount;
   transmitter_.SetPiggybackFrames(std::move(frames));
-}
-
-std::optional<Bottleneck> ThresholdTable::FindBottleneck(const ThresholdScope& scope,
-                                                         double rank) const {
-  const auto found = entries_.find(scope);
-  if (found == entries_.end() || found->second.GetThreshold(services_.now) >= rank)
-    return std::nullopt;
-  return found->second.frame.bottleneck;
 }
 
 }  // namespace coflow

@@ -1,42 +1,57 @@
-// The admission thresholds that this host knows: its own, and those that it has heard.
+// The overload controllers that this host runs or has heard of, and their exchange between hosts.
 //
-// Thresholds ride on datagrams that are sent anyway. Two given hosts seldom exchange one, so each
-// host also passes on the strictest thresholds of others. A threshold rises with its age and soon
-// expires, so the end of an overload needs no message.
+// Their states ride on datagrams that are sent anyway, and the most recently updated state of a
+// scope wins. Two given hosts seldom exchange a datagram, so each host also passes on the
+// thresholds of others.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include "core/peer/transmitter.h"
+#include "core/port/overload_controller.h"
+#include "core/port/user_shares.h"
 
 namespace coflow {
 
 class ThresholdTable {
  public:
   ThresholdTable(const NodeServices& services, Transmitter& transmitter)
-      : services_(services), transmitter_(transmitter) {}
+      : services_(services), transmitter_(transmitter), shares_(services) {}
 
-  // `peer` sent the frame; it is this host for its own thresholds.
-  void Add(HostId peer, const ThresholdFrame& frame);
-  // Drops expired thresholds, and chooses those that the next datagrams carry.
-  void Update();
+  void HandleFrame(HostId peer, const ThresholdFrame& frame);
+  // Stores and publishes `controller`, which this host has just updated.
+  void Publish(const ThresholdScope& scope, const OverloadController& controller);
+  // Drops the inactive controllers, and chooses those that the next datagrams carry.
+  void Poll();
 
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
-  // The overloaded resource, if a threshold of `scope` is below `rank`.
-  [[nodiscard]] std::optional<Bottleneck> FindBottleneck(const ThresholdScope& scope,
-                                                         double rank) const;
+  // The pointer is valid until the next call of another method.
+  [[nodiscard]] const OverloadController* Find(const ThresholdScope& scope) const;
+  UserShares& GetShares() { return shares_; }
 
  private:
   struct Entry {
-    [[nodiscard]] double GetThreshold(Time now) const;
-
-    ThresholdFrame frame;
-    Time issue_time;  // Estimated on this host's clock.
+    OverloadController controller;
+    HostId author = kUnknownHost;  // The lead that last updated it.
   };
+
+  // Null if the table is full.
+  Entry* FindOrCreateEntry(const ThresholdScope& scope);
+  void MergeFrame(const ThresholdScope& scope, const ThresholdFrame& frame);
+  [[nodiscard]] ThresholdFrame MakeFrame(const ThresholdScope& scope, const Entry& entry) const;
 
   const NodeServices& services_;
   Transmitter& transmitter_;
+  UserShares shares_;
   absl::btree_map<ThresholdScope, Entry> entries_;
+  Time poll_time_;
+  size_t rotation_index_ = 0;
 };
+
+// The scope under which a table keeps the newest state that any lead has for the service of
+// `scope`.
+constexpr ThresholdScope GetAnyLeadScope(const ThresholdScope& scope) {
+  return {scope.uid, scope.service, HostRole::kLead, kUnknownHost};
+}
 
 }  // namespace coflow

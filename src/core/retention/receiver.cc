@@ -40,8 +40,6 @@ void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   if (peer != frame.spec.lead || FindClosedHolding(key) != nullptr ||
       !CreateCoflow(key, &frame.spec))
     return;
-  if (frame.first_index == 0 && CanShed(frame.spec))
-    layers_.ports.GetShedder().NoteQuery(frame.spec, kDiskResource);
   UpdateCoflow(key, [&](ReceivedCoflow& coflow) { coflow.HandleList(frame); });
 }
 
@@ -98,13 +96,6 @@ void Receiver::HandleTimeout(CoflowKey key) {
 }
 
 void Receiver::HandlePortEvents() {
-  // A failing disk refuses coflows anyway, and a threshold would outlast the failure.
-  if (const Duration delay = layers_.sinks.GetBuffers().drain.GetQueueingDelay(services_.now);
-      delay <= 0s || !layers_.log.GetStore().GetWriteError()) {
-    const DrainMeter& drain = layers_.sinks.GetBuffers().drain;
-    layers_.ports.GetShedder().NoteDiskBacklog(drain.GetQueueingDelay(services_.now),
-                                               drain.GetBacklogBytes());
-  }
   for (Proposal& proposal : std::exchange(proposals_, {})) {
     if (ReceivedCoflow* coflow = FindCoflow(proposal.key))
       coflow->HandleProposal(std::move(proposal));

@@ -51,17 +51,13 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   // The lead has almost certainly shed the coflow, and an Offer would only add to the overload.
   LoadShedder& shedder = ports_.GetShedder();
   const CoflowSpec& spec = request.spec;
-  if (found == coflows_.end() && shedder.HasThresholds() && CanShed(spec)) {
-    const double rank = ComputeSheddingRank(key, spec.weight) - kRefusalMargin;
-    for (const auto& cause :
-         {shedder.FindCause(request.receiver, spec.owner_uid, rank, kDiskResource),
-          shedder.FindCause(options.host, spec.owner_uid, rank, kEgressResource)}) {
-      if (!cause) continue;
-      shedder.NoteQuery(spec, kEgressResource, /*is_shed=*/true);
-      return tl::unexpected(MakeOverloadError(*cause));
+  if (shedder.HasThresholds() && CanShed(spec)) {
+    if (found == coflows_.end()) {
+      auto checked = shedder.CheckSend(DescribeStoredQuery(spec, key), spec.lead, request.receiver);
+      if (!checked) return checked;
     }
+    shedder.RecordFlows(spec.owner_uid, 1);
   }
-  if (CanShed(spec)) shedder.NoteQuery(spec, kEgressResource);
   ++services_.metrics.flows_sent;
   const bool is_new = coflows_.try_emplace(key, *this, request.spec, key).second;
   UpdateCoflow(key, [&](SentCoflow& coflow) {

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "core/outcome_record.h"
 #include "core/status/lead.h"
+#include "core/status/stored_shedding.h"
 
 namespace coflow {
 namespace {
@@ -11,22 +12,6 @@ constexpr size_t kReceiversPerFact = 128;
 // A receiver commits a success lazily before it acknowledges it.
 constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
-
-std::optional<DemotionCause> FindSheddingCause(const LoadShedder& shedder, const CoflowSpec& spec,
-                                               CoflowKey key, const FlowList& list) {
-  if (!shedder.HasThresholds() || !CanShed(spec)) return std::nullopt;
-  const double rank = ComputeSheddingRank(key, spec.weight);
-  size_t checked_count = 0;
-  for (const auto& [receiver, flows] : list.receivers) {
-    if (auto cause = shedder.FindCause(receiver, spec.owner_uid, rank, kDiskResource)) return cause;
-    for (const ListedFlow& flow : flows) {
-      if (auto cause = shedder.FindCause(flow.sender, spec.owner_uid, rank, kEgressResource))
-        return cause;
-      if (++checked_count == kSliceSize) return std::nullopt;
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -123,11 +108,12 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
   if (is_refused) {
     ++services.metrics.coflows_refused;
     DecideMissed(MissReason::kRefused);
-  } else if (auto cause = is_new && !decided_.HasEnded()
-                              ? FindSheddingCause(lead_.shedder_, spec_, key_, list)
-                              : std::nullopt) {
+  } else if (auto cause =
+                 is_new && !decided_.HasEnded()
+                     ? CheckStoredQuery(lead_.shedder_, spec_, key_, list,
+                                        services.now - (deadline_ - spec_.timeout), running_token_)
+                     : std::nullopt) {
     ++services.metrics.coflows_shed;
-    lead_.shedder_.NoteQuery(spec_, kDiskResource, /*is_shed=*/true);
     demotion_cause_ = std::move(cause);
     DecideMissed(MissReason::kRefused);
   }
@@ -467,6 +453,9 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
     finished_after_ = services.now - (deadline_ - spec_.timeout);
     end_time_ = services.now;
     lead_.ended_keys_.push_back(key_);
+    if (announced_.ending == Status::kComplete && !demotion_cause_) {
+      RecordCompleteQuery(lead_.shedder_, spec_, key_, list_, *finished_after_);
+    }
   }
   participants_.try_emplace(spec_.lead);
   for (const auto& [host, participant] : participants_) {
@@ -626,6 +615,9 @@ void LedCoflow::RecordEnding() {
                           .is_host_unreachable = lead_.peers_.IsUnreachable(remote_host)});
   }
   record.slow_flows = slow_flows;
+  if (std::exchange(running_token_, nullptr) && announced_.miss_reason == MissReason::kDeadline) {
+    RecordMissedQuery(lead_.shedder_, lead_.peers_, spec_, key_, deadline_ - spec_.timeout, record);
+  }
   GetServices().environment.RecordOutcome(record);
 }
 

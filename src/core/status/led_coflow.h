@@ -9,6 +9,7 @@
 //   - No later incarnation knows of a recomputable coflow, so nothing about it is written.
 #pragma once
 
+#include "core/port/load_shedder.h"
 #include "core/status/flow_list.h"
 #include "core/status/peer_monitor.h"
 #include "core/status/status_announcer.h"
@@ -121,6 +122,7 @@ class LedCoflow {
   bool is_egress_ready_ = false;
   std::optional<HostId> unreachable_receiver_;
 
+  RunningToken running_token_;
   std::optional<DemotionCause> demotion_cause_;
   // From the creation of the spec.
   std::optional<Duration> opened_after_;

@@ -45,7 +45,6 @@ void InboundGroup::AddWholeFlow(uint64_t size) {
 void InboundGroup::AddAnnouncedFlow(uint64_t size) {
   const PortWork work = ComputePayloadWork(ports_.GetServices(), size);
   ++announced_count_;
-  ports_.GetShedder().NoteTransfer(GetSpec(), 1, 0);
   announced_work_ += work;
   squared_wire_bytes_ += static_cast<double>(work.wire_bytes) * work.wire_bytes;
 }

@@ -142,7 +142,6 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   NodeServices& services = GetServices();
   services.metrics.payload_bytes_received += new_size;
   group_.buffers_.drain.NoteReceived(new_size);
-  group_.ports_.GetShedder().NoteTransfer(group_.GetSpec(), 0, new_size);
   GetPort().NoteArrival(charge_, sender_, new_size, has_had_turn_);
   if (sample_ && GetReceivedSize() > sample_->offset) {
     GetPort().AddRttSample(services.now - sample_->time, IsBulk(group_.GetSpec()));

@@ -24,7 +24,6 @@ OutboundTransfer::OutboundTransfer(OutboundGroup& group, FlowId flow_id, HostId 
       payload_(std::move(payload)),
       delay_timer_(GetServices().timers, [this] { Enqueue(/*keeps_position=*/false); }) {
   ++group_.flow_count_;
-  group_.ports_.GetShedder().NoteTransfer(group_.GetSpec(), 1, 0);
   group_.total_work_ += ComputePayloadWork(GetServices(), size_);
   CountWork(/*is_unfinished=*/true);
 }
@@ -214,7 +213,6 @@ std::optional<Bytes> OutboundTransfer::ReadRange(Range range) {
 void OutboundTransfer::NoteSent(Range range) {
   const uint64_t size = range.end - range.begin;
   if (size > 0) pending_.TakeFront(size);
-  group_.ports_.GetShedder().NoteTransfer(group_.GetSpec(), 0, size);
   NodeMetrics& metrics = GetServices().metrics;
   metrics.payload_bytes_sent += size;
   metrics.payload_bytes_retransmitted +=

@@ -1,0 +1,23 @@
+// What a gather asks of the LoadShedder before it starts, and tells it when it ends.
+#pragma once
+
+#include "core/gather/shard_table.h"
+
+namespace coflow {
+
+Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey key);
+
+// Returns the cause if the gather is shed. Otherwise it removes the replicas that `query` must not
+// use from the shards that have another.
+std::optional<DemotionCause> CheckGather(LoadShedder& shedder, Query& query,
+                                         GatherRequest& request);
+
+// Ends a gather that CheckGather has shed, without creating any state for it.
+void ReportShedGather(NodeServices& services, RequestHandle handle, const Query& query,
+                      const GatherRequest& request, const DemotionCause& cause);
+
+// Call when the gather has ended. `cause` is present if a plan demoted it.
+void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& request,
+                        const ShardTable& table, const std::optional<DemotionCause>& cause);
+
+}  // namespace coflow

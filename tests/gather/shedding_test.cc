@@ -1,0 +1,231 @@
+// Overloads of a queue that no plan sees: each host's job answers from one thread of its own.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "sim/cluster.h"
+
+namespace coflow {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SheddingTest : public testing::Test {
+ protected:
+  // Poisson arrivals of gathers, and what became of those that started while `is_counted`.
+  struct Load {
+    double rate = 0;
+    std::vector<HostId> leads{0};
+    std::vector<HostId> shards{1, 2, 3};
+    std::string service = "search";
+    Duration timeout = 100ms;
+    uint32_t uid = 1;
+    uint32_t weight = 1;
+    std::optional<SheddingRank> rank;
+
+    bool is_counted = false;
+    double offered_count = 0;
+    double complete_count = 0;
+    double shed_count = 0;
+  };
+
+  static constexpr Duration kServiceTime = 2ms;
+  static constexpr double kCapacity = 500;
+
+  void Start(uint32_t host_count = 8, bool is_shedding_enabled = true) {
+    SimulatedClusterOptions options{
+        .host_count = host_count, .fabric = {.link_mbps = 10'000}, .store_kind = StoreKind::kNone};
+    options.node.is_shedding_enabled = is_shedding_enabled;
+    cluster = std::make_unique<SimulatedCluster>(options);
+    for (HostId host = 0; host < host_count; ++host) {
+      for (const char* service : {"search", "report"}) {
+        cluster->GetHost(host).Submit(
+            ServeRequest{service, {.allow_all_users = true, .concurrency = kMaxConcurrency}},
+            [this, host](const NodeReply& reply) {
+              if (const auto* call = std::get_if<ServiceCall>(&reply)) HandleCall(host, *call);
+            });
+      }
+    }
+    cluster->RunFor(10ms);
+  }
+  Load& AddLoad(Load load) { return loads_.emplace_back(std::move(load)); }
+  // Counts only the gathers that start in the last `counted_time`.
+  void Run(Duration uncounted_time, Duration counted_time) {
+    for (Load& load : loads_) load.offered_count = load.complete_count = load.shed_count = 0;
+    for (Duration time{}; time < uncounted_time + counted_time + 300ms; time += 1ms) {
+      for (Load& load : loads_) {
+        load.is_counted = time >= uncounted_time && time < uncounted_time + counted_time;
+        for (int count = std::poisson_distribution(load.rate / 1000)(random_); count > 0; --count) {
+          StartGather(load);
+        }
+      }
+      cluster->RunFor(1ms);
+    }
+  }
+
+  std::unique_ptr<SimulatedCluster> cluster;
+  std::map<HostId, Duration> service_times;  // By default kServiceTime.
+  std::function<Duration()> draw_unqueued_time = [] { return Duration(); };
+  std::vector<SheddingRank> received_ranks;
+
+ private:
+  void HandleCall(HostId host, const ServiceCall& call) {
+    received_ranks.push_back(call.shedding_rank);
+    SimulatedHost& server = cluster->GetHost(host);
+    Time& idle_time = idle_times_[host];
+    idle_time = std::max(idle_time, cluster->GetTime()) +
+                service_times.try_emplace(host, kServiceTime).first->second;
+    cluster->GetQueue().Schedule(
+        idle_time + draw_unqueued_time(),
+        [&server, call_id = call.call_id, start_time = server.GetLocalTime()] {
+          server.Submit(AnswerRequest{.call_id = call_id,
+                                      .start_time = start_time,
+                                      .checksum = ComputeChecksum({}),
+                                      .result = MemoryPayload::Copy({}),
+                                      .end_time = server.GetLocalTime()},
+                        nullptr);
+        });
+  }
+  void StartGather(Load& load) {
+    SimulatedHost& lead = cluster->GetHost(load.leads[random_() % load.leads.size()]);
+    GatherRequest request{.service = load.service,
+                          .service_owner_uid = kSimulatedUid,
+                          .deadline = lead.GetLocalTime() + load.timeout,
+                          .timeout = load.timeout,
+                          .weight = load.weight,
+                          .requests = {MemoryPayload::Copy({})},
+                          .shedding_rank = load.rank};
+    for (const HostId host : load.shards) request.shards.push_back({host});
+    load.offered_count += load.is_counted;
+    lead.SetUid(load.uid);
+    lead.Submit(std::move(request), [&load, is_counted = load.is_counted](const NodeReply& reply) {
+      const auto& update = std::get<GatherProgress>(reply).update;
+      if (!update || !is_counted) return;
+      load.complete_count += update->status == Status::kComplete;
+      load.shed_count += update->miss_reason == MissReason::kRefused;
+    });
+  }
+
+  std::deque<Load> loads_;
+  std::map<HostId, Time> idle_times_;
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(SheddingTest, OverloadKeepsItsGoodputAndEndsWithinASecond) {
+  Start();
+  Load& load = AddLoad({});
+  for (const double factor : {2, 10}) {
+    load.rate = factor * kCapacity;
+    Run(3s, 2s);
+    EXPECT_GT(load.complete_count, 0.85 * 2 * kCapacity) << factor;
+    load.rate = kCapacity / 2;
+    Run(1s, 1s);
+    EXPECT_EQ(load.complete_count, load.offered_count) << factor;
+  }
+}
+
+TEST_F(SheddingTest, OverloadCollapsesWithoutShedding) {
+  Start(/*host_count=*/8, /*is_shedding_enabled=*/false);
+  const Load& load = AddLoad({.rate = 2 * kCapacity});
+  Run(1s, 1s);
+  EXPECT_EQ(load.shed_count, 0);
+  EXPECT_LT(load.complete_count, 0.1 * kCapacity);
+}
+
+TEST_F(SheddingTest, LoadBelowTheCapacityIsNotShed) {
+  Start();
+  const Load& load = AddLoad({.rate = 0.9 * kCapacity});
+  Run(0s, 5s);
+  EXPECT_EQ(load.shed_count, 0);
+}
+
+TEST_F(SheddingTest, LeadsWithFewGathersShareOneController) {
+  Start(/*host_count=*/204);
+  Load& load = AddLoad({.rate = 5 * kCapacity, .leads = {}});
+  for (HostId host = 4; host < 204; ++host) load.leads.push_back(host);
+  Run(4s, 2s);
+  EXPECT_GT(load.complete_count, 0.7 * 2 * kCapacity);
+}
+
+TEST_F(SheddingTest, SlowHostDoesNotShedTheGathersThatAvoidIt) {
+  Start();
+  service_times[4] = 5 * kServiceTime;
+  const Load& involved = AddLoad({.rate = 0.6 * kCapacity, .shards = {4, 5, 6}});
+  const Load& uninvolved = AddLoad({.rate = 0.1 * kCapacity});
+  Run(2s, 2s);
+  EXPECT_GT(involved.complete_count, 0.7 * 2 * kCapacity / 5);
+  EXPECT_EQ(uninvolved.complete_count, uninvolved.offered_count);
+}
+
+TEST_F(SheddingTest, OverloadedLeadDoesNotShedTheGathersOfAnother) {
+  Start();
+  AddLoad({.rate = 4 * kCapacity});
+  const Load& other = AddLoad({.rate = 5, .leads = {7}, .shards = {0, 4, 5}});
+  Run(0s, 4s);
+  EXPECT_EQ(other.complete_count, other.offered_count);
+}
+
+TEST_F(SheddingTest, SilentHostsShedNothing) {
+  Start();
+  const Load& load = AddLoad({.rate = 100});
+  Run(0s, 100ms);
+  for (const HostId host : {1, 2}) cluster->GetHost(host).Pause();
+  Run(0s, 2s);
+  EXPECT_EQ(load.shed_count, 0);
+}
+
+TEST_F(SheddingTest, ShortTimeoutsDoNotShedAServiceWithLongOnes) {
+  Start();
+  const Load& search = AddLoad({.rate = 4 * kCapacity});
+  const Load& report = AddLoad({.rate = 50, .service = "report", .timeout = 30s});
+  Run(0s, 3s);
+  EXPECT_GT(search.shed_count, 0);
+  EXPECT_EQ(report.shed_count, 0);
+}
+
+TEST_F(SheddingTest, DelayThatSheddingCannotShortenIsToleratedAfterAWhile) {
+  Start();
+  const Load& load = AddLoad({.rate = 100});
+  Run(0s, 1s);
+  // Every other gather now misses, at any load.
+  draw_unqueued_time = [count = 0]() mutable { return count++ / 3 % 2 == 0 ? 20ms : 150ms; };
+  Run(8s, 4s);
+  EXPECT_LT(load.shed_count, 0.1 * load.offered_count);
+}
+
+TEST_F(SheddingTest, HeavyGathersAreShedLast) {
+  Start();
+  AddLoad({.rate = 4 * kCapacity});
+  const Load& heavy = AddLoad({.rate = 0.2 * kCapacity, .weight = 100});
+  Run(2s, 2s);
+  EXPECT_GT(heavy.complete_count, 0.97 * heavy.offered_count);
+}
+
+TEST_F(SheddingTest, UserBelowItsShareIsNotShedForAnother) {
+  Start();
+  AddLoad({.rate = 4 * kCapacity, .uid = 1, .weight = 1000});
+  const Load& light = AddLoad({.rate = 0.25 * kCapacity, .leads = {7}, .uid = 2});
+  Run(3s, 2s);
+  EXPECT_GT(light.complete_count, 0.95 * light.offered_count);
+}
+
+TEST_F(SheddingTest, UsersAboveTheirSharesGetEqualParts) {
+  Start();
+  const Load& first = AddLoad({.rate = 6 * kCapacity, .uid = 1});
+  const Load& second = AddLoad({.rate = kCapacity, .leads = {7}, .uid = 2});
+  Run(4s, 3s);
+  EXPECT_NEAR(first.complete_count, second.complete_count, 0.2 * 3 * kCapacity);
+  EXPECT_GT(first.complete_count + second.complete_count, 0.8 * 3 * kCapacity);
+}
+
+TEST_F(SheddingTest, NestedGatherKeepsTheRankOfItsRoot) {
+  Start();
+  AddLoad({.rate = 20, .rank = SheddingRank{.value = -77, .upper_bound = 300}});
+  Run(0s, 100ms);
+  ASSERT_FALSE(received_ranks.empty());
+  for (const SheddingRank rank : received_ranks) EXPECT_EQ(rank.value, -77);
+}
+
+}  // namespace
+}  // namespace coflow
