@@ -28,6 +28,8 @@ The [documentation](../README.md#documentation) describes the current product.
 - [Measuring a port's capacity](measured-capacity.md)
 - [Shedding whole coflows at their leads](shedding.md)
 - [Measuring the base round trip](base-round-trip.md)
+- [Shedding by one controller, measured end to end](shedding.md)
+- [Shedding by a detector for each queue, which it replaced](shedding-by-queue.md)
 - [Overloaded rack uplinks](shared-uplinks.md)
 - [One delay-based window instead of three controllers](delay-based-window.md)
 - [Bulk beside queries](bulk-throttle.md)

@@ -1,57 +1,87 @@
-# Shedding whole coflows at their leads
+# Shedding by one controller, measured end to end
 
-**Problem.** At ten times the capacity of a path or a CPU, no gather completed, even with the
-[capacity measured](measured-capacity.md). A plan rejects a coflow only after its first datagrams, and those
-alone filled the bottleneck.
+**Problem.** [0.4.0](shedding-by-queue.md) watched the socket, the disk, the path and the handlers, each with exemptions
+against false alarms. It met most targets in the simulator. So the first step was `lab/benchmarks/overload`, on real
+daemons, where 0.4.0 collapsed in most scenarios, and shed a service with 30 s timeouts for another's overload.
 
-Unless stated, figures are goodput in percent of the capacity, at 2 and 10 times that capacity, from the simulator:
-`lab/targets/simulate.py overload --seed 11`.
+Unless stated, figures are from processes on one machine: goodput in percent of the capacity at 2 and at 10 times that
+capacity, one run each, start of the overload included. The measured capacity of a starved CPU varies by a factor of two
+between runs, so those rows are rough, and can exceed 100.
 
-## Gathers, in the order of the changes
+## The rules, in the order in which they were built
 
-| Change | Path | Receiver's CPU | Sender's CPU | Every CPU | Handler |
-|---|---|---|---|---|---|
-| No shedding | 73, 0 | 12, 0 | 2, 0 | 0, 0 | |
-| Thresholds from the queueing delay and from wasted port time | 92, 83 | 10, 13 | 0, 17 | 4, 10 | 77, 70 |
-| Retries back off for each host; CPU cost for each datagram | | 43, 24 | 41, 0 | 0, - | 77, 70 |
-| The planned work of a saturated loop counts as its queue | 91, 80 | 43, 47 | 90, 81 | 48, 13 | 77, 64 |
-| A slower integral; held gathers are planned with their service's size | 90, 64 | 99, 83 | 90, 81 | 43, 30 | 87, 77 |
-| A steeply growing queue starts shedding after 20 ms | 90, 65 | 99, 83 | 93, 92 | 37, 42 | 88, 79 |
-| Samples count as waste; no windup; the utilization slows the rise | 90, 88 | 96, 91 | 90, 89 | 45, 35 | 88, 80 |
+A and B ran for 3 s on 8 CPUs of a shared machine; C and D for 4 s on VMs of 6 CPUs, after other changes to the workers and ports.
 
-Thresholds alone did nothing for a CPU. Each gather repeated its request to the slow sender about twelve times,
-and where the ports paced by the CPU, its queue was in their plans and not in the socket. The rule for steep growth
-matters most for a disk, whose batches grow geometrically: stored coflows at 10 times went from 1 to 82.
+- **A.** The detectors of 0.4.0.
+- **B.** One proportional-integral controller on the end-to-end delay, with a target of 35% of the timeout. Expiries start it.
+  The loop reads answers and shed requests without pacing; that change was not measured alone.
+- **C.** B with a target of 12%, half the integral gain, and a first cut to the share that was recently on time.
+- **D.** C, and the count of running queries lowers the threshold at once (the *backlog penalty*). A Ping tells busy hosts from dead ones.
 
-| Tried and not kept | Result |
-|---|---|
-| A tolerable delay of a fifth of the timeout, not an eighth | Handler 89, 86, but every CPU 20, 16 |
-| A tolerable delay of a twentieth, for CPUs | Every CPU 37 instead of 53 |
-| Senders refuse only at 1.35 times a threshold, which ages quickly | Stored, receiver's CPU: 50, 1 instead of 76, 32 |
-| The age of a request as the path's delay | A slewed clock shed 73% on an idle cluster. Probes measure it now |
+| Scenario | A | B | C | D |
+|---|---|---|---|---|
+| path, gathers | 99, 67 | 99, 94 | 91, 93 | 97, 95 |
+| path, stored | 86, 69 | 81, 59 | 85, 65 | 79, 57 |
+| disk, stored | 9, 33 | 47, 5 | 32, 31 | 93, 55 |
+| receiver-cpu, gathers | 170, 25 | 168, 163 | 153, 131 | 135, 187 |
+| receiver-cpu, stored | 28, 0 | 36, 11 | 32, 21 | 52, 15 |
+| sender-cpu, gathers | 41, 4 | 76, 41 | 100, 108 | 79, 94 |
+| sender-cpu, stored | 5, 4 | 79, 4 | 47, 2 | 59, 2 |
+| shared-cpu | 32, 86 | 22, 18 | 48, 41 | 53, 49 |
+| every-cpu, gathers | 91, 0 | 84, 34 | 121, 73 | 44, 54 |
+| every-cpu, stored | 7, 0 | 26, 0 | 11, 0 | 9, 0 |
+| workers | 83, 80 | 91, 67 | 92, 87 | 96, 94 |
+| job-thread | 4, 0 | 58, 3 | 90, 58 | 94, 59 |
+| nested | 29, 5 | 64, 29 | 85, 68 | 91, 83 |
 
-Shedding is blind to size, so it must stay out of mild overloads. On `fanin` at load 1.5, `bursts` and
-`hot-senders`, and in the model of VMs, it sheds nothing.
+The release adds a target of 20%, a start before the first expiry, and the changes for leads with few queries below.
+Its figures are in `docs/performance-one-machine.md`.
 
-## False overloads
+**A rate alone oscillates.** Under C the disk alternated between 40 queries with none on time and 7 with all on time, every
+400 ms: a sample shows a queue only after it has passed through it, and a group commit doubles that delay. Halving the gains
+gave 66, 41 for the disk and lost elsewhere (job-thread 76, 37). A target of 25% gave 32, 22. The number of running queries,
+divided by the recent rate of on-time ones, is the same delay without the lag. It is a soft concurrency limit, applied to the
+rank so that the same queries lose. It took the disk's admitted misses from 38% to 0.
 
-The simulator's overloads were all caused by the queries themselves. Real daemons and fault campaigns had others.
+**The start decides a short overload.** At 10 times, each timeout of hesitation queues nine timeouts of work, which a disk or a
+job's thread performs although it has expired. That is all of job-thread's loss at 10 times.
 
-- An idle node does not poll, so a threshold from a disk stall outlived it by seconds. A long step now ends it.
-- Beside one coflow of a million flows, up to 78% of a light load of queries were refused (processes on one
-  machine). Counting bulk as a user was not enough, since much of its cost is requests. A user whose rate has
-  not grown is now exempt, and none was refused. The price is a slow reaction when a host itself becomes slower.
-- A user who retried each refusal at once looked lighter than its victims, so they were shed. Shed queries now
-  count against their user. That user's 23,000 refused Opens a second still saturated the lead, because a shed
-  stored coflow is recorded at the witnesses.
-- A load that had only just started looked like growth, and a user with few large flows looked light. Bytes now
-  count as flows, and queries must take 30% of the CPU, at its lowest recent cost, before any is shed for it.
-  With that and the pacing of clients' requests, the victims of either kind of user had 90% to 100% on time and no
-  refusal (processes on one loaded machine, two runs).
+## What a queueing model decided
 
-## What remains
+A model of the real controller before four kinds of queue, searched by random hill climbing, found the gains of C. Its score,
+mostly mean goodput plus half the recovery, rose from 0.99 to 1.23. I had expected a high target to help; every search went
+to 9% to 14%, because a short queue is also a short feedback delay. A separate term that lowers the threshold while everything
+expires, and returns at once, scored 1.316 against 1.324 without it, and was removed.
 
-When every CPU is the bottleneck, a gather needs the strictest of 21 noisy thresholds, and the cluster oscillates.
-Stored coflows do worse than gathers at a receiver's CPU: their senders start without asking the lead, so the first
-100 ms of an overload fill the socket with over a second of work. The admitted misses above 1% are mostly admitted
-at the last moment. Figures at 10 times vary by tens of points between seeds.
+## Telling an overload from other misses
+
+- **Expiries start the shedding, and a baseline is subtracted.** A constant delay of any size then sheds nothing. The handler's
+  time is part of the baseline instead of being subtracted, so that a job's hidden queue gives a delay before it gives expiries.
+- **Expiries count as delay only when over 70% expire.** If half of the queries miss for a slow handler, the others are fast, but in a
+  queue they are slow too. With every expiry counted as a full timeout, such a service lost 34% to 56% of its queries to shedding; with a
+  limit of 50%, 20%; now under 10% (simulator).
+- **"Silent hosts are no samples" hid a collapse.** Once the lead expects handlers to take a whole timeout it stops retrying, and a
+  shard drops its expired answers, so the busiest hosts were the silent ones. The samples stopped, the threshold ended, and goodput was 0
+  (simulator). An expired gather now pings two silent hosts.
+- **Demoted queries cannot be ignored.** At 10 times a path's rate a plan demotes nearly everything, and their first datagrams fill the
+  path. A run of 8 demoted misses counts as one expiry; 3 for stored coflows and 2 for nested gathers. These three were not tuned.
+- **A pause is no surge.** Requests that waited for a paused lead count towards the offered rate only by the time that they have left.
+
+## Leads with few queries
+
+At 1.5 gathers a second, a lead cannot run a controller. Each update is weighted by the time since the last one, so the state can travel:
+whoever has a sample continues from the newest state that it has heard. In the simulator, with 200 such leads at 5 times, the first
+version kept 43% of the capacity, and these changes took it to just over 70%. They were tuned on that one test.
+
+- A lead followed the shared state for 1.5 s after a slow sample. A deep threshold left it no samples, so all leads stopped following at
+  once. It now takes a fast sample to stop. Alone this gained nothing (41%).
+- The first sample was the baseline, even if it had waited for 90% of its timeout. Capping it at 20% gave 68%.
+- The baseline no longer rises while everything expires, and the threshold then falls four times as fast: 67%, and over 70% with a
+  slower return from deep thresholds.
+
+A lead with many queries may be the only bottleneck, so nobody follows it.
+
+## Not built
+
+A controller at each host, fed by reports from the leads, would hear only of bad samples, through the very queue that is overloaded.
+A plain concurrency limit cannot be shared between leads, and lets siblings of a nested gather drop different roots. Neither was measured.
