@@ -10,10 +10,14 @@ constexpr Duration kFollowTime = 1500ms;
 // The peaks of a Service fall to 1/e in this time.
 constexpr std::chrono::duration<double> kPeakDecayTime = 3s;
 // Smaller counts are too noisy to give the share of the offered queries that can be on time.
-constexpr double kMinPeakOnTimeCount = 4;
+constexpr double kMinPeakOnTimeCount = 8;
 // Without such a peak, this many offered queries still show a surge, down to that share.
 constexpr double kMinSurgeCount = 16;
 constexpr double kMinSurgeShare = 0.15;
+// Stored coflows are stalled if the running ones need this many timeouts at the best recent rate,
+// and none has ended for that share of a timeout.
+constexpr double kStalledBacklog = 3;
+constexpr double kStalledTimeoutShare = 0.15;
 // After this many expiries of demoted queries in a row, every demoted miss is one.
 constexpr uint64_t kCollapseExpiryCount = 3;
 // So many running queries are no sign of a backlog, however low the rate is.
@@ -90,11 +94,19 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
   // The queries that have collected during a pause of this host are no surge.
   service.offered_count += std::clamp(1 - 1.0 * query.age / query.timeout, 0.0, 1.0);
   FollowOtherLeads(query, service);
+  // A surge makes each of a disk's batches several times as long as the last, so the next sample of
+  // a stored coflow would come after most of the backlog has formed.
+  const auto running_count = static_cast<double>(service.token.use_count() - 1);
+  if (query.service == kStoredService && services_.options.is_shedding_enabled &&
+      service.on_time_count > 0 &&
+      running_count > std::max(kMinSurgeCount, kStalledBacklog * service.peak_on_time_count) &&
+      services_.now > service.sample_time + Scale(query.timeout, kStalledTimeoutShare)) {
+    AddLeadSample(query, service, {.delay = query.timeout});
+  }
   if (query.age < query.timeout) query.token = service.token;
   if (HasThresholds() && service.peak_on_time_count >= kMinPeakOnTimeCount) {
     // By Little's law, this is the share of the timeout that the running queries take.
-    const double backlog =
-        (service.token.use_count() - 2 - kUncountedQueryCount) / service.peak_on_time_count;
+    const double backlog = (running_count - kUncountedQueryCount) / service.peak_on_time_count;
     query.backlog_penalty = service.controller.ComputeBacklogPenalty(
         backlog, table_.GetShares().ComputeShare(query.uid));
   }
@@ -198,7 +210,12 @@ void LoadShedder::RecordDelays(const Query& query, std::span<const HostDelay> de
   }
   AddLeadSample(query, service, slowest.host == services_.options.host ? slowest : *second);
 
-  const bool may_create = !second->has_expired && slowest.host != services_.options.host;
+  // A lead with few stored coflows cannot start shedding by itself, but their hosts can.
+  const bool needs_host = query.service == kStoredService &&
+                          service.offered_count < kMinPeakOnTimeCount &&
+                          !service.controller.IsShedding(services_.now);
+  const bool may_create =
+      (!second->has_expired || needs_host) && slowest.host != services_.options.host;
   AddHostSample(query, service, slowest, may_create);
   if (!HasThresholds()) return;
   for (const HostDelay& delay : delays) {

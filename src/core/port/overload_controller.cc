@@ -48,9 +48,11 @@ constexpr double kBacklogGain = 10;
 constexpr double kElevatedQueueing = 0.1;
 constexpr double kProportionalGain = 1.0;
 constexpr double kIntegralGain = 0.14;
-// Replaces kIntegralGain while a rising threshold is kRecoveryDepth below the supported one,
-// and while nearly all queries expire and the supported one is unknown.
+// Replaces kIntegralGain while a rising threshold is kRecoveryDepth below the supported one or the
+// queueing is below kIdleTargetShare of its target, and while nearly all queries expire and the
+// supported one is unknown.
 constexpr double kRecoveryGain = 0.6;
+constexpr double kIdleTargetShare = 0.3;
 constexpr double kRecoveryDepth = 0.4;
 // The error is the logarithm of the target over the queueing, up to this value.
 constexpr double kMaxError = 1.6;
@@ -175,8 +177,10 @@ void OverloadController::MoveThreshold(double elapsed, double queueing_increase,
     return;
   }
   const double supported_depth = ComputeDepth(context.supported_share.value_or(kMinSupportedShare));
+  // A lead that knows its supported share also has the backlog penalty against an overshoot.
   const bool is_recovering =
-      error > 0 && *threshold_ < rank_bound - supported_depth - kRecoveryDepth;
+      (error > 0 && *threshold_ < rank_bound - supported_depth - kRecoveryDepth) ||
+      (context.supported_share && queueing < kIdleTargetShare * target);
   const bool is_collapsed =
       error < 0 && !context.supported_share && expired_share_ > kMinTotalExpiry;
   const double start = error < 0 ? std::min(*threshold_, context.max_rank_bound) : *threshold_;
