@@ -21,6 +21,9 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - A host without facts monitors nobody. If it restarts after two of its witnesses, or four of its seven voters, have died
   unnoticed, its stored coflows fail with `unavailable` until they return or are removed. If all seven lose their disks
   unnoticed and it then returns with an old disk, that disk can undo a release.
+- While it runs, such a host needs half of its voters to replace the others. About one `membership` seed in 1,000 exceeds that,
+  such as 9100235 at commit 8678c0a: three of a lead's six voters die unnoticed and a fourth is removed. Its coflow then has no
+  outcome until one returns, which the checker reports as `P1/lost-data` and `progress`, although no data is lost.
 - An empty host concludes that it is new after it has searched for `outcome_timeout`. That is wrong if all its voters are
   unreachable for that long, and hosts that were added between it and them have not become witnesses yet, which takes up
   to about 15 s. Its flows are then lost.
