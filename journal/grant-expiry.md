@@ -16,7 +16,22 @@ Each GrantFrame could move the estimated offset by 18% of the time since the las
 grows by less than that looks the same, so the estimate absorbed it. Requests moved the estimate's base too, but with a
 tolerance of 0.02%, so retries used up the time from which grants would have caught up.
 
-The runs on machines were not repeated with a trace, so these are sufficient causes, and perhaps not the only ones.
+## Two more causes, found on real processes
+
+I took those three for the whole fault. Then I ran `coflow bench --workload uniform --hosts 64 --load 20 --link-mbps 10000 --duration-s 8
+--embedded` on two CPUs of a busy machine, where nothing is on time, and the splits were still there.
+
+| Version | Longest split of each run, ms |
+|---|---|
+| 0.4.0 | 200 |
+| One clock model | 238 |
+| And the time in the responder's socket left in the round trip; a wrong guess, since undone | 191, 262 |
+| One clock model, and the library demotes only within 80 ms of the deadline | 216, 225, 256 |
+| **And a sender ignores a grant that was issued after the deadline** | 130, 132, 133, 136, 143, 146 |
+
+The history of one violation showed a lead that stalled until 60 ms after the deadline, and a sender that sent 87 ms after that. The
+lead's timers run in order, so a transfer's retry precedes the gather's end. The other cause follows from the code: on a stalling machine the library's
+guard grows to half the timeout, and the node does not learn of the library's demotion. The last change was not measured without that one.
 
 ## Options
 

@@ -43,8 +43,12 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Gather transport
 
-- The three causes of priority splits in [grant-expiry.md](grant-expiry.md) are fixed in transcript tests. The runs on saturated
-  machines, and the count of second grants there, have not been repeated. A lead whose clock is being slewed forward can still hide delay.
+- The priority splits of [grant-expiry.md](grant-expiry.md) are gone on one saturated machine, where about 2% of the gathers still get a late
+  notice. The runs on separate machines, and the count of second grants there, have not been repeated. A lead whose clock is being slewed
+  forward can still hide delay.
+- In the simulator, seed 1 of mixed has 93.2% on time against 94.1% in 0.4.0, and hot-senders 88.1% against 88.3%. On seed 21 of mixed, 1.0 of the
+  1.4 points were lost before the reply window was added.
+- With 16,000 gathers at once on real daemons of a busy machine, one run had 45% on time within 0.9 s, and 0.4.0 had 60%. The loop's stalls were not measured.
 - With 2% loss, 8 KB requests to 300 shards and a jittery round trip of 1 ms, 78% of 50 ms gathers are on time; the target is 99%.
   The loss of a flow's last datagram still waits for a timeout on each hop.
 - With jitter, `aggregator` drops 1.3% of its datagrams, and seeds have 97.3% to 99.7% on time; the target is 99%.

@@ -50,7 +50,13 @@ std::optional<GatherUpdate> GatherView::RaiseNotice(Time now) {
     return std::nullopt;
   }
   state_.at_risk = true;
-  if (state_.status == Status::kPending) state_.status = Status::kDemoted;
+  // The node does not learn of this demotion, and grants at the normal priority until its own,
+  // which precedes the deadline. Both that and the expiry of its grants must fit in the 200 ms of
+  // P3.
+  constexpr Duration kMaxDemotionAdvance = std::chrono::milliseconds(80);
+  if (state_.status == Status::kPending && state_.deadline - now <= kMaxDemotionAdvance) {
+    state_.status = Status::kDemoted;
+  }
   return state_;
 }
 

@@ -23,7 +23,7 @@ class GatherView {
   std::optional<GatherUpdate> CheckCompletion(Time now);
   // Applies the status, miss_reason and at_risk of `update`.
   std::optional<GatherUpdate> ApplyUpdate(Time now, const GatherUpdate& update);
-  // Warns of the deadline, once: a pending gather becomes demoted, and an admitted one at_risk.
+  // Warns of the deadline, once: sets at_risk, and demotes a pending gather whose deadline is near.
   std::optional<GatherUpdate> RaiseNotice(Time now);
 
   [[nodiscard]] bool HasEnded() const { return IsTerminal(state_.status); }

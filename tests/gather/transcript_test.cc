@@ -207,6 +207,16 @@ TEST_F(SenderTranscriptTest, GrantsOfALeadWithASlowClockAreUsedAfterOneRoundTrip
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
 }
 
+TEST_F(SenderTranscriptTest, GrantIssuedAfterTheDeadlineIsIgnored) {
+  RequestFrame request = MakeRequest();
+  request.granted_size = 0;
+  transcript.Feed(kLead, request);
+  Answer(0, 500);
+  transcript.Feed(
+      kLead, GrantFrame{.key = request.gather.GetKey(), .range = {0, 500}, .time_left = -60ms});
+  EXPECT_THAT(transcript.ListOutput(), IsEmpty());
+}
+
 TEST_F(SenderTranscriptTest, DemotionOutranksARequestThatArrivesAfterIt) {
   const RequestFrame request = MakeRequest();
   transcript.Feed(kLead, GatherStatusFrame{request.gather, Status::kDemoted, request.targets});

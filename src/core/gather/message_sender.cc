@@ -78,6 +78,8 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   Group* group = FindGroup(frame.key);
   if (group == nullptr) return false;
   if (frame.status > group->GetTerms().status) MergeStatus(frame.key, frame.status);
+  // A lead that resumes after the deadline runs its older timers before it ends the gather.
+  if (frame.time_left < Duration::zero()) return true;
   const auto found = group->messages.find({peer, frame.flow_id});
   const bool grants_bytes = found != group->messages.end() && frame.range.begin < frame.range.end;
   const CoflowSpec& spec = group->GetSpec();
