@@ -88,3 +88,13 @@ Every known fault and missed target. An entry is deleted when it is solved.
 ## Dask
 
 ## Measurements
+
+- **At commit 412e897, `compute` at load 1 collapses on 56 machines:** 15% to 26% on time with one replica and 4% to 12%
+  with three, against a target of 87%. Nine tenths of the calls run, few are rejected, and 40% of the gathers are at risk. The
+  simulator has the same symptoms with `--rtt 4ms --port-buffer 1MiB --set mtu=9000 --set jitter_us=5000` (44%), but not with
+  `jitter_us=1500` and either slow workers or a node that polls every 3 ms (84% and 87%). That points to the tail of the replies' delay.
+- The performance campaign draws a jitter of at most 1 ms and no stolen CPU time, so it did not find that collapse. It has no
+  stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
+- The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
+- The gRPC figures on one machine were not measured again for 0.5.0.
+- `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.
