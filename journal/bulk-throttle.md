@@ -61,5 +61,7 @@ same disk.
 | `million-flows` | 96.7 | 98.3 | 18.6 |
 | `small-coflow-user` | 95.2 | 100 | |
 
+With second copies and parts of 512 KiB, `large-flow` had 97.1% and 100%, and `million-flows` 97.0% and 98.0%.
+
 With a million flows, single iterations of the event loops took 20 to 100 ms, which no rate limit shortens. The last
 case has no bulk, so its gain over the 25% of 0.4.0 is not the throttle's; that figure came from a loaded machine.

@@ -41,6 +41,20 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Ports and bulk
 
+- With two synced copies, facebook has 71.7% and dense 69.0%, and many admitted coflows miss. `recomputable` has 88.5% and
+  76.0%. The plans probably allow too little time for the second copy.
+- crossed has 87% to 89% against a target of 91; see [the gap](trace-gap.md).
+- mixed has 93.1% on seed 1, against 94.1% in 0.4.0. The loss appeared with the bulk throttle. hot-senders has 88.0% against 88.3%.
+- A shuffle beside gathers on separate machines is [not shown](bulk-throttle.md#a-shuffle) to cost under 0.5 points; it cost
+  0.05 to 2.9. A throttled sender's granted bytes look lost to its receiver, which keeps asking for them.
+- Stored queries are 97% on time beside a flow of 4 GB or a million flows, and 95% beside another user's small coflows.
+- On overloaded racks, up to 2.6% of the admitted stored coflows miss. One probe in six reaches a given rack, so an overload of a
+  single rack's uplink is seen weakly.
+- After a rate halves, stored coflows were 3.2 points below the right setting on one seed of three.
+- The `incast` workload sends 0.08 probes a flow, twice as many as 0.4.0.
+- `IngressPort::ServeDemands` takes time in proportion to the square of the planned demands that have one deadline.
+- One bulk flow on an idle cluster has not been compared with 0.3.0 again.
+
 ## Gather transport
 
 - The priority splits of [grant-expiry.md](grant-expiry.md) are gone on one saturated machine, where about 2% of the gathers still get a late

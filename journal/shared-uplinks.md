@@ -59,6 +59,8 @@ Without the losses, with 8% ignored and a slowdown of 5:
 | The same without a slowdown | 69.6 | 83.1 |
 | Single ids are shuffled, without a slowdown | 72.6 | 66.1 |
 
+At commit e2cee2e, runs of 3 s on seeds 1 to 6 had 84.4% to 86.3%, and none collapsed.
+
 The median is there because the plan now feels the slowdown: one slow responder made a receiver plan with a fraction of
 its port.
 
