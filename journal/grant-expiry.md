@@ -32,6 +32,7 @@ I took those three for the whole fault. Then I ran `coflow bench --workload unif
 The history of one violation showed a lead that stalled until 60 ms after the deadline, and a sender that sent 87 ms after that. The
 lead's timers run in order, so a transfer's retry precedes the gather's end. The other cause follows from the code: on a stalling machine the library's
 guard grows to half the timeout, and the node does not learn of the library's demotion. The last change was not measured without that one.
+The limit then became 100 ms, the least guard of a long timeout, so that a paused daemon's gather is still demoted. The worst split is thus 190 ms.
 
 ## Options
 

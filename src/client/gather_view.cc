@@ -53,7 +53,7 @@ std::optional<GatherUpdate> GatherView::RaiseNotice(Time now) {
   // The node does not learn of this demotion, and grants at the normal priority until its own,
   // which precedes the deadline. Both that and the expiry of its grants must fit in the 200 ms of
   // P3.
-  constexpr Duration kMaxDemotionAdvance = std::chrono::milliseconds(80);
+  constexpr Duration kMaxDemotionAdvance = std::chrono::milliseconds(100);
   if (state_.status == Status::kPending && state_.deadline - now <= kMaxDemotionAdvance) {
     state_.status = Status::kDemoted;
   }
