@@ -39,6 +39,16 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Overload
 
+- Stored coflows still collapse when a CPU is offered 5 to 10 times its capacity. A shed coflow costs a witnessed record, and a
+  refused `Send` must first be read from the socket with its bytes. A check in the client library would avoid the second.
+- A sender's refusal is not reported to the lead. If the lead has admitted that coflow, it counts as an expiry.
+- Gathers keep only 40% to 60% of the capacity in `shared-cpu`, `callback` and, from 5 times, `receiver-cpu` and `every-cpu`. This is undiagnosed.
+- The controller that leads with few queries share is the least tested part. `LeadsWithFewGathersShareOneController`, the disk case of
+  `CapacityTest` and the progress check of `OverloadTest` on `crossed` pass with little margin, and constants were chosen on the first two.
+- Fairness between users, and the isolation of a slow host, are tested only in the simulator.
+- A node that is short of CPU does not yet send fewer and larger grants.
+- The controller's constants are file-local, not in the tuning struct.
+
 ## Ports and bulk
 
 - With two synced copies, facebook has 71.7% and dense 69.0%, and many admitted coflows miss. `recomputable` has 88.5% and

@@ -67,6 +67,13 @@ expires, and returns at once, scored 1.316 against 1.324 without it, and was rem
   path. A run of 8 demoted misses counts as one expiry; 3 for stored coflows and 2 for nested gathers. These three were not tuned.
 - **A pause is no surge.** Requests that waited for a paused lead count towards the offered rate only by the time that they have left.
 
+## A disk that starts overloaded
+
+In the simulator, 1,000 stored coflows a second met a disk for 200, with no history. The disk's batches took about 10, 40 and 180 ms, so
+almost no sample came before 1 s of work was queued, and none of the 1,000 coflows from 0.8 s on completed. Starting on a surge, before
+any expiry, gave 27. A sample for a stalled set of running coflows gave 38, distrusting peaks below 8 queries 105, and the fast
+gain whenever the queue is empty over 120. Without the stall sample that last version had exactly 120.
+
 ## Leads with few queries
 
 At 1.5 gathers a second, a lead cannot run a controller. Each update is weighted by the time since the last one, so the state can travel:
