@@ -17,6 +17,11 @@ deadline needed about 1.
 A delay is long above a tenth of the shortest recent query timeout. On a machine that has such delays without any bulk, the
 rate stays at the deadline's. That is deliberate: the loop cannot tell who caused a delay.
 
+The first version also lowered the rate to twice what bulk had recently used. In the simulator's mixed trace, that cost
+0.5 to 0.9 points: seeds 1 to 3 had 93.1%, 92.7% and 94.3%, and now have 94.0%, 93.2% and 95.0%. Bulk that queries had starved
+probably started slowly in each gap, fell behind schedule, and was then protected. The rate now follows the use only after a long delay. The runs on real
+processes below precede this change.
+
 ## A slow disk
 
 24 VMs with 4 vCPUs. One flow of 500 MB goes to a host whose disk is capped at 38 MiB/s, beside 40 stored queries a second for

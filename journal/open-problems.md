@@ -54,7 +54,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - With two synced copies, facebook has 71.7% and dense 69.0%, and many admitted coflows miss. `recomputable` has 88.5% and
   76.0%. The plans probably allow too little time for the second copy.
 - crossed has 87% to 89% against a target of 91; see [the gap](trace-gap.md).
-- mixed has 93.1% on seed 1, against 94.1% in 0.4.0. The loss appeared with the bulk throttle. hot-senders has 88.0% against 88.3%.
+- On seed 1, mixed has 94.0% against 94.1% in 0.4.0, and hot-senders 88.0% against 88.3%.
 - A shuffle beside gathers on separate machines is [not shown](bulk-throttle.md#a-shuffle) to cost under 0.5 points; it cost
   0.05 to 2.9. A throttled sender's granted bytes look lost to its receiver, which keeps asking for them.
 - Stored queries are 97% on time beside a flow of 4 GB or a million flows, and 95% beside another user's small coflows.

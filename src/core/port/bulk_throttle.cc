@@ -25,8 +25,8 @@ void BulkThrottle::Update() {
     const Duration doubling_time =
         is_undisturbed ? kPortTuning.fast_bulk_doubling_time : kPortTuning.slow_bulk_doubling_time;
     share_ *= std::exp2(std::min(elapsed / doubling_time, 1.0));
-  } else {
-    // A share that was not in use has not shown that it is harmless.
+  } else if (!is_undisturbed) {
+    // Without recent delays the share stays, so that bulk can fill the gaps between queries.
     share_ = std::min(share_, 2 * used_share_);
   }
   share_ = std::clamp(share_,
