@@ -32,7 +32,7 @@ Result<> ServiceTable::Register(RequestHandle handle, uint32_t uid, ServeRequest
   return {};
 }
 
-std::ranges::subrange<ServiceTable::RegistrationMap::iterator> ServiceTable::FindRegistrations(
+ServiceTable::RegistrationRange ServiceTable::FindRegistrations(
     ClientId client, std::optional<uint64_t> request_id) {
   return {registrations_.lower_bound({client, request_id.value_or(0)}),
           registrations_.upper_bound({client, request_id.value_or(UINT64_MAX)})};

@@ -52,8 +52,16 @@ class ServiceTable {
   using ServiceMap = std::map<ServiceName, Service, ServiceNameLess>;
   using RegistrationMap = std::map<std::pair<ClientId, uint64_t>, ServiceMap::iterator>;
 
-  std::ranges::subrange<RegistrationMap::iterator> FindRegistrations(
-      ClientId client, std::optional<uint64_t> request_id);
+  // Clang 14 cannot instantiate the std::ranges::subrange of libstdc++ 12.
+  struct RegistrationRange {
+    [[nodiscard]] RegistrationMap::iterator begin() const { return first; }
+    [[nodiscard]] RegistrationMap::iterator end() const { return last; }
+
+    RegistrationMap::iterator first;
+    RegistrationMap::iterator last;
+  };
+
+  RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
   Service* FindServiceOfCall(ClientId client, uint64_t call_id);
 
   NodeServices& services_;

@@ -75,8 +75,8 @@ void OutboundTransfer::Enqueue(bool keeps_position) {
   // The receiver cannot plan without the size, so the announcement of a flow that needs further
   // grants does not wait for its turn.
   const bool is_urgent = needs_announcement_ && pending_.GetEnd() < size_;
-  const std::optional<ServiceClass> service_class =
-      is_urgent ? std::nullopt : std::optional(granted_class_);
+  std::optional<ServiceClass> service_class = granted_class_;
+  if (is_urgent) service_class.reset();
   if (state_ == OutboundTransferState::kQueued && service_class == std::get<0>(queue_key_)) return;
   SetIdle();
   SetState(state_, OutboundTransferState::kQueued);
