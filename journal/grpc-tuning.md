@@ -40,6 +40,25 @@ A caller starts about two queries a second, so it rarely has another call outsta
 has nothing to choose by. A percentile of earlier latencies hedges every call of an expensive query and none of a cheap one,
 which is why the query's own replies are the better trigger.
 
+## The peer on one machine
+
+`lab/benchmarks/peers` has one replica and no workers, so only its number of completion queues can be tuned. These are
+processes on one machine: the two-tier search on 8 reserved CPUs of a busy VM, in three alternating runs of 1 s. Each cell is the
+median and the range. 0.4.0 was built with LTO and 62e84d2 without it.
+
+| System | Flows per CPU-second | p50, ms |
+|---|---|---|
+| gRPC, 1 queue | 4,552 (4,404 to 4,900) | 4.26 (4.00 to 4.39) |
+| gRPC, 2 queues | 4,369 (4,303 to 4,578) | 4.44 (4.15 to 4.46) |
+| gRPC, 4 queues | 4,180 (4,061 to 4,459) | 4.42 (4.36 to 4.62) |
+| Embedded, 0.4.0 | 7,728 (6,800 to 8,409) | 2.54 (2.32 to 2.89) |
+| Embedded, 62e84d2 | 7,120 (7,100 to 7,531) | 2.73 (2.55 to 2.77) |
+| `coflowd`, 0.4.0 | 4,062 (3,921 to 4,090) | 4.06 (4.04 to 4.24) |
+| `coflowd`, 62e84d2 | 4,008 (3,672 to 4,320) | 3.94 (3.67 to 4.41) |
+
+Two queues gain nothing over the 1 and 4 that the script compares. With idle workers, the medians of 62e84d2 are within 9% of
+0.4.0's, but the ranges are too wide to establish a bound of 10%.
+
 ## Not tried
 
 gRPC's callback API, a release newer than Debian's 1.51, streaming calls that share one stream, and load reports from the servers.

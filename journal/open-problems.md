@@ -120,5 +120,5 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - The performance campaign draws a jitter of at most 1 ms and no stolen CPU time, so it did not find that collapse. It has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
-- The gRPC figures on one machine were not measured again for 0.5.0.
+- The gRPC figures in `docs/performance-one-machine.md` were not measured again on an idle machine for 0.5.0.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.
