@@ -46,6 +46,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - The controller that leads with few queries share is the least tested part. `LeadsWithFewGathersShareOneController`, the disk case of
   `CapacityTest` and the progress check of `OverloadTest` on `crossed` pass with little margin, and constants were chosen on the first two.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
+- The controller has not been measured on separate machines, so the targets for 56 machines at 2, 5 and 10 times the rate, for P2 and P3
+  under saturation and for restarts are not shown.
 - A node that is short of CPU does not yet send fewer and larger grants.
 - The controller's constants are file-local, not in the tuning struct.
 
