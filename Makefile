@@ -69,7 +69,7 @@ lint: build-tests
 	$(PYTHON) -m mypy python/coflow
 	@# The linker silently merges the inline members of two types that have the same name.
 	! git grep -hoP '^(class|struct) \K\w+(?=( final)?( : .*)? \{)' -- \
-	  $$(git grep -l '^namespace coflow {' -- 'include/*.h' 'src/*.h') | \
+	  $$(git grep -l '^namespace coflow {' -- '*.h') | \
 	  sort | uniq -d | sed 's/^/error: two headers define the type /' | grep .
 	shellcheck --external-sources $(SHELL_FILES)
 	run-clang-tidy -p build -j $(JOBS) -quiet -extra-arg=-fno-caret-diagnostics '(?<!\.pb\.cc)$$'

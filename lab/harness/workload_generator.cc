@@ -50,7 +50,7 @@ class Generator {
   }
 
   Result<Trace> Generate(double coflows_per_s) {
-    const HandlerTimeModel& times = profile_.handler_times;
+    const HandlerTimeDistribution& times = profile_.handler_times;
     Trace trace{.host_count = options_.host_count,
                 .has_work = times.median_us > 0 && times.occupies_worker};
     if (profile_.bulk_port_share > 0) AddBulkShuffle(trace);
@@ -194,7 +194,7 @@ class Generator {
   }
 
   void DrawHandlerTimes() {
-    const HandlerTimeModel& model = profile_.handler_times;
+    const HandlerTimeDistribution& model = profile_.handler_times;
     if (model.median_us == 0) return;
     const auto draw_factor = [&](double sigma, bool is_expensive) {
       return sampler_.DrawLogNormal(sigma) * (is_expensive ? model.expensive_factor : 1);

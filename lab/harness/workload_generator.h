@@ -6,7 +6,7 @@
 namespace coflow {
 
 // A call's time is the product of the median, a factor for its query and a factor for its shard.
-struct HandlerTimeModel {
+struct HandlerTimeDistribution {
   double median_us = 0;         // Zero: the flows have only the profile's mean_ready_us.
   bool occupies_worker = true;  // The time is the flow's work_us; otherwise its ready_us.
   double query_sigma = 1;       // Of the log-normal factors.
@@ -49,7 +49,7 @@ struct WorkloadProfile {
       0;  // If positive, other leaves are the most popular in each such period.
   bool bursts_share_leaves = false;
   bool has_log_uniform_widths = false;  // Of leaf_count; otherwise uniform.
-  HandlerTimeModel handler_times;
+  HandlerTimeDistribution handler_times;
   // Of fan-ins: the hub calls a few of the leaves, and each of those gathers a part of all leaves.
   double nested_share = 0;
   bool has_weights = false;

@@ -169,7 +169,7 @@ class PerformanceScenarioBuilder {
   }
 
   void DrawHandlerTimes() {
-    HandlerTimeModel& model = profile_.handler_times;
+    HandlerTimeDistribution& model = profile_.handler_times;
     const bool needs_workers = bottleneck_ == LoadedResource::kWorkers;
     model.occupies_worker = needs_workers || DrawChance(0.6);
     const double mean_timeout_us = (profile_.timeout_s.first + profile_.timeout_s.second) * 1e6 / 2;
@@ -211,7 +211,7 @@ class PerformanceScenarioBuilder {
   }
 
   void DescribeHandlerTimes() {
-    const HandlerTimeModel& model = profile_.handler_times;
+    const HandlerTimeDistribution& model = profile_.handler_times;
     const HandlerOptions& handler = workload_.job.handler;
     Describe("{} workers; median call {:.2f} ms, sigma {:.2f} by query and {:.2f} by shard",
              model.occupies_worker ? std::to_string(handler.worker_count) : "unlimited",

@@ -12,7 +12,7 @@ class Candidates {
  public:
   void Push(DeadlineJob& job) {
     UserJobs* user = std::ranges::find(users_, job.user, &UserJobs::user);
-    if (user == users_.end()) user = &users_.emplace_back(UserJobs{job.user});
+    if (user == users_.end()) user = &users_.emplace_back(job.user);
     user->work += job.work;
     user->heap.push_back(&job);
     std::ranges::push_heap(user->heap, IsCheaper);
@@ -31,6 +31,8 @@ class Candidates {
 
  private:
   struct UserJobs {
+    explicit UserJobs(const PortUser* port_user) : user(port_user) {}
+
     [[nodiscard]] double ComputeShare() const {
       return heap.empty() ? -1 : (user->recent_service + work).count() / user->share_weight;
     }

@@ -83,7 +83,7 @@ TEST_F(EnvelopeTest, KeyChangesAtItsUsageLimit) {
 // Builds the datagram from docs/envelope.md, with OpenSSL as the cipher.
 TEST_F(EnvelopeTest, MatchesTheDocumentedFormat) {
   constexpr int kSize = 1000;
-  std::vector<uint8_t> expected = {0x23, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0x34, 0x12, 0, 0x50, 0, 0};
+  std::vector<uint8_t> expected = {0x33, 1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 0x34, 0x12, 0, 0x50, 0, 0};
   const std::array<uint8_t, 12> nonce = {0x34, 0x12, 0, 0x50, 0, 0, 2, 0};
   const std::array<uint8_t, 16> salt = {5};
   std::array<uint8_t, 16> key{};

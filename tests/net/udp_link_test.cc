@@ -257,7 +257,7 @@ TEST_F(UdpLinkTest, AnotherWireVersionIsNamedOnce) {
   close(descriptor);
   EXPECT_TRUE(receiver.PollUntil(
       [&] { return receiver.link->GetCounters().link_version_mismatches == 2; }));
-  EXPECT_THAT(receiver.GetWarnings("version 1, but this node uses version 2"),
+  EXPECT_THAT(receiver.GetWarnings("version 1, but this node uses version 3"),
               ElementsAre(HasSubstr("host 3")));
 }
 

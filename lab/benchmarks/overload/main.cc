@@ -161,7 +161,7 @@ void RunOverload(Testbed& testbed, const Flags& flags, double capacity, double l
   std::fflush(stdout);
 }
 
-bool RunScenario(const Scenario& scenario, const std::string& api, const Flags& flags) {
+bool RunScenario(const OverloadScenario& scenario, const std::string& api, const Flags& flags) {
   Testbed testbed(scenario, api == "stored", flags.seed);
   if (const Result<> started = testbed.Start(flags.daemon_path, flags.data_root); !started) {
     fmt::print(stderr, "{}\n", started.error().message);

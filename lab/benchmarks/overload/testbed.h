@@ -30,7 +30,7 @@ class Testbed {
   // A second service of the same hosts, whose handler is kImmediate.
   static constexpr std::string_view kOtherService = "other";
 
-  Testbed(const Scenario& scenario, bool is_stored, uint64_t seed)
+  Testbed(const OverloadScenario& scenario, bool is_stored, uint64_t seed)
       : scenario_(scenario), is_stored_(is_stored), random_(seed) {}
 
   // Empty paths have the meaning that LocalClusterOptions gives them.
@@ -54,7 +54,7 @@ class Testbed {
                    ResultCallback on_result);
   void StartStoredCoflow(Duration timeout, ResultCallback on_result);
 
-  const Scenario scenario_;
+  const OverloadScenario scenario_;
   const bool is_stored_;
   std::mt19937_64 random_;
   CoflowId last_id_ = 0;
