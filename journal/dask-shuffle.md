@@ -1,15 +1,83 @@
-# A Dask shuffle over stored coflows
+# A Dask shuffle over coflows
 
 ## Problem
 
-Shuffles had only been run by our own benchmarks and one example. The goal was a real engine: Dask DataFrame
-results equal to Dask's own, also across a daemon restart, and a 10 GB group-by with skewed keys 1.5 times as
-fast as with Dask's P2P shuffle. **The speed target is missed**; the last section says by how much and why.
+The first design, [below](#the-first-design-040), sent one stored flow for each pair of partitions. It was 0.5 to 1.4 times as
+fast as Dask's P2P shuffle on large queries, took 15.2 s against 5.1 s for 200 tiny partitions, and refused 1,001 by 1,001
+partitions. It also gave wrong results where P2P gives right ones. The targets were 1.3 times P2P's speed on a 10 GB group-by,
+merge and sort, never slower, with the gathers beside it 99% on time.
 
-All figures are from processes on one machine, with Dask 2026.8 and
-`lab/benchmarks/interfaces/dask_queries.py`.
+All figures are from processes on one machine, with Dask 2026.8 and `lab/benchmarks/interfaces/dask_queries.py`. "Small" runs
+have 2 daemons, 4 workers and 25 partitions on 8 reserved CPUs of a busy VM, and vary by about 20%. The final figures are in
+[the docs](../docs/performance-one-machine.md#dask).
 
-## Fitting into Dask
+## Wrong results
+
+All had one cause: the shuffle rebuilt or overrode something that belongs to Dask or pandas.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A GeoDataFrame lost its active geometry | The split called `type(frame)(columns)` | An empty copy of the input travels as a template, and the output is built with its `_constructor` and `__finalize__`, as in pandas' own methods |
+| Rows went to excluded workers | The receivers were all workers, and pinning a task erased its restrictions | The receivers are the barrier's `valid_workers`. A task's restrictions are restored when the run ends |
+| `Bag.groupby` raised | Bags read the DataFrames' setting | A search for every reader of that setting found one more: the broadcast join, which was silently never chosen. Both are wrapped |
+
+Each of these depends on private code of Dask, so the import now refuses any version but the tested one.
+
+## Which flows
+
+| Option | Flows | Verdict |
+|---|---|---|
+| A pair of partitions | Inputs x outputs | The first design. Each flow also cost a pickled DataFrame |
+| A pair of hosts or workers | Workers squared | Not built. `Read` returns and verifies whole flows, so a worker could start nothing until all of its share had arrived, and sizes would be unknown when outputs are assigned |
+| **A worker and a bucket of outputs** | Workers squared x 1 to 8 | Chosen. It is the previous option for small inputs, and a pipeline for large ones |
+
+A split appends to one file for each bucket, and nothing is sent until the barrier. That gives up the overlap of the transfer
+with the splits, which take 2.7 s of the 10 GB group-by. It gains three things. The barrier knows the exact size of every bucket,
+so it can balance skewed keys. It names the one execution of each split that counts, so two computations cannot mix. And the files
+outlive the coflows, so a bucket that a restarted daemon lost is sent again without computing anything. Sending in waves during the
+splits was not built; it should win on a network that is slower than the splits.
+
+Each bucket is its own coflow, led by its receiver. So the two ways in which a recomputable coflow is lost, a restart of the lead
+and of the receiver, are one event, and the task that needs the bucket is the one that sees it.
+
+A segment is a list of plain arrays instead of a DataFrame. Arrow strings are taken once for each segment, because the pickle of
+an Arrow slice contains the whole array. With 2.5 GB the splits sum to 6.0 and 6.6 s, where P2P's sum to 17.0 and 15.9 s. With 200
+tiny partitions, the new flows and segments together took the query from 3 times P2P's time to half of it; they were not timed apart.
+
+## What limited the receivers
+
+With all that, the small 2.5 GB group-by took 13.4 and 10.3 s against P2P's 13.7 and 13.9 s, and the receive tasks summed to 17 to
+25 s. The guess was copies and checksums. That was wrong: reading and verifying 100 MB takes 0.03 s, and joining it 0.02 s. In a
+profile, the cipher had 0.8% of the samples and the daemons 24%; the largest entry, 27%, was the kernel clearing fresh pages. The
+tasks were waiting, for three reasons, each of which hid the next:
+
+1. **Equal timeouts order the coflows by worker.** Each worker opens its coflows within a few milliseconds, so all buckets of
+   the first worker preceded the first of the next. Four workers waited 1.0, 1.7, 1.9 and 3.1 s for their first. The deadlines are
+   now spread by rank, and the first buckets complete after 0.46 to 0.88 s of a 3.7 s transfer (1.25 GB). By itself this gained
+   nothing, 11.1 s against 8.7 s, because of the next cause.
+2. **A worker starts an arbitrary task first.** When the barrier's result arrives, the first task to start was usually that of
+   the lowest priority, whose bucket arrives last. Three of four workers waited 2.3 to 3.7 s with complete buckets unread. Such a
+   task now raises `Reschedule` once. `secede` was rejected, because it needs a thread for each waiting output.
+3. **The [bulk throttle](bulk-throttle.md).** Beside 100 gathers a second, the 1.25 GB took 3.7 s to move, and without them 1.5 s;
+   the query took 6.5 and 4.7 s. The throttle halves the rate at each delay of a tenth of the gathers' timeout, and where
+   workers and daemons share the CPUs such delays occur whatever the shuffle's rate is. With the default `timeout` of 600 s the
+   deadline sets no useful floor. This is the limit that remains.
+
+The disk is no longer a limit: the 10 GB group-by took 14.5 and 13.1 s in tmpfs, and 9.5 to 13.2 s on a disk in a later series.
+
+The fixes of the first two causes together took the small 1.25 GB group-by from 6.5 s, with only the first, to 3.6 to 3.9 s; P2P takes
+6.0 to 7.9 s. For the third, a `timeout` of 4 s raises the throttle's floor and gains 12% on the 10 GB group-by and 2% on the sort, with
+every gather still on time. It is not the default, because a shuffle cannot know how much of the link it may claim.
+
+The sort gains least because Dask's own work is half of it: in one run, the quantiles, the choice of partitions and the sort of each
+output summed to 87 s of task time, the splits to 53 s, and the receives, with their waits, to 62 s. The splits take strings in
+random order, which makes them nearly twice as expensive as the group-by's.
+
+## The first design (0.4.0)
+
+It used stored coflows. Its target was 1.5 times P2P's speed on the group-by, which it missed.
+
+### Fitting into Dask
 
 - Dask has no registry of shuffle methods. A function of our own would cover only explicit shuffles, so
   `coflow.dask` wraps `Shuffle._lower`, through which merges, sorts and group-bys all pass.
@@ -20,7 +88,7 @@ All figures are from processes on one machine, with Dask 2026.8 and
   read only after every `Send` of its coflow has succeeded, which means that exactly those bytes were accepted,
   and the loss of a worker restarts the shuffle with new coflows. A daemon restart needs no code in Dask.
 
-## CPU time
+### CPU time
 
 Milliseconds for one partition of 100 MB, with 8 numeric columns, split 100 ways, on a busy machine:
 
@@ -40,7 +108,7 @@ Sending from memory and sending ranges of one unlinked file took the same time w
 against 4.9 and 7.7 s. The file was kept, because a sender holds every flow until its release, and a shuffle
 may exceed memory.
 
-## One coflow or eight
+### One coflow or eight
 
 With one coflow, the send tasks ended after 1.3 s and the workers then idled for 2 to 4 s. The outputs now form
 up to 8 coflows. The one with the largest output goes first, and outputs are balanced over the hosts by the
@@ -50,7 +118,7 @@ were processed from 5.6 s on and the query ended 2.6 s after the last coflow; th
 after a single barrier. On a disk the eight ended within 3 s of each other, so they gained little. Ordering and
 balancing were not timed apart.
 
-## Result
+### Result
 
 10 GB in 100 partitions, 8 daemons and 16 workers on a quiet 32-vCPU AMD EPYC VM, beside 100 gathers a second.
 The first P2P run of a series is slower, because the workers' memory is fresh.

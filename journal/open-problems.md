@@ -113,6 +113,13 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Dask
 
+- The 10 GB sort is 1.29 times as fast as with P2P, against a target of 1.3, and the merge's 1.33 is within the noise of it. The
+  bulk throttle slows the transfer beside gathers that are far from their deadlines; see [the journal](dask-shuffle.md).
+- No row moves until every input partition is split. On a slow network P2P may therefore be faster; nothing was measured on
+  separate machines or shaped links.
+- A merge has no hash join of its own, so Dask can load all of one side before the other. Merges that exceed memory were not measured.
+- If a sender's daemon stays down, the shuffle fails only after its deadline, once for each of five attempts.
+
 ## Measurements
 
 - **At commit 412e897, `compute` at load 1 collapses on 56 machines:** 15% to 26% on time with one replica and 4% to 12%
