@@ -17,6 +17,16 @@ class Attempt:
 
 
 @dataclasses.dataclass(frozen=True)
+class Move:
+    """A `move_receiver` at the lead. Senders make the `attempts` once it has succeeded."""
+
+    from_host: int
+    to_host: int
+    delay: float
+    attempts: list[Attempt]
+
+
+@dataclasses.dataclass(frozen=True)
 class Plan:
     """A stored coflow. `receivers` is indexed by flow id, and times are in seconds."""
 
@@ -26,6 +36,7 @@ class Plan:
     timeout: float
     finish_late: bool
     cancel_delay: float | None
+    move: Move | None = None
 
 
 def draw_size(rng: random.Random) -> int:
@@ -33,9 +44,9 @@ def draw_size(rng: random.Random) -> int:
     return rng.randint(0, rng.choices([0, 1500, 40_000, 300_000, 2_500_000], [4, 55, 35, 5, 1])[0])
 
 
-def create_plan(seed: int, coflow_id: int, lead: int, host_count: int) -> Plan:
+def create_plan(seed: int, coflow_id: int, lead: int, storage_hosts: list[int]) -> Plan:
     rng = random.Random(f"{seed}/{coflow_id}")
-    hosts = rng.sample(range(host_count), rng.randint(2, min(host_count, 8)))
+    hosts = rng.sample(storage_hosts, rng.randint(2, min(len(storage_hosts), 8)))
     fan_in = [(host, lead) for host in hosts]
     one_to_many = [(lead, host) for host in hosts]
     all_to_all = [(sender, receiver) for sender in hosts[:3] for receiver in hosts[:3]]
@@ -55,7 +66,7 @@ def create_plan(seed: int, coflow_id: int, lead: int, host_count: int) -> Plan:
         if rng.random() < 0.25:  # An identical or conflicting attempt, concurrent or much later.
             second = dataclasses.replace(
                 first,
-                sender=rng.choice([sender, rng.randrange(host_count)]),
+                sender=rng.choice([sender, rng.choice(storage_hosts)]),
                 content_seed=content_seed + rng.choice(["", "/a", "/b"]),
                 delay=rng.choice([delay, delay, rng.uniform(0, 12)]),
             )
@@ -65,5 +76,22 @@ def create_plan(seed: int, coflow_id: int, lead: int, host_count: int) -> Plan:
     cancel_delay = rng.uniform(0, timeout / 4) if rng.random() < 0.04 else None
     if finish_late and cancel_delay is None:
         cancel_delay = timeout + 8  # Without it, an unsent flow keeps the coflow open for an hour.
-    watchers = [host for host in rng.sample(range(host_count), 2) if host != lead]
-    return Plan([pair[1] for pair in pairs], attempts, watchers, timeout, finish_late, cancel_delay)
+    watchers = [host for host in rng.sample(storage_hosts, 2) if host != lead]
+    plan = Plan([pair[1] for pair in pairs], attempts, watchers, timeout, finish_late, cancel_delay)
+    is_bulk = timeout > 1
+    return add_move(rng, plan, storage_hosts) if is_bulk and rng.random() < 0.3 else plan
+
+
+def add_move(rng: random.Random, plan: Plan, storage_hosts: list[int]) -> Plan:
+    """Adds a move that either races with the completion, or that the completion needs."""
+    from_host = rng.choice(plan.receivers)
+    to_host = rng.choice([host for host in storage_hosts if host != from_host])
+    moved = {a.flow_id: a for a in plan.attempts if plan.receivers[a.flow_id] == from_host}
+    repeated = [
+        dataclasses.replace(a, delay=0, content_seed=a.content_seed + rng.choice(["", "/moved"]))
+        for a in moved.values()
+    ]
+    withheld_id = rng.choice([None, plan.receivers.index(from_host)])
+    attempts = [attempt for attempt in plan.attempts if attempt.flow_id != withheld_id]
+    move = Move(from_host, to_host, plan.timeout * rng.uniform(0, 0.15), repeated)
+    return dataclasses.replace(plan, attempts=attempts, move=move)

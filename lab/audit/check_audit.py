@@ -4,6 +4,10 @@
 import argparse
 import bisect
 import dataclasses
+import functools
+import itertools
+import math
+import re
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -17,12 +21,17 @@ UNCERTAIN_ERRORS = REFUSALS | {"OutcomeUnknownError"}
 ALLOWED_ERRORS = defaultdict(
     lambda: UNCERTAIN_ERRORS,
     send=UNCERTAIN_ERRORS | {"MissedError", "ConflictError"},
+    move=UNCERTAIN_ERRORS | {"ConflictError", "NotFoundError"},
     gather=REFUSALS,
     create=REFUSALS,
 )
 # Each API must complete this share of its coflows: on every host, and in every fifth of the run.
 MIN_COMPLETE_SHARE = 0.5
 MIN_COMPLETE_COUNT = 10
+# The terms of the repair time in docs/guarantees.md.
+HOST_LOSS_TIMEOUT = 30
+REPAIR_SECONDS = 2
+REPAIR_PORT_SHARE = 0.1
 
 
 @dataclasses.dataclass
@@ -42,15 +51,23 @@ class Call:
 
 class Checker:
     def __init__(
-        self, histories: dict[int, list[Record]], has_separate_clocks: bool = False
+        self,
+        histories: dict[int, list[Record]],
+        has_separate_clocks: bool = False,
+        link_mbps: float = math.inf,
     ) -> None:
+        self.repair_rate = REPAIR_PORT_SHARE * link_mbps * 1e6 / 8  # Bytes a second.
+        self.restart_times: dict[int, list[float]] = defaultdict(list)
+        self.disk_loss_times: dict[int, list[float]] = defaultdict(list)
+        self.departed_hosts: set[int] = set()
+        self.drained_hosts: set[int] = set()
         self.hosts = list(histories)
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
         self.calls: dict[int, dict[str, list[Call]]] = defaultdict(lambda: defaultdict(list))
         self.handler_runs: dict[int, list[tuple[int, Record]]] = defaultdict(list)
         self.stalls: dict[int, list[Record]] = defaultdict(list)
-        self.outcomes: dict[str, list[tuple[float, int, bool]]] = {"gather": [], "stored": []}
+        self.outcomes: dict[str, list[tuple[float, int, bool]]] = defaultdict(list)
         for host, records in histories.items():
             self.index_history(host, records)
         # By caller and handler host: a gather's start, and the apparent delay of its request.
@@ -97,12 +114,24 @@ class Checker:
                     self.stalls[host].append(record)
                 case "fault":
                     self.counts[f"fault: {record['fault']}"] += 1
+                    if record["fault"] == "drain":
+                        self.drained_hosts.add(host)
+                case "restart":
+                    self.restart_times[host].append(record["time"])
+                case "disk_loss":
+                    self.disk_loss_times[host].append(record["time"])
+                case "command" if record["code"] != 0:
+                    self.violations["api/failed-command"].append(f"host {host}: {record}")
+                case "excess_worker":
+                    self.violations["api/concurrency"].append(f"host {host}: {record}")
+                case "end" if record.get("has_left"):
+                    self.departed_hosts.add(host)
                 case "crash":
                     self.violations["crash"].append(f"host {host}: {record}")
                 case "job_start":
                     self.counts["job starts"] += 1
                     open_calls.clear()  # The calls of a killed job cannot return.
-        for call in open_calls.values():
+        for call in () if host in self.departed_hosts else open_calls.values():
             self.report_violation("P4/unfinished", call)
         if all(record["kind"] != "end" for record in records):
             self.violations["progress"].append(f"the history of host {host} has no end record")
@@ -114,6 +143,9 @@ class Checker:
         for calls in self.calls.values():
             for method, method_calls in calls.items():
                 for call in method_calls:
+                    if self.names_removed_host(call.result):
+                        self.counts["requests that named a removed host"] += 1
+                        call.result["error"] = "UnavailableError"  # It is checked as a refusal.
                     error = call.result.get("error")
                     if error and method != "read" and error not in ALLOWED_ERRORS[method]:
                         self.report_violation("api/unexpected-error", call)
@@ -121,12 +153,18 @@ class Checker:
                 self.check_gather(calls["gather"][0])
             else:
                 self.check_stored_coflow(calls)
-        for api, outcomes in self.outcomes.items():
-            self.check_progress(api, sorted(outcomes))
+        for api in ("audit gather", "limited gather", "stored"):
+            self.check_progress(api, sorted(self.outcomes[api]))
         return dict(self.violations)
 
+    def names_removed_host(self, result: Record) -> bool:
+        message = result.get("message", "")
+        named_hosts = set(map(int, re.findall(r"(?:lead|receiver|to_host) (\d+)", message)))
+        return "is not in the cluster" in message and bool(named_hosts & self.departed_hosts)
+
     def check_progress(self, api: str, outcomes: list[tuple[float, int, bool]]) -> None:
-        groups: dict[str, list[bool]] = {f"host {host}": [] for host in self.hosts}
+        hosts = set(self.hosts) - (self.drained_hosts if api == "stored" else set())
+        groups: dict[str, list[bool]] = {f"host {host}": [] for host in hosts}
         for index, (_, host, is_complete) in enumerate(outcomes):
             groups[f"host {host}"].append(is_complete)
             groups.setdefault(f"fifth {5 * index // len(outcomes) + 1}", []).append(is_complete)
@@ -193,7 +231,12 @@ class Checker:
         self.check_agreement(call, set(call.list_statuses()))
         self.check_updates(call, result.get("deadline", 0), "deadline" in result)
         is_complete = result.get("status") == "complete"
-        self.outcomes["gather"].append((request["time"], call.host, is_complete))
+        has_enough = result.get("miss_reason") == "enough_replies"
+        if has_enough and len(replies) < request.get("min_reply_count", math.inf):
+            self.report_violation("api/wrong-result", call, f"{len(replies)} replies")
+        outcome = (request["time"], call.host, is_complete or has_enough)
+        self.outcomes[f"{request['service']} gather"].append(outcome)
+        self.check_handler_runs(call)
         absent = sorted(set(range(len(request["shards"]))) - {reply["shard"] for reply in replies})
         if call.has_succeeded() and (absent != result["absent_shards"] or is_complete and absent):
             self.report_violation("P1/incomplete", call, f"no reply for shards {absent}")
@@ -205,6 +248,17 @@ class Checker:
             }
             if len(timely_shards) < len(replies):
                 self.report_violation("P2/late-complete", call)
+
+    def check_handler_runs(self, call: Call) -> None:
+        """One incarnation of a node runs a shard's handler at most once before the deadline."""
+        deadline = call.request["time"] + call.request["timeout"]
+        run_counts = Counter(
+            (host, run["shard"], bisect.bisect(self.restart_times[host], run["time"]))
+            for host, run in self.handler_runs[call.request["id"]]
+            if self.convert_time(run["time"], host, call.host) < deadline
+        )
+        if repeated := [key for key, count in run_counts.items() if count > 1]:
+            self.report_violation("api/repeated-handler", call, f"(host, shard, start) {repeated}")
 
     def check_stored_coflow(self, calls: dict[str, list[Call]]) -> None:
         create = calls["create"][0]
@@ -223,8 +277,10 @@ class Checker:
 
         is_acknowledged = is_complete or None in send_errors
         is_acknowledged |= any(watch.result.get("finished_late") for watch in calls["watch"])
-        self.check_attempts(calls, is_acknowledged)
         receivers = create.request["receivers"]
+        if calls["move"]:
+            calls, receivers = self.check_move(calls, is_acknowledged)
+        self.check_attempts(calls, is_acknowledged)
         for host in set(receivers):
             flow_ids = {flow_id for flow_id, receiver in enumerate(receivers) if receiver == host}
             reads = [call for call in calls["read"] if call.host == host and call.result]
@@ -232,8 +288,83 @@ class Checker:
             for read in reads:
                 self.check_read(read, flow_ids, releases, is_acknowledged)
             final_ids = {read.request["flows"][0] for read in reads if read.request["final"]}
-            if is_acknowledged and final_ids != flow_ids:
+            if is_acknowledged and final_ids != flow_ids and host not in self.departed_hosts:
                 self.report_violation("P1/no-final-read", create, f"at host {host}")
+
+    def check_move(
+        self, calls: dict[str, list[Call]], is_acknowledged: bool
+    ) -> tuple[dict[str, list[Call]], list[int]]:
+        """Checks the calls of the old receiver. Returns the others, and the receivers to check."""
+        receivers = calls["create"][0].request["receivers"]
+        moves = calls["move"]
+        from_host, to_host = moves[0].request["from_host"], moves[0].request["to_host"]
+        has_moved = any(move.has_succeeded() for move in moves)
+        was_refused = all(move.result.get("error") == "ConflictError" for move in moves)
+        # Jobs send to the new receiver only after a success, so no other move can be acknowledged.
+        if not has_moved and (was_refused or is_acknowledged):
+            return calls, receivers
+        self.counts["acknowledged coflows with a move"] += is_acknowledged
+        remaining = calls.copy()
+        remaining["send"] = [s for s in calls["send"] if s.request["receiver"] != from_host]
+        remaining["read"] = [read for read in calls["read"] if read.host != from_host]
+        for send in calls["send"]:
+            if send.request["receiver"] == from_host and send.has_succeeded():
+                self.report_violation("P4/moved-success", send)
+        for read in calls["read"]:
+            if read.host == from_host and read.result.get("status") == "complete":
+                self.report_violation("P4/moved-success", read)
+        if not has_moved:  # The coflow missed, and either host can be the receiver of the flows.
+            remaining["read"] = [read for read in remaining["read"] if read.host != to_host]
+        return remaining, [to_host if host == from_host else host for host in receivers]
+
+    @functools.cache
+    def compute_repair_end(self, host: int, loss_time: float) -> float:
+        """Returns the time by which the copies that `host` lost at `loss_time` must be rebuilt."""
+        restarts = [time for time in self.restart_times[host] if time >= loss_time]
+        byte_count = 0
+        for calls in self.calls.values():
+            released = {
+                (release.host, flow_id)
+                for release in calls["release"]
+                if release.has_succeeded() and release.result["time"] < loss_time
+                for flow_id in release.request["flows"] or [None]
+            }
+            byte_count += sum(
+                {
+                    send.request["flow"]: send.request["size"]
+                    for send in calls["send"]
+                    if send.has_succeeded()
+                    and send.request["time"] < loss_time
+                    and host in (send.host, receiver := send.request["receiver"])
+                    and not released & {(receiver, None), (receiver, send.request["flow"])}
+                }.values()
+            )
+        start_time = min([*restarts, loss_time + HOST_LOSS_TIMEOUT])
+        return start_time + REPAIR_SECONDS + byte_count / self.repair_rate
+
+    def has_lost_both_disks(self, read: Call, flow_id: int) -> bool:
+        """Returns whether the disks of both copies of a flow failed within the repair time."""
+        sends = self.calls[read.request["id"]]["send"]
+        sends = [send for send in sends if send.request["flow"] == flow_id]
+        send_time = min((send.request["time"] for send in sends), default=math.inf)
+        losses = [
+            (time, host)
+            for host, times in self.disk_loss_times.items()
+            for time in times
+            if send_time < time < read.result["time"]
+        ]
+        senders = {send.host for send in sends if send.result.get("error") != "ConflictError"}
+        for first, second in itertools.combinations(sorted(losses), 2):
+            if len(holders := {first[1], second[1]} - {read.host}) != 1:
+                continue
+            # Another host can hold the copy of a local flow, or of a sender that lost its disk.
+            is_copy_elsewhere = read.host in senders or any(
+                host in senders and time < second[0] for time, host in losses
+            )
+            if holders <= senders or is_copy_elsewhere:
+                if second[0] <= self.compute_repair_end(first[1], first[0]):
+                    return True
+        return False
 
     def check_deadline(self, calls: dict[str, list[Call]], is_complete: bool) -> None:
         create = calls["create"][0]
@@ -312,6 +443,10 @@ class Checker:
             names_released_flow = bool(request["flows"] and selected & possibly_released)
             if error in UNCERTAIN_ERRORS and not request["final"]:
                 self.counts[f"exempt read: {error} before the final read"] += 1
+            elif error in ("DataLossError", "UnavailableError") and any(
+                self.has_lost_both_disks(read, flow_id) for flow_id in expected
+            ):
+                self.counts["exempt read: two disks failed within the repair time"] += 1
             elif not (error == "NotFoundError" and names_released_flow):
                 self.report_violation("P1/lost-data", read)
 
@@ -322,11 +457,17 @@ def main() -> int:
     parser.add_argument(
         "--separate-clocks", action="store_true", help="measure the offsets of the hosts' clocks"
     )
+    parser.add_argument(
+        "--link-mbps",
+        type=float,
+        default=math.inf,
+        help="of the cluster; without it, the repair time includes no transfer",
+    )
     options = parser.parse_args()
     histories = {
         int(path.stem.removeprefix("host")): load_records(path) for path in options.histories
     }
-    checker = Checker(histories, options.separate_clocks)
+    checker = Checker(histories, options.separate_clocks, options.link_mbps)
     violations = checker.check_histories()
     for name, count in sorted(checker.counts.items()):
         print(f"{count:9} {name}")

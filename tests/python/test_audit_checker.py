@@ -3,12 +3,14 @@
 import contextlib
 import pathlib
 import sys
+import tomllib
 
 import pytest
 
 sys.path.insert(0, str(pathlib.Path(__file__).parents[2] / "lab/audit"))
 
 from audit_history import History, Record, load_records  # noqa: E402
+from audit_membership import Membership, parse_change  # noqa: E402
 from check_audit import MIN_COMPLETE_COUNT, Checker  # noqa: E402
 
 
@@ -18,12 +20,15 @@ def create_records(index: int) -> dict[str, Record]:
 
     def add_call(name: str, method: str, time: float, request: Record, result: Record) -> None:
         common = {"time": time, "call": f"{name}{index}"}
-        coflow_id = 2 * index + (method == "gather")
+        coflow_id = 3 * index + {"gather": 1, "limited": 2}.get(name, 0)
+        if method == "send":
+            request = {"receiver": 0, "size": 1000, **request}
         records[name] = {"kind": "call", "method": method, "id": coflow_id, **common, **request}
         if method == "gather":
             shard = {"shard": 0, "digest": "r", **common}
-            records["handler"] = {"kind": "handler", "id": coflow_id, "request": "q", **shard}
-            records["reply"] = {"kind": "reply", "replica": 0, **shard}
+            handler = {"kind": "handler", "id": coflow_id, "request": "q", **shard}
+            records[f"{name}.handler"] = handler
+            records[f"{name}.reply"] = {"kind": "reply", "replica": 0, **shard}
         if method in ("watch", "gather"):
             for status in ("admitted", "complete"):
                 update = {"kind": "update", "status": status, "at_risk": False}
@@ -44,12 +49,21 @@ def create_records(index: int) -> dict[str, Record]:
     add_call("retained", "read", 4, {"flows": [0], "final": True}, final_read)
     add_call("released", "read", 4, {"flows": [1], "final": True}, {"error": "NotFoundError"})
     gather_result = {**complete, "deadline": 1, "absent_shards": []}
-    add_call("gather", "gather", 0.5, {"shards": [[0]], "request": "q"}, gather_result)
+    for name, service in (("gather", "audit"), ("limited", "limited")):
+        gather_request = {"service": service, "shards": [[0]], "request": "q", "timeout": 0.5}
+        add_call(name, "gather", 0.5, gather_request, gather_result)
+    move_request = {"from_host": 0, "to_host": 1}
+    add_call("move", "move", 0.6, move_request, {"error": "ConflictError"})
     records["stall"] = {"kind": "stall", "start": index + 0.99, "time": index + 1.05}
     return records
 
 
-def run_checker(changes: dict[str, Record | None], count: int = 6 * MIN_COMPLETE_COUNT) -> set[str]:
+def run_checker(
+    changes: dict[str, Record | None],
+    count: int = 6 * MIN_COMPLETE_COUNT,
+    link_mbps: float = 1000,
+    other_histories: dict[int, list[Record]] | None = None,
+) -> set[str]:
     """Returns the failed checks. `changes` has new fields by record name, or None to delete."""
     history = []
     for name, record in create_records(0).items():
@@ -57,7 +71,8 @@ def run_checker(changes: dict[str, Record | None], count: int = 6 * MIN_COMPLETE
             history.append(record | fields)
     for index in range(1, count):
         history += create_records(index).values()
-    return set(Checker({0: [*history, {"kind": "end"}]}).check_histories())
+    histories = {0: [*history, {"kind": "end"}], **(other_histories or {})}
+    return set(Checker(histories, link_mbps=link_mbps).check_histories())
 
 
 def test_correct_history_passes() -> None:
@@ -68,14 +83,14 @@ def test_correct_history_passes() -> None:
     ("expected_check", "name", "fields"),
     [
         ("P1/wrong-bytes", "read.return", {"digests": [[0, "x"], [1, "c"]]}),
-        ("P1/wrong-bytes", "reply", {"digest": "x"}),
-        ("P1/wrong-request", "handler", {"request": "x"}),
+        ("P1/wrong-bytes", "gather.reply", {"digest": "x"}),
+        ("P1/wrong-request", "gather.handler", {"request": "x"}),
         ("P1/duplicate", "gather.admitted", {"kind": "reply", "shard": 0, "digest": ""}),
         ("P1/two-attempts", "conflicting.return", {"error": None}),
         ("P1/two-attempts", "retained.return", {"digests": [[0, "b"]]}),
         ("P1/false-conflict", "second_send.return", {"error": "ConflictError"}),
         ("P1/incomplete", "read.return", {"digests": [[0, "a"]], "missing": [1]}),
-        ("P1/incomplete", "reply", None),
+        ("P1/incomplete", "gather.reply", None),
         ("P1/unreported-absence", "read.return", {"digests": []}),
         ("P1/lost-data", "read.return", {"error": "DataLossError"}),
         ("P1/lost-data", "read.return", {"error": "NotFoundError"}),
@@ -91,11 +106,16 @@ def test_correct_history_passes() -> None:
         ("P2/no-notice", "watch.complete", None),
         ("P2/late-demoted", "watch.admitted", {"status": "demoted", "time": 1.06}),
         ("P2/late-complete", "second_send", {"time": 1.01}),
-        ("P2/late-complete", "handler", {"time": 1.01}),
+        ("P2/late-complete", "gather.handler", {"time": 1.01}),
         ("P4/false-success", "second_send", {"flow": 0}),
         ("P4/false-success", "send.return", {"error": "MissedError"}),
         ("P4/unfinished", "send.return", None),
         ("api/unexpected-error", "release.return", {"error": "InvalidArgumentError"}),
+        ("P4/moved-success", "move.return", {"error": None}),
+        ("api/concurrency", "stall", {"kind": "excess_worker"}),
+        ("api/repeated-handler", "limited.handler", {"id": 1}),
+        ("api/failed-command", "stall", {"kind": "command", "code": 11}),
+        ("api/wrong-result", "gather.return", {"miss_reason": "enough_replies"}),
         ("crash", "stall", {"kind": "crash"}),
     ],
 )
@@ -107,9 +127,51 @@ def test_notice_within_a_measured_stall_is_exempt() -> None:
     assert run_checker({"watch.complete": {"time": 1.04}}) == set()
 
 
+@pytest.mark.parametrize(
+    ("sender_loss_time", "link_mbps", "error", "is_exempt"),
+    [
+        (None, 1000, "DataLossError", False),
+        (0.05, 1000, "DataLossError", False),  # Before the send.
+        (1.2, 1000, "DataLossError", True),
+        (1.2, 1000, "NotFoundError", False),  # No loss of disks permits a false release.
+        (0.5, 1000, "DataLossError", False),  # The repair ended at 2.5.
+        (0.5, 0.01, "DataLossError", True),  # The transfer takes 8 s.
+    ],
+)
+def test_loss_is_exempt_only_after_two_disk_failures_within_the_repair_time(
+    sender_loss_time: float | None, link_mbps: float, error: str, is_exempt: bool
+) -> None:
+    records = create_records(0)
+    sender_history = [records["send"], records["send.return"]]
+    if sender_loss_time is not None:
+        sender_history += [{"kind": k, "time": sender_loss_time} for k in ("disk_loss", "restart")]
+    changes: dict[str, Record | None] = {
+        "send": None,
+        "send.return": None,
+        "stall": {"kind": "disk_loss", "time": 3},
+        "retained.return": {"error": error},
+    }
+    failed_checks = run_checker(changes, link_mbps=link_mbps, other_histories={1: sender_history})
+    assert ("P1/lost-data" not in failed_checks) == is_exempt
+
+
+def test_cluster_file_and_host_lists_follow_the_changes(tmp_path: pathlib.Path) -> None:
+    changes = [parse_change(text) for text in ("add:2@10", "drain:1@20", "remove:1@30")]
+    membership = Membership(3, 100, changes)
+    source, destination = tmp_path / "cluster.toml", tmp_path / "host0.toml"
+    source.write_text("".join(f"[[hosts]]\nid = {host}\n" for host in range(3)))
+    for now, expected_ids in ((105, [0, 1]), (125, [0, 1, 2]), (135, [0, 2])):
+        membership.write_cluster_file(source, destination, now)
+        hosts = tomllib.loads(destination.read_text())["hosts"]
+        assert [host["id"] for host in hosts] == expected_ids
+    assert membership.list_active_hosts(115) == [0, 1, 2]
+    assert membership.list_storage_hosts(115) == [0, 2]
+    assert membership.list_active_hosts(125) == [0, 2]
+
+
 def test_clock_offset_is_bounded_by_the_fastest_request() -> None:
     records = [create_records(index) for index in range(2)]
-    handlers = [records[0]["handler"] | {"time": 3}, records[1]["handler"] | {"time": 2.5}]
+    handlers = [named["gather.handler"] | {"time": time} for named, time in zip(records, (3, 2.5))]
     histories = {0: [named["gather"] for named in records], 1: handlers}
     assert Checker(histories, has_separate_clocks=True).convert_time(1, 0, 1) == 3
     assert Checker(histories).convert_time(1, 0, 1) == 1
