@@ -344,7 +344,7 @@ coflow_error coflow_open(coflow_client* client, const char* spec, const coflow_e
 coflow_error coflow_send_bytes(coflow_client* client, const char* spec, uint64_t flow_id,
                                uint16_t receiver, const void* data, size_t size,
                                coflow_send** send);
-/* The same from a file, which must not change until the receiver releases the flow. */
+/* The same from a file, which must not change until the send has ended. */
 coflow_error coflow_send_file(coflow_client* client, const char* spec, uint64_t flow_id,
                               uint16_t receiver, const char* path, coflow_send** send);
 /* The same for `size` bytes of the file, from `offset`. */

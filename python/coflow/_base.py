@@ -230,7 +230,7 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         offset: int = 0,
         size: int | None = None,
     ) -> SendHandleType:
-        """Starts one flow from a file, which must not change until the receiver releases it.
+        """Starts one flow from a file, which must not change until the result.
 
         With a `size`, the flow is only that many bytes, from `offset`.
         """
