@@ -10,10 +10,10 @@
 namespace coflow {
 namespace {
 
-GatherOptions MakeOptionsWithIds(std::vector<uint64_t> shard_ids) {
+GatherOptions MakeOptionsWithIds(const std::vector<uint64_t>& shard_ids) {
   return {.request = "query",
           .shards = std::vector<std::vector<HostId>>(shard_ids.size(), {0}),
-          .shard_ids = std::move(shard_ids)};
+          .shard_ids = shard_ids};
 }
 
 void ExpectEachShardGetsItsId(const GatherOptions& options) {

@@ -55,6 +55,7 @@ class WorkerQueue {
     int64_t order;  // The deadline, or for a spare call its gather's work for each unit of weight.
     uint64_t call_id;
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
     auto operator<=>(const Position&) const = default;
   };
   struct Entry {

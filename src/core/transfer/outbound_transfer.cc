@@ -75,14 +75,15 @@ void OutboundTransfer::Enqueue(bool keeps_position) {
   // The receiver cannot plan without the size, so the announcement of a flow that needs further
   // grants does not wait for its turn.
   const bool is_urgent = needs_announcement_ && pending_.GetEnd() < size_;
-  std::optional<ServiceClass> service_class = granted_class_;
-  if (is_urgent) service_class.reset();
-  if (state_ == OutboundTransferState::kQueued && service_class == std::get<0>(queue_key_)) return;
+  std::optional<ServiceClass>& queued_class = std::get<0>(queue_key_);
+  const bool keeps_class = is_urgent ? !queued_class : queued_class == granted_class_;
+  if (state_ == OutboundTransferState::kQueued && keeps_class) return;
   SetIdle();
   SetState(state_, OutboundTransferState::kQueued);
-  queue_key_ = {service_class,
+  queue_key_ = {granted_class_,
                 ports.GetPolicy().ComputeFlowOrder({size_ - sent_size_, sequence, position}),
                 position};
+  if (is_urgent) queued_class.reset();
   group_.queue_.emplace(queue_key_, this);
   group_.UpdateNextTurn();
 }
