@@ -3,7 +3,7 @@
 // Every method is thread-safe. Callbacks never overlap. They run on the client's I/O thread, except
 // that a standby thread delivers an at_risk with which that thread is late. They may call the
 // asynchronous methods but must not block. After a daemon restart the client reconnects and repeats
-// every unfinished request.
+// every unfinished request. AllowConcurrentNotices lets an at_risk overlap other callbacks.
 #pragma once
 
 #include <cstddef>
@@ -174,6 +174,11 @@ class Client {
   // with a terminal status or an error.
   GatherHandle GatherAsync(const GatherOptions& options, ReplyCallback on_reply,
                            Callback<GatherUpdate> on_update);
+
+  // Declares that the `on_update` callbacks of later gathers and watches are thread-safe. Their
+  // at_risk then does not wait for other callbacks: it may run at the same time as any of them,
+  // including the `on_reply` of its gather. The calls of one `on_update` still never overlap.
+  void AllowConcurrentNotices();
 
   // Validates `options` and starts the timeout, without a round trip to the daemon. Fails with
   // kUnavailable while the daemon is unreachable.

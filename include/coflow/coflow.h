@@ -256,6 +256,11 @@ coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
  * COFLOW_ERROR_UNAVAILABLE. Accepts NULL. */
 void coflow_close_client(coflow_client* client);
 
+/* Declares that the update callbacks of later gathers and watches are thread-safe. Their at_risk
+ * may then overlap any other callback instead of waiting for it. The update callbacks of one gather
+ * or watch still never overlap each other. */
+coflow_error coflow_allow_concurrent_notices(coflow_client* client);
+
 coflow_error coflow_get_host_id(coflow_client* client, uint16_t* host_id);
 coflow_error coflow_find_host(coflow_client* client, const char* name, uint16_t* host_id);
 

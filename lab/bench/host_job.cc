@@ -11,7 +11,9 @@ HostJob::HostJob(const Trace& trace, const ReplayOptions& options, std::unique_p
       on_event_(std::move(on_event)),
       client_(*client),
       caller_(trace, options, client->GetHostId(), *this, *this),
-      client_owner_(std::move(client)) {}
+      client_owner_(std::move(client)) {
+  client_.AllowConcurrentNotices();
+}
 
 Result<> HostJob::Serve() {
   const auto worker_count = GetWorkerCount(trace_, options_.job);

@@ -9,7 +9,7 @@ namespace coflow {
 
 class HostJob final : private GatherClient, private EventSink {
  public:
-  // Called from the client's callbacks, so it must not block.
+  // Called from the client's callbacks, so it must not block. It must be thread-safe.
   using EventCallback = std::function<void(const Event&)>;
 
   // The references must outlive the job.

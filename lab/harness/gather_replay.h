@@ -34,7 +34,7 @@ struct ReplyPlan {
 Result<ReplyPlan> PlanReply(const Trace& trace, const ReplayOptions& options, HostId host,
                             CoflowId id, uint32_t shard_index, Bytes request);
 
-// The client of one host. Callbacks never overlap.
+// The client of one host. Callbacks never overlap, except for an update that is not final.
 class GatherClient {
  public:
   using ResultCallback = std::function<void(uint32_t shard_index, const Result<Bytes>& result)>;

@@ -314,10 +314,17 @@ void DefineOperations(py::module_& module) {
       });
 }
 
+// Every callback of this module adds a reply to an Operation, which is thread-safe.
+std::shared_ptr<Client> ConfigureClient(std::unique_ptr<Client> client) {
+  client->AllowConcurrentNotices();
+  return client;
+}
+
 void DefineConnection(py::module_& module) {
   module.def("connect", [](const std::string& socket_path, int64_t reconnect_timeout_ns) {
     return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
-      return Client::Connect(socket_path, {.reconnect_timeout = Duration(reconnect_timeout_ns)});
+      return Client::Connect(socket_path, {.reconnect_timeout = Duration(reconnect_timeout_ns)})
+          .map(ConfigureClient);
     });
   });
 
@@ -325,7 +332,8 @@ void DefineConnection(py::module_& module) {
              [](const std::string& cluster_file, const std::string& host,
                 const std::string& data_directory, const std::string& socket_path) {
                return StartInThread([=]() -> Result<std::shared_ptr<Client>> {
-                 return Client::StartEmbedded({cluster_file, host, data_directory, socket_path});
+                 return Client::StartEmbedded({cluster_file, host, data_directory, socket_path})
+                     .map(ConfigureClient);
                });
              });
 

@@ -177,6 +177,13 @@ coflow_error coflow_start_embedded(const char* cluster_file, const char* host,
 
 void coflow_close_client(coflow_client* client) { delete client; }
 
+coflow_error coflow_allow_concurrent_notices(coflow_client* client) {
+  return RunCall({{"client", client}}, [&] {
+    client->client->AllowConcurrentNotices();
+    return Result<>();
+  });
+}
+
 coflow_error coflow_get_host_id(coflow_client* client, uint16_t* host_id) {
   return RunCall({{"client", client}, {"host_id", host_id}}, [&] {
     *host_id = client->client->GetHostId();

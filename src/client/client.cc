@@ -136,6 +136,8 @@ Result<> Client::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows) {
   return impl_->Call<void>(OpenRequest{spec, std::move(flows), false});
 }
 
+void Client::AllowConcurrentNotices() { impl_->connection->AllowConcurrentNotices(); }
+
 void Client::OpenWithoutWatchAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
                                    Callback<> on_result) {
   impl_->Submit(OpenRequest{spec, std::move(flows), false}, std::move(on_result));

@@ -11,7 +11,7 @@ constexpr int kParentReserveDivisor = 10;
 
 // Runs the callbacks of one gather. They can run well after the session has decided, because the
 // thread was descheduled or earlier callbacks were slow. So the observer has a view of its own, and
-// reads the clock just before it reports an update.
+// reads the clock just before it reports an update. A concurrent notice can overlap HandleResults.
 class GatherObserver {
  public:
   GatherObserver(const GatherRequest& request, StandbyNotifier& notifier, ReplyCallback on_reply,
@@ -26,7 +26,11 @@ class GatherObserver {
 
   void operator()(NodeReply reply) {
     if (HasEnded()) return;
-    if (auto* progress = std::get_if<GatherProgress>(&reply)) return HandleProgress(*progress);
+    if (auto* progress = std::get_if<GatherProgress>(&reply)) {
+      HandleResults(*progress);
+      if (progress->update && !HasEnded()) HandleUpdate(*progress->update);
+      return;
+    }
     auto* error = std::get_if<Error>(&reply);
     // The only other reply is the at_risk of a standby thread.
     if (error == nullptr) return Report(view_.RaiseNotice(Clock::now()));
@@ -38,7 +42,7 @@ class GatherObserver {
   [[nodiscard]] bool HasEnded() const { return has_failed_ || view_.HasEnded(); }
 
   // A callback that destroys the client ends the gather in the middle of this function.
-  void HandleProgress(GatherProgress& progress) {
+  void HandleResults(GatherProgress& progress) {
     for (ShardResult& shard : progress.results) {
       if (HasEnded() || *is_cancelled_) break;
       if (!view_.AcceptResult(shard) || !on_reply_) continue;
@@ -51,11 +55,11 @@ class GatherObserver {
       on_reply_(std::move(reply));
       notifier_.RunDueNotices();  // A long batch must not delay any coflow's notice.
     }
-    if (HasEnded()) return;
-    if (*is_cancelled_) {
-      progress.update = {.status = Status::kMissed, .miss_reason = MissReason::kCancelled};
-    }
-    if (progress.update) Report(view_.ApplyUpdate(Clock::now(), *progress.update));
+  }
+
+  void HandleUpdate(const GatherUpdate& update) {
+    const GatherUpdate cancelled{.status = Status::kMissed, .miss_reason = MissReason::kCancelled};
+    Report(view_.ApplyUpdate(Clock::now(), *is_cancelled_ ? cancelled : update));
   }
 
   void Report(std::optional<GatherUpdate> update) const {

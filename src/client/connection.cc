@@ -146,7 +146,7 @@ std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
                                                                       ReplyHandler& handler) {
   StandbyNotifier& notifier = dispatcher_->GetNotifier();
   if (const auto* gather = std::get_if<GatherRequest>(&request)) {
-    return notifier.WrapHandler(now, gather->timeout, gather->deadline, handler);
+    return notifier.WrapHandler(now, gather->timeout, gather->deadline, notice_mode_, handler);
   }
   if (!IsWatch(request)) return std::nullopt;
   const CoflowSpec& spec = *FindSpec(request);
@@ -154,7 +154,7 @@ std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
   const auto deadline =
       is_lead ? std::optional(ComputeLatestDeadline(now, spec, true, node_clock_offset_))
               : std::nullopt;
-  return notifier.WrapHandler(now, spec.timeout, deadline, handler);
+  return notifier.WrapHandler(now, spec.timeout, deadline, notice_mode_, handler);
 }
 
 void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_timer) {

@@ -30,6 +30,7 @@ class DaemonConnection final : public EventHandler,
 
   // Fails the unfinished requests and runs their handlers before it returns.
   void Close();
+  void AllowConcurrentNotices() { notice_mode_ = NoticeMode::kConcurrent; }
 
   // Returns the id of the request.
   uint64_t Submit(ClientRequest request, ReplyHandler handler);
@@ -121,6 +122,7 @@ class DaemonConnection final : public EventHandler,
   const Duration reconnect_timeout_;
   const uint32_t max_request_count_;
   const uint64_t max_queued_bytes_;
+  std::atomic<NoticeMode> notice_mode_ = NoticeMode::kSerialized;
 
   // Shared by all threads.
   Inbox<Submission> submissions_;

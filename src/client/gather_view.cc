@@ -9,7 +9,7 @@ GatherView::GatherView(const GatherRequest& request)
       state_{.deadline = request.deadline} {}
 
 bool GatherView::HasEnoughResults() const {
-  return state_.reply_count >= enough_reply_count_ || result_count_ == shards_.size();
+  return reply_count_ >= enough_reply_count_ || result_count_ == shards_.size();
 }
 
 bool GatherView::AcceptResult(const ShardResult& result) {
@@ -19,7 +19,8 @@ bool GatherView::AcceptResult(const ShardResult& result) {
   }
   shards_[result.shard_index] = result.result ? ShardState::kReplied : ShardState::kFailed;
   ++result_count_;
-  if (result.result) ++state_.reply_count;
+  if (result.result)
+    std::atomic_ref(reply_count_).store(reply_count_ + 1, std::memory_order_relaxed);
   return true;
 }
 
@@ -27,11 +28,12 @@ std::optional<GatherUpdate> GatherView::CheckCompletion(Time now) {
   if (HasEnded()) return std::nullopt;
   if (now >= state_.deadline) return DecideMissed(MissReason::kDeadline);
   if (!HasEnoughResults()) return std::nullopt;
-  if (state_.reply_count < enough_reply_count_) return DecideMissed(MissReason::kShardFailed);
-  if (state_.reply_count < shards_.size()) return DecideMissed(MissReason::kEnoughReplies);
+  if (reply_count_ < enough_reply_count_) return DecideMissed(MissReason::kShardFailed);
+  if (reply_count_ < shards_.size()) return DecideMissed(MissReason::kEnoughReplies);
   state_.status = Status::kComplete;
   state_.at_risk = false;
-  return state_;
+  has_ended_ = true;
+  return CreateUpdate();
 }
 
 std::optional<GatherUpdate> GatherView::ApplyUpdate(Time now, const GatherUpdate& update) {
@@ -42,7 +44,7 @@ std::optional<GatherUpdate> GatherView::ApplyUpdate(Time now, const GatherUpdate
   if (update.at_risk) return RaiseNotice(now);
   if (state_.status != Status::kPending || update.status == Status::kPending) return std::nullopt;
   state_.status = update.status;
-  return state_;
+  return CreateUpdate();
 }
 
 std::optional<GatherUpdate> GatherView::RaiseNotice(Time now) {
@@ -57,14 +59,20 @@ std::optional<GatherUpdate> GatherView::RaiseNotice(Time now) {
   if (state_.status == Status::kPending && state_.deadline - now <= kMaxDemotionAdvance) {
     state_.status = Status::kDemoted;
   }
+  return CreateUpdate();
+}
+
+GatherUpdate GatherView::CreateUpdate() {
+  state_.reply_count = std::atomic_ref(reply_count_).load(std::memory_order_relaxed);
   return state_;
 }
 
 GatherUpdate GatherView::DecideMissed(MissReason reason) {
   state_.status = Status::kMissed;
   state_.at_risk = false;
+  has_ended_ = true;
   state_.miss_reason = reason;
-  GatherUpdate update = state_;
+  GatherUpdate update = CreateUpdate();
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index] != ShardState::kReplied) update.absent_shards.push_back(index);
   }

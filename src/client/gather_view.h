@@ -4,7 +4,11 @@
 // - Each shard has at most one result.
 // - The status only moves forward, and is complete only if every shard's reply was accepted.
 // - From the deadline on, the only possible update is missed.
+//
+// RaiseNotice may run on one thread while AcceptResult and HasEnded run on another.
 #pragma once
+
+#include <atomic>
 
 #include "base/gather_requests.h"
 
@@ -26,12 +30,13 @@ class GatherView {
   // Warns of the deadline, once: sets at_risk, and demotes a pending gather whose deadline is near.
   std::optional<GatherUpdate> RaiseNotice(Time now);
 
-  [[nodiscard]] bool HasEnded() const { return IsTerminal(state_.status); }
+  [[nodiscard]] bool HasEnded() const { return has_ended_; }
   [[nodiscard]] bool HasResults() const { return result_count_ > 0; }
   [[nodiscard]] Time GetDeadline() const { return state_.deadline; }
 
  private:
   [[nodiscard]] bool HasEnoughResults() const;
+  GatherUpdate CreateUpdate();
   GatherUpdate DecideMissed(MissReason reason);
 
   enum class ShardState : uint8_t { kAbsent, kReplied, kFailed };
@@ -39,6 +44,8 @@ class GatherView {
   std::vector<ShardState> shards_;
   uint32_t enough_reply_count_;
   uint32_t result_count_ = 0;
+  uint32_t reply_count_ = 0;  // Written, and read by CreateUpdate, through std::atomic_ref.
+  bool has_ended_ = false;
   GatherUpdate state_;
 };
 

@@ -21,6 +21,9 @@ constexpr Duration kStealInterval = std::chrono::seconds(1);
 constexpr size_t kStandbyCount = 2;
 
 thread_local const StandbyNotifier* current_notifier = nullptr;
+// Set while this thread delivers a notice. The lock of the second is held.
+thread_local bool is_in_concurrent_notice = false;
+thread_local StandbyNotifier::Watcher* notified_watcher = nullptr;
 
 // Since Linux 6.12, a waking thread with a shorter time slice preempts the running one. Earlier
 // kernels ignore the field. It needs no privilege, and does not change the share of the CPU.
@@ -41,12 +44,58 @@ void RequestShortTimeSlice() {
 }  // namespace
 
 struct StandbyNotifier::Watcher {
+  Watcher(ReplyHandler reply_handler, Duration watch_timeout, std::optional<Time> known_deadline,
+          NoticeMode notice_mode)
+      : handler(std::move(reply_handler)),
+        timeout(watch_timeout),
+        mode(notice_mode),
+        deadline(known_deadline) {}
+
+  [[nodiscard]] bool IsDue() const { return notice_time.load() <= Clock::now(); }
+
+  // Needs `mutex`.
+  void DeliverNoticeIfDue() {
+    if (!IsDue()) return;
+    notice_time = kNever;
+    has_standby_notice = true;
+    is_notice_running = true;
+    Watcher* const outer_watcher = std::exchange(notified_watcher, this);
+    handler(StatusUpdate{.status = status, .at_risk = true, .deadline = deadline});
+    notified_watcher = outer_watcher;
+    is_notice_running = false;
+  }
+
   ReplyHandler handler;
-  Duration timeout{};
+  const Duration timeout;
+  const NoticeMode mode;
+  std::atomic<Time> notice_time = kNever;  // kNever once it has had its notice.
+  // Orders the updates, and guards the members below. It is taken after the callback mutex, and
+  // recursively by a callback that destroys its client.
+  std::recursive_mutex mutex;
   std::optional<Time> deadline;
-  Time notice_time = kNever;  // kNever once it has had its notice.
   Status status = Status::kPending;
   bool has_standby_notice = false;
+  bool is_notice_running = false;
+};
+
+// A standby may hold the last reference to a watcher without the callback mutex. So the captures of
+// its handler are destroyed with this object instead, unless the notice has destroyed the client.
+class StandbyNotifier::WatcherOwner {
+ public:
+  explicit WatcherOwner(std::shared_ptr<Watcher> watcher) : watcher_(std::move(watcher)) {}
+  WatcherOwner(const WatcherOwner&) = delete;
+  WatcherOwner& operator=(const WatcherOwner&) = delete;
+  ~WatcherOwner() {
+    ReplyHandler handler;
+    const std::lock_guard lock(watcher_->mutex);
+    watcher_->notice_time = kNever;
+    if (!watcher_->is_notice_running) handler.swap(watcher_->handler);
+  }
+
+  [[nodiscard]] const std::shared_ptr<Watcher>& GetWatcher() const { return watcher_; }
+
+ private:
+  std::shared_ptr<Watcher> watcher_;
 };
 
 StandbyNotifier::CallbackLock::CallbackLock(StandbyNotifier& notifier) : notifier_(notifier) {
@@ -90,7 +139,7 @@ void StandbyNotifier::RunStandby(size_t index) {
     const Time now = Clock::now();
     while (!timers.empty() && (timers.front().time <= now || timers.front().watcher.expired())) {
       std::ranges::pop_heap(timers, std::greater(), &Timer::time);
-      if (!timers.back().watcher.expired()) due_watchers_.Push(std::move(timers.back().watcher));
+      HandleExpiredTimer(std::move(timers.back().watcher));
       timers.pop_back();
     }
     DeliverDueNotices();
@@ -102,6 +151,20 @@ void StandbyNotifier::RunStandby(size_t index) {
     }
     WaitUntil(standby, timers.empty() ? kNever : timers.front().time);
   }
+}
+
+void StandbyNotifier::HandleExpiredTimer(std::weak_ptr<Watcher> reference) {
+  const auto watcher = reference.lock();
+  if (!watcher || !watcher->IsDue()) return;
+  if (watcher->mode == NoticeMode::kConcurrent) {
+    if (const std::unique_lock lock(watcher->mutex, std::try_to_lock); lock) {
+      is_in_concurrent_notice = true;
+      watcher->DeliverNoticeIfDue();
+      is_in_concurrent_notice = false;
+      return;
+    }
+  }
+  due_watchers_.Push(std::move(reference));
 }
 
 void StandbyNotifier::SampleStealTime(Time now) {
@@ -130,19 +193,22 @@ void StandbyNotifier::Stop() {
 }
 
 StandbyNotifier::Timer StandbyNotifier::WrapHandler(Time now, Duration timeout,
-                                                    std::optional<Time> deadline,
+                                                    std::optional<Time> deadline, NoticeMode mode,
                                                     ReplyHandler& handler) {
-  const auto watcher = std::make_shared<Watcher>(Watcher{std::move(handler), timeout, deadline});
-  handler = [this, watcher](NodeReply reply) { HandleReply(watcher, std::move(reply)); };
+  const auto watcher = std::make_shared<Watcher>(std::move(handler), timeout, deadline, mode);
+  handler = [this, owner = std::make_shared<WatcherOwner>(watcher)](NodeReply reply) {
+    HandleReply(owner->GetWatcher(), std::move(reply));
+  };
   return UpdateNoticeTime(watcher, now);
 }
 
 StandbyNotifier::Timer StandbyNotifier::UpdateNoticeTime(const std::shared_ptr<Watcher>& watcher,
                                                          Time now) const {
-  watcher->notice_time =
+  const Time notice_time =
       ComputeNoticeTime(now, watcher->timeout, watcher->deadline, GetTimerLateness()) +
       std::min(kStandbyDelay, watcher->timeout / 32);
-  return {watcher->notice_time, watcher};
+  watcher->notice_time = notice_time;
+  return {notice_time, watcher};
 }
 
 void StandbyNotifier::StartTimer(const Timer& timer) {
@@ -154,8 +220,15 @@ void StandbyNotifier::StartTimer(const Timer& timer) {
 }
 
 void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeReply reply) {
-  // The handler of a gather ignores a notice that it does not need.
-  if (std::holds_alternative<GatherProgress>(reply)) return watcher->handler(std::move(reply));
+  if (auto* progress = std::get_if<GatherProgress>(&reply)) {
+    std::optional<GatherUpdate> update = std::exchange(progress->update, std::nullopt);
+    if (!progress->results.empty()) watcher->handler(std::move(reply));
+    if (!update) return;
+    // The handler of a gather ignores a notice that it does not need.
+    const std::lock_guard lock(watcher->mutex);
+    return watcher->handler(GatherProgress{.update = std::move(update)});
+  }
+  const std::lock_guard lock(watcher->mutex);
   const auto* update = std::get_if<StatusUpdate>(&reply);
   if (update == nullptr || update->at_risk || update->status >= Status::kDemoted) {
     watcher->notice_time = kNever;
@@ -164,7 +237,7 @@ void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeR
     const bool has_advanced = std::exchange(watcher->status, update->status) != update->status;
     const bool is_first_deadline = update->deadline && !watcher->deadline;
     if (update->deadline) watcher->deadline = update->deadline;
-    if (is_first_deadline && watcher->notice_time != kNever)
+    if (is_first_deadline && watcher->notice_time.load() != kNever)
       StartTimer(UpdateNoticeTime(watcher, Clock::now()));
     const bool is_repetition = watcher->has_standby_notice && update->at_risk && !has_advanced &&
                                !is_first_deadline && !IsTerminal(update->status);
@@ -185,21 +258,25 @@ void StandbyNotifier::RunDueNotices() {
   while (!due_watchers_.IsEmpty() && !is_callback_suspended_) {
     due_watchers_.Drain([](const std::weak_ptr<Watcher>& reference) {
       const auto watcher = reference.lock();
-      if (!watcher || watcher->notice_time > Clock::now()) return;
-      watcher->notice_time = kNever;
-      watcher->has_standby_notice = true;
-      watcher->handler(
-          StatusUpdate{.status = watcher->status, .at_risk = true, .deadline = watcher->deadline});
+      if (!watcher || !watcher->IsDue()) return;
+      const std::lock_guard lock(watcher->mutex);
+      watcher->DeliverNoticeIfDue();
     });
   }
 }
 
 void StandbyNotifier::SuspendCallback(const std::function<void()>& wait) {
-  is_callback_suspended_ = true;
-  callback_mutex_.unlock();
-  wait();
-  callback_mutex_.lock();
-  is_callback_suspended_ = false;
+  if (notified_watcher != nullptr) notified_watcher->mutex.unlock();
+  if (is_in_concurrent_notice) {
+    wait();
+  } else {
+    is_callback_suspended_ = true;
+    callback_mutex_.unlock();
+    wait();
+    callback_mutex_.lock();
+    is_callback_suspended_ = false;
+  }
+  if (notified_watcher != nullptr) notified_watcher->mutex.lock();
 }
 
 bool StandbyNotifier::IsCurrentThread() const { return current_notifier == this; }

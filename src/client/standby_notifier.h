@@ -4,7 +4,7 @@
 // A timer fires on the CPU that set it, and a thread cannot leave a descheduled vCPU. So two
 // standby threads, on disjoint sets of CPUs, each keep a timer for every watch. They share only the
 // callback mutex with the I/O thread, and do not wait for it: its holder delivers what has become
-// due.
+// due. A concurrent notice needs only the mutex of its own watcher.
 #pragma once
 
 #include <semaphore.h>
@@ -18,10 +18,12 @@
 
 namespace coflow {
 
+// Whether a standby may deliver a notice while another callback runs.
+enum class NoticeMode : uint8_t { kSerialized, kConcurrent };
+
 class StandbyNotifier {
  public:
   struct Watcher;
-  // A standby references a watcher strongly only under the callback mutex.
   struct Timer {
     Time time;
     std::weak_ptr<Watcher> watcher;
@@ -50,8 +52,10 @@ class StandbyNotifier {
   // Wraps `handler`, so that it gets no second at_risk after a standby's. `deadline` is absent
   // until an update carries it. The caller starts the timer once the request has its position in
   // the order of requests, which a callback's requests must follow. Both are thread-safe.
+  // The results and the update of a GatherProgress reach `handler` in separate calls, because a
+  // concurrent notice may overlap only the results.
   [[nodiscard]] Timer WrapHandler(Time now, Duration timeout, std::optional<Time> deadline,
-                                  ReplyHandler& handler);
+                                  NoticeMode mode, ReplyHandler& handler);
   void StartTimer(const Timer& timer);
 
   // A callback on a standby calls it to run `wait`, which needs callbacks on the I/O thread.
@@ -84,8 +88,11 @@ class StandbyNotifier {
     std::atomic<Time> wake_time = kNever;  // kNever while it runs.
   };
 
+  class WatcherOwner;
+
   Timer UpdateNoticeTime(const std::shared_ptr<Watcher>& watcher, Time now) const;
   void HandleReply(const std::shared_ptr<Watcher>& watcher, NodeReply reply);
+  void HandleExpiredTimer(std::weak_ptr<Watcher> reference);
   void SampleStealTime(Time now);
   void WaitUntil(Standby& standby, Time time);
   // Does nothing if another thread holds `callback_mutex_`.

@@ -151,6 +151,7 @@ static void test_finds_hosts(coflow_client* host1) {
   uint16_t own_id = 0;
   uint16_t found_id = 0;
   EXPECT_OK(coflow_get_host_id(host1, &own_id));
+  EXPECT_OK(coflow_allow_concurrent_notices(host1));
   EXPECT_OK(coflow_find_host(host1, "host1", &found_id));
   EXPECT(own_id == 1 && found_id == 1);
   EXPECT_ERROR(coflow_find_host(host1, "absent", &found_id), COFLOW_ERROR_NOT_FOUND, "absent");

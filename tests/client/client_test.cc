@@ -341,6 +341,50 @@ TEST_F(ClientTest, AStandbysCallbackMayDestroyTheClientAndOverlapsNoOther) {
   EXPECT_EQ(calls, (std::vector<std::string>{"the client was destroyed", "returned", "other"}));
 }
 
+// The blocked callback stands for one whose thread waits for a CPU.
+TEST_F(ClientTest, AConcurrentNoticeOfAWatchDoesNotWaitForARunningCallback) {
+  std::atomic<bool> is_blocked = false;
+  std::atomic<int> notice_count = 0;
+  const auto client = Connect().value();
+  client->AllowConcurrentNotices();
+  client->RunAt(Clock::now(), [&] {
+    is_blocked = true;
+    EXPECT_TRUE(WaitUntil([&] { return notice_count > 0; }));
+    is_blocked = false;
+  });
+  ASSERT_TRUE(WaitUntil([&] { return is_blocked.load(); }));
+  client->Watch(MakeSpec(*client, 20ms), [&](const Result<StatusUpdate>& update) {
+    if (update && update->at_risk) ++notice_count;
+  });
+  ASSERT_TRUE(WaitUntil([&] { return !is_blocked; }));
+  std::promise<void> is_idle;
+  client->RunAt(Clock::now() + 20ms, [&] { is_idle.set_value(); });
+  is_idle.get_future().wait();
+  EXPECT_EQ(notice_count, 1);
+}
+
+TEST_F(ClientTest, AConcurrentNoticeMayDestroyTheClient) {
+  auto event_loop = CreateEventLoop().value();
+  auto client = Connect({event_loop}).value();
+  client->AllowConcurrentNotices();
+  std::promise<void> release;
+  event_loop->GetDispatcher()->Post([released = release.get_future().share()] { released.wait(); });
+  std::vector<std::string> calls;
+  std::atomic<bool> is_submitted = false;
+  std::atomic<bool> is_finished = false;
+  client->Watch(MakeSpec(*client, 20ms), [&](const Result<StatusUpdate>& update) {
+    if (!update) return calls.push_back(update.error().message);
+    EXPECT_TRUE(WaitUntil([&] { return is_submitted.load(); }));
+    release.set_value();
+    client.reset();
+    calls.emplace_back("returned");
+    is_finished = true;
+  });
+  is_submitted = true;
+  ASSERT_TRUE(WaitUntil([&] { return is_finished.load(); }));
+  EXPECT_EQ(calls, (std::vector<std::string>{"the client was destroyed", "returned"}));
+}
+
 TEST_F(ClientTest, RequestsOfADepartedClientStillArrive) {
   auto client = Connect().value();
   const FlowSource source = FlowSource::Copy(MakeBytes(10'000, 1));

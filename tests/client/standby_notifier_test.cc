@@ -23,7 +23,8 @@ class StandbyNotifierTest : public testing::Test {
       updates_.push_back(std::string(GetName(update.status)) + (update.at_risk ? "!" : ""));
       ++update_count_;
     };
-    notifier_.StartTimer(notifier_.WrapHandler(Clock::now(), timeout, deadline, handler));
+    notifier_.StartTimer(
+        notifier_.WrapHandler(Clock::now(), timeout, deadline, NoticeMode::kSerialized, handler));
     return handler;
   }
   void Deliver(const ReplyHandler& handler, const StatusUpdate& update) {
@@ -60,6 +61,37 @@ TEST_F(StandbyNotifierTest, WaitsForARunningCallbackAndRepeatsTheLastStatus) {
   }
   ASSERT_TRUE(WaitForUpdates(2));
   EXPECT_THAT(updates_, ElementsAre("admitted", "admitted!"));
+}
+
+TEST_F(StandbyNotifierTest, AConcurrentNoticeOverlapsTheResultsOfItsGatherButNotItsUpdates) {
+  std::atomic<bool> is_in_results = false;
+  std::atomic<bool> is_in_notice = false;
+  bool has_update = false;
+  StandbyNotifier::Timer timer;
+  ReplyHandler handler = [&](const NodeReply& reply) {
+    const auto* progress = std::get_if<GatherProgress>(&reply);
+    if (progress == nullptr) {
+      EXPECT_TRUE(is_in_results);
+      is_in_notice = true;
+      EXPECT_TRUE(WaitUntil([&] { return !is_in_results; }));
+      std::this_thread::sleep_for(20ms);
+      is_in_notice = false;
+    } else if (progress->update) {
+      EXPECT_FALSE(is_in_notice);
+      has_update = true;
+    } else {
+      is_in_results = true;
+      notifier_.StartTimer(timer);
+      EXPECT_TRUE(WaitUntil([&] { return is_in_notice.load(); }));
+      is_in_results = false;
+    }
+  };
+  timer = notifier_.WrapHandler(Clock::now(), 1ms, Clock::now(), NoticeMode::kConcurrent, handler);
+  GatherProgress progress{.update = GatherUpdate{.status = Status::kComplete}};
+  progress.results.emplace_back();
+  const StandbyNotifier::CallbackLock lock(notifier_);
+  handler(std::move(progress));
+  EXPECT_TRUE(has_update);
 }
 
 TEST_F(StandbyNotifierTest, ADemotionOrALaterDeadlineCancelsTheTimer) {

@@ -16,6 +16,28 @@ INSTANTIATE_TEST_SUITE_P(, GatherApiTest, testing::Bool(), [](const auto& parame
   return parameter.param ? "Embedded" : "Daemon";
 });
 
+// The blocked callback stands for one whose thread waits for a CPU.
+TEST_P(GatherApiTest, AConcurrentNoticeDoesNotWaitForAReplyCallback) {
+  Serve(1, EchoRequest);
+  const RequestCollector collector(GetClient(2), "test");
+  GetClient(0).AllowConcurrentNotices();
+  std::atomic<bool> has_notice = false;
+  std::atomic<bool> has_ended = false;
+  std::vector<GatherUpdate> updates;
+  GetClient(0).GatherAsync(
+      MakeGather({{1}, {2}}, 3s),
+      [&](const Reply&) { EXPECT_TRUE(WaitUntil([&] { return has_notice.load(); })); },
+      [&](const Result<GatherUpdate>& update) {
+        updates.push_back(update.value());
+        has_notice = has_notice || update->at_risk || update->status >= Status::kDemoted;
+        has_ended = IsTerminal(update->status);
+      });
+  ASSERT_TRUE(WaitUntil([&] { return has_ended.load(); }));
+  EXPECT_TRUE(std::ranges::is_sorted(updates, {}, &GatherUpdate::status));
+  EXPECT_EQ(updates.back().status, Status::kMissed);
+  EXPECT_EQ(updates.back().reply_count, 1);
+}
+
 TEST_P(GatherApiTest, DeliversEachShardsReplyOnce) {
   for (HostId host = 0; host < 3; ++host) Serve(host, EchoRequest);
   GatherOptions options{.service = "test", .timeout = kGatherTimeout};

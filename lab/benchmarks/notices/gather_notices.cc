@@ -19,6 +19,7 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 struct Options {
   bool uses_daemons = false;
   bool starts_in_callbacks = false;
+  bool has_concurrent_notices = false;
   uint32_t host_count = 8;
   uint32_t shard_count = 64;
   int busy_thread_count = 24;
@@ -95,6 +96,7 @@ void MeasureGatherNotices(const Options& options) {
   std::vector<std::unique_ptr<Client>> clients;
   for (const HostId host : cluster->GetHosts()) {
     clients.push_back(StartClient(*cluster, host, options.uses_daemons));
+    if (options.has_concurrent_notices) clients.back()->AllowConcurrentNotices();
     ServeAllButTheFirstShard(*clients.back());
   }
   std::vector<std::jthread> busy_threads;
@@ -120,11 +122,12 @@ void MeasureGatherNotices(const Options& options) {
     gather.timeout = ConvertDuration<std::milli>(timeout_ms(random));
     const size_t host = random() % clients.size();
     StallDetector& detector = detectors[host];
-    const auto note_update = [&record, &detector](const Result<GatherUpdate>& update) {
+    const auto note_update = [&record, &detector, &options](const Result<GatherUpdate>& update) {
       if (!update || record.notice_time != Time::max()) return;
       if (!update->at_risk && update->status < Status::kDemoted) return;
       record.notice_time = Clock::now();
       record.deadline = update->deadline;
+      if (options.has_concurrent_notices) return;  // `detector` is not thread-safe.
       record.was_blocked = detector.last_stall.first < record.deadline &&
                            record.deadline < detector.last_stall.second;
     };
@@ -154,6 +157,7 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   app.add_flag("--daemons", options.uses_daemons, "Use coflowd instead of embedded nodes");
   app.add_flag("--in-callbacks", options.starts_in_callbacks, "Start each gather in a callback");
+  app.add_flag("--concurrent", options.has_concurrent_notices, "Call AllowConcurrentNotices");
   app.add_option("--hosts", options.host_count)->check(CLI::Range(1, 1000));
   app.add_option("--shards", options.shard_count)->check(CLI::Range(1, 1000));
   app.add_option("--busy-threads", options.busy_thread_count);
