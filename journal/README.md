@@ -64,6 +64,7 @@ The [documentation](../README.md#documentation) describes the current product.
 - [Rival attempts of one flow](rival-attempts.md)
 - [Late Sends, and senders that have nothing left to send](late-sends.md)
 - [Late `at_risk` notices](late-notices.md)
+- [The memory of retained replies](retained-replies.md)
 - [Rare splits of priority](rare-priority-splits.md)
 - [Why faults cost uninvolved coflows on the mixed trace](bulk-after-faults.md)
 

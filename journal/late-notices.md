@@ -127,6 +127,41 @@ Callbacks never overlap, so the standbys ran and could do nothing. The cause is 
 share of time that a job spends in callbacks, and not the embedding. Only a notice that may overlap other callbacks
 would end it. That changes the threading contract, so it would have to be a separate, thread-safe callback.
 
+## Concurrent notices
+
+`Client::AllowConcurrentNotices` lets a standby deliver `at_risk` under a mutex of that watcher alone. The replies of
+a gather run outside this mutex, so a notice waits only for its own `on_update`. It is a declaration about the existing
+callback and not a second callback, because a second one would need an order against the first: a standby could
+report demoted while the I/O thread reports admitted. It cannot be the default, since programs for 0.4.0 share
+data between callbacks without locks. Python, the bridge and the replay have thread-safe callbacks and always allow it.
+The blocking calls return only final results, so they have no notice to deliver.
+
+The runs alternated, with 24 hosts and 24 busy threads on 6 reserved CPUs of one machine:
+
+    taskset -c 0-5 gather_notices_bench --in-callbacks --busy-threads 24 --hosts 24 --callback-us 10 --rate 1500 --duration-s 9
+
+| Late notices with three seeds | Serialized | With `--concurrent` |
+|---|---|---|
+| Embedded, 900 a second, of 7,200 each | 4, 2, 4 | 0, 0, 0 |
+| Embedded, 1,500 a second, of 13,500 each | 11, 12, 22 | 0, 0, 0 |
+| Through `coflowd`, 1,500 a second, of 13,500 each | 5, 3, 0 | 0, 0, 0 |
+
+The least margin with concurrent notices was 0.8 ms. The first and last serialized rows are from the commit before the
+change, and the middle one from the changed library without the call.
+
+**Lending the CPU gained nothing.** It would have helped unchanged programs. A standby that found the callback mutex
+taken moved its holder to its own CPU with `sched_setaffinity`, and yielded. Beside the middle row's 11, 12 and 22, that
+left 6, 19 and 17 late, and 16, 10 and 29 if the holder also got a time slice of 100 µs. The probable reason is that EEVDF
+keeps a thread's lag across a migration, so a thread that has used its share is no more eligible on the other CPU. The patch is
+`lab/experiments/lend-cpu-to-callback.patch`.
+
+**The notices that were not behind a job's callback** (3 of 27 above) have the same cause. The guess was that both
+standbys had stalled. A temporary trace of three more serialized runs recorded, for each standby notice that was
+delivered after its deadline, when a standby first saw it and what held the callback mutex. In all 64 a standby had run on
+time, and the I/O thread held the mutex: 43 times in a gather's replies or updates, 2 in `RunAt`, 6 in the library's own
+handling of a service's calls, and 13 while it destroyed a finished handler. The benchmark timed only the job's callbacks, so
+it could not see the last two kinds. Why the destruction stalls so often was not traced; `free` may wait for an arena's lock.
+
 ## Not built
 
 | Option | Why not |

@@ -1,0 +1,3 @@
+find_package(CLI11 REQUIRED)
+add_executable(retained_replies_bench EXCLUDE_FROM_ALL retained_replies.cc)
+target_link_libraries(retained_replies_bench PRIVATE coflow_cluster coflow_runtime CLI11::CLI11)
