@@ -10,7 +10,7 @@ constexpr uint64_t kCopyChunkBytes = kMaxLoggedFlowBytes;
 constexpr size_t kMaxReadsPerDevice = 4;
 // Above what the store may collect before it writes.
 constexpr uint64_t kMaxBufferedCopyBytes = 12 << 20;
-// Unsynced copies delay every sync of the log, so bulk coflows may have only a few.
+// The upper bounds of GetUnsyncedLimit.
 constexpr uint64_t kMaxUnsyncedCopyBytes = 32 << 20;
 constexpr uint64_t kMaxUnsyncedBulkCopyBytes = 2 << 20;
 constexpr uint64_t kCopyRecordBytes = 128;
@@ -124,8 +124,19 @@ void CopyWriter::FinishReads() {
 
 bool CopyWriter::HasDiskRoom(const Job& job) const {
   if (job.IsBlob()) return buffered_blob_bytes_ < kMaxBufferedCopyBytes;
-  return unsynced_log_bytes_ <
-         (IsBulk(job.record.spec) ? kMaxUnsyncedBulkCopyBytes : kMaxUnsyncedCopyBytes);
+  return unsynced_log_bytes_ < GetUnsyncedLimit(job.record.spec);
+}
+
+// The log is a FIFO queue, so its unsynced copies delay more urgent ones, and every commit of this
+// host as a lead, a receiver or a witness. It gets only what keeps the copies ahead of the link.
+// See journal/second-copies.md.
+uint64_t CopyWriter::GetUnsyncedLimit(const CoflowSpec& spec) const {
+  // The mean includes the time for these bytes, so a multiple of it could grow without limit.
+  const Duration cycle_time = log_.GetSyncLatency() + 3 * log_.GetMinSyncLatency();
+  const double link_bytes = std::chrono::duration<double>(cycle_time) /
+                            services_.GetWireTime(kEarlySyncBytes) * kEarlySyncBytes;
+  return std::clamp(static_cast<uint64_t>(link_bytes), kEarlySyncBytes,
+                    IsBulk(spec) ? kMaxUnsyncedBulkCopyBytes : kMaxUnsyncedCopyBytes);
 }
 
 bool CopyWriter::StartChunks() {

@@ -66,6 +66,7 @@ class CopyWriter {
   }
   void EnqueueIfDue(const CopyId& id, const Job& job);
   [[nodiscard]] bool HasDiskRoom(const Job& job) const;
+  [[nodiscard]] uint64_t GetUnsyncedLimit(const CoflowSpec& spec) const;
   void PollBlobs();
   void FinishReads();
   // Returns false if it has left work for the next slice.

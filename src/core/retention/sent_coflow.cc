@@ -139,9 +139,22 @@ void SentCoflow::HandleCopyEnd(SentFlow& flow) {
     if (grant.expiry != kNever) grant.expiry -= services_.now - flow.send_time;
     flow.Announce(grant);
   }
-  if (!is_copied || flow.state == SendState::kQueued) return;
-  sender_.ports_.GetTransmitter().Post(flow.GetReceiver(),
-                                       CopyResultFrame{GetKey(), flow.GetAttempt()}, kPacedDelay);
+  ConfirmCopy(flow);
+}
+
+// A receiver ignores a confirmation that precedes the Offer, and the control queue can overtake an
+// Offer with payload. So it follows the receiver's response, which also paces it. A flow that needs
+// no grant gets that response late, so its confirmation uses the queue of its payload.
+void SentCoflow::ConfirmCopy(SentFlow& flow) {
+  const bool is_acknowledged = flow.state == SendState::kAcknowledged;
+  if (!flow.needs_confirmation || !(is_acknowledged || flow.is_unscheduled) || !IsCopied(flow))
+    return;
+  flow.needs_confirmation = false;
+  Transmitter& transmitter = sender_.ports_.GetTransmitter();
+  const CopyResultFrame frame{GetKey(), flow.GetAttempt()};
+  if (is_acknowledged) return transmitter.Post(flow.GetReceiver(), frame, kPacedDelay);
+  transmitter.SendWithPayload(flow.GetReceiver(), GetPayloadQueue(spec, GetTerms().status), frame,
+                              {});
 }
 
 void SentCoflow::UpdateDemand() {
@@ -240,6 +253,8 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
   OfferFrame frame{GetKey(), flow.GetAttempt(), granted_size, std::nullopt, IsCopied(flow)};
   if (flow.state == SendState::kQueued) {
     SetState(flow.state, SendState::kOffered);
+    flow.needs_confirmation = !spec.recomputable && !frame.is_copied;
+    flow.is_unscheduled = granted_size == flow.GetSize();
     const HostId receiver = flow.GetReceiver();
     const Timing& timing = sender_.timing_;
     flow.receiver_boot_id = sender_.ports_.GetPeers().GetBootId(receiver);
@@ -256,7 +271,10 @@ Bytes SentCoflow::EncodeAnnouncement(OutboundTransfer& transfer, uint64_t grante
 
 // An acknowledged flow is offered without payload, because this host may have missed a demotion.
 void SentCoflow::OfferAgainSoon(SentFlow& flow) {
-  if (flow.state == SendState::kQueued) SetState(flow.state, SendState::kOffered);
+  if (flow.state == SendState::kQueued) {
+    SetState(flow.state, SendState::kOffered);
+    flow.needs_confirmation = flow.is_copy_pending;
+  }
   const BootId boot_id = sender_.ports_.GetPeers().GetBootId(flow.GetReceiver());
   flow.is_copy_shared |= flow.receiver_boot_id != 0 && flow.receiver_boot_id != boot_id;
   flow.receiver_boot_id = boot_id;
@@ -304,6 +322,7 @@ void SentCoflow::Acknowledge(SentFlow& flow, bool is_standby) {
   const Timing& timing = sender_.timing_;
   SetState(flow.state, SendState::kAcknowledged);
   progress_time_ = now;
+  ConfirmCopy(flow);
   Duration delay = deadline_ - now + kLazyDelay + timing.GetSharingDelay(spec, receiver) +
                    4 * timing.GetRetransmissionTimeout() + services_.AddJitter(kPollJitter);
   // A standby polls, because its Offer is what makes the receiver abandon a dead sender.

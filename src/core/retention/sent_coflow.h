@@ -35,7 +35,9 @@ struct SentFlow : OutboundTransfer {
   const Time send_time;
   SendState state = SendState::kQueued;
   bool is_in_memory;
-  bool is_copy_pending = false;  // This Send has yet to produce the second copy.
+  bool is_copy_pending = false;     // This Send has yet to produce the second copy.
+  bool needs_confirmation = false;  // The first Offer preceded the sync of that copy.
+  bool is_unscheduled = false;      // That Offer let the whole flow leave without a grant.
   // An earlier Send made the copy, or an earlier incarnation of the receiver may have stored the
   // flow.
   bool is_copy_shared = false;
@@ -90,6 +92,7 @@ class SentCoflow final : public OutboundGroup {
   void OfferAgainSoon(SentFlow& flow);
   void RepeatOffer(SentFlow& flow);
   void Acknowledge(SentFlow& flow, bool is_standby = false);
+  void ConfirmCopy(SentFlow& flow);
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
   [[nodiscard]] bool IsShortOfMemory() const;
   void AnswerRequests(SentFlow& flow, const NodeReply& reply);

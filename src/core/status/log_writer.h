@@ -42,6 +42,9 @@ class LogWriter {
   // How long the sync of this host's part of a coflow should wait for others to share it.
   Duration ChooseSyncDelay(const CoflowSpec& spec, Time deadline);
   [[nodiscard]] Duration GetSyncLatency() const { return sync_latency_; }
+  [[nodiscard]] Duration GetMinSyncLatency() const {
+    return std::min(min_sync_latency_, sync_latency_);
+  }
   // The most by which a sync exceeded the device's least latency, since the last call.
   Duration TakeMaxQueueingTime() { return std::exchange(max_queueing_time_, {}); }
   [[nodiscard]] Store& GetStore() const { return store_; }
