@@ -33,7 +33,7 @@ class SheddingTest : public testing::Test {
   static constexpr Duration kServiceTime = 2ms;
   static constexpr double kCapacity = 500;
 
-  void Start(uint32_t host_count = 8, bool is_shedding_enabled = true) {
+  void Start(HostId host_count = 8, bool is_shedding_enabled = true) {
     SimulatedClusterOptions options{
         .host_count = host_count, .fabric = {.link_mbps = 10'000}, .store_kind = StoreKind::kNone};
     options.node.is_shedding_enabled = is_shedding_enabled;
