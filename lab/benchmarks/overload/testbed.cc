@@ -59,7 +59,7 @@ bool ApplyUpdate(QueryResult& result, Duration timeout, const Result<Update>& up
 
 }  // namespace
 
-Result<> Testbed::StartCluster(LocalClusterOptions options) {
+Result<> Testbed::StartCluster(const LocalClusterOptions& options) {
   static const std::vector<int> kCpus = ListAllowedCpus();
   if (kCpus.size() < scenario_.slow_cpu_count + 2) {
     return MakeError(ErrorCode::kInvalidArgument, "scenario {} needs {} CPUs, got {}",
@@ -193,7 +193,7 @@ std::vector<HostId> Testbed::DrawSenders() {
 }
 
 void Testbed::StartQuery(Duration timeout, ResultCallback on_result) {
-  if (is_stored_) return StartStoredCoflow(timeout, std::move(on_result));
+  if (is_stored_) return StartStoredCoflow(timeout, on_result);
   StartGather({.service = "query", .timeout = timeout}, DrawSenders(), std::move(on_result));
 }
 
@@ -218,7 +218,7 @@ void Testbed::StartGather(GatherOptions options, const std::vector<HostId>& send
 }
 
 // The senders start at once, without waiting for the lead's decision.
-void Testbed::StartStoredCoflow(Duration timeout, ResultCallback on_result) {
+void Testbed::StartStoredCoflow(Duration timeout, const ResultCallback& on_result) {
   const HostId lead = DrawHost(scenario_.leads);
   Client& client = *clients_[lead];
   CoflowOptions options{.id = ++last_id_, .timeout = timeout};

@@ -43,7 +43,7 @@ class Testbed {
   [[nodiscard]] uint64_t GetWrongReplyCount() const { return wrong_reply_count_; }
 
  private:
-  Result<> StartCluster(LocalClusterOptions options);
+  Result<> StartCluster(const LocalClusterOptions& options);
   Result<> StartServices(HostId host);
   void HandleNestedRequest(HostId host, const Request& request);
   [[nodiscard]] std::span<const std::byte> GetReplyBytes(uint32_t shard_index) const;
@@ -52,7 +52,7 @@ class Testbed {
   std::vector<HostId> DrawSenders();
   void StartGather(GatherOptions options, const std::vector<HostId>& senders,
                    ResultCallback on_result);
-  void StartStoredCoflow(Duration timeout, ResultCallback on_result);
+  void StartStoredCoflow(Duration timeout, const ResultCallback& on_result);
 
   const OverloadScenario scenario_;
   const bool is_stored_;
