@@ -99,13 +99,15 @@ struct RequestBody {
   uint32_t shard_count = 1;
   SheddingRank shedding_rank;
   HandlerCost cost;
+  // What the network and the hosts have added to the slowest response of the lead's recent gathers.
+  uint32_t reply_delay_us = 0;
   std::optional<PayloadOffer> offer;  // Absent if `payload` is the whole request.
   Bytes payload;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
-          shedding_rank, offer);
+          shedding_rank, reply_delay_us, offer);
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&

@@ -185,6 +185,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   unanswered_calls_.emplace(deadline, call.call_id);
   if (!payload) payload = MemoryPayload::Copy(body.payload);
   SetPayload(call, payload);
+  call.service->queue.AddReplyDelay(body.reply_delay_us * 1us);
   call.service->queue.Insert(call);
   call.service->RequestPoll();
   return &call;

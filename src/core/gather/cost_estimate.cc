@@ -6,15 +6,12 @@ namespace coflow {
 namespace {
 
 // The sample of a demoted gather is wasted, so it is a small part of the calls.
-constexpr uint32_t kMinSampledShardCount = 16;
 constexpr uint32_t kShardsPerSampleCall = 32;
 constexpr uint32_t kMaxSampleSize = 4;
 // A call that has outrun the usual time is expected to take this multiple of its time so far.
 constexpr double kOverrunFactor = 2;
-// A call that waited for this share of its timeout shows that the workers are contended.
-constexpr double kContendedQueueShare = 0.02;
 // An estimate is sent again only if it has changed by this factor.
-constexpr double kMinCostChange = 1.5;
+constexpr double kMinCostChange = 2.5;
 
 uint32_t ComputeSampleSize(uint32_t shard_count) {
   return shard_count < kMinSampledShardCount
@@ -32,12 +29,8 @@ bool IsSampleCall(CoflowKey key, uint16_t shard_index, uint32_t shard_count) {
   return (key % shard_count + shard_index) % shard_count < ComputeSampleSize(shard_count);
 }
 
-CostEstimate::CostEstimate(const GatherRequest& request, uint32_t shard_count,
-                           QueueTimeAverage& queue_time)
-    : timeout_(request.timeout),
-      shard_count_(shard_count),
-      queue_time_(queue_time),
-      is_contended_(queue_time.GetTimeoutShare() > kContendedQueueShare) {
+CostEstimate::CostEstimate(const GatherRequest& request, uint32_t shard_count)
+    : shard_count_(shard_count) {
   if (request.expected_handler_time > Duration::zero()) {
     sent_cost_ = cost_ = MakeHandlerCost(CostSource::kHint, request.expected_handler_time);
   }
@@ -47,15 +40,13 @@ uint32_t CostEstimate::GetQuorum() const {
   return std::max(1U, (ComputeSampleSize(shard_count_) + 1) / 2);
 }
 
-void CostEstimate::AddReply(uint16_t shard_index, Duration handler_time, Duration queue_time) {
-  is_contended_ |= queue_time > Scale(timeout_, kContendedQueueShare);
-  queue_time_.AddSample(queue_time, timeout_, shard_count_);
+void CostEstimate::AddReply(uint16_t shard_index, Duration handler_time) {
   AddObservation({shard_index, handler_time});
   ++reply_count_;
 }
 
 void CostEstimate::AddOverrun(uint16_t shard_index, Duration handler_time) {
-  is_contended_ = true;
+  has_overrun_ = true;
   AddObservation({shard_index, Scale(handler_time, kOverrunFactor)});
 }
 
@@ -74,7 +65,7 @@ void CostEstimate::AddObservation(Observation observation) {
 
 bool CostEstimate::TakeUpdate() {
   const auto [low, high] = std::minmax(cost_.time_us, sent_cost_.time_us);
-  if (!is_contended_ || high <= low * kMinCostChange) return false;
+  if (!has_overrun_ || high <= low * kMinCostChange) return false;
   sent_cost_ = cost_;
   return true;
 }

@@ -37,10 +37,11 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
                 resources.model.hedge_budget),
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), writer_.GetUploadTime()),
-      cost_(request_, table_.GetSize(), history_->GetQueueTime()),
+      cost_(request_, table_.GetSize()),
       timer_(services_.timers, [this] { HandleTimeout(); }),
       arena_(table_.GetSize()) {
   writer_.SetCost(cost_.Get());
+  writer_.SetReplyDelay(resources.model.max_network_delay);
   // The lead decides before the client library's timer would.
   const Duration delay =
       std::min(kCallerDelay + 2 * services_.timer_lateness, request_.timeout / 8);
@@ -186,7 +187,8 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     shard.receiver.reset();
   }
   shard.result_age = -Duration(frame.queue_time_us * 1us);
-  cost_.AddReply(shard.index, frame.handler_time_us * 1us, frame.queue_time_us * 1us);
+  cost_.AddReply(shard.index, frame.handler_time_us * 1us);
+  history_->GetQueueTime().AddSample(frame.queue_time_us * 1us, request_.timeout, table_.GetSize());
   const Duration handler_time = GetCallTime(frame);
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
   monitor_.RecordAnnouncement(shard, peer, handler_time);
@@ -295,7 +297,6 @@ void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || shard->host != peer || shard->receiver || GetStatus() == Status::kDemoted)
     return;
-  cost_.RecordRejection();
   if (GetStatus() == Status::kPending && frame.cost == cost_.Get()) {
     if (!switcher_.TryMove(*shard, history_->GetQueueTime()) && !DropShard(*shard))
       Demote(frame.cause);
@@ -433,6 +434,7 @@ void Gather::RecordOutcome() {
     }
   }
   scheduler_.UpdateHistory();
+  monitor_.UpdateModel();
   RecordGatherDelays(resources_.ports, query_, request_, table_, demotion_cause_);
   const bool is_demoted = GetStatus() == Status::kDemoted;
   services_.environment.RecordOutcome(

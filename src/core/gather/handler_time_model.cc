@@ -15,6 +15,10 @@ constexpr double kHighDeviationCount = 1.2;
 
 double ComputeLog(Duration time) { return std::log(static_cast<double>(time.count()) + 1); }
 
+double ComputeSignal(HandlerCost cost, Duration timeout) {
+  return ComputeLog(cost.source == CostSource::kUnknown ? timeout : cost.GetTime());
+}
+
 }  // namespace
 
 void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
@@ -36,18 +40,15 @@ void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
 }
 
 void HandlerTimeModel::AddSample(HandlerCost cost, Duration timeout, Duration handler_time) {
-  const double y = ComputeLog(handler_time);
-  regressions_.front().Add(ComputeLog(timeout), y, /*prior_slope=*/0);
-  if (cost.source == CostSource::kUnknown) return;
-  regressions_[static_cast<size_t>(cost.source)].Add(ComputeLog(cost.GetTime()), y,
-                                                     /*prior_slope=*/1);
+  regressions_[static_cast<size_t>(cost.source)].Add(
+      ComputeSignal(cost, timeout), ComputeLog(handler_time),
+      /*prior_slope=*/cost.source == CostSource::kUnknown ? 0 : 1);
 }
 
 HandlerTimePrediction HandlerTimeModel::Predict(HandlerCost cost, Duration timeout) const {
   const Regression& regression = regressions_[static_cast<size_t>(cost.source)];
   if (regression.sample_count == 0) return {.mean = cost.GetTime(), .high = cost.GetTime()};
-  const double median = std::exp(regression.PredictLog(
-      ComputeLog(cost.source == CostSource::kUnknown ? timeout : cost.GetTime())));
+  const double median = std::exp(regression.PredictLog(ComputeSignal(cost, timeout)));
   const auto convert = [&](double nanoseconds) {
     return Duration(static_cast<int64_t>(std::min<double>(nanoseconds, timeout.count())));
   };

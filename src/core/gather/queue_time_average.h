@@ -17,7 +17,6 @@ class QueueTimeAverage {
     timeout_share_ += (1.0 * queue_time / timeout - timeout_share_) * weight / gather_count_;
   }
 
-  [[nodiscard]] bool HasSamples() const { return gather_count_ > 0; }
   // The mean wait, as a share of the timeout.
   [[nodiscard]] double GetTimeoutShare() const { return timeout_share_; }
 

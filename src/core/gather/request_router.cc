@@ -6,7 +6,7 @@ namespace coflow {
 namespace {
 
 // Upper bounds on the encoded sizes, apart from the service's name and the payload.
-constexpr size_t kMaxRequestHeaderBytes = 98;
+constexpr size_t kMaxRequestHeaderBytes = 102;
 constexpr size_t kMaxTargetBytes = 5;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 

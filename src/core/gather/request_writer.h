@@ -31,6 +31,7 @@ class RequestWriter {
   void SendHedge(const Shard& shard, HostId host);
   // Later requests and statuses carry `cost`.
   void SetCost(HandlerCost cost) { body_.cost = cost; }
+  void SetReplyDelay(Duration delay) { body_.reply_delay_us = delay / 1us; }
   void SendStatus(std::span<const CallTarget> targets, Status status);
 
   [[nodiscard]] CoflowSpec MakeSpec() const;

@@ -6,6 +6,7 @@ namespace {
 // A shard is hedged this many mean deviations after the usual response time.
 constexpr int kHedgeDeviationCount = 4;
 constexpr int kUrgentHedgeDeviationCount = 0;
+constexpr int kMaxDelayWindow = 4;  // In gathers.
 // Each check visits every shard, so checks are at least this far apart.
 constexpr Duration kMinCheckInterval = 250us;
 // The mean deviation of a normal distribution, as a share of its standard deviation.
@@ -153,12 +154,19 @@ void ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration handle
   const Duration delay = std::max(services_.now - ready_time, Duration::zero());
   model_.backoff.RecordResponse(host, delay);
   model_.network_delay.AddSample(delay);
+  max_delay_ = std::max(max_delay_, delay);
   // A delay that the whole group shares is not the fault of this host.
   if (is_first) first_delay_ = delay;
   std::optional<Duration>& group_delay = group_delays_[shard.group_index];
   model_.selector.RecordResponse(
       host, std::max(delay - group_delay.value_or(first_delay_), Duration::zero()));
   if (!group_delay) group_delay = delay;
+}
+
+void ShardMonitor::UpdateModel() {
+  if (max_delay_ == Duration::zero()) return;
+  Duration& mean = model_.max_network_delay;
+  mean += (max_delay_ - mean) / (mean == Duration::zero() ? 1 : kMaxDelayWindow);
 }
 
 void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {

@@ -20,6 +20,7 @@ struct ResponseModel {
   HedgeBudget hedge_budget;
   // The part of a response time that is neither the handler's nor a planned wait at the port.
   LatencyEstimator network_delay;
+  Duration max_network_delay{};  // A moving average of the largest in each gather.
   HostBackoff backoff;
 };
 
@@ -40,6 +41,8 @@ class ShardMonitor {
 
   [[nodiscard]] Time GetCheckTime() const { return check_time_; }
   void CheckShards();
+  // Call when the gather ends.
+  void UpdateModel();
 
   // A response time that few requests exceed, and the mean deviation of the network's delay.
   [[nodiscard]] Duration ComputeResponseBound() const;
@@ -90,6 +93,7 @@ class ShardMonitor {
   // The network delay of the first response of the gather, and of each group by its index.
   Duration first_delay_{};
   std::vector<std::optional<Duration>> group_delays_;
+  Duration max_delay_{};
   Time check_time_ = kNever;
   Time next_round_time_;  // When `probe_credit_` is renewed.
   // The retries that may still go to any late shard, and to hosts that ignored their last retry.

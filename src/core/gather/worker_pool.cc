@@ -126,7 +126,7 @@ void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool i
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
   if (!is_representative && handler_time <= delivery.expected_time) return;
   model_.AddSample(delivery.cost, delivery.timeout, handler_time);
-  sample_count_ = std::min(sample_count_ + 1, kMeanWindow);
+  sample_count_ = std::min(sample_count_ + 1, 4 * kMeanWindow);
   mean_handler_time_ += (handler_time - mean_handler_time_) / sample_count_;
   // By Little's law, the call's share of a worker is its time at the client divided by `depth`.
   const Duration idle_time =

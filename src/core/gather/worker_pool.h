@@ -49,6 +49,7 @@ class WorkerPool {
   [[nodiscard]] const ServeOptions* FindOptions() const;
   // Not counting retired registrations.
   [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
+  [[nodiscard]] Duration GetMeanHandlerTime() const { return mean_handler_time_; }
   void FillReport(ServiceReport& report) const;
 
  private:

@@ -19,12 +19,19 @@ constexpr double kMinWaitShare = 0.7;
 // Among equal gathers, all hosts must choose the same victim, and the newest has run the fewest
 // calls. So a gather's work counts with this small power of the time that it has left.
 constexpr double kRemainingWorkExponent = 0.05;
-// A sample call is first reported at this multiple of its predicted time.
+// A sample call is first reported at this multiple of the service's mean time.
 constexpr double kFirstOverrunFactor = 1.5;
-// A plan leaves this time for the reply to reach the caller.
-constexpr Duration kReplyAllowance = 500us;
+// A plan leaves this multiple of the leads' reply delay, but at most this share of the time that a
+// call has to spare. Without that, a full queue makes every gather's slowest reply late.
+constexpr double kReplyDelayFactor = 1.5;
+constexpr double kMaxReplyDelayShare = 0.6;
+constexpr int kReplyDelayWindow = 32;
 
 }  // namespace
+
+void WorkerQueue::AddReplyDelay(Duration delay) {
+  if (delay > Duration::zero()) reply_delay_ += (delay - reply_delay_) / kReplyDelayWindow;
+}
 
 void WorkerQueue::Insert(Call& call) {
   Remove(call);
@@ -37,10 +44,13 @@ void WorkerQueue::Insert(Call& call) {
              IsSampleCall(call.key.first, call.key.second, call.spec.flow_count)) {
     position.tier = Tier::kSample;
   }
+  const Duration spare_time = std::max(call.deadline - call.arrival_time - time.mean, Duration());
+  const Time end = call.deadline - std::min(Scale(reply_delay_, kReplyDelayFactor),
+                                            Scale(spare_time, kMaxReplyDelayShare));
   // The lead demotes a gather that is still pending when the guard begins.
-  const Time latest_start = std::max(
-      call.deadline - std::max(time.high, GetMinRiskGuard(call.timeout)) - kReplyAllowance,
-      call.arrival_time + Scale(call.deadline - call.arrival_time - time.mean, kMinWaitShare));
+  const Time latest_start =
+      std::max(end - std::max(time.high, GetMinRiskGuard(call.timeout)),
+               call.arrival_time + Scale(end - call.arrival_time - time.mean, kMinWaitShare));
   entries_.emplace(position, Entry{&call, time, latest_start});
   positions_.emplace(call.call_id, position);
   newest_call_id_ = std::max(newest_call_id_, call.call_id);
@@ -91,10 +101,15 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
             ? entry.time.mean < time_left
             : call.call_id > newest_polled_call_id_ || entry.time.low < time_left) {
       pool_.Deliver(call, entry.time.mean);
-      if (position.tier == Tier::kSample && (!entries_.empty() || !pool_.HasSpareWorker())) {
+      const uint32_t shard_count = call.spec.flow_count;
+      const bool is_reported =
+          position.tier == Tier::kSample ||
+          (position.tier == Tier::kDeadline && call.cost.source == CostSource::kUnknown &&
+           shard_count > 1 && shard_count < kMinSampledShardCount);
+      if (is_reported && (!entries_.empty() || !pool_.HasSpareWorker())) {
         overrun_checks_.emplace(
-            services_.now +
-                std::max(Scale(entry.time.mean, kFirstOverrunFactor), call.timeout / 100),
+            services_.now + std::max(Scale(pool_.GetMeanHandlerTime(), kFirstOverrunFactor),
+                                     call.timeout / 100),
             call.call_id, services_.now);
       }
       continue;

@@ -39,6 +39,8 @@ class WorkerQueue {
                     }),
         overrun_timer_(services.timers, request_poll) {}
 
+  // Call for each request, with RequestBody::reply_delay_us. The plan leaves time for it.
+  void AddReplyDelay(Duration delay);
   // Adds a waiting call, or moves it after a change of its cost, status or spare reason.
   void Insert(Call& call);
   void Remove(const Call& call);
@@ -76,6 +78,7 @@ class WorkerQueue {
   UserLoads& user_loads_;
   absl::btree_map<Position, Entry> entries_;
   absl::flat_hash_map<uint64_t, Position> positions_;  // By call id.
+  Duration reply_delay_{};                             // A moving average over the leads.
   uint64_t newest_call_id_ = 0;
   uint64_t newest_polled_call_id_ = 0;  // Calls up to this one have had to wait.
   bool is_plan_due_ = false;
