@@ -68,7 +68,7 @@ void SimulatedGatherJob::Gather(GatherOptions& options, Bytes payload, ResultCal
                         .weight = options.weight,
                         .requests = {MemoryPayload::Copy(payload)},
                         .expected_handler_time = options.expected_handler_time};
-  request.shedding_rank = std::exchange(parent_rank_, std::nullopt);
+  if (parent_call_ != nullptr) InheritPriority(*std::exchange(parent_call_, nullptr), request);
   // On a slow clock the timeout would end after the trace's deadline.
   request.deadline =
       std::min(request.deadline, host_.ConvertToLocalTime(GetTime() + options.timeout));
@@ -129,7 +129,7 @@ void SimulatedGatherJob::RunNestedGather(const ServiceCall& call, const ReplyPla
   if (timeout <= Duration::zero()) {
     return answer_call(tl::unexpected(Error{ErrorCode::kMissed, "the request has expired"}));
   }
-  parent_rank_ = call.shedding_rank;
+  parent_call_ = &call;
   caller_.StartNestedGather(*plan.nested_gather, timeout, answer_call);
   nested_gathers_[call.call_id] = last_gather_id_;
 }

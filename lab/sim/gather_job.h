@@ -41,8 +41,8 @@ class SimulatedGatherJob final : private GatherClient {
   GatherCaller caller_;
   bool is_stopped_ = false;
   SimulatedWorkerPool workers_;
-  uint64_t last_gather_id_ = 0;              // The request id of the latest gather.
-  std::optional<SheddingRank> parent_rank_;  // For the next call of Gather.
+  uint64_t last_gather_id_ = 0;               // The request id of the latest gather.
+  const ServiceCall* parent_call_ = nullptr;  // For the next call of Gather.
   absl::btree_map<uint64_t, uint64_t>
       nested_gathers_;  // Their request ids, by the parent's call id.
 };

@@ -34,6 +34,7 @@ struct GatherRequest {
   uint32_t required_reply_count = 0;  // 0: every shard.
   // A nested gather has that of its parent. For any other the node computes it.
   std::optional<SheddingRank> shedding_rank;
+  bool is_hedge = false;  // It is nested in a hedge, so all of its calls are hedges.
   // For how long results currently wait for the client and its callbacks; see `report_time`.
   Duration callback_delay{};
 };
@@ -105,7 +106,14 @@ struct ServiceCall {
   Time deadline;
   PayloadRef payload;
   SheddingRank shedding_rank;
+  bool is_hedge = false;
 };
+
+// Makes `request` a nested gather of `parent`, for the nodes' schedulers.
+inline void InheritPriority(const ServiceCall& parent, GatherRequest& request) {
+  request.shedding_rank = parent.shedding_rank;
+  request.is_hedge = parent.is_hedge;
+}
 
 // The caller no longer needs the answer to an unanswered call. The core also sends this at the
 // call's deadline, so the client needs no timer for a call.

@@ -130,8 +130,7 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
   // A callback may destroy the client before this function returns.
   const std::shared_ptr<DaemonConnection> connection = impl_->connection;
   GatherRequest request = BuildGatherRequest(options, Clock::now());
-  if (options.parent != nullptr)
-    request.shedding_rank = ServiceRunner::GetSheddingRank(*options.parent);
+  if (options.parent != nullptr) InheritPriority(ServiceRunner::GetCall(*options.parent), request);
   request.callback_delay = connection->GetCallbackDelay(
       Clock::now() - 3 * std::clamp(request.timeout, Duration::zero(), kMaxGatherTimeout));
   GatherObserver observer(request, connection->GetDispatcher().GetNotifier(), std::move(on_reply),

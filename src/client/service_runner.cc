@@ -73,9 +73,7 @@ void Request::Fail(Error error) const {
 
 uint64_t ServiceRunner::GetCallId(const Request& request) { return request.state_->call.call_id; }
 
-SheddingRank ServiceRunner::GetSheddingRank(const Request& request) {
-  return request.state_->call.shedding_rank;
-}
+const ServiceCall& ServiceRunner::GetCall(const Request& request) { return request.state_->call; }
 
 const RequestHeader& ServiceRunner::GetHeader(const Request& request) {
   return *request.state_->header;

@@ -70,7 +70,7 @@ class ServiceRunner final : public BlockingTask,
   [[nodiscard]] bool HasEnded();
 
   static uint64_t GetCallId(const Request& request);
-  static SheddingRank GetSheddingRank(const Request& request);
+  static const ServiceCall& GetCall(const Request& request);
   static const RequestHeader& GetHeader(const Request& request);
 
  private:

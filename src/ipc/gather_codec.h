@@ -69,7 +69,8 @@ template <typename Codec>
 void SerializeBody(Codec& codec, GatherRequest& request) {
   codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
         request.weight, request.min_reply_count, request.required_reply_count,
-        request.expected_handler_time, request.shedding_rank, request.callback_delay);
+        request.expected_handler_time, request.shedding_rank, request.is_hedge,
+        request.callback_delay);
   SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
     SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
   });
@@ -118,7 +119,7 @@ void SerializeBody(Codec& codec, GatherProgress& progress) {
 template <typename Codec>
 void SerializeBody(Codec& codec, ServiceCall& call) {
   codec(Fixed64{call.call_id}, call.coflow_id, call.shard_index, call.caller_uid, call.caller_host,
-        call.deadline, call.shedding_rank);
+        call.deadline, call.shedding_rank, call.is_hedge);
   codec.SerializePayload(call.payload);
 }
 

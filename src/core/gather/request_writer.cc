@@ -69,7 +69,8 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
           .status = demand_.GetTerms().status,
           .service_class = grant.service_class,
           .granted_size = grant.size,
-          .min_announced_size = grant.min_announced_size};
+          .min_announced_size = grant.min_announced_size,
+          .is_hedge = request_.is_hedge};
 }
 
 HostId RequestWriter::SendFrame(RequestFrame& frame, bool has_body) {

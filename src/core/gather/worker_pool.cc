@@ -89,15 +89,16 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
                                              std::max(1.0, 1.0 * registration.held_count /
                                                                registration.worker_count)});
   ++services_.metrics.calls_started;
-  services_.environment.SendReply(registration.handle,
-                                  ServiceCall{.call_id = call.call_id,
-                                              .coflow_id = call.spec.id,
-                                              .shard_index = call.key.second,
-                                              .caller_uid = call.spec.owner_uid,
-                                              .caller_host = call.spec.lead,
-                                              .deadline = call.deadline,
-                                              .payload = call.payload,
-                                              .shedding_rank = call.shedding_rank});
+  services_.environment.SendReply(
+      registration.handle, ServiceCall{.call_id = call.call_id,
+                                       .coflow_id = call.spec.id,
+                                       .shard_index = call.key.second,
+                                       .caller_uid = call.spec.owner_uid,
+                                       .caller_host = call.spec.lead,
+                                       .deadline = call.deadline,
+                                       .payload = call.payload,
+                                       .shedding_rank = call.shedding_rank,
+                                       .is_hedge = call.spare_reason == SpareReason::kHedge});
 }
 
 void WorkerPool::Cancel(const Call& call) {
