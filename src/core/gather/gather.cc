@@ -34,7 +34,7 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
               table_.GetSize(), query.uid),
       scheduler_(resources.ports, request_, table_, writer_, *history_),
       switcher_(services_, table_, scheduler_, writer_, resources.model.selector,
-                resources.model.hedge_budget),
+                resources.model.hedge_budget, history_->GetQueueTime()),
       monitor_(resources.ports, request_, *this, table_, scheduler_, switcher_, resources.model,
                history_->GetHandlerTime(), writer_.GetUploadTime()),
       cost_(request_, table_.GetSize()),
@@ -298,8 +298,7 @@ void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
   if (shard == nullptr || shard->host != peer || shard->receiver || GetStatus() == Status::kDemoted)
     return;
   if (GetStatus() == Status::kPending && frame.cost == cost_.Get()) {
-    if (!switcher_.TryMove(*shard, history_->GetQueueTime()) && !DropShard(*shard))
-      Demote(frame.cause);
+    if (!switcher_.TryMove(*shard) && !DropShard(*shard)) Demote(frame.cause);
   } else {
     writer_.SetCost(cost_.Get());
     writer_.SendStatus({{{peer, shard->index}}}, GetStatus());

@@ -5,8 +5,10 @@ namespace {
 
 // If the service's calls wait for a larger share of their timeouts, or more of a gather's calls are
 // rejected, the other replicas are overloaded too. A move would then only delay a demotion.
-constexpr double kMaxQueueShareForMove = 0.45;
+constexpr double kMaxQueueShareForMove = 0.3;
 constexpr double kMaxMovedShare = 0.5;
+// Above this share, a hedge would find no spare worker.
+constexpr double kMaxQueueShareForHedge = 0.15;
 // How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
 constexpr double kFailureWeight = 0.75;
 constexpr double kLatenessWeight = 0.25;
@@ -23,7 +25,8 @@ bool IsReplicaSpecific(ErrorCode code) {
 }  // namespace
 
 bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
-  if (shard.is_hedged || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
+  if (shard.is_hedged || queue_time_.GetTimeoutShare() > kMaxQueueShareForHedge ||
+      !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
       !hedge_budget_.TryTakeToken(is_urgent)) {
     return false;
   }
@@ -34,9 +37,9 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
   return true;
 }
 
-bool ReplicaSwitcher::TryMove(Shard& shard, const QueueTimeAverage& queue_time) {
+bool ReplicaSwitcher::TryMove(Shard& shard) {
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
-  if (queue_time.GetTimeoutShare() > kMaxQueueShareForMove ||
+  if (queue_time_.GetTimeoutShare() > kMaxQueueShareForMove ||
       move_count_ > 1 + kMaxMovedShare * table_.GetSize() ||
       !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
     return false;

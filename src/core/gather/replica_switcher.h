@@ -18,17 +18,19 @@ namespace coflow {
 class ReplicaSwitcher {
  public:
   ReplicaSwitcher(NodeServices& services, ShardTable& table, RequestScheduler& scheduler,
-                  RequestWriter& writer, ReplicaSelector& selector, HedgeBudget& hedge_budget)
+                  RequestWriter& writer, ReplicaSelector& selector, HedgeBudget& hedge_budget,
+                  const QueueTimeAverage& queue_time)
       : services_(services),
         table_(table),
         scheduler_(scheduler),
         writer_(writer),
         selector_(selector),
-        hedge_budget_(hedge_budget) {}
+        hedge_budget_(hedge_budget),
+        queue_time_(queue_time) {}
 
   // These return false if the remedy is not available.
   bool TryHedge(Shard& shard, bool is_urgent);
-  bool TryMove(Shard& shard, const QueueTimeAverage& queue_time);
+  bool TryMove(Shard& shard);
   // `host` has returned an error. If this returns false, that is the shard's result.
   bool TryFailOver(Shard& shard, HostId host, ErrorCode code);
   // The shard's host has ignored a retry. The caller sends the next one.
@@ -48,6 +50,7 @@ class ReplicaSwitcher {
   RequestWriter& writer_;
   ReplicaSelector& selector_;
   HedgeBudget& hedge_budget_;
+  const QueueTimeAverage& queue_time_;
   uint32_t hedge_count_ = 0;
   uint32_t move_count_ = 0;
 };

@@ -11,6 +11,7 @@ namespace {
 
 // A plan covers the calls with the earliest deadlines, up to this count.
 constexpr size_t kMaxPlannedCallCount = 1024;
+constexpr Duration kNoTimeLeft = -1ns;  // Even a job without work is rejected.
 // With this interval for each call, planning takes at most a few percent of a core.
 constexpr Duration kPlanIntervalPerCall = 2us;
 constexpr Duration kMinWorkerPlanExpiry = 500us;
@@ -23,9 +24,15 @@ constexpr double kRemainingWorkExponent = 0.05;
 constexpr double kFirstOverrunFactor = 1.5;
 // A plan leaves this multiple of the leads' reply delay, but at most this share of the time that a
 // call has to spare. Without that, a full queue makes every gather's slowest reply late.
-constexpr double kReplyDelayFactor = 1.5;
+constexpr double kReplyDelayFactor = 1.2;
 constexpr double kMaxReplyDelayShare = 0.6;
 constexpr int kReplyDelayWindow = 32;
+// A gather with this multiple of the queue's mean work must fit in less time: the first share of
+// it, less this many reply delays, but at least the second share.
+constexpr double kLargeJobFactor = 3;
+constexpr double kLargeJobTimeShare = 0.8;
+constexpr int kLargeJobDelayCount = 5;
+constexpr double kMinLargeJobTimeShare = 0.35;
 
 }  // namespace
 
@@ -156,13 +163,14 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
     const bool is_blocked = now + busy_times_.front() + entry.time.mean > call.deadline;
     jobs_.push_back(
         {.work = work,
-         .time_left = is_blocked ? -1ns : compute_free_time(entry.latest_start - now) + work,
+         .time_left = is_blocked ? kNoTimeLeft : compute_free_time(entry.latest_start - now) + work,
          .weight = call.spec.weight /
                    (call.spec.flow_count * std::pow(remaining_share, kRemainingWorkExponent)),
          .is_evictable = call.status == Status::kPending,
          .user = &user_loads_.GetUser(call.spec.owner_uid)});
     planned_calls_.push_back(entry.call);
   }
+  RejectLargeJobsEarly();
   RunMooreHodgson(jobs_);
 
   Duration finish{};
@@ -184,6 +192,30 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
   next_plan_time_ = now + kPlanIntervalPerCall * (jobs_.size() + busy_times_.size());
   // Even if the workers make no progress, the calls fit until then.
   plan_timer_.Set(now + std::clamp<Duration>(min_slack, kMinWorkerPlanExpiry, 1s));
+}
+
+// A queue that is exactly full turns any surprise into a rejection at its head, of a cheap gather
+// that other hosts have already answered. So large gathers make room before that is necessary.
+void WorkerQueue::RejectLargeJobsEarly() {
+  const auto compute_size = [](const DeadlineJob& job) { return job.work.count() / job.weight; };
+  double total_size = 0;
+  for (const DeadlineJob& job : jobs_) total_size += compute_size(job);
+  // Another user's flood must not make a light user's gathers count as large.
+  const PortUser* heaviest_user = std::ranges::max(jobs_, {}, [](const DeadlineJob& job) {
+                                    return job.user->recent_service / job.user->share_weight;
+                                  }).user;
+  strict_jobs_ = jobs_;
+  for (DeadlineJob& job : strict_jobs_) {
+    job.is_evictable &= compute_size(job) * jobs_.size() > kLargeJobFactor * total_size &&
+                        job.user == heaviest_user;
+    job.time_left =
+        std::max({job.work, Scale(job.time_left, kMinLargeJobTimeShare),
+                  Scale(job.time_left, kLargeJobTimeShare) - kLargeJobDelayCount * reply_delay_});
+  }
+  RunMooreHodgson(strict_jobs_);
+  for (size_t index = 0; index < jobs_.size(); ++index) {
+    if (strict_jobs_[index].is_rejected) jobs_[index].time_left = kNoTimeLeft;
+  }
 }
 
 std::vector<CoflowId> WorkerQueue::ListCompetitors(uint32_t uid) const {
