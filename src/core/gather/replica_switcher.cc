@@ -1,12 +1,13 @@
 #include "core/gather/replica_switcher.h"
 
+#include <cmath>
+
 namespace coflow {
 namespace {
 
-// If the service's calls wait for a larger share of their timeouts, or more of a gather's calls are
-// rejected, the other replicas are overloaded too. A move would then only delay a demotion.
-constexpr double kMaxQueueShareForMove = 0.3;
-constexpr double kMaxMovedShare = 0.5;
+// If the service's calls wait for a larger share of their timeouts, the other replicas are
+// overloaded too. A move would then only delay a demotion.
+constexpr double kMaxQueueShareForMove = 0.2;
 // Above this share, a hedge would find no spare worker.
 constexpr double kMaxQueueShareForHedge = 0.15;
 // How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
@@ -39,8 +40,9 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
 
 bool ReplicaSwitcher::TryMove(Shard& shard) {
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
+  // Many rejections of one gather show a general overload too.
   if (queue_time_.GetTimeoutShare() > kMaxQueueShareForMove ||
-      move_count_ > 1 + kMaxMovedShare * table_.GetSize() ||
+      move_count_ > 1 + std::sqrt(table_.GetSize()) ||
       !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
     return false;
   }

@@ -51,13 +51,15 @@ void WorkerQueue::Insert(Call& call) {
              IsSampleCall(call.key.first, call.key.second, call.spec.flow_count)) {
     position.tier = Tier::kSample;
   }
-  const Duration spare_time = std::max(call.deadline - call.arrival_time - time.mean, Duration());
+  // The limits count from the start of the gather, so that a moved call gets no smaller margin.
+  const Time start_time = call.deadline - call.timeout;
+  const Duration spare_time = std::max(call.timeout - time.mean, Duration());
   const Time end = call.deadline - std::min(Scale(reply_delay_, kReplyDelayFactor),
                                             Scale(spare_time, kMaxReplyDelayShare));
   // The lead demotes a gather that is still pending when the guard begins.
   const Time latest_start =
       std::max(end - std::max(time.high, GetMinRiskGuard(call.timeout)),
-               call.arrival_time + Scale(end - call.arrival_time - time.mean, kMinWaitShare));
+               start_time + Scale(end - start_time - time.mean, kMinWaitShare));
   entries_.emplace(position, Entry{&call, time, latest_start});
   positions_.emplace(call.call_id, position);
   newest_call_id_ = std::max(newest_call_id_, call.call_id);
