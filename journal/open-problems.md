@@ -4,8 +4,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Copies and reads
 
-- Two synced copies cost 8 to 9 points on `mixed` and 2 to 6 on `crossed` when 32 daemons share one disk. The cause is not
-  separated; the shuffle's bytes are written twice to that disk. One large flow and separate machines were not measured again.
+- Two synced copies cost 8 to 14 points on `mixed` and 2 to 6 on `crossed` when 32 daemons share one disk. In tmpfs `mixed` loses
+  nothing, so the cause is that disk, which every sender syncs. One large flow and separate machines were not measured again.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
 - On a machine that is short of CPU, a repair of 35 MB took 5 to 8 s, which exceeds the repair time. A host with an empty disk
   spent up to 2.5 s of that catching up.
@@ -53,10 +53,12 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Ports and bulk
 
-- With two synced copies, facebook has 71.7% and dense 69.0%, and many admitted coflows miss. `recomputable` has 88.5% and
-  76.0%. The plans probably allow too little time for the second copy.
+- With two synced copies, facebook had 85.8% against a target of 88.5, and 144 of its 4,571 coflows were shed. The whole trace was not
+  run again after short coflows stopped waiting for their copies, which ended the shedding on dense. So the overload controller
+  can shed a tenth of the coflows when only the links are overloaded.
+- On dense, 1.4% of the admitted coflows miss, against a target of 1%. Without the sender's copy, a short trace had the same share.
 - crossed has 87% to 89% against a target of 91; see [the gap](trace-gap.md).
-- On seed 1, mixed has 94.0% against 94.1% in 0.4.0, and hot-senders 88.0% against 88.3%.
+- On seed 1, hot-senders has 88.0% against 88.3% in 0.4.0.
 - A shuffle beside gathers on separate machines is [not shown](bulk-throttle.md#a-shuffle) to cost under 0.5 points; it cost
   0.05 to 2.9. A throttled sender's granted bytes look lost to its receiver, which keeps asking for them.
 - Stored queries are 97% on time beside a flow of 4 GB or a million flows, and 95% beside another user's small coflows.

@@ -52,6 +52,55 @@ always has the other host.
 
 A reflink was not tried: the test machines' file systems have none, and the copy must be read once for its checksum anyway.
 
+## Admitted coflows that missed
+
+With the second copy, many admitted coflows missed on the traces with tight deadlines. There were three causes, and the sender's
+disk was saturated in none of them.
+
+1. **The log is a FIFO queue.** The copy writer ordered its jobs by deadline, but put up to 32 MiB into the log at once. At 2 GB/s
+   that delays a more urgent copy, and every commit of that host as a lead, a receiver or a witness, by up to 16 ms. The log now
+   gets what the link sends in a mean sync and three of the shortest, and at least 256 KiB.
+2. **A confirmation overtook its Offer.** A CopyResult used the control queue, and an Offer with payload a lower one. The receiver
+   ignored a confirmation for a flow that it did not know, and asked again after 4 ms. Without the wait for the sync, 489 confirmations
+   were ignored in 136 coflows of dense. A confirmation now follows the first grant, or uses the Offer's queue.
+3. **The wait for the sync** is a large part of a timeout of a few milliseconds. Under 30 ms, a flow that needs grants is now offered
+   at once. The threshold was not tuned: it is where the loss ended on dense.
+
+Simulator, one seed and short traces, so a difference of a point is within the noise. Each cell has the percent on time and the
+admitted coflows that missed. The rows with a limit of 256 KiB stand for the first fix, whose limit is that at 1 Gbps.
+
+| | dense, 0.15 s, 136 coflows | dense, 0.6 s, 559 | facebook, 0.3 s, 447 |
+|---|---|---|---|
+| No copy at the sender, as a bound | 76.5, 1 | 73.9, 6 | 91.3, 2 |
+| Before | 70.6, 5 | | 87.5, 14 |
+| Before, and only flows without grants wait | 52.2, 30 | | |
+| Ordered confirmations | 73.5, 2 | | 87.0, 19 |
+| The same, and only flows without grants wait | 75.0, 5 | | 89.0, 11 |
+| Ordered confirmations and 256 KiB | | 71.6, 8 | 91.1, 1 |
+| The same, and only flows without grants wait | 75.0, 2 | 72.8, 4 | 90.8, 4 |
+
+On the whole dense trace, the last two rows had 66.7% and 73.3%. In the first of them the overload controller shed 258 coflows, although no CPU or disk
+was overloaded; the misses of short coflows probably started it. With all three fixes, dense has 73.6% and no shedding, and the short facebook trace 91.7% and no admitted miss.
+The whole facebook trace had 85.8% with the first two, and 144 coflows shed. Its earlier figure of 71.7% came from an older build.
+
+Processes on one machine: `mixed` on 32 daemons, with a disk that builds also used, in single runs.
+
+| Percent on time | Seed 21 | Seed 22 | Seed 23 | Seed 23, a busier disk |
+|---|---|---|---|---|
+| 0.4.0 | 87.5 | 86.2 | 89.2 | 84.9 |
+| No copy at the sender | | | | 86.4 |
+| Ordered confirmations | | | | 67.0 |
+| The same, and only flows without grants wait | | | | 53.3 |
+| **Ordered confirmations and the limit** | 73.4 | 77.7 | 80.9 | 76.1 |
+| The same, and a copy's sync waits up to an eighth of the timeout while syncs queue | 40.3 | 82.9 | 82.2 | |
+| Ordered confirmations and the limit, in tmpfs | | 93.2 | 88.6 | |
+
+So the loss there is the shared disk's, which gets a sync from every sender of every coflow, and overlapping still loses.
+
+The guess that the plans omit the copy's time was wrong: no plan changed. The bulk throttle was suspected of a point on the
+simulator's mixed trace, but seed 1 has 94.14% with it and 94.23% without it. The copy is not crossed's gap either: 3 s of seed 3 have 88.4% with it
+and 88.7% without it.
+
 ## Large flows
 
 A copy at the disk's full speed would delay the log's syncs, and be wasted on a coflow that is never granted. So a blob is copied

@@ -15,6 +15,8 @@ constexpr uint64_t kSpillQuotaMultiple = 8;
 // An Offer waits for the sync of its copy for at most this long, and a quarter of the timeout. A
 // separate confirmation costs the receiver's port more than that wait (journal/second-copies.md).
 constexpr Duration kMaxCopyWait = 40ms;
+// Below this timeout the wait costs more, so a flow that needs grants is offered at once.
+constexpr Duration kMinCopyWaitTimeout = 30ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
@@ -100,7 +102,8 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
     ExtendCopy(flow, flow.GetSize());
   } else if (!IsBulk(spec) || grant.size == flow.GetSize()) {
     ExtendCopy(flow, grant.size);
-    if (flow.is_copy_pending && flow.GetSize() <= kMaxLoggedFlowBytes)
+    const bool may_wait = grant.size == flow.GetSize() || spec.timeout >= kMinCopyWaitTimeout;
+    if (may_wait && flow.is_copy_pending && flow.GetSize() <= kMaxLoggedFlowBytes)
       grant.delay += std::min(spec.timeout / 4, kMaxCopyWait);
   }
   flow.Announce(grant);
