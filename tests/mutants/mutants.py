@@ -72,7 +72,7 @@ MUTANTS = [
     Mutant(
         "complete-at-minimum-count",
         "P1/incomplete",
-        [(GATHER_VIEW, "if (state_.reply_count < shards_.size())", "if (false)")],
+        [(GATHER_VIEW, "if (reply_count_ < shards_.size())", "if (false)")],
     ),
     Mutant(
         "announce-before-sync",
