@@ -180,12 +180,14 @@ class Checker {
   // A receiver needs its own memory, and the lead's until it has the outcome.
   [[nodiscard]] bool HasLostRecomputableFlows(const FailedRead& read) const {
     const TraceCoflow& entry = trace_.coflows[read.coflow];
+    const Interval window{read.last_complete_time.value_or(entry.start), read.time};
+    const bool needs_lead = !read.last_complete_time && !read.is_data_loss;
     return entry.is_recomputable &&
-           std::ranges::any_of(timeline_.FindFaults(read.coflow, {entry.start, read.time}),
-                               [&](const FaultRecord& fault) {
-                                 return KillsDaemon(fault.kind) &&
-                                        (fault.host == read.host || fault.host == entry.lead);
-                               });
+           std::ranges::any_of(
+               timeline_.FindFaults(read.coflow, window), [&](const FaultRecord& fault) {
+                 return KillsDaemon(fault.kind) &&
+                        (fault.host == read.host || (needs_lead && fault.host == entry.lead));
+               });
   }
 
   // Acknowledged data must survive unless both holders of one flow fail within the repair time.

@@ -211,10 +211,18 @@ void Ledger::RecordReadResult(const Event& event) {
     summary_.violations.Add("P1/read-after-release", event,
                             fmt::format("Read succeeded, with {} flows", event.value));
   }
-  if (CheckBytes(event) || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
+  auto& complete_read_times = hosts_[event.host].complete_read_times;
+  const bool has_all_bytes = CheckBytes(event);
+  if (has_all_bytes && event.status == Status::kComplete &&
+      trace_.coflows[event.coflow].is_recomputable)
+    complete_read_times[event.coflow] = event.time;
+  if (has_all_bytes || !event.HasFlag(kFinalFlag) || release != ReleaseState::kHeld) return;
   if (event.status == Status::kMissed && !event.HasFlag(kCanFinishLateFlag)) return;
   summary_.failed_reads.push_back({event.coflow, event.host, event.time, flow_id, event.status,
-                                   event.error == ErrorCode::kNotFound});
+                                   event.error == ErrorCode::kNotFound,
+                                   event.error == ErrorCode::kDataLoss});
+  if (const auto last = complete_read_times.find(event.coflow); last != complete_read_times.end())
+    summary_.failed_reads.back().last_complete_time = last->second;
 }
 
 void Ledger::RecordDelivery(const Event& event) {

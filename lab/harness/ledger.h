@@ -24,6 +24,7 @@ class Ledger final : public EventSink {
   struct HostHistory {
     absl::flat_hash_map<CoflowIndex, int64_t> request_counts;
     absl::flat_hash_map<FlowSelector, ReleaseState> releases;
+    absl::flat_hash_map<CoflowIndex, Duration> complete_read_times;  // See FailedRead.
     std::vector<size_t> open_faults;  // Indices in RunSummary::faults.
   };
 

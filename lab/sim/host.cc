@@ -210,6 +210,12 @@ void SimulatedHost::SetDraining(bool is_draining) {
   Wake();
 }
 
+void SimulatedHost::ConfirmPeers() {
+  if (!node_) return;
+  node_->ConfirmPeers(GetLocalTime());
+  Wake();
+}
+
 void SimulatedHost::Wake() { wake_alarm_.SetIfEarlier(next_poll_time_); }
 
 NodeMetrics SimulatedHost::GetMetrics() const {

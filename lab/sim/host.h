@@ -55,6 +55,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void Resume();
   // As `coflow drain` and `coflow undrain`. No effect unless the daemon runs.
   void SetDraining(bool is_draining);
+  // As `coflow metrics` does first.
+  void ConfirmPeers();
   // Polls the node soon; call it after changing the node or the disk directly.
   void Wake();
 

@@ -1,4 +1,5 @@
 #include <map>
+#include <thread>
 
 #include "cli/admin.h"
 #include "cli/description.h"
@@ -8,17 +9,36 @@
 namespace coflow {
 namespace {
 
+constexpr Duration kConfirmationTimeout = std::chrono::milliseconds(500);
+constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(10);
+
+// The result of AdminCommand::kGetInfo, in which the repair gauges count every loss before the
+// call.
+Result<nlohmann::json> GetConfirmedInfo(AdminClient& admin) {
+  if (auto started = ExecuteAdmin(admin, AdminCommand::kConfirmPeers); !started) return started;
+  const Time deadline = Clock::now() + kConfirmationTimeout;
+  while (true) {
+    Result<nlohmann::json> info = ExecuteAdmin(admin, AdminCommand::kGetInfo);
+    if (!info || Clock::now() >= deadline) return info;
+    const nlohmann::json& node = info->at("node");
+    if (node.at("unrepaired_flows") == 0 && node.at("lagging_witnesses") == 0) return info;
+    std::this_thread::sleep_for(kConfirmationPollInterval);
+  }
+}
+
 class MetricsCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
     DaemonCommand::AddOptions(app);
     app.footer(
-        "Counters start at zero with the daemon. For Prometheus, set metrics_address in the "
-        "cluster\n"
-        "file.");
+        "Counters start at zero with the daemon. The hosts that share flows or facts with it get\n"
+        "a heartbeat first, so unrepaired_flows and lagging_witnesses count every earlier loss.\n"
+        "For Prometheus, set metrics_address in the cluster file.");
   }
 
-  Result<ExitCode> RunOnDaemon(AdminClient& /*admin*/, const nlohmann::json& info,
+  Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& /*info*/,
                                const Output& output) override {
+    const Result<nlohmann::json> info = GetConfirmedInfo(admin);
+    if (!info) return tl::unexpected(info.error());
 #define COFLOW_HELP_ENTRY(name, help) {#name, help},
     std::map<std::string, std::string> help_by_name{
         COFLOW_NODE_COUNTERS(COFLOW_HELP_ENTRY) COFLOW_NODE_GAUGES(COFLOW_HELP_ENTRY)
@@ -26,12 +46,12 @@ class MetricsCommand final : public DaemonCommand {
 #undef COFLOW_HELP_ENTRY
     std::vector<std::vector<std::string>> rows{{"METRIC", "VALUE", "MEANING"}};
     for (const char* section : {"node", "link", "store", "process"}) {
-      for (const auto& [name, value] : info.at(section).items()) {
+      for (const auto& [name, value] : info->at(section).items()) {
         rows.push_back({section + ("." + name), value.dump()});
         if (help_by_name.contains(name)) rows.back().push_back(help_by_name[name]);
       }
     }
-    output.PrintResult(info, FormatTable(rows));
+    output.PrintResult(*info, FormatTable(rows));
     return ExitCode::kSuccess;
   }
 };

@@ -173,6 +173,11 @@ void Node::SetDraining(bool is_draining) {
   impl_->gathers.SetDraining(is_draining);
 }
 
+void Node::ConfirmPeers(Time now) {
+  impl_->services.now = now;
+  if (impl_->stored) impl_->stored->ConfirmPeers();
+}
+
 void Node::RefuseNewCalls() { impl_->gathers.SetDraining(true); }
 
 bool Node::HasUnfinishedCalls() { return impl_->gathers.HasUnfinishedCalls(); }

@@ -43,6 +43,10 @@ class Node {
   // While draining, Open fails with kUnavailable, and new inbound coflows and calls are refused.
   // The node still leads gathers, which leave nothing behind on it.
   void SetDraining(bool is_draining);
+  // Sends a Ping to each host that shares flows or facts with this one. Until it responds, they
+  // count in the gauges unrepaired_flows and lagging_witnesses, which otherwise show a loss only
+  // when a heartbeat is overdue.
+  void ConfirmPeers(Time now);
   // The part of draining that concerns calls.
   void RefuseNewCalls();
   // These two tell a driver when a graceful stop may end. They visit every call or gather.

@@ -5,8 +5,8 @@
 
 namespace coflow {
 
-// Any local user may call kGetInfo, kListHosts and kListOutcomes; the others need root or the
-// daemon's user.
+// Any local user may call kGetInfo, kListHosts, kListOutcomes and kConfirmPeers; the others need
+// root or the daemon's user.
 enum class AdminCommand : uint8_t {
   // Result: {"version", "host_name", "host_id", "boot_id", "pid", "uptime_ns", "is_draining",
   // "host_count", "link_mbps", "mtu", "data_directory", "is_shaped", "socket_buffer_bytes",
@@ -36,6 +36,8 @@ enum class AdminCommand : uint8_t {
   // then the newest first. Optional arguments: "id", without which only failures are listed, and
   // "service". Result: {"outcomes": [...]}; see OutcomeHistory.
   kListOutcomes,
+  // See Node::ConfirmPeers.
+  kConfirmPeers,
 };
 
 }  // namespace coflow

@@ -19,7 +19,8 @@ constexpr double kMinDiskBytesPerSecond = 1e5;
 void NodeRuntime::HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                      const std::string& arguments_json) {
   const bool is_public = command == AdminCommand::kGetInfo || command == AdminCommand::kListHosts ||
-                         command == AdminCommand::kListOutcomes;
+                         command == AdminCommand::kListOutcomes ||
+                         command == AdminCommand::kConfirmPeers;
   if (!is_public && uid != 0 && uid != geteuid()) {
     return clients_->SendAdminReply(
         handle, MakeError(ErrorCode::kPermissionDenied,
@@ -55,6 +56,9 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
     case AdminCommand::kListOutcomes:
       return outcome_history_.ListOutcomes(Clock::now(), uid,
                                            nlohmann::json::parse(arguments_json));
+    case AdminCommand::kConfirmPeers:
+      node_->ConfirmPeers(Clock::now());
+      return make_empty();
     case AdminCommand::kDrain:
     case AdminCommand::kUndrain:
       is_draining_ = command == AdminCommand::kDrain;

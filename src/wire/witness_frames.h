@@ -95,8 +95,8 @@ struct WitnessSet {
   FactVersion version;
   Voters current;
   std::optional<Voters> next;  // During a change, which needs quorums of both.
-  // The owner had erased every fact up to this version. Nobody monitors the witnesses of an owner
-  // without facts, so this watermark is kept by every host that knows the set.
+  // The owner had erased every fact up to this version. The spares keep this watermark too, so it
+  // survives the loss of all witnesses at once.
   FactVersion erased_version;
 
   template <typename Codec>
@@ -152,11 +152,16 @@ struct WitnessStateFrame {
   FactVersion watermark;  // See FactTable::GetWatermark.
   uint64_t session = 0;   // 0 if the request started none.
   ClockTime clock;
+  // These two are for an owner that searches for its set, from a host that has none.
+  // The owner was added while this host ran, and has not searched here before.
+  bool is_owner_new = false;
+  std::vector<HostId> known_owners;  // Some of the hosts whose sets this host stores.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator);
-    codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock);
+    SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator, is_owner_new);
+    codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock,
+          known_owners);
   }
 };
 

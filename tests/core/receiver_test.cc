@@ -52,6 +52,7 @@ TEST_F(ReceiverTest, MissAppendsTheOpenBatch) {
   cluster->RunFor(1s);
   RebootAllHosts();
   EXPECT_THAT(ReadVerified(coflow, 0, 500), SizeIs(6));
+  EXPECT_EQ(GetHost(0).GetMetrics().flows_recovered, 0U);
 }
 
 TEST_F(ReceiverTest, SmallFlowIsGrantedWhileStalledFlowsFillTheMemoryQuota) {

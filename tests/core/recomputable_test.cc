@@ -47,6 +47,22 @@ TEST_P(RecomputableTest, RunningCoflowSurvivesARestartOfAReceiver) {
   EXPECT_THAT(ReadVerified(coflow, 4, GetParam()), ElementsAre(0, 1));
 }
 
+// The lead may complete the coflow before it learns of the restart.
+TEST_P(RecomputableTest, RestartOfAReceiverJustBeforeTheLastReportLosesAllOrNoFlows) {
+  GetHost(5).Pause();
+  const Coflow coflow = LaunchShuffle();
+  cluster->RunFor(3s);
+  Restart(4);
+  GetHost(5).Resume();
+  ExpectOnTime(coflow);
+  if (const auto error = GetError(GetHost(4).Submit(ReadRequest{coflow.spec}))) {
+    EXPECT_EQ(error, ErrorCode::kDataLoss);
+  } else {
+    EXPECT_THAT(ReadVerified(coflow, 4, GetParam()), ElementsAre(0, 1));
+  }
+  EXPECT_THAT(ReadVerified(coflow, 5, GetParam()), ElementsAre(2));
+}
+
 TEST_P(RecomputableTest, StatusIsUnknownAfterARestartOfTheLead) {
   GetHost(5).Pause();
   const Coflow coflow = LaunchShuffle();

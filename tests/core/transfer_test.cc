@@ -151,7 +151,7 @@ TEST_F(TransferTest, FullQuotaRefusesUntilTheRelease) {
   ExpectOnTime(Launch(0, options, 100));
 }
 
-TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesTheNetworkSilent) {
+TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(0, 0, 5)}, 5000);
   ExpectOnTime(coflow);
   Finish(GetHost(0).Submit(ReleaseRequest{coflow.spec}));
@@ -161,9 +161,18 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesTheNetworkSilent) {
   // The witnesses keep the status and the release for retry_period.
   cluster->RunFor(60s);
   const uint64_t datagram_count = cluster->SumMetrics().control_datagrams_sent;
+  size_t other_frame_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+      other_frame_count += !WitnessRequest<Message> && !WitnessResponse<Message>;
+    });
+    return true;
+  });
   cluster->RunFor(70s);
   const NodeMetrics metrics = cluster->SumMetrics();
-  EXPECT_EQ(metrics.control_datagrams_sent, datagram_count);
+  EXPECT_EQ(other_frame_count, 0U);
+  // Each of 8 hosts has one exchange with each of its 7 voters every 3 s.
+  EXPECT_LE(metrics.control_datagrams_sent - datagram_count, 8U * 7 * 2 * 24);
   EXPECT_EQ(metrics.lead_coflows + metrics.inbound_coflows + metrics.outbound_coflows, 0U);
   EXPECT_EQ(metrics.own_facts + metrics.witness_facts, 0U);
   EXPECT_EQ(metrics.stored_bytes + metrics.copy_memory_bytes + metrics.granted_bytes, 0U);

@@ -170,6 +170,19 @@ TEST_F(CheckerTest, ExemptsOnlyTheFlowWhoseHoldersFailed) {
   EXPECT_THAT(ListFailedChecks(), IsEmpty());
 }
 
+TEST_F(CheckerTest, ExemptsLostRecomputableFlowsOnlyAfterANewCrashOfTheirReceiver) {
+  trace_.coflows[0].is_recomputable = true;
+  trace_.coflows[0].lead = 3;
+  AddFault(FaultKind::kKill, 0, 100, 200);
+  AddCompletion();
+  AddFault(FaultKind::kKill, 1, 2100, 2200);
+  AddFault(FaultKind::kKill, 3, 2100, 2200);
+  AddRead(std::nullopt, kRereadFlag, 3000);
+  EXPECT_THAT(ListFailedChecks(), ElementsAre("P1/lost-data"));
+  AddFault(FaultKind::kKill, 0, 2100, 2200);
+  EXPECT_THAT(ListFailedChecks(), IsEmpty());
+}
+
 TEST_F(CheckerTest, FindsADeliveryAfterARelease) {
   AddCompletion();
   AddEvent(2100, {.kind = kRelease, .host = 0});

@@ -120,6 +120,22 @@ TEST_F(ConflictingAttemptTest, SecondCopyPrevailsOverAnAttemptSentAfterTheDiskWa
   EXPECT_THAT(ReadVerified(coflow, 0, 100), ElementsAre(0));
 }
 
+TEST_F(ConflictingAttemptTest, AttemptSentAfterTheReceiversCopyWasLostIsNotRead) {
+  for (const Duration timeout : {Duration(500ms), Duration(5s)}) {
+    for (const HostId conflicting_host : {0, 2}) {
+      Coflow coflow = Launch(0, {.timeout = timeout, .flows = MakeFanIn(0, 1, 1)}, 100);
+      ExpectOnTime(coflow);
+      Restart(1);
+      Restart(0, /*wipe_disk=*/true);
+      cluster->RunFor(100ms);
+      const Log conflicting = Send(coflow, {0, 0, conflicting_host}, 101);
+      cluster->RunFor(50ms);
+      EXPECT_THAT(ReadVerified(coflow, 0, 100), testing::ElementsAre(0));
+      EXPECT_EQ(GetError(conflicting), ErrorCode::kConflict);
+    }
+  }
+}
+
 TEST_F(ConflictingAttemptTest, AttemptSentAfterBothCopiesWereLostIsNotRead) {
   for (const Duration timeout : {Duration(500ms), Duration(5s)}) {
     for (const HostId conflicting_host : {0, 2}) {

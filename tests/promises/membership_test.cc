@@ -1,4 +1,6 @@
 // What jobs see while hosts are lost for good, drained, removed and added.
+#include <fmt/ranges.h>
+
 #include <numeric>
 
 #include "core/scenario.h"
@@ -181,6 +183,84 @@ TEST_F(MembershipTest, IdleHostCompletesCoflowsAfterAllItsWitnessesHaveDied) {
     cluster->RunFor(40s);
   }
   ExpectFlowAfterDiskLoss(StoreCoflow(10s));
+}
+
+TEST_F(MembershipTest, IdleHostCompletesCoflowsAfterAllItsVotersHaveDied) {
+  StartCluster(12);
+  for (HostId host = 1; host <= 7; ++host) {
+    LoseHost(host);
+    cluster->RunFor(kRepairTime);
+  }
+  Restart(0);
+  ExpectFlowAfterDiskLoss(StoreCoflow());
+}
+
+TEST_F(MembershipTest, ReleaseOutlivesTheDisksOfAllVoters) {
+  for (const bool is_absent : {false, true}) {
+    SCOPED_TRACE(is_absent);
+    StartCluster(12);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(1s);
+    const auto snapshot = GetHost(0).GetFileSystem().TakeSnapshot();
+    ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(200s);
+    for (HostId host = is_absent ? 0 : 1; host <= 7; ++host) {
+      LoseHost(host);
+      cluster->RunFor(kRepairTime);
+    }
+    LoseHost(0);
+    AddHosts({1, 2, 3, 4, 5, 6, 7});
+    GetHost(0).GetFileSystem().Restore(snapshot);
+    ASSERT_TRUE(GetHost(0).Start());
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+  }
+}
+
+// The new hosts are the nearest ones, and know no set.
+TEST_F(MembershipTest, EmptyHostWaitsForItsUnreachableVotersBehindNewHosts) {
+  for (const auto& [new_count, old_count] : {std::pair(2, 2), {7, 3}, {7, 7}, {7, 40}, {40, 9}}) {
+    SCOPED_TRACE(testing::Message() << new_count << " new and " << old_count << " old hosts");
+    std::vector<HostId> new_hosts(new_count);
+    std::iota(new_hosts.begin(), new_hosts.end(), 1);
+    std::vector<HostId> voters(std::min(old_count, 7));
+    std::iota(voters.begin(), voters.end(), new_count + 1);
+    StartCluster(1 + new_count + old_count, new_hosts);
+    const Coflow coflow = StoreCoflow();
+    LoseHost(0);
+    cluster->GetFabric().Partition(voters);
+    AddHosts(new_hosts);
+    ASSERT_TRUE(GetHost(0).Start());
+    cluster->RunFor(100s);
+    const Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
+    ASSERT_EQ(GetError(read), ErrorCode::kUnavailable);
+    EXPECT_THAT(read->GetLast<Error>()->message,
+                testing::HasSubstr(fmt::format("hosts {}", fmt::join(voters, ", "))));
+    cluster->GetFabric().HealPartitions();
+    cluster->RunFor(5s);
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0));
+  }
+}
+
+TEST_F(MembershipTest, NewClusterStartsAlthoughAFewHostsNeverDo) {
+  StartCluster(14);
+  for (HostId host = 0; host < 14; ++host) LoseHost(host);
+  for (HostId host = 0; host < 14; ++host) {
+    if (host != 2 && host != 6 && host != 7) ASSERT_TRUE(GetHost(host).Start());
+  }
+  ExpectFlowAfterDiskLoss(StoreCoflow(10s));
+}
+
+TEST_P(WitnessChangeTest, LostWitnessLagsAsSoonAsThePeersAreConfirmed) {
+  PrepareReceiver();
+  cluster->RunFor(100s);
+  const auto count_lagging_witnesses = [&] {
+    for (HostId host = 0; host < 10; ++host) GetHost(host).ConfirmPeers();
+    cluster->RunFor(10ms);
+    return cluster->SumMetrics().lagging_witnesses;
+  };
+  ASSERT_EQ(count_lagging_witnesses(), 0U);
+  LoseHost(1);
+  EXPECT_GT(count_lagging_witnesses(), 0U);
 }
 
 TEST_F(MembershipTest, HostThatIsDownIsReplacedAlthoughAnotherIsAdded) {

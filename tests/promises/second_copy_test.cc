@@ -120,6 +120,31 @@ TEST_P(SecondCopyTest, DamageOnEitherHostIsRepairedWithoutARead) {
   }
 }
 
+TEST_P(SecondCopyTest, FlowCountsAsUnrepairedAsSoonAsThePeersAreConfirmed) {
+  for (const auto& [lost_host, other_host] :
+       {std::pair(kSender, kReceiver), {kReceiver, kSender}}) {
+    Start({.host_count = 8});
+    SendFile();
+    ExpectOnTime(coflow);
+    cluster->RunFor(5s);
+    SimulatedHost& survivor = GetHost(other_host);
+    const auto count_unrepaired_flows = [&] {
+      survivor.ConfirmPeers();
+      cluster->RunFor(10ms);
+      return survivor.GetMetrics().unrepaired_flows;
+    };
+    ASSERT_EQ(count_unrepaired_flows(), 0);
+    GetHost(lost_host).Kill();
+    GetHost(lost_host).GetFileSystem().Wipe();
+    const Time loss_time = cluster->GetTime();
+    while (count_unrepaired_flows() > 0) ASSERT_LT(cluster->GetTime(), loss_time + 32s);
+    survivor.LosePower();
+    survivor.GetFileSystem().Wipe();
+    ASSERT_TRUE(GetHost(kReceiver).Start());
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, GetParam()), ElementsAre(0));
+  }
+}
+
 TEST_P(SecondCopyTest, FlowCountsAsUnrepairedUntilAnotherHostHasIt) {
   for (const auto& [lost_host, other_host] :
        {std::pair(kSender, kReceiver), {kReceiver, kSender}}) {

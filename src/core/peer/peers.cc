@@ -135,6 +135,30 @@ void Peers::ProbePeer(HostId peer, Duration interval) {
   transmitter_.PostProbe(peer, MakePing(peer));
 }
 
+void Peers::RequestConfirmation(HostId peer) {
+  if (peer == services_.options.host) return;
+  GetPeer(peer).confirmation_time = services_.now;
+  if (std::ranges::count(unprobed_peers_, peer) == 0) unprobed_peers_.push_back(peer);
+  if (!confirmation_timer_.IsSet()) confirmation_timer_.Set(services_.now);
+}
+
+// In batches, so that the responses of many hosts do not arrive together.
+void Peers::SendConfirmationProbes() {
+  constexpr size_t kBatchSize = 4;
+  if (unprobed_peers_.empty()) return;
+  for (size_t count = 0; count < kBatchSize && !unprobed_peers_.empty(); ++count) {
+    if (services_.options.membership->Contains(unprobed_peers_.front()))
+      ProbePeer(unprobed_peers_.front(), 0s);
+    unprobed_peers_.pop_front();
+  }
+  confirmation_timer_.Set(services_.now + 500us);
+}
+
+bool Peers::IsConfirmed(HostId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() || found->second.last_heard_time > found->second.confirmation_time;
+}
+
 bool Peers::IsResponsive(HostId peer, Time time) {
   const Peer& entry = GetPeer(peer);
   return peer == services_.options.host || entry.last_heard_time > time ||

@@ -46,6 +46,9 @@ class Peers final : private HandshakePacer::Delegate {
   void CheckPathMtu(HostId peer);
   // Sends a Ping, unless one was sent within `interval`. GetLastHeardTime then shows the response.
   void ProbePeer(HostId peer, Duration interval);
+  // Sends a Ping soon. IsConfirmed is false from now until `peer` is heard.
+  void RequestConfirmation(HostId peer);
+  [[nodiscard]] bool IsConfirmed(HostId peer) const;
 
   // The verified incarnation of `peer`, or 0.
   [[nodiscard]] BootId GetBootId(HostId peer) const;
@@ -92,6 +95,7 @@ class Peers final : private HandshakePacer::Delegate {
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
     Time last_probe_time = Time::min();
+    Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
     uint8_t unanswered_ping_count = 0;
     HandshakeState state = HandshakeState::kUnverified;
     bool has_answered_other_incarnation = false;
@@ -105,6 +109,7 @@ class Peers final : private HandshakePacer::Delegate {
   void HoldDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void AcceptHeldDatagrams(HostId peer);
   void AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& frame);
+  void SendConfirmationProbes();
   void ReportDuplicateHost(HostId host);
   [[nodiscard]] bool IsDuplicated(HostId host) const;
 
@@ -118,6 +123,8 @@ class Peers final : private HandshakePacer::Delegate {
   RetryLimiter retry_limiter_;
   PathMtuProber path_mtu_prober_;
   HandshakePacer handshake_pacer_;
+  std::deque<HostId> unprobed_peers_;  // Of RequestConfirmation.
+  Timer confirmation_timer_{services_.timers, [this] { SendConfirmationProbes(); }};
 };
 
 }  // namespace coflow

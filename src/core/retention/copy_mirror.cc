@@ -72,13 +72,13 @@ HostId CopyMirror::FindPartner(HostId receiver, CoflowKey key) const {
 }
 
 size_t CopyMirror::CountUnmirroredCopies() const {
-  const auto is_overdue = [&](HostId host) { return monitor_.IsOverdue(host); };
+  const auto is_unconfirmed = [&](HostId host) { return monitor_.IsUnconfirmed(host); };
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (!is_overdue(receiver)) continue;
+    if (!is_unconfirmed(receiver)) continue;
     const auto lost = lost_receivers_.find(receiver);
     if (lost == lost_receivers_.end() || lost->second.position || !lost->second.offers.empty() ||
-        std::ranges::any_of(lost->second.monitored_partners, is_overdue)) {
+        std::ranges::any_of(lost->second.monitored_partners, is_unconfirmed)) {
       total_count += copy_count;
     }
   }

@@ -297,7 +297,7 @@ size_t Repairer::CountUnrepairedFlows() const {
   if (!is_started_) count += inventory_.GetUnreleasedCount();
   for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
     const auto holder = static_cast<HostId>(index);
-    if (holder_monitor_.IsOverdue(holder) || sweep_.is_holder_lost.contains(holder) ||
+    if (holder_monitor_.IsUnconfirmed(holder) || sweep_.is_holder_lost.contains(holder) ||
         next_sweep_.is_holder_lost.contains(holder)) {
       count += holder_monitor_.GetReferenceCount(holder);
     }

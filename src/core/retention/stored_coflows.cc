@@ -407,6 +407,13 @@ void StoredCoflows::SetDraining(bool is_draining) {
   witness_.SetDraining(is_draining);
 }
 
+void StoredCoflows::ConfirmPeers() {
+  holder_monitor_.ConfirmHosts();
+  receiver_monitor_.ConfirmHosts();
+  facts_.GetWitnessGroup().ConfirmWitnesses();
+  witness_.ConfirmCoordinators();
+}
+
 void StoredCoflows::PrepareShutdown() { log_.GetStore().RequestSync(); }
 
 void StoredCoflows::AddGauges(NodeMetrics& metrics) const {

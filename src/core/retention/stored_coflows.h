@@ -63,6 +63,7 @@ class StoredCoflows {
   void HandleEgressEvents();
 
   void SetDraining(bool is_draining);
+  void ConfirmPeers();
   void PrepareShutdown();
   void AddGauges(NodeMetrics& metrics) const;
 

@@ -50,7 +50,6 @@ void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
     change.watermark = link.state == WitnessState::kScanned ? GetCompleteVersion() : FactVersion{};
     if (link.HasSession()) link.stream.AppendChange(change);
   }
-  group_.StartHeartbeats();
   if (!group_.HasAllSessions() || group_.GetWitnesses().empty()) HandleProgress();
 }
 
@@ -241,8 +240,8 @@ std::optional<Error> FactLog::GetWriteError() const {
   if (uncommitted_changes_.size() + deferred_calls_.size() < kMaxQueuedChangeCount) {
     return std::nullopt;
   }
-  return MakeError(ErrorCode::kUnavailable, "host {} cannot write to a majority of {}",
-                   services_.options.host, group_.DescribeVoters())
+  return MakeError(ErrorCode::kUnavailable, "host {} cannot write to {}", services_.options.host,
+                   group_.DescribeQuorum())
       .value();
 }
 
@@ -253,13 +252,12 @@ Error FactLog::ExplainError(Error error) const {
     error.message += fmt::format("; host {} cannot write to its disk: {}", host, cause->message);
   } else if (!IsCaughtUp()) {
     error.message += fmt::format(
-        "; host {} has restarted, and has not caught up with a majority of {}, of which a "
+        "; host {} has restarted, and has not caught up with {}, of which a "
         "permanently lost one must be removed from the cluster file",
-        host, group_.DescribeVoters());
+        host, group_.DescribeQuorum());
   } else if (!waiters_.empty() &&
              services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {
-    error.message +=
-        fmt::format("; host {} is waiting for a majority of {}", host, group_.DescribeVoters());
+    error.message += fmt::format("; host {} is waiting for {}", host, group_.DescribeQuorum());
   }
   return error;
 }

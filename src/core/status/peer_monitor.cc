@@ -33,6 +33,12 @@ void PeerMonitor::RemoveHost(HostId host) {
   host_count_ -= --hosts_[host].reference_count == 0;
 }
 
+void PeerMonitor::ConfirmHosts() {
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    if (hosts_[index].reference_count > 0) peers_.RequestConfirmation(static_cast<HostId>(index));
+  }
+}
+
 bool PeerMonitor::IsOverdue(HostId host) const {
   constexpr Duration kResponseTimeout = 500ms;
   if (GetReferenceCount(host) == 0) return false;

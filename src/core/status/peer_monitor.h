@@ -24,9 +24,14 @@ class PeerMonitor {
   // A host is monitored while it has been added more often than removed.
   void AddHost(HostId host);
   void RemoveHost(HostId host);
+  void ConfirmHosts();
 
   // Whether a monitored host is removed, or has not answered its heartbeat.
   [[nodiscard]] bool IsOverdue(HostId host) const;
+  // Also true from ConfirmHosts until the host is heard.
+  [[nodiscard]] bool IsUnconfirmed(HostId host) const {
+    return IsOverdue(host) || (GetReferenceCount(host) > 0 && !peers_.IsConfirmed(host));
+  }
   // How much more often `host` has been added than removed.
   [[nodiscard]] size_t GetReferenceCount(HostId host) const {
     return host < hosts_.size() ? hosts_[host].reference_count : 0;

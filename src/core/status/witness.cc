@@ -5,6 +5,7 @@ namespace {
 
 // The witnesses of a set send this many notices, plus their index, so they take over in turn.
 constexpr int kNoticesBeforeTakeover = 2;
+constexpr size_t kMaxKnownOwnerCount = 32;
 
 // Returns the facts in [begin, end) that fit in `capacity`, and lowers `end` accordingly.
 std::vector<Fact> ReadPage(const FactTable::Map& table, size_t capacity, const FactId& begin,
@@ -93,13 +94,29 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   return frame;
 }
 
+void Witness::AnswerSearch(const Replica* replica, HostId peer, const WitnessOpenFrame& request) {
+  WitnessStateFrame frame = DescribeReplica(replica, peer, request);
+  if (peer == request.owner && frame.witnesses.version == FactVersion{}) {
+    if (const auto added = added_hosts_.find(peer); added != added_hosts_.end()) {
+      added->second = added->second.value_or(request.request_id);
+      frame.is_owner_new = added->second == request.request_id;
+    }
+    for (const auto& [owner, other] : replicas_) {
+      if (frame.known_owners.size() == kMaxKnownOwnerCount) break;
+      if (other.table.GetWitnesses().version != FactVersion{}) frame.known_owners.push_back(owner);
+    }
+  }
+  transmitter_.Post(peer, frame);
+}
+
 void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   const HostId host = services_.options.host;
   if (frame.owner == host || !services_.options.membership->Contains(frame.owner)) return;
   const auto found = replicas_.find(frame.owner);
   const Replica* known = found == replicas_.end() ? nullptr : &found->second;
   const Ballot stored = known != nullptr ? known->table.GetBallot() : Ballot{};
-  if (frame.ballot.epoch == 0 || (frame.ballot.epoch <= stored.epoch && frame.ballot != stored)) {
+  if (frame.ballot.epoch == 0) return AnswerSearch(known, peer, frame);
+  if (frame.ballot.epoch <= stored.epoch && frame.ballot != stored) {
     return transmitter_.Post(peer, DescribeReplica(known, peer, frame));
   }
   // The coordinator repeats the frame, and in the end replaces a host that cannot write.
@@ -108,7 +125,6 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (peer != host) replica.deputy.reset();
   replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
-  replica.needs_review = false;
   replica.may_leave = frame.may_leave;
   if (frame.request_id != replica.session.request_id) {
     replica.session = {frame.needs_session ? services_.random() | 1 : 0, frame.request_id};
@@ -176,18 +192,12 @@ void Witness::RecordContact(Replica& replica, HostId coordinator) {
 }
 
 void Witness::RequestReview(Replica& replica) {
-  replica.needs_review |= IsNeeded(replica);
-  if (replica.needs_review || !replica.table.GetFacts().empty())
-    replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
+  if (IsNeeded(replica)) replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
 }
 
-// A coordinator sends heartbeats while there are facts, and responds to a notice.
+// A coordinator sends heartbeats, and responds to a notice.
 void Witness::HandleTakeoverTimeout(Replica& replica) {
-  const bool must_leave = is_draining_ && IsNeeded(replica);
-  if (!services_.options.membership->Contains(replica.owner) ||
-      (replica.table.GetFacts().empty() && !replica.needs_review && !must_leave)) {
-    return;
-  }
+  if (!IsNeeded(replica)) return;
   replica.takeover_timer.Set(services_.now + ConvertTicks(1));
   transmitter_.Post(replica.owner, WitnessNoticeFrame{replica.owner});
   if (replica.coordinator != replica.owner)
@@ -211,7 +221,6 @@ void Witness::HandleResignation(Replica& replica) {
     return;
   }
   replica.table.StoreVote(replica.table.GetBallot(), set);
-  replica.needs_review = false;
   StartDiscard(replica);
 }
 
@@ -251,6 +260,11 @@ void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
 
 // The cluster file may be wrong, so the facts of a removed owner are not freed at once.
 void Witness::HandleMembership() {
+  const auto previous = std::exchange(membership_, services_.options.membership);
+  for (size_t index = 0; index < membership_->link_mbps.size(); ++index) {
+    const auto host = static_cast<HostId>(index);
+    if (membership_->Contains(host) && !previous->Contains(host)) added_hosts_[host].reset();
+  }
   for (auto& [owner, replica] : replicas_) {
     if (services_.options.membership->Contains(owner)) {
       replica.removal_timer.Stop();
@@ -272,9 +286,16 @@ void Witness::SetDraining(bool is_draining) {
   }
 }
 
+void Witness::ConfirmCoordinators() {
+  for (auto& [owner, replica] : replicas_) {
+    if (!IsNeeded(replica)) continue;
+    peers_.RequestConfirmation(replica.coordinator);
+    if (replica.deputy) replica.deputy->GetWitnessGroup().ConfirmWitnesses();
+  }
+}
+
 void Witness::AddGauges(NodeMetrics& metrics) const {
   for (const auto& [owner, replica] : replicas_) {
-    const bool has_facts = !replica.table.GetFacts().empty();
     metrics.witness_facts += replica.table.GetFacts().size();
     if (!IsNeeded(replica)) continue;
     metrics.witnessed_hosts += !replica.may_leave;
@@ -283,7 +304,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
     } else {
       // Nobody knows the state of the other replicas.
       metrics.lagging_witnesses +=
-          has_facts &&
+          !peers_.IsConfirmed(replica.coordinator) ||
           services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator);
     }
   }

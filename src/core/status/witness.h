@@ -12,7 +12,11 @@ namespace coflow {
 class Witness {
  public:
   Witness(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log)
-      : services_(services), transmitter_(transmitter), peers_(peers), log_(log) {}
+      : services_(services),
+        transmitter_(transmitter),
+        peers_(peers),
+        log_(log),
+        membership_(services.options.membership) {}
 
   // For the replay of the log.
   FactTable& GetTable(HostId owner) { return GetReplica(owner).table; }
@@ -25,6 +29,8 @@ class Witness {
   void HandleMembership();
   // A draining host asks every coordinator to replace it.
   void SetDraining(bool is_draining);
+  // Each replica counts as lagging until its coordinator, or a deputy's witnesses, respond again.
+  void ConfirmCoordinators();
 
   // Null unless this host is the deputy of `owner`.
   WitnessGroup* FindDeputyGroup(HostId owner);
@@ -50,9 +56,7 @@ class Witness {
     bool may_leave = false;    // See WitnessOpenFrame.
     HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.
     Time contact_time;         // Of its last frame.
-    // Since then, the voters may have changed. Even a replica without facts has a watermark.
-    bool needs_review = false;
-    int notice_count = 0;  // Since then.
+    int notice_count = 0;      // Since then.
     std::unique_ptr<Deputy> deputy;
     Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.
     Timer takeover_timer;
@@ -66,6 +70,7 @@ class Witness {
   Replica* FindSession(HostId peer, HostId owner, uint64_t session);
   [[nodiscard]] WitnessStateFrame DescribeReplica(const Replica* replica, HostId peer,
                                                   const WitnessOpenFrame& request) const;
+  void AnswerSearch(const Replica* replica, HostId peer, const WitnessOpenFrame& request);
   // Whether the owner's facts or its watermark depend on this replica.
   [[nodiscard]] bool IsNeeded(const Replica& replica) const;
   [[nodiscard]] Duration ConvertTicks(int tick_count) const;
@@ -82,6 +87,9 @@ class Witness {
   Peers& peers_;
   LogWriter& log_;
   std::map<HostId, Replica> replicas_;
+  std::shared_ptr<const Membership> membership_;  // At the last HandleMembership.
+  // The hosts that were added while this node ran, with the request id of their first search.
+  std::map<HostId, std::optional<uint64_t>> added_hosts_;
   bool is_draining_ = false;
 };
 

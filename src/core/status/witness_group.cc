@@ -34,12 +34,7 @@ void WitnessGroup::Start() {
   search_.emplace(services_, coordination_.transmitter, coordination_.owner,
                   [this] { ScheduleUpdate(); });
   AdoptSet(table_.GetWitnesses());
-  StartHeartbeats();
-}
-
-void WitnessGroup::StartHeartbeats() {
-  if (!tick_timer_.IsSet())
-    tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
+  tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
 }
 
 bool WitnessGroup::IsEligible(HostId host) const {
@@ -131,15 +126,26 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
   const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {
     const WitnessLink* link = FindLink(host);
     return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
-           link->silent_tick_count > 2;
+           link->silent_tick_count > 2 || !coordination_.peers.IsConfirmed(host);
   });
   return std::max<size_t>(count, target_.witnesses != witnesses);
 }
 
-std::string WitnessGroup::DescribeVoters() const {
+void WitnessGroup::ConfirmWitnesses() {
+  for (const HostId host : GetWitnesses()) {
+    if (IsEligible(host)) coordination_.peers.RequestConfirmation(host);
+  }
+}
+
+std::string WitnessGroup::DescribeQuorum() const {
+  if (GetWitnessSet().version == FactVersion{} && search_ && search_->MaySilentHostsHaveSet()) {
+    return fmt::format("the silent hosts that may be its witnesses (such as hosts {})",
+                       fmt::join(search_->ListSilentHosts(kVoterCount), ", "));
+  }
   const Voters& voters =
       GetWitnessSet().version == FactVersion{} ? target_ : GetWitnessSet().current;
-  std::string text = fmt::format("its witnesses (hosts {})", fmt::join(voters.witnesses, ", "));
+  std::string text =
+      fmt::format("a majority of its witnesses (hosts {})", fmt::join(voters.witnesses, ", "));
   if (state_ == CoordinatorState::kElected || voters.spares.empty()) return text;
   return text +
          fmt::format(" and of those with its spares (hosts {})", fmt::join(voters.spares, ", "));
@@ -213,7 +219,10 @@ bool WitnessGroup::CreateFirstSet() {
   };
   target_ = {list_nearest()};
   // A simulated cluster starts with its handshakes and this search done.
-  if (!search.IsFinished() && !services_.options.get_verified_boot_id) return false;
+  if ((!search.IsFinished() || search.MaySilentHostsHaveSet()) &&
+      !services_.options.get_verified_boot_id) {
+    return false;
+  }
   if (hosts.size() > 1 && !HasQuorum(Quorum::kWrite, target_.witnesses, get_vote)) {
     if (!search.HasTimedOut() || !HasQuorum(Quorum::kRead, hosts, get_vote)) return false;
     std::erase_if(hosts, std::not_fn(has_responded));
@@ -234,7 +243,6 @@ void WitnessGroup::StartElection() {
   ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   can_abandon_change_ = false;
   for (WitnessLink& link : links_) link.Open(link.needs_session);
-  StartHeartbeats();
   if (!IsOwner()) return;
   table_.StoreVote(ballot, GetWitnessSet());
   coordination_.log.WaitUntilDurable(0s, [this, epoch = ballot.epoch] {
@@ -275,7 +283,6 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
   if (state_ == CoordinatorState::kElected) SetState(state_, CoordinatorState::kElecting);
   if (IsOwner()) table_.StoreVote(GetBallot(), witnesses);
   for (WitnessLink& link : links_) link.RequestState();
-  StartHeartbeats();
 }
 
 void WitnessGroup::Resign() {
@@ -294,7 +301,6 @@ WitnessLink& WitnessGroup::AddLink(HostId host) {
   });
   WitnessLink& link = *links_.emplace(position, coordination_, host);
   link.Open(IsWitness(GetWitnessSet(), host));
-  StartHeartbeats();
   return link;
 }
 
@@ -330,7 +336,6 @@ void WitnessGroup::UpdateLinks() {
   for (WitnessLink& link : links_) {
     if (link.needs_session == NeedsSession(link)) continue;
     link.Open(!link.needs_session);
-    StartHeartbeats();
   }
 }
 
@@ -417,7 +422,6 @@ void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
     link.MarkFillIndex();
     link.stream.RequestSync(0s);
   }
-  StartHeartbeats();
   ScheduleUpdate();
 }
 
@@ -440,7 +444,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     return;
   }
   ScheduleUpdate();
-  if (is_search) search_->HandleResponse(peer);
+  if (is_search) search_->HandleResponse(peer, frame);
   if (!frame.has_store) {
     storeless_hosts_.insert(peer);
     return;
@@ -463,7 +467,6 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessNoticeFrame& /*frame*/)
   if (state_ == CoordinatorState::kSearching) return;
   WitnessLink* link = FindLink(peer);
   link != nullptr ? link->RequestState() : void(AddLink(peer));
-  StartHeartbeats();
 }
 
 void WitnessGroup::HandleFrame(HostId peer, const WitnessAckFrame& frame) {
@@ -498,27 +501,24 @@ void WitnessGroup::HandleIncarnation(HostId peer, bool has_restarted) {
   WitnessLink* link = FindLink(peer);
   if (link == nullptr) return;
   has_restarted ? link->Open(link->needs_session) : link->RepeatRequests();
-  StartHeartbeats();
 }
 
-// A witness's heartbeat is an empty change, so it also finds one that runs but cannot write.
+// A witness's heartbeat is an empty change, so it also finds one that runs but cannot write. An
+// empty table needs heartbeats too: its watermark is what keeps an old disk from undoing a release.
 void WitnessGroup::HandleTick() {
-  const bool is_monitoring =
-      state_ != CoordinatorState::kElected || !delegate_.IsCaughtUp() || !table_.GetFacts().empty();
-  const bool needs_heartbeat = is_monitoring && ++tick_count_ % WitnessTicks::kHeartbeat == 0;
+  tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
+  const bool needs_heartbeat = ++tick_count_ % WitnessTicks::kHeartbeat == 0;
   const bool has_quorum =
       HasLinkQuorum(Quorum::kWrite, GetWitnesses(), [](const WitnessLink& link) {
         return link.silent_tick_count + link.IsWaiting() < WitnessTicks::kStall;
       });
   loss_tick_count_ = has_quorum ? WitnessTicks::kLoss : WitnessTicks::kStall;
-  if (!is_monitoring && !GetWitnessSet().next &&
+  if (state_ == CoordinatorState::kElected && !GetWitnessSet().next &&
       GetErasedVersion() > GetWitnessSet().erased_version) {
     ProposeSet(GetWitnessSet().current, std::nullopt);
   }
-  bool is_active = is_monitoring;
   for (WitnessLink& link : links_) {
     if (link.IsWaiting()) {
-      is_active |= !IsLost(link);
       if (++link.silent_tick_count > 1) link.stream.RequestSync(0s);
       if (link.silent_tick_count >= WitnessTicks::kLoss && link.HasSession())
         link.Open(link.needs_session);  // Frees its queue.
@@ -526,13 +526,6 @@ void WitnessGroup::HandleTick() {
     } else if (needs_heartbeat) {
       link.HasSession() ? link.stream.AppendChange({}) : link.RequestState();
     }
-  }
-  if (is_active) {
-    StartHeartbeats();
-  } else if (!IsOwner()) {
-    return Resign();
-  } else {
-    std::ranges::for_each(links_, &WitnessLink::StopRetries);
   }
   Update();
 }

@@ -17,7 +17,7 @@ enum class CoordinatorState : uint8_t {
   kSearching,  // It has stored nothing anywhere yet.
   kElecting,   // It asks the voters to store its ballot.
   kElected,
-  kResigned,  // Only a deputy: another coordinator runs, or none is needed.
+  kResigned,  // Only a deputy: another coordinator runs.
 };
 
 constexpr bool IsValidTransition(CoordinatorState from, CoordinatorState to) {
@@ -48,11 +48,11 @@ class WitnessGroup {
 
   // Call once the table is restored.
   void Start();
-  // Monitors the voters until the table is empty.
-  void StartHeartbeats();
   // A coflow waits for a commit, so requests for a session should not wait for their backoff.
   void RepeatRequests();
   void HandleMembership();
+  // Each witness counts as lagging until it has responded again.
+  void ConfirmWitnesses();
   // Call when the delegate has caught up.
   void ScheduleUpdate() { update_timer_.SetIfEarlier(services_.now); }
   void HandleFrame(HostId peer, const WitnessStateFrame& frame);
@@ -79,7 +79,8 @@ class WitnessGroup {
   // Whether the replicas that were compared have every committed change.
   bool HasReadQuorum();
   [[nodiscard]] size_t CountLaggingWitnesses() const;
-  [[nodiscard]] std::string DescribeVoters() const;
+  // The hosts whose responses an election or a commit needs.
+  [[nodiscard]] std::string DescribeQuorum() const;
 
  private:
   using LinkPredicate = absl::FunctionRef<bool(const WitnessLink&)>;

@@ -1,7 +1,5 @@
 #include "core/status/witness_search.h"
 
-#include "wire/witness_frames.h"
-
 namespace coflow {
 namespace {
 
@@ -36,7 +34,11 @@ void WitnessSearch::SendQuery(HostId host, Query& query) {
   transmitter_.Post(host, WitnessOpenFrame{owner_, request_id_});
 }
 
-void WitnessSearch::HandleResponse(HostId host) {
+void WitnessSearch::HandleResponse(HostId host, const WitnessStateFrame& frame) {
+  if (HasResponded(host)) return;
+  store_count_ += frame.has_store;
+  new_owner_count_ += frame.is_owner_new;
+  known_owners_.insert(frame.known_owners.begin(), frame.known_owners.end());
   if (host >= has_responded_.size()) has_responded_.resize(host + 1);
   has_responded_[host] = true;
   queries_.erase(host);
@@ -99,6 +101,26 @@ bool WitnessSearch::IsFinished() const {
   if (offset_ < services_.options.membership->link_mbps.size()) return false;
   return queries_.size() <= 1 ||
          (CountAwaitedHosts() == 0 && (queries_.size() < kWitnessCount || HasTimedOut()));
+}
+
+// The nearest hosts prove nothing, because they may have been added after the set was last changed.
+// Hosts that have never run have no set, but neither can this host tell them from a whole earlier
+// cluster that is cut off, so they must be few.
+bool WitnessSearch::MaySilentHostsHaveSet() const {
+  const size_t silent_count = queries_.size();
+  // An earlier incarnation that created a set has searched at one of any majority.
+  if (silent_count <= 1 || 2 * new_owner_count_ > store_count_ + silent_count) return false;
+  const size_t known_count = std::ranges::count_if(
+      queries_, [&](const auto& entry) { return known_owners_.contains(entry.first); });
+  return known_count > 1 || 4 * silent_count > store_count_ + silent_count;
+}
+
+std::vector<HostId> WitnessSearch::ListSilentHosts(size_t count) const {
+  std::vector<HostId> hosts;
+  for (const auto& [host, query] : queries_) {
+    if (hosts.size() < count) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 }  // namespace coflow

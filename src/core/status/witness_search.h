@@ -2,9 +2,12 @@
 // owner. Most searches are stopped after the nearest hosts; one that finds nothing visits them all.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "core/peer/transmitter.h"
+#include "wire/witness_frames.h"
 
 namespace coflow {
 
@@ -34,7 +37,7 @@ class WitnessSearch {
   [[nodiscard]] uint64_t GetRequestId() const { return request_id_; }
   // Queries `host` out of order, unless it has responded.
   void QueryHost(HostId host);
-  void HandleResponse(HostId host);
+  void HandleResponse(HostId host, const WitnessStateFrame& frame);
   // Visits the hosts that have not responded once more, because the membership has changed.
   void RestartWalk() { offset_ = 1; }
   // Until this call, the search goes at the pace of the handshakes.
@@ -50,6 +53,10 @@ class WitnessSearch {
   // timed out.
   [[nodiscard]] bool IsFinished() const;
   [[nodiscard]] bool HasTimedOut() const;
+  // Whether the silent hosts may be all the voters of a set that no other host knows.
+  [[nodiscard]] bool MaySilentHostsHaveSet() const;
+  // Up to `count` of the queried hosts that have not responded.
+  [[nodiscard]] std::vector<HostId> ListSilentHosts(size_t count) const;
 
  private:
   struct Query {
@@ -72,6 +79,10 @@ class WitnessSearch {
   bool is_accelerated_ = false;
   std::vector<bool> has_responded_;  // By host id.
   std::map<HostId, Query> queries_;  // Without a response.
+  // From the responses; see WitnessStateFrame.
+  size_t store_count_ = 0;
+  size_t new_owner_count_ = 0;
+  absl::btree_set<HostId> known_owners_;
   Timer timer_;
 };
 
