@@ -51,6 +51,28 @@ TEST_F(MoveTest, KilledReceiverAcceptsNothingAfterItsReturn) {
   ExpectOnlySecondAttempt();
 }
 
+// Host 5 has all the flows of its first list, and never gets the second.
+TEST_F(MoveTest, ReadAfterAMissDoesNotOmitFlowsThatWereMovedToItsHost) {
+  coflow = Create(0, {.timeout = 2s, .flows = {{0, 4, 1}, {1, 5, 2}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[1], kFirstSize);
+  cluster->RunFor(1s);
+  DropFrames<FlowListFrame>(INT_MAX);
+  GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5});
+  EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
+  cluster->RunFor(2s);
+  Restart(5);
+  EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
+}
+
+TEST_F(MoveTest, MoveFailsIfTheCoflowMissesBeforeTheNewReceiverKnowsOfIt) {
+  coflow = Create(0, {.timeout = 2s, .flows = {{0, 4, 1}, {1, 5, 2}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  GetHost(5).Pause();
+  EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5})), ErrorCode::kConflict);
+}
+
 TEST_F(MoveTest, SuccessThatAnotherReceiverRelaysAcceptsNothing) {
   MoveFlowAndComplete([&] {
     cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {

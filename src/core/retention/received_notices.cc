@@ -175,6 +175,11 @@ void ReceivedCoflow::CloseSlice() {
         !flows_.empty()) {
       layers_.transmitter.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
     }
+    // Flows were moved to this host, which cannot name them.
+    if (outcome.IsFailure(spec) && view_->GetFlowCount() > listed_count_) {
+      holding->was_sealed = false;
+      missing_flows_.clear();
+    }
     if (!missing_flows_.empty()) {
       ReportLateFlows();
       const size_t missing_count = missing_flows_.size();

@@ -156,7 +156,8 @@ void LedCoflow::SetMonitoring(bool is_monitoring) {
 
 Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
   constexpr size_t kMaxMoveCount = 32;
-  if (std::ranges::count(moves_, move) > 0) {
+  // After a miss, to_host may never learn of the move.
+  if (std::ranges::count(moves_, move) > 0 && !decided_.IsFailure(spec_)) {
     return uncommitted_move_count_ == 0 &&
            (state_ > LeadState::kRunning || !lead_.announcer_.IsAnnouncing(key_, move.to));
   }
@@ -510,7 +511,9 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
       moves_, [&](ReceiverMove move) { return move.from == host || move.to == host; });
   if (announced_.IsSuccess()
           ? !list_.receivers.contains(host) && (!list_.receivers.empty() || spec_.flow_count == 0)
-          : state_ == LeadState::kRunning && is_moved && uncommitted_move_count_ == 0) {
+          : is_moved && uncommitted_move_count_ == 0 &&
+                (state_ == LeadState::kRunning ||
+                 (announced_.IsFailure(spec_) && list_.receivers.contains(host)))) {
     frame.flow_count = list_.GetFlows(host).size();
   }
   for (const ReceiverMove move : std::span(moves_).first(moves_.size() - uncommitted_move_count_)) {
