@@ -9,7 +9,10 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
 - On a machine that is short of CPU, a repair of 35 MB took 5 to 8 s, which exceeds the repair time. A host with an empty disk
   spent up to 2.5 s of that catching up.
-- `unrepaired_flows` reads 0 for the 3 to 10 s in which a lost host's heartbeat is not yet overdue.
+- In a Prometheus scrape, `unrepaired_flows` reads 0 for the 3 to 10 s in which a lost host's heartbeat is not yet overdue.
+- A draining host does not hand on the second copies that it holds for other hosts, so `coflow drain` waits for their release.
+- A `Read` of a flow whose holder was removed waits 20 s for another copy each time before it fails. While a manifest names that
+  holder, its receiver logs the removal and sweeps its holdings once a second.
 - The checksum pass reads through the caches, so it finds damage on the device only after they have evicted the flow.
 - A blob that is deleted after its receiver has reported, while other receivers are still running, is rebuilt within seconds,
   but the coflow can complete meanwhile. A `Read` waits for the rebuild.
@@ -18,18 +21,17 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Witnesses and the checker
 
-- A host without facts monitors nobody. If it restarts after two of its witnesses, or four of its seven voters, have died
-  unnoticed, its stored coflows fail with `unavailable` until they return or are removed. If all seven lose their disks
-  unnoticed and it then returns with an old disk, that disk can undo a release.
-- While it runs, such a host needs half of its voters to replace the others. About one `membership` seed in 1,000 exceeds that,
-  such as 9100235 at commit 8678c0a: three of a lead's six voters die unnoticed and a fourth is removed. Its coflow then has no
-  outcome until one returns, which the checker reports as `P1/lost-data` and `progress`, although no data is lost.
-- An empty host concludes that it is new after it has searched for `outcome_timeout`. That is wrong if all its voters are
-  unreachable for that long, and hosts that were added between it and them have not become witnesses yet, which takes up
-  to about 15 s. Its flows are then lost.
+- A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
+  witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
+- An empty host still takes itself for new, and loses its flows, in two cases that look exactly like the first start of a cluster with
+  dead hosts. A cluster of two has just grown, and its other host is unreachable. Or a cluster has grown at least fourfold, and no earlier
+  host has ever reached a new one. A generation number for each host in the cluster file would tell them apart.
+- A host that first starts long after it was added waits with `unavailable` while two hosts that have run are silent, if most hosts have
+  restarted since. So does a new cluster of which more than a quarter, and more than one host, is down.
+- A cluster too small to replace its lost hosts can lose every watermark but the owner's. An old disk of that owner then undoes a release.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Removing the lost hosts from the cluster file ends that.
-- The network is silent 65 s after a release, not 5 s: the record of the release is monitored and then erased.
+- A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 - A watch on another host than the lead can get its notice up to 50 ms after its start although the deadline has passed,

@@ -36,6 +36,15 @@ An owner without facts sends nothing, so it cannot notice losses. No fixed quoru
 | The running owner moves without a quorum | After a disk loss and a changed partition, its successor reads the abandoned set. `OwnerThatLeftItsWitnessesBehindDoesNotReadFromThemAfterADiskLoss` is that order |
 | A majority of the whole cluster records such a move | Every restart would wait for half of 2,000 hosts |
 | A majority of seven voters records it | Chosen. Any three unnoticed losses are survived, and more cost availability but no data. A restart needs four of the seven |
+| Heartbeats from an owner's first fact on | Added later; see below |
+
+Seven voters only raised the number of unnoticed losses that it took. Membership seed 9100235 exceeded it and stalled a lead. Worse, if all
+seven lost their disks, one repair time apart, the owner's old disk undid a release, which is inside the fault model. Refusing a disk that
+no voter confirms was no way out: in a small cluster that is also the last intact disk. Somebody has to notice the losses.
+
+Heartbeats at all times were built first, and passed 2,500 standard and 1,000 membership seeds. But they wake daemons that only ever run
+gathers (`AnIdleDaemonDoesNotWake`), and a standard seed then took 0.32 s of CPU time. An owner that has never had a fact has nothing to undo, so heartbeats
+now start with the first fact. The set's `erased_version` records that, for the witnesses and for later incarnations.
 
 ## Finding the set with an empty disk
 
@@ -43,6 +52,16 @@ The facts follow the nearest hosts, so one batch of seven queries normally finds
 pace of the handshakes, which is about 4 s for 2,000 hosts (calculated). It speeds up when a coflow waits for it. Only a host's first
 start with a given id pays that. Starting at once under a provisional set and merging later was rejected: the watermarks of the two
 histories would erase each other's facts.
+
+The first version gave up on silent hosts after `outcome_timeout` if the nearest ones responded. Those can be newer than the set, so a
+partition of 2 s just after an addition lost the host's flows.
+
+| When may a host that finds no set create one? | Verdict |
+|---|---|
+| After a longer timeout | A longer partition loses the same data |
+| Only if every host responds | Sound, but one dead host would stop a new cluster and every addition |
+| If its nearest hosts have run for long | They never become voters while the old ones are cut off |
+| If most hosts saw it being added, or the silent hosts are few and unknown to the others | Chosen. What remains cannot be told from a first start; see the [open problems](open-problems.md#witnesses-and-the-checker) |
 
 ## Disks of 0.3.0
 

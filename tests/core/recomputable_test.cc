@@ -54,9 +54,10 @@ TEST_P(RecomputableTest, RestartOfAReceiverJustBeforeTheLastReportLosesAllOrNoFl
   cluster->RunFor(3s);
   Restart(4);
   GetHost(5).Resume();
-  ExpectOnTime(coflow);
+  EXPECT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kComplete));
   if (const auto error = GetError(GetHost(4).Submit(ReadRequest{coflow.spec}))) {
     EXPECT_EQ(error, ErrorCode::kDataLoss);
+    EXPECT_NE(GetError(coflow.sends[0]), std::nullopt);
   } else {
     EXPECT_THAT(ReadVerified(coflow, 4, GetParam()), ElementsAre(0, 1));
   }

@@ -171,8 +171,8 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   cluster->RunFor(70s);
   const NodeMetrics metrics = cluster->SumMetrics();
   EXPECT_EQ(other_frame_count, 0U);
-  // Each of 8 hosts has one exchange with each of its 7 voters every 3 s.
-  EXPECT_LE(metrics.control_datagrams_sent - datagram_count, 8U * 7 * 2 * 24);
+  // Host 0 has one exchange with each of its 7 voters every 3 s.
+  EXPECT_LE(metrics.control_datagrams_sent - datagram_count, 7U * 2 * 24);
   EXPECT_EQ(metrics.lead_coflows + metrics.inbound_coflows + metrics.outbound_coflows, 0U);
   EXPECT_EQ(metrics.own_facts + metrics.witness_facts, 0U);
   EXPECT_EQ(metrics.stored_bytes + metrics.copy_memory_bytes + metrics.granted_bytes, 0U);

@@ -187,6 +187,10 @@ TEST_F(MembershipTest, IdleHostCompletesCoflowsAfterAllItsWitnessesHaveDied) {
 
 TEST_F(MembershipTest, IdleHostCompletesCoflowsAfterAllItsVotersHaveDied) {
   StartCluster(12);
+  const Coflow released = StoreCoflow();
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{released.spec})), std::nullopt);
+  cluster->RunFor(200s);
+  ASSERT_EQ(cluster->SumMetrics().own_facts, 0U);
   for (HostId host = 1; host <= 7; ++host) {
     LoseHost(host);
     cluster->RunFor(kRepairTime);

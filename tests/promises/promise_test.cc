@@ -55,6 +55,21 @@ TEST_F(PromiseTest, BulkCoflowEndsAlthoughItsWitnessesNeverReturn) {
   EXPECT_EQ(GetHost(0).GetMetrics().lagging_witnesses, 2U);
 }
 
+// A reboot of every host makes the coflow miss before its deadline.
+TEST_F(PromiseTest, WatchAfterAnEarlyMissGetsNoDecisionAlthoughTheCoflowIsThenCancelled) {
+  Start({.host_count = 4});
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1), .finish_late = true});
+  Open(coflow);
+  for (int count = 0; count < 2; ++count) {
+    cluster->RunFor(2s);
+    for (HostId host = 0; host < 4; ++host) GetHost(host).LosePower();
+    for (HostId host = 0; host < 4; ++host) ASSERT_TRUE(GetHost(host).Start());
+  }
+  GetHost(2).Submit(CancelRequest{coflow.spec});
+  EXPECT_THAT(GetStatuses(GetHost(2).Submit(WatchRequest{coflow.spec})),
+              ElementsAre(Status::kMissed));
+}
+
 TEST_F(PromiseTest, SenderThatReturnsLateDoesNotReviveAReleasedBulkCoflow) {
   const Coflow coflow = Launch(0, {.timeout = 5s, .flows = MakeFanIn(0, 1, 1)}, 500'000);
   ExpectOnTime(coflow);

@@ -50,6 +50,7 @@ void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
     change.watermark = link.state == WitnessState::kScanned ? GetCompleteVersion() : FactVersion{};
     if (link.HasSession()) link.stream.AppendChange(change);
   }
+  group_.StartHeartbeats();
   if (!group_.HasAllSessions() || group_.GetWitnesses().empty()) HandleProgress();
 }
 

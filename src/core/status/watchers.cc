@@ -77,10 +77,10 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
   // But a watch that starts late gets only the ending, which a restarted job may already have seen.
-  const bool is_late = !watcher.has_seen_running &&
-                       (services_.now >= view.GetDeadline() ||
-                        (view.spec.finish_late && outcome.miss_reason == MissReason::kDeadline &&
-                         !view.GetSafeDeadline()));
+  // With finish_late, it may have seen a miss before any final reason.
+  const bool is_late =
+      !watcher.has_seen_running &&
+      (services_.now >= view.GetDeadline() || (view.spec.finish_late && !view.GetSafeDeadline()));
   const bool lacks_decision =
       watcher.was_running &&
       (watcher.has_seen_running || watcher.start_time < view.GetLatestEndTime()) && !is_late &&

@@ -125,6 +125,7 @@ void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   if (peer != host) replica.deputy.reset();
   replica.table.StoreVote(frame.ballot, frame.witnesses);
   RecordContact(replica, peer);
+  replica.needs_review = false;
   replica.may_leave = frame.may_leave;
   if (frame.request_id != replica.session.request_id) {
     replica.session = {frame.needs_session ? services_.random() | 1 : 0, frame.request_id};
@@ -192,12 +193,18 @@ void Witness::RecordContact(Replica& replica, HostId coordinator) {
 }
 
 void Witness::RequestReview(Replica& replica) {
-  if (IsNeeded(replica)) replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
+  replica.needs_review |= IsNeeded(replica);
+  if (replica.needs_review || ExpectsHeartbeats(replica))
+    replica.takeover_timer.SetIfEarlier(services_.now + ConvertTicks(1));
 }
 
-// A coordinator sends heartbeats, and responds to a notice.
+// A coordinator sends heartbeats once there have been facts, and responds to a notice.
 void Witness::HandleTakeoverTimeout(Replica& replica) {
-  if (!IsNeeded(replica)) return;
+  const bool must_leave = is_draining_ && IsNeeded(replica);
+  if (!services_.options.membership->Contains(replica.owner) ||
+      (!ExpectsHeartbeats(replica) && !replica.needs_review && !must_leave)) {
+    return;
+  }
   replica.takeover_timer.Set(services_.now + ConvertTicks(1));
   transmitter_.Post(replica.owner, WitnessNoticeFrame{replica.owner});
   if (replica.coordinator != replica.owner)
@@ -221,6 +228,7 @@ void Witness::HandleResignation(Replica& replica) {
     return;
   }
   replica.table.StoreVote(replica.table.GetBallot(), set);
+  replica.needs_review = false;
   StartDiscard(replica);
 }
 
@@ -288,7 +296,7 @@ void Witness::SetDraining(bool is_draining) {
 
 void Witness::ConfirmCoordinators() {
   for (auto& [owner, replica] : replicas_) {
-    if (!IsNeeded(replica)) continue;
+    if (!ExpectsHeartbeats(replica)) continue;
     peers_.RequestConfirmation(replica.coordinator);
     if (replica.deputy) replica.deputy->GetWitnessGroup().ConfirmWitnesses();
   }
@@ -304,8 +312,9 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
     } else {
       // Nobody knows the state of the other replicas.
       metrics.lagging_witnesses +=
-          !peers_.IsConfirmed(replica.coordinator) ||
-          services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator);
+          ExpectsHeartbeats(replica) &&
+          (!peers_.IsConfirmed(replica.coordinator) ||
+           services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator));
     }
   }
 }

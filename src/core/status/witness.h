@@ -56,7 +56,9 @@ class Witness {
     bool may_leave = false;    // See WitnessOpenFrame.
     HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.
     Time contact_time;         // Of its last frame.
-    int notice_count = 0;      // Since then.
+    // Since then, the voters may have changed. Even a replica without facts has a watermark.
+    bool needs_review = false;
+    int notice_count = 0;  // Since then.
     std::unique_ptr<Deputy> deputy;
     Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.
     Timer takeover_timer;
@@ -73,6 +75,9 @@ class Witness {
   void AnswerSearch(const Replica* replica, HostId peer, const WitnessOpenFrame& request);
   // Whether the owner's facts or its watermark depend on this replica.
   [[nodiscard]] bool IsNeeded(const Replica& replica) const;
+  [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {
+    return IsNeeded(replica) && NeedsHeartbeats(replica.table, replica.table.GetWitnesses());
+  }
   [[nodiscard]] Duration ConvertTicks(int tick_count) const;
 
   void RecordContact(Replica& replica, HostId coordinator);

@@ -20,6 +20,10 @@ bool ContainsHost(const std::vector<HostId>& hosts, HostId host) {
 
 }  // namespace
 
+bool NeedsHeartbeats(const FactTable& table, const WitnessSet& set) {
+  return !table.GetFacts().empty() || set.erased_version != FactVersion{};
+}
+
 WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Peers& peers,
                            LogWriter& log, HostId owner, FactTable& table, Delegate& delegate)
     : services_(services),
@@ -34,7 +38,12 @@ void WitnessGroup::Start() {
   search_.emplace(services_, coordination_.transmitter, coordination_.owner,
                   [this] { ScheduleUpdate(); });
   AdoptSet(table_.GetWitnesses());
-  tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
+  StartHeartbeats();
+}
+
+void WitnessGroup::StartHeartbeats() {
+  if (!tick_timer_.IsSet())
+    tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
 }
 
 bool WitnessGroup::IsEligible(HostId host) const {
@@ -243,6 +252,7 @@ void WitnessGroup::StartElection() {
   ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   can_abandon_change_ = false;
   for (WitnessLink& link : links_) link.Open(link.needs_session);
+  StartHeartbeats();
   if (!IsOwner()) return;
   table_.StoreVote(ballot, GetWitnessSet());
   coordination_.log.WaitUntilDurable(0s, [this, epoch = ballot.epoch] {
@@ -283,6 +293,7 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
   if (state_ == CoordinatorState::kElected) SetState(state_, CoordinatorState::kElecting);
   if (IsOwner()) table_.StoreVote(GetBallot(), witnesses);
   for (WitnessLink& link : links_) link.RequestState();
+  StartHeartbeats();
 }
 
 void WitnessGroup::Resign() {
@@ -301,6 +312,7 @@ WitnessLink& WitnessGroup::AddLink(HostId host) {
   });
   WitnessLink& link = *links_.emplace(position, coordination_, host);
   link.Open(IsWitness(GetWitnessSet(), host));
+  StartHeartbeats();
   return link;
 }
 
@@ -336,6 +348,7 @@ void WitnessGroup::UpdateLinks() {
   for (WitnessLink& link : links_) {
     if (link.needs_session == NeedsSession(link)) continue;
     link.Open(!link.needs_session);
+    StartHeartbeats();
   }
 }
 
@@ -407,7 +420,9 @@ void WitnessGroup::AdvanceChange() {
 }
 
 FactVersion WitnessGroup::GetErasedVersion() const {
-  return table_.GetFacts().empty() ? delegate_.GetCompleteVersion() : FactVersion{};
+  constexpr FactVersion kBeforeFirstFact{0, 1};
+  if (!table_.GetFacts().empty()) return kBeforeFirstFact;
+  return NeedsHeartbeats(table_, GetWitnessSet()) ? delegate_.GetCompleteVersion() : FactVersion{};
 }
 
 void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
@@ -422,6 +437,7 @@ void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
     link.MarkFillIndex();
     link.stream.RequestSync(0s);
   }
+  StartHeartbeats();
   ScheduleUpdate();
 }
 
@@ -467,6 +483,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessNoticeFrame& /*frame*/)
   if (state_ == CoordinatorState::kSearching) return;
   WitnessLink* link = FindLink(peer);
   link != nullptr ? link->RequestState() : void(AddLink(peer));
+  StartHeartbeats();
 }
 
 void WitnessGroup::HandleFrame(HostId peer, const WitnessAckFrame& frame) {
@@ -501,31 +518,41 @@ void WitnessGroup::HandleIncarnation(HostId peer, bool has_restarted) {
   WitnessLink* link = FindLink(peer);
   if (link == nullptr) return;
   has_restarted ? link->Open(link->needs_session) : link->RepeatRequests();
+  StartHeartbeats();
 }
 
-// A witness's heartbeat is an empty change, so it also finds one that runs but cannot write. An
-// empty table needs heartbeats too: its watermark is what keeps an old disk from undoing a release.
+// A witness's heartbeat is an empty change, so it also finds one that runs but cannot write.
 void WitnessGroup::HandleTick() {
-  tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
-  const bool needs_heartbeat = ++tick_count_ % WitnessTicks::kHeartbeat == 0;
+  const bool is_ready = state_ == CoordinatorState::kElected && delegate_.IsCaughtUp();
+  const bool is_monitoring = !is_ready || NeedsHeartbeats(table_, GetWitnessSet());
+  const bool needs_heartbeat = is_monitoring && ++tick_count_ % WitnessTicks::kHeartbeat == 0;
   const bool has_quorum =
       HasLinkQuorum(Quorum::kWrite, GetWitnesses(), [](const WitnessLink& link) {
         return link.silent_tick_count + link.IsWaiting() < WitnessTicks::kStall;
       });
   loss_tick_count_ = has_quorum ? WitnessTicks::kLoss : WitnessTicks::kStall;
-  if (state_ == CoordinatorState::kElected && !GetWitnessSet().next &&
-      GetErasedVersion() > GetWitnessSet().erased_version) {
+  if (is_ready && !GetWitnessSet().next && GetErasedVersion() > GetWitnessSet().erased_version) {
     ProposeSet(GetWitnessSet().current, std::nullopt);
   }
+  bool is_active = is_monitoring;
   for (WitnessLink& link : links_) {
     if (link.IsWaiting()) {
+      is_active |= !IsLost(link);
       if (++link.silent_tick_count > 1) link.stream.RequestSync(0s);
       if (link.silent_tick_count >= WitnessTicks::kLoss && link.HasSession())
         link.Open(link.needs_session);  // Frees its queue.
       if (needs_heartbeat && IsLost(link)) link.RepeatRequests();
+      if (is_ready && table_.GetFacts().empty() && IsLost(link)) link.StopRetries();
     } else if (needs_heartbeat) {
       link.HasSession() ? link.stream.AppendChange({}) : link.RequestState();
     }
+  }
+  if (is_active) {
+    StartHeartbeats();
+  } else if (!IsOwner()) {
+    return Resign();
+  } else {
+    std::ranges::for_each(links_, &WitnessLink::StopRetries);
   }
   Update();
 }

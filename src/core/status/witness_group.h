@@ -17,12 +17,16 @@ enum class CoordinatorState : uint8_t {
   kSearching,  // It has stored nothing anywhere yet.
   kElecting,   // It asks the voters to store its ballot.
   kElected,
-  kResigned,  // Only a deputy: another coordinator runs.
+  kResigned,  // Only a deputy: another coordinator runs, or none is needed.
 };
 
 constexpr bool IsValidTransition(CoordinatorState from, CoordinatorState to) {
   return to > from || (from == CoordinatorState::kElected && to == CoordinatorState::kElecting);
 }
+
+// Whether the owner has ever had a fact. The watermark of an empty table must outlive its replicas
+// too, because it keeps an old disk from undoing a release.
+bool NeedsHeartbeats(const FactTable& table, const WitnessSet& set);
 
 class WitnessGroup {
  public:
@@ -48,6 +52,8 @@ class WitnessGroup {
 
   // Call once the table is restored.
   void Start();
+  // Monitors the voters, until they are up to date or, see NeedsHeartbeats, for good.
+  void StartHeartbeats();
   // A coflow waits for a commit, so requests for a session should not wait for their backoff.
   void RepeatRequests();
   void HandleMembership();
@@ -108,6 +114,7 @@ class WitnessGroup {
   [[nodiscard]] bool NeedsSession(const WitnessLink& link) const;
   [[nodiscard]] Voters ChooseVoters() const;
   void AdvanceChange();
+  // The value that the set's erased_version should have.
   [[nodiscard]] FactVersion GetErasedVersion() const;
   void ProposeSet(Voters current, std::optional<Voters> next);
   void HandleTick();

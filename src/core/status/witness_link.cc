@@ -63,6 +63,11 @@ void WitnessLink::RepeatRequests() {
   if (state == WitnessState::kScanning) RequestPage();
 }
 
+void WitnessLink::StopRetries() {
+  open_retry_.Stop();
+  scan_retry_.Stop();
+}
+
 void WitnessLink::AwaitResponse(Retry& retry, Duration sync_time) {
   const NodeServices& services = coordination_.services;
   retry.AwaitAnswer(host, coordination_.transmitter.GetRtt().GetRetransmissionTimeout() + sync_time,

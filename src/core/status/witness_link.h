@@ -51,6 +51,7 @@ class WitnessLink {
   void RequestState();
   // Sends the requests that have no response, and restarts their backoff.
   void RepeatRequests();
+  void StopRetries();
   void MarkFillIndex() { fill_index_ = stream.GetEndIndex(); }
 
   // `frame` must have this link's request id and the current ballot. Returns true if it starts a
