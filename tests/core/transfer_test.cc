@@ -1,4 +1,5 @@
 #include "core/scenario.h"
+#include "sim/frame_format.h"
 
 namespace coflow {
 namespace {
@@ -161,18 +162,21 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   // The witnesses keep the status and the release for retry_period.
   cluster->RunFor(60s);
   const uint64_t datagram_count = cluster->SumMetrics().control_datagrams_sent;
-  size_t other_frame_count = 0;
+  std::vector<std::string> other_frames;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
     DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
-      other_frame_count += !WitnessRequest<Message> && !WitnessResponse<Message>;
+      if (!WitnessRequest<Message> && !WitnessResponse<Message>)
+        other_frames.push_back(FormatFrames(datagram.GetPlaintext()).front());
     });
     return true;
   });
   cluster->RunFor(70s);
   const NodeMetrics metrics = cluster->SumMetrics();
-  EXPECT_EQ(other_frame_count, 0U);
+  // Any traffic makes a port probe its queue now and then.
+  EXPECT_THAT(other_frames, testing::Each(testing::StartsWith("QueueProbeFrame")));
+  EXPECT_LE(other_frames.size(), 2U);
   // Host 0 has one exchange with each of its 7 voters every 3 s.
-  EXPECT_LE(metrics.control_datagrams_sent - datagram_count, 7U * 2 * 24);
+  EXPECT_LE(metrics.control_datagrams_sent - datagram_count, 7U * 2 * 24 + 2);
   EXPECT_EQ(metrics.lead_coflows + metrics.inbound_coflows + metrics.outbound_coflows, 0U);
   EXPECT_EQ(metrics.own_facts + metrics.witness_facts, 0U);
   EXPECT_EQ(metrics.stored_bytes + metrics.copy_memory_bytes + metrics.granted_bytes, 0U);

@@ -249,7 +249,8 @@ TEST_F(MembershipTest, NewClusterStartsAlthoughAFewHostsNeverDo) {
   StartCluster(14);
   for (HostId host = 0; host < 14; ++host) LoseHost(host);
   for (HostId host = 0; host < 14; ++host) {
-    if (host != 2 && host != 6 && host != 7) ASSERT_TRUE(GetHost(host).Start());
+    if (host == 2 || host == 6 || host == 7) continue;
+    ASSERT_TRUE(GetHost(host).Start());
   }
   ExpectFlowAfterDiskLoss(StoreCoflow(10s));
 }

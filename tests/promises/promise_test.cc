@@ -58,7 +58,7 @@ TEST_F(PromiseTest, BulkCoflowEndsAlthoughItsWitnessesNeverReturn) {
 // A reboot of every host makes the coflow miss before its deadline.
 TEST_F(PromiseTest, WatchAfterAnEarlyMissGetsNoDecisionAlthoughTheCoflowIsThenCancelled) {
   Start({.host_count = 4});
-  Coflow coflow = Create(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1), .finish_late = true});
+  Coflow coflow = Create(0, {.timeout = 60s, .finish_late = true, .flows = MakeFanIn(0, 1, 1)});
   Open(coflow);
   for (int count = 0; count < 2; ++count) {
     cluster->RunFor(2s);

@@ -135,12 +135,14 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
   const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {
     const WitnessLink* link = FindLink(host);
     return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
-           link->silent_tick_count > 2 || !coordination_.peers.IsConfirmed(host);
+           link->silent_tick_count > 2 ||
+           (NeedsHeartbeats(table_, GetWitnessSet()) && !coordination_.peers.IsConfirmed(host));
   });
   return std::max<size_t>(count, target_.witnesses != witnesses);
 }
 
 void WitnessGroup::ConfirmWitnesses() {
+  if (!NeedsHeartbeats(table_, GetWitnessSet())) return;
   for (const HostId host : GetWitnesses()) {
     if (IsEligible(host)) coordination_.peers.RequestConfirmation(host);
   }
