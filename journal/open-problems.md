@@ -41,6 +41,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Overload
 
+- With 120 us of CPU for each datagram, stored `crossed` on 128 simulated hosts has 4 of 231 coflows on time, and 0.4.0 had 14.
+  `OverloadTest.RetransmissionsDoNotAddToTheOverload` passes its progress check of 2% by one coflow, and seed 3 would fail it.
 - Stored coflows still collapse when a CPU is offered 5 to 10 times its capacity. A shed coflow costs a witnessed record, and a
   refused `Send` must first be read from the socket with its bytes. A check in the client library would avoid the second.
 - A sender's refusal is not reported to the lead. If the lead has admitted that coflow, it counts as an expiry.

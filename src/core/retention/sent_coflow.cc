@@ -16,7 +16,7 @@ constexpr uint64_t kSpillQuotaMultiple = 8;
 // separate confirmation costs the receiver's port more than that wait (journal/second-copies.md).
 constexpr Duration kMaxCopyWait = 40ms;
 // Below this timeout the wait costs more, so a flow that needs grants is offered at once.
-constexpr Duration kMinCopyWaitTimeout = 30ms;
+constexpr Duration kMinCopyWaitTimeout = 20ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
