@@ -1,7 +1,8 @@
-# An independent check of 0.4.0
+# The independent check
 
 The core and its checker were rewritten together, so they could share a blind spot. Someone who wrote neither
-listed the promises from the design and the user docs, and built `lab/audit` on the public Python client.
+listed the promises from the design and the user docs, and built `lab/audit` on the public Python client. It was first run on
+0.4.0, and then extended for 0.5.0, again by someone who wrote none of the product.
 
 ## The promises
 
@@ -10,15 +11,22 @@ listed the promises from the design and the user docs, and built `lab/audit` on 
 | P1: every delivered byte was sent, and a reply is never a mixture of two runs | `wrong-bytes`, `wrong-request` |
 | P1: one result for each shard, one accepted attempt for each flow, and identical attempts succeed | `duplicate`, `two-attempts`, `false-conflict` |
 | P1: complete means every flow; a miss names the absent ones; a read has a status | `incomplete`, `unreported-absence`, `read-without-status` |
-| P1: acknowledged data survives any crashes, and disk losses that are a repair time apart | `lost-data`, `no-final-read` |
+| P1: acknowledged data survives the total loss of a host, any crashes and power losses, disk losses that are a repair time apart, additions and removals of hosts, and any change of its source | `lost-data`, `no-final-read` |
 | P1: released bytes are never delivered again | `read-after-release` |
 | P2: the status moves forward, and all observers agree | `backward`, `conflict` |
 | P2: a notice precedes the deadline, `demoted` never follows it, and late bytes complete nothing | `late-notice`, `no-notice`, `late-demoted`, `late-complete` |
 | P3: one priority within 200 ms of a heal | Not in `lab/audit`: `coflow bench --faults random`, so not independent |
 | P4: every request ends, and unfinished flows are never reported done | `unfinished`, `false-success` |
+| After a move, the old receiver acknowledges and delivers nothing as complete, and the new one has every promise above | `moved-success`, and all others |
+| A node runs a handler once for each request, unless it restarts | `repeated-handler` |
+| At most `concurrency` requests are unanswered | `concurrency` |
+| `enough_replies` means at least `min_reply_count` replies | `wrong-result` |
+| A reload succeeds, and a host that neither sent nor received a stored flow can be drained | `failed-command` |
+| Embedded nodes keep the same promises | All checks |
 
-`lab/audit` does not cover embedded nodes, `MoveReceiver`, nested gathers, full disks, several users, skipped
-status steps or repeated handler runs.
+`lab/audit` does not cover recomputable coflows, retention, nested gathers, metadata, full or damaged disks, several users, skipped
+status steps, the drain of a host with flows of its own, or that a planned restart fails no query. It checks that workers and
+replicas give right answers, not how well they are scheduled.
 
 ## Method
 
@@ -28,11 +36,70 @@ Receivers read repeatedly around partial and whole releases, and at the end read
 must complete half of its coflows on every host and in every fifth of the run. The workload itself makes about one
 stored coflow in seven miss. `tests/python/test_audit_checker.py` alters a correct history to make each check fire.
 
-Three cases are exempt and counted: an update that is late by no more than the measured stall of the job's event
-loop; a watch that began too late, was refused or died with its job; and a read before the final one that fails with
-`unavailable` or `outcome_unknown`. The first is generous, because a busy Python loop counts as stalled.
+For 0.5.0, three in ten bulk coflows move a receiver. Half of the moves race with the completion, and in the others one flow is
+withheld until the move. Half of the moved flows are sent again with other bytes. Every source is overwritten when its `Send`
+ends, and a file is also truncated. A second service has two workers on each host and handlers of 10 ms on average, of which
+0.2% fail. Its gathers vary `required_reply_count`, `min_reply_count` and `expected_handler_time`.
 
-## Results
+These cases are exempt and counted:
+
+- An update is late by no more than the measured stall of the job's event loop. This is generous, because a busy Python loop counts as stalled.
+- A watch began too late, was refused or died with its job.
+- A read before the final one fails with `unavailable` or `outcome_unknown`.
+- A read fails after the receiver and a possible holder of the second copy lost their disks within the repair time. The history
+  does not name the holder of a flow within one host, or of a rebuilt copy, so any host counts for those.
+- A request names a host that has been removed. It is checked as a refusal, so a final read of acknowledged flows must still succeed.
+
+A host that is lost for good makes no final reads.
+
+## Results for 0.5.0
+
+"Read back" counts the acknowledged, unreleased flows that the final reads requested. "Late" counts the exempt late notices,
+of all that were checked. The one machine was shared with other work; seeds 7, 21, 41 and 42 had 8 CPUs to themselves.
+
+| Commit | Seed, hosts | Gathers | Stored | Read back | Late | Result |
+|---|---|---|---|---|---|---|
+| *Processes on one machine, 200 Mbps* | | | | | | |
+| 62e84d2 | 7, 4, with the unchanged check of 0.4.0 | 1,943 | 9,536 | 6,615 | 21 of 25,210 | Passed |
+| 62e84d2 | 7, 4 | 3,818 | 9,377 | 6,536 | 33 of 26,569 | Passed, with no exempt loss |
+| 62e84d2 | 21, 8 | 8,722 | 5,334 | 4,382 | 26 of 22,827 | Failed: the drain; 36 `unfinished` and 30 `no-final-read`. 3 exempt losses |
+| 62e84d2 | 22, 7 | 2,959 | 2,145 | 1,430 | 52 of 8,409 | Failed: the drain |
+| 76ce87c | 23, 5 | 4,073 | 3,086 | 2,287 | 39 of 11,575 | Passed |
+| 76ce87c | 24, 3 | 4,931 | 2,182 | 1,181 | 22 of 9,730 | Passed |
+| c554f15 | 41, 8 | 8,389 | 5,345 | 4,386 | 21 of 22,365 | Failed: the drain; 17 `unfinished`, 11 `no-final-read` and 2 `false-conflict`. 2 exempt losses |
+| c554f15 | 42, 4 | 3,788 | 9,474 | 6,642 | 32 of 26,593 | Passed, with no exempt loss |
+| c554f15 | 43, 6 | 4,698 | 3,635 | 2,719 | 65 of 13,903 | Failed: 1 `false-conflict` |
+| c554f15 | 44, 3 | 4,861 | 2,205 | 1,270 | 27 of 9,716 | Failed: 4 `false-conflict` |
+| *Separate machines, 4 cores each, MTU 1,500* | | | | | | |
+| e535e1d | 31, 16 | 50,250 | 20,055 | 12,507 | 131 of 105,643 | Failed: the drain |
+| e535e1d | 32, 16 | 40,872 | 16,672 | 10,672 | 82 of 86,533 | Passed |
+
+| Seeds | Options |
+|---|---|
+| 7, 42 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
+| 21, 41 | `--gather-rate 10 --embedded-hosts 1 2 7 --changes add:7@14 drain:3@28 remove:3@50 lose:5@36 remove:5@78` |
+| 22 | `--duration 70 --gather-rate 5 --stored-rate 6 --limited-rate 3 --embedded-hosts 1 6 --changes add:6@10 drain:3@18 remove:3@38 lose:5@28 remove:5@50` |
+| 23, 43 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 12 --faults kill pause kill-with-job terminate empty-disk old-disk empty-disk empty-disk old-disk --embedded-hosts 0 3 --changes lose:2@15`. Seed 43 also has `add:5@40 remove:2@90`, and host 5 is embedded |
+| 24, 44 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 8 --embedded-hosts 1 --fault-interval 7` |
+| 31 | `--duration 150 --fault-interval 14 --faults empty-disk old-disk kill pause kill-with-job terminate empty-disk kill old-disk --embedded-hosts 1 5 9 13 15 --changes add:15@10 drain:3@20 remove:3@38 lose:6@45 remove:6@110`. Power losses of 1, 8, 1 and all 16 machines; three partitions of 3 to 6 s, one of them one-way |
+| 32 | `--duration 120 --fault-interval 20 --faults pause kill-with-job kill empty-disk old-disk --embedded-hosts 0 2 4 6 8 10 12 14 --changes lose:9@15 add:4@30 remove:9@70`. Power losses of 8, 16 and 16 machines; one host cut off for 35 s; 0.5% loss, 2% duplication and 2% reordering |
+
+Seed 7, which lost flows in 0.4.0, now passes. One earlier run of it on a build with two copies had lost a flow, when a slow
+`sync` in the script left only 1.2 s between two disk losses. The script's timing is unchanged; the checker now computes the repair
+time from the recorded losses. The runs on separate machines precede the last changes to witnesses and copies.
+
+| Finding | Afterwards |
+|---|---|
+| A move succeeded as its coflow missed. The new receiver's read of all flows named none of the moved flows as missing | Fixed in 5d2439c. It occurred once, in a trial run, so its absence afterwards is weak evidence |
+| Since that fix, `MoveReceiver` can fail with `conflict` after the old receiver has dropped its flows and failed their sends | Open. `api.md` allows the error, so the checker's assumption that it means "no move" may be what is wrong. The check was not relaxed without a second reader |
+| A host that never sent or received cannot be drained, because it holds 10 to 22 second copies of other hosts' flows. All four drains timed out | Open |
+| In seeds 21 and 41, a receiver lost its disk 28 s after another host was lost for good, which is within the repair time. Each read of a flow with both copies there waits 20 s before `data_loss`, and the final reads have 20 s | Open. Those reads concerned only flows from the lost host or within the receiver |
+| Four documents and comments still said that a source file must not change until the release | Corrected |
+
+The trial run, seed 21 for 32 s, is not in the table: the script passed `--socket` in the wrong position, so no host reloaded its
+cluster file. The exemption for requests that name a removed host was added after it.
+
+## Results for 0.4.0
 
 The product was 57835e4, or a later commit with the same sources. "Read back" counts the acknowledged,
 unreleased flows in the final read. "Late" counts the exempt late notices, of all that were checked.
@@ -64,7 +131,7 @@ P3, on one machine: `coflow bench --workload mixed --hosts 16 --faults random --
 4 exempt read failures. With six such runs at once on 8501b0d and 74b12fa, one job got three notices up to 55 ms
 late without a measured stall; that was not diagnosed.
 
-## What it found
+## What it found in 0.4.0
 
 | Commit | Finding | Afterwards |
 |---|---|---|
