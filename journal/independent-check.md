@@ -55,7 +55,7 @@ A host that is lost for good makes no final reads.
 ## Results for 0.5.0
 
 "Read back" counts the acknowledged, unreleased flows that the final reads requested. "Late" counts the exempt late notices,
-of all that were checked. The one machine was shared with other work; seeds 7, 21, 41 and 42 had 8 CPUs to themselves.
+of all that were checked. The one machine was shared with other work; seeds 7, 21, 41, 42 and 45 had 8 CPUs to themselves.
 
 | Commit | Seed, hosts | Gathers | Stored | Read back | Late | Result |
 |---|---|---|---|---|---|---|
@@ -70,16 +70,18 @@ of all that were checked. The one machine was shared with other work; seeds 7, 2
 | c554f15 | 42, 4 | 3,788 | 9,474 | 6,642 | 32 of 26,593 | Passed, with no exempt loss |
 | c554f15 | 43, 6 | 4,698 | 3,635 | 2,719 | 65 of 13,903 | Failed: 1 `false-conflict` |
 | c554f15 | 44, 3 | 4,861 | 2,205 | 1,270 | 27 of 9,716 | Failed: 4 `false-conflict` |
+| 5cfb193 | 45, 4 | 3,891 | 9,426 | 6,491 | 22 of 26,796 | Failed: 2 `false-conflict` |
+| 5cfb193 | 46, 6 | 4,916 | 3,541 | 2,354 | 40 of 13,838 | Failed: 2 `false-conflict` |
 | *Separate machines, 4 cores each, MTU 1,500* | | | | | | |
 | e535e1d | 31, 16 | 50,250 | 20,055 | 12,507 | 131 of 105,643 | Failed: the drain |
 | e535e1d | 32, 16 | 40,872 | 16,672 | 10,672 | 82 of 86,533 | Passed |
 
 | Seeds | Options |
 |---|---|
-| 7, 42 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
+| 7, 42, 45 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
 | 21, 41 | `--gather-rate 10 --embedded-hosts 1 2 7 --changes add:7@14 drain:3@28 remove:3@50 lose:5@36 remove:5@78` |
 | 22 | `--duration 70 --gather-rate 5 --stored-rate 6 --limited-rate 3 --embedded-hosts 1 6 --changes add:6@10 drain:3@18 remove:3@38 lose:5@28 remove:5@50` |
-| 23, 43 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 12 --faults kill pause kill-with-job terminate empty-disk old-disk empty-disk empty-disk old-disk --embedded-hosts 0 3 --changes lose:2@15`. Seed 43 also has `add:5@40 remove:2@90`, and host 5 is embedded |
+| 23, 43, 46 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 12 --faults kill pause kill-with-job terminate empty-disk old-disk empty-disk empty-disk old-disk --embedded-hosts 0 3 --changes lose:2@15`. Seeds 43 and 46 also have `add:5@40 remove:2@90`, and host 5 is embedded |
 | 24, 44 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 8 --embedded-hosts 1 --fault-interval 7` |
 | 31 | `--duration 150 --fault-interval 14 --faults empty-disk old-disk kill pause kill-with-job terminate empty-disk kill old-disk --embedded-hosts 1 5 9 13 15 --changes add:15@10 drain:3@20 remove:3@38 lose:6@45 remove:6@110`. Power losses of 1, 8, 1 and all 16 machines; three partitions of 3 to 6 s, one of them one-way |
 | 32 | `--duration 120 --fault-interval 20 --faults pause kill-with-job kill empty-disk old-disk --embedded-hosts 0 2 4 6 8 10 12 14 --changes lose:9@15 add:4@30 remove:9@70`. Power losses of 8, 16 and 16 machines; one host cut off for 35 s; 0.5% loss, 2% duplication and 2% reordering |

@@ -39,12 +39,12 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## The independent check
 
-[Its runs](independent-check.md#results-for-050) at commit c554f15 still fail in three ways. None loses acknowledged data within the fault model.
+[Its runs](independent-check.md#results-for-050) at commits c554f15 and 5cfb193 still fail in three ways. None loses acknowledged data within the fault model.
 
 - `failed-command`, in every run with a drain: the [drain](#copies-and-reads) waits for second copies of other hosts' flows.
 - `unfinished` and `no-final-read`, in seed 41: after two disk failures within the repair time, a `Read` waits 20 s before it
   fails, which is all the time that the check gives its final reads. No document states that wait.
-- `false-conflict`, in seeds 41, 43 and 44: `MoveReceiver` fails with `conflict` if the coflow misses before the new receiver responds,
+- `false-conflict`, in seeds 41 and 43 to 46: `MoveReceiver` fails with `conflict` if the coflow misses before the new receiver responds,
   although the old receiver has already dropped its flows and failed their sends as moved. A job cannot tell that from a move that was never made.
   Either the error should differ, or `check_move` should treat the move of a missed coflow as uncertain.
 
