@@ -98,11 +98,14 @@ void CopyMirror::AdvancePass(HostId receiver) {
     return;
   }
   lost.timer.Set(now + (lost.position ? kMirrorRetryDelay : loss_timeout / 2));
-  // The witnesses are known to have a store.
+  // The voters are known to have a store. A host that has never had a fact does not replace its
+  // witnesses, so all three may be dead.
   std::vector<HostId> candidates;
   for (const WitnessLink& link : witnesses_.GetLinks()) {
-    if (link.host != receiver && link.HasSession() && !lost_receivers_.contains(link.host))
+    if (link.host != receiver && link.has_voted && link.silent_tick_count < WitnessTicks::kStall &&
+        !lost_receivers_.contains(link.host)) {
       candidates.push_back(link.host);
+    }
   }
   while (lost.position && !candidates.empty() && lost.offers.size() < kMaxMirrorOfferCount) {
     const std::optional<CopyRecord> copy = copies_.TakeNextIdleCopy(receiver, *lost.position);
