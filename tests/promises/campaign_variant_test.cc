@@ -18,9 +18,9 @@ void ExpectNoViolations(FaultMix fault_mix) {
   EXPECT_GT(complete_count, kSeedCount * 5);
 }
 
-// In these seeds, all witnesses of a host that mirrors copies and has never had a fact are lost.
+// In these seeds, a host that mirrors copies has lost all its witnesses, or has none yet.
 TEST(MembershipCampaignTest, MirrorWithoutWitnessesFindsAnotherPartner) {
-  for (const uint64_t seed : {12103547, 12103816, 12104516}) {
+  for (const uint64_t seed : {12101993, 12103547, 12103816, 12104516}) {
     const SeedReport report = RunScenario(GenerateScenario(seed, FaultMix::kMembership));
     EXPECT_THAT(report.violations.examples, testing::IsEmpty()) << "seed " << seed;
   }

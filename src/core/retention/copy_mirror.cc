@@ -107,6 +107,11 @@ void CopyMirror::AdvancePass(HostId receiver) {
       candidates.push_back(link.host);
     }
   }
+  // A host that is still searching for its witness set has no voters. One without a store refuses.
+  if (lost.position && candidates.empty()) {
+    candidates = peers_.ChooseHosts(services_.random(), kWitnessCount + kSpareCount);
+    std::erase_if(candidates, [&](HostId host) { return lost_receivers_.contains(host); });
+  }
   while (lost.position && !candidates.empty() && lost.offers.size() < kMaxMirrorOfferCount) {
     const std::optional<CopyRecord> copy = copies_.TakeNextIdleCopy(receiver, *lost.position);
     if (!copy) return lost.position.reset();
