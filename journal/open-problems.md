@@ -21,13 +21,12 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Witnesses and the checker
 
-- `coflow sim --campaign 12101993:1 --fault-mix membership` fails `P1/lost-data` at commit d7b9f39, as the only one of 5,000 seeds.
+- Only 400 fresh `membership` seeds have run since the last change to the choice of a mirror's partner.
 - Beyond the fault model, `many-disks` seed 12403490 fails `P2/backward` at commit c554f15: after all three hosts have lost their disks
   or returned to old ones, a watcher gets `demoted` after `admitted`.
 - The campaign has run 22,000 fresh standard seeds on one commit, against a target of 100,000.
 - A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
-  witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. None of its own data is at stake,
-  but it mirrors an absent receiver's copies only to its voters.
+  witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
 - An empty host still takes itself for new, and loses its flows, in two cases that look exactly like the first start of a cluster with
   dead hosts. A cluster of two has just grown, and its other host is unreachable. Or a cluster has grown at least fourfold, and no earlier
   host has ever reached a new one. A generation number for each host in the cluster file would tell them apart.

@@ -77,6 +77,6 @@ conversion now commits before the first watermark, so the watermark itself is th
 | Filled replicas mean safety | `lagging_witnesses` read 0 before the final set was stored, and removing two hosts then left the owner unavailable | It also waits for the set |
 | An owner without facts has nothing to lose | Membership seed 7000232: its three witnesses lost their disks unnoticed, with the watermark, and its own old disk then revived released flows and ended a coflow a second time | The set carries the watermark of an empty table, so seven hosts have it |
 | A flow of an absent receiver is safe once it is mirrored | At least 12 of the first 60 membership seeds lost flows: a mirror did not monitor a second host that offered it copies | It monitors every one |
-| A host that has never had a fact needs no live witnesses | It may hold copies, and mirrored them only to its witnesses. Five of 5,000 membership seeds lost flows, and one still fails | It mirrors to any voter |
+| A host that has never had a fact needs no live witnesses | It may hold copies, and mirrored them only to its witnesses. Five of 5,000 membership seeds lost flows. One still did, in which a new host was waiting for silent hosts and had no set | It mirrors to any voter, or else to any host |
 | The search may wait a few retransmissions for any silent host | One dead host delayed a new cluster's first coflow from under 10 ms to 111 ms | One silent host cannot hide a set |
 | Dead witnesses were why a host kept pinging dead peers | An announcement to an unreachable host never expired, because only its retry checked that | A sweep frees it |
