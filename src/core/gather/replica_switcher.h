@@ -1,12 +1,8 @@
 // Sends the calls of one gather to further replicas, and cancels those that lose.
 //
-// | Remedy   | Cause                                | Priority of the new call | Limit |
-// |----------|--------------------------------------|--------------------------|--------------------|
-// | Hedge    | The response is late                 | Only on a spare worker   | The HedgeBudget |
-// | Move     | The host's plan rejects the call     | The gather's             | A share of shards
-// | | Failover | The host fails, or ignores a retry   | The gather's             | Each replica
-// once  |
-//
+// A *hedge* answers a late response, runs only on a spare worker, and needs a token of the
+// HedgeBudget. A *move* answers a rejection by the host's plan. A *failover* answers an error or an
+// ignored retry. The last two have the gather's priority.
 // See journal/replica-choice.md.
 #pragma once
 

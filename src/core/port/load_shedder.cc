@@ -6,7 +6,8 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxLedServiceCount = 4096;
-constexpr Duration kFollowTime = 1500ms;
+// Shedding prevents the expiries that renew this time, so it must span several of a lead's queries.
+constexpr Duration kFollowTime = 3s;
 // The peaks of a Service fall to 1/e in this time.
 constexpr std::chrono::duration<double> kPeakDecayTime = 3s;
 // Smaller counts are too noisy to give the share of the offered queries that can be on time.
@@ -163,8 +164,9 @@ void LoadShedder::AddSample(OverloadController& controller, const Query& query,
 void LoadShedder::AddLeadSample(const Query& query, Service& service, const HostDelay& delay) {
   const Time now = services_.now;
   OverloadController& controller = service.controller;
-  if (controller.IsElevated(ComputeDelayShare(query, delay)))
-    service.follow_expiry = now + kFollowTime;
+  // On noisy machines most queries are delayed, so only an expiry shows that the overload of
+  // another lead is this one's too.
+  if (delay.has_expired) service.follow_expiry = now + kFollowTime;
   FollowOtherLeads(query, service);
   service.sample_time = now;
   const bool was_shedding = controller.IsShedding(now);

@@ -45,7 +45,6 @@ constexpr double kLightUserTargetQueueing = 0.6;
 // The backlog penalty starts this far above the target, and grows with this gain.
 constexpr double kBacklogMargin = 0.03;
 constexpr double kBacklogGain = 10;
-constexpr double kElevatedQueueing = 0.1;
 constexpr double kProportionalGain = 1.0;
 constexpr double kIntegralGain = 0.14;
 // Replaces kIntegralGain while a rising threshold is kRecoveryDepth below the supported one or the
@@ -88,10 +87,6 @@ bool OverloadController::IsStale(Time now) const {
 
 bool OverloadController::IsActive(Time now) const {
   return !IsStale(now) && (threshold_ || expired_share_ > kActiveExpiredShare);
-}
-
-bool OverloadController::IsElevated(double delay) const {
-  return ComputeQueueing(delay) > kElevatedQueueing;
 }
 
 double OverloadController::GetThreshold(Time now) const {

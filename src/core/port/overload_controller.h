@@ -48,8 +48,6 @@ class OverloadController {
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
   // It sheds, or a few more expiries would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
-  // Whether a query with `delay` has waited in a queue for long enough to suggest an overload.
-  [[nodiscard]] bool IsElevated(double delay) const;
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }
   [[nodiscard]] Duration GetTimeout() const { return timeout_; }
 
