@@ -54,6 +54,14 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Workers and replicas
 
+- On 56 VMs, `compute` has 63% to 89% on time at load 1 against a target of 87%, and up to 11% of the admitted gathers miss. At load 0.7 one
+  replica has 80% to 96%. Those runs precede the change to following other leads. Timeouts under 50 ms do worst.
+- The performance campaign misses its target against every alternative by a few seeds. The worst are 5012, 5347 and 5105 against shedding off, 5151 and
+  5137 against one replica and round robin, and 5201 against FIFO. Most of those against replicas are bound by a CPU. None is diagnosed.
+- The demotion of a nested gather does not reach its root or its siblings, so up to 39% of the workers' time is wasted in such overloads.
+- The constants of the workers and replicas are file-local, and the gather layer has more loops than in 0.4.0, not fewer.
+- The rival with an adaptive cap, and tied requests, were compared only in a model.
+
 ## Overload
 
 - With 120 us of CPU for each datagram, stored `crossed` on 128 simulated hosts has 4 of 231 coflows on time, and 0.4.0 had 14.
@@ -65,8 +73,9 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - The controller that leads with few queries share is the least tested part. `LeadsWithFewGathersShareOneController`, the disk case of
   `CapacityTest` and the progress check of `OverloadTest` on `crossed` pass with little margin, and constants were chosen on the first two.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
-- The controller has not been measured on separate machines, so the targets for 56 machines at 2, 5 and 10 times the rate, for P2 and P3
-  under saturation and for restarts are not shown.
+- **On 250 VMs, 2,000 hosts have 91.6% on time with 3 replicas and 38% with one,** against the probe's 95% and 89%. With one replica a third of the
+  gathers are shed at the normal rate, and with `search` 62% of the stored coflows. Whether that shedding does harm has not been measured.
+- The runs on 56 machines at 2, 5 and 10 times the rate precede the change to following other leads. Restarts and power loss at scale are not measured.
 - A node that is short of CPU does not yet send fewer and larger grants.
 - The controller's constants are file-local, not in the tuning struct.
 
@@ -91,10 +100,9 @@ Every known fault and missed target. An entry is deleted when it is solved.
 ## Gather transport
 
 - The priority splits of [grant-expiry.md](grant-expiry.md) are gone on one saturated machine, where about 2% of the gathers still get a late
-  notice. The runs on separate machines, and the count of second grants there, have not been repeated. A lead whose clock is being slewed
+  notice. A lead whose clock is being slewed
   forward can still hide delay.
-- In the simulator, seed 1 of mixed has 93.2% on time against 94.1% in 0.4.0, and hot-senders 88.1% against 88.3%. On seed 21 of mixed, 1.0 of the
-  1.4 points were lost before the reply window was added.
+- In the simulator, seed 1 of fanin has 92.9% on time against 93.0% in 0.4.0, and hot-senders 88.2% against 88.3%.
 - With 16,000 gathers at once on real daemons of a busy machine, one run had 45% on time within 0.9 s, and 0.4.0 had 60%. The loop's stalls were not measured.
 - With 2% loss, 8 KB requests to 300 shards and a jittery round trip of 1 ms, 78% of 50 ms gathers are on time; the target is 99%.
   The loss of a flow's last datagram still waits for a timeout on each hop.
@@ -147,12 +155,12 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Measurements
 
-- **At commit 412e897, `compute` at load 1 collapses on 56 machines:** 15% to 26% on time with one replica and 4% to 12%
-  with three, against a target of 87%. Nine tenths of the calls run, few are rejected, and 40% of the gathers are at risk. The
-  simulator has the same symptoms with `--rtt 4ms --port-buffer 1MiB --set mtu=9000 --set jitter_us=5000` (44%), but not with
-  `jitter_us=1500` and either slow workers or a node that polls every 3 ms (84% and 87%). That points to the tail of the replies' delay.
-- The performance campaign draws a jitter of at most 1 ms and no stolen CPU time, so it did not find that collapse. It has no
+- Each run on 250 VMs had 0 to 2 late notices, and five of six had 1 to 4 reports of `P2/backward`, "an update follows the last one". In the one
+  that was examined, the update was 7 ms older than the last one. So the recorder probably passes on a standby thread's events out of order, but that is not confirmed.
+  One run before the last change to shedding had a priority split of 209 ms.
+- The performance campaign draws a jitter of at most 1 ms and no stolen CPU time, so it missed a [collapse](worker-scheduling.md#the-collapse-on-separate-machines). It has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
+- Parts of the performance pages are still figures of 0.4.0, and no release build has been timed against 0.4.0 on an idle machine.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
 - The gRPC figures in `docs/performance-one-machine.md` were not measured again on an idle machine for 0.5.0.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.

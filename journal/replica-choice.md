@@ -45,11 +45,16 @@ Calls move only while that is below a share of the timeout.
 | Mean percent on time | 77.21 | 77.22 | 76.64 | 76.23 | 76.19 |
 | Worst seed against the best alternative | -4.5 | -4.2 | -4.1 | -4.8 | -5.1 |
 
-So moves are worth a point on average, and a low limit gives that away. The limit is 0.45, with which seed 180 is at -1.0.
+So moves are worth a point on average, and a low limit gives that away. We first chose 0.45, with which seed 180 is at -1.0.
 
 The worst seeds stayed bad even without moves, which we did not expect. They all had nested gathers. An aggregator always has a spare
 worker, so its hedge started a whole second subtree at the normal priority. Two rules fixed that: a hedge starts only if its mean time
 fits, and its nested gathers are hedges too. With the first rule and the limit of 0.45, the worst of the 11 hardest seeds went from -9.9 to -1.1.
+
+On 56 VMs at load 1, single runs had 82.3% with the limit of 0.45, 87.6% with 0.2 and 83.8% without moves, and 88, 12 and 1 admitted gathers missed. A
+large gather escaped its early rejection by moving, so the queues ran full again. The limit is now 0.2, a gather moves about the square root
+of its calls, and a moved call gets the same margin as any other. Hedges stop at 0.15, because they would find no spare worker. The VMs were too
+noisy to show the gain of each of those.
 
 ## Slow changes
 

@@ -92,3 +92,19 @@ A lead with many queries may be the only bottleneck, so nobody follows it.
 
 A controller at each host, fed by reports from the leads, would hear only of bad samples, through the very queue that is overloaded.
 A plain concurrency limit cannot be shared between leads, and lets siblings of a nested gather drop different roots. Neither was measured.
+
+## Following other leads
+
+A lead with few queries followed the shared threshold for 1.5 s after any query that had queued for a tenth of its timeout. On 250 VMs
+nearly every lead had such queries, so we suspect that a few leads on slow machines made all of them shed. These are single runs of `uniform` at 3,000
+gathers a second with 3 replicas, where the probe had 95%. The last column is the simulated test at 5 times the capacity, which needs over 700.
+
+| A lead follows | Run | On time, % | Shed, % | `LeadsWithFewGathersShareOneController` |
+|---|---|---|---|---|
+| For 1.5 s after a delay | 60 s | 85.1 | 9.4 | Passes |
+| For 1.5 s after an expiry | 15 s | 92.6 | 0.3 | 676 |
+| The same, renewed by a delay | | | | 646 |
+| **For 3 s after an expiry** | 15 s | 91.6 | 0.6 | Passes |
+
+The 3 s were chosen on that test. With one replica the first rule had 50.0% and shed 29%, against the probe's 81.0%, and the last had 38.2% and shed 32%, against
+89.4%. There the thresholds of single hosts probably do the shedding, and whether it helps is not known.

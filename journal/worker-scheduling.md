@@ -86,7 +86,32 @@ Each constant was varied by itself on 24 to 40 worker-bound seeds of the perform
 | A call may wait for 50% or 85% of its slack, instead of 70% | -0.3, +0.2 | -3.2, +1.3 | 70% |
 | Spare calls use 50% of the workers | -0.05 | -0.6, +0.1 | 75% |
 
-Every form of caution lost. A demotion is certain harm, and a tight plan is only a risk.
+Every form of caution lost. We concluded that a demotion is certain harm, and a tight plan is only a risk.
+
+## The collapse on separate machines
+
+That last sentence was wrong on VMs. The design so far met every simulated target, and had 15% to 26% on time at load 1 on 56 machines,
+far below 0.4.0. Nine tenths of the calls ran. A full queue ends each call just in time, the slowest of 250 replies then takes tens of
+milliseconds, and so nearly every gather is just late. The campaign's jitter of at most 1 ms had hidden that.
+
+| Simulator, `compute` at load 1, `--rtt 4ms --set jitter_us=5000`, one run each | On time, % |
+|---|---|
+| With 32 workers, which shows what that network allows | 85.2 |
+| No allowance for the reply | 20.7 |
+| An allowance of 1, 1.5 or 2.5 times the mean of each gather's slowest delay | 64.4, 64.7, 52.9 |
+| 1.5 times, and the cost sent for every gather instead of only after an overrun | 64.8 |
+| 1.5 times, and gathers above twice the queue's mean must fit with 3 more delays to spare | 69.0 |
+| 0.7 times, and gathers above 3 times the mean, with 7 delays | 73.2 |
+| The same above 1.3 times the mean | 44.1 |
+
+A log of the demotions showed why the allowance was not enough. Most victims were cheap gathers, of which 72% to 93% had been answered: one
+lagging host had no expensive gather in the prefix that did not fit. The early pass over large gathers keeps the queue shorter. It is the
+"price" that the model had rejected, and it gains 0.3 points on the campaign too. Its threshold must be high, because each victim lowers the mean.
+
+Sending the cost only after an overrun cost 0.9 points at load 1 without noise, and cut the datagrams for each flow from 4.3 to 3.6.
+
+On VMs of 6 instead of 4 vCPUs these changes gave 85.9% at load 1 in their first run, and 63% to 87% in later ones. We did not separate the effect of
+the larger VMs, although gRPC rose from 2% to 35% on them. The runs vary more than any further constant that we tried.
 
 ## The rival: deadline order with an adaptive cap
 
