@@ -23,9 +23,9 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 - Beyond the fault model, `many-disks` seed 12403490 fails `P2/backward` at commit c554f15: after all three hosts have lost their disks
   or returned to old ones, a watcher gets `demoted` after `admitted`.
-- **Two of 100,000 standard seeds fail at commit bc034d3.** In 31043616 a `Send` or a `Read` succeeds with the flows of a replaced receiver
-  (`P4/moved-success`): the receiver is down during the move, the lead then loses power, and its next incarnation sends that receiver
-  `complete` with an empty `moved_receivers`. Why it has forgotten the move is not known. In 31032714 a sender keeps the normal priority for 213 ms (`P3/split`).
+- **Standard seed 31032714 fails `P3/split`:** a sender keeps the normal priority for 213 ms. It is undiagnosed.
+- A receiver relays the moves with a success, but only those that its current view knows. A restarted one may not know them, and a Receipt carries none. So a
+  replaced receiver that is also a sender or holder might still take a success for its own. No seed shows that.
 - A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
   witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
 - An empty host still takes itself for new, and loses its flows, in two cases that look exactly like the first start of a cluster with

@@ -24,6 +24,13 @@ TEST_P(CampaignTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range<uint64_t>(1, 300, kSeedsPerTest));
 
+// The receiver is down during the move, and the lead then restarts.
+TEST(CampaignReplayTest, RelayedSuccessTellsAReplacedReceiverOfTheMove) {
+  RunCampaign(31043616, 1, /*thread_count=*/1, [](const SeedReport& report) {
+    EXPECT_THAT(report.violations.examples, testing::IsEmpty());
+  });
+}
+
 TEST(CampaignReplayTest, ASeedRepeatsEveryFrame) {
   std::ostringstream first_log;
   std::ostringstream second_log;

@@ -47,6 +47,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
     return unreachable_receiver_;
   }
 
+  [[nodiscard]] const std::vector<HostId>& GetMovedReceivers() const { return moved_receivers_; }
   [[nodiscard]] bool HasMoves() const { return !moved_receivers_.empty(); }
   [[nodiscard]] bool IsMoved(HostId receiver) const {
     return std::ranges::count(moved_receivers_, receiver) > 0;
