@@ -119,8 +119,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - In a C or C++ job that does not allow concurrent notices, a notice is late if the I/O thread loses its CPU in a callback, or
   in the library's code around one, for longer than the guard: about 1 in 1,000 gathers that need one, with 4 busy threads
   for each CPU. See [late-notices.md](late-notices.md#concurrent-notices).
-- Concurrent notices were measured only in C++ on one machine. The runs on separate machines that had late notices precede
-  them. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
+- Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 2 late
+  notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
 - `memory_quota` limits the bytes of retained replies, not the resident memory, which exceeds it by up to 27% in `coflowd`;
   see [retained-replies.md](retained-replies.md).
 - For a burst of 32 trivial calls on each host, coroutine handlers take about 1.6 times as long as thread handlers. In
