@@ -60,58 +60,16 @@ struct HandshakeOptions {
   int round_count = 6;
 };
 
-// Parameters of gathers; docs/gather.md defines the terms, and journal/gather-*.md has the figures.
-struct GatherTuning {
+// The parameters of gathers that the simulator varies. Their constants are in GatherTuning.
+struct GatherParameters {
   // At least this many requests leave at once, and their replies estimate the gather's size.
   uint32_t sample_size = 16;
-  // On a contended port, those requests grant this share of the gather's timeout in port time.
-  double sample_timeout_share = 0.001;
-  // The other requests are held for between these two shares of the timeout.
-  double min_hold_share = 0.01;
-  double max_hold_share = 1;
-  // The port is contended if other coflows need it for this share of the gather's timeout...
-  double contended_timeout_share = 0.005;
-  // ...and busy if all coflows together need it for this share.
-  double busy_timeout_share = 0.25;
-  // A request grants this multiple of the mean reply size, and at least `min_grant_bytes`.
-  double grant_factor = 4;
-  uint32_t min_grant_bytes = 256;
-  // Unannounced replies are planned this many standard errors below the sample's mean.
-  double sample_margin = 0.5;
-  // Replies count as spread over this many standard deviations of the handlers' time, plus this
-  // many mean deviations of the network's delay.
-  double handler_spread_factor = 1.25;
-  double network_spread_factor = 3;
-  // Requests wait for the sample on a contended port, and for room in the reply window, for at most
-  // this share of the timeout each, and at most a retransmission timeout.
-  double max_wait_share = 0.016;
-  // Each granted reply is followed by spare port time: its own, times this factor, times its share
-  // of the port buffer. The factor falls to `min_headroom_factor` as the port becomes busy.
-  double headroom_factor = 6;
-  double min_headroom_factor = 1.2;
-  // A reply whose handler takes longer has missed the port time that was reserved for it.
-  Duration min_slow_handler_time = std::chrono::milliseconds(1);
-  // A shard is late this many mean deviations after the usual response time, plus this timeout.
-  int retry_deviation_count = 6;
-  Duration min_response_timeout = std::chrono::microseconds(500);
-  // Retries also renew grants, so they are more frequent than those expire.
-  Duration max_retry_backoff = std::chrono::milliseconds(50);
-  // All late shards are asked again if they are at most this many, plus this share of the shards.
-  uint32_t min_tail_size = 4;
-  double tail_share = 0.01;
-  // Otherwise this many are in each round, and this many more for each loss that a retry finds.
-  uint32_t probes_per_round = 2;
-  double probes_per_loss = 3;
-  // Each reply permits this many retries to silent hosts, and to the shards of a silent relay.
-  double retries_per_response = 0.25;
   // The ingress port plans at most this many new gathers; the others wait in deadline order...
   uint32_t max_planned_count = 256;
   // ...and beyond this many, it does not plan those that only await small replies.
   uint32_t max_idle_planned_count = 64;
   // A gather uses relays if its requests would otherwise take at least this many datagrams.
   uint32_t min_relayed_datagram_count = 48;
-  // A request that spans several datagrams sends this many bytes without a grant.
-  uint64_t unscheduled_request_bytes = 16 << 10;
   // A lead hedges at most this share of its requests, and saves up at most this many hedges.
   double hedge_share = 0.04;
   uint32_t hedge_burst_count = 256;
@@ -166,7 +124,7 @@ struct NodeOptions {
 
   HandshakeOptions handshake;
   TransportOptions transport;
-  GatherTuning gather;
+  GatherParameters gather;
 };
 
 }  // namespace coflow

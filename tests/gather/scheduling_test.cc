@@ -15,7 +15,7 @@ TEST_F(GatherTest, GatherThatDoesNotFitIsDemotedAfterOnlyItsSample) {
   ASSERT_EQ(second.updates.size(), 1);
   EXPECT_EQ(second.updates.front().status, Status::kDemoted);
   EXPECT_EQ(std::ranges::count(calls, 2, [](const auto& entry) { return entry.call.coflow_id; }),
-            GatherTuning().sample_size);
+            GatherParameters().sample_size);
   ExpectComplete(first);
 }
 

@@ -1,22 +1,16 @@
 #include "core/gather/cost_estimate.h"
 
+#include "core/gather/gather_tuning.h"
 #include "core/services.h"
 
 namespace coflow {
 namespace {
 
-// The sample of a demoted gather is wasted, so it is a small part of the calls.
-constexpr uint32_t kShardsPerSampleCall = 32;
-constexpr uint32_t kMaxSampleSize = 4;
-// A call that has outrun the usual time is expected to take this multiple of its time so far.
-constexpr double kOverrunFactor = 2;
-// An estimate is sent again only if it has changed by this factor.
-constexpr double kMinCostChange = 2.5;
-
 uint32_t ComputeSampleSize(uint32_t shard_count) {
-  return shard_count < kMinSampledShardCount
+  return shard_count < kGatherTuning.cost.min_sampled_shard_count
              ? 0
-             : std::clamp(shard_count / kShardsPerSampleCall, 1U, kMaxSampleSize);
+             : std::clamp(shard_count / kGatherTuning.cost.shards_per_sample_call, 1U,
+                          kGatherTuning.cost.max_sample_size);
 }
 
 HandlerCost MakeHandlerCost(CostSource source, Duration handler_time) {
@@ -47,7 +41,7 @@ void CostEstimate::AddReply(uint16_t shard_index, Duration handler_time) {
 
 void CostEstimate::AddOverrun(uint16_t shard_index, Duration handler_time) {
   has_overrun_ = true;
-  AddObservation({shard_index, Scale(handler_time, kOverrunFactor)});
+  AddObservation({shard_index, Scale(handler_time, kGatherTuning.cost.overrun_factor)});
 }
 
 // The first replies are the cheapest. Senders correct that bias, which is constant because later
@@ -65,7 +59,7 @@ void CostEstimate::AddObservation(Observation observation) {
 
 bool CostEstimate::TakeUpdate() {
   const auto [low, high] = std::minmax(cost_.time_us, sent_cost_.time_us);
-  if (!has_overrun_ || high <= low * kMinCostChange) return false;
+  if (!has_overrun_ || high <= low * kGatherTuning.cost.min_cost_change) return false;
   sent_cost_ = cost_;
   return true;
 }

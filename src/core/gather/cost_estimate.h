@@ -12,9 +12,6 @@
 
 namespace coflow {
 
-// A gather with fewer shards has no sample, and each of its calls reports an overrun.
-inline constexpr uint32_t kMinSampledShardCount = 16;
-
 // Whether the call belongs to the sample. Senders decide that for themselves.
 bool IsSampleCall(CoflowKey key, uint16_t shard_index, uint32_t shard_count);
 

@@ -3,14 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
-
-// A gather is admitted early only if it has time left for this many slow responses in a row.
-constexpr int kAdmissionResponseCount = 4;
-// The time that a status takes to reach the caller.
-constexpr Duration kCallerDelay = 300us;
 
 Duration GetCallTime(const ReplyFrame& frame) {
   return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
@@ -43,8 +39,8 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
   writer_.SetCost(cost_.Get());
   writer_.SetReplyDelay(resources.model.max_network_delay);
   // The lead decides before the client library's timer would.
-  const Duration delay =
-      std::min(kCallerDelay + 2 * services_.timer_lateness, request_.timeout / 8);
+  const Duration delay = std::min(
+      kGatherTuning.decision.caller_delay + 2 * services_.timer_lateness, request_.timeout / 8);
   demotion_deadline_ = request_.deadline - GetMinRiskGuard(request_.timeout) - delay;
   const Duration rtt = resources.ports.GetTransmitter().GetRtt().GetBase();
   Schedule(writer_.MakeSpec(),
@@ -70,7 +66,8 @@ PortWork Gather::EstimateUnannouncedWork() const {
 bool Gather::IsEstimateReliable() const {
   const bool may_hide_outlier = history_->HasOutliers() && table_.GetCount(ShardState::kHeld) > 0;
   return GetUnannouncedCount() <= GetAnnouncedCount() && !may_hide_outlier && !HasSilentSenders() &&
-         services_.now + kAdmissionResponseCount * monitor_.ComputeResponseBound() <
+         services_.now +
+                 kGatherTuning.decision.admission_response_count * monitor_.ComputeResponseBound() <
              request_.deadline;
 }
 
@@ -109,16 +106,17 @@ void Gather::UpdateDemand() {
 // small replies leaves the plan, however long its handlers take.
 bool Gather::ComputePortNeed() const {
   if (phase_ != Phase::kRunning) return phase_ == Phase::kPlanning;
-  const GatherTuning& tuning = services_.options.gather;
+  const GatherParameters& parameters = services_.options.gather;
   // Demoted gathers must not keep new ones waiting.
-  if (GetStatus() == Status::kDemoted && resources_.planned_count > tuning.max_planned_count / 2)
+  if (GetStatus() == Status::kDemoted &&
+      resources_.planned_count > parameters.max_planned_count / 2)
     return false;
-  if ((needs_port_ && resources_.planned_count <= tuning.max_idle_planned_count) ||
+  if ((needs_port_ && resources_.planned_count <= parameters.max_idle_planned_count) ||
       GetUnreceivedCount() > 0 || scheduler_.GetNextGrantTime() != kNever) {
     return true;
   }
   return resources_.ports.GetIngress().GetPortTime(MeasureSize().remaining) >
-         request_.timeout / tuning.max_planned_count;
+         request_.timeout / parameters.max_planned_count;
 }
 
 void Gather::UpdatePortNeed() {

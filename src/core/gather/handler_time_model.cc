@@ -2,16 +2,10 @@
 
 #include <cmath>
 
+#include "core/gather/gather_tuning.h"
+
 namespace coflow {
 namespace {
-
-constexpr int kRegressionWindow = 128;
-// The prior slope counts as much as samples whose squared deviations of x have this sum.
-constexpr double kPriorSlopeWeight = 0.5;
-constexpr double kMaxSlope = 1.2;
-// The bounds of a prediction, in standard deviations of the residuals.
-constexpr double kLowDeviationCount = 2;
-constexpr double kHighDeviationCount = 1.2;
 
 double ComputeLog(Duration time) { return std::log(static_cast<double>(time.count()) + 1); }
 
@@ -22,7 +16,7 @@ double ComputeSignal(HandlerCost cost, Duration timeout) {
 }  // namespace
 
 void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
-  sample_count = std::min(sample_count + 1, kRegressionWindow);
+  sample_count = std::min(sample_count + 1, kGatherTuning.model.regression_window);
   const double gain = 1.0 / sample_count;
   const double delta_x = x - mean_x;
   const double delta_y = y - mean_y;
@@ -31,8 +25,9 @@ void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
   variance_x = (1 - gain) * (variance_x + gain * delta_x * delta_x);
   variance_y = (1 - gain) * (variance_y + gain * delta_y * delta_y);
   covariance = (1 - gain) * (covariance + gain * delta_x * delta_y);
-  const double prior = kPriorSlopeWeight * gain;
-  slope = std::clamp((covariance + prior * prior_slope) / (variance_x + prior), 0.0, kMaxSlope);
+  const double prior = kGatherTuning.model.prior_slope_weight * gain;
+  slope = std::clamp((covariance + prior * prior_slope) / (variance_x + prior), 0.0,
+                     kGatherTuning.model.max_slope);
   residual_deviation =
       std::sqrt(std::max(variance_y - 2 * slope * covariance + slope * slope * variance_x, 0.0));
   mean_time += gain * (std::exp(y) - mean_time);
@@ -55,10 +50,11 @@ HandlerTimePrediction HandlerTimeModel::Predict(HandlerCost cost, Duration timeo
   const double mean = median * regression.mean_time / regression.mean_prediction;
   // Few samples understate the deviation.
   const double low_deviation = regression.residual_deviation + 1.0 / regression.sample_count;
-  return {.mean = convert(mean),
-          .low = convert(median * std::exp(-kLowDeviationCount * low_deviation)),
-          .high = convert(std::max(
-              mean, median * std::exp(kHighDeviationCount * regression.residual_deviation)))};
+  return {
+      .mean = convert(mean),
+      .low = convert(median * std::exp(-kGatherTuning.model.low_deviation_count * low_deviation)),
+      .high = convert(std::max(mean, median * std::exp(kGatherTuning.model.high_deviation_count *
+                                                       regression.residual_deviation)))};
 }
 
 }  // namespace coflow

@@ -10,22 +10,22 @@ namespace coflow {
 
 class HedgeBudget {
  public:
-  explicit HedgeBudget(const GatherTuning& tuning)
-      : tuning_(tuning), token_count_(tuning.hedge_burst_count / 4.0) {}
+  explicit HedgeBudget(const GatherParameters& parameters)
+      : parameters_(parameters), token_count_(parameters.hedge_burst_count / 4.0) {}
 
   void AddRequests(size_t request_count) {
-    token_count_ = std::min<double>(token_count_, tuning_.hedge_burst_count) +
-                   tuning_.hedge_share * request_count;
+    token_count_ = std::min<double>(token_count_, parameters_.hedge_burst_count) +
+                   parameters_.hedge_share * request_count;
   }
   // The last tokens are kept for gathers whose deadline is near.
   bool TryTakeToken(bool is_urgent) {
-    if (token_count_ < 1 + (is_urgent ? 0 : tuning_.hedge_burst_count / 8.0)) return false;
+    if (token_count_ < 1 + (is_urgent ? 0 : parameters_.hedge_burst_count / 8.0)) return false;
     --token_count_;
     return true;
   }
 
  private:
-  const GatherTuning& tuning_;
+  const GatherParameters& parameters_;
   double token_count_;
 };
 

@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "core/gather/gather_tuning.h"
 #include "core/services.h"
 
 namespace coflow {
@@ -16,7 +17,8 @@ class HostBackoff {
   [[nodiscard]] Duration GetTimeout(HostId host, Time now) const {
     if (entries_.empty()) return {};
     const auto found = entries_.find(host);
-    const bool is_current = found != entries_.end() && now < found->second.retry_time + kLifetime;
+    const bool is_current =
+        found != entries_.end() && now < found->second.retry_time + kGatherTuning.backoff.lifetime;
     if (!is_current) return {};
     // The other shards that are overdue at the same time are repeated with the first.
     return now == found->second.retry_time ? found->second.previous_timeout : found->second.timeout;
@@ -25,8 +27,12 @@ class HostBackoff {
   // A request to `host` is repeated for the `timeout_count`th time in a row.
   void RecordRetry(HostId host, Time now, int timeout_count) {
     const Duration timeout = GetTimeout(host, now);
-    if (timeout == Duration::zero() && timeout_count <= kMaxLossCount) return;
-    entries_[host] = {now, timeout, std::clamp(kGrowthFactor * timeout, kMinTimeout, kMaxTimeout)};
+    if (timeout == Duration::zero() && timeout_count <= kGatherTuning.backoff.max_loss_count)
+      return;
+    entries_[host] = {
+        now, timeout,
+        std::clamp(kGatherTuning.backoff.growth_factor * timeout, kGatherTuning.backoff.min_timeout,
+                   kGatherTuning.backoff.max_timeout)};
   }
 
   // `host` has answered a request that was not repeated, `delay` later than planned.
@@ -34,20 +40,14 @@ class HostBackoff {
     if (entries_.empty()) return;
     const auto found = entries_.find(host);
     if (found == entries_.end()) return;
-    if (delay < kMinTimeout / kGrowthFactor) return entries_.erase(found);
+    if (delay < kGatherTuning.backoff.min_timeout / kGatherTuning.backoff.growth_factor)
+      return entries_.erase(found);
     found->second.timeout =
-        std::min(found->second.timeout, std::max(found->second.timeout / 2, kGrowthFactor * delay));
+        std::min(found->second.timeout,
+                 std::max(found->second.timeout / 2, kGatherTuning.backoff.growth_factor * delay));
   }
 
  private:
-  // Random losses explain this many timeouts in a row.
-  static constexpr int kMaxLossCount = 2;
-  static constexpr Duration kMinTimeout = 8ms;
-  // Below the lifetime of a grant, which a retry renews.
-  static constexpr Duration kMaxTimeout = 80ms;
-  static constexpr int kGrowthFactor = 4;
-  static constexpr Duration kLifetime = 1s;
-
   struct Entry {
     Time retry_time;
     Duration previous_timeout;

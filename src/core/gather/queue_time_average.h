@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coflow/types.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 
@@ -13,7 +14,7 @@ class QueueTimeAverage {
   // For each reply of a gather with `timeout` and `shard_count`.
   void AddSample(Duration queue_time, Duration timeout, uint32_t shard_count) {
     const double weight = 1.0 / shard_count;
-    gather_count_ = std::min(gather_count_ + weight, kGatherWindow);
+    gather_count_ = std::min(gather_count_ + weight, kGatherTuning.replicas.queue_time_window);
     timeout_share_ += (1.0 * queue_time / timeout - timeout_share_) * weight / gather_count_;
   }
 
@@ -21,8 +22,6 @@ class QueueTimeAverage {
   [[nodiscard]] double GetTimeoutShare() const { return timeout_share_; }
 
  private:
-  static constexpr double kGatherWindow = 4;
-
   double gather_count_ = 0;
   double timeout_share_ = 0;
 };

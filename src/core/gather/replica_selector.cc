@@ -1,19 +1,12 @@
 #include "core/gather/replica_selector.h"
 
 #include "base/payload.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
 
-// What the lead has learned about a host halves in this time without a sample.
-constexpr Duration kHostRecordHalfLife = 10s;
-constexpr int kLatenessWindow = 4;
 constexpr Duration kSilentHostPenalty = 2 * kMaxGatherTimeout;
-constexpr Duration kSilentHostProbeInterval = 200ms;
-// A host keeps some of its turns, whose successes soon end the skipping.
-constexpr double kMaxSkipShare = 0.95;
-constexpr double kMinSkipShare = 0.05;
-constexpr double kSkipShareAfterSuccess = 0.5;
 constexpr size_t kMaxSkipRecordCount = 1 << 16;
 
 }  // namespace
@@ -50,7 +43,8 @@ std::optional<uint8_t> ReplicaSelector::Select(ServiceKey service, const Replica
 }
 
 double ReplicaSelector::GetDecayFactor(Time since) const {
-  return 1.0 * kHostRecordHalfLife / (kHostRecordHalfLife + (services_.now - since));
+  return 1.0 * kGatherTuning.replicas.host_record_half_life /
+         (kGatherTuning.replicas.host_record_half_life + (services_.now - since));
 }
 
 double ReplicaSelector::GetSkipShare(ServiceKey service, HostId host) const {
@@ -61,14 +55,15 @@ double ReplicaSelector::GetSkipShare(ServiceKey service, HostId host) const {
 void ReplicaSelector::RecordSuccess(ServiceKey service, HostId host) {
   const auto found = skips_.find(std::pair(service, host));
   if (found == skips_.end()) return;
-  found->second.share *= kSkipShareAfterSuccess;
-  if (found->second.share < kMinSkipShare) skips_.erase(found);
+  found->second.share *= kGatherTuning.replicas.skip_share_after_success;
+  if (found->second.share < kGatherTuning.replicas.min_skip_share) skips_.erase(found);
 }
 
 void ReplicaSelector::RecordLoss(ServiceKey service, HostId host, double weight) {
   if (skips_.size() == kMaxSkipRecordCount) skips_.clear();
   const double share = GetSkipShare(service, host);
-  skips_[{service, host}] = {share + weight * (kMaxSkipShare - share), services_.now};
+  skips_[{service, host}] = {share + weight * (kGatherTuning.replicas.max_skip_share - share),
+                             services_.now};
 }
 
 ReplicaSelector::HostRecord& ReplicaSelector::GetHostRecord(HostId host) {
@@ -79,7 +74,7 @@ ReplicaSelector::HostRecord& ReplicaSelector::GetHostRecord(HostId host) {
 bool ReplicaSelector::IsSilent(HostId host) {
   HostRecord& record = GetHostRecord(host);
   record.is_silent = record.is_silent && peers_.GetLastHeardTime(host) < record.sample_time;
-  if (record.is_silent) peers_.ProbePeer(host, kSilentHostProbeInterval);
+  if (record.is_silent) peers_.ProbePeer(host, kGatherTuning.replicas.silent_host_probe_interval);
   return record.is_silent;
 }
 
@@ -91,7 +86,7 @@ Duration ReplicaSelector::GetPenalty(HostId host) {
 void ReplicaSelector::RecordResponse(HostId host, Duration lateness) {
   HostRecord& record = GetHostRecord(host);
   const Duration mean = Scale(record.lateness, GetDecayFactor(record.sample_time));
-  record = {mean + (lateness - mean) / kLatenessWindow, services_.now};
+  record = {mean + (lateness - mean) / kGatherTuning.replicas.lateness_window, services_.now};
 }
 
 void ReplicaSelector::RecordSilence(HostId host) {

@@ -2,19 +2,10 @@
 
 #include <cmath>
 
+#include "core/gather/gather_tuning.h"
+
 namespace coflow {
 namespace {
-
-// If the service's calls wait for a larger share of their timeouts, the other replicas are
-// overloaded too. A move would then only delay a demotion.
-constexpr double kMaxQueueShareForMove = 0.2;
-// Above this share, a hedge would find no spare worker.
-constexpr double kMaxQueueShareForHedge = 0.15;
-// How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
-constexpr double kFailureWeight = 0.75;
-constexpr double kLatenessWeight = 0.25;
-// The hosts of a miss are blamed for it only if they are at most this share of the shards.
-constexpr double kMaxBlamedShare = 0.125;
 
 // The other errors are caused by the request, so every replica would return them.
 bool IsReplicaSpecific(ErrorCode code) {
@@ -26,7 +17,8 @@ bool IsReplicaSpecific(ErrorCode code) {
 }  // namespace
 
 bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
-  if (shard.is_hedged || queue_time_.GetTimeoutShare() > kMaxQueueShareForHedge ||
+  if (shard.is_hedged ||
+      queue_time_.GetTimeoutShare() > kGatherTuning.replicas.max_queue_share_for_hedge ||
       !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
       !hedge_budget_.TryTakeToken(is_urgent)) {
     return false;
@@ -41,7 +33,7 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
 bool ReplicaSwitcher::TryMove(Shard& shard) {
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
   // Many rejections of one gather show a general overload too.
-  if (queue_time_.GetTimeoutShare() > kMaxQueueShareForMove ||
+  if (queue_time_.GetTimeoutShare() > kGatherTuning.replicas.max_queue_share_for_move ||
       move_count_ > 1 + std::sqrt(table_.GetSize()) ||
       !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
     return false;
@@ -75,22 +67,24 @@ void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
   for (const HostId loser : table_.ListReplicas(shard, losers)) {
     const ReplicaSet replica = table_.GetReplicaSet(shard, loser);
     if ((replica & shard.failed_replicas) != 0) {
-      selector_.RecordLoss(service, loser, kFailureWeight);
+      selector_.RecordLoss(service, loser, kGatherTuning.replicas.failure_weight);
       continue;
     }
     writer_.SendStatus({{{loser, shard.index}}}, Status::kMissed);
-    if (loser == shard.first_host) selector_.RecordLoss(service, loser, kLatenessWeight);
+    if (loser == shard.first_host)
+      selector_.RecordLoss(service, loser, kGatherTuning.replicas.lateness_weight);
   }
 }
 
 void ReplicaSwitcher::HandleMiss() {
   if (table_.GetSize() - table_.GetCount(ShardState::kDelivered) >
-      1 + kMaxBlamedShare * table_.GetSize()) {
+      1 + kGatherTuning.replicas.max_blamed_share * table_.GetSize()) {
     return;
   }
   for (const Shard& shard : table_.GetShards()) {
     if (!shard.HasResult() && shard.request_count > 0 && table_.HasReplicaOutside(shard, 1)) {
-      selector_.RecordLoss(table_.GetServiceKey(), shard.first_host, kLatenessWeight);
+      selector_.RecordLoss(table_.GetServiceKey(), shard.first_host,
+                           kGatherTuning.replicas.lateness_weight);
     }
   }
 }

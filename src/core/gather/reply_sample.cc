@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/gather/gather_tuning.h"
+
 namespace coflow {
 
 PortWork ComputeReplyWork(const NodeServices& services, uint64_t size) {
@@ -44,7 +46,8 @@ void ReplySample::AddHandlerTime(Time start_time, Duration handler_time) {
 
 ReplySample::Sums ReplySample::GetTrimmedSums() const {
   Sums sums = others_;
-  if (largest_.wire_bytes * sums.count <= kOutlierFactor * sums.wire_bytes) sums.Add(largest_);
+  if (largest_.wire_bytes * sums.count <= kGatherTuning.history.outlier_factor * sums.wire_bytes)
+    sums.Add(largest_);
   return sums;
 }
 

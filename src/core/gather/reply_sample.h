@@ -11,9 +11,6 @@ namespace coflow {
 // The load of a reply of `size` bytes on a port, headers included.
 PortWork ComputeReplyWork(const NodeServices& services, uint64_t size);
 
-// A reply of more than this multiple of the mean size says nothing about the other replies.
-inline constexpr double kOutlierFactor = 8;
-
 // The mean and the standard deviation of some durations.
 class DurationMoments {
  public:

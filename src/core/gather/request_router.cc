@@ -1,6 +1,7 @@
 #include "core/gather/request_router.h"
 
 #include "base/error.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
@@ -56,7 +57,7 @@ void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& pa
   const CoflowKey key = frame.gather.GetKey();
   const Bytes bytes = std::exchange(frame.body->payload, {});
   const uint64_t unscheduled_size =
-      std::min<uint64_t>(bytes.size(), services_.options.gather.unscheduled_request_bytes);
+      std::min<uint64_t>(bytes.size(), kGatherTuning.requests.unscheduled_request_bytes);
   frame.body->offer = {bytes.size(), ComputeChecksum(bytes), unscheduled_size};
   ports_.GetTransmitter().SendWithPayload(peer, kControlQueue, frame, {});
   sender_

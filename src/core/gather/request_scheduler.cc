@@ -1,11 +1,12 @@
 #include "core/gather/request_scheduler.h"
 
+#include "core/gather/gather_tuning.h"
+
 namespace coflow {
 
 RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, ShardTable& table,
                                    RequestWriter& writer, ServiceHistory& history)
     : services_(ports.GetServices()),
-      tuning_(services_.options.gather),
       ingress_(ports.GetIngress()),
       request_(request),
       table_(table),
@@ -32,10 +33,10 @@ RequestScheduler::RequestScheduler(Ports& ports, const GatherRequest& request, S
 }
 
 uint32_t RequestScheduler::ComputeGrantSize() const {
-  if (!IsSizeKnown()) return std::max(initial_grant_size_, tuning_.min_grant_bytes);
-  return std::min<uint64_t>(
-      std::max<uint64_t>(tuning_.grant_factor * GetMeanSize(), tuning_.min_grant_bytes),
-      ingress_.GetLimits().window_size / 2);
+  if (!IsSizeKnown()) return std::max(initial_grant_size_, kGatherTuning.requests.min_grant_bytes);
+  return std::min<uint64_t>(std::max<uint64_t>(kGatherTuning.requests.grant_factor * GetMeanSize(),
+                                               kGatherTuning.requests.min_grant_bytes),
+                            ingress_.GetLimits().window_size / 2);
 }
 
 PortWork RequestScheduler::EstimateGrantWork(uint32_t granted_size) const {
@@ -49,16 +50,18 @@ PortWork RequestScheduler::EstimateWork(uint32_t reply_count) const {
   if (!HasSample()) return ComputeReplyWork(services_, 0) * reply_count;
   // The standard error of a small or heavy-tailed sample is itself uncertain.
   const bool is_uncertain = sample_.GetCount() < GetSampleSize() || history_.HasOutliers();
-  return sample_.EstimateWork(reply_count, (is_uncertain ? 2 : 1) * tuning_.sample_margin);
+  return sample_.EstimateWork(reply_count,
+                              (is_uncertain ? 2 : 1) * kGatherTuning.requests.sample_margin);
 }
 
 bool RequestScheduler::IsSlowHandler(Duration handler_time) const {
-  return handler_time > std::max(tuning_.min_slow_handler_time, 2 * ComputeSpread()) &&
+  return handler_time >
+             std::max(kGatherTuning.requests.min_slow_handler_time, 2 * ComputeSpread()) &&
          ConvertToBytes(4 * handler_time) > services_.options.port_buffer_bytes;
 }
 
 double RequestScheduler::ComputePortLoad() const {
-  return ingress_.GetPlannedTime() / (request_.timeout * tuning_.busy_timeout_share);
+  return ingress_.GetPlannedTime() / (request_.timeout * kGatherTuning.requests.busy_timeout_share);
 }
 
 Duration RequestScheduler::ComputeSpread() const {
@@ -66,9 +69,10 @@ Duration RequestScheduler::ComputeSpread() const {
   const Duration buffer_time =
       ingress_.GetPortTime(ComputePayloadWork(services_, services_.options.port_buffer_bytes));
   return Scale(std::max(history_.GetLowSpread(), sample_.GetSpread()),
-               tuning_.handler_spread_factor) +
-         std::max(Scale(network_deviation_, tuning_.network_spread_factor) - buffer_time,
-                  Duration::zero()) +
+               kGatherTuning.requests.handler_spread_factor) +
+         std::max(
+             Scale(network_deviation_, kGatherTuning.requests.network_spread_factor) - buffer_time,
+             Duration::zero()) +
          writer_.GetUploadTime() / 2;
 }
 
@@ -92,8 +96,8 @@ double RequestScheduler::ComputeWindowRoom() const {
 uint32_t RequestScheduler::ComputeSmallGrantSize() const {
   const double window_size = ComputeWindowSize();
   const double share = (ComputeWindowRoom() + window_size / 3) / CountUngranted();
-  const uint32_t tiny_size =
-      std::min(tuning_.min_grant_bytes, DivideBudget(window_size / 2, table_.GetSize()));
+  const uint32_t tiny_size = std::min(kGatherTuning.requests.min_grant_bytes,
+                                      DivideBudget(window_size / 2, table_.GetSize()));
   return static_cast<uint32_t>(std::clamp<double>(share, tiny_size, GetDatagramCapacity()));
 }
 
@@ -105,12 +109,13 @@ double RequestScheduler::ComputeHeadroom(PortWork work) const {
       ingress_.GetReservedWork().wire_bytes < buffer_size * 3 / 4) {
     return 0;
   }
-  return std::max(tuning_.min_headroom_factor, tuning_.headroom_factor * (1 - ComputePortLoad())) *
+  return std::max(kGatherTuning.requests.min_headroom_factor,
+                  kGatherTuning.requests.headroom_factor * (1 - ComputePortLoad())) *
          work.wire_bytes / buffer_size;
 }
 
 Time RequestScheduler::ComputeWaitEnd() const {
-  return services_.now + std::min(Scale(request_.timeout, tuning_.max_wait_share),
+  return services_.now + std::min(Scale(request_.timeout, kGatherTuning.requests.max_wait_share),
                                   ingress_.GetRtt().GetRetransmissionTimeout());
 }
 
@@ -136,10 +141,10 @@ void RequestScheduler::SendFirstRequests(Duration network_deviation) {
       std::min<double>(2 * size.Get(2), DivideBudget(ComputeWindowSize() / 2, GetSampleSize())));
   const Duration other_time =
       ingress_.GetPlannedTime() - ingress_.GetPortTime(EstimateWork(table_.GetSize()));
-  if (other_time > Scale(request_.timeout, tuning_.contended_timeout_share))
+  if (other_time > Scale(request_.timeout, kGatherTuning.requests.contended_timeout_share))
     return RequestSampleOnContendedPort(room);
   const uint32_t share = DivideBudget(room, order_.size());
-  if (share >= (size.IsStable() ? 1 : tuning_.grant_factor) * size.Get()) {
+  if (share >= (size.IsStable() ? 1 : kGatherTuning.requests.grant_factor) * size.Get()) {
     initial_grant_size_ = share;
     return GrantImmediately(order_.size(), std::max(share, ComputeGrantSize()));
   }
@@ -160,7 +165,8 @@ void RequestScheduler::RequestSampleOnContendedPort(double window_room) {
   }
   sample_wait_end_ = ComputeWaitEnd();
   // These bytes precede those of more urgent coflows, so they must take little time.
-  const double budget = ConvertToBytes(Scale(request_.timeout, tuning_.sample_timeout_share));
+  const double budget =
+      ConvertToBytes(Scale(request_.timeout, kGatherTuning.requests.sample_timeout_share));
   GrantImmediately(GetSampleSize(), DivideBudget(std::min(budget, window_room), GetSampleSize()));
 }
 
@@ -180,15 +186,15 @@ Time RequestScheduler::ComputeReleaseTime() const {
       needs_early_release ? Duration::zero()
                           : timeout - 2 * history_.GetTailHandlerTime().value_or(timeout / 3);
   return request_.deadline - timeout +
-         std::min(std::max(hold_time, Scale(timeout, tuning_.min_hold_share)),
-                  Scale(timeout, tuning_.max_hold_share));
+         std::min(std::max(hold_time, Scale(timeout, kGatherTuning.requests.min_hold_share)),
+                  Scale(timeout, kGatherTuning.requests.max_hold_share));
 }
 
 void RequestScheduler::ReleaseHeldRequests() {
   const std::span<Shard* const> shards = std::span(order_).subspan(next_index_);
   // A reply that is announced costs the port a second header, which matters only for a small one.
   const auto min_announced_size = static_cast<uint32_t>(
-      tuning_.grant_factor * std::max<double>(GetMeanSize(), services_.options.mtu));
+      kGatherTuning.requests.grant_factor * std::max<double>(GetMeanSize(), services_.options.mtu));
   writer_.SendRequests(shards, {.min_announced_size = min_announced_size});
   for (Shard* shard : shards) MarkSent(*shard, ShardState::kUngranted, {}, services_.now);
   // Grants to handlers that still run would all take effect together, when those handlers end.
@@ -303,9 +309,9 @@ void RequestScheduler::UpdateHistory() {
     }
   }
   const double mean_size = sample_.GetMeanSize();
-  const double outlier_size =
-      std::max<double>(mean_size * std::max(kOutlierFactor, table_.GetSize() / 8.0),
-                       kOutlierFactor * services_.options.mtu);
+  const double outlier_size = std::max<double>(
+      mean_size * std::max(kGatherTuning.history.outlier_factor, table_.GetSize() / 8.0),
+      kGatherTuning.history.outlier_factor * services_.options.mtu);
   history_.AddGather({.mean_reply_size = mean_size,
                       .has_outlier = max_reply_size_ > outlier_size,
                       .spread = sample_.GetSpread(),

@@ -54,7 +54,7 @@ class RequestScheduler {
 
  private:
   [[nodiscard]] uint32_t GetSampleSize() const {
-    return std::min(tuning_.sample_size, table_.GetSize());
+    return std::min(services_.options.gather.sample_size, table_.GetSize());
   }
   [[nodiscard]] bool HasSample() const { return 2 * sample_.GetCount() >= GetSampleSize(); }
   [[nodiscard]] size_t CountUngranted() const {
@@ -100,7 +100,6 @@ class RequestScheduler {
   void MarkSent(Shard& shard, ShardState state, PortWork work, Time wait_time);
 
   NodeServices& services_;
-  const GatherTuning& tuning_;
   IngressPort& ingress_;
   const GatherRequest& request_;
   ShardTable& table_;

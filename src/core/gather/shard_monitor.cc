@@ -1,18 +1,12 @@
 #include "core/gather/shard_monitor.h"
 
+#include "core/gather/gather_tuning.h"
+
 namespace coflow {
 namespace {
 
-// A shard is hedged this many mean deviations after the usual response time.
-constexpr int kHedgeDeviationCount = 4;
-constexpr int kUrgentHedgeDeviationCount = 0;
-constexpr int kMaxDelayWindow = 4;  // In gathers.
-// Each check visits every shard, so checks are at least this far apart.
-constexpr Duration kMinCheckInterval = 250us;
 // The mean deviation of a normal distribution, as a share of its standard deviation.
 constexpr double kMeanDeviationShare = 0.8;
-// If late shards exceed this share of those that have responded, the cause is not those hosts.
-constexpr double kMaxLateShare = 0.25;
 
 }  // namespace
 
@@ -22,7 +16,6 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
                            LatencyEstimator& handler_time, Duration upload_time)
     : ports_(ports),
       services_(ports.GetServices()),
-      tuning_(services_.options.gather),
       request_(request),
       demand_(demand),
       table_(table),
@@ -41,17 +34,18 @@ ShardMonitor::ShardMonitor(Ports& ports, const GatherRequest& request, const Dem
 // The fastest handlers answer first, so a few replies say little about the others.
 bool ShardMonitor::HasOwnEstimate() const {
   return response_count_ >=
-         std::max(tuning_.sample_size / 2,
+         std::max(services_.options.gather.sample_size / 2,
                   table_.GetCount(ShardState::kAwaited) + table_.GetCount(ShardState::kRunning));
 }
 
 uint32_t ShardMonitor::GetTailSize() const {
-  return tuning_.min_tail_size + static_cast<uint32_t>(tuning_.tail_share * table_.GetSize());
+  return kGatherTuning.monitor.min_tail_size +
+         static_cast<uint32_t>(kGatherTuning.monitor.tail_share * table_.GetSize());
 }
 
 ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const {
   const Duration rtt = ports_.GetTransmitter().GetRtt().GetSmoothed();
-  Duration handler_time = std::min(request_.timeout / 8, tuning_.max_retry_backoff);
+  Duration handler_time = std::min(request_.timeout / 8, kGatherTuning.monitor.max_retry_backoff);
   if (HasOwnEstimate()) {
     const DurationMoments& times = scheduler_.GetSample().GetHandlerTimes();
     handler_time =
@@ -60,12 +54,13 @@ ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const 
     handler_time = std::min(handler_time_.GetBound(deviation_count), request_.timeout / 2);
   }
   const Duration network_delay = model_.network_delay.GetBound(deviation_count);
-  return {handler_time + upload_time_, std::max(network_delay, rtt) + tuning_.min_response_timeout};
+  return {handler_time + upload_time_,
+          std::max(network_delay, rtt) + kGatherTuning.monitor.min_response_timeout};
 }
 
 ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
   const Duration timeout = ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout();
-  Timeouts timeouts = ComputeTimeouts(tuning_.retry_deviation_count);
+  Timeouts timeouts = ComputeTimeouts(kGatherTuning.monitor.retry_deviation_count);
   // A low switch queue can hold a reply for long. And late replies are more common than lost ones,
   // so a gather with time to spare waits a little longer.
   timeouts.network =
@@ -76,7 +71,7 @@ ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
 }
 
 Duration ShardMonitor::ComputeResponseBound() const {
-  const Timeouts timeouts = ComputeTimeouts(kHedgeDeviationCount);
+  const Timeouts timeouts = ComputeTimeouts(kGatherTuning.monitor.hedge_deviation_count);
   return timeouts.handler + timeouts.network;
 }
 
@@ -93,8 +88,9 @@ Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const
       std::max(timeouts.network * (1 << std::min<int>(shard.timeout_count, 12)) / 2,
                shard.state == ShardState::kAwaited ? Duration{} : age);
   timeouts.network = std::max(
-      timeouts.network, std::min({backoff, (request_.deadline - shard.wait_time) / 2,
-                                  std::max(tuning_.max_retry_backoff, request_.timeout / 32)}));
+      timeouts.network,
+      std::min({backoff, (request_.deadline - shard.wait_time) / 2,
+                std::max(kGatherTuning.monitor.max_retry_backoff, request_.timeout / 32)}));
   // The second retry of a shard with replicas goes to another host.
   if (!has_replicas_ || shard.timeout_count == 0) {
     timeouts.network = std::max(
@@ -109,7 +105,8 @@ ShardMonitor::Timeouts ShardMonitor::ComputeHedgeTimeouts() const {
   // On a busy port, the bytes of a second reply can cost another coflow its deadline.
   if (scheduler_.IsPortBusy() || IsBackground(demand_.GetServiceClass()))
     return ComputeRetryTimeouts();
-  return ComputeTimeouts(IsUrgent() ? kUrgentHedgeDeviationCount : kHedgeDeviationCount);
+  return ComputeTimeouts(IsUrgent() ? kGatherTuning.monitor.urgent_hedge_deviation_count
+                                    : kGatherTuning.monitor.hedge_deviation_count);
 }
 
 // Near the deadline, a hedge is useful only if it is early.
@@ -130,17 +127,17 @@ void ShardMonitor::RecordRequests() {
 }
 
 void ShardMonitor::RequestCheck() {
-  check_time_ = std::min(check_time_, services_.now + kMinCheckInterval);
+  check_time_ = std::min(check_time_, services_.now + kGatherTuning.monitor.min_check_interval);
 }
 
 void ShardMonitor::RecordLoss() {
-  probe_credit_ += tuning_.probes_per_loss;
+  probe_credit_ += kGatherTuning.monitor.probes_per_loss;
   if (lacks_credit_) RequestCheck();
 }
 
 void ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration handler_time) {
   const bool is_first = response_count_++ == 0;
-  silence_credit_ += tuning_.retries_per_response;
+  silence_credit_ += kGatherTuning.monitor.retries_per_response;
   if (std::exchange(shard.timeout_count, 0) > 0) RecordLoss();
   handler_time_.AddSample(handler_time);
   const uint32_t awaited_count =
@@ -166,7 +163,8 @@ void ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration handle
 void ShardMonitor::UpdateModel() {
   if (max_delay_ == Duration::zero()) return;
   Duration& mean = model_.max_network_delay;
-  mean += (max_delay_ - mean) / (mean == Duration::zero() ? 1 : kMaxDelayWindow);
+  mean +=
+      (max_delay_ - mean) / (mean == Duration::zero() ? 1 : kGatherTuning.monitor.max_delay_window);
 }
 
 void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
@@ -196,7 +194,7 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
     return shard.state == ShardState::kAwaited && shard.request_count == 1 &&
            timeouts.GetDueTime(shard) <= services_.now;
   });
-  return late_count <= 1 + kMaxLateShare * response_count_;
+  return late_count <= 1 + kGatherTuning.monitor.max_late_share * response_count_;
 }
 
 void ShardMonitor::Retry(Shard& shard) {
@@ -238,21 +236,23 @@ void ShardMonitor::CheckShards() {
                shard.state == ShardState::kRunning;
       }) <= GetTailSize();
   const bool starts_round = now >= next_round_time_;
-  if (starts_round) probe_credit_ = std::max<double>(probe_credit_, tuning_.probes_per_round);
+  if (starts_round)
+    probe_credit_ = std::max<double>(probe_credit_, kGatherTuning.monitor.probes_per_round);
   const uint32_t earlier_retry_count = retry_count_;
   const Duration age = now - (request_.deadline - request_.timeout);
-  const Time round_end =
-      starts_round
-          ? now + std::max(retry_timeouts.network, std::min({age / 2, (request_.deadline - now) / 4,
-                                                             tuning_.max_retry_backoff}))
-          : next_round_time_;
+  const Time round_end = starts_round
+                             ? now + std::max(retry_timeouts.network,
+                                              std::min({age / 2, (request_.deadline - now) / 4,
+                                                        kGatherTuning.monitor.max_retry_backoff}))
+                             : next_round_time_;
   lacks_credit_ = false;
   Time next_time = kNever;
   has_silent_shards_ = false;
   for (Shard& shard : table_.GetShards()) {
     if (shard.state == ShardState::kReceiving) {
       // The transfer recovers lost bytes itself, unless its sender has lost the reply.
-      if (!shard.receiver->IsStalled()) shard.wait_time = now + tuning_.max_retry_backoff / 10;
+      if (!shard.receiver->IsStalled())
+        shard.wait_time = now + kGatherTuning.monitor.max_retry_backoff / 10;
     } else if (shard.state < ShardState::kAwaited || shard.state > ShardState::kQueued) {
       continue;
     }
@@ -282,7 +282,7 @@ void ShardMonitor::CheckShards() {
     has_silent_shards_ |= shard.timeout_count > 1;
   }
   if (lacks_credit_ || retry_count_ > earlier_retry_count) next_round_time_ = round_end;
-  check_time_ = std::max(next_time, now + kMinCheckInterval);
+  check_time_ = std::max(next_time, now + kGatherTuning.monitor.min_check_interval);
 }
 
 }  // namespace coflow

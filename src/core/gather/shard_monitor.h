@@ -80,7 +80,6 @@ class ShardMonitor {
 
   Ports& ports_;
   NodeServices& services_;
-  const GatherTuning& tuning_;
   const GatherRequest& request_;
   const Demand& demand_;
   ShardTable& table_;

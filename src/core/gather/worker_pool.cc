@@ -1,22 +1,9 @@
 #include "core/gather/worker_pool.h"
 
 #include "base/check.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
-namespace {
-
-constexpr int kMeanWindow = 32;
-// Calls are delivered ahead until they cover this many delays of an answer, but no longer than
-// kMaxLookaheadTime, because the plan cannot reorder them.
-constexpr int kLookaheadDelayCount = 16;
-constexpr Duration kMaxLookaheadTime = 2ms;
-constexpr double kMaxLookaheadCount = 256;
-// Handlers are not preempted, so calls without the normal priority leave the other workers free.
-constexpr double kSpareWorkerShare = 0.75;
-// A call that has outrun its prediction is expected to need this share of its age again.
-constexpr double kOverrunShare = 0.1;
-
-}  // namespace
 
 void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   const uint32_t worker_count = request.GetWorkerCount();
@@ -55,11 +42,12 @@ const ServeOptions* WorkerPool::FindOptions() const {
 uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {
   if (registration.is_retired) return 0;
   const Duration lookahead_time =
-      std::min(kLookaheadDelayCount * mean_answer_delay_, kMaxLookaheadTime);
+      std::min(kGatherTuning.pool.lookahead_delay_count * mean_answer_delay_,
+               kGatherTuning.pool.max_lookahead_time);
   return registration.worker_count +
          static_cast<uint32_t>(
              std::min(1.0 * registration.worker_count * lookahead_time / (mean_handler_time_ + 1ns),
-                      kMaxLookaheadCount));
+                      kGatherTuning.pool.max_lookahead_count));
 }
 
 bool WorkerPool::CanDeliver() const {
@@ -68,7 +56,9 @@ bool WorkerPool::CanDeliver() const {
   });
 }
 
-bool WorkerPool::HasSpareWorker() const { return held_count_ < kSpareWorkerShare * worker_count_; }
+bool WorkerPool::HasSpareWorker() const {
+  return held_count_ < kGatherTuning.pool.spare_worker_share * worker_count_;
+}
 
 void WorkerPool::Deliver(Call& call, Duration expected_time) {
   Registration& registration =
@@ -83,7 +73,7 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
   SetState(call.state, CallState::kRunning);
   const Duration queue_time = services_.now - call.arrival_time;
   call.queue_time_us = queue_time / 1us;
-  mean_queue_time_ += (queue_time - mean_queue_time_) / kMeanWindow;
+  mean_queue_time_ += (queue_time - mean_queue_time_) / kGatherTuning.pool.mean_window;
   deliveries_.emplace(call.call_id, Delivery{&call, &registration, services_.now, expected_time,
                                              call.cost, call.timeout, call.spec.owner_uid,
                                              std::max(1.0, 1.0 * registration.held_count /
@@ -127,12 +117,12 @@ void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool i
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
   if (!is_representative && handler_time <= delivery.expected_time) return;
   model_.AddSample(delivery.cost, delivery.timeout, handler_time);
-  sample_count_ = std::min(sample_count_ + 1, 4 * kMeanWindow);
+  sample_count_ = std::min(sample_count_ + 1, 4 * kGatherTuning.pool.mean_window);
   mean_handler_time_ += (handler_time - mean_handler_time_) / sample_count_;
   // By Little's law, the call's share of a worker is its time at the client divided by `depth`.
   const Duration idle_time =
       Scale(services_.now - delivery.time, 1 / delivery.depth) - handler_time;
-  mean_idle_time_ += (idle_time - mean_idle_time_) / (4 * kMeanWindow);
+  mean_idle_time_ += (idle_time - mean_idle_time_) / (4 * kGatherTuning.pool.mean_window);
 }
 
 void WorkerPool::HandleDeferral(uint64_t call_id) {
@@ -142,7 +132,7 @@ void WorkerPool::HandleDeferral(uint64_t call_id) {
   // The client does not report the run time of such a handler, which is mostly that of the
   // exchange.
   const Duration time = Scale(services_.now - delivery.time, 1 / delivery.depth);
-  mean_answer_delay_ += (time / 2 - mean_answer_delay_) / kMeanWindow;
+  mean_answer_delay_ += (time / 2 - mean_answer_delay_) / kGatherTuning.pool.mean_window;
   ReleaseWorker(delivery, time, delivery.call != nullptr);
   if (delivery.call == nullptr) deliveries_.erase(found);
 }
@@ -155,7 +145,8 @@ Call* WorkerPool::HandleAnswer(const AnswerRequest& answer) {
   const Time end_time = std::clamp(answer.end_time, start_time, services_.now);
   if (call != nullptr) call->handler_time_us = (end_time - start_time) / 1us;
   if (delivery.holds_worker) {
-    mean_answer_delay_ += (services_.now - end_time - mean_answer_delay_) / kMeanWindow;
+    mean_answer_delay_ +=
+        (services_.now - end_time - mean_answer_delay_) / kGatherTuning.pool.mean_window;
     ReleaseWorker(delivery, end_time - start_time, call != nullptr && answer.result);
   }
   deliveries_.erase(found);
@@ -168,7 +159,8 @@ void WorkerPool::ListBusyTimes(std::vector<Duration>& busy_times) const {
   for (const auto& [call_id, delivery] : deliveries_) {
     if (!delivery.holds_worker || delivery.registration->is_retired) continue;
     const Duration age = services_.now - delivery.time;
-    const Duration time = std::max(delivery.expected_time - age, Scale(age, kOverrunShare));
+    const Duration time =
+        std::max(delivery.expected_time - age, Scale(age, kGatherTuning.pool.overrun_share));
     if (busy_times.size() < worker_count_) {
       busy_times.push_back(time);
     } else {

@@ -5,39 +5,18 @@
 
 #include "base/spec.h"
 #include "core/gather/cost_estimate.h"
+#include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
 
-// A plan covers the calls with the earliest deadlines, up to this count.
-constexpr size_t kMaxPlannedCallCount = 1024;
 constexpr Duration kNoTimeLeft = -1ns;  // Even a job without work is rejected.
-// With this interval for each call, planning takes at most a few percent of a core.
-constexpr Duration kPlanIntervalPerCall = 2us;
-constexpr Duration kMinWorkerPlanExpiry = 500us;
-// Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
-constexpr double kMinWaitShare = 0.7;
-// Among equal gathers, all hosts must choose the same victim, and the newest has run the fewest
-// calls. So a gather's work counts with this small power of the time that it has left.
-constexpr double kRemainingWorkExponent = 0.05;
-// A sample call is first reported at this multiple of the service's mean time.
-constexpr double kFirstOverrunFactor = 1.5;
-// A plan leaves this multiple of the leads' reply delay, but at most this share of the time that a
-// call has to spare. Without that, a full queue makes every gather's slowest reply late.
-constexpr double kReplyDelayFactor = 1.2;
-constexpr double kMaxReplyDelayShare = 0.6;
-constexpr int kReplyDelayWindow = 32;
-// A gather with this multiple of the queue's mean work must fit in less time: the first share of
-// it, less this many reply delays, but at least the second share.
-constexpr double kLargeJobFactor = 3;
-constexpr double kLargeJobTimeShare = 0.8;
-constexpr int kLargeJobDelayCount = 5;
-constexpr double kMinLargeJobTimeShare = 0.35;
 
 }  // namespace
 
 void WorkerQueue::AddReplyDelay(Duration delay) {
-  if (delay > Duration::zero()) reply_delay_ += (delay - reply_delay_) / kReplyDelayWindow;
+  if (delay > Duration::zero())
+    reply_delay_ += (delay - reply_delay_) / kGatherTuning.plan.reply_delay_window;
 }
 
 void WorkerQueue::Insert(Call& call) {
@@ -54,12 +33,13 @@ void WorkerQueue::Insert(Call& call) {
   // The limits count from the start of the gather, so that a moved call gets no smaller margin.
   const Time start_time = call.deadline - call.timeout;
   const Duration spare_time = std::max(call.timeout - time.mean, Duration());
-  const Time end = call.deadline - std::min(Scale(reply_delay_, kReplyDelayFactor),
-                                            Scale(spare_time, kMaxReplyDelayShare));
+  const Time end =
+      call.deadline - std::min(Scale(reply_delay_, kGatherTuning.plan.reply_delay_factor),
+                               Scale(spare_time, kGatherTuning.plan.max_reply_delay_share));
   // The lead demotes a gather that is still pending when the guard begins.
   const Time latest_start =
       std::max(end - std::max(time.high, GetMinRiskGuard(call.timeout)),
-               start_time + Scale(end - start_time - time.mean, kMinWaitShare));
+               start_time + Scale(end - start_time - time.mean, kGatherTuning.plan.min_wait_share));
   entries_.emplace(position, Entry{&call, time, latest_start});
   positions_.emplace(call.call_id, position);
   newest_call_id_ = std::max(newest_call_id_, call.call_id);
@@ -114,11 +94,12 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
       const bool is_reported =
           position.tier == Tier::kSample ||
           (position.tier == Tier::kDeadline && call.cost.source == CostSource::kUnknown &&
-           shard_count > 1 && shard_count < kMinSampledShardCount);
+           shard_count > 1 && shard_count < kGatherTuning.cost.min_sampled_shard_count);
       if (is_reported && (!entries_.empty() || !pool_.HasSpareWorker())) {
         overrun_checks_.emplace(
-            services_.now + std::max(Scale(pool_.GetMeanHandlerTime(), kFirstOverrunFactor),
-                                     call.timeout / 100),
+            services_.now +
+                std::max(Scale(pool_.GetMeanHandlerTime(), kGatherTuning.cost.first_overrun_factor),
+                         call.timeout / 100),
             call.call_id, services_.now);
       }
       continue;
@@ -157,7 +138,8 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
   jobs_.clear();
   planned_calls_.clear();
   for (const auto& [position, entry] : entries_) {
-    if (position.tier == Tier::kSpare || jobs_.size() == kMaxPlannedCallCount) break;
+    if (position.tier == Tier::kSpare || jobs_.size() == kGatherTuning.plan.max_planned_call_count)
+      break;
     const Call& call = *entry.call;
     const Duration work = entry.time.mean / worker_count;
     const double remaining_share = std::max(1.0 * (call.deadline - now) / call.timeout, 1e-3);
@@ -167,7 +149,8 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
         {.work = work,
          .time_left = is_blocked ? kNoTimeLeft : compute_free_time(entry.latest_start - now) + work,
          .weight = call.spec.weight /
-                   (call.spec.flow_count * std::pow(remaining_share, kRemainingWorkExponent)),
+                   (call.spec.flow_count *
+                    std::pow(remaining_share, kGatherTuning.plan.remaining_work_exponent)),
          .is_evictable = call.status == Status::kPending,
          .user = &user_loads_.GetUser(call.spec.owner_uid)});
     planned_calls_.push_back(entry.call);
@@ -191,9 +174,11 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
     Reject(call, competitors->second, rejections);
     Insert(call);
   }
-  next_plan_time_ = now + kPlanIntervalPerCall * (jobs_.size() + busy_times_.size());
+  next_plan_time_ =
+      now + kGatherTuning.plan.plan_interval_per_call * (jobs_.size() + busy_times_.size());
   // Even if the workers make no progress, the calls fit until then.
-  plan_timer_.Set(now + std::clamp<Duration>(min_slack, kMinWorkerPlanExpiry, 1s));
+  plan_timer_.Set(now +
+                  std::clamp<Duration>(min_slack, kGatherTuning.plan.min_worker_plan_expiry, 1s));
 }
 
 // A queue that is exactly full turns any surprise into a rejection at its head, of a cheap gather
@@ -208,11 +193,13 @@ void WorkerQueue::RejectLargeJobsEarly() {
                                   }).user;
   strict_jobs_ = jobs_;
   for (DeadlineJob& job : strict_jobs_) {
-    job.is_evictable &= compute_size(job) * jobs_.size() > kLargeJobFactor * total_size &&
-                        job.user == heaviest_user;
+    job.is_evictable &=
+        compute_size(job) * jobs_.size() > kGatherTuning.plan.large_job_factor * total_size &&
+        job.user == heaviest_user;
     job.time_left =
-        std::max({job.work, Scale(job.time_left, kMinLargeJobTimeShare),
-                  Scale(job.time_left, kLargeJobTimeShare) - kLargeJobDelayCount * reply_delay_});
+        std::max({job.work, Scale(job.time_left, kGatherTuning.plan.min_large_job_time_share),
+                  Scale(job.time_left, kGatherTuning.plan.large_job_time_share) -
+                      kGatherTuning.plan.large_job_delay_count * reply_delay_});
   }
   RunMooreHodgson(strict_jobs_);
   for (size_t index = 0; index < jobs_.size(); ++index) {

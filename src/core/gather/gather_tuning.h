@@ -1,0 +1,194 @@
+// The tuning constants of the gathers' estimators and control loops, which docs/control-loops.md
+// lists. The few parameters that the simulator varies are in GatherParameters.
+#pragma once
+
+#include "base/units.h"
+
+namespace coflow {
+
+using namespace std::chrono_literals;
+
+struct GatherTuning {
+  // RequestScheduler; journal/gather-requests.md and journal/reply-window.md.
+  struct Requests {
+    // On a contended port, the sample's requests grant this share of the timeout in port time.
+    double sample_timeout_share = 0.001;
+    // The other requests are held for between these two shares of the timeout.
+    double min_hold_share = 0.01;
+    double max_hold_share = 1;
+    // The port is contended if other coflows need it for this share of the gather's timeout...
+    double contended_timeout_share = 0.005;
+    // ...and busy if all coflows together need it for this share.
+    double busy_timeout_share = 0.25;
+    // A request grants this multiple of the mean reply size, and at least `min_grant_bytes`.
+    double grant_factor = 4;
+    uint32_t min_grant_bytes = 256;
+    // Unannounced replies are planned this many standard errors below the sample's mean.
+    double sample_margin = 0.5;
+    // Replies count as spread over this many standard deviations of the handlers' time, plus this
+    // many mean deviations of the network's delay.
+    double handler_spread_factor = 1.25;
+    double network_spread_factor = 3;
+    // Requests wait for the sample on a contended port, and for room in the reply window, for at
+    // most this share of the timeout each, and at most a retransmission timeout.
+    double max_wait_share = 0.016;
+    // Each granted reply is followed by spare port time: its own, times this factor, times its
+    // share of the port buffer. The factor falls to the minimum as the port becomes busy.
+    double headroom_factor = 6;
+    double min_headroom_factor = 1.2;
+    // A reply whose handler takes longer has missed the port time that was reserved for it.
+    Duration min_slow_handler_time = 1ms;
+    // A request that spans several datagrams sends this many bytes without a grant.
+    uint64_t unscheduled_request_bytes = 16 << 10;
+  } requests;
+
+  // ServiceHistory and ReplySample; journal/gather-requests.md.
+  struct History {
+    // The fast replies of a gather arrive first, so an average of replies must span a whole gather.
+    int latency_window = 256;
+    int gather_window = 8;
+    // The reply size is known in advance if its logarithm has a smaller mean deviation.
+    double max_stable_log_deviation = 0.25;
+    // A reply of more than this multiple of the mean size says nothing about the other replies.
+    double outlier_factor = 8;
+    // A service has outliers if more than this share of its recent gathers had one.
+    double min_outlier_share = 0.02;
+  } history;
+
+  // ShardMonitor; journal/gather-retries.md and journal/gather-hedging.md.
+  struct Monitor {
+    // A shard is late this many mean deviations after the usual response time, plus this timeout.
+    int retry_deviation_count = 6;
+    Duration min_response_timeout = 500us;
+    // Retries also renew grants, so they are more frequent than those expire.
+    Duration max_retry_backoff = 50ms;
+    // All late shards are asked again if they are at most this many, plus this share of the shards.
+    uint32_t min_tail_size = 4;
+    double tail_share = 0.01;
+    // Otherwise this many are in each round, and this many more for each loss that a retry finds.
+    uint32_t probes_per_round = 2;
+    double probes_per_loss = 3;
+    // Each reply permits this many retries to silent hosts, and to the shards of a silent relay.
+    double retries_per_response = 0.25;
+    // A shard is hedged this many mean deviations after the usual response time.
+    int hedge_deviation_count = 4;
+    int urgent_hedge_deviation_count = 0;
+    // If late shards exceed this share of those that have responded, the cause is not those hosts.
+    double max_late_share = 0.25;
+    // The moving average of each gather's slowest response spans this many gathers.
+    int max_delay_window = 4;
+    // Each check visits every shard, so checks are at least this far apart.
+    Duration min_check_interval = 250us;
+  } monitor;
+
+  // HostBackoff; journal/shedding-by-queue.md.
+  struct Backoff {
+    // Random losses explain this many timeouts in a row.
+    int max_loss_count = 2;
+    Duration min_timeout = 8ms;
+    // Below the lifetime of a grant, which a retry renews.
+    Duration max_timeout = 80ms;
+    int growth_factor = 4;
+    Duration lifetime = 1s;
+  } backoff;
+
+  // Gather; journal/demotion-and-admission.md.
+  struct Decision {
+    // A gather is admitted early only if it has time left for this many slow responses in a row.
+    int admission_response_count = 4;
+    // The time that a status takes to reach the caller.
+    Duration caller_delay = 300us;
+  } decision;
+
+  // CostEstimate; journal/worker-scheduling.md.
+  struct Cost {
+    // A gather with fewer shards has no sample, and each of its calls reports an overrun.
+    uint32_t min_sampled_shard_count = 16;
+    // The sample of a demoted gather is wasted, so it is a small part of the calls.
+    uint32_t shards_per_sample_call = 32;
+    uint32_t max_sample_size = 4;
+    // A sample call is first reported at this multiple of the service's mean time.
+    double first_overrun_factor = 1.5;
+    // A call that has outrun the usual time is expected to take this multiple of its time so far.
+    double overrun_factor = 2;
+    // An estimate is sent again only if it has changed by this factor.
+    double min_cost_change = 2.5;
+  } cost;
+
+  // HandlerTimeModel; journal/worker-scheduling.md.
+  struct Model {
+    int regression_window = 128;
+    // The prior slope counts as much as samples whose squared deviations of x have this sum.
+    double prior_slope_weight = 0.5;
+    double max_slope = 1.2;
+    // The bounds of a prediction, in standard deviations of the residuals.
+    double low_deviation_count = 2;
+    double high_deviation_count = 1.2;
+  } model;
+
+  // WorkerPool; journal/worker-scheduling.md.
+  struct Pool {
+    int mean_window = 32;
+    // Calls are delivered ahead until they cover this many delays of an answer, but no longer than
+    // `max_lookahead_time`, because the plan cannot reorder them.
+    int lookahead_delay_count = 16;
+    Duration max_lookahead_time = 2ms;
+    double max_lookahead_count = 256;
+    // Handlers are not preempted, so calls without the normal priority leave other workers free.
+    double spare_worker_share = 0.75;
+    // A call that has outrun its prediction is expected to need this share of its age again.
+    double overrun_share = 0.1;
+  } pool;
+
+  // WorkerQueue; journal/worker-scheduling.md.
+  struct Plan {
+    // A plan covers the calls with the earliest deadlines, up to this count.
+    size_t max_planned_call_count = 1024;
+    // With this interval for each call, planning takes at most a few percent of a core.
+    Duration plan_interval_per_call = 2us;
+    Duration min_worker_plan_expiry = 500us;
+    // Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
+    double min_wait_share = 0.7;
+    // Among equal gathers, all hosts must choose the same victim, and the newest has run the fewest
+    // calls. So a gather's work counts with this small power of the time that it has left.
+    double remaining_work_exponent = 0.05;
+    // A plan leaves this multiple of the leads' reply delay, but at most this share of the time
+    // that a call has to spare. Without that, a full queue makes every gather's slowest reply late.
+    double reply_delay_factor = 1.2;
+    double max_reply_delay_share = 0.6;
+    int reply_delay_window = 32;
+    // A gather with this multiple of the queue's mean work must fit in less time: the first share
+    // of it, less this many reply delays, but at least the second share.
+    double large_job_factor = 3;
+    double large_job_time_share = 0.8;
+    int large_job_delay_count = 5;
+    double min_large_job_time_share = 0.35;
+  } plan;
+
+  // ReplicaSelector and ReplicaSwitcher; journal/replica-choice.md.
+  struct Replicas {
+    // What the lead has learned about a host halves in this time without a sample.
+    Duration host_record_half_life = 10s;
+    int lateness_window = 4;
+    Duration silent_host_probe_interval = 200ms;
+    // A host keeps some of its turns, whose successes soon end the skipping.
+    double max_skip_share = 0.95;
+    double min_skip_share = 0.05;
+    double skip_share_after_success = 0.5;
+    // How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
+    double failure_weight = 0.75;
+    double lateness_weight = 0.25;
+    // The hosts of a miss are blamed for it only if they are at most this share of the shards.
+    double max_blamed_share = 0.125;
+    // If the service's calls wait for a larger share of their timeouts, the other replicas are
+    // overloaded too. A move would then only delay a demotion.
+    double max_queue_share_for_move = 0.2;
+    // Above this share, a hedge would find no spare worker.
+    double max_queue_share_for_hedge = 0.15;
+    double queue_time_window = 4;  // In gathers.
+  } replicas;
+};
+
+inline constexpr GatherTuning kGatherTuning;
+
+}  // namespace coflow
