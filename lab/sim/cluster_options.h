@@ -21,6 +21,8 @@ enum class StoreKind : uint8_t {
 struct SimulatedClusterOptions {
   size_t host_count = 4;
   uint64_t seed = 1;
+  // Changes the nodes' first boot ids, and so their random choices, but no other part of the model.
+  uint64_t random_stream = 0;
   FabricOptions fabric;
   DiskOptions disk;
   StoreKind store_kind = StoreKind::kDisk;

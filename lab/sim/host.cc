@@ -173,8 +173,9 @@ Result<> SimulatedHost::Start() {
   node_options.boot_id = DrawRandom() | 1;
   node_options.clock_id = clock_id_;
   if (boot_id_ == 0) {
-    node_options.get_verified_boot_id = [seed = options_.seed](HostId host) {
-      return HashValues(seed, host, 2) | 1;  // Its second DrawRandom.
+    node_options.get_verified_boot_id = [seed = options_.seed,
+                                         stream = options_.random_stream](HostId host) {
+      return HashValues(seed, host, 2 + (stream << 32)) | 1;  // In stream 0, its second DrawRandom.
     };
     node_options.boot_id = node_options.get_verified_boot_id(id_);
   }

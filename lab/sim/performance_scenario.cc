@@ -70,6 +70,7 @@ class PerformanceScenarioBuilder {
     workload_.duration_s =
         std::max(gather_count / gathers_per_s, kMinTimeoutsPerRun * profile_.timeout_s.second);
     DrawHotSpots();
+    DrawMachineNoise();
     auto trace = GenerateTrace(profile_, workload_, gathers_per_s);
     if (!trace) return tl::unexpected(trace.error());
     Describe("{} gathers in {:.1f} s", trace->coflows.size(), workload_.duration_s);
@@ -166,6 +167,21 @@ class PerformanceScenarioBuilder {
     if ((profile_.leaf_skew == 0 && !has_hot_callers) || DrawChance(0.5)) return;
     profile_.leaf_rotation_s = profile_.hub_rotation_s = period_s;
     Describe("hot spots move every {:.2f} s", period_s);
+  }
+
+  // Virtual machines delay packets by milliseconds, and lose their CPUs for as long.
+  void DrawMachineNoise() {
+    SimulatedClusterOptions& cluster = options_.cluster;
+    if (DrawChance(0.15)) {
+      cluster.fabric.jitter = ToDuration(sampler_.DrawLogUniform(1e-3, 5e-3));
+      Describe("jitter of {:.1f} ms", ToMilliseconds(cluster.fabric.jitter));
+    }
+    if (DrawChance(0.15)) {
+      cluster.max_steal_share = sampler_.DrawUniform(0.1, 0.6);
+      cluster.steal_period = ToDuration(sampler_.DrawLogUniform(3e-3, 12e-3));
+      Describe("up to {:.0f}% of a CPU stolen, {:.1f} ms at a time", cluster.max_steal_share * 100,
+               ToMilliseconds(cluster.steal_period));
+    }
   }
 
   void DrawHandlerTimes() {

@@ -49,6 +49,7 @@ std::vector<Setting> ListSettings(SimulatedClusterOptions& cluster, PolicyOption
       {"rack_size", &cluster.fabric.rack_size, 0, kUnknownHost},
       {"rack_oversubscription", &cluster.fabric.rack_oversubscription, 1, 1000},
       {"initial_rtt_us", &cluster.node.initial_rtt, 1, 1e6},
+      COFLOW_SETTING(cluster, random_stream),
       {"max_clock_skew", &cluster.max_clock_skew, 0, 0.1},
       {"max_steal_share", &cluster.max_steal_share, 0, 0.9},
       {"steal_period_us", &cluster.steal_period, 1},
