@@ -69,6 +69,10 @@ struct GatherCaller::Progress {
   std::vector<bool> has_result;  // By shard.
   uint32_t verified_count = 0;
   uint16_t flags = 0;  // kWrongBytesFlag and kDuplicateFlag.
+  // A standby thread can deliver the notice before StartGather has recorded the gather. Each of the
+  // two threads sets this flag, and the second to do so records `early_notice`.
+  std::atomic<bool> has_start_or_notice = false;
+  Event early_notice;
 };
 
 void GatherCaller::Start(Time origin, Duration first_start) {
@@ -118,7 +122,10 @@ std::shared_ptr<GatherCaller::Progress> GatherCaller::PrepareGather(CoflowIndex 
         break;
     }
   }
-  return std::make_shared<Progress>(Progress{coflow, std::vector<bool>(flows.size())});
+  auto progress = std::make_shared<Progress>();
+  progress->coflow = coflow;
+  progress->has_result.resize(flows.size());
+  return progress;
 }
 
 void GatherCaller::SubmitGather(const std::shared_ptr<Progress>& progress,
@@ -164,6 +171,7 @@ void GatherCaller::StartGather(CoflowIndex coflow) {
   // The library starts the timeout at some time during the call, so this bounds its deadline.
   const Duration deadline = client_.GetTime() - origin_ + options.timeout;
   sink_.Record({start, EventKind::kGather, host_, coflow, static_cast<uint64_t>(deadline.count())});
+  if (progress->has_start_or_notice.exchange(true)) sink_.Record(progress->early_notice);
 }
 
 void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
@@ -188,9 +196,13 @@ void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
   }
 }
 
-void GatherCaller::RecordUpdate(const Progress& progress, const Result<GatherUpdate>& update) {
+void GatherCaller::RecordUpdate(Progress& progress, const Result<GatherUpdate>& update) {
   Event event{client_.GetTime() - origin_, EventKind::kUpdate, host_, progress.coflow};
   DescribeUpdate(update, event);
+  if (!progress.has_start_or_notice && !event.HasFlag(kFinalFlag)) {
+    progress.early_notice = event;
+    if (!progress.has_start_or_notice.exchange(true)) return;
+  }
   sink_.Record(event);
   if (!event.HasFlag(kFinalFlag)) return;
   event.kind = EventKind::kGatherResult;

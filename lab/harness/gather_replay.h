@@ -74,7 +74,7 @@ class GatherCaller {
   std::shared_ptr<Progress> PrepareGather(CoflowIndex coflow);
   void SubmitGather(const std::shared_ptr<Progress>& progress, Callback<GatherUpdate> on_update);
   void VerifyResult(Progress& progress, uint32_t shard_index, const Result<Bytes>& result) const;
-  void RecordUpdate(const Progress& progress, const Result<GatherUpdate>& update);
+  void RecordUpdate(Progress& progress, const Result<GatherUpdate>& update);
 
   const Trace& trace_;
   const ReplayOptions& options_;

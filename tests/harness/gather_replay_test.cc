@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 // Host 0 gathers from hosts 1 and 2, and the test plays the client library.
 class GatherReplayTest : public testing::Test, public GatherClient {
  protected:
-  GatherReplayTest() {
+  explicit GatherReplayTest(bool has_early_notice = false) : has_early_notice_(has_early_notice) {
     trace_.AddCoflow(10ms, 50ms, 1, std::vector<TraceFlow>{{1000, 0, 1, 0}, {2000, 300, 2, 0}});
     trace_.Normalize();
     trace_.coflows[0].is_gather = true;
@@ -29,6 +29,7 @@ class GatherReplayTest : public testing::Test, public GatherClient {
               Callback<GatherUpdate> on_update) override {
     std::tie(gather_, request_, on_result_, on_update_) =
         std::tie(options, request, on_result, on_update);
+    if (has_early_notice_) on_update_(GatherUpdate{.status = Status::kDemoted, .at_risk = true});
   }
 
   Bytes MakeReply(uint32_t shard_index) {
@@ -41,6 +42,7 @@ class GatherReplayTest : public testing::Test, public GatherClient {
     return BuildResult({}, trace_, ledger_->Finish(1s), {});
   }
 
+  bool has_early_notice_;
   Trace trace_{.host_count = 8, .replica_count = 3};
   ReplayOptions options_;
   Time now_;
@@ -98,6 +100,21 @@ TEST_F(GatherReplayTest, HandlerAddsItsStallToItsTime) {
   const ReplyPlan plan = PlanReply(trace_, options_, 2, 0, 1, request_).value();
   EXPECT_EQ(plan.handler_time, 125ms);
   EXPECT_EQ(plan.ready_time, 300us);
+}
+
+// A standby thread delivers the notice while the caller is descheduled in Gather.
+class EarlyNoticeTest : public GatherReplayTest {
+ protected:
+  EarlyNoticeTest() : GatherReplayTest(/*has_early_notice=*/true) {}
+};
+
+TEST_F(EarlyNoticeTest, NoticeBeforeTheReturnOfGatherCounts) {
+  now_ = Time(61ms);
+  on_update_(GatherUpdate{
+      .status = Status::kMissed, .miss_reason = MissReason::kDeadline, .absent_shards = {0, 1}});
+  const auto result = BuildResult({}, trace_, ledger_->Finish(1s), {});
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["at_risk"], 1);
 }
 
 TEST(RunConditionsTest, ParsesTimedValuesAndRefusesBadOnes) {
