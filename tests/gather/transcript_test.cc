@@ -119,6 +119,32 @@ TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
 }
 
+// The lead's host is a shard, so it downloads the request from the relay. That download goes on
+// granting after the gather has ended.
+TEST_F(SenderTranscriptTest, GrantOfADownloadOnTheLeadsHostDoesNotPermitRelaying) {
+  const PayloadRef payload = MakeTestPayload(0, 5000);
+  const Bytes bytes = payload->GetResidentBytes();
+  RequestFrame request = MakeRequest();
+  request.targets = {{Transcript::kSelf, 0}, {kLead, 1}};
+  request.body->offer = {bytes.size(), ComputeChecksum(bytes), bytes.size()};
+  const CoflowKey key = request.gather.GetKey();
+  transcript.Feed(kLead, request);
+  for (uint64_t offset = 0; offset < bytes.size(); offset += 1000) {
+    transcript.Feed(kLead, DataFrame{key, kFirstRequestFlowId, offset, Status::kPending,
+                                     bytes.subspan(offset, 1000)});
+  }
+  transcript.RunFor(200ms);
+
+  const GrantFrame grant{
+      .key = key, .flow_id = kFirstRequestFlowId + 1, .range = {0, 1000}, .time_left = 699ms};
+  transcript.Feed(kLead, grant);
+  EXPECT_THAT(transcript.ListFrames<DataFrame>(kLead), IsEmpty());
+
+  const GrantFrame renewal{.key = key, .flow_id = kFirstRequestFlowId, .time_left = 699ms};
+  transcript.Feed(kLead, renewal, grant);
+  EXPECT_THAT(transcript.ListFrames<DataFrame>(kLead), testing::Not(IsEmpty()));
+}
+
 TEST_F(SenderTranscriptTest, AfterALongSilenceOneRoundTripRestoresGrantsInRequests) {
   transcript.RunFor(1h);
   const RequestFrame request = MakeRequest(1);

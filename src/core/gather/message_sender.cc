@@ -83,10 +83,14 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   const auto found = group->messages.find({peer, frame.flow_id});
   const bool grants_bytes = found != group->messages.end() && frame.range.begin < frame.range.end;
   const CoflowSpec& spec = group->GetSpec();
+  // The lead's host can also be a shard. Its download of the request outlives the gather and does
+  // not know the priority, so those grants count like any other host's.
+  const bool is_from_download =
+      frame.flow_id >= kFirstRequestFlowId && frame.range.begin < frame.range.end;
   Time expiry = group->relay_expiry;
   if (spec.lead == ports_.GetServices().options.host) {
     expiry = ports_.GetServices().now + kGrantLifetime;
-  } else if (peer == spec.lead) {
+  } else if (peer == spec.lead && !is_from_download) {
     Peers& peers = ports_.GetPeers();
     const Time issue_time = Time(Duration(spec.rank)) - frame.time_left;
     if (grants_bytes)
