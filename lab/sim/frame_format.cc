@@ -29,10 +29,11 @@ class TextEncoder {
   void Put(const Bytes& field) { text_ += fmt::format("{}B", field.size()); }
   void Put(const CoflowSpec& field) { text_ += fmt::format("spec:{}", field.id); }
   void Put(const Outcome& field) {
-    text_ +=
-        fmt::format("<{},{},{}{}{}{}>", GetName(field.decision), GetName(field.ending),
-                    GetName(field.miss_reason), field.finished_late ? ",finished_late" : "",
-                    field.is_lead_lost ? ",lead_lost" : "", field.is_unknown ? ",unknown" : "");
+    text_ += fmt::format(
+        "<{},{},{}{}{}{}{}{}>", GetName(field.decision), GetName(field.ending),
+        GetName(field.miss_reason), field.finished_late ? ",finished_late" : "",
+        field.is_lead_lost ? ",lead_lost" : "", field.is_unknown ? ",unknown" : "",
+        field.moved_receivers.empty() ? "" : ",moved:", fmt::join(field.moved_receivers, "+"));
   }
   void Put(const Voters& field) {
     text_ += fmt::format("[{}|{}]", fmt::join(field.witnesses, ","), fmt::join(field.spares, ","));

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "wire/key.h"
 
 namespace coflow {
 
-// What the lead has announced about a coflow. Each field changes at most once, so any two views
-// merge without epochs, and any node may relay one.
+inline constexpr size_t kMaxMoveCount = 32;
+
+// What the lead has announced about a coflow. Each field changes at most once or only grows, so any
+// two views merge without epochs, and any node may relay one.
 struct Outcome {
   Status decision = Status::kPending;  // Pending, admitted or demoted: the priority class.
   Status ending = Status::kPending;    // Pending, complete or missed.
@@ -17,6 +20,9 @@ struct Outcome {
   bool is_lead_lost = false;
   // The lead has no record of the coflow, or has been silent for too long. A status replaces this.
   bool is_unknown = false;
+  // The hosts whose flows the job gave to others, in the order of the moves. A success names all of
+  // them, because it does not accept their manifests.
+  std::vector<HostId> moved_receivers;
 
   bool operator==(const Outcome&) const = default;
 
@@ -28,6 +34,9 @@ struct Outcome {
     return IsDemoted() || ending == Status::kMissed || is_lead_lost;
   }
   [[nodiscard]] bool IsSuccess() const { return ending == Status::kComplete || finished_late; }
+  [[nodiscard]] bool IsMoved(HostId receiver) const {
+    return std::ranges::count(moved_receivers, receiver) > 0;
+  }
   // The status by which the ports schedule the coflow.
   [[nodiscard]] Status GetDemandStatus() const {
     return is_lead_lost && !HasEnded() ? Status::kMissed : GetStatus();
@@ -41,9 +50,9 @@ struct Outcome {
   [[nodiscard]] bool IsFailure(const CoflowSpec& spec) const {
     return IsFinal(spec) && !IsSuccess();
   }
-  // The statuses alone, without the sender's opinion of the lead.
+  // The statuses and the moves, without the sender's opinion of the lead.
   [[nodiscard]] Outcome GetStatuses() const {
-    return {decision, ending, miss_reason, finished_late};
+    return {decision, ending, miss_reason, finished_late, false, false, moved_receivers};
   }
 
   // Returns true if anything changed.
@@ -55,6 +64,8 @@ struct Outcome {
     finished_late |= other.finished_late;
     is_lead_lost |= other.is_lead_lost;
     is_unknown |= other.is_unknown;
+    if (other.moved_receivers.size() > moved_receivers.size())
+      moved_receivers = other.moved_receivers;
     return *this != before;
   }
   [[nodiscard]] bool Covers(const Outcome& other) const { return !Outcome(*this).Merge(other); }
@@ -64,8 +75,10 @@ struct Outcome {
     uint32_t bits = static_cast<uint32_t>(decision) |
                     (HasEnded() ? static_cast<uint32_t>(ending) - 2 : 0) << 2 |
                     static_cast<uint32_t>(miss_reason) << 4 | uint32_t{finished_late} << 7 |
-                    uint32_t{is_lead_lost} << 8 | uint32_t{is_unknown} << 9;
+                    uint32_t{is_lead_lost} << 8 | uint32_t{is_unknown} << 9 |
+                    uint32_t{!moved_receivers.empty()} << 10;
     codec(bits);
+    if ((bits & 1 << 10) != 0) codec(moved_receivers);
     if constexpr (Codec::kIsDecoder) {
       const uint32_t ending_bits = (bits >> 2) & 3;
       decision = static_cast<Status>(bits & 3);
@@ -75,7 +88,7 @@ struct Outcome {
       is_lead_lost = (bits & 1 << 8) != 0;
       is_unknown = (bits & 1 << 9) != 0;
       codec.Require(decision <= Status::kDemoted && ending <= Status::kMissed &&
-                    miss_reason <= MissReason::kRefused);
+                    miss_reason <= MissReason::kRefused && moved_receivers.size() <= kMaxMoveCount);
     }
   }
 };

@@ -159,12 +159,11 @@ struct StatusFrame {
   std::optional<Time> query_time;      // Of the last query that the lead has from the destination.
   std::optional<uint32_t> flow_count;  // The flows that the destination receives.
   std::optional<HostId> unreachable_receiver;
-  std::vector<HostId> moved_receivers;  // The hosts whose flows the job gave to others.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, needs_ack, time_left, time_since_end, query_time, flow_count,
-          unreachable_receiver, moved_receivers);
+          unreachable_receiver);
   }
 };
 

@@ -84,7 +84,45 @@ TEST_F(MoveTest, SuccessThatAnotherReceiverRelaysAcceptsNothing) {
   ExpectOnlySecondAttempt();
 }
 
-TEST_F(MoveTest, SenderLearnsOfTheMoveFromTheLeadIfTheReceiverNeverReturns) {
+// Host 4 gets no frame that names the move until every host that could relay the success has
+// restarted, and so has only its facts. Each frame with the success must still name the move.
+TEST_F(MoveTest, EverySuccessNamesTheMoveAfterARestartOfEveryHost) {
+  int success_count = 0;
+  const auto check_success = [&](const auto& frame) {
+    success_count += frame.outcome.IsSuccess();
+    EXPECT_TRUE(!frame.outcome.IsSuccess() || frame.outcome.IsMoved(4));
+    return false;
+  };
+  MoveFlowAndComplete([&] {
+    GetHost(4).Kill();
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      return !HasFrame<StatusFrame>(datagram, check_success) &&
+             !HasFrame<ReceiptFrame>(datagram, check_success);
+    });
+  });
+  cluster->RunFor(3s);
+  for (const HostId host : {0, 5, 7}) Restart(host);
+  success_count = 0;
+  ASSERT_TRUE(GetHost(4).Start());
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[1], kFirstSize)), std::nullopt);
+  ExpectOnlySecondAttempt();
+  EXPECT_GT(success_count, 0);
+  cluster->GetFabric().SetFilter(nullptr);
+}
+
+// The lead's frames never reach host 4, so it has only the Receipt of its own flow from host 5.
+TEST_F(MoveTest, ReceiptAloneTellsAReplacedReceiverOfTheMove) {
+  MoveFlowAndComplete([&] {
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      return datagram.destination != 4 || !HasFrame<StatusFrame>(datagram);
+    });
+  });
+  cluster->RunFor(3s);
+  ASSERT_NE(read->GetLast<Error>(), nullptr);
+  ExpectOnlySecondAttempt();
+}
+
+TEST_F(MoveTest, SenderLearnsOfTheMoveIfTheReceiverNeverReturns) {
   GetHost(4).Kill();
   coflow = Launch(0, {.timeout = 60s, .flows = {{0, 4, 1}}}, kFirstSize);
   EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 7})), std::nullopt);

@@ -133,7 +133,7 @@ MUTANTS = [
     Mutant(
         "hide-moved-receivers",
         "P4/moved-success",
-        [(LED_COFLOW, "frame.moved_receivers.push_back(move.from);", "std::ignore = move;")],
+        [(LED_COFLOW, "outcome.moved_receivers.push_back(move.from);", "std::ignore = move;")],
     ),
     Mutant(
         "acknowledge-any-attempt",

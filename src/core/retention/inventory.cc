@@ -115,6 +115,7 @@ bool Inventory::SealHolding(Holding& holding) {
 
 void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   COFLOW_CHECK(holding.state != HoldingState::kRestored);
+  if (outcome.IsMoved(services_.options.host)) MarkMoved(holding.key);
   if (holding.outcome.IsFinal(holding.spec) || holding.outcome == outcome) return;
   holding.outcome = outcome;
   NoteChange(holding.key);
@@ -160,6 +161,7 @@ void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outc
   Holding& holding = *GetHolding(spec, key);
   if (holding.state == HoldingState::kReleased) return;
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
+  holding.is_moved |= outcome.IsMoved(services_.options.host);
   holding.end_time = std::max(holding.deadline, services_.now);
   EnterState(holding, HoldingState::kReleased);
   WriteFact(holding);

@@ -101,9 +101,8 @@ void ReceivedCoflow::RelayStatus(HostId sender) {
       spec.finish_late
           ? std::max(view_->GetDeadline(), services_.now) + services_.options.retry_period
           : view_->GetDeadline() + Scale(spec.timeout, kClockRateTolerance);
-  // The sender may also be a replaced receiver, which must not take a success for its own.
   layers_.announcer.AnnounceStatus(
-      sender, {.key = GetKey(), .outcome = outcome, .moved_receivers = view_->GetMovedReceivers()},
+      sender, {GetKey(), outcome},
       {.send_delay = kPacedDelay,
        .ack_delay = outcome.HasEnded() ? kLazyDelay : 0s,
        .urgency = outcome.IsSuccess() ? Urgency::kBackground : Urgency{end},

@@ -90,10 +90,7 @@ void Sender::MergeOutcome(CoflowKey key, const Outcome& outcome) {
   found->second.MergeOutcome(outcome);
 }
 
-void Sender::HandleViewChange(const CoflowView& view) {
-  MergeOutcome(view.key, view.GetOutcome());
-  if (view.HasMoves()) UpdateCoflow(view.key, [](SentCoflow& coflow) { coflow.StartSweep(); });
-}
+void Sender::HandleViewChange(const CoflowView& view) { MergeOutcome(view.key, view.GetOutcome()); }
 
 void Sender::HandleTimeout(CoflowKey key) {
   UpdateCoflow(key, [](SentCoflow& coflow) { coflow.HandleTimeout(); });

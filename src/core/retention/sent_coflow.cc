@@ -185,6 +185,7 @@ void SentCoflow::UpdateDemand() {
 void SentCoflow::MergeOutcome(Outcome outcome, Time deadline) {
   constexpr Duration kMinDeadlineChange = 100us;
   outcome.is_unknown = false;
+  if (outcome.moved_receivers.size() > outcome_.moved_receivers.size()) StartSweep();
   const bool has_changed = outcome_.Merge(outcome);
   const bool is_earlier =
       deadline < deadline_ - kMinDeadlineChange && !IsCurrentLead(services_, spec);
@@ -197,11 +198,7 @@ void SentCoflow::MergeOutcome(Outcome outcome, Time deadline) {
   }
   UpdateDemand();
   if (!has_changed) return;
-  // A receiver that gives no result may be one whose flows were moved, which only the lead knows.
-  const bool may_need_lead = outcome_.IsSuccess() && IsBulk(spec);
-  if (may_need_lead && !view_) view_ = sender_.follower_.GetView(spec, GetKey());
   if (CoflowView* view = sender_.follower_.FindView(GetKey())) view->MergeRelayedOutcome(outcome_);
-  if (may_need_lead && view_->GetState() == ViewState::kIdle) view_->QueryLeadAfter(kBulkTimeout);
 }
 
 void SentCoflow::StartSweep() {
@@ -231,7 +228,7 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
                           .value(),
                       /*keeps_copy=*/false);
   }
-  if (view_ && view_->IsMoved(flow.GetReceiver())) {
+  if (outcome_.IsMoved(flow.GetReceiver())) {
     return RemoveFlow(flow, flow.MakeFlowError(ErrorCode::kConflict, kMovedCause),
                       /*keeps_copy=*/false);
   }

@@ -145,8 +145,7 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   follower_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);
   Holding* holding = inventory_.FindHolding(frame.key);
-  if (std::ranges::count(frame.moved_receivers, services_.options.host) > 0)
-    inventory_.MarkMoved(frame.key);
+  if (frame.outcome.IsMoved(services_.options.host)) inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;
   const auto acknowledge = [this, peer,
                             ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {

@@ -113,11 +113,13 @@ void CoflowView::MergeOutcome(const Outcome& outcome, std::optional<Duration> ti
   CheckSilence();
 }
 
-// Only the lead says whose flows were moved. Without that, a success of a bulk coflow would make a
-// replaced receiver accept its attempts.
+// A success ends the queries. The view of a bulk coflow waits for the lead's own frame, because
+// only that has the flow_count with which a host that receives nothing answers a Read.
 void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
-  MergeOutcome(outcome.IsSuccess() && IsBulk(spec) ? Outcome{.decision = outcome.decision}
-                                                   : outcome.GetStatuses());
+  MergeOutcome(
+      outcome.IsSuccess() && IsBulk(spec)
+          ? Outcome{.decision = outcome.decision, .moved_receivers = outcome.moved_receivers}
+          : outcome.GetStatuses());
 }
 
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
@@ -126,8 +128,6 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   if (frame.flow_count == 0U || (flow_count_ != 0U && frame.flow_count > flow_count_))
     flow_count_ = frame.flow_count;
   if (frame.unreachable_receiver) unreachable_receiver_ = frame.unreachable_receiver;
-  if (frame.moved_receivers.size() > moved_receivers_.size())
-    moved_receivers_ = frame.moved_receivers;
   // A lead that cannot decide, because it is catching up or cannot commit, sends no time_left.
   const bool is_decisive =
       frame.time_left || frame.outcome.is_unknown || frame.outcome.IsFinal(spec);

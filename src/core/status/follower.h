@@ -47,11 +47,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
     return unreachable_receiver_;
   }
 
-  [[nodiscard]] const std::vector<HostId>& GetMovedReceivers() const { return moved_receivers_; }
-  [[nodiscard]] bool HasMoves() const { return !moved_receivers_.empty(); }
-  [[nodiscard]] bool IsMoved(HostId receiver) const {
-    return std::ranges::count(moved_receivers_, receiver) > 0;
-  }
+  [[nodiscard]] bool IsMoved(HostId receiver) const { return outcome_.IsMoved(receiver); }
 
   // Call one of these after changing `host_state`. The first requests a response. With the second,
   // the outcome normally serves as one. The third sends nothing unless `delay` passes.
@@ -84,7 +80,6 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   std::optional<Time> safe_deadline_;
   std::optional<uint32_t> flow_count_;
   std::optional<HostId> unreachable_receiver_;
-  std::vector<HostId> moved_receivers_;
   Time first_query_time_ = Time::max();
   Time last_query_time_ = Time::min();
   Time change_time_ = Time::min();  // Of the last change of `host_state`.

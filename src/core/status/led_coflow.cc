@@ -13,6 +13,12 @@ constexpr size_t kReceiversPerFact = 128;
 constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
 
+Outcome DescribeMoves(std::span<const ReceiverMove> moves) {
+  Outcome outcome;
+  for (const ReceiverMove move : moves) outcome.moved_receivers.push_back(move.from);
+  return outcome;
+}
+
 }  // namespace
 
 LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)
@@ -34,6 +40,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   is_acknowledged_ = fact.is_acknowledged;
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
+  announced_.Merge(DescribeMoves(moves_));
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     // The new version supersedes any decision that the earlier incarnation left uncommitted.
     state_ = LeadState::kResuming;
@@ -155,7 +162,6 @@ void LedCoflow::SetMonitoring(bool is_monitoring) {
 }
 
 Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
-  constexpr size_t kMaxMoveCount = 32;
   // After a miss, to_host may never learn of the move.
   if (std::ranges::count(moves_, move) > 0 && !decided_.IsFailure(spec_)) {
     return uncommitted_move_count_ == 0 &&
@@ -189,7 +195,8 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
   WriteFact();
   // No host may learn of a move that a later incarnation might not know.
   ++uncommitted_move_count_;
-  AwaitCommit([](LedCoflow& coflow) {
+  AwaitCommit([moves = DescribeMoves(moves_)](LedCoflow& coflow) {
+    coflow.announced_.Merge(moves);
     if (--coflow.uncommitted_move_count_ > 0) return;
     for (const ReceiverMove committed : coflow.moves_) {
       coflow.participants_.try_emplace(committed.to);
@@ -447,6 +454,7 @@ void LedCoflow::AwaitCommit(std::function<void(LedCoflow&)> action) {
 void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
   const bool had_ended = announced_.HasEnded();
   if (!announced_.Merge(outcome)) return;
+  COFLOW_CHECK(!announced_.IsSuccess() || uncommitted_move_count_ == 0);
   if (announced_.HasEnded() && !had_ended) {
     NodeServices& services = GetServices();
     ++(announced_.ending == Status::kComplete ? services.metrics.coflows_completed
@@ -496,10 +504,10 @@ void LedCoflow::AnnounceTo(HostId host) {
 StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   const NodeServices& services = GetServices();
   StatusFrame frame{.key = key_, .outcome = announced_};
-  const bool is_deciding =
-      state_ == LeadState::kFinished
-          ? IsCurrentLead(services, spec_) || finished_after_
-          : state_ != LeadState::kResuming && (services.now < deadline_ || announced_ == decided_);
+  const bool is_deciding = state_ == LeadState::kFinished
+                               ? IsCurrentLead(services, spec_) || finished_after_
+                               : state_ != LeadState::kResuming &&
+                                     (services.now < deadline_ || announced_.Covers(decided_));
   if (is_deciding) frame.time_left = deadline_ - services.now;
   if (announced_.HasEnded()) frame.time_since_end = services.now - end_time_;
   if (const auto found = participants_.find(host);
@@ -515,9 +523,6 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
                 (state_ == LeadState::kRunning ||
                  (announced_.IsFailure(spec_) && list_.receivers.contains(host)))) {
     frame.flow_count = list_.GetFlows(host).size();
-  }
-  for (const ReceiverMove move : std::span(moves_).first(moves_.size() - uncommitted_move_count_)) {
-    frame.moved_receivers.push_back(move.from);
   }
   if (unreachable_receiver_ &&
       services.now - lead_.peers_.GetLastHeardTime(*unreachable_receiver_) >
