@@ -113,6 +113,35 @@ Sending the cost only after an overrun cost 0.9 points at load 1 without noise, 
 On VMs of 6 instead of 4 vCPUs these changes gave 85.9% at load 1 in their first run, and 63% to 87% in later ones. We did not separate the effect of
 the larger VMs, although gRPC rose from 2% to 35% on them. The runs vary more than any further constant that we tried.
 
+## The allowance rejected calls that would have been on time
+
+A trace of every call on 56 VMs of 4 vCPUs, at load 1, showed where the remaining misses were. The network's part of a response took
+8 ms at the median and 32 ms at the 99th percentile, and a gather's slowest one took 27 ms. Of 902 misses, 806 followed a sender's
+proposal, and under 100 were late replies. So the plan gave up too much, and not too little.
+
+The allowance is for the slowest of 250 replies, but it was applied to each call. A call that missed it was rejected, which fails its gather for
+certain, although that one call would nearly always have met a typical delay. The allowance should shorten the queue through large
+victims, and seldom decide about a small call.
+
+The simulator has the traced delays with `--rtt 3ms --port-buffer 1MiB --handler-ms 0.5` and `--set` of `mtu=9000`, `jitter_us=1300` and
+`max_steal_share=0.3`. That network alone allows 98.2%, and those workers alone 94.5%. These are single runs of the tuning seed. The last column is the mean change on the
+campaign's worker-bound seeds among 6001 to 6400.
+
+| Change | No hints | Hints | Campaign |
+|---|---|---|---|
+| None | 81.5 | 87.2 | |
+| The allowance takes at most 0.3 of the spare time, instead of 0.6 | 87.8 | 89.7 | +0.02 |
+| A call may wait 0.9 of its spare time, instead of 0.7 | 85.1 | 88.1 | |
+| Large gathers keep 0.6 of their time, instead of 0.35 | 83.9 | 87.5 | |
+| Demoted calls may use a quarter of the workers, instead of three quarters | 82.5 | 87.0 | |
+| Grants never expire | 82.3 | | |
+| 0.2 for the allowance, and a call may wait all of its spare time | 89.1 | 90.1 | -0.30, with 0.3 |
+| **0.3, 0.85 and 0.55** | About 89 | About 90 | +0.03 |
+
+I had planned to hold a contended gather's requests at its lead until its sample had returned. Hints bound the gain of that, and it is now one point,
+before the cost of the extra round trip. On the VMs, stricter rules were worse too: 61% with an allowance of 3 delays, and 65% with early
+rejection from 1.5 times the mean, against 70% and 77% unchanged.
+
 ## The rival: deadline order with an adaptive cap
 
 The rival has no pass and no proposals. A lead demotes a gather whose estimated work exceeds a cap, which falls by 5% for each

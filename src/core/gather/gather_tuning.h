@@ -148,21 +148,21 @@ struct GatherTuning {
     Duration plan_interval_per_call = 2us;
     Duration min_worker_plan_expiry = 500us;
     // Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
-    double min_wait_share = 0.7;
+    double min_wait_share = 0.85;
     // Among equal gathers, all hosts must choose the same victim, and the newest has run the fewest
     // calls. So a gather's work counts with this small power of the time that it has left.
     double remaining_work_exponent = 0.05;
     // A plan leaves this multiple of the leads' reply delay, but at most this share of the time
     // that a call has to spare. Without that, a full queue makes every gather's slowest reply late.
     double reply_delay_factor = 1.2;
-    double max_reply_delay_share = 0.6;
+    double max_reply_delay_share = 0.3;
     int reply_delay_window = 32;
     // A gather with this multiple of the queue's mean work must fit in less time: the first share
     // of it, less this many reply delays, but at least the second share.
     double large_job_factor = 3;
     double large_job_time_share = 0.8;
     int large_job_delay_count = 5;
-    double min_large_job_time_share = 0.35;
+    double min_large_job_time_share = 0.55;
   } plan;
 
   // ReplicaSelector and ReplicaSwitcher; journal/replica-choice.md.
