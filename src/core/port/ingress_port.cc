@@ -201,35 +201,48 @@ bool IngressPort::ServeClass(ServiceClass service_class) {
   return true;
 }
 
-bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass service_class) {
-  while (true) {
-    IngressDemand* next = nullptr;
-    int64_t next_flow_order = 0;
-    for (Demand* demand : demands) {
-      auto* candidate = static_cast<IngressDemand*>(demand);
-      if (IsDemotedQuery(*demand) &&
-          (!demoted_window_.HasRoom() ||
-           uplink_monitor_.GetOverloadLevel() > kPortTuning.ingress.max_demoted_service_level))
-        continue;
-      const std::optional<int64_t> flow_order = candidate->GetNextFlowOrder(service_class);
-      if (flow_order && (next == nullptr || *flow_order < next_flow_order) &&
-          planner_.CheckBulkRoom(*demand, service_class)) {
-        next = candidate;
-        next_flow_order = *flow_order;
-      }
-    }
-    if (next == nullptr ||
-        (service_class == ServiceClass::kProtected && !planner_.CheckProtectedShare())) {
-      return true;
-    }
-    const uint64_t earlier_bytes = granted_bytes_;
-    if (!next->GrantNext(service_class)) return false;
-    planner_.ChargeBulk(*next, service_class,
-                        ComputePayloadWork(services_, granted_bytes_ - earlier_bytes));
-    if (IsDemotedQuery(*next)) {
-      demoted_window_.AddBytes(granted_bytes_ - earlier_bytes, last_sender_, received_bytes_);
-    }
+std::optional<int64_t> IngressPort::FindNextFlowOrder(IngressDemand& demand,
+                                                      ServiceClass service_class) {
+  if (IsDemotedQuery(demand) &&
+      (!demoted_window_.HasRoom() ||
+       uplink_monitor_.GetOverloadLevel() > kPortTuning.ingress.max_demoted_service_level)) {
+    return std::nullopt;
   }
+  const std::optional<int64_t> flow_order = demand.GetNextFlowOrder(service_class);
+  return flow_order && planner_.CheckBulkRoom(demand, service_class) ? flow_order : std::nullopt;
+}
+
+// A grant can only take room from the other demands. So an entry of `turns_` is checked again when
+// it reaches the top of the heap, and a demand without an entry needs none until the next Poll.
+bool IngressPort::ServeDemands(std::span<Demand* const> demands, ServiceClass service_class) {
+  turns_.clear();
+  for (size_t index = 0; index < demands.size(); ++index) turns_.emplace_back(INT64_MIN, index);
+  while (!turns_.empty()) {
+    std::ranges::pop_heap(turns_, std::greater());
+    auto& demand = static_cast<IngressDemand&>(*demands[turns_.back().second]);
+    const std::optional<int64_t> flow_order = FindNextFlowOrder(demand, service_class);
+    if (!flow_order) {
+      turns_.pop_back();
+      continue;
+    }
+    turns_.back().first = *flow_order;
+    if (turns_.back() <= turns_.front()) {
+      if (service_class == ServiceClass::kProtected && !planner_.CheckProtectedShare()) return true;
+      if (!GrantNext(demand, service_class)) return false;
+      turns_.back().first = INT64_MIN;
+    }
+    std::ranges::push_heap(turns_, std::greater());
+  }
+  return true;
+}
+
+bool IngressPort::GrantNext(IngressDemand& demand, ServiceClass service_class) {
+  const uint64_t earlier_bytes = granted_bytes_;
+  if (!demand.GrantNext(service_class)) return false;
+  const uint64_t size = granted_bytes_ - earlier_bytes;
+  planner_.ChargeBulk(demand, service_class, ComputePayloadWork(services_, size));
+  if (IsDemotedQuery(demand)) demoted_window_.AddBytes(size, last_sender_, received_bytes_);
+  return true;
 }
 
 void IngressPort::Uncharge(WindowCharge& charge, uint64_t size) {

@@ -124,6 +124,9 @@ class IngressPort {
   // These return false once the pacer or the window has no room. `demands` have equal orders.
   bool ServeClass(ServiceClass service_class);
   bool ServeDemands(std::span<Demand* const> demands, ServiceClass service_class);
+  bool GrantNext(IngressDemand& demand, ServiceClass service_class);
+  // IngressDemand::GetNextFlowOrder, unless a limit of the demand's class prevents the grant.
+  std::optional<int64_t> FindNextFlowOrder(IngressDemand& demand, ServiceClass service_class);
 
   NodeServices& services_;
   RttEstimator& rtt_;
@@ -151,6 +154,8 @@ class IngressPort {
   HostId last_sender_ = kUnknownHost;
   uint64_t granted_bytes_ = 0;  // The total of all grants and reservations.
   Limits limits_;
+  // The min-heap of ServeDemands: a lower bound of a demand's next flow order, and its index.
+  std::vector<std::pair<int64_t, size_t>> turns_;
 };
 
 }  // namespace coflow
