@@ -41,6 +41,20 @@ class BulkThrottleTest : public ScenarioTest {
     ExpectOnTime(bulk);
     return bulk.watch->times.back() - bulk_start;
   }
+  void StallHost(HostId host, Duration duration) {
+    GetHost(host).Pause();
+    // The datagrams of this query wait in the socket of the paused host.
+    Launch(2, {.timeout = 250ms, .flows = MakeFanIn(host, 2, 1)}, 100);
+    cluster->RunFor(duration);
+    GetHost(host).Resume();
+  }
+  // The same as RunBulkBesideQueries, while `host` stalls for `duration` after every second query.
+  Duration RunBulkBesideStalls(HostId host, Duration duration) {
+    int call_count = 0;
+    return RunBulkBesideQueries(8s, [&] {
+      if (call_count++ % 2 == 0) StallHost(host, duration);
+    });
+  }
 };
 
 TEST_F(BulkThrottleTest, BulkHasTheWholePortWithoutQueries) {
@@ -59,17 +73,37 @@ TEST_F(BulkThrottleTest, BulkYieldsASlowDiskAndUsesWhatIsLeft) {
   EXPECT_LT(RunBulkBesideQueries(120s), 15s);
 }
 
-TEST_F(BulkThrottleTest, BulkKeepsTheRateOfItsDeadlineWhileTheEventLoopIsLate) {
-  int call_count = 0;
-  const Duration duration = RunBulkBesideQueries(8s, [&] {
-    if (call_count++ % 2 == 1) return;
-    GetHost(0).Pause();
-    // The datagrams of this query wait in the socket of the paused host.
-    Launch(2, {.timeout = 250ms, .flows = MakeFanIn(0, 2, 1)}, 100);
-    cluster->RunFor(40ms);
-    GetHost(0).Resume();
+TEST_F(BulkThrottleTest, BulkKeepsTheRateOfItsDeadlineWhileStallsTakeMuchOfTheQueriesSlack) {
+  EXPECT_GT(RunBulkBesideStalls(0, 100ms), 4s);
+}
+
+TEST_F(BulkThrottleTest, BulkIgnoresStallsThatAreShortForTheQueriesSlack) {
+  EXPECT_LT(RunBulkBesideStalls(0, 40ms), 3s);
+}
+
+TEST_F(BulkThrottleTest, ReceiversSeldomProbeAThrottledSender) {
+  const Time start = cluster->GetTime() + 1s;
+  RunQueries([&] { return cluster->GetTime() >= start; });
+  // Host 1 also sends for the queries, so its throttle starts at a small share of the link. Hosts 5
+  // to 7 grant at the rate of their ports.
+  const Coflow bulk =
+      Launch(1, {.timeout = 20s, .flows = {{0, 5, 1}, {1, 6, 1}, {2, 7, 1}}}, 8'000'000);
+  int probe_count = 0;
+  std::map<FlowId, uint64_t> granted_sizes;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    HasFrame<GrantFrame>(datagram, [&](const GrantFrame& frame) {
+      if (datagram.source < 5) return false;
+      uint64_t& granted_size = granted_sizes[frame.flow_id];
+      probe_count += frame.range.end <= granted_size;
+      granted_size = std::max(granted_size, frame.range.end);
+      return false;
+    });
+    return true;
   });
-  EXPECT_GT(duration, 4s);
+  RunQueries([&] { return bulk.watch->is_finished; });
+  ExpectOnTime(bulk);
+  EXPECT_THAT(probe_count, testing::AllOf(testing::Gt(0), testing::Le(12)));
+  cluster->GetFabric().SetFilter(nullptr);
 }
 
 }  // namespace

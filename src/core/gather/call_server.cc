@@ -305,7 +305,8 @@ void CallServer::SendReply(Call& call) {
       bytes.size() <= call.grant.size && services_.now <= call.grant.expiry &&
       bytes.size() + kMaxReplyHeaderBytes <= transmitter_.GetMaxPlaintextSize(lead);
   if (is_one_granted_datagram && !sender_.HasGather(key) &&
-      ports_.GetEgress().TrySendQueryDatagram(lead, call.spec, call.status, frame, bytes)) {
+      ports_.GetEgress().TrySendQueryDatagram(lead, call.spec, call.deadline, call.status, frame,
+                                              bytes)) {
     return;
   }
   MessageSender::Message& message =

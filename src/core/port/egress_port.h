@@ -55,13 +55,13 @@ class EgressPort {
   // Sends a flow of a query that fits in one datagram with its announcement `frame`, if nothing
   // else waits for the port. That needs no demand, plan or timer. Otherwise returns false.
   template <typename Message>
-  bool TrySendQueryDatagram(HostId receiver, const CoflowSpec& spec, Status status,
+  bool TrySendQueryDatagram(HostId receiver, const CoflowSpec& spec, Time deadline, Status status,
                             const Message& frame, Bytes payload) {
     if (!queue_.empty() || !transmitter_.CheckLinkRoom()) return false;
     transmitter_.SendWithPayload(receiver, GetPayloadQueue(spec, status), frame, payload);
     services_.metrics.payload_bytes_sent += payload.size();
     is_sending_demoted_ = HasDemotedPriority(status);
-    queries_.RecordQuery(spec.timeout);
+    queries_.RecordQuery(spec.timeout, deadline - services_.now);
     return true;
   }
 

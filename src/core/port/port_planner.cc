@@ -14,10 +14,16 @@ PortPlanner::PortPlanner(NodeServices& services, Policy& policy, HostMeters& met
       timer_(services.timers, [this] { has_change_ = true; }),
       share_timer_(services.timers, [] {}) {}
 
+void PortPlanner::RecordQuery(const Demand& demand) {
+  const DemandTerms& terms = demand.terms_;
+  meters_.queries.RecordQuery(demand.spec_.timeout,
+                              terms.deadline - terms.completion_delay - services_.now);
+}
+
 void PortPlanner::Add(Demand& demand) {
   if (demand.standby_position_) return;
   if (!IsBulk(demand.spec_)) {
-    meters_.queries.RecordQuery(demand.spec_.timeout);
+    RecordQuery(demand);
   } else if (!demand.is_planned_) {
     BulkDemands& bulk = bulk_demands_[demand.spec_.owner_uid];
     if (bulk.planned_count == kPortTuning.plan.max_planned_bulk_count) {
@@ -48,6 +54,8 @@ void PortPlanner::Remove(Demand& demand) {
     } else if (bulk->second.planned_count == 0) {
       bulk_demands_.erase(bulk);
     }
+  } else {
+    RecordQuery(demand);
   }
   if (demands_.empty()) timer_.Stop();
 }

@@ -65,6 +65,7 @@ class PortPlanner {
   }
   // The share of the link with which the bulk jobs that the last plan kept end in good time.
   [[nodiscard]] double ComputeRequiredBulkShare() const;
+  void RecordQuery(const Demand& demand);
   void RotateBulk();
   void CountUserLoad(Demand& demand, PortWork total, PortWork service);
   PortJob DescribeJob(Demand& demand);

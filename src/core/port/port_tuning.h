@@ -19,8 +19,11 @@ struct PortTuning {
   // QueryMonitor and BulkThrottle; journal/bulk-throttle.md.
   // A host takes part in queries for this long after a flow of one.
   Duration query_memory = 1000ms;
-  // A delay is excessive above this share of the shortest timeout of the recent queries.
-  double query_delay_share = 0.1;
+  // A queue is excessive above this share of the shortest timeout of the recent queries.
+  double queue_timeout_share = 0.1;
+  // A stall of an event loop must also exceed this share of their least slack. A gather can meet
+  // one on its way out and another on its way back, so the share is below a half.
+  double stall_slack_share = 0.3;
   // Bulk coflows always get the rate that ends them after this share of their timeouts.
   double bulk_finish_share = 0.75;
   // For this long after an excess delay, the share grows slowly and may be below its initial value.
@@ -98,6 +101,8 @@ struct PortTuning {
     // A lost byte takes this part of a byte from the window. Both ends react, each time.
     uint64_t loss_divisor = 4;
     uint64_t max_increase_divisor = 4;
+    // A longer wait in the sockets counts as a queue, so that the window also fits a slow CPU.
+    Duration max_ignored_socket_delay = 4ms;
     Duration min_pong_timeout = 2ms;
     Duration max_pong_timeout = 500ms;
     int max_timeout_count = 4;

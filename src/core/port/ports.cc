@@ -17,14 +17,13 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
 void Ports::HandlePong(const PongFrame& frame) {
   CongestionControl* control = meters_.congestion.Find(frame);
   if (control == nullptr) return;
-  constexpr Duration kMaxIgnoredSocketDelay = 4ms;
   // A loop that is busy for a moment is no queue in the network.
-  meters_.queries.RecordDelay(frame.hold_time);
-  const Duration queue_delay = control->HandlePong(
-      frame, meters_.base_rtt.GetRtt(),
-      std::min<Duration>(std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay,
-                         kMaxIgnoredSocketDelay));
-  meters_.queries.RecordDelay(queue_delay);
+  const Duration stall_time = std::min<Duration>(frame.hold_time, 1h) + services_.socket_delay;
+  const Duration ignored_time =
+      std::min(stall_time, kPortTuning.congestion.max_ignored_socket_delay);
+  const Duration queue_delay = control->HandlePong(frame, meters_.base_rtt.GetRtt(), ignored_time);
+  meters_.queries.RecordStall(stall_time);
+  meters_.queries.RecordDelay(queue_delay - (stall_time - ignored_time));
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =

@@ -1,5 +1,5 @@
 // Records whether this host takes part in queries, and when they were last exposed to a delay that
-// is large for their timeouts. The delay can be in the event loop, the network or the disk.
+// endangers them. The delay can be in an event loop, the network or the disk.
 #pragma once
 
 #include "base/spec.h"
@@ -12,33 +12,50 @@ class QueryMonitor {
  public:
   explicit QueryMonitor(const NodeServices& services) : services_(services) {}
 
-  // Call when this host sends or receives a flow of a query.
-  void RecordQuery(Duration timeout) {
+  // Call when a query starts to use a port of this host, and when it stops. `slack` is the time
+  // that it can still lose.
+  void RecordQuery(Duration timeout, Duration slack) {
     query_time_ = services_.now;
-    if (timeout > min_timeout_ && services_.now < min_timeout_expiry_) return;
-    min_timeout_ = timeout;
-    min_timeout_expiry_ = services_.now + kPortTuning.query_memory;
+    const Duration queue_target = Scale(timeout, kPortTuning.queue_timeout_share);
+    queue_target_.AddSample(services_.now, queue_target);
+    stall_target_.AddSample(services_.now,
+                            std::max(queue_target, Scale(slack, kPortTuning.stall_slack_share)));
   }
-  // Call with each measurement of a queue that queries share with bulk coflows.
-  void RecordDelay(Duration delay) {
-    if (delay > GetDelayTarget()) excess_delay_time_ = services_.now;
-  }
+  // Call with each measurement of a queue on the path or at the disk, which bulk coflows fill.
+  void RecordDelay(Duration delay) { CompareDelay(delay, queue_target_); }
+  // Call with the time for which a datagram waited for an event loop. Other processes cause such
+  // waits too, so one counts only if it takes much of a query's slack.
+  void RecordStall(Duration delay) { CompareDelay(delay, stall_target_); }
 
   [[nodiscard]] bool HasRecentQueries() const {
     return services_.now < query_time_ + kPortTuning.query_memory;
   }
-  [[nodiscard]] Duration GetDelayTarget() const {
-    return std::max(services_.options.transport.shared_queue_delay,
-                    Scale(min_timeout_, kPortTuning.query_delay_share));
-  }
-  // When a delay last exceeded the target, or Time::min().
+  // The delay above which a queue is excessive.
+  [[nodiscard]] Duration GetDelayTarget() const { return GetTarget(queue_target_); }
+  // When a delay last exceeded its target, or Time::min().
   [[nodiscard]] Time GetExcessDelayTime() const { return excess_delay_time_; }
 
  private:
+  struct RecentMinimum {
+    void AddSample(Time now, Duration sample) {
+      if (sample <= value || now >= expiry) *this = {sample, now + kPortTuning.query_memory};
+    }
+
+    Duration value = Scale(kBulkTimeout, kPortTuning.queue_timeout_share);
+    Time expiry = Time::min();
+  };
+
+  [[nodiscard]] Duration GetTarget(const RecentMinimum& target) const {
+    return std::max(services_.options.transport.shared_queue_delay, target.value);
+  }
+  void CompareDelay(Duration delay, const RecentMinimum& target) {
+    if (delay > GetTarget(target)) excess_delay_time_ = services_.now;
+  }
+
   const NodeServices& services_;
   Time query_time_ = Time::min();
-  Duration min_timeout_ = kBulkTimeout;  // Of the recent queries.
-  Time min_timeout_expiry_ = Time::min();
+  RecentMinimum queue_target_;
+  RecentMinimum stall_target_;
   Time excess_delay_time_ = Time::min();
 };
 

@@ -20,6 +20,11 @@ constexpr uint64_t kMinShuffleDatagrams = 8;
 // A flow with 6% more bytes left than the mean may have twice its share outstanding.
 constexpr double kLagGain = 16;
 constexpr double kMaxLagFactor = 3;
+// A sender's reported delay sets a timeout of this multiple, which lasts for that many timeouts. A
+// lost grant waits as long, so it is limited to a small share of the coflow's timeout.
+constexpr int kSenderTimeoutMultiple = 3;
+constexpr int kSenderTimeoutLifetimeMultiple = 8;
+constexpr double kMaxSenderTimeoutShare = 1.0 / 32;
 
 }  // namespace
 
@@ -55,6 +60,18 @@ void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
   --announced_count_;
   announced_work_ -= work;
   squared_wire_bytes_ -= static_cast<double>(work.wire_bytes) * work.wire_bytes;
+}
+
+void InboundGroup::RecordSenderDelay(Duration delay) {
+  const Duration timeout =
+      std::min(kSenderTimeoutMultiple * delay, Scale(GetSpec().timeout, kMaxSenderTimeoutShare));
+  if (timeout < GetSenderTimeout()) return;
+  sender_timeout_ = timeout;
+  sender_timeout_expiry_ = ports_.GetServices().now + kSenderTimeoutLifetimeMultiple * timeout;
+}
+
+Duration InboundGroup::GetSenderTimeout() const {
+  return ports_.GetServices().now < sender_timeout_expiry_ ? sender_timeout_ : Duration::zero();
 }
 
 PortWork InboundGroup::EstimateUnannouncedWork() const {

@@ -79,6 +79,10 @@ class InboundGroup : public IngressDemand {
   // The most bytes that a flow with `remaining_work` may have outstanding.
   [[nodiscard]] uint64_t ComputeFlowLimit(PortWork remaining_work,
                                           ServiceClass service_class) const;
+  // A sender has reported that granted bytes have been in its queue for `delay`.
+  void RecordSenderDelay(Duration delay);
+  // For how long a sender may hold granted bytes before it is probed, going by those reports.
+  [[nodiscard]] Duration GetSenderTimeout() const;
   void AddAnnouncedFlow(uint64_t size);
   void RemoveAnnouncedFlow(uint64_t size);
 
@@ -92,6 +96,8 @@ class InboundGroup : public IngressDemand {
   uint32_t unreceived_count_ = 0;
   uint32_t probed_count_ = 0;
   HostId last_sender_ = kUnknownHost;
+  Duration sender_timeout_{};
+  Time sender_timeout_expiry_;
   PortWork announced_work_;
   PortWork remaining_work_;
   double squared_wire_bytes_ = 0;  // Summed over the announced flows.

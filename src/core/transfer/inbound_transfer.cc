@@ -123,8 +123,12 @@ bool InboundTransfer::HasUrgentGap() const {
 }
 
 uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
-  if (state_ == InboundTransferState::kDetached || IsReceived() || bytes.empty() ||
+  if (state_ == InboundTransferState::kDetached || IsReceived() ||
       offset + bytes.size() > granted_size_) {
+    return 0;
+  }
+  if (bytes.empty()) {
+    if (offset > reassembly_.GetRanges().GetPrefixLength()) HandleSenderQueue();
     return 0;
   }
   const ReceiveBuffers& buffers = group_.buffers_;
@@ -161,6 +165,15 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   UpdateRemainingWork();
   Enqueue();
   return new_size;
+}
+
+// The sender's port is busy or throttled, so the next probe waits for a multiple of the time that
+// the bytes have waited. The other flows of the coflow probably wait as long.
+void InboundTransfer::HandleSenderQueue() {
+  if (probe_ != Probe::kSent) return;
+  SetProbe(Probe::kNone);
+  group_.RecordSenderDelay(GetServices().now - advance_time_);
+  retry_.Start(sender_, group_.GetSenderTimeout(), Urgency::kUrgent);
 }
 
 // The next `max_size` bytes, at most, that are missing in `resend_range_`.
@@ -268,6 +281,7 @@ void InboundTransfer::HandleTimeout() {
     response_timeout =
         std::max(response_timeout, std::min(spec.timeout / 256, kMaxShuffleResponseTimeout));
   }
+  response_timeout = std::max(response_timeout, group_.GetSenderTimeout());
   const Time stall_time = data_time_ + stall_timeout;
   const Time loss_time =
       advance_time_ + (is_overtaken ? stall_timeout / 2 : stall_timeout + response_timeout);

@@ -38,7 +38,8 @@ class InboundTransfer {
   void Reset(uint64_t prefix_size = 0);
 
   // Takes the payload of an announcement or a DataFrame from the sender. Returns how many bytes
-  // were new; bytes that were not granted are ignored.
+  // were new; bytes that were not granted are ignored. No `bytes` at a positive `offset` mean that
+  // the sender has not yet sent the bytes before it.
   uint64_t AcceptData(uint64_t offset, Bytes bytes);
   // The next bytes in order, or null until they are complete. A flow of 1 to kMaxLoggedFlowBytes
   // bytes is one chunk.
@@ -75,6 +76,8 @@ class InboundTransfer {
   [[nodiscard]] bool HasUrgentGap() const;
   void UpdateRemainingWork();
   void SetProbe(Probe probe);
+  // The sender has responded that the probed bytes are still in its queue.
+  void HandleSenderQueue();
   void StopAwaiting();
   void Enqueue();
   void Dequeue();

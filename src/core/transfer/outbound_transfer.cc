@@ -108,7 +108,13 @@ void OutboundTransfer::HandleGrant(const GrantFrame& frame, Time expiry) {
   group_.ports_.NotePeerPath(receiver_, frame.path_mbps);
   const Range range = frame.range;
   if (range.begin == range.end || range.end > size_) return;
-  if (range.begin < sent_size_ && std::exchange(last_resend_offset_, range.begin) == range.begin) {
+  const bool is_repeated = pending_.FindGap(range.begin, range.end).begin == range.end;
+  if (is_repeated && !needs_announcement_ && IsBulk(group_.GetSpec())) {
+    GetTransmitter().SendWithPayload(
+        receiver_, kControlQueue,
+        DataFrame{group_.GetKey(), flow_id_, range.end, group_.GetTerms().status}, {});
+  } else if (range.begin < sent_size_ &&
+             std::exchange(last_resend_offset_, range.begin) == range.begin) {
     group_.ports_.GetPeers().CheckPathMtu(receiver_);
   }
   pending_.Add(range);

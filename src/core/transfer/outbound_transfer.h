@@ -39,7 +39,8 @@ class OutboundTransfer {
   // Sends the announcement and the granted prefix, for the first time or again.
   void Announce(const InitialGrant& grant);
   // Sends the bytes of `frame.range`, and ignores a range that is empty or exceeds the flow. Bytes
-  // of earlier grants that are not yet sent get the new `expiry` too.
+  // of earlier grants that are not yet sent get the new `expiry` too. If the bytes of a bulk flow
+  // are all still queued, an empty DataFrame tells the receiver that they are not lost.
   void HandleGrant(const GrantFrame& frame, Time expiry = kNever);
   // Forgets all grants, and no longer counts as work. Announce or HandleGrant undoes that.
   void Stop();
