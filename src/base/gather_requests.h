@@ -10,6 +10,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/histogram.h"
 #include "base/payload.h"
 #include "base/shedding_rank.h"
 #include "coflow/gather.h"
@@ -128,6 +129,9 @@ inline constexpr uint64_t kAllCalls = 0;
 // finished the gathers that it started; the client sends the others to the next incarnation.
 inline constexpr uint64_t kRestartNoticeId = ~uint64_t{0};
 
+inline constexpr std::array kCallSecondsBounds{1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3, 1e-2, 2e-2,
+                                               5e-2, 0.1,  0.2,  0.5,  1.0,  5.0,  20.0};
+
 // The workers and the queue of one service on this host.
 struct ServiceReport {
   std::string name;
@@ -138,6 +142,9 @@ struct ServiceReport {
   uint32_t queued_count = 0;
   Duration mean_handler_time{};  // Of recent calls, as is the next.
   Duration mean_queue_time{};
+  // Of every call that has reached a worker.
+  Histogram queue_seconds{kCallSecondsBounds};
+  Histogram handler_seconds{kCallSecondsBounds};
 };
 
 // These check the limits of coflow/gather.h. Drivers call them, so the core can rely on the limits.

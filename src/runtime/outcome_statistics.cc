@@ -40,10 +40,11 @@ OutcomeGroup& OutcomeStatistics::FindOrAddGroup(const OutcomeRecord& record) {
     if (!user.stored) user.stored = CreateOutcomeGroup(uid, false, "");
     return *user.stored;
   }
-  auto group = user.gathers.find(record.service);
+  // The rest of a name identifies one process, and would soon use up the user's labels.
+  const auto name = std::string_view(record.service).substr(0, record.service.find('#'));
+  auto group = user.gathers.find(name);
   if (group != user.gathers.end()) return group->second;
-  const std::string_view service =
-      uid && user.gathers.size() < kMaxServicesPerUser ? record.service : "";
+  const std::string_view service = uid && user.gathers.size() < kMaxServicesPerUser ? name : "";
   group = user.gathers.find(service);
   if (group != user.gathers.end()) return group->second;
   return user.gathers.emplace(service, CreateOutcomeGroup(uid, true, service)).first->second;

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "base/histogram.h"
 #include "core/outcome_record.h"
-#include "runtime/histogram.h"
 
 namespace coflow {
 

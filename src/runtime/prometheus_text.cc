@@ -128,6 +128,10 @@ std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot)
       const Labels labels{{"user", std::to_string(service.owner_uid)},
                           {"service", absl::CHexEscape(service.name)}};
       for (const Metric& metric : ListServiceMetrics(service)) families.AddMetric(metric, labels);
+      families.AddHistogram("coflow_service_queue_time_seconds", "Calls' wait for a worker",
+                            service.queue_seconds, labels);
+      families.AddHistogram("coflow_service_handler_time_seconds", "Calls' time on a worker",
+                            service.handler_seconds, labels);
     }
     families.AddHistogram("coflow_event_loop_iteration_seconds",
                           "Duration of the iterations of the event loop",

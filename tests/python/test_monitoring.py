@@ -93,6 +93,21 @@ def test_outcomes_are_counted_by_user_service_and_reason(fetch_page, lead, sende
     assert samples[f'coflow_outcomes_total{{{stored},miss_reason="none"}}'] == "1"
 
 
+def test_service_histograms_separate_queue_time_from_handler_time(fetch_page, lead):
+    lead.serve("test#1", lambda request: time.sleep(0.03) or b"hits")
+    assert lead.gather("test#1", [0, 0, 0], timeout=TIMEOUT).wait().reply_count == 3
+
+    lines = fetch_page("/metrics")[1].splitlines()
+    samples = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    labels = f'user="{os.geteuid()}",service="test#1"'
+    assert samples[f"coflow_service_queue_time_seconds_count{{{labels}}}"] == "3"
+    assert float(samples[f"coflow_service_queue_time_seconds_sum{{{labels}}}"]) >= 0.03
+    assert samples[f"coflow_service_handler_time_seconds_count{{{labels}}}"] == "3"
+    assert samples[f'coflow_service_handler_time_seconds_bucket{{{labels},le="0.02"}}'] == "0"
+    gathers = f'api="gather",user="{os.geteuid()}",service="test"'
+    assert samples[f'coflow_outcomes_total{{{gathers},miss_reason="none"}}'] == "1"
+
+
 def test_alert_rules_and_docs_use_only_exported_metrics(fetch_page, lead):
     lead.serve("test", lambda request: b"hits")
     lead.gather("absent", [0], timeout=TIMEOUT).wait()

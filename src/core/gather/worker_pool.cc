@@ -74,6 +74,7 @@ void WorkerPool::Deliver(Call& call, Duration expected_time) {
   const Duration queue_time = services_.now - call.arrival_time;
   call.queue_time_us = queue_time / 1us;
   mean_queue_time_ += (queue_time - mean_queue_time_) / kGatherTuning.pool.mean_window;
+  queue_seconds_.AddValue(queue_time / 1.0s);
   deliveries_.emplace(call.call_id, Delivery{&call, &registration, services_.now, expected_time,
                                              call.cost, call.timeout, call.spec.owner_uid,
                                              std::max(1.0, 1.0 * registration.held_count /
@@ -114,6 +115,7 @@ void WorkerPool::ReleaseWorker(Delivery& delivery, Duration handler_time, bool i
   --delivery.registration->held_count;
   held_count_ -= delivery.registration->is_retired ? 0 : 1;
   user_loads_.NoteQuery(delivery.uid, {}, handler_time / std::max(worker_count_, 1U), 0);
+  handler_seconds_.AddValue(handler_time / 1.0s);
   // A failed or cancelled call may have ended early, so its time is only a lower bound.
   if (!is_representative && handler_time <= delivery.expected_time) return;
   model_.AddSample(delivery.cost, delivery.timeout, handler_time);
@@ -190,6 +192,8 @@ void WorkerPool::FillReport(ServiceReport& report) const {
   report.queued_count -= report.running_count;
   report.mean_handler_time = mean_handler_time_;
   report.mean_queue_time = mean_queue_time_;
+  report.queue_seconds = queue_seconds_;
+  report.handler_seconds = handler_seconds_;
 }
 
 }  // namespace coflow

@@ -83,6 +83,8 @@ class WorkerPool {
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
   uint32_t held_count_ = 0;
+  Histogram queue_seconds_{kCallSecondsBounds};
+  Histogram handler_seconds_{kCallSecondsBounds};
   // Moving averages over recent calls.
   int sample_count_ = 0;
   Duration mean_handler_time_{};
