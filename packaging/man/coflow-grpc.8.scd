@@ -24,7 +24,7 @@ can connect, and the gathers run as that user. One process can have both roles.
 # OPTIONS
 
 *--service* _name_
-	The name by which aggregators call this shard; at most 57 bytes.
+	The name by which aggregators call this shard; at most 64 bytes.
 
 *--backend* _target_
 	The gRPC server, as _host_:_port_ or unix:_path_. The connection has no TLS.
@@ -32,6 +32,10 @@ can connect, and the gathers run as that user. One process can have both roles.
 *--concurrency* _count_
 	How many calls the server runs at once. Further calls wait in the node,
 	which orders them by their deadlines.
+
+*--no-cancel*
+	Never cancel a call, and give each a deadline of 60 s. Use it if the server's
+	handlers ignore cancellation, so that the node knows which workers are busy.
 
 *--method* _/package.Service/Method_
 	Allow only this method. It may be repeated.

@@ -10,7 +10,6 @@ class GatherCall : public std::enable_shared_from_this<GatherCall> {
  public:
   GatherCall(Client& client, const GatherOptions& options, std::shared_ptr<ResponseWriter> writer)
       : client_(client),
-        service_(options.service),
         service_owner_uid_(options.service_owner_uid),
         deadline_(Clock::now() + options.timeout),
         writer_(std::move(writer)) {}
@@ -30,12 +29,12 @@ class GatherCall : public std::enable_shared_from_this<GatherCall> {
 
  private:
   // Writes the result with the whole status, or with the truncated one if the fetch fails.
-  void FetchStatus(uint64_t status_id, Reply truncated_reply) {
+  void FetchStatus(StatusId status_id, Reply truncated_reply) {
     const auto reply = std::make_shared<Reply>(std::move(truncated_reply));
     ++fetch_count_;
     client_.GatherAsync(
-        {.service = service_ + std::string(kStatusServiceSuffix),
-         .request = std::to_string(status_id),
+        {.service = GetStatusServiceName(status_id.process_id),
+         .request = std::to_string(status_id.index),
          .timeout = deadline_ - Clock::now(),
          .shards = {{reply->host}},
          .service_owner_uid = service_owner_uid_},
@@ -55,7 +54,6 @@ class GatherCall : public std::enable_shared_from_this<GatherCall> {
   }
 
   Client& client_;
-  const std::string service_;
   const std::optional<uint32_t> service_owner_uid_;
   const Time deadline_;
   const std::shared_ptr<ResponseWriter> writer_;

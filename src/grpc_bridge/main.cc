@@ -45,6 +45,8 @@ void AddBridgeFlags(CLI::App& app, BridgeOptions& options) {
        {backend, concurrency,
         app.add_option("--method", shard.methods, "Allow only these methods")
             ->type_name("/SERVICE/METHOD"),
+        app.add_flag("--no-cancel", shard.ignores_cancellation,
+                     "The server's handlers ignore cancellation, so wait for each to return"),
         app.add_option("--allow-uid", shard.serve.allowed_uids, "Other users who may call"),
         app.add_flag("--allow-all-users", shard.serve.allow_all_users, "Let every user call")}) {
     option->needs(service);

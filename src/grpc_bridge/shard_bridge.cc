@@ -4,6 +4,7 @@
 #include <grpcpp/security/credentials.h>
 
 #include "base/error.h"
+#include "base/gather_requests.h"
 #include "grpc_bridge/call_metadata.h"
 #include "runtime/log.h"
 
@@ -60,7 +61,8 @@ struct ShardBridge::BackendCall {
 
 Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
                                                          ShardBridgeOptions options) {
-  Result<> result = ValidateBridgeServiceName(options.service);
+  // The service is registered only once the backend is reachable, which is too late for an error.
+  Result<> result = Validate(ServeRequest{options.service, options.serve});
   for (const std::string& method : options.methods) {
     if (result) result = ValidateMethod(method);
   }
@@ -75,22 +77,20 @@ Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
   const auto answer_fetch = [&encoder = bridge->status_encoder_](const Request& request) {
     encoder.AnswerFetch(request);
   };
-  return client.Serve(bridge->status_service_, answer_fetch, status_options).map([&] {
-    return std::move(bridge);
-  });
+  return client.Serve(bridge->status_encoder_.GetServiceName(), answer_fetch, status_options)
+      .map([&] { return std::move(bridge); });
 }
 
 ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options)
     : client_(client),
       options_(std::move(options)),
-      status_service_(options_.service + std::string(kStatusServiceSuffix)),
       channel_(CreateBackendChannel(options_.backend)),
       stub_(channel_) {}
 
 ShardBridge::~ShardBridge() {
   if (is_serving_) client_.StopServing(options_.service);
   calls_.Close(kMaxGatherTimeout);
-  client_.StopServing(status_service_);
+  client_.StopServing(status_encoder_.GetServiceName());
 }
 
 Result<> ShardBridge::UpdateRegistration() {
@@ -121,14 +121,16 @@ void ShardBridge::StartCall(const Request& request) {
   const Result<std::string> method =
       AddCallMetadata(request, call->context).and_then([&] { return GetMethod(request); });
   if (!method) return request.Fail(method.error());
-  call->context.set_deadline(std::chrono::system_clock::now() +
-                             (request.GetDeadline() - Clock::now()));
+  call->context.set_deadline(
+      std::chrono::system_clock::now() +
+      (options_.ignores_cancellation ? kMaxGatherTimeout : request.GetDeadline() - Clock::now()));
   const std::string_view payload = request.GetPayload();
   const grpc::Slice slice(payload.data(), payload.size());
   call->reader = stub_.PrepareUnaryCall(&call->context, *method, {&slice, 1}, loop_.GetQueue());
   call->reader->StartCall();
   call->reader->Finish(&call->response, &call->status,
                        MakeTag([this, call](bool /*is_ok*/) { AnswerCall(*call); }));
+  if (options_.ignores_cancellation) return;
   request.AddCancelCallback([weak_call = std::weak_ptr(call)] {
     if (const auto running_call = weak_call.lock()) running_call->context.TryCancel();
   });

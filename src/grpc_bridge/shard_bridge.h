@@ -15,6 +15,10 @@ struct ShardBridgeOptions {
   std::string backend;               // A gRPC target.
   std::vector<std::string> methods;  // The methods that callers may use; all if it is empty.
   ServeOptions serve;                // `concurrency` is the number of the backend's workers.
+  // gRPC does not report when the handler of a cancelled or expired call returns. Without
+  // cancellation it does, so the node knows which workers are busy. It is off because handlers that
+  // stop early then would not; see journal/grpc-bridge.md.
+  bool ignores_cancellation = false;
 };
 
 // Its methods must be called from one thread.
@@ -39,7 +43,6 @@ class ShardBridge {
 
   Client& client_;
   const ShardBridgeOptions options_;
-  const std::string status_service_;
   bool is_serving_ = false;
   StatusEncoder status_encoder_;
   CallCounter calls_;

@@ -4,10 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fmt/format.h>
 
 #include <random>
-
-#include "base/error.h"
 
 namespace coflow {
 namespace {
@@ -88,11 +87,15 @@ std::optional<DecodedStatus> ParseGrpcStatus(absl::string_view text) {
   int code = 0;
   if (!absl::SimpleAtoi(code_text, &code) || code == grpc::OK) return std::nullopt;
   std::string details;
-  std::optional<uint64_t> id;
+  std::optional<StatusId> id;
   if (absl::ConsumePrefix(&attribute, "details=")) {
     if (!absl::Base64Unescape(attribute, &details)) return std::nullopt;
   } else if (absl::ConsumePrefix(&attribute, "id=")) {
-    if (!absl::SimpleAtoi(attribute, &id.emplace())) return std::nullopt;
+    const std::pair<absl::string_view, absl::string_view> parts = absl::StrSplit(attribute, '.');
+    if (!absl::SimpleAtoi(parts.first, &id.emplace().process_id) ||
+        !absl::SimpleAtoi(parts.second, &id->index)) {
+      return std::nullopt;
+    }
   }
   if (code < 0 || code > grpc::UNAUTHENTICATED) code = grpc::UNKNOWN;
   return DecodedStatus{
@@ -101,11 +104,8 @@ std::optional<DecodedStatus> ParseGrpcStatus(absl::string_view text) {
 
 }  // namespace
 
-Result<> ValidateBridgeServiceName(std::string_view service) {
-  constexpr size_t kMaxSize = kMaxServiceNameBytes - kStatusServiceSuffix.size();
-  if (service.size() <= kMaxSize) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "service must have at most {} bytes, got {}",
-                   kMaxSize, service.size());
+std::string GetStatusServiceName(uint64_t process_id) {
+  return fmt::format("grpc-status#{}", process_id);
 }
 
 DecodedStatus DecodeStatus(const Error& error) {
@@ -115,7 +115,7 @@ DecodedStatus DecodeStatus(const Error& error) {
 
 StatusEncoder::StatusEncoder() {
   std::random_device device;
-  first_id_ = std::uniform_int_distribution<uint64_t>()(device);
+  process_id_ = std::uniform_int_distribution<uint64_t>()(device);
 }
 
 Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_uid) {
@@ -125,25 +125,27 @@ Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_ui
     const std::lock_guard lock(mutex_);
     if (long_statuses_.size() == kMaxLongStatusCount) {
       long_statuses_.pop_front();
-      ++first_id_;
+      ++first_index_;
     }
-    const uint64_t id = first_id_ + long_statuses_.size();
+    const uint64_t index = first_index_ + long_statuses_.size();
     long_statuses_.push_back({caller_uid, std::move(text)});
-    text = FormatGrpcStatus(status, fmt::format(" id={}", id)).substr(0, kMaxInlineStatusBytes);
+    text = FormatGrpcStatus(status, fmt::format(" id={}.{}", process_id_, index))
+               .substr(0, kMaxInlineStatusBytes);
   }
   return {ConvertToErrorCode(status.error_code()), std::move(text)};
 }
 
 void StatusEncoder::AnswerFetch(const Request& request) const {
-  const std::string id_text(request.GetPayload().GetText().substr(0, 20));
+  const std::string index_text(request.GetPayload().GetText().substr(0, 20));
   std::unique_lock lock(mutex_);
-  uint64_t id = 0;
-  if (!absl::SimpleAtoi(id_text, &id) || id - first_id_ >= long_statuses_.size() ||
-      long_statuses_[id - first_id_].caller_uid != request.GetCallerUid()) {
+  uint64_t index = 0;
+  if (!absl::SimpleAtoi(index_text, &index) || index - first_index_ >= long_statuses_.size() ||
+      long_statuses_[index - first_index_].caller_uid != request.GetCallerUid()) {
     lock.unlock();
-    return request.Fail({ErrorCode::kNotFound, fmt::format("no status has id {:?}", id_text)});
+    return request.Fail(
+        {ErrorCode::kNotFound, fmt::format("no status has index {:?}", index_text)});
   }
-  const Buffer text = long_statuses_[id - first_id_].text;
+  const Buffer text = long_statuses_[index - first_index_].text;
   lock.unlock();
   request.Reply(text);
 }

@@ -2,8 +2,9 @@
 //
 // A status is never a reply, which would count toward a complete gather and prevent a failover. It
 // is the text "gRPC status CODE[ details=BASE64]: MESSAGE". An error has to fit in one datagram, so
-// a longer status becomes "gRPC status CODE id=ID: START OF MESSAGE", and the caller's bridge
-// fetches the whole text by that id from the status service of the same host.
+// a longer status becomes "gRPC status CODE id=PROCESS.INDEX: START OF MESSAGE", and the caller's
+// bridge fetches the whole text from the status service of that process. Each process has its own,
+// because several can serve one service on one host.
 #pragma once
 
 #include <grpcpp/support/status.h>
@@ -15,14 +16,16 @@
 
 namespace coflow {
 
-inline constexpr std::string_view kStatusServiceSuffix = ".status";
+struct StatusId {
+  uint64_t process_id = 0;  // Random.
+  uint64_t index = 0;
+};
 
-// Checks that the name leaves room for kStatusServiceSuffix.
-Result<> ValidateBridgeServiceName(std::string_view service);
+std::string GetStatusServiceName(uint64_t process_id);
 
 struct DecodedStatus {
   grpc::Status status;
-  std::optional<uint64_t> id;  // Set if `status` is truncated.
+  std::optional<StatusId> id;  // Set if `status` is truncated.
 };
 
 // An error that no bridge encoded gets the nearest gRPC code.
@@ -36,7 +39,8 @@ class StatusEncoder {
   // The error's code fails over exactly if another replica could avoid `status`.
   Error EncodeStatus(const grpc::Status& status, uint32_t caller_uid);
 
-  // The handler of the status service. The request's payload is an id in decimal.
+  [[nodiscard]] std::string GetServiceName() const { return GetStatusServiceName(process_id_); }
+  // The handler of the status service. The request's payload is a StatusId::index in decimal.
   void AnswerFetch(const Request& request) const;
 
  private:
@@ -45,9 +49,10 @@ class StatusEncoder {
     Buffer text;
   };
 
+  uint64_t process_id_;
   mutable std::mutex mutex_;
-  std::deque<LongStatus> long_statuses_;  // Their ids are consecutive.
-  uint64_t first_id_;  // Random at first, so that no id of an earlier process matches.
+  std::deque<LongStatus> long_statuses_;  // Their indexes are consecutive.
+  uint64_t first_index_ = 0;
 };
 
 }  // namespace coflow

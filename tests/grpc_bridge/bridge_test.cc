@@ -3,6 +3,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -50,13 +51,29 @@ class GrpcBridgeTest : public testing::Test {
                   .RegisterService(&service_)
                   .BuildAndStart();
     StartBridge(0, {"--listen=" + directory + "/a"});
-    StartBridge(1, {"--service=search", "--backend=unix:" + directory + "/b", "--concurrency=4"});
+    // As during a deployment, two bridges serve the service on one host.
+    for (int index = 0; index < 2; ++index) {
+      StartBridge(1, {"--service=search", "--backend=unix:" + directory + "/b", "--concurrency=2"});
+    }
     stub_ = v1::Aggregator::NewStub(
         grpc::CreateChannel("unix:" + directory + "/a", grpc::InsecureChannelCredentials()));
     for (const Time deadline = Clock::now() + 120s; Gather("", 1).update().reply_count() == 0;) {
       ASSERT_LT(Clock::now(), deadline);
       std::this_thread::sleep_for(10ms);
     }
+    for (const Time deadline = Clock::now() + 120s; CountServingBridges() < 2;) {
+      ASSERT_LT(Clock::now(), deadline);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
+  int CountServingBridges() const {
+    std::ifstream log(cluster_->GetDirectory() / "log");
+    int count = 0;
+    for (std::string line; std::getline(log, line);) {
+      count += line.find("calls backend") != std::string::npos;
+    }
+    return count;
   }
 
   void TearDown() override {
@@ -121,8 +138,8 @@ TEST_F(GrpcBridgeTest, ConcurrentGathersGetTheirOwnReplies) {
 }
 
 TEST_F(GrpcBridgeTest, LongStatusesArriveExactly) {
-  const v1::GatherResponse response = Gather("fail", 10);
-  ASSERT_EQ(response.results_size(), 10);
+  const v1::GatherResponse response = Gather("fail", 200);
+  ASSERT_EQ(response.results_size(), 200);
   for (const v1::ShardResult& result : response.results()) {
     EXPECT_EQ(result.error().code(), grpc::FAILED_PRECONDITION);
     EXPECT_EQ(result.error().message(), "no index");
@@ -182,8 +199,9 @@ TEST(GrpcStatusTest, StatusThatWasNotFetchedIsMarkedAndValidUtf8) {
 }
 
 TEST(GrpcStatusTest, MalformedEncodingIsAnOrdinaryError) {
-  for (const char* text : {"", "gRPC status 0: a", "gRPC status x: a", "gRPC status 3 id=: a",
-                           "gRPC status 3 details=*: a", "gRPC status 3"}) {
+  for (const char* text :
+       {"", "gRPC status 0: a", "gRPC status x: a", "gRPC status 3 id=: a", "gRPC status 3 id=1: a",
+        "gRPC status 3 details=*: a", "gRPC status 3"}) {
     const grpc::Status status = DecodeStatus({ErrorCode::kNotFound, text}).status;
     EXPECT_EQ(status.error_code(), grpc::NOT_FOUND);
     EXPECT_EQ(status.error_message(), text);

@@ -297,6 +297,22 @@ def test_server_never_has_more_calls_than_the_concurrency(deployment: Deployment
     assert read_stream(stream)[1].reply_count == 3
 
 
+def test_no_cancel_holds_the_worker_until_the_handler_returns(deployment: Deployment) -> None:
+    deployment.start_shard(1, "--no-cancel")
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1], [1]])
+    releases = [handler.started_calls.get(timeout=TIMEOUT) for _ in range(2)]
+    stream.cancel()
+    next_stream = deployment.start_gather([[1]])
+    with pytest.raises(queue.Empty):
+        handler.started_calls.get(timeout=0.5)
+    assert handler.ended_calls.empty()
+    for release in releases:
+        release.set()
+    handler.started_calls.get(timeout=TIMEOUT).set()
+    assert read_stream(next_stream)[1].reply_count == 1
+
+
 def test_service_is_registered_only_while_the_server_is_reachable(deployment: Deployment) -> None:
     handler = deployment.backends[1].handler = BlockingHandler()
     stream = deployment.start_gather([[1]])
@@ -365,7 +381,7 @@ def test_bad_flags_are_refused(deployment: Deployment) -> None:
         ([], 2, "--service or --listen"),
         (["--service=a"], 2, "requires"),
         (["--service=a", shard[0], "--concurrency=0"], 2, "--concurrency"),
-        (["--service=" + "a" * 58, *shard], 2, "at most 57 bytes, got 58"),
+        (["--service=" + "a" * 65, *shard], 2, "1 to 64, got 65"),
         (["--service=a", *shard, "--method=Search"], 2, "/package.Service/Method"),
         (["--service=a", "--backend", "", shard[1]], 2, "backend"),
         ([f"--config={config}"], 2, "servce"),

@@ -25,6 +25,7 @@ struct BenchmarkOptions {
   uint32_t run_count = 3;
   bool is_embedded = false;
   bool is_interruptible = false;
+  bool skips_cancellation = false;
 };
 
 template <typename T>
@@ -101,6 +102,7 @@ class Testbed {
                           fmt::format("--interruptible={}", options_.is_interruptible)});
       bridge.insert(bridge.end(), {"--service=search", "--backend=" + address,
                                    fmt::format("--concurrency={}", kWorkerCount)});
+      if (options_.skips_cancellation) bridge.emplace_back("--no-cancel");
     }
     StartProcess(host, bridge);
   }
@@ -198,6 +200,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--modes", options.modes)->delimiter(',')->check(CLI::IsMember(options.modes));
   app.add_flag("--embedded", options.is_embedded, "Run the nodes inside the bridges");
   app.add_flag("--interruptible", options.is_interruptible, "Handlers stop when cancelled");
+  app.add_flag("--no-cancel", options.skips_cancellation, "Passed to the shards' bridges");
   app.add_option("--serve", server_address, "Run one shard server at this address instead");
   CLI11_PARSE(app, argc, argv);
 
