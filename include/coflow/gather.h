@@ -47,7 +47,7 @@ class Buffer {
   Buffer(std::span<const std::byte> bytes);
   Buffer(std::string_view text) : Buffer(std::as_bytes(std::span(text))) {}
   Buffer(const char* text) : Buffer(std::string_view(text)) {}
-  // These two take over the memory of an rvalue, unless it has much spare capacity.
+  // These two take over the memory of an rvalue.
   Buffer(std::string text);
   Buffer(std::vector<std::byte> bytes);
   // NOLINTEND(google-explicit-constructor)

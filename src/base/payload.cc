@@ -41,6 +41,7 @@ class PayloadSlice final : public Payload {
     return copy ? std::make_shared<PayloadSlice>(std::move(copy), offset_, size_) : nullptr;
   }
   [[nodiscard]] bool IsOnDisk() const override { return whole_->IsOnDisk(); }
+  [[nodiscard]] bool IsPartOfLargerOwner() const override { return true; }
   [[nodiscard]] uint64_t GetSourceDevice() const override { return whole_->GetSourceDevice(); }
 
  private:

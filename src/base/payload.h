@@ -51,6 +51,8 @@ class Payload {
   [[nodiscard]] virtual std::optional<FileRegion> GetFileRegion() const { return std::nullopt; }
   // False if holding the payload pins memory (heap or shared), so that a sender must spill it.
   [[nodiscard]] virtual bool IsOnDisk() const { return false; }
+  // True if holding the payload may pin much more memory than its size.
+  [[nodiscard]] virtual bool IsPartOfLargerOwner() const { return false; }
   // The device number of the job's file that holds the bytes; 0 for any other payload.
   [[nodiscard]] virtual uint64_t GetSourceDevice() const { return 0; }
 };

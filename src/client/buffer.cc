@@ -7,13 +7,10 @@ namespace {
 
 template <typename Container>
 Buffer AdoptContainer(Container container) {
-  // An embedded node keeps a reply until its deadline, and its quota counts only the size.
-  if (container.capacity() - container.size() > container.size() / 4) {
-    return std::as_bytes(std::span(container));
-  }
+  const bool is_full = container.capacity() - container.size() <= container.size() / 4;
   auto owner = std::make_shared<const Container>(std::move(container));
   const Bytes bytes = std::as_bytes(std::span(*owner));
-  return Buffer::Borrow(bytes, std::move(owner));
+  return BufferConverter::MakeBuffer(ipc::BorrowBytes(bytes, std::move(owner), is_full));
 }
 
 }  // namespace

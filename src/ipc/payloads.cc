@@ -19,11 +19,12 @@ constexpr uint64_t kMinBackgroundReleaseBytes = 16 << 20;
 
 class BorrowedPayload final : public Payload {
  public:
-  BorrowedPayload(Bytes bytes, std::shared_ptr<const void> owner)
-      : bytes_(bytes), owner_(std::move(owner)) {}
+  BorrowedPayload(Bytes bytes, std::shared_ptr<const void> owner, bool fills_owner)
+      : bytes_(bytes), owner_(std::move(owner)), fills_owner_(fills_owner) {}
 
   [[nodiscard]] uint64_t GetSize() const override { return bytes_.size(); }
   [[nodiscard]] Bytes GetResidentBytes() const override { return bytes_; }
+  [[nodiscard]] bool IsPartOfLargerOwner() const override { return owner_ && !fills_owner_; }
   Result<> Read(uint64_t offset, MutableBytes destination) const override {
     if (offset > bytes_.size() || destination.size() > bytes_.size() - offset) {
       return MakeTruncationError(offset + destination.size(), bytes_.size());
@@ -35,6 +36,7 @@ class BorrowedPayload final : public Payload {
  private:
   Bytes bytes_;
   std::shared_ptr<const void> owner_;
+  bool fills_owner_;
 };
 
 PayloadRef ReleaseInBackgroundIfLarge(PayloadRef payload) {
@@ -47,8 +49,8 @@ PayloadRef ReleaseInBackgroundIfLarge(PayloadRef payload) {
 
 }  // namespace
 
-PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner) {
-  return std::make_shared<BorrowedPayload>(bytes, std::move(owner));
+PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner, bool fills_owner) {
+  return std::make_shared<BorrowedPayload>(bytes, std::move(owner), fills_owner);
 }
 
 Result<PayloadRef> MapFile(int file, uint64_t size, std::shared_ptr<const void> owner) {

@@ -11,8 +11,8 @@ namespace coflow::ipc {
 // A larger flow travels as a descriptor. See journal/client-transport.md.
 inline constexpr size_t kMaxInlineBytes = 1 << 20;
 
-// `bytes` must not change while `owner` lives.
-PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner);
+// `bytes` must not change while `owner` lives. `fills_owner` says that it has little other memory.
+PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner, bool fills_owner = false);
 
 // Maps the first `size` (nonzero) bytes of `file`. Accessing them raises SIGBUS if the file
 // has shrunk or its device fails; ComputeMappingChecksum does not.

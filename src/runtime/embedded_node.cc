@@ -49,6 +49,11 @@ class EmbeddedNode final : public LocalNode, public std::enable_shared_from_this
   }
 
   void Enqueue(uint64_t request_id, ClientRequest request) override {
+    // The node retains a reply until its deadline, and its quota counts only the reply's size.
+    auto* answer = std::get_if<AnswerRequest>(&request);
+    if (answer != nullptr && answer->result && (*answer->result)->IsPartOfLargerOwner()) {
+      answer->result = MemoryPayload::Copy((*answer->result)->GetResidentBytes());
+    }
     requests_.Push({request_id, std::move(request)});
   }
 

@@ -38,6 +38,24 @@ TEST_F(EmbeddedTest, ServesOtherClientsOnItsSocket) {
   EXPECT_EQ(GetMetric(1, "/pid"), getpid());
 }
 
+TEST_F(EmbeddedTest, RetainedReplyDoesNotKeepItsOwner) {
+  StartEmbeddedCluster(2);
+  const auto owner = std::make_shared<std::string>(1 << 20, 'x');
+  const auto reply_with_prefix = [&owner](const Request& request) {
+    request.Reply(Buffer::Borrow(std::as_bytes(std::span(*owner)).first(10), owner));
+  };
+  ASSERT_TRUE(IsOk(GetClient(1).Serve("test", reply_with_prefix)));
+  std::string text;
+  const auto update =
+      GetClient(0).Gather({.service = "test", .timeout = kMaxGatherTimeout, .shards = {{1}}},
+                          [&](const Reply& reply) { text = reply.payload.GetText(); });
+  GetClient(1).StopServing("test");
+  EXPECT_EQ(update.value().status, Status::kComplete);
+  EXPECT_EQ(text, std::string(10, 'x'));
+  EXPECT_EQ(GetMetric(1, "/node/cached_reply_bytes"), 10);
+  EXPECT_EQ(owner.use_count(), 1);
+}
+
 TEST_F(EmbeddedTest, ReportsEachBadOption) {
   StartEmbeddedCluster(1);
   EmbeddedOptions options = GetEmbeddedOptions(0);

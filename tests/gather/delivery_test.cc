@@ -169,7 +169,7 @@ TEST_F(GatherTest, ReplyCacheStaysWithinTheMemoryQuota) {
   reply_size = 30'000;
   for (int round = 0; round < 10; ++round) {
     ExpectComplete(Launch({.timeout = 30s, .shards = {{1}}}));
-    EXPECT_LE(cluster->SumMetrics().cached_reply_bytes, 100'000);
+    EXPECT_LE(cluster->SumMetrics().cached_reply_bytes, 60'000);
   }
 }
 

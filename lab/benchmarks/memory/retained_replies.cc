@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 struct Options {
   bool is_embedded = false;
   size_t reply_bytes = 10'000;
+  size_t shard_count = 8;
   int duration_s = 70;
 };
 
@@ -42,13 +43,13 @@ void MeasureMemory(const Options& options) {
   if (!served) throw std::runtime_error(served.error().message);
   const pid_t process_id = options.is_embedded ? getpid() : cluster->GetProcessId(1);
 
-  std::counting_semaphore<> free_slots(4);
+  std::counting_semaphore<> free_slots(16);
   std::atomic<size_t> complete_count = 0;
   const auto caller = Client::Connect(cluster->GetSocketPath(0)).value();
   const GatherOptions gather{.service = "test",
                              .request = "query",
                              .timeout = 60s,
-                             .shards = std::vector<std::vector<HostId>>(8, {1})};
+                             .shards = std::vector<std::vector<HostId>>(options.shard_count, {1})};
   const Time start = Clock::now();
   for (int elapsed_s = 10; elapsed_s <= options.duration_s; elapsed_s += 10) {
     while (Clock::now() < start + elapsed_s * 1s) {
@@ -74,6 +75,7 @@ int main(int argc, char** argv) try {
   app.option_defaults()->always_capture_default();
   app.add_flag("--embedded", options.is_embedded, "Embed the shard's node in this process");
   app.add_option("--reply-bytes", options.reply_bytes);
+  app.add_option("--shards", options.shard_count, "Calls of each gather");
   app.add_option("--duration-s", options.duration_s)->check(CLI::Range(10, 3600));
   CLI11_PARSE(app, argc, argv);
   coflow::MeasureMemory(options);

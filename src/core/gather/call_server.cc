@@ -9,7 +9,11 @@ namespace {
 // An upper bound on the encoded size of a CallProgressFrame, without its message.
 constexpr size_t kMaxErrorHeaderBytes = 17;
 // The memory of a call's entries in the tables of this class and of MessageSender.
-constexpr uint64_t kCallOverheadBytes = 1024;
+constexpr uint64_t kCallOverheadBytes = 2048;
+// The allocator's size classes, or a container's spare capacity, add up to a quarter to a payload.
+constexpr double kPayloadMemoryFactor = 1.25;
+// Sent replies leave the rest of memory_quota to the rest of the process and to free heap pages.
+constexpr double kRetainedQuotaShare = 0.75;
 // Bounds the work of EvictFinishedCalls when many replies are still being sent.
 constexpr int kMaxSkippedCallCount = 64;
 
@@ -223,11 +227,14 @@ bool CallServer::HasUnfinishedCalls() {
 
 bool CallServer::EvictFinishedCalls(size_t call_count, uint64_t size) {
   const NodeOptions& options = services_.options;
-  for (int skipped_count = 0;
-       calls_.size() + call_count > options.max_coflow_count ||
-       cached_bytes_ + size + (calls_.size() + call_count) * kCallOverheadBytes >
-           options.memory_quota_bytes;) {
-    if (finished_calls_.empty() || skipped_count == kMaxSkippedCallCount) return false;
+  const auto fits = [&](double quota_share) {
+    const size_t total_count = calls_.size() + call_count;
+    return total_count <= options.max_coflow_count &&
+           kPayloadMemoryFactor * (cached_bytes_ + size) + total_count * kCallOverheadBytes <=
+               quota_share * options.memory_quota_bytes;
+  };
+  for (int skipped_count = 0; !fits(kRetainedQuotaShare);) {
+    if (finished_calls_.empty() || skipped_count == kMaxSkippedCallCount) return fits(1);
     Call& call = *finished_calls_.front();
     if (IsUnfinished(call)) {
       ++skipped_count;
