@@ -12,6 +12,7 @@
 #include "interpreter.h"
 #include "operation.h"
 #include "request_queue.h"
+#include "string_scatter.h"
 
 namespace coflow::python {
 namespace {
@@ -369,4 +370,5 @@ PYBIND11_MODULE(_native, module) {
   coflow::python::DefineOperations(module);
   coflow::python::DefineGatherTypes(module);
   coflow::python::DefineConnection(module);
+  coflow::python::DefineStringScatter(module);
 }

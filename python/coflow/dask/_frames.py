@@ -16,6 +16,8 @@ import pandas
 import pyarrow
 from dask.dataframe.methods import concat
 
+from coflow._native import scatter_strings
+
 DataFrame = Any
 Array = Any
 """A NumPy array, an Arrow array of strings, or a pandas ExtensionArray."""
@@ -48,21 +50,44 @@ def _list_levels(index: Any) -> list[Any]:
     return [unnamed_index.get_level_values(level) for level in range(index.nlevels)]
 
 
+def _scatter_values(values: Any, destinations: Any) -> Any:
+    """A scatter reads each cache line once. A take would read it once for each of its rows."""
+    output = numpy.empty(len(values), values.dtype)
+    output[destinations] = values
+    return output
+
+
+def _split_strings(strings: Array, destinations: Any, row_ranges: list[slice]) -> Iterator[Array]:
+    """Each result has buffers of its own, because the pickle of an Arrow slice contains all."""
+    if not row_ranges:
+        return
+    if isinstance(strings, pyarrow.ChunkedArray):
+        strings = strings.combine_chunks()
+    strings = strings.cast(pyarrow.large_string())
+    _, offset_buffer, data = strings.buffers()
+    offsets = numpy.frombuffer(offset_buffer, "int64", len(strings) + 1, 8 * strings.offset)
+    output_offsets = numpy.zeros_like(offsets)
+    _scatter_values(numpy.diff(offsets), destinations).cumsum(out=output_offsets[1:])
+    output = numpy.empty(output_offsets[-1], "uint8")
+    scatter_strings(data or b"", offsets, output, output_offsets[destinations])
+    is_valid = _scatter_values(strings.is_valid().to_numpy(zero_copy_only=False), destinations)
+    for rows in row_ranges:
+        bounds = output_offsets[rows.start : rows.stop + 1]
+        validity = numpy.packbits(is_valid[rows], bitorder="little")
+        buffers = validity, bounds - bounds[0], output[bounds[0] : bounds[-1]]
+        yield pyarrow.Array.from_buffers(
+            strings.type, len(bounds) - 1, list(map(pyarrow.py_buffer, buffers))
+        )
+
+
 def _split_column(
     column: Any, row_order: Any, destinations: Any, row_ranges: list[slice]
 ) -> Iterator[Array]:
     if isinstance(column.dtype, numpy.dtype):
-        # A scatter reads each cache line once. A take would read it once for each of its rows.
-        values = numpy.empty(len(column), column.dtype)
-        values[destinations] = column.to_numpy()
+        values = _scatter_values(column.to_numpy(), destinations)
         return (values[rows] for rows in row_ranges)
     if _is_arrow_string(column.dtype):
-        strings = pyarrow.array(column.array)
-        if isinstance(strings, pyarrow.ChunkedArray):
-            strings = strings.combine_chunks()
-        # The pickle of an Arrow slice would contain the whole array.
-        indexes = pyarrow.array(row_order)
-        return (strings.take(indexes[rows]) for rows in row_ranges)
+        return _split_strings(pyarrow.array(column.array), destinations, row_ranges)
     array = column.array
     return (array.take(row_order[rows]) for rows in row_ranges)
 
