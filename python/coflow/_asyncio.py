@@ -1,36 +1,26 @@
 """The asyncio client."""
 
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
-from typing import Any, ParamSpec, Self
+from typing import Any, Self
 
-from coflow._base import (
-    BaseClient,
-    BaseSendHandle,
-    Path,
-    PendingResult,
-    ResultType,
-    describe_method,
-    start_connect,
-    start_embedded_node,
-)
+from coflow import _base
+from coflow._base import BaseClient, BaseSendHandle, Parameters, Path, ResultType, StartMethod
 from coflow._gather import AsyncGather
 from coflow._native import DEFAULT_DRAIN_TIMEOUT, Connection, Operation, Spec
 from coflow._serving import Handler, LoopService
 from coflow._values import StatusUpdate, decode_update
 from coflow._waiting import LoopWaiter
 
-Parameters = ParamSpec("Parameters")
-
 
 def _make_coroutine(
-    start: Callable[Parameters, PendingResult[ResultType]]
+    start: StartMethod[Parameters, ResultType]
 ) -> Callable[Parameters, Coroutine[Any, Any, ResultType]]:
     async def await_result(*arguments: Any, **options: Any) -> ResultType:
         client: AsyncClient = arguments[0]
         operation, decode = start(*arguments, **options)
         return decode(await client._wait_for_reply(operation))
 
-    return describe_method(await_result, start)
+    return _base.describe_method(await_result, start)
 
 
 class AsyncSendHandle(BaseSendHandle):
@@ -62,7 +52,7 @@ class AsyncClient(
         """See `Client.__init__`."""
         waiter = LoopWaiter()
         return cls(
-            await waiter.wait_for_reply(start_connect(socket_path, reconnect_timeout)), waiter
+            await waiter.wait_for_reply(_base.start_connect(socket_path, reconnect_timeout)), waiter
         )
 
     @classmethod
@@ -76,7 +66,7 @@ class AsyncClient(
     ) -> Self:
         """See `Client.start_embedded`."""
         waiter = LoopWaiter()
-        operation = start_embedded_node(cluster_file, host, data_directory, socket_path)
+        operation = _base.start_embedded_node(cluster_file, host, data_directory, socket_path)
         return cls(await waiter.wait_for_reply(operation), waiter)
 
     async def __aenter__(self) -> Self:
@@ -112,15 +102,10 @@ class AsyncClient(
         If the tasks wait for something of limited capacity, such as an executor, state that
         capacity as `concurrency`. Without it, the number of tasks is not limited.
         """
-        queue, registered = self._start_serve(
-            service, allowed_uids, allow_all_users, 1, concurrency
-        )
-        try:
+        arguments = service, allowed_uids, allow_all_users, 1, concurrency
+        with self._start_serve(*arguments) as (queue, registered):
             await self._wait_for_reply(registered)
             self._services.append(LoopService(service, queue, handler, self))
-        except BaseException:
-            queue.drain(0)
-            raise
 
     async def stop_serving(self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT) -> None:
         """See `Client.stop_serving`."""

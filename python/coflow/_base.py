@@ -10,8 +10,8 @@ import contextlib
 import functools
 import os
 import weakref
-from collections.abc import Callable, Iterable
-from typing import Any, Generic, NamedTuple, TypeVar
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Generic, NamedTuple, ParamSpec, TypeVar
 
 from coflow import _native
 from coflow._errors import InvalidArgumentError
@@ -44,6 +44,7 @@ UpdateIteratorType = TypeVar("UpdateIteratorType")
 ServiceType = TypeVar("ServiceType", bound=Service)
 MethodType = TypeVar("MethodType", bound=Callable[..., Any])
 ResultType = TypeVar("ResultType")
+Parameters = ParamSpec("Parameters")
 
 
 class PendingResult(NamedTuple, Generic[ResultType]):
@@ -51,6 +52,9 @@ class PendingResult(NamedTuple, Generic[ResultType]):
 
     operation: Operation
     decode: Callable[[Any], ResultType]
+
+
+StartMethod = Callable[Parameters, PendingResult[ResultType]]
 
 
 def describe_method(method: MethodType, start: Callable[..., Any]) -> MethodType:
@@ -255,6 +259,7 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
     def _iterate_updates(self, operation: Operation) -> UpdateIteratorType:
         """Yields the updates of `operation`, up to the final one."""
 
+    @contextlib.contextmanager
     def _start_serve(
         self,
         service: str,
@@ -262,14 +267,20 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         allow_all_users: bool,
         thread_count: int,
         concurrency: int,
-    ) -> tuple[RequestQueue, Operation]:
-        return self._connection.serve(
+    ) -> Iterator[tuple[RequestQueue, Operation]]:
+        """Yields the queue and its registration, which an exception in the block withdraws."""
+        queue, registered = self._connection.serve(
             service,
             [check_integer("an element of allowed_uids", uid, 2**32) for uid in allowed_uids],
             allow_all_users,
             check_integer("thread_count", thread_count, 2**32),
             check_integer("concurrency", concurrency, 2**32),
         )
+        try:
+            yield queue, registered
+        except BaseException:
+            queue.drain(0)
+            raise
 
     def _start_drain(self, name: str | None, timeout: float) -> list[tuple[ServiceType, Operation]]:
         """Retires the services called `name`, or all. Returns those that can be awaited."""

@@ -1,35 +1,23 @@
 """The blocking client."""
 
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, ParamSpec, Self
+from typing import Any, Self
 
-from coflow._base import (
-    BaseClient,
-    BaseSendHandle,
-    Path,
-    PendingResult,
-    ResultType,
-    describe_method,
-    start_connect,
-    start_embedded_node,
-)
+from coflow import _base
+from coflow._base import BaseClient, BaseSendHandle, Parameters, Path, ResultType, StartMethod
 from coflow._gather import Gather
 from coflow._native import DEFAULT_DRAIN_TIMEOUT, Operation, Spec
 from coflow._serving import Handler, ThreadService
 from coflow._values import StatusUpdate, decode_update
 from coflow._waiting import wait_for_reply
 
-Parameters = ParamSpec("Parameters")
 
-
-def _make_blocking(
-    start: Callable[Parameters, PendingResult[ResultType]]
-) -> Callable[Parameters, ResultType]:
+def _make_blocking(start: StartMethod[Parameters, ResultType]) -> Callable[Parameters, ResultType]:
     def wait_for_result(*arguments: Any, **options: Any) -> ResultType:
         operation, decode = start(*arguments, **options)
         return decode(wait_for_reply(operation))
 
-    return describe_method(wait_for_result, start)
+    return _base.describe_method(wait_for_result, start)
 
 
 class SendHandle(BaseSendHandle):
@@ -57,7 +45,7 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         While the daemon is unreachable, a request fails `reconnect_timeout` seconds after the
         disconnection, or after its coflow's deadline if it waits for the outcome.
         """
-        super().__init__(wait_for_reply(start_connect(socket_path, reconnect_timeout)))
+        super().__init__(wait_for_reply(_base.start_connect(socket_path, reconnect_timeout)))
 
     @classmethod
     def start_embedded(
@@ -73,7 +61,7 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         Only stored coflows need a `data_directory`. With a `socket_path`, the node also serves the
         host's other jobs and the `coflow` command.
         """
-        operation = start_embedded_node(cluster_file, host, data_directory, socket_path)
+        operation = _base.start_embedded_node(cluster_file, host, data_directory, socket_path)
         client = cls.__new__(cls)
         BaseClient.__init__(client, wait_for_reply(operation))
         return client
@@ -112,17 +100,12 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         work on at once, and limits the unanswered ones to that. Besides this user and root, only
         `allowed_uids` may call the service, unless `allow_all_users` is set.
         """
-        queue, registered = self._start_serve(
-            service, allowed_uids, allow_all_users, thread_count, concurrency
-        )
-        try:
+        arguments = service, allowed_uids, allow_all_users, thread_count, concurrency
+        with self._start_serve(*arguments) as (queue, registered):
             wait_for_reply(registered)
             threads = ThreadService(service, queue, handler, self, thread_count)
             self._services.append(threads)
             threads.start_threads()
-        except BaseException:
-            queue.drain(0)
-            raise
 
     def stop_serving(self, service: str, timeout: float = DEFAULT_DRAIN_TIMEOUT) -> None:
         """Sends new requests elsewhere, and waits for the answers to the running ones.

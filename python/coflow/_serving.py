@@ -6,7 +6,8 @@ import itertools
 import logging
 import select
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
+from typing import Any
 
 from coflow import _native
 from coflow._errors import CoflowError, encode_error
@@ -123,18 +124,6 @@ class Service(abc.ABC):
         else:
             request.reply(result)
 
-    def _handle_next_request(self) -> bool:
-        """Returns False if no request can start."""
-        native_request = self._queue.take_request()
-        if native_request is None:
-            return False
-        request = Request(native_request)
-        try:
-            self._handle_result(request, self._handler(request))
-        except BaseException as error:  # Even SystemExit fails only this request.
-            self._handle_exception(request, error)
-        return True
-
 
 class ThreadService(Service):
     """Runs a handler on threads of its own, until its queue is closed."""
@@ -164,6 +153,18 @@ class ThreadService(Service):
         for thread in self._threads:
             thread.join()
 
+    def _handle_next_request(self) -> bool:
+        """Returns False if no request can start."""
+        native_request = self._queue.take_request()
+        if native_request is None:
+            return False
+        request = Request(native_request)
+        try:
+            self._handle_result(request, self._handler(request))
+        except BaseException as error:  # Even SystemExit fails only this request.
+            self._handle_exception(request, error)
+        return True
+
     def _serve_requests(self) -> None:
         poller = select.poll()
         poller.register(self._queue, select.POLLIN)
@@ -188,7 +189,7 @@ class LoopService(Service):
         # A token is never reused, because a cancellation can be read after its task has ended.
         self._tokens = itertools.count()
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._new_requests: dict[int, Request] = {}
+        self._requests: dict[int, Request] = {}
         self._cancellations = _native.Notifier()
         self._loop.add_reader(self._queue, self._start_handlers)
         self._loop.add_reader(self._cancellations, self._cancel_tasks)
@@ -202,51 +203,41 @@ class LoopService(Service):
             await asyncio.wait(self._tasks.values())
 
     def _start_handlers(self) -> None:
-        for _ in range(self._BATCH_SIZE):
-            # A task's first step runs before the next request is taken, so that one request's
-            # handler time does not include another's.
-            if not self._handle_next_request() or self._new_requests:
-                break
-        if self._new_requests:
-            self._loop.call_soon(self._watch_suspended_tasks, self._new_requests)
-            self._new_requests = {}
+        for _ in range(min(self._queue.count_requests(), self._BATCH_SIZE)):
+            token = next(self._tokens)
+            # Not create_task, with which an eager task could end before it is in the table.
+            self._tasks[token] = asyncio.Task(self._run_handler(token), loop=self._loop)
+            self._loop.call_soon(self._watch_suspended_task, token)
         if self._queue.is_closed():
             self._close()
 
-    def _handle_exception(self, request: Request, error: BaseException) -> None:
-        if isinstance(error, KeyboardInterrupt):  # It is meant for the loop's thread.
-            request.fail(error)
-            raise error
-        super()._handle_exception(request, error)
-
-    def _handle_result(self, request: Request, result: Buffer) -> None:
-        if hasattr(result, "__await__"):
-            token = next(self._tokens)
-            # Not create_task, with which an eager task could end before it is in the table.
-            self._tasks[token] = asyncio.Task(self._await_result(token, request, result))
-            self._new_requests[token] = request
-        else:
-            super()._handle_result(request, result)
-
-    async def _await_result(self, token: int, request: Request, result: Awaitable[Buffer]) -> None:
+    async def _run_handler(self, token: int) -> None:
+        """Takes its request only now, so that its handler time includes no other task's step."""
+        native_request = self._queue.take_request()
+        if native_request is None:
+            del self._tasks[token]
+            return
+        request = self._requests[token] = Request(native_request)
         try:
-            super()._handle_result(request, await result)
+            result: Any = self._handler(request)
+            self._handle_result(request, await result if hasattr(result, "__await__") else result)
         except (asyncio.CancelledError, GeneratorExit):
             request.fail(CoflowError("the handler's task was cancelled"))
+            raise
+        except KeyboardInterrupt as error:  # It is meant for the loop's thread.
+            request.fail(error)
             raise
         except BaseException as error:
             self._handle_exception(request, error)
         finally:
-            del self._tasks[token]
+            del self._tasks[token], self._requests[token]
 
-    def _watch_suspended_tasks(self, requests: dict[int, Request]) -> None:
-        """Runs after the first step of the requests' tasks, at which many have already ended."""
-        for token, request in requests.items():
-            if task := self._tasks.get(token):
-                self._queue.finish_handler(request._native)
-                cancellation = request._native.watch_cancellation()
-                if not cancellation.subscribe(0, self._cancellations, token):
-                    task.cancel()
+    def _watch_suspended_task(self, token: int) -> None:
+        """Runs after the first step of the task, at which many have already ended."""
+        if request := self._requests.get(token):
+            self._queue.finish_handler(request._native)
+            if not request._native.watch_cancellation().subscribe(0, self._cancellations, token):
+                self._tasks[token].cancel()
 
     def _cancel_tasks(self) -> None:
         for token in self._cancellations.take_tokens():

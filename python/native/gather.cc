@@ -184,6 +184,7 @@ void DefineGatherTypes(py::module_& module) {
   DefineRequest(module);
   py::class_<RequestQueue, std::shared_ptr<RequestQueue>>(module, "RequestQueue")
       .def("fileno", &RequestQueue::GetFileDescriptor)
+      .def("count_requests", &RequestQueue::CountRequests)
       .def("take_request", &RequestQueue::TakeRequest)
       .def("finish_handler", &RequestQueue::FinishHandler)
       .def("drain", &StartDrain)

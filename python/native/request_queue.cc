@@ -10,14 +10,21 @@ RequestQueue::RequestQueue(Client& client, std::string service, ServeOptions opt
           {std::move(service), std::move(options)},
           {.on_ready = [signal = signal_] { signal->Raise(); }}, std::move(on_registered))) {}
 
-std::optional<Request> RequestQueue::TakeRequest() {
-  if (auto request = runner_->TakeRequest()) return request;
+size_t RequestQueue::CountRequests() {
+  if (const size_t count = runner_->CountStartableCalls(); count > 0) return count;
   signal_->notifier.TakeTokens();
   signal_->is_raised = false;
   // A request or the stop may have come while the signal was still raised.
-  auto request = runner_->TakeRequest();
-  if (request || IsClosed()) signal_->Raise();
-  return request;
+  const size_t count = runner_->CountStartableCalls();
+  if (count > 0 || IsClosed()) signal_->Raise();
+  return count;
+}
+
+std::optional<Request> RequestQueue::TakeRequest() {
+  do {
+    if (auto request = runner_->TakeRequest()) return request;
+  } while (CountRequests() > 0);
+  return std::nullopt;
 }
 
 void RequestQueue::FinishHandler(const Request& request) {

@@ -19,6 +19,8 @@ class RequestQueue {
 
   // The descriptor is readable while the queue may have a request, and once it is closed.
   [[nodiscard]] int GetFileDescriptor() const { return signal_->notifier.GetFileDescriptor(); }
+  // The requests that can start now. It does not block.
+  size_t CountRequests();
   // Skips cancelled requests. It does not block.
   std::optional<Request> TakeRequest();
   // See ServiceRunner::FinishHandler.

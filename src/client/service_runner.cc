@@ -149,6 +149,13 @@ void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()
   callback();
 }
 
+size_t ServiceRunner::CountStartableCalls() {
+  const std::lock_guard lock(mutex_);
+  if (!CanStartCall()) return 0;
+  return std::min<size_t>(queue_.size(),
+                          concurrency_ == 0 ? SIZE_MAX : concurrency_ - started_count_);
+}
+
 std::optional<Request> ServiceRunner::TakeRequest() {
   while (true) {
     std::unique_lock lock(mutex_);

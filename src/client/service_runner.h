@@ -49,6 +49,8 @@ class ServiceRunner final : public BlockingTask,
 
   // The remaining methods are thread-safe.
 
+  // The queued calls that the concurrency allows to start.
+  size_t CountStartableCalls();
   // Starts the next call, if there is one and the concurrency allows it.
   std::optional<Request> TakeRequest();
   // Call it when the handler of a taken request has returned. Without a stated concurrency, it
