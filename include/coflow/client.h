@@ -181,7 +181,7 @@ class Client {
   void AllowConcurrentNotices();
 
   // Validates `options` and starts the timeout, without a round trip to the daemon. Fails with
-  // kUnavailable while the daemon is unreachable.
+  // kUnavailable while the daemon is unreachable. See also CoflowSpec::is_shed.
   [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
 
   // Opens the coflow on the host that created `spec`. Repeating it is harmless.

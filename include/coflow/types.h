@@ -96,6 +96,9 @@ struct CoflowSpec {
   bool reserved_flag = false;  // No effect. The keys of specs from before 0.5.0 can depend on it.
   std::chrono::seconds retention{};  // See CoflowOptions.
   bool recomputable = false;         // See CoflowOptions.
+  // CreateSpec has shed the coflow because of an overload. Its status is missed, with the reason
+  // kRefused, so the job need not start its senders. It should still call Open, which counts it.
+  bool is_shed = false;
 
   bool operator==(const CoflowSpec&) const = default;
 };

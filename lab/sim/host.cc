@@ -82,7 +82,16 @@ Time SimulatedHost::ConvertToSimulatedTime(Time local_time) const {
 }
 
 Result<CoflowSpec> SimulatedHost::CreateSpec(const CoflowOptions& options) const {
-  return BuildSpec(options, {id_, boot_id_, uid_}, GetLocalTime());
+  return CreateSpec(options, uid_, GetLocalTime());
+}
+
+Result<CoflowSpec> SimulatedHost::CreateSpec(const CoflowOptions& options, uint32_t uid,
+                                             Time local_time) const {
+  Result<CoflowSpec> spec = BuildSpec(options, {id_, boot_id_, uid}, local_time);
+  if (const auto gate = admission_gates_.find(uid); spec && gate != admission_gates_.end()) {
+    spec->is_shed = gate->second.ShouldShed(*spec, options.flows, local_time);
+  }
+  return spec;
 }
 
 void SimulatedHost::Stop(uint64_t request_id) {
@@ -115,6 +124,7 @@ std::shared_ptr<const ReplyLog> SimulatedHost::Submit(ClientRequest request) {
 void SimulatedHost::StopClient() {
   if (!session_) return;
   session_.reset();
+  admission_gates_.clear();
   if (node_) {
     pending_requests_.push_back({.handle = {client_id_, 0}});
     Wake();
@@ -338,6 +348,10 @@ void SimulatedHost::CommitDatagram(const DatagramHeader& header, size_t size) {
 
 void SimulatedHost::SendReply(RequestHandle handle, NodeReply reply) {
   if (!session_ || handle.client != client_id_) return;
+  if (auto* limits = std::get_if<AdmissionLimits>(&reply)) {
+    AdmissionGate& gate = admission_gates_[limits->owner_uid];
+    return gate.SetLimits(std::move(*limits));
+  }
   session_->HandleReply(GetLocalTime(), handle.request_id, std::move(reply));
   has_new_replies_ = true;
 }

@@ -2,6 +2,7 @@
 // ClientSession). Call the fault methods from outside reply handlers.
 #pragma once
 
+#include "client/admission_gate.h"
 #include "client/session.h"
 #include "core/node.h"
 #include "harness/random.h"
@@ -32,6 +33,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   // The job. Submit requires a running client.
   [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options) const;
+  [[nodiscard]] Result<CoflowSpec> CreateSpec(const CoflowOptions& options, uint32_t uid,
+                                              Time local_time) const;
   // Returns the id with which Stop cancels a gather or ends a service.
   uint64_t Submit(ClientRequest request, ReplyHandler handler);
   void Stop(uint64_t request_id);
@@ -116,6 +119,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   Policy* policy_ = nullptr;
   uint32_t uid_ = kSimulatedUid;
   UidSelector select_uid_;
+  std::map<uint32_t, AdmissionGate> admission_gates_;  // By uid.
   uint64_t random_counter_ = 0;
 
   uint64_t clock_id_ = 0;

@@ -90,9 +90,7 @@ Result<CoflowSpec> TraceJob::CreateSpecAt(Time time, HostId host_id, const Coflo
   const SimulatedHost& host = cluster_.GetHost(host_id);
   const Time local_time = host.ConvertToLocalTime(time);
   deadlines_.at(options.id) = host.ConvertToSimulatedTime(local_time + options.timeout);
-  return BuildSpec(options,
-                   {host_id, host.GetBootId(), kSimulatedUid + trace_.coflows[options.id].user},
-                   local_time);
+  return host.CreateSpec(options, kSimulatedUid + trace_.coflows[options.id].user, local_time);
 }
 
 // Replay assumes that all hosts share its clock; here each has its own.

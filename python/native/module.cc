@@ -264,6 +264,7 @@ void DefineSpec(py::module_& module) {
       .def_readonly("weight", &CoflowSpec::weight)
       .def_readonly("flow_count", &CoflowSpec::flow_count)
       .def_readonly("recomputable", &CoflowSpec::recomputable)
+      .def_readonly("is_shed", &CoflowSpec::is_shed)
       .def_readonly("finish_late", &CoflowSpec::finish_late)
       .def_property_readonly("timeout",
                              [](const CoflowSpec& spec) { return ConvertToSeconds(spec.timeout); })

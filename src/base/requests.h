@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/admission_limits.h"
 #include "base/gather_requests.h"
 #include "base/payload.h"
 #include "coflow/types.h"
@@ -89,6 +90,16 @@ using ClientRequest =
                  StatusRequest, ListRequest, GatherRequest, ServeRequest, AnswerRequest,
                  StopRequest, MoveRequest, DeferRequest, RetireRequest>;
 
+// Null for a request that names no coflow.
+inline const CoflowSpec* FindSpec(const ClientRequest& request) {
+  return std::visit(
+      [](const auto& alternative) -> const CoflowSpec* {
+        if constexpr (requires { alternative.spec; }) return &alternative.spec;
+        return nullptr;
+      },
+      request);
+}
+
 // True for the requests that continue an operation, and have no reply.
 inline bool IsContinuation(const ClientRequest& request) {
   return std::holds_alternative<AnswerRequest>(request) ||
@@ -124,6 +135,6 @@ struct ReportList {
 
 // An Error ends any request.
 using NodeReply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList, GatherProgress,
-                               ServiceCall, CallCancelled>;
+                               ServiceCall, CallCancelled, AdmissionLimits>;
 
 }  // namespace coflow

@@ -76,7 +76,7 @@ std::array<uint64_t, 10> ListFields(const CoflowSpec& spec) {
           spec.flow_count,
           spec.max_fan_in,
           uint64_t{spec.finish_late} | uint64_t{spec.reserved_flag} << 1 |
-              static_cast<uint64_t>(spec.retention.count()) << 2 |
+              static_cast<uint64_t>(spec.retention.count()) << 2 | uint64_t{spec.is_shed} << 62 |
               uint64_t{spec.recomputable} << 63};
 }
 

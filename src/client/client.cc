@@ -128,8 +128,11 @@ Result<std::vector<HostInfo>> Client::ListHosts() {
 
 Result<CoflowSpec> Client::CreateSpec(const CoflowOptions& options) const {
   const Time now = Clock::now();
-  return impl_->connection->GetIdentity().and_then(
+  Result<CoflowSpec> spec = impl_->connection->GetIdentity().and_then(
       [&](const LeadIdentity& identity) { return BuildSpec(options, identity, now); });
+  if (spec)
+    spec->is_shed = impl_->connection->GetAdmissionGate().ShouldShed(*spec, options.flows, now);
+  return spec;
 }
 
 Result<> Client::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows) {
@@ -160,6 +163,10 @@ void Client::SendAsync(const CoflowSpec& spec, FlowId flow_id, FlowSource source
                        Callback<> on_result) {
   const FlowSource::Impl* content = source.impl_.get();
   if (content != nullptr && content->payload) {
+    // The node would give the same error, but only after it has read the bytes.
+    if (spec.is_shed) {
+      return impl_->connection->Reject(MakeHandler(std::move(on_result)), MakeShedError(spec));
+    }
     return impl_->Submit(SendRequest{spec, flow_id, receiver, content->checksum, *content->payload},
                          std::move(on_result));
   }

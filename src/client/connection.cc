@@ -482,6 +482,9 @@ Result<> DaemonConnection::HandleFrame(ipc::Frame& frame) {
 }
 
 void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
+  if (auto* limits = std::get_if<AdmissionLimits>(&reply)) {
+    return admission_gate_.SetLimits(std::move(*limits));
+  }
   if (!submissions_.IsEmpty()) AcceptSubmissions();
   const Time now = Clock::now();
   if (const auto* progress = std::get_if<GatherProgress>(&reply);

@@ -9,6 +9,7 @@
 // With an embedded node, the messages of gathers bypass the socket; see local_node.h.
 #pragma once
 
+#include "client/admission_gate.h"
 #include "client/blocking_channel.h"
 #include "client/disposer.h"
 #include "client/event_loop.h"
@@ -50,6 +51,7 @@ class DaemonConnection final : public EventHandler,
   [[nodiscard]] Duration GetCallbackDelay(Time min_time) const;
   [[nodiscard]] HostId GetHostId() const { return host_; }
   [[nodiscard]] const std::filesystem::path& GetSocketPath() const { return socket_path_; }
+  [[nodiscard]] const AdmissionGate& GetAdmissionGate() const { return admission_gate_; }
   // Fails while the daemon is unreachable.
   [[nodiscard]] Result<LeadIdentity> GetIdentity() const;
 
@@ -127,6 +129,7 @@ class DaemonConnection final : public EventHandler,
   // Shared by all threads.
   Inbox<Submission> submissions_;
   RequestDisposer disposer_;
+  AdmissionGate admission_gate_;
   std::atomic<bool> is_connected_ = false;
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;

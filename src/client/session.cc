@@ -34,15 +34,6 @@ Error MakeReconnectError(const ClientRequest& request, bool was_sent, Duration r
 
 }  // namespace
 
-const CoflowSpec* FindSpec(const ClientRequest& request) {
-  return std::visit(
-      [](const auto& alternative) -> const CoflowSpec* {
-        if constexpr (requires { alternative.spec; }) return &alternative.spec;
-        return nullptr;
-      },
-      request);
-}
-
 bool IsWatch(const ClientRequest& request) {
   const auto* open = std::get_if<OpenRequest>(&request);
   return open != nullptr ? open->watch : std::holds_alternative<WatchRequest>(request);

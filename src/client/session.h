@@ -20,8 +20,6 @@ struct SessionOptions {
   Duration reconnect_timeout = std::chrono::seconds(30);
 };
 
-// Null for a request that names no coflow.
-const CoflowSpec* FindSpec(const ClientRequest& request);
 bool IsWatch(const ClientRequest& request);
 
 // How late a driver's timers have recently fired.

@@ -12,7 +12,8 @@ enum class AdminCommand : uint8_t {
   // "host_count", "link_mbps", "mtu", "data_directory", "is_shaped", "socket_buffer_bytes",
   // "requested_socket_buffer_bytes", "write_error" (null or a string), "node": {NodeMetrics},
   // "link": {...}, "store": {...}, "process": {"cpu_ns", "rss_bytes",
-  // "client_count", "wakeups"}, "iteration_seconds": {"upper_bounds", "counts"}}.
+  // "client_count", "wakeups"}, "iteration_seconds" and "iteration_cpu_seconds":
+  // {"upper_bounds", "counts"}}.
   // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
   // see those of other users.
   kGetInfo,

@@ -72,6 +72,11 @@ void SerializeBody(Codec& codec, FlowData& data) {
 }
 
 template <typename Codec>
+void SerializeBody(Codec& codec, AdmissionLimits& limits) {
+  codec(limits.owner_uid, limits.expiry, limits.thresholds);
+}
+
+template <typename Codec>
 void SerializeBody(Codec& codec, ReportList& list) {
   uint64_t report_count = list.reports.size();
   codec(report_count, list.next_key);
@@ -96,7 +101,7 @@ void SerializeBody(Codec& codec, ReportList& list) {
 }
 
 // An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion.
-static_assert(std::variant_size_v<ClientRequest> == 15 && std::variant_size_v<NodeReply> == 8);
+static_assert(std::variant_size_v<ClientRequest> == 15 && std::variant_size_v<NodeReply> == 9);
 
 template <typename Variant>
 void EncodeVariant(FrameEncoder& encoder, const Variant& value) {

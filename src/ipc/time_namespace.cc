@@ -34,6 +34,7 @@ void ShiftTimes(NodeReply& reply, Duration offset) {
     *progress->report_time += offset;
   }
   if (auto* call = std::get_if<ServiceCall>(&reply)) call->deadline += offset;
+  if (auto* limits = std::get_if<AdmissionLimits>(&reply)) limits->expiry += offset;
   if (auto* list = std::get_if<ReportList>(&reply)) {
     for (CoflowReport& report : list->reports) ShiftDeadline(report.update, offset);
   }

@@ -149,7 +149,7 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
   return StartRequest(connection, handle.request_id, kind).map([&](bool is_accepted) {
     if (!is_accepted) return;
     if (!request) return SendReply(handle, std::move(request.error()));
-    // A shed Open is answered only in the next Poll, and the Sends of any other are paced.
+    // The Sends of a query are paced instead of its Open, which renews the AdmissionLimits.
     const auto* open = std::get_if<OpenRequest>(&*request);
     const bool is_query_open = open != nullptr && !IsBulk(open->spec);
     handler_.HandleRequest(handle, connection.uid, std::move(*request));
@@ -198,6 +198,12 @@ void ClientServer::FinishRequest(Connection& connection, uint64_t request_id) {
 void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   Connection* connection = FindConnection(handle.client);
   if (connection == nullptr || connection->has_failed) return;
+  if (std::holds_alternative<AdmissionLimits>(reply)) {
+    // Newer limits follow, so a client that does not read loses nothing.
+    if (connection->output.is_blocked) return;
+    ipc::WriteReply(connection->output.writer, handle.request_id, reply);
+    return MarkDirty(*connection);
+  }
   const auto request = connection->requests.find(handle.request_id);
   if (request == connection->requests.end()) return;
   MarkDirty(*connection);
@@ -219,8 +225,9 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   if (is_last_reply) FinishRequest(*connection, handle.request_id);
   const auto* update = std::get_if<StatusUpdate>(&reply);
   // A notice that is due before the deadline does not wait for the rest of the iteration, in which
-  // a lead sends the outcome to hundreds of peers.
-  if (update != nullptr && update->status >= Status::kDemoted && !connection->job &&
+  // a lead sends the outcome to hundreds of peers. Refusals come in bursts, and long before it.
+  if (update != nullptr && update->status >= Status::kDemoted &&
+      update->miss_reason != MissReason::kRefused && !connection->job &&
       !connection->output.is_blocked) {
     connection->output.Flush(connection->socket->Get());
   }

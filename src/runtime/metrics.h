@@ -4,6 +4,7 @@
 #include "base/gather_requests.h"
 #include "core/counters.h"
 #include "net/link.h"
+#include "runtime/iteration_meter.h"
 #include "runtime/outcome_statistics.h"
 #include "store/disk_store.h"
 
@@ -24,15 +25,12 @@ struct LoopMetrics {
   bool has_write_error = false;
 };
 
-inline constexpr std::array kIterationSecondsBounds{5e-5, 1e-4, 2e-4, 5e-4, 1e-3, 2e-3,
-                                                    5e-3, 1e-2, 2e-2, 5e-2, 0.1,  1.0};
-
 // What the event loop hands to the thread that serves an HTTP request.
 struct MetricsSnapshot {
   std::vector<Metric> metrics;
   std::vector<OutcomeGroup> outcomes;
   std::optional<std::string> health_problem;  // Why the host cannot take new coflows.
-  Histogram iteration_seconds{kIterationSecondsBounds};
+  IterationMeter iterations;
   std::vector<ServiceReport> services;
 };
 

@@ -183,7 +183,7 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Time end_time = Clock::now();
   const Duration busy_time = end_time - start_time;
   node_->NoteBusyTime(busy_time);
-  iteration_seconds_.AddValue(std::chrono::duration<double>(busy_time).count());
+  iterations_.RecordIteration(busy_time);
   if (stop_phase_ != StopPhase::kRunning) AdvanceStopPhase();
   const Time timeout = std::min({node_timeout_, link_timeout, client_timeout, stop_deadline_});
   // A disconnection is an input, which a Poll must follow.

@@ -144,7 +144,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Duration socket_delay_{};  // Of the last datagram of this iteration.
   Time node_timeout_ = kNever;
   uint64_t wakeup_count_ = 0;
-  Histogram iteration_seconds_{kIterationSecondsBounds};
+  IterationMeter iterations_;
   bool is_draining_ = false;
   StopPhase stop_phase_ = StopPhase::kRunning;
   Time stop_deadline_ = kNever;

@@ -132,8 +132,10 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
       {"requested_socket_buffer_bytes", config_.node.socket_buffer_bytes},
       {"write_error", write_error ? nlohmann::json(*write_error) : nlohmann::json()}};
-  info["iteration_seconds"] = {{"upper_bounds", iteration_seconds_.GetUpperBounds()},
-                               {"counts", iteration_seconds_.GetCounts()}};
+  for (const auto& [name, histogram] : {std::pair("iteration_seconds", iterations_.GetDurations()),
+                                        {"iteration_cpu_seconds", iterations_.GetCpuTimes()}}) {
+    info[name] = {{"upper_bounds", histogram.GetUpperBounds()}, {"counts", histogram.GetCounts()}};
+  }
   for (const Metric& metric : CollectMetrics()) info[metric.section][metric.name] = metric.value;
   nlohmann::json& services = info["services"] = nlohmann::json::array();
   for (const ServiceReport& service : node_->ListServices()) {
@@ -158,8 +160,8 @@ Result<> NodeRuntime::StartMetrics() {
     auto future = promise->get_future();
     tasks_.Post([this, promise] {
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
-                          is_draining_ ? "the host is draining" : GetStoreProblem(),
-                          iteration_seconds_, node_->ListServices()});
+                          is_draining_ ? "the host is draining" : GetStoreProblem(), iterations_,
+                          node_->ListServices()});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;

@@ -135,7 +135,10 @@ std::string FormatPrometheusText(const std::optional<MetricsSnapshot>& snapshot)
     }
     families.AddHistogram("coflow_event_loop_iteration_seconds",
                           "Duration of the iterations of the event loop",
-                          snapshot->iteration_seconds);
+                          snapshot->iterations.GetDurations());
+    families.AddHistogram("coflow_event_loop_iteration_cpu_seconds",
+                          "CPU time of the iterations of the event loop",
+                          snapshot->iterations.GetCpuTimes());
   }
   return families.Serialize();
 }

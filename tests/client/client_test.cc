@@ -101,6 +101,22 @@ TEST_F(ClientTest, RefusesBadArgumentsLocally) {
                        "absent"));
 }
 
+TEST_F(ClientTest, ShedsByTheNodesLimitsAndDoesNotPassOnAShedSend) {
+  const auto client = Connect().value();
+  client->OpenWithoutWatchAsync(MakeSpec(*client, 1s), {{0}}, nullptr);
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  const RequestHandle handle{requests_[0].first.client, kAdmissionNoticeId};
+  server_->SendReply(handle, AdmissionLimits{geteuid(), Clock::now() + 1h, {{3, INT32_MIN}}});
+  ASSERT_TRUE(ServeUntil([&] { return MakeSpec(*client, 1s).is_shed; }));
+  EXPECT_FALSE(MakeSpec(*client, 2s).is_shed);
+  EXPECT_TRUE(
+      HasError(client->Send(MakeSpec(*client, 1s), 0, FlowSource::Copy(MakeBytes(9, 1))).get(),
+               ErrorCode::kMissed, "shed"));
+  server_->SendReply(handle, AdmissionLimits{geteuid(), Clock::now() + 1h, {}});
+  EXPECT_TRUE(ServeUntil([&] { return !MakeSpec(*client, 1s).is_shed; }));
+  EXPECT_EQ(requests_.size(), 1);
+}
+
 TEST_F(ClientTest, RepeatsASendToTheNextIncarnation) {
   const auto client = Connect().value();
   const auto bytes = MakeBytes(3 << 20, 1);

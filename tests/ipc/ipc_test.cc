@@ -88,6 +88,7 @@ class IpcTest : public testing::Test {
         GatherProgress{{{0, 1, 8, payload}, {1, 3, 0, tl::unexpected(Error{})}}, GatherUpdate{}},
         ServiceCall{7, 9, 1, 1000, 2, Time(5s), payload},
         CallCancelled{7},
+        AdmissionLimits{1000, Time(5s), {{1, -300}, {4, 20}}},
         ReportList{{{kSpec, update, true, false, 1, 2, 3, 4, 5, 6, 7, 1s, 2s, 3s, 4s,
                      DemotionCause{1, PortSide::kEgress, {2}}}}}};
     for (const ClientRequest& request : requests) WriteRequest(writer_, 1, request);
@@ -164,7 +165,7 @@ TEST_F(IpcTest, EveryMessageEncodesToTheSameBytesAfterDecoding) {
   })));
   EXPECT_EQ(TakeWrittenBytes(), bytes);
   for (size_t read_size = 1; read_size < 100; ++read_size)
-    EXPECT_EQ(DecodeAll(bytes, read_size), 22);
+    EXPECT_EQ(DecodeAll(bytes, read_size), 23);
 }
 
 TEST_F(IpcTest, TruncatedAndExtendedBodiesAreRefused) {

@@ -83,18 +83,30 @@ double MeasureCapacity(Testbed& testbed, Duration timeout) {
   return capacity;
 }
 
-// Of all hosts' event loops: the number of iterations, and of the slow ones.
-std::pair<double, double> CountIterations(const LocalCluster& cluster) {
-  std::pair<double, double> counts;
+// Of all hosts' event loops.
+struct IterationCounts {
+  double total_count = 0;
+  double slow_count = 0;      // By the clock.
+  double slow_cpu_count = 0;  // By the CPU time.
+};
+
+IterationCounts CountIterations(const LocalCluster& cluster) {
+  IterationCounts counts;
   for (const HostId host : cluster.GetHosts()) {
-    auto histogram = cluster.GetMetrics(host).value_or(nlohmann::json())["iteration_seconds"];
-    for (size_t index = 0; index < histogram["counts"].size(); ++index) {
-      const double count = histogram["counts"][index];
-      counts.first += count;
-      if (index > 0 && histogram["upper_bounds"][index - 1] >= kSlowIterationSeconds) {
-        counts.second += count;
+    nlohmann::json metrics = cluster.GetMetrics(host).value_or(nlohmann::json());
+    const auto count_above = [&](const char* name, double seconds) {
+      nlohmann::json& histogram = metrics[name];
+      double count = 0;
+      for (size_t index = 0; index < histogram["counts"].size(); ++index) {
+        const double lower_bound =
+            index > 0 ? histogram["upper_bounds"][index - 1].get<double>() : 0;
+        if (lower_bound >= seconds) count += histogram["counts"][index].get<double>();
       }
-    }
+      return count;
+    };
+    counts.total_count += count_above("iteration_seconds", 0);
+    counts.slow_count += count_above("iteration_seconds", kSlowIterationSeconds);
+    counts.slow_cpu_count += count_above("iteration_cpu_seconds", kSlowIterationSeconds);
   }
   return counts;
 }
@@ -143,9 +155,10 @@ void RunOverload(Testbed& testbed, const Flags& flags, double capacity, double l
     return get_percent(results.Count(predicate, overload_start, overload_end),
                        capacity * flags.overload_s);
   };
+  const double iteration_count = last_counts.total_count - first_counts.total_count;
   const Time recovery_end = overload_end + kRecoveryTime;
   fmt::print(
-      "{:8.0f} {:7.0f} {:7.0f} {:5.0f} {:8.2f} {:7} {:6} {:9.1f} {:10} {:9.3f}\n", capacity,
+      "{:8.0f} {:7.0f} {:7.0f} {:5.0f} {:8.2f} {:7} {:6} {:9.1f} {:10} {:9.3f} {:8.3f}\n", capacity,
       get_load(kAnyResult), get_load(&QueryResult::is_on_time), get_load(&QueryResult::is_shed),
       get_percent(
           results.Count([](auto& result) { return result.is_admitted && !result.is_on_time; }),
@@ -155,8 +168,8 @@ void RunOverload(Testbed& testbed, const Flags& flags, double capacity, double l
       get_percent(results.Count(&QueryResult::is_on_time, recovery_end),
                   results.Count(kAnyResult, recovery_end)),
       other_results.Count(&QueryResult::is_shed),
-      get_percent(last_counts.second - first_counts.second,
-                  last_counts.first - first_counts.first));
+      get_percent(last_counts.slow_count - first_counts.slow_count, iteration_count),
+      get_percent(last_counts.slow_cpu_count - first_counts.slow_cpu_count, iteration_count));
   if (flags.prints_timeline) PrintTimeline(results, overload_start, end);
   std::fflush(stdout);
 }
@@ -207,7 +220,7 @@ int main(int argument_count, char** arguments) try {
 
   fmt::print(
       "scenario      api    capacity offered goodput  shed admitted unknown   late recovered "
-      "other_shed slow_loop\n");
+      "other_shed slow_loop slow_cpu\n");
   bool has_succeeded = true;
   for (const auto& scenario : kScenarios) {
     if (std::ranges::count(flags.scenarios, scenario.name) == 0) continue;

@@ -1,7 +1,5 @@
 #include "core/port/load_shedder.h"
 
-#include "base/error.h"
-
 namespace coflow {
 namespace {
 
@@ -23,9 +21,6 @@ constexpr double kStalledTimeoutShare = 0.15;
 constexpr uint64_t kCollapseExpiryCount = 3;
 // So many running queries are no sign of a backlog, however low the rate is.
 constexpr double kUncountedQueryCount = 1;
-// A sender that refuses its flow wastes the work of the other senders. So it refuses only a rank
-// that exceeds the threshold by this margin, which allows for the age of the threshold.
-constexpr double kRefusalMargin = 0.1;
 // Its senders send their first datagrams unasked, so a demoted stored coflow costs much of what a
 // complete one does.
 constexpr uint32_t kStoredDemotionsPerExpiry = 3;
@@ -48,9 +43,9 @@ uint32_t HashServiceName(uint32_t owner_uid, std::string_view name) {
   return (ComputeChecksum(std::as_bytes(std::span(name))) + 2 * owner_uid) | 1;
 }
 
-Query DescribeStoredQuery(const CoflowSpec& spec, CoflowKey key) {
+Query DescribeStoredQuery(const CoflowSpec& spec) {
   return {.uid = spec.owner_uid,
-          .rank = ComputeSheddingRank(key, spec.flow_count, spec.weight),
+          .rank = ComputeSheddingRank(spec),
           .timeout = spec.timeout,
           .demotions_per_expiry = kStoredDemotionsPerExpiry};
 }
@@ -104,18 +99,24 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
       services_.now > service.sample_time + Scale(query.timeout, kStalledTimeoutShare)) {
     AddLeadSample(query, service, {.delay = query.timeout});
   }
+  query.backlog_penalty = ComputeBacklogPenalty(query.uid, service);
   if (query.age < query.timeout) query.token = service.token;
-  if (HasThresholds() && service.peak_on_time_count >= kMinPeakOnTimeCount) {
-    // By Little's law, this is the share of the timeout that the running queries take.
-    const double backlog = (running_count - kUncountedQueryCount) / service.peak_on_time_count;
-    query.backlog_penalty = service.controller.ComputeBacklogPenalty(
-        backlog, table_.GetShares().ComputeShare(query.uid));
-  }
   if (query.rank.value / kRankScale + query.backlog_penalty <=
       service.controller.GetThreshold(services_.now)) {
     return std::nullopt;
   }
   return MakeCause(services_.options.host, PortSide::kIngress);
+}
+
+double LoadShedder::ComputeBacklogPenalty(uint32_t uid, const Service& service) const {
+  if (!HasThresholds()) return 0;
+  // By Little's law, this is the share of the timeout that the running queries take.
+  const auto running_count = static_cast<double>(service.token.use_count() - 1);
+  // Without a usable peak, only the queries of a surge count.
+  const double backlog = service.peak_on_time_count >= kMinPeakOnTimeCount
+                             ? (running_count - kUncountedQueryCount) / service.peak_on_time_count
+                             : (running_count - kMinSurgeCount) / kMinPeakOnTimeCount;
+  return service.controller.ComputeBacklogPenalty(backlog, table_.GetShares().ComputeShare(uid));
 }
 
 bool LoadShedder::ExceedsThreshold(const ThresholdScope& scope, double rank) const {
@@ -131,17 +132,24 @@ std::optional<DemotionCause> LoadShedder::CheckHost(const Query& query, HostId h
   return MakeCause(host, PortSide::kEgress);
 }
 
-Result<> LoadShedder::CheckSend(const Query& query, HostId lead, HostId receiver) const {
-  for (const auto& [role, host] : {std::pair(HostRole::kLead, lead),
-                                   {HostRole::kParticipant, receiver},
-                                   {HostRole::kParticipant, services_.options.host}}) {
-    if (ExceedsThreshold({query.uid, query.service, role, host},
-                         query.rank.value / kRankScale - kRefusalMargin)) {
-      return MakeError(ErrorCode::kResourceExhausted,
-                       "this coflow is shed, because host {} is overloaded", host);
-    }
-  }
-  return {};
+std::vector<HostThreshold> LoadShedder::ListStoredThresholds(uint32_t uid) const {
+  const auto service = led_services_.find(std::pair(uid, kStoredService));
+  if (!HasThresholds() || service == led_services_.end()) return {};
+  const double penalty = ComputeBacklogPenalty(uid, service->second);
+  absl::btree_map<HostId, int32_t> thresholds;
+  const auto add_threshold = [&](HostId host, const OverloadController& controller) {
+    if (!controller.IsShedding(services_.now)) return;
+    const auto threshold =
+        static_cast<int32_t>((controller.GetThreshold(services_.now) - penalty) * kRankScale);
+    int32_t& lowest = thresholds.try_emplace(host, threshold).first->second;
+    lowest = std::min(lowest, threshold);
+  };
+  add_threshold(services_.options.host, service->second.controller);
+  table_.VisitHosts({uid, kStoredService, HostRole::kParticipant}, add_threshold);
+  std::vector<HostThreshold> list;
+  list.reserve(thresholds.size());
+  for (const auto& [host, threshold] : thresholds) list.push_back({host, threshold});
+  return list;
 }
 
 void LoadShedder::AddSample(OverloadController& controller, const Query& query,
@@ -173,7 +181,6 @@ void LoadShedder::AddLeadSample(const Query& query, Service& service, const Host
   AddSample(controller, query, service, delay);
   if (!was_shedding && !controller.IsShedding(now)) return;
   const ThresholdScope scope = GetLeadScope(query);
-  if (query.service == kStoredService) table_.Publish(scope, controller);
   // A lead with many queries may be the only bottleneck, so other leads must not follow it.
   const bool has_many_queries = service.peak_on_time_count >= kMinPeakOnTimeCount;
   table_.Publish(has_many_queries ? scope : GetAnyLeadScope(scope), controller);

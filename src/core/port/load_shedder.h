@@ -13,14 +13,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/spec.h"
+#include "base/admission_limits.h"
 #include "core/port/threshold_table.h"
 
 namespace coflow {
 
 uint32_t HashServiceName(uint32_t owner_uid, std::string_view name);
-
-constexpr bool CanShed(const CoflowSpec& spec) { return !IsBulk(spec) && !spec.finish_late; }
 
 // The shedder counts the copies of a token as running queries.
 using RunningToken = std::shared_ptr<const void>;
@@ -40,7 +38,7 @@ struct Query {
 };
 
 // Requires CanShed(spec).
-Query DescribeStoredQuery(const CoflowSpec& spec, CoflowKey key);
+Query DescribeStoredQuery(const CoflowSpec& spec);
 
 // How long a query waited for one host, less any wait that the host's plan chose.
 struct HostDelay {
@@ -58,10 +56,10 @@ class LoadShedder {
   std::optional<DemotionCause> CheckQuery(Query& query);
   // Returns the cause if `query` must not use `host`.
   [[nodiscard]] std::optional<DemotionCause> CheckHost(const Query& query, HostId host) const;
-  // For a sender, which starts without asking `lead`. Fails if that lead has certainly shed
-  // `query`.
-  [[nodiscard]] Result<> CheckSend(const Query& query, HostId lead, HostId receiver) const;
-  // If this is false, CheckHost and CheckSend find nothing.
+  // The thresholds that a stored coflow of `uid` must pass now, sorted by host. This host's entry
+  // includes its threshold as a lead.
+  [[nodiscard]] std::vector<HostThreshold> ListStoredThresholds(uint32_t uid) const;
+  // If this is false, CheckHost finds nothing.
   [[nodiscard]] bool HasThresholds() const { return !table_.IsEmpty(); }
 
   // Call when this host starts flows of a query, in any role.
@@ -108,6 +106,7 @@ class LoadShedder {
                      bool may_create);
   void AddSample(OverloadController& controller, const Query& query, const Service& service,
                  const HostDelay& delay);
+  [[nodiscard]] double ComputeBacklogPenalty(uint32_t uid, const Service& service) const;
   [[nodiscard]] bool ExceedsThreshold(const ThresholdScope& scope, double rank) const;
 
   const NodeServices& services_;

@@ -27,7 +27,17 @@ class ThresholdTable {
   [[nodiscard]] bool IsEmpty() const { return entries_.empty(); }
   // The pointer is valid until the next call of another method.
   [[nodiscard]] const OverloadController* Find(const ThresholdScope& scope) const;
+  // Calls `visit` with each host and controller whose scope differs from `scope` only in the host.
+  template <typename Visitor>
+  void VisitHosts(const ThresholdScope& scope, Visitor visit) const {
+    const auto end = entries_.upper_bound({scope.uid, scope.service, scope.role, kUnknownHost});
+    for (auto entry = entries_.lower_bound({scope.uid, scope.service, scope.role, 0}); entry != end;
+         ++entry) {
+      visit(entry->first.host, entry->second.controller);
+    }
+  }
   UserShares& GetShares() { return shares_; }
+  [[nodiscard]] const UserShares& GetShares() const { return shares_; }
 
  private:
   struct Entry {

@@ -48,16 +48,7 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
         "{} copies, and {} bytes in memory",
         flow_count_, coflows_.size(), services_.metrics.held_copies, pinned_bytes);
   }
-  // The lead has almost certainly shed the coflow, and an Offer would only add to the overload.
-  LoadShedder& shedder = ports_.GetShedder();
-  const CoflowSpec& spec = request.spec;
-  if (shedder.HasThresholds() && CanShed(spec)) {
-    if (found == coflows_.end()) {
-      auto checked = shedder.CheckSend(DescribeStoredQuery(spec, key), spec.lead, request.receiver);
-      if (!checked) return checked;
-    }
-    shedder.RecordFlows(spec.owner_uid, 1);
-  }
+  if (CanShed(request.spec)) ports_.GetShedder().RecordFlows(request.spec.owner_uid, 1);
   ++services_.metrics.flows_sent;
   const bool is_new = coflows_.try_emplace(key, *this, request.spec, key).second;
   UpdateCoflow(key, [&](SentCoflow& coflow) {

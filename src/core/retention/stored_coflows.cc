@@ -24,6 +24,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
       follower_(services_, transmitter_, peers_, timing_),
       watchers_(services_, facts_, lead_),
+      shedder_(services_, ports.GetShedder()),
       holder_monitor_(services_, peers_, GetSilenceLimit(services_),
                       [this](HostId holder) { repairer_.ReplaceHolder(holder); }),
       inventory_(services_, log_, facts_, holder_monitor_),
@@ -260,12 +261,12 @@ ViewRef StoredCoflows::GetView(const CoflowSpec& spec) {
 
 void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
   Environment& environment = services_.environment;
-  Result<> result = std::visit(
-      [&](const auto& body) {
-        if constexpr (requires { body.spec; }) return Authorize(body.spec, uid);
-        return Result<>();
-      },
-      request);
+  const CoflowSpec* spec = FindSpec(request);
+  Result<> result = spec != nullptr ? Authorize(*spec, uid) : Result<>();
+  if (result && spec != nullptr) {
+    if (std::holds_alternative<OpenRequest>(request)) shedder_.Subscribe(handle.client, *spec);
+    if (spec->is_shed) return environment.SendReply(handle, shedder_.AnswerRequest(request));
+  }
   using enum Watchers::Kind;
   const Overloaded dispatch{
       [&](OpenRequest& open) { HandleOpen(handle, std::move(open)); },
@@ -334,6 +335,7 @@ ReportList StoredCoflows::ListCoflows(const ListRequest& request, uint32_t uid) 
 // replies.
 void StoredCoflows::HandleDisconnect(ClientId client) {
   watchers_.HandleDisconnect(client);
+  shedder_.HandleDisconnect(client);
   readers_.HandleDisconnect(client);
 }
 
@@ -379,6 +381,7 @@ bool StoredCoflows::PropagateChanges() {
 
 bool StoredCoflows::AnswerClients() {
   lead_.RecordOutcomes();
+  shedder_.SendLimits();
   watchers_.SendUpdates();
   return readers_.AnswerRequests();
 }

@@ -11,6 +11,7 @@
 #include "core/retention/readers.h"
 #include "core/retention/receiver.h"
 #include "core/retention/sender.h"
+#include "core/status/stored_shedding.h"
 #include "core/status/watchers.h"
 #include "core/status/witness.h"
 
@@ -93,6 +94,7 @@ class StoredCoflows {
   Lead lead_;
   Follower follower_;
   Watchers watchers_;
+  StoredShedder shedder_;
 
   PeerMonitor holder_monitor_;
   Inventory inventory_;

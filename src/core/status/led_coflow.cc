@@ -111,18 +111,13 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
     ++services.metrics.coflows_opened;
     opened_after_ = services.now - (deadline_ - spec_.timeout);
   }
-  // These precede the list, because only a coflow with a list has to commit its miss.
+  // This precedes the list, because only a coflow with a list has to commit its miss.
   if (is_refused) {
     ++services.metrics.coflows_refused;
     DecideMissed(MissReason::kRefused);
-  } else if (auto cause =
-                 is_new && !decided_.HasEnded()
-                     ? CheckStoredQuery(lead_.shedder_, spec_, key_, list,
-                                        services.now - (deadline_ - spec_.timeout), running_token_)
-                     : std::nullopt) {
-    ++services.metrics.coflows_shed;
-    demotion_cause_ = std::move(cause);
-    DecideMissed(MissReason::kRefused);
+  } else if (is_new && !decided_.HasEnded()) {
+    running_token_ =
+        StartStoredQuery(lead_.shedder_, spec_, services.now - (deadline_ - spec_.timeout));
   }
   Decide();
   list_ = std::move(list);
@@ -463,7 +458,7 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
     end_time_ = services.now;
     lead_.ended_keys_.push_back(key_);
     if (announced_.ending == Status::kComplete && !demotion_cause_) {
-      RecordCompleteQuery(lead_.shedder_, spec_, key_, list_, *finished_after_);
+      RecordCompleteQuery(lead_.shedder_, spec_, list_, *finished_after_);
     }
   }
   participants_.try_emplace(spec_.lead);
@@ -624,7 +619,7 @@ void LedCoflow::RecordEnding() {
   }
   record.slow_flows = slow_flows;
   if (std::exchange(running_token_, nullptr) && announced_.miss_reason == MissReason::kDeadline) {
-    RecordMissedQuery(lead_.shedder_, lead_.peers_, spec_, key_, deadline_ - spec_.timeout, record);
+    RecordMissedQuery(lead_.shedder_, lead_.peers_, spec_, deadline_ - spec_.timeout, record);
   }
   GetServices().environment.RecordOutcome(record);
 }

@@ -1,9 +1,18 @@
 #include "core/status/stored_shedding.h"
 
+#include "base/error.h"
+#include "base/overloaded.h"
 #include "core/status/log_writer.h"
+#include "core/status/timing.h"
 
 namespace coflow {
 namespace {
+
+// A client gets new limits after each Open, and otherwise this often while there are any.
+constexpr Duration kLimitsInterval = 50ms;
+// So that no message has to end the limits of a node that has become idle.
+constexpr Duration kLimitsLifetime = 300ms;
+constexpr Duration kSubscriptionTime = 10s;
 
 // The lead, and then the hosts of the first slice of `list` if any host has a threshold.
 std::vector<HostId> ListCheckedHosts(const LoadShedder& shedder, const CoflowSpec& spec,
@@ -20,35 +29,114 @@ std::vector<HostId> ListCheckedHosts(const LoadShedder& shedder, const CoflowSpe
   return hosts;
 }
 
-}  // namespace
-
-std::optional<DemotionCause> CheckStoredQuery(LoadShedder& shedder, const CoflowSpec& spec,
-                                              CoflowKey key, const FlowList& list, Duration age,
-                                              RunningToken& token) {
-  if (!CanShed(spec)) return std::nullopt;
-  Query query = DescribeStoredQuery(spec, key);
-  query.age = age;
-  if (auto cause = shedder.CheckQuery(query)) return cause;
-  for (const HostId host : ListCheckedHosts(shedder, spec, list)) {
-    if (auto cause = shedder.CheckHost(query, host)) return cause;
-  }
-  shedder.RecordFlows(query.uid, spec.flow_count);
-  token = std::move(query.token);
-  return std::nullopt;
+StatusUpdate MakeShedUpdate() {
+  return {.status = Status::kMissed, .miss_reason = MissReason::kRefused};
 }
 
-void RecordCompleteQuery(LoadShedder& shedder, const CoflowSpec& spec, CoflowKey key,
-                         const FlowList& list, Duration delay) {
+}  // namespace
+
+void StoredShedder::Subscribe(ClientId client, const CoflowSpec& spec) {
+  if (!CanShed(spec) || spec.lead != services_.options.host) return;
+  Subscriber& subscriber = subscribers_[{client, spec.owner_uid}];
+  due_time_ = subscriber.due_time = subscriber.open_time = services_.now;
+}
+
+void StoredShedder::HandleDisconnect(ClientId client) {
+  subscribers_.erase(subscribers_.lower_bound({client, 0}),
+                     subscribers_.upper_bound({client, UINT32_MAX}));
+}
+
+void StoredShedder::SendLimits() {
+  const Time now = services_.now;
+  if (now < due_time_) return;
+  due_time_ = kNever;
+  absl::erase_if(subscribers_, [&](const auto& entry) {
+    return now > entry.second.open_time + kSubscriptionTime;
+  });
+  for (auto& [id, subscriber] : subscribers_) {
+    if (now >= subscriber.due_time) {
+      const auto [client, uid] = id;
+      AdmissionLimits limits{uid, now + kLimitsLifetime, shedder_.ListStoredThresholds(uid)};
+      const bool has_limits = now < subscriber.expiry;
+      subscriber.expiry = limits.thresholds.empty() ? Time::min() : limits.expiry;
+      subscriber.due_time = now + kLimitsInterval;
+      if (has_limits || !limits.thresholds.empty()) {
+        services_.environment.SendReply({client, kAdmissionNoticeId}, std::move(limits));
+      }
+    }
+    due_time_ = std::min(due_time_, subscriber.due_time);
+  }
+}
+
+NodeReply StoredShedder::AnswerRequest(const ClientRequest& request) {
+  return std::visit(
+      Overloaded{[&](const OpenRequest& open) { return AnswerOpen(open); },
+                 [](const SendRequest& send) -> NodeReply { return MakeShedError(send.spec); },
+                 [](const MoveRequest& move) -> NodeReply { return MakeShedError(move.spec); },
+                 [](const ReadRequest& read) -> NodeReply {
+                   if (read.flow_ids.empty() && !read.allow_unknown_status) {
+                     return MakeShedError(read.spec);
+                   }
+                   return FlowData{.status = Status::kMissed, .missing_flows = read.flow_ids};
+                 },
+                 [](const ReleaseRequest& /*release*/) -> NodeReply { return Done{}; },
+                 [](const auto& /*status_request*/) -> NodeReply { return MakeShedUpdate(); }},
+      request);
+}
+
+NodeReply StoredShedder::AnswerOpen(const OpenRequest& request) {
+  const CoflowSpec& spec = request.spec;
+  if (IsCurrentLead(services_, spec)) {
+    const Time now = services_.now;
+    const Duration age = now - (Time(Duration(spec.rank)) - spec.timeout);
+    StartStoredQuery(shedder_, spec, age);
+    ++services_.metrics.coflows_opened;
+    ++services_.metrics.coflows_shed;
+    ++services_.metrics.coflows_missed;
+    const AdmissionLimits limits{spec.owner_uid, kNever,
+                                 shedder_.ListStoredThresholds(spec.owner_uid)};
+    const DemotionCause cause{
+        .host = FindOverloadedHost(limits, spec, request.flows, now).value_or(spec.lead),
+        .bottleneck = Bottleneck::kUnplanned};
+    services_.environment.RecordOutcome({.id = spec.id,
+                                         .owner_uid = spec.owner_uid,
+                                         .timeout = spec.timeout,
+                                         .weight = spec.weight,
+                                         .status = Status::kMissed,
+                                         .miss_reason = MissReason::kRefused,
+                                         .demotion_cause = &cause,
+                                         .flow_count = spec.flow_count});
+  }
+  if (!request.watch) return Done{};
+  StatusUpdate update = MakeShedUpdate();
+  update.late_flows = request.flows;
+  for (ExpectedFlow& flow : update.late_flows) {
+    if (flow.receiver == kUnknownHost) flow.receiver = spec.lead;
+  }
+  return update;
+}
+
+RunningToken StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age) {
+  if (!CanShed(spec)) return nullptr;
+  Query query = DescribeStoredQuery(spec);
+  query.age = age;
+  std::ignore = shedder.CheckQuery(query);  // CreateSpec has decided.
+  if (!spec.is_shed) shedder.RecordFlows(query.uid, spec.flow_count);
+  return std::move(query.token);
+}
+
+void RecordCompleteQuery(LoadShedder& shedder, const CoflowSpec& spec, const FlowList& list,
+                         Duration delay) {
   if (!CanShed(spec)) return;
   std::vector<HostDelay> delays;
   for (const HostId host : ListCheckedHosts(shedder, spec, list)) delays.push_back({host, delay});
-  shedder.RecordDelays(DescribeStoredQuery(spec, key), delays);
+  shedder.RecordDelays(DescribeStoredQuery(spec), delays);
 }
 
-void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const CoflowSpec& spec, CoflowKey key,
-                       Time start_time, const OutcomeRecord& record) {
+void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const CoflowSpec& spec, Time start_time,
+                       const OutcomeRecord& record) {
   if (!CanShed(spec)) return;
-  const Query query = DescribeStoredQuery(spec, key);
+  const Query query = DescribeStoredQuery(spec);
   if (record.demotion_cause != nullptr) {
     return shedder.RecordDemotedMiss(query, record.demotion_cause->host);
   }

@@ -1,7 +1,8 @@
-// What the lead of a stored coflow asks of the LoadShedder at Open, and tells it at the end. These
-// functions do nothing unless CanShed(spec).
+// Connects stored coflows to the LoadShedder of their lead. The node measures and sets thresholds,
+// and its clients apply them in CreateSpec; see base/admission_limits.h.
 #pragma once
 
+#include "base/admission_limits.h"
 #include "core/outcome_record.h"
 #include "core/peer/peers.h"
 #include "core/port/load_shedder.h"
@@ -9,16 +10,45 @@
 
 namespace coflow {
 
-// Returns the cause if the coflow is shed. Otherwise the caller holds `token` until the coflow
-// ends, and reports a miss only if `token` is not null.
-std::optional<DemotionCause> CheckStoredQuery(LoadShedder& shedder, const CoflowSpec& spec,
-                                              CoflowKey key, const FlowList& list, Duration age,
-                                              RunningToken& token);
+// Sends AdmissionLimits to the clients that open stored queries, and answers the requests for shed
+// coflows, of which a node keeps no state.
+class StoredShedder {
+ public:
+  StoredShedder(NodeServices& services, LoadShedder& shedder)
+      : services_(services), shedder_(shedder) {}
+
+  // Call for every Open.
+  void Subscribe(ClientId client, const CoflowSpec& spec);
+  void HandleDisconnect(ClientId client);
+  // Requires that the spec of `request` has `is_shed`.
+  NodeReply AnswerRequest(const ClientRequest& request);
+  void SendLimits();
+
+ private:
+  struct Subscriber {
+    Time open_time;
+    Time due_time;              // Of the next limits.
+    Time expiry = Time::min();  // Of the last limits that had a threshold.
+  };
+
+  NodeReply AnswerOpen(const OpenRequest& request);
+
+  NodeServices& services_;
+  LoadShedder& shedder_;
+  absl::btree_map<std::pair<ClientId, uint32_t>, Subscriber> subscribers_;  // Also by owner_uid.
+  Time due_time_ = kNever;  // The earliest of the subscribers'.
+};
+
+// These functions do nothing unless CanShed(spec).
+
+// Counts a new coflow as offered. The caller holds the token until the coflow ends, and reports a
+// miss only if the token is not null.
+RunningToken StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age);
 // For a coflow that no plan demoted, and whose success was committed after `delay`.
-void RecordCompleteQuery(LoadShedder& shedder, const CoflowSpec& spec, CoflowKey key,
-                         const FlowList& list, Duration delay);
+void RecordCompleteQuery(LoadShedder& shedder, const CoflowSpec& spec, const FlowList& list,
+                         Duration delay);
 // For a coflow that has missed its deadline.
-void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const CoflowSpec& spec, CoflowKey key,
-                       Time start_time, const OutcomeRecord& record);
+void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const CoflowSpec& spec, Time start_time,
+                       const OutcomeRecord& record);
 
 }  // namespace coflow
