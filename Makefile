@@ -32,7 +32,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
-  deb check-install check-alerts clean
+  build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -79,19 +79,23 @@ format:
 	@clang-format -i $(CPP_FILES)
 	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
 
-sanitize-address: SANITIZER := address,undefined
-sanitize-thread: SANITIZER := thread
-sanitize-address sanitize-thread:
+build-sanitize-address: SANITIZER := address,undefined
+build-sanitize-thread: SANITIZER := thread
+build-sanitize-address build-sanitize-thread:
 	@$(INSTALL_PACKAGES) build test sanitize
-	$(call configure,build-$@,$(SANITIZER_OPTIONS) -DCOFLOW_SANITIZER=$(SANITIZER))
-	cmake --build build-$@ -j $(JOBS)
-	$(CTEST) build-$@
+	$(call configure,$@,$(SANITIZER_OPTIONS) -DCOFLOW_SANITIZER=$(SANITIZER))
+	cmake --build $@ -j $(JOBS)
 
-fuzz:
+sanitize-address sanitize-thread: %: build-%
+	$(CTEST) $<
+
+build-fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize
 	$(call configure,build-fuzz,$(SANITIZER_OPTIONS) -DCOFLOW_SANITIZER=address$(COMMA)undefined \
 	  -DCOFLOW_BUILD_FUZZERS=ON -DCOFLOW_FUZZ_SECONDS=$(FUZZ_SECONDS))
 	cmake --build build-fuzz -j $(JOBS) --target fuzzers
+
+fuzz: build-fuzz
 	$(CTEST) build-fuzz/tests/fuzz
 
 deb:
