@@ -20,7 +20,8 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
     : options_(std::move(options)),
       shard_count_(shard.count),
       fabric_(queue_, options_.host_count, options_.fabric, options_.seed, shard) {
-  SetMemberCount(options_.host_count);
+  SetMembership({.link_mbps = std::vector(options_.host_count, options_.fabric.link_mbps),
+                 .may_have_grown = false});
   options_.node.mtu = options_.fabric.mtu;
   options_.node.port_buffer_bytes = options_.fabric.port_buffer_bytes;
   auto clock_times = std::make_shared<std::vector<Time>>();
@@ -47,6 +48,7 @@ void SimulatedCluster::SetMemberCount(size_t member_count) {
 void SimulatedCluster::SetMembers(const std::vector<HostId>& hosts, bool is_member) {
   Membership membership = *options_.node.membership;
   membership.link_mbps.resize(options_.host_count);
+  membership.may_have_grown |= is_member;
   for (const HostId host : hosts)
     membership.link_mbps[host] = is_member ? options_.fabric.link_mbps : 0;
   SetMembership(std::move(membership));

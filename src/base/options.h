@@ -15,6 +15,8 @@ struct Membership {
   std::vector<double> link_mbps;
   // By uid. Users share each port in proportion to these; a user that is not listed has 1.
   std::map<uint32_t, double> share_weights;
+  // False only if the cluster file states that no host was added after the cluster's first start.
+  bool may_have_grown = true;
 
   [[nodiscard]] bool Contains(HostId host) const {
     return host < link_mbps.size() && link_mbps[host] > 0;

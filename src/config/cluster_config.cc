@@ -92,6 +92,9 @@ std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config) {
     membership->link_mbps[host.id] = host.link_mbps != 0 ? host.link_mbps : config.link_mbps;
   }
   membership->share_weights = config.share_weights;
+  membership->may_have_grown =
+      config.last_initial_host_id == kUnknownHost ||
+      membership->link_mbps.size() > config.last_initial_host_id + size_t{1};
   return membership;
 }
 

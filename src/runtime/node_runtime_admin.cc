@@ -225,6 +225,7 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   ClusterConfig effective = config_;
   effective.key_file = loaded.config.key_file;
   effective.hosts = loaded.config.hosts;
+  effective.last_initial_host_id = loaded.config.last_initial_host_id;
   const bool needs_restart =
       *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);
   if (needs_restart) {

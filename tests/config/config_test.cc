@@ -55,6 +55,15 @@ ClusterConfig ParseValid(std::string_view text) {
   return config.value_or(ClusterConfig{});
 }
 
+TEST(ClusterConfigTest, ClusterMayHaveGrownUnlessEveryHostIsAnInitialOne) {
+  const auto may_have_grown = [](const std::string& setting) {
+    return BuildMembership(ParseValid(setting + kFullFile))->may_have_grown;
+  };
+  EXPECT_TRUE(may_have_grown(""));
+  EXPECT_TRUE(may_have_grown("last_initial_host_id = 2\n"));
+  EXPECT_FALSE(may_have_grown("last_initial_host_id = 3\n"));
+}
+
 TEST(ClusterConfigTest, HostsInheritTheTopLevel) {
   const ClusterConfig config = ParseValid(kFullFile);
   EXPECT_EQ(config.FindHostId("SEARCH-3").value(), 3);

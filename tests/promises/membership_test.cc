@@ -222,7 +222,8 @@ TEST_F(MembershipTest, ReleaseOutlivesTheDisksOfAllVoters) {
 
 // The new hosts are the nearest ones, and know no set.
 TEST_F(MembershipTest, EmptyHostWaitsForItsUnreachableVotersBehindNewHosts) {
-  for (const auto& [new_count, old_count] : {std::pair(2, 2), {7, 3}, {7, 7}, {7, 40}, {40, 9}}) {
+  for (const auto& [new_count, old_count] :
+       {std::pair(1, 1), {7, 1}, {40, 3}, {2, 2}, {7, 3}, {7, 7}, {7, 40}, {40, 9}}) {
     SCOPED_TRACE(testing::Message() << new_count << " new and " << old_count << " old hosts");
     std::vector<HostId> new_hosts(new_count);
     std::iota(new_hosts.begin(), new_hosts.end(), 1);
@@ -253,6 +254,21 @@ TEST_F(MembershipTest, NewClusterStartsAlthoughAFewHostsNeverDo) {
     ASSERT_TRUE(GetHost(host).Start());
   }
   ExpectFlowAfterDiskLoss(StoreCoflow(10s));
+}
+
+// Its responses are the same as those of an empty host whose earlier cluster is cut off.
+TEST_F(MembershipTest, NewClusterThatMayHaveGrownWaitsForItsLastHost) {
+  cluster->SetMembers({4}, true);
+  for (HostId host = 0; host < 10; ++host) LoseHost(host);
+  for (HostId host = 0; host < 10; ++host) ASSERT_TRUE(host == 4 || GetHost(host).Start());
+  const Coflow coflow = Launch(9, {.timeout = 500ms, .flows = {{0, 0, 9}}}, kFlowBytes);
+  EXPECT_EQ(GetStatuses(coflow.watch).back(), Status::kMissed);
+  const Log release = GetHost(0).Submit(ReleaseRequest{coflow.spec});
+  ASSERT_EQ(GetError(release), ErrorCode::kUnavailable);
+  EXPECT_THAT(release->GetLast<Error>()->message,
+              testing::HasSubstr("hosts 4; for a new cluster, see last_initial_host_id"));
+  RemoveHost(4);
+  ExpectFlowAfterDiskLoss(StoreCoflow());
 }
 
 TEST_P(WitnessChangeTest, LostWitnessLagsAsSoonAsThePeersAreConfirmed) {

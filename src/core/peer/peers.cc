@@ -275,6 +275,12 @@ Time Peers::ConvertToLocalTime(HostId peer, BootId boot_id, Time peer_time) cons
   return is_known ? found->second.clock.ConvertToLocalTime(peer_time) : kNever;
 }
 
+std::optional<Time> Peers::EstimateDeadline(const CoflowSpec& spec) const {
+  const auto found = peers_.find(spec.lead);
+  if (found == peers_.end() || found->second.boot_id != spec.lead_boot_id) return std::nullopt;
+  return found->second.clock.ConvertToEarliestTime(Time(Duration(spec.rank)));
+}
+
 // Only the lead's own time_left is exact: another host's depends on the rank, which a job can
 // forge.
 void Peers::NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left) {

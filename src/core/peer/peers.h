@@ -66,6 +66,8 @@ class Peers final : private HandshakePacer::Delegate {
   // A local time at which the clock of `boot_id` has certainly reached `peer_time`; kNever if it is
   // unknown.
   [[nodiscard]] Time ConvertToLocalTime(HostId peer, BootId boot_id, Time peer_time) const;
+  // The deadline on this host's clock if the lead's runs at the same rate, and has been read.
+  [[nodiscard]] std::optional<Time> EstimateDeadline(const CoflowSpec& spec) const;
   // `peer` sent a frame of this coflow with `time_left`. If it is the lead, that shows its clock.
   void NoteTimeLeft(HostId peer, const CoflowSpec& spec, Duration time_left);
   // The coflow's deadline on this host's clock. It is never early; see journal/late-sends.md.

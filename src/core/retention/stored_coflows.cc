@@ -23,7 +23,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
       follower_(services_, transmitter_, peers_, timing_),
-      watchers_(services_, facts_, lead_),
+      watchers_(services_, peers_, facts_, lead_),
       shedder_(services_, ports.GetShedder()),
       holder_monitor_(services_, peers_, GetSilenceLimit(services_),
                       [this](HostId holder) { repairer_.ReplaceHolder(holder); }),

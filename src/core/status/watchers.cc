@@ -18,8 +18,9 @@ void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, 
     if (IsCurrentLead(services_, view->spec)) {
       // The client knows this much from the spec.
       watcher.last_update = {.deadline = view->GetSafeDeadline()};
-    } else if (!std::exchange(view->host_state.is_watching, true)) {
-      view->QueryLead();
+    } else {
+      if (!std::exchange(view->host_state.is_watching, true)) view->QueryLead();
+      ScheduleNotice(watcher);
     }
     return;
   }
@@ -27,6 +28,16 @@ void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, 
   watcher.timer.Set(services_.now +
                     (kind == Kind::kCancel ? 5 : 2) * services_.options.outcome_timeout);
   view->QueryLead();
+}
+
+// The client waits a share of the timeout for the deadline, which is too long for a watch that
+// starts late. The estimate assumes equal clock rates, so it serves only for this notice.
+void Watchers::ScheduleNotice(Watcher& watcher) {
+  const CoflowView& view = *watcher.view;
+  const std::optional<Time> deadline = peers_.EstimateDeadline(view.spec);
+  if (view.GetSafeDeadline() || !deadline || *deadline <= services_.now) return;
+  watcher.notice_time = *deadline - GetMinRiskGuard(view.spec.timeout);
+  watcher.timer.Set(std::max(watcher.notice_time, services_.now));
 }
 
 // A cancellation takes effect even if its client has gone.
@@ -64,8 +75,13 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
     environment.SendReply(handle, facts_.ExplainError(MakeUnknownOutcomeError(view.spec)));
     return true;
   }
+  if (!outcome.HasEnded() && !view.GetSafeDeadline() && services_.now >= watcher.notice_time) {
+    watcher.notice_time = kNever;
+    environment.SendReply(handle, StatusUpdate{.at_risk = true});
+  }
   // Without a deciding lead, an unfinished status may be older than one already announced.
   if (!outcome.HasEnded() && (!view.GetSafeDeadline() || outcome.is_lead_lost)) return false;
+  watcher.timer.Stop();
   watcher.has_seen_running |= !outcome.HasEnded() && view.GetResponseTime() != Time::min();
   const std::optional<StatusUpdate>& last = watcher.last_update;
   const bool is_final = outcome.IsFinal(view.spec);

@@ -11,8 +11,8 @@ class Watchers {
  public:
   enum class Kind : uint8_t { kWatch, kCancel, kStatus };
 
-  Watchers(NodeServices& services, const FactLog& facts, const Lead& lead)
-      : services_(services), facts_(facts), lead_(lead) {}
+  Watchers(NodeServices& services, const Peers& peers, const FactLog& facts, const Lead& lead)
+      : services_(services), peers_(peers), facts_(facts), lead_(lead) {}
 
   void AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, Time start_time = kNever);
   void HandleDisconnect(ClientId client);
@@ -30,15 +30,19 @@ class Watchers {
     bool was_running;               // The view had not ended at `start_time`.
     bool has_seen_running = false;  // The lead had confirmed that, too.
     std::optional<StatusUpdate> last_update;
-    Timer timer;  // Bounds a Cancel or a GetStatus.
+    // A watch gets at_risk then, unless the lead has told this host the deadline.
+    Time notice_time = kNever;
+    Timer timer;  // For `notice_time`, or the timeout of a Cancel or a GetStatus.
   };
 
+  void ScheduleNotice(Watcher& watcher);
   // These return true if the request has ended.
   bool UpdateWatch(RequestHandle handle, Watcher& watcher);
   bool AnswerRequest(RequestHandle handle, const Watcher& watcher);
   [[nodiscard]] StatusUpdate MakeUpdate(const CoflowView& view) const;
 
   NodeServices& services_;
+  const Peers& peers_;
   const FactLog& facts_;
   const Lead& lead_;
   RequestTable<Watcher> watchers_;

@@ -150,8 +150,11 @@ void WitnessGroup::ConfirmWitnesses() {
 
 std::string WitnessGroup::DescribeQuorum() const {
   if (GetWitnessSet().version == FactVersion{} && search_ && search_->MaySilentHostsHaveSet()) {
-    return fmt::format("the silent hosts that may be its witnesses (such as hosts {})",
-                       fmt::join(search_->ListSilentHosts(kVoterCount), ", "));
+    return fmt::format("the silent hosts that may be its witnesses (such as hosts {}{})",
+                       fmt::join(search_->ListSilentHosts(kVoterCount), ", "),
+                       services_.options.membership->may_have_grown
+                           ? "; for a new cluster, see last_initial_host_id"
+                           : "");
   }
   const Voters& voters =
       GetWitnessSet().version == FactVersion{} ? target_ : GetWitnessSet().current;
@@ -232,6 +235,11 @@ bool WitnessGroup::CreateFirstSet() {
   // A simulated cluster starts with its handshakes and this search done.
   if ((!search.IsFinished() || search.MaySilentHostsHaveSet()) &&
       !services_.options.get_verified_boot_id) {
+    if (search.IsFinished() && search.IsOverdue() && !std::exchange(has_warned_, true)) {
+      services_.environment.LogWarning(
+          fmt::format("host {} completes no stored coflow while it waits for {}",
+                      coordination_.owner, DescribeQuorum()));
+    }
     return false;
   }
   if (hosts.size() > 1 && !HasQuorum(Quorum::kWrite, target_.witnesses, get_vote)) {
@@ -241,7 +249,8 @@ bool WitnessGroup::CreateFirstSet() {
   }
   target_.spares.assign(hosts.data() + target_.witnesses.size(), hosts.data() + hosts.size());
   if (!target_.spares.empty() && !HasQuorum(Quorum::kRead, hosts, get_vote)) {
-    if (!search.IsFinished()) return false;
+    // Two first sets would have no voter in common.
+    if (!search.IsFinished() || !search.IsOwnerNew()) return false;
     target_.spares.clear();
   }
   coordination_.witnesses = {{coordination_.ballot.epoch + 1, 0}, target_};

@@ -131,6 +131,7 @@ class WitnessGroup {
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.
   bool can_abandon_change_ = false;
+  bool has_warned_ = false;     // That the search waits for silent hosts.
   uint64_t durable_epoch_ = 0;  // On the owner's disk.
   uint64_t epoch_ = 0;
   int loss_tick_count_ = WitnessTicks::kLoss;

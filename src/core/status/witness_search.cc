@@ -103,13 +103,18 @@ bool WitnessSearch::IsFinished() const {
          (CountAwaitedHosts() == 0 && (queries_.size() < kWitnessCount || HasTimedOut()));
 }
 
-// The nearest hosts prove nothing, because they may have been added after the set was last changed.
-// Hosts that have never run have no set, but neither can this host tell them from a whole earlier
-// cluster that is cut off, so they must be few.
+// An earlier incarnation that created a set has searched at one of any majority.
+bool WitnessSearch::IsOwnerNew() const {
+  return 2 * new_owner_count_ > store_count_ + queries_.size();
+}
+
+// In a cluster that has grown, the silent hosts may be the whole earlier cluster, however few they
+// are. Nothing in the responses tells them from hosts that have never run.
 bool WitnessSearch::MaySilentHostsHaveSet() const {
   const size_t silent_count = queries_.size();
-  // An earlier incarnation that created a set has searched at one of any majority.
-  if (silent_count <= 1 || 2 * new_owner_count_ > store_count_ + silent_count) return false;
+  if (silent_count == 0 || IsOwnerNew()) return false;
+  if (services_.options.membership->may_have_grown) return true;
+  if (silent_count == 1) return false;
   const size_t known_count = std::ranges::count_if(
       queries_, [&](const auto& entry) { return known_owners_.contains(entry.first); });
   return known_count > 1 || 4 * silent_count > store_count_ + silent_count;

@@ -53,6 +53,10 @@ class WitnessSearch {
   // timed out.
   [[nodiscard]] bool IsFinished() const;
   [[nodiscard]] bool HasTimedOut() const;
+  // Whether it has timed out although a commit waits for it.
+  [[nodiscard]] bool IsOverdue() const { return is_accelerated_ && HasTimedOut(); }
+  // Whether most hosts saw the owner being added, and no earlier search by it.
+  [[nodiscard]] bool IsOwnerNew() const;
   // Whether the silent hosts may be all the voters of a set that no other host knows.
   [[nodiscard]] bool MaySilentHostsHaveSet() const;
   // Up to `count` of the queried hosts that have not responded.
