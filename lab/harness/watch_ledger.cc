@@ -72,6 +72,7 @@ void WatchLedger::RecordWatch(const Event& event) {
   watcher.started_after_end = (summary_.coflows[event.coflow].observations &
                                (kSawComplete | kSawMissed | kSawRunningLate)) != 0;
   watcher.has_update = false;
+  watcher.is_status_inherited = true;
   watcher.needs_notice = event.time < watcher.deadline;
 }
 
@@ -99,9 +100,10 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
     return RecordNotice(watcher, event);
   }
   const Status previous = std::exchange(watcher.status, status);
+  const bool is_inherited = std::exchange(watcher.is_status_inherited, false);
   if (!IsForward(previous, status)) {
     summary_.violations.Add(
-        "P2/backward", event,
+        is_inherited ? "P2/conflict" : "P2/backward", event,
         fmt::format("status {} follows {}", GetName(status), GetName(previous)));
   }
   // The announcement of a stored coflow's completion waits for syncs, so it can be late.

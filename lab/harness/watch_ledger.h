@@ -38,6 +38,8 @@ class WatchLedger {
     bool started_after_end = false;  // Some client had already seen a terminal status.
     bool needs_notice = true;
     bool has_update = false;  // Since `start`.
+    // `status` is what the job saw before its restart, so it is that of another observer.
+    bool is_status_inherited = false;
   };
   using WatcherKey = std::pair<CoflowIndex, uint64_t>;  // With the watcher's id.
   struct HostWatchers {
