@@ -162,6 +162,59 @@ time, and the I/O thread held the mutex: 43 times in a gather's replies or updat
 handling of a service's calls, and 13 while it destroyed a finished handler. The benchmark timed only the job's callbacks, so
 it could not see the last two kinds. Why the destruction stalls so often was not traced; `free` may wait for an arena's lock.
 
+## Only the job's code excludes a notice
+
+The I/O thread held the callback mutex around each whole handler: the dispatch of a service's calls, the destruction of a finished
+request, and the wake-up of a blocked caller. It now holds it only while it runs or destroys a function of the job.
+
+A notice that destroys its client was the difficulty. It releases the mutex and waits for the I/O thread, which used to check for
+that before each handler. That thread can now be inside another client's handler already, and a handler cannot be postponed half way.
+So it closes the destroyed client at the point where it wants the mutex, and then waits for the notice to return.
+
+The runs alternated on 6 reserved CPUs of one machine, with 24 embedded hosts, 1,500 gathers a second and the default settings.
+
+| Late notices of 13,500, with seeds 1 to 3 | Before | After |
+|---|---|---|
+| Empty reply callbacks, gathers started by another thread, 48 busy threads | 0, 0, 0 | 0, 0, 0 |
+| Gathers started in callbacks, 24 busy threads | 1, 1, 2 | 0, 3, 0 |
+| The same with 48 busy threads | 1, 22, 13 | 1, 4, 1 |
+| 24 busy threads, and 640 µs of reply callbacks in each gather | 6, 6, 14 | 9, 9, 14 |
+
+In the second and third rows, 37 late notices were not behind a callback of the job before the change, and 2 after it. Five more runs of
+the third row had 15 late notices, of which 13 were behind the callback that started a gather. Waking the standbys only after
+that callback was tried a second time, and gave 31. The last row does not change, because there the thread stops in the job's code.
+
+**That remainder cannot be removed by default.** A thread that has lost its CPU in one callback is still in that callback. A
+notice then either overlaps it or is late, and 0.4.0 promised that callbacks never overlap. Making overlap the default was rejected.
+The usual reaction to `at_risk` reads the partial results that `on_reply` is writing, so an unchanged program would get a data race on
+exactly the overloaded machine. The obvious upgrade step, a mutex, makes the notice late again. So `AllowConcurrentNotices` stays, as
+the job's statement that its callback is safe to overlap.
+
+## The recorder, on 250 machines
+
+Embedded runs reported `P2/backward`, "an update follows the last one". The product was right. The replay recorded a gather after
+`GatherAsync` had returned, to bound its deadline, and a standby could deliver the notice before that. The checker found no watcher,
+reported the update, and dropped it, so that the gather also seemed to have no notice.
+
+Twelve embedded hosts beside 12 busy loops on 3 CPUs reproduced both reports for one of 2,121 gathers; its history has the update
+before the gather. The second of the two threads now records the notice, with its original time. Four more such runs, of 8,576
+gathers, had no violation, and `EarlyNoticeTest` fixes the order.
+
+Three late notices of those machines were kept with their text. One belongs to a gather that also had the false `P2/backward`. The other two
+were in the first 0.3 s of a run, and their histories were not kept. One was 18.7 ms late in a stall of 17.3 ms. The other was
+2 ms late; the stall monitor ignores stalls under 10 ms. Neither is explained, and the exemption is unchanged.
+
+## A late watch on another host
+
+Until the lead answers, the library knows only the timeout, and waited a quarter of it. A watch that began later than that before the
+deadline was told late if the lead was unreachable. The node has a reading of the lead's clock from its last round trip, and the
+spec has the deadline on that clock. So the node now raises `at_risk` one guard before the converted time, unless the lead has answered.
+
+The conversion assumes equal clock rates. A sound one loses 18% of the time since the reading, so after a few seconds every
+short coflow would be at risk from its start. Without any reading, a watch cannot tell whether a whole timeout or a
+microsecond is left, and only an immediate `at_risk` is never late. Both would make the notice meaningless, so the
+checker keeps its exemption, and the guarantee names the condition.
+
 ## Not built
 
 | Option | Why not |

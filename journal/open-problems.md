@@ -21,26 +21,15 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Witnesses and the checker
 
-- Beyond the fault model, `many-disks` seed 12403490 fails `P2/backward` at commit c554f15: after all three hosts have lost their disks
-  or returned to old ones, a watcher gets `demoted` after `admitted`.
-- **Standard seed 31032714 fails `P3/split`:** a sender keeps the normal priority for 213 ms. It is undiagnosed.
-- A receiver relays the moves with a success, but only those that its current view knows. A restarted one may not know them, and a Receipt carries none. So a
-  replaced receiver that is also a sender or holder might still take a success for its own. No seed shows that.
 - A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
   witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
-- An empty host still takes itself for new, and loses its flows, in two cases that look exactly like the first start of a cluster with
-  dead hosts. A cluster of two has just grown, and its other host is unreachable. Or a cluster has grown at least fourfold, and no earlier
-  host has ever reached a new one. A generation number for each host in the cluster file would tell them apart.
-- A host that first starts long after it was added waits with `unavailable` while two hosts that have run are silent, if most hosts have
-  restarted since. So does a new cluster of which more than a quarter, and more than one host, is down.
-- A cluster too small to replace its lost hosts can lose every watermark but the owner's. An old disk of that owner then undoes a release.
+- A host that has no witnesses yet completes no stored coflow while any other host is silent, unless most hosts saw it being added or
+  `last_initial_host_id` applies. That is [the price](witness-changes.md#finding-the-set-with-an-empty-disk) of never taking a lost disk for a first start.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Removing the lost hosts from the cluster file ends that.
 - A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
-- A watch on another host than the lead can get its notice up to 50 ms after its start although the deadline has passed,
-  and up to 300 ms during a fault.
 
 ## The independent check
 
@@ -116,9 +105,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Interfaces
 
-- In a C or C++ job that does not allow concurrent notices, a notice is late if the I/O thread loses its CPU in a callback, or
-  in the library's code around one, for longer than the guard: about 1 in 1,000 gathers that need one, with 4 busy threads
-  for each CPU. See [late-notices.md](late-notices.md#concurrent-notices).
+- A notice waits for a running callback of a C or C++ job, unless the job allows concurrent notices. With 4 busy threads for each CPU and
+  640 µs of callbacks in each gather, about 1 in 1,300 is late. [No default can change that](late-notices.md#only-the-jobs-code-excludes-a-notice) while callbacks never overlap.
 - Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 2 late
   notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
 - `memory_quota` limits the bytes of retained replies, not the resident memory, which exceeds it by up to 27% in `coflowd`;
@@ -156,9 +144,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Measurements
 
-- Each run on 250 VMs had 0 to 2 late notices, and five of six had 1 to 4 reports of `P2/backward`, "an update follows the last one". In the one
-  that was examined, the update was 7 ms older than the last one. So the recorder probably passes on a standby thread's events out of order, but that is not confirmed.
-  One run before the last change to shedding had a priority split of 209 ms.
+- Two late notices at the start of runs on 250 VMs are [unexplained](late-notices.md#the-recorder-on-250-machines). One run before the last change to shedding had a
+  priority split of 209 ms.
 - The performance campaign draws a jitter of at most 1 ms and no stolen CPU time, so it missed a [collapse](worker-scheduling.md#the-collapse-on-separate-machines). It has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
 - Parts of the performance pages are still figures of 0.4.0, and no release build has been timed against 0.4.0 on an idle machine.

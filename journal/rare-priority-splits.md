@@ -15,6 +15,19 @@ with a violation: two of P1 ([rival-attempts.md](rival-attempts.md)) and nine of
 Other commits changed these seeds' schedules meanwhile, so a passing seed proves little. Only the first
 change has a directed test (`PriorityTest`).
 
+## A host is not a role
+
+Two of 100,000 later seeds (commit bc034d3) had one cause: a frame from the lead's host was taken for a frame of the lead.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 31032714, a split of 213 ms | The lead's host was also a shard behind a relay, and downloaded the 13 KB request from it. The gather ended early, and the download went on granting. Each grant renewed the relay's permission to send at the normal priority | A grant of request bytes renews nothing. The lead's own renewal has no bytes |
+| 31043616, `P4/moved-success` | The lead's host was also a receiver, and relayed a success without the moves. A replaced receiver accepted its own flows | The moved receivers are a field of `Outcome` |
+
+The first fix of the second seed copied the moves into the relayed frame, from the view. A restarted receiver has only its fact, and
+a Receipt had no such field. In the outcome they reach every frame and fact, at no cost in bytes without a move. It also ended
+the sender's query to the lead after each bulk success. Both kinds have directed tests, in `SenderTranscriptTest` and `MoveTest`.
+
 ## Why the relay outlives the coflow
 
 | Option | Verdict |

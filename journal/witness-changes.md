@@ -61,7 +61,36 @@ partition of 2 s just after an addition lost the host's flows.
 | After a longer timeout | A longer partition loses the same data |
 | Only if every host responds | Sound, but one dead host would stop a new cluster and every addition |
 | If its nearest hosts have run for long | They never become voters while the old ones are cut off |
-| If most hosts saw it being added, or the silent hosts are few and unknown to the others | Chosen. What remains cannot be told from a first start; see the [open problems](open-problems.md#witnesses-and-the-checker) |
+| If most hosts saw it being added, or the silent hosts are few and unknown to the others | Built first. It lost flows when a cluster of two grew, or a larger one grew fourfold, while the earlier hosts were cut off |
+| The same, but few silent hosts count only if the cluster file says that the cluster has not grown | Chosen |
+
+Two runs show that the hosts alone cannot decide. In the first, a cluster starts without host W. In the second, only W and H have
+run, H loses its disk, W is cut off, and the other hosts are added. Every running host has the same file, an empty disk and the same
+messages in both. So either the first run waits, the second loses flows, or the operator says which it is.
+
+| Option | Why not |
+|---|---|
+| A generation number on each added host | An operator who forgets it gets the loss. The default must be the safe case |
+| Start anew, and merge the two histories when W returns | Both have acknowledged facts, and a witness has one replica for each owner. It needs a second recovery of a running node, and no copy could be freed while any host is silent |
+| Start anew, but never count as caught up | The host could not replace a witness, nor read its own new flows after a restart |
+
+`last_initial_host_id` is the statement. Without it, the first start of a cluster with a dead host now costs an edit of the file, which a
+warning and the errors ask for. A first set without spares, made while most of the seven nearest hosts were down, also had no voter in common
+with a later one. Only a host that most others saw being added may still create one.
+
+## What no protocol can refuse
+
+Two entries stood among the open problems although both need several disks to fail within one repair time.
+
+**An old disk undoes a release in a cluster of two or three.** The witnesses have lost their disks, and no host could replace them.
+Compare the run in which the owner's disk is current and the flow was never released. All disks and messages are the same, and P1
+requires the read to succeed there. Refusing an unconfirmed disk would lose the last copy in the run that is inside the fault model.
+
+**`many-disks` seed 12403490** (commit c554f15, three hosts). After an admission, the lead lost its disk, one witness lost its own, and the other
+returned to a disk from before the admission. The lead resumed the coflow as demoted, as after a power loss before that commit. Watchers whose
+library kept running saw no step backward. One job had restarted, so its new watch had nothing to compare with. That is two observers
+who disagree, which the mix exempts as `P2/conflict`, and the checker now gives it that name. Every other mix still fails on it.
+Refusing to resume unless a witness has run throughout was considered. It would fail every bulk coflow after a power loss of the cluster.
 
 ## Disks of 0.3.0
 

@@ -58,7 +58,14 @@ ReadRequest MakeReadRequest(const CoflowSpec& spec, std::vector<FlowId> flow_ids
 
 template <typename T>
 void Client::Impl::Submit(ClientRequest&& request, Callback<T> callback) {
-  connection->Submit(std::move(request), MakeHandler(std::move(callback)));
+  connection->Submit(std::move(request), MakeHandler(SerializeCallback(std::move(callback))));
+}
+
+template <typename T>
+Result<T> Client::Impl::Call(ClientRequest&& request) {
+  return WaitForResult<T>([&](Callback<T> callback) {
+    connection->Submit(std::move(request), MakeHandler(std::move(callback)));
+  });
 }
 
 Result<std::unique_ptr<Client>> Client::Impl::Connect(const std::filesystem::path& socket_path,
@@ -102,7 +109,7 @@ Client::~Client() {
 }
 
 void Client::RunAt(Time time, std::function<void()> callback) {
-  if (callback) impl_->connection->RunAt(time, std::move(callback));
+  if (callback) impl_->connection->RunAt(time, SerializeCallback(std::move(callback)));
 }
 
 HostId Client::GetHostId() const { return impl_->connection->GetHostId(); }
@@ -151,30 +158,37 @@ void Client::OpenAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
   impl_->Submit(OpenRequest{spec, std::move(flows), true}, std::move(on_update));
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand the source over.
 std::future<Result<>> Client::Send(const CoflowSpec& spec, FlowId flow_id, FlowSource source,
                                    HostId receiver) {
   return StartFuture<void>([&](Callback<> callback) {
-    SendAsync(spec, flow_id, std::move(source), receiver, std::move(callback));
+    impl_->StartSend(spec, flow_id, source.impl_.get(), receiver, std::move(callback));
   });
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): callers hand the source over.
 void Client::SendAsync(const CoflowSpec& spec, FlowId flow_id, FlowSource source, HostId receiver,
                        Callback<> on_result) {
-  const FlowSource::Impl* content = source.impl_.get();
+  impl_->StartSend(spec, flow_id, source.impl_.get(), receiver,
+                   SerializeCallback(std::move(on_result)));
+}
+
+void Client::Impl::StartSend(const CoflowSpec& spec, FlowId flow_id,
+                             const FlowSource::Impl* content, HostId receiver,
+                             Callback<> on_result) const {
   if (content != nullptr && content->payload) {
     // The node would give the same error, but only after it has read the bytes.
     if (spec.is_shed) {
-      return impl_->connection->Reject(MakeHandler(std::move(on_result)), MakeShedError(spec));
+      return connection->Reject(MakeHandler(std::move(on_result)), MakeShedError(spec));
     }
-    return impl_->Submit(SendRequest{spec, flow_id, receiver, content->checksum, *content->payload},
-                         std::move(on_result));
+    connection->Submit(SendRequest{spec, flow_id, receiver, content->checksum, *content->payload},
+                       MakeHandler(std::move(on_result)));
+    return;
   }
-  impl_->connection->Reject(
-      MakeHandler(std::move(on_result)),
-      content != nullptr
-          ? content->payload.error()
-          : Error{ErrorCode::kInvalidArgument, "source is default-constructed or moved from"});
+  connection->Reject(MakeHandler(std::move(on_result)),
+                     content != nullptr ? content->payload.error()
+                                        : Error{ErrorCode::kInvalidArgument,
+                                                "source is default-constructed or moved from"});
 }
 
 void Client::Watch(const CoflowSpec& spec, Callback<StatusUpdate> on_update) {
@@ -183,9 +197,11 @@ void Client::Watch(const CoflowSpec& spec, Callback<StatusUpdate> on_update) {
 
 Result<StatusUpdate> Client::Wait(const CoflowSpec& spec) {
   return WaitForResult<StatusUpdate>([&](Callback<StatusUpdate> callback) {
-    Watch(spec, [spec, callback = std::move(callback)](Result<StatusUpdate> update) {
+    const auto on_update = [spec, callback = std::move(callback)](Result<StatusUpdate> update) {
       if (!update || IsFinalUpdate(spec, *update)) callback(std::move(update));
-    });
+    };
+    impl_->connection->Submit(WatchRequest{spec}, MakeHandler<StatusUpdate>(on_update),
+                              /*needs_notice=*/false);
   });
 }
 

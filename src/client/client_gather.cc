@@ -14,12 +14,9 @@ constexpr int kParentReserveDivisor = 10;
 // reads the clock just before it reports an update. A concurrent notice can overlap HandleResults.
 class GatherObserver {
  public:
-  GatherObserver(const GatherRequest& request, StandbyNotifier& notifier, ReplyCallback on_reply,
+  GatherObserver(const GatherRequest& request, ReplyCallback on_reply,
                  Callback<GatherUpdate> on_update)
-      : view_(request),
-        notifier_(notifier),
-        on_reply_(std::move(on_reply)),
-        on_update_(std::move(on_update)) {}
+      : view_(request), on_reply_(std::move(on_reply)), on_update_(std::move(on_update)) {}
 
   // Any thread may set the flag, to stop the results that the session has already accepted.
   [[nodiscard]] std::shared_ptr<std::atomic<bool>> GetCancelFlag() const { return is_cancelled_; }
@@ -44,6 +41,8 @@ class GatherObserver {
   // A callback that destroys the client ends the gather in the middle of this function.
   void HandleResults(GatherProgress& progress) {
     for (ShardResult& shard : progress.results) {
+      // Its end delivers the due notices, so a long batch delays none.
+      const StandbyNotifier::CallbackLock lock;
       if (HasEnded() || *is_cancelled_) break;
       if (!view_.AcceptResult(shard) || !on_reply_) continue;
       Reply reply{.shard_index = shard.shard_index, .host = shard.host};
@@ -53,7 +52,6 @@ class GatherObserver {
         reply.error = std::move(shard.result.error());
       }
       on_reply_(std::move(reply));
-      notifier_.RunDueNotices();  // A long batch must not delay any coflow's notice.
     }
   }
 
@@ -67,7 +65,6 @@ class GatherObserver {
   }
 
   GatherView view_;
-  StandbyNotifier& notifier_;
   ReplyCallback on_reply_;
   Callback<GatherUpdate> on_update_;
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
@@ -118,23 +115,30 @@ GatherRequest BuildGatherRequest(const GatherOptions& options, Time now) {
 
 Result<GatherUpdate> Client::Gather(const GatherOptions& options, ReplyCallback on_reply) {
   return WaitForResult<GatherUpdate>([&](Callback<GatherUpdate> callback) {
-    GatherAsync(options, std::move(on_reply),
-                [callback = std::move(callback)](Result<GatherUpdate> update) {
-                  if (!update || IsTerminal(update->status)) callback(std::move(update));
-                });
+    std::ignore = impl_->StartGather(
+        options, SerializeCallback(std::move(on_reply)),
+        [callback = std::move(callback)](Result<GatherUpdate> update) {
+          if (!update || IsTerminal(update->status)) callback(std::move(update));
+        },
+        /*needs_notice=*/false);
   });
 }
 
 GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_reply,
                                  Callback<GatherUpdate> on_update) {
+  return impl_->StartGather(options, SerializeCallback(std::move(on_reply)),
+                            SerializeCallback(std::move(on_update)), /*needs_notice=*/true);
+}
+
+GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallback on_reply,
+                                       Callback<GatherUpdate> on_update, bool needs_notice) const {
   // A callback may destroy the client before this function returns.
-  const std::shared_ptr<DaemonConnection> connection = impl_->connection;
+  const std::shared_ptr<DaemonConnection> connection = this->connection;
   GatherRequest request = BuildGatherRequest(options, Clock::now());
   if (options.parent != nullptr) InheritPriority(ServiceRunner::GetCall(*options.parent), request);
   request.callback_delay = connection->GetCallbackDelay(
       Clock::now() - 3 * std::clamp(request.timeout, Duration::zero(), kMaxGatherTimeout));
-  GatherObserver observer(request, connection->GetDispatcher().GetNotifier(), std::move(on_reply),
-                          std::move(on_update));
+  GatherObserver observer(request, std::move(on_reply), std::move(on_update));
   const RequestHeader no_parent;
   auto payloads = EncodeRequests(
       options, options.parent != nullptr ? ServiceRunner::GetHeader(*options.parent) : no_parent);
@@ -144,7 +148,8 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
   }
   request.requests = std::move(*payloads);
   auto is_cancelled = observer.GetCancelFlag();
-  const uint64_t request_id = connection->Submit(std::move(request), std::move(observer));
+  const uint64_t request_id =
+      connection->Submit(std::move(request), std::move(observer), needs_notice);
   const auto cancel = [weak_connection = std::weak_ptr(connection), request_id,
                        is_cancelled = std::move(is_cancelled)] {
     if (is_cancelled->exchange(true)) return;

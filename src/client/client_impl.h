@@ -34,10 +34,12 @@ struct Client::Impl {
   template <typename T>
   void Submit(ClientRequest&& request, Callback<T> callback);
   template <typename T>
-  Result<T> Call(ClientRequest&& request) {
-    return WaitForResult<T>(
-        [&](Callback<T> callback) { Submit(std::move(request), std::move(callback)); });
-  }
+  Result<T> Call(ClientRequest&& request);
+  // These two take callbacks that are serialized already, or that belong to the library.
+  void StartSend(const CoflowSpec& spec, FlowId flow_id, const FlowSource::Impl* content,
+                 HostId receiver, Callback<> on_result) const;
+  [[nodiscard]] GatherHandle StartGather(const GatherOptions& options, ReplyCallback on_reply,
+                                         Callback<GatherUpdate> on_update, bool needs_notice) const;
   // For a language binding that runs a service's calls on its own threads.
   static Impl& Get(Client& client) { return *client.impl_; }
   std::shared_ptr<ServiceRunner> StartService(ServeRequest request, ServiceWorkers workers,

@@ -99,12 +99,15 @@ void DaemonConnection::Close() {
   if (dispatcher_->IsCurrentThread()) return CloseOnLoop();
   auto closed = std::make_shared<std::promise<void>>();
   const auto future = closed->get_future();
-  dispatcher_->Post([self = shared_from_this(), closed] {
+  const auto close = [self = shared_from_this(), closed] {
+    if (self->is_closed_) return;
     self->CloseOnLoop();
     closed->set_value();
-  });
+  };
+  dispatcher_->Post(close);
   StandbyNotifier& notifier = dispatcher_->GetNotifier();
-  if (notifier.IsCurrentThread()) return notifier.SuspendCallback([&] { future.wait(); });
+  if (notifier.IsCurrentThread())
+    return notifier.SuspendCallback(this, close, [&] { future.wait(); });
   future.wait();
 }
 
@@ -126,7 +129,7 @@ Result<LeadIdentity> DaemonConnection::GetIdentity() const {
   return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
 }
 
-uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
+uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler, bool needs_notice) {
   if (dispatcher_->IsInherited()) {
     handler(MakeForkError());
     return 0;
@@ -134,7 +137,7 @@ uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
   const uint64_t request_id = ++last_request_id_;
   auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
   if (accepted) {
-    Transmit(request_id, std::move(request), std::move(handler));
+    Transmit(request_id, std::move(request), std::move(handler), needs_notice);
   } else {
     Reject(std::move(handler), std::move(accepted.error()));
   }
@@ -143,10 +146,11 @@ uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler) {
 
 std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
                                                                       const ClientRequest& request,
+                                                                      NoticeMode mode,
                                                                       ReplyHandler& handler) {
   StandbyNotifier& notifier = dispatcher_->GetNotifier();
   if (const auto* gather = std::get_if<GatherRequest>(&request)) {
-    return notifier.WrapHandler(now, gather->timeout, gather->deadline, notice_mode_, handler);
+    return notifier.WrapHandler(now, gather->timeout, gather->deadline, mode, handler);
   }
   if (!IsWatch(request)) return std::nullopt;
   const CoflowSpec& spec = *FindSpec(request);
@@ -154,7 +158,7 @@ std::optional<StandbyNotifier::Timer> DaemonConnection::PrepareNotice(Time now,
   const auto deadline =
       is_lead ? std::optional(ComputeLatestDeadline(now, spec, true, node_clock_offset_))
               : std::nullopt;
-  return notifier.WrapHandler(now, spec.timeout, deadline, notice_mode_, handler);
+  return notifier.WrapHandler(now, spec.timeout, deadline, mode, handler);
 }
 
 void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_timer) {
@@ -168,10 +172,12 @@ void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_t
   });
 }
 
-void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler) {
+void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
+                                bool needs_notice) {
   if (dispatcher_->IsInherited()) return;
   const Time now = Clock::now();
-  const auto standby_timer = PrepareNotice(now, request, handler);
+  const auto standby_timer =
+      PrepareNotice(now, request, needs_notice ? notice_mode_.load() : NoticeMode::kNone, handler);
   const bool is_local = local_node_ && IsGatherMessage(request);
   const bool has_writer = !is_local && TryAcquireWriter();
   // The session must see a StopRequest or a RetireRequest, and decides whether the node needs it.
@@ -555,11 +561,10 @@ void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read)
                               .value());
 }
 
-bool DaemonConnection::RunNextHandler() {
+void DaemonConnection::RunNextHandler() {
   std::optional<ClientRequest> finished_request;
   {
-    const StandbyNotifier::CallbackLock lock(dispatcher_->GetNotifier());
-    if (dispatcher_->GetNotifier().IsCallbackSuspended() && !is_closed_) return false;
+    const StandbyNotifier::HandlerScope scope(dispatcher_->GetNotifier(), this);
     Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
     finished_request = std::move(delivery.finished_request);
     if (std::holds_alternative<GatherProgress>(delivery.reply)) batch_handler_ = &delivery.handler;
@@ -567,7 +572,6 @@ bool DaemonConnection::RunNextHandler() {
     batch_handler_ = nullptr;
   }
   if (finished_request) disposer_.Add(std::move(*finished_request));
-  return true;
 }
 
 void DaemonConnection::DeliverReplies() {
@@ -575,9 +579,7 @@ void DaemonConnection::DeliverReplies() {
   if (!unwritten_requests_.empty()) WriteBacklog();
   // A handler that destroys the client reenters this function, which then finishes the batch.
   for (bool is_last_batch = false;;) {
-    while (next_delivery_index_ < deliveries_.size()) {
-      if (!RunNextHandler()) return PostDelivery();
-    }
+    while (next_delivery_index_ < deliveries_.size()) RunNextHandler();
     if (is_last_batch) return;
     if (is_closed_) AcceptSubmissions();
     const uint64_t unfinished_count = session_.GetRequestCount();

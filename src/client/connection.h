@@ -33,8 +33,9 @@ class DaemonConnection final : public EventHandler,
   void Close();
   void AllowConcurrentNotices() { notice_mode_ = NoticeMode::kConcurrent; }
 
-  // Returns the id of the request.
-  uint64_t Submit(ClientRequest request, ReplyHandler handler);
+  // Returns the id of the request. `handler` takes a CallbackLock for the job's code. A blocking
+  // call waits only for the final update, and so passes false for `needs_notice`.
+  uint64_t Submit(ClientRequest request, ReplyHandler handler, bool needs_notice = true);
   // Sends a request for which IsContinuation holds. It never blocks.
   void Continue(uint64_t request_id, ClientRequest request) {
     Transmit(request_id, std::move(request), nullptr);
@@ -78,9 +79,10 @@ class DaemonConnection final : public EventHandler,
 
   // These run on any thread.
   Result<ipc::Descriptor> ConnectSocket();
-  void Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler);
+  void Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
+                bool needs_notice = false);
   std::optional<StandbyNotifier::Timer> PrepareNotice(Time now, const ClientRequest& request,
-                                                      ReplyHandler& handler);
+                                                      NoticeMode mode, ReplyHandler& handler);
   void StartNoticeTimers(const StandbyNotifier::Timer& standby_timer);
   Result<> ReserveCapacity(const ClientRequest& request);
   [[nodiscard]] bool TryAcquireWriter() { return !is_writer_taken_.exchange(true); }
@@ -107,8 +109,7 @@ class DaemonConnection final : public EventHandler,
   void FinishReads();
   void StartVerification(uint64_t request_id, IncomingRead read);
   void DeliverReplies();
-  // Fails if the handler must wait for a suspended callback.
-  bool RunNextHandler();
+  void RunNextHandler();
   void CloseOnLoop();
   void Reconnect();
   // Fails if another thread has the writer.

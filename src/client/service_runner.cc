@@ -87,6 +87,7 @@ void ServiceRunner::Register(ServeRequest request) {
 void ServiceRunner::HandleReply(NodeReply reply) {
   if (auto* call = std::get_if<ServiceCall>(&reply)) return EnqueueCall(std::move(*call));
   if (auto* cancelled = std::get_if<CallCancelled>(&reply)) return CancelCalls(cancelled->call_id);
+  const StandbyNotifier::CallbackLock lock;
   Result<> registered;
   if (auto* error = std::get_if<Error>(&reply)) {
     registered = tl::unexpected(std::move(*error));
@@ -137,7 +138,10 @@ void ServiceRunner::CancelCalls(uint64_t call_id) {
     cancel(*call->second);
   }
   lock.unlock();
-  for (const auto& callback : callbacks) callback();
+  for (auto& callback : callbacks) {
+    const StandbyNotifier::CallbackLock callback_lock;
+    std::exchange(callback, nullptr)();
+  }
   StopIfDrained();
 }
 

@@ -21,6 +21,7 @@ constexpr Duration kStealInterval = std::chrono::seconds(1);
 constexpr size_t kStandbyCount = 2;
 
 thread_local const StandbyNotifier* current_notifier = nullptr;
+thread_local const StandbyNotifier::HandlerScope* current_scope = nullptr;
 // Set while this thread delivers a notice. The lock of the second is held.
 thread_local bool is_in_concurrent_notice = false;
 thread_local StandbyNotifier::Watcher* notified_watcher = nullptr;
@@ -87,8 +88,8 @@ class StandbyNotifier::WatcherOwner {
   WatcherOwner& operator=(const WatcherOwner&) = delete;
   ~WatcherOwner() {
     ReplyHandler handler;
-    const std::lock_guard lock(watcher_->mutex);
     watcher_->notice_time = kNever;
+    const std::lock_guard lock(watcher_->mutex);
     if (!watcher_->is_notice_running) handler.swap(watcher_->handler);
   }
 
@@ -98,16 +99,36 @@ class StandbyNotifier::WatcherOwner {
   std::shared_ptr<Watcher> watcher_;
 };
 
-StandbyNotifier::CallbackLock::CallbackLock(StandbyNotifier& notifier) : notifier_(notifier) {
-  if (notifier_.lock_depth_++ == 0) notifier_.callback_mutex_.lock();
+StandbyNotifier::HandlerScope::HandlerScope(StandbyNotifier& notifier, const void* client)
+    : notifier_(notifier), client_(client), outer_scope_(std::exchange(current_scope, this)) {}
+
+StandbyNotifier::HandlerScope::~HandlerScope() { current_scope = outer_scope_; }
+
+StandbyNotifier::CallbackLock::CallbackLock() {
+  if (current_scope == nullptr || current_scope->notifier_.is_locked_by_loop_) return;
+  notifier_ = &current_scope->notifier_;
+  notifier_->LockCallbackMutex(current_scope->client_);
+  notifier_->is_locked_by_loop_ = true;
 }
 
 StandbyNotifier::CallbackLock::~CallbackLock() {
-  if (notifier_.lock_depth_ == 1) {
-    notifier_.callback_mutex_.unlock();
-    notifier_.DeliverDueNotices();
+  if (notifier_ == nullptr) return;
+  notifier_->callback_mutex_.unlock();
+  notifier_->DeliverDueNotices();
+  notifier_->is_locked_by_loop_ = false;
+}
+
+// A suspended callback ends only after this thread has closed its client.
+void StandbyNotifier::LockCallbackMutex(const void* client) {
+  std::unique_lock lock(callback_mutex_);
+  while (suspension_ && suspension_->client != client) {
+    const std::shared_ptr<const Suspension> suspension = suspension_;
+    lock.unlock();
+    suspension->close();
+    lock.lock();
+    suspension_end_.wait(lock, [&] { return suspension_ != suspension; });
   }
-  --notifier_.lock_depth_;
+  lock.release();
 }
 
 StandbyNotifier::StandbyNotifier()
@@ -195,6 +216,8 @@ void StandbyNotifier::Stop() {
 StandbyNotifier::Timer StandbyNotifier::WrapHandler(Time now, Duration timeout,
                                                     std::optional<Time> deadline, NoticeMode mode,
                                                     ReplyHandler& handler) {
+  if (mode == NoticeMode::kNone)
+    return {ComputeNoticeTime(now, timeout, deadline, GetTimerLateness())};
   const auto watcher = std::make_shared<Watcher>(std::move(handler), timeout, deadline, mode);
   handler = [this, owner = std::make_shared<WatcherOwner>(watcher)](NodeReply reply) {
     HandleReply(owner->GetWatcher(), std::move(reply));
@@ -212,6 +235,7 @@ StandbyNotifier::Timer StandbyNotifier::UpdateNoticeTime(const std::shared_ptr<W
 }
 
 void StandbyNotifier::StartTimer(const Timer& timer) {
+  if (timer.watcher.expired()) return;
   const bool ends_batch = ++timer_count_ % kTimerBatchSize == 0;
   for (Standby& standby : standbys_) {
     standby.new_timers.Push(timer);
@@ -225,9 +249,11 @@ void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeR
     if (!progress->results.empty()) watcher->handler(std::move(reply));
     if (!update) return;
     // The handler of a gather ignores a notice that it does not need.
+    const CallbackLock callback_lock;
     const std::lock_guard lock(watcher->mutex);
     return watcher->handler(GatherProgress{.update = std::move(update)});
   }
+  const CallbackLock callback_lock;
   const std::lock_guard lock(watcher->mutex);
   const auto* update = std::get_if<StatusUpdate>(&reply);
   if (update == nullptr || update->at_risk || update->status >= Status::kDemoted) {
@@ -248,14 +274,8 @@ void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeR
 
 void StandbyNotifier::DeliverDueNotices() {
   while (!due_watchers_.IsEmpty()) {
-    const std::unique_lock lock(callback_mutex_, std::try_to_lock);
-    if (!lock || is_callback_suspended_) return;
-    RunDueNotices();
-  }
-}
-
-void StandbyNotifier::RunDueNotices() {
-  while (!due_watchers_.IsEmpty() && !is_callback_suspended_) {
+    const std::unique_lock callback_lock(callback_mutex_, std::try_to_lock);
+    if (!callback_lock || suspension_) return;
     due_watchers_.Drain([](const std::weak_ptr<Watcher>& reference) {
       const auto watcher = reference.lock();
       if (!watcher || !watcher->IsDue()) return;
@@ -265,16 +285,18 @@ void StandbyNotifier::RunDueNotices() {
   }
 }
 
-void StandbyNotifier::SuspendCallback(const std::function<void()>& wait) {
+void StandbyNotifier::SuspendCallback(const void* client, std::function<void()> close,
+                                      const std::function<void()>& wait) {
   if (notified_watcher != nullptr) notified_watcher->mutex.unlock();
   if (is_in_concurrent_notice) {
     wait();
   } else {
-    is_callback_suspended_ = true;
+    suspension_ = std::make_shared<Suspension>(Suspension{client, std::move(close)});
     callback_mutex_.unlock();
     wait();
     callback_mutex_.lock();
-    is_callback_suspended_ = false;
+    suspension_ = nullptr;
+    suspension_end_.notify_all();
   }
   if (notified_watcher != nullptr) notified_watcher->mutex.lock();
 }

@@ -3,12 +3,14 @@
 //
 // A timer fires on the CPU that set it, and a thread cannot leave a descheduled vCPU. So two
 // standby threads, on disjoint sets of CPUs, each keep a timer for every watch. They share only the
-// callback mutex with the I/O thread, and do not wait for it: its holder delivers what has become
-// due. A concurrent notice needs only the mutex of its own watcher.
+// callback mutex with the I/O thread, which holds it only in the job's own code. They do not wait
+// for it: its holder delivers what has become due. A concurrent notice needs only the mutex of its
+// own watcher.
 #pragma once
 
 #include <semaphore.h>
 
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 
@@ -18,8 +20,8 @@
 
 namespace coflow {
 
-// Whether a standby may deliver a notice while another callback runs.
-enum class NoticeMode : uint8_t { kSerialized, kConcurrent };
+// When a standby may deliver a notice: never, between the job's callbacks, or also during them.
+enum class NoticeMode : uint8_t { kNone, kSerialized, kConcurrent };
 
 class StandbyNotifier {
  public:
@@ -29,16 +31,33 @@ class StandbyNotifier {
     std::weak_ptr<Watcher> watcher;
   };
 
-  // The I/O thread holds one while it runs or destroys a handler. It may be nested.
+  // The I/O thread holds one while it runs or destroys a handler of `client`. It may be nested.
+  class HandlerScope {
+   public:
+    HandlerScope(StandbyNotifier& notifier, const void* client);
+    HandlerScope(const HandlerScope&) = delete;
+    HandlerScope& operator=(const HandlerScope&) = delete;
+    ~HandlerScope();
+
+   private:
+    friend class StandbyNotifier;
+
+    StandbyNotifier& notifier_;
+    const void* client_;
+    const HandlerScope* outer_scope_;
+  };
+
+  // A handler holds one while it runs the job's code, and only then, because it delays notices. It
+  // may be nested, and does nothing outside a HandlerScope.
   class CallbackLock {
    public:
-    explicit CallbackLock(StandbyNotifier& notifier);
+    CallbackLock();
     CallbackLock(const CallbackLock&) = delete;
     CallbackLock& operator=(const CallbackLock&) = delete;
     ~CallbackLock();
 
    private:
-    StandbyNotifier& notifier_;
+    StandbyNotifier* notifier_ = nullptr;
   };
 
   // Divides the CPUs of the calling thread among the standbys.
@@ -58,12 +77,10 @@ class StandbyNotifier {
                                   NoticeMode mode, ReplyHandler& handler);
   void StartTimer(const Timer& timer);
 
-  // A callback on a standby calls it to run `wait`, which needs callbacks on the I/O thread.
-  void SuspendCallback(const std::function<void()>& wait);
-  // Delivers the notices that the standbys have left to the holder of the CallbackLock.
-  void RunDueNotices();
-  // Needs a CallbackLock.
-  [[nodiscard]] bool IsCallbackSuspended() const { return is_callback_suspended_; }
+  // A callback on a standby calls it to destroy `client`. `wait` returns once the I/O thread has
+  // run `close`, which must be idempotent. Meanwhile only the callbacks of `client` run.
+  void SuspendCallback(const void* client, std::function<void()> close,
+                       const std::function<void()>& wait);
 
   [[nodiscard]] bool IsCurrentThread() const;
   static bool IsInCallback();
@@ -88,6 +105,11 @@ class StandbyNotifier {
     std::atomic<Time> wake_time = kNever;  // kNever while it runs.
   };
 
+  struct Suspension {
+    const void* client;
+    std::function<void()> close;
+  };
+
   class WatcherOwner;
 
   Timer UpdateNoticeTime(const std::shared_ptr<Watcher>& watcher, Time now) const;
@@ -95,6 +117,7 @@ class StandbyNotifier {
   void HandleExpiredTimer(std::weak_ptr<Watcher> reference);
   void SampleStealTime(Time now);
   void WaitUntil(Standby& standby, Time time);
+  void LockCallbackMutex(const void* client);
   // Does nothing if another thread holds `callback_mutex_`.
   void DeliverDueNotices();
 
@@ -104,8 +127,9 @@ class StandbyNotifier {
   Inbox<std::weak_ptr<Watcher>> due_watchers_;
 
   std::mutex callback_mutex_;
-  bool is_callback_suspended_ = false;
-  int lock_depth_ = 0;  // Of the I/O thread.
+  std::shared_ptr<const Suspension> suspension_;
+  std::condition_variable suspension_end_;
+  bool is_locked_by_loop_ = false;  // Used only by the I/O thread.
 
   LatenessEstimator loop_lateness_;
   LatenessEstimator standby_lateness_;
@@ -114,5 +138,31 @@ class StandbyNotifier {
   CpuTicks cpu_ticks_;
   Time next_steal_time_;
 };
+
+// Returns a function that calls and destroys the job's `callback` under a CallbackLock.
+template <typename... Arguments>
+std::function<void(Arguments...)> SerializeCallback(std::function<void(Arguments...)> callback) {
+  struct Owner {
+    explicit Owner(std::function<void(Arguments...)> function) : callback(std::move(function)) {}
+    Owner(const Owner&) = default;
+    Owner(Owner&&) noexcept = default;
+    Owner& operator=(const Owner&) = delete;
+    Owner& operator=(Owner&&) = delete;
+    ~Owner() {
+      if (!callback) return;
+      const StandbyNotifier::CallbackLock lock;
+      callback = nullptr;
+    }
+
+    void operator()(Arguments&&... arguments) const {
+      const StandbyNotifier::CallbackLock lock;
+      callback(std::move(arguments)...);
+    }
+
+    std::function<void(Arguments...)> callback;
+  };
+  if (!callback) return nullptr;
+  return Owner(std::move(callback));
+}
 
 }  // namespace coflow

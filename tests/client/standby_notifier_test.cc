@@ -27,10 +27,7 @@ class StandbyNotifierTest : public testing::Test {
         notifier_.WrapHandler(Clock::now(), timeout, deadline, NoticeMode::kSerialized, handler));
     return handler;
   }
-  void Deliver(const ReplyHandler& handler, const StatusUpdate& update) {
-    const StandbyNotifier::CallbackLock lock(notifier_);
-    handler(update);
-  }
+  void Deliver(const ReplyHandler& handler, const StatusUpdate& update) { handler(update); }
   bool WaitForUpdates(size_t count) {
     return WaitUntil([&] { return update_count_ >= count; });
   }
@@ -39,6 +36,7 @@ class StandbyNotifierTest : public testing::Test {
   std::atomic<size_t> update_count_ = 0;
   const std::shared_ptr<EventLoop> event_loop_ = CreateEventLoop().value();
   StandbyNotifier& notifier_ = event_loop_->GetDispatcher()->GetNotifier();
+  const StandbyNotifier::HandlerScope scope_{notifier_, this};
 };
 
 TEST_F(StandbyNotifierTest, RaisesAtRiskOnceWithoutTheIoThread) {
@@ -53,7 +51,7 @@ TEST_F(StandbyNotifierTest, RaisesAtRiskOnceWithoutTheIoThread) {
 TEST_F(StandbyNotifierTest, WaitsForARunningCallbackAndRepeatsTheLastStatus) {
   ReplyHandler handler;
   {
-    const StandbyNotifier::CallbackLock lock(notifier_);
+    const StandbyNotifier::CallbackLock lock;
     handler = StartWatch(1ms, Clock::now() + 1ms);
     std::this_thread::sleep_for(20ms);
     Deliver(handler, {.status = Status::kAdmitted});
@@ -61,6 +59,45 @@ TEST_F(StandbyNotifierTest, WaitsForARunningCallbackAndRepeatsTheLastStatus) {
   }
   ASSERT_TRUE(WaitForUpdates(2));
   EXPECT_THAT(updates_, ElementsAre("admitted", "admitted!"));
+}
+
+// The wait stands for a thread that loses its CPU in the library's part of a handler.
+TEST_F(StandbyNotifierTest, WaitsForTheJobsCodeButNotForTheRestOfAHandler) {
+  ReplyHandler watch;
+  auto capture = std::shared_ptr<void>(nullptr, [&](void*) {
+    watch = StartWatch(1ms, Clock::now() + 1ms);
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(update_count_, 0);
+  });
+  SerializeCallback<>(std::function([capture = std::move(capture)] {}))();
+  ASSERT_TRUE(WaitForUpdates(1));
+  watch = StartWatch(20ms, Clock::now() + 20ms);
+  EXPECT_TRUE(WaitForUpdates(2));
+}
+
+// The I/O thread has begun a handler of another client when a notice destroys its own.
+TEST_F(StandbyNotifierTest, ACallbackWaitsForASuspendedOneAndClosesItsClientFirst) {
+  const int other_client = 0;
+  std::atomic<bool> is_suspended = false;
+  std::atomic<bool> is_closed = false;
+  const auto close = [&] {
+    const StandbyNotifier::HandlerScope scope(notifier_, &other_client);
+    const StandbyNotifier::CallbackLock lock;
+    updates_.emplace_back("closed");
+    is_closed = true;
+  };
+  ReplyHandler handler = [&](const NodeReply& /*notice*/) {
+    notifier_.SuspendCallback(&other_client, close, [&] {
+      is_suspended = true;
+      EXPECT_TRUE(WaitUntil([&] { return is_closed.load(); }));
+    });
+    updates_.emplace_back("resumed");
+  };
+  notifier_.StartTimer(
+      notifier_.WrapHandler(Clock::now(), 1ms, Clock::now(), NoticeMode::kSerialized, handler));
+  ASSERT_TRUE(WaitUntil([&] { return is_suspended.load(); }));
+  const StandbyNotifier::CallbackLock lock;
+  EXPECT_THAT(updates_, ElementsAre("closed", "resumed"));
 }
 
 TEST_F(StandbyNotifierTest, AConcurrentNoticeOverlapsTheResultsOfItsGatherButNotItsUpdates) {
@@ -89,7 +126,7 @@ TEST_F(StandbyNotifierTest, AConcurrentNoticeOverlapsTheResultsOfItsGatherButNot
   timer = notifier_.WrapHandler(Clock::now(), 1ms, Clock::now(), NoticeMode::kConcurrent, handler);
   GatherProgress progress{.update = GatherUpdate{.status = Status::kComplete}};
   progress.results.emplace_back();
-  const StandbyNotifier::CallbackLock lock(notifier_);
+  const StandbyNotifier::CallbackLock lock;
   handler(std::move(progress));
   EXPECT_TRUE(has_update);
 }
@@ -97,7 +134,7 @@ TEST_F(StandbyNotifierTest, AConcurrentNoticeOverlapsTheResultsOfItsGatherButNot
 TEST_F(StandbyNotifierTest, ADemotionOrALaterDeadlineCancelsTheTimer) {
   std::vector<ReplyHandler> handlers;
   {
-    const StandbyNotifier::CallbackLock lock(notifier_);
+    const StandbyNotifier::CallbackLock lock;
     Deliver(handlers.emplace_back(StartWatch(1ms, Clock::now() + 1ms)),
             {.status = Status::kDemoted});
     Deliver(handlers.emplace_back(StartWatch(1ms, std::nullopt)),
@@ -105,7 +142,7 @@ TEST_F(StandbyNotifierTest, ADemotionOrALaterDeadlineCancelsTheTimer) {
     handlers.push_back(StartWatch(100ms, std::nullopt));
   }
   ASSERT_TRUE(WaitForUpdates(3));
-  const StandbyNotifier::CallbackLock lock(notifier_);
+  const StandbyNotifier::CallbackLock lock;
   EXPECT_THAT(updates_, ElementsAre("demoted", "admitted", "pending!"));
 }
 
