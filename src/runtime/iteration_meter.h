@@ -5,8 +5,8 @@
 #include <ctime>
 #include <utility>
 
+#include "base/histogram.h"
 #include "coflow/types.h"
-#include "runtime/histogram.h"
 
 namespace coflow {
 
