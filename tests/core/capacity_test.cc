@@ -50,6 +50,35 @@ TEST_F(CapacityTest, SlowSenderDoesNotLowerTheCapacityOfItsReceiver) {
   EXPECT_EQ(GetHost(0).GetMetrics().ingress_bottleneck, static_cast<uint64_t>(Bottleneck::kLink));
 }
 
+TEST_F(CapacityTest, JitterIsNotTakenForASlowPath) {
+  Start({.host_count = kSenderCount + 1,
+         .fabric = {.link_mbps = 10'000, .rtt = 300us, .jitter = 3ms}});
+  int limited_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    OfferFanIns(4, 5ms, 10'000);
+    limited_count +=
+        GetHost(0).GetMetrics().ingress_bottleneck == static_cast<uint64_t>(Bottleneck::kPath);
+  }
+  EXPECT_LE(limited_count, 2);
+}
+
+TEST_F(CapacityTest, BusySenderMeasuresItsSlowPath) {
+  Start({.host_count = 32, .fabric = {.link_mbps = 100}});
+  const auto offer_fan_outs = [&](int count) {
+    std::vector<ExpectedFlow> flows;
+    for (HostId receiver = 1; receiver <= 4; ++receiver) flows.push_back({receiver, receiver, 0});
+    for (int index = 0; index < count; ++index) {
+      Launch(0, {.timeout = 200ms, .flows = flows}, 50'000);
+      cluster->RunFor(20ms);
+    }
+  };
+  // Probes become rare while they find no queue.
+  offer_fan_outs(50);
+  cluster->GetFabric().SetImpairments(0, {.path_mbps = 60});
+  offer_fan_outs(50);
+  EXPECT_NEAR(GetHost(0).GetMetrics().egress_capacity_bytes_per_second * 8e-6, 60, 6);
+}
+
 // The parameter is whether the path is long from the start.
 class LongPathTest : public CapacityTest, public testing::WithParamInterface<bool> {};
 

@@ -36,14 +36,17 @@ void PathEstimator::HandleResponse(const QueueProbeFrame& frame, uint64_t byte_c
   const Duration base_rtt = base_rtt_.GetRtt();
   mbps_ = GetMbps();
   const bool is_delayed = !is_cpu_busy && rtt > base_rtt_.GetMaxUnqueuedRtt();
-  const Observation current{frame.sent_time, now, passed_bytes,
+  // A wait in a socket would make the rates of one bottleneck disagree.
+  const Time time = now - (side_ == PortSide::kIngress ? services_.socket_delay : frame.hold_time);
+  const Observation current{frame.sent_time, time, passed_bytes,
                             is_delayed ? rtt - base_rtt : Duration::zero()};
   if (const std::optional<Sample> sample = FindBusySample(frame, current)) {
     HandleBusySample(*sample);
   } else if (last_.sent_time != Time::min()) {
-    HandleIdleSample({passed_bytes - last_.passed_bytes, now - last_.time});
+    HandleIdleSample(
+        {passed_bytes - last_.passed_bytes, std::max(time - last_.time, Duration::zero())});
     // The next probe may be the second in one queue, which an egress sample needs.
-    if (side_ == PortSide::kEgress && last_.queue_delay == Duration::zero() &&
+    if (side_ == PortSide::kEgress &&
         current.queue_delay > services_.GetWireTime(GetMinProbeSpacing())) {
       spacing_multiple_ = 1;
     }
@@ -68,18 +71,35 @@ std::optional<PathEstimator::Sample> PathEstimator::FindBusySample(
   return sample;
 }
 
+PathEstimator::Series PathEstimator::FindAgreeingSeries() const {
+  Series series;
+  double min_mbps = busy_samples_.back().GetMbps();
+  double max_mbps = min_mbps;
+  for (auto sample = busy_samples_.rbegin(); sample != busy_samples_.rend(); ++sample) {
+    min_mbps = std::min(min_mbps, sample->GetMbps());
+    max_mbps = std::max(max_mbps, sample->GetMbps());
+    if (max_mbps > kPortTuning.path.max_sample_ratio * min_mbps) break;
+    series = {{series.total.bytes + sample->bytes, series.total.time + sample->time},
+              series.count + 1};
+  }
+  return series;
+}
+
 void PathEstimator::HandleBusySample(Sample sample) {
-  samples_[busy_count_++ % kSampleCount] = sample;
-  delivered_ = {};
-  if (busy_count_ >= kPortTuning.path.min_busy_count) {
-    Sample total;
-    for (const Sample& recent :
-         std::span(samples_).first(std::min<size_t>(busy_count_, kSampleCount))) {
-      total = {total.bytes + recent.bytes, total.time + recent.time};
-    }
-    SetMbps(total.GetMbps());
+  if (busy_samples_.size() == kPortTuning.path.max_series_length)
+    busy_samples_.erase(busy_samples_.begin());
+  busy_samples_.push_back(sample);
+  const Series series = FindAgreeingSeries();
+  const double mbps = series.total.GetMbps();
+  const bool is_confirmation = mbps_ && mbps * kPortTuning.path.max_confirmation_ratio > *mbps_;
+  if (series.count >= (is_confirmation ? kPortTuning.path.min_confirmation_length
+                                       : kPortTuning.path.min_series_length)) {
+    delivered_ = {};
+    SetMbps(mbps);
     max_base_rtt_ = base_rtt_.GetRtt() * 3 / 2 + services_.GetWakeUpAllowance();
     pacing_gain_ = kPortTuning.path.drain_gain;
+  } else if (series.count < busy_samples_.size()) {
+    RaiseEstimate(sample);
   }
   const bool is_slow = sample.GetMbps() < kPortTuning.path.max_link_share *
                                               services_.GetLinkMbps(services_.options.host);
@@ -89,15 +109,19 @@ void PathEstimator::HandleBusySample(Sample sample) {
 }
 
 void PathEstimator::HandleIdleSample(Sample sample) {
-  busy_count_ = 0;
+  busy_samples_.clear();
   spacing_multiple_ =
       std::min(2 * spacing_multiple_, mbps_ ? uint64_t(kPortTuning.path.max_limited_spacing)
                                             : uint64_t(kPortTuning.path.max_unlimited_spacing));
+  RaiseEstimate(sample);
+}
+
+void PathEstimator::RaiseEstimate(Sample sample) {
   if (!mbps_) return;
   pacing_gain_ = std::max(pacing_gain_, kPortTuning.path.min_probing_gain);
   double mbps = *mbps_ * std::exp2(std::min(sample.time / kPortTuning.path.doubling_time, 32.0));
   delivered_ = {delivered_.bytes + sample.bytes, delivered_.time + sample.time};
-  if (delivered_.bytes >= kSampleCount * GetMinProbeSpacing()) {
+  if (delivered_.bytes >= kPortTuning.path.spacings_per_increase * GetMinProbeSpacing()) {
     const double delivered_mbps = std::exchange(delivered_, {}).GetMbps();
     if (delivered_mbps > mbps) {
       mbps = std::min(delivered_mbps, mbps * kPortTuning.path.max_probing_gain);

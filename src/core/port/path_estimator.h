@@ -4,14 +4,15 @@
 // otherwise it is merely the offered load. Late bytes do not prove a queue, since their senders may
 // be busy or still computing. So the port sends *probes* to random hosts. A probe waits in the same
 // switch queue as payload. If it is delayed, the bytes that passed while it waited are a sample of
-// the rate. Several such samples in a row set the estimate, so one slow responder changes nothing.
+// the rate. Jitter delays probes too, but its samples vary with the offered load, whereas those of
+// a bottleneck agree. So only a series of samples that agree sets the estimate.
 //
 // While probes find no queue, the port is paced above the estimate, which follows the rate that is
 // then delivered. Probes are sent after a number of bytes, so an idle port sends none, and a port
 // that runs at its link rate sends few. See journal/measured-capacity.md.
 #pragma once
 
-#include <array>
+#include <absl/container/inlined_vector.h>
 
 #include "core/port/base_rtt_meter.h"
 #include "wire/port_frames.h"
@@ -39,8 +40,6 @@ class PathEstimator {
   [[nodiscard]] double GetPacingGain() const { return pacing_gain_; }
 
  private:
-  static constexpr size_t kSampleCount = 4;
-
   // The port at the time of a response.
   struct Observation {
     Time sent_time = Time::min();
@@ -54,13 +53,21 @@ class PathEstimator {
     uint64_t bytes = 0;
     Duration time{};
   };
+  struct Series {
+    Sample total;
+    size_t count = 0;
+  };
 
   [[nodiscard]] uint64_t GetMinProbeSpacing() const;
   // The bytes that passed while the port was certainly busy, if the probe met a queue.
   [[nodiscard]] std::optional<Sample> FindBusySample(const QueueProbeFrame& frame,
                                                      const Observation& current) const;
+  // The longest series of the last busy samples whose rates agree.
+  [[nodiscard]] Series FindAgreeingSeries() const;
   void HandleBusySample(Sample sample);
   void HandleIdleSample(Sample sample);
+  // `sample` has passed the port without evidence of a bottleneck.
+  void RaiseEstimate(Sample sample);
   void SetMbps(double mbps);
 
   const NodeServices& services_;
@@ -73,9 +80,9 @@ class PathEstimator {
   uint64_t probed_bytes_ = 0;  // The byte count at the last probe.
   uint64_t spacing_multiple_ = 1;
   Observation last_;
-  std::array<Sample, kSampleCount> samples_;
-  uint32_t busy_count_ = 0;  // Of consecutive probes that met a queue.
-  Sample delivered_;         // Since the last of those, or the last increase.
+  // Of the last consecutive probes that were delayed.
+  absl::InlinedVector<Sample, kPortTuning.path.max_series_length> busy_samples_;
+  Sample delivered_;  // Since the estimate was last measured or raised.
 };
 
 }  // namespace coflow

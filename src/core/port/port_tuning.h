@@ -47,7 +47,15 @@ struct PortTuning {
     uint64_t max_unlimited_spacing = 64;
     // A queue counts if it holds this share of the minimum spacing.
     double min_queue_share = 0.75;
-    uint32_t min_busy_count = 3;
+    // The rates of a series differ by at most this ratio. It takes the first length to set an
+    // estimate, and the second to confirm one that is at most `max_confirmation_ratio` higher.
+    double max_sample_ratio = 1.3;
+    size_t min_series_length = 6;
+    size_t min_confirmation_length = 3;
+    double max_confirmation_ratio = 1.15;
+    size_t max_series_length = 8;
+    // The delivered rate that raises an estimate spans this many of the least spacings.
+    uint64_t spacings_per_increase = 4;
     // An estimate above this share of the link rate is taken for noise.
     double max_link_share = 0.9;
     double drain_gain = 0.95;
@@ -155,6 +163,8 @@ struct PortTuning {
     uint64_t overloaded_probe_spacing = 2;
     // Above this level of overload, an uplink has no bandwidth left for demoted queries.
     double max_demoted_service_level = 0.1;
+    // The port has spare time while its work takes less than this share of the time left.
+    double max_spare_time_load = 0.25;
   } ingress;
 
   // PortPlanner; journal/ports-and-transfers.md.
