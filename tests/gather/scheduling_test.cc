@@ -145,6 +145,33 @@ TEST_F(GatherTest, GapInARequestIsRepairedWithoutATimeout) {
   EXPECT_LT(seen.update_delays.back(), 1ms);
 }
 
+TEST_F(GatherTest, LostFirstDatagramOfAReplyIsRepairedWithoutATimeout) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 10'000}});
+  reply_size = 2000;
+  bool was_dropped = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.size < 1400 || std::exchange(was_dropped, true);
+  });
+  Observation& seen = Launch({.timeout = 300ms, .shards = MakeShards(1)});
+  ExpectComplete(seen);
+  EXPECT_TRUE(was_dropped);
+  EXPECT_LT(seen.update_delays.back(), 2ms);
+  EXPECT_EQ(calls.size(), 1);
+}
+
+TEST_F(GatherTest, WideGathersWithLargeRequestsCompleteDespiteLoss) {
+  Start({.host_count = 301, .fabric = {.link_mbps = 1000, .rtt = 1ms, .jitter = 500us}});
+  cluster->GetFabric().ChangeImpairments([](Impairments& link) { link.loss = 0.02; });
+  reply_size = 2000;
+  int complete_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    const Observation& seen = RunGather(
+        {.timeout = 50ms, .shards = MakeShards(300), .requests = {MakeTestPayload(0, 8000)}});
+    complete_count += seen.updates.back().status == Status::kComplete;
+  }
+  EXPECT_GE(complete_count, 19);
+}
+
 TEST_F(GatherTest, ManySlowCallsCostFewRetries) {
   Start({.host_count = 201, .fabric = {.link_mbps = 10'000}});
   handler = [&](HostId host, const ServiceCall& call) {

@@ -198,6 +198,9 @@ void Gather::HandleData(HostId peer, const DataFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.flow_id, peer);
   if (shard != nullptr && shard->receiver && shard->receiver->GetTransfer().GetSender() == peer) {
     AcceptData(*shard, frame.offset, frame.payload);
+  } else if (shard != nullptr && !shard->receiver && shard->host == peer) {
+    monitor_.HandleLostAnnouncement(*shard);
+    RequestPoll();
   }
 }
 

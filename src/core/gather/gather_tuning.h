@@ -60,6 +60,9 @@ struct GatherTuning {
     // A shard is late this many mean deviations after the usual response time, plus this timeout.
     int retry_deviation_count = 6;
     Duration min_response_timeout = 500us;
+    // For the later half of the shards, the network's part of that is at most this share of the
+    // time left.
+    double max_retry_time_share = 1.0 / 16;
     // Retries also renew grants, so they are more frequent than those expire.
     Duration max_retry_backoff = 50ms;
     // All late shards are asked again if they are at most this many, plus this share of the shards.

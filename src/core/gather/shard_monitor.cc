@@ -61,12 +61,23 @@ ShardMonitor::Timeouts ShardMonitor::ComputeTimeouts(int deviation_count) const 
 ShardMonitor::Timeouts ShardMonitor::ComputeRetryTimeouts() const {
   const Duration timeout = ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout();
   Timeouts timeouts = ComputeTimeouts(kGatherTuning.monitor.retry_deviation_count);
-  // A low switch queue can hold a reply for long. And late replies are more common than lost ones,
-  // so a gather with time to spare waits a little longer.
-  timeouts.network =
-      std::max(timeouts.network, IsBackground(demand_.GetServiceClass())
-                                     ? 2 * timeout
-                                     : std::min(timeout, (request_.deadline - services_.now) / 32));
+  // A low switch queue can hold a reply for long.
+  if (IsBackground(demand_.GetServiceClass())) {
+    timeouts.network = std::max(timeouts.network, 2 * timeout);
+    return timeouts;
+  }
+  // Late replies are more common than lost ones, so a gather with time to spare waits a little
+  // longer.
+  const Duration time_left = request_.deadline - services_.now;
+  timeouts.network = std::max(timeouts.network, std::min(timeout, time_left / 32));
+  // Repairs give the delays a long tail, so their deviation would leave time for few attempts. Once
+  // most shards have responded, a queue that all of them share no longer explains the others.
+  if (response_count_ > table_.GetSize() / 2 && ports_.GetIngress().HasSpareTime(time_left)) {
+    timeouts.network = std::min(
+        timeouts.network, std::max(ports_.GetTransmitter().GetRtt().GetUpperBound() +
+                                       kGatherTuning.monitor.min_response_timeout,
+                                   Scale(time_left, kGatherTuning.monitor.max_retry_time_share)));
+  }
   return timeouts;
 }
 
@@ -82,14 +93,14 @@ Duration ShardMonitor::ComputeNetworkDeviation() const {
 }
 
 Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const {
-  // The backoff grows with the age of the request, but leaves time for another attempt.
+  // The backoff grows with the age of the request, but leaves time for further attempts.
   const Duration age = shard.request_count > 1 ? shard.wait_time - shard.start_time : Duration{};
   const Duration backoff =
       std::max(timeouts.network * (1 << std::min<int>(shard.timeout_count, 12)) / 2,
                shard.state == ShardState::kAwaited ? Duration{} : age);
   timeouts.network = std::max(
       timeouts.network,
-      std::min({backoff, (request_.deadline - shard.wait_time) / 2,
+      std::min({backoff, (request_.deadline - shard.wait_time) / 4,
                 std::max(kGatherTuning.monitor.max_retry_backoff, request_.timeout / 32)}));
   // The second retry of a shard with replicas goes to another host.
   if (!has_replicas_ || shard.timeout_count == 0) {
@@ -186,6 +197,18 @@ void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
 
 void ShardMonitor::RepeatRequest(Shard& shard) {
   shard.needs_body = true;
+  scheduler_.QueueRetry(shard);
+}
+
+// The rest of that reply follows at once, and must not cause a retry for each datagram.
+void ShardMonitor::HandleLostAnnouncement(Shard& shard) {
+  if (shard.state != ShardState::kAwaited ||
+      (shard.request_count > 1 &&
+       services_.now < shard.wait_time + ports_.GetTransmitter().GetRtt().GetUpperBound())) {
+    return;
+  }
+  ++retry_count_;
+  ++services_.metrics.requests_retried;
   scheduler_.QueueRetry(shard);
 }
 

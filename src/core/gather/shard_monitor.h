@@ -38,6 +38,8 @@ class ShardMonitor {
   void HandleProgress(Shard& shard, CallProgress progress);
   // The shard's host lacks the call, or its reply was corrupt.
   void RepeatRequest(Shard& shard);
+  // Bytes of the shard's reply have arrived without its first datagram.
+  void HandleLostAnnouncement(Shard& shard);
 
   [[nodiscard]] Time GetCheckTime() const { return check_time_; }
   void CheckShards();

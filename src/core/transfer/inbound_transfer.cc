@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kMaxSpanBytes = 8 << 20;
 constexpr uint32_t kMinBusyFlowCount = 16;
 constexpr Duration kMaxShuffleResponseTimeout = 250ms;
+constexpr double kTailProbeTimeShare = 1.0 / 32;  // Of the time left.
 constexpr size_t kMaxResendRanges = 32;
 // Above this multiple of the quota, bytes that arrive outside the flow's turn get no buffer.
 constexpr uint64_t kMaxUnscheduledQuotaMultiple = 2;
@@ -280,6 +281,13 @@ void InboundTransfer::HandleTimeout() {
   if (IsBulk(spec) && HasSeveralReceivers(spec) && group_.unreceived_count_ > kMinBusyFlowCount) {
     response_timeout =
         std::max(response_timeout, std::min(spec.timeout / 256, kMaxShuffleResponseTimeout));
+  }
+  // Only a timeout reveals the loss of the last datagram. Near the deadline, a needless probe costs
+  // less than a late one.
+  const Duration time_left = group_.GetTerms().deadline - now;
+  if (!may_be_queued && !HasSeveralReceivers(spec) && group_.IsScheduled() &&
+      GetPort().HasSpareTime(time_left)) {
+    response_timeout = std::min(response_timeout, Scale(time_left, kTailProbeTimeShare));
   }
   response_timeout = std::max(response_timeout, group_.GetSenderTimeout());
   const Time stall_time = data_time_ + stall_timeout;
