@@ -15,7 +15,7 @@ constexpr int kReconnectIntervalMs = 100;
 constexpr int kConnectTimeoutMs = 2000;
 constexpr int kMaxTrailerBytes = 64 << 10;
 
-std::shared_ptr<grpc::Channel> CreateBackendChannel(const std::string& target) {
+std::shared_ptr<grpc::Channel> CreateBackendChannel(const ShardBridgeOptions& options) {
   grpc::ChannelArguments arguments;
   // A larger response becomes RESOURCE_EXHAUSTED, as it does for any gRPC client.
   arguments.SetMaxReceiveMessageSize(kMaxReplyBytes);
@@ -27,10 +27,13 @@ std::shared_ptr<grpc::Channel> CreateBackendChannel(const std::string& target) {
   // A fixed window replaces the bandwidth probe, whose pings wake both ends after a call.
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kMaxReplyBytes);
+  // The node cancels a call at its deadline, and gRPC's own timer would wake another thread. The
+  // server still gets the deadline.
+  arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, options.ignores_cancellation ? 1 : 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);  // The gather's lead owns every retry.
-  return grpc::CreateCustomChannel(target, grpc::InsecureChannelCredentials(), arguments);
+  return grpc::CreateCustomChannel(options.backend, grpc::InsecureChannelCredentials(), arguments);
 }
 
 Result<> AddCallMetadata(const Request& request, grpc::ClientContext& context) {
@@ -84,7 +87,7 @@ Result<std::unique_ptr<ShardBridge>> ShardBridge::Create(Client& client,
 ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options)
     : client_(client),
       options_(std::move(options)),
-      channel_(CreateBackendChannel(options_.backend)),
+      channel_(CreateBackendChannel(options_)),
       stub_(channel_) {}
 
 ShardBridge::~ShardBridge() {
