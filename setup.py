@@ -23,6 +23,7 @@ class CMakeBuild(build_ext):
         options = [
             "-DCOFLOW_BUILD_TESTS=OFF",
             "-DCOFLOW_BUILD_PYTHON=ON",
+            "-DCMAKE_UNITY_BUILD=ON",
             f"-DPython_EXECUTABLE={sys.executable}",
         ]
         job_count = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
