@@ -157,7 +157,7 @@ class SeedRun final : private EventSink {
         options.disk.sync_latency / 1us, scenario_.replay_share, options.node.memory_quota_bytes,
         options.node.max_coflow_count, options.max_clock_skew, scenario_.repair_time / 1ms));
     for (const MembershipChange& change : scenario_.membership_changes) {
-      constexpr std::array kVerbs{"add", "remove", "drain and remove"};
+      constexpr std::array kVerbs{"add", "remove", "drain and remove", "drain, and later remove"};
       Log(fmt::format("at {} ms: {} hosts {}", change.time / 1ms,
                       kVerbs.at(static_cast<size_t>(change.kind)), fmt::join(change.hosts, ", ")));
     }

@@ -31,6 +31,12 @@ void MembershipOperator::ApplyChange(const MembershipChange& change) {
       return RemoveHosts(change.hosts);
     case MembershipChange::Kind::kDrainAndRemove:
       return DrainHosts(change.hosts);
+    case MembershipChange::Kind::kDrainAndRemoveLate: {
+      cluster_.GetHost(change.hosts.front()).SetDraining(true);
+      const Time expiry = cluster_.GetTime() + MembershipChange::kDrainTimeout;
+      return cluster_.GetQueue().Schedule(
+          expiry, [this, &change, expiry] { DrainHosts(change.hosts, expiry); });
+    }
   }
 }
 
@@ -42,21 +48,31 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
     expiry = now + MembershipChange::kDrainTimeout;
     host.SetDraining(true);
   }
-  const NodeMetrics metrics = host.GetMetrics();
-  if (metrics.witnessed_hosts > 0 && now < *expiry) {
+  NodeMetrics metrics = host.GetMetrics();
+  if (CountDrainWork(metrics) > 0 && now < *expiry) {
     return cluster_.GetQueue().Schedule(now + kDrainPollInterval,
                                         [=, this] { DrainHosts(hosts, expiry); });
   }
+  const bool is_drained = CountDrainWork(metrics) == 0;
   // A lost host can leave an owner without facts short of a quorum, until it returns.
-  if (metrics.witnessed_hosts > 0 && metrics.witness_facts > 0) {
-    violations_.Add("progress",
-                    fmt::format("host {} is still a witness of {} hosts at {:.3f} s", hosts.front(),
-                                metrics.witnessed_hosts, ToSeconds(now.time_since_epoch())));
+  if (metrics.witness_facts == 0) metrics.witnessed_hosts = 0;
+  // For the same reason, a host that has been added or has restarted may not catch up.
+  if (std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
+        return Time(fault.start) <= now && now < Time(fault.start + fault.duration);
+      })) {
+    metrics.catching_up = 0;
+  }
+  if (CountDrainWork(metrics) > 0) {
+    violations_.Add(
+        "progress",
+        fmt::format("host {} has not drained: witnessed_hosts {}, required_copies {} and "
+                    "catching_up {} at {:.3f} s",
+                    hosts.front(), metrics.witnessed_hosts, metrics.required_copies,
+                    metrics.catching_up, ToSeconds(now.time_since_epoch())));
   }
   RemoveHosts({hosts.front()});
-  const Duration delay = metrics.outbound_coflows + metrics.witnessed_hosts > 0
-                             ? RepairLimits{}.host_loss_timeout + scenario_.repair_time
-                             : Duration{};
+  const Duration delay =
+      is_drained ? Duration{} : RepairLimits{}.host_loss_timeout + scenario_.repair_time;
   cluster_.GetQueue().Schedule(now + delay, [=, this] { DrainHosts(hosts.subspan(1)); });
 }
 

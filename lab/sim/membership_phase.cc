@@ -39,6 +39,7 @@ class MembershipGenerator {
       WipeHost(target_);
     }
     while (!lost_hosts_.empty()) ReturnHost(lost_hosts_.begin()->first);
+    DrawHandovers();
     return std::move(checks_);
   }
 
@@ -151,6 +152,28 @@ class MembershipGenerator {
     running_hosts_.insert(hosts.begin(), hosts.end());
     scenario_.membership_changes.push_back({MembershipChange::Kind::kAdd, time_, hosts});
     time_ += Duration(std::llround(sampler_.DrawLogUniform(1e5, 4e10)));
+  }
+
+  // The hosts with a job drain, which moves their copies to the others. Some of those are then
+  // drained and removed, each at the moment at which another host loses its disk.
+  void DrawHandovers() {
+    constexpr Duration kJobDrainTime = 10s;
+    for (HostId host = 0; host < job_host_count_; ++host)
+      scenario_.drains.push_back({host, time_, time_ + kJobDrainTime});
+    time_ += kJobDrainTime;
+    if (running_hosts_.size() > kMinRunningHostCount + 1 && DrawChance(0.5)) LoseHost(target_);
+    for (uint64_t count = 1 + sampler_.DrawIndex(3); count > 0; --count) {
+      const std::vector<HostId> hosts = ListNeighbors(/*includes_job_hosts=*/false);
+      if (hosts.empty() || running_hosts_.size() <= kMinRunningHostCount) break;
+      const HostId host = DrawNeighbor(hosts);
+      running_hosts_.erase(host);
+      scenario_.membership_changes.push_back(
+          {MembershipChange::Kind::kDrainAndRemoveLate, time_, {host}});
+      time_ += MembershipChange::kDrainTimeout + 1ms;
+      WipeHost(lost_hosts_.empty() ? sampler_.DrawIndex(job_host_count_)
+                                   : DrawNeighbor(ListNeighbors(/*includes_job_hosts=*/true)));
+    }
+    if (lost_hosts_.contains(target_)) ReturnHost(target_);
   }
 
   // A host that restarted needs two of the witnesses that it had, although it may have no facts.

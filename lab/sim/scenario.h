@@ -54,9 +54,10 @@ struct Drain {
 
 struct MembershipChange {
   enum class Kind : uint8_t {
-    kAdd,             // All of `hosts` at once.
-    kRemove,          // They are stopped, and deleted from the cluster file.
-    kDrainAndRemove,  // One after the other, each as soon as its drain has ended.
+    kAdd,                 // All of `hosts` at once.
+    kRemove,              // They are stopped, and deleted from the cluster file.
+    kDrainAndRemove,      // One after the other, each as soon as its drain has ended.
+    kDrainAndRemoveLate,  // One host, which is removed exactly kDrainTimeout later.
   };
   static constexpr Duration kDrainTimeout = std::chrono::seconds(30);
 

@@ -1,5 +1,7 @@
 #include "cli/admin.h"
 
+#include <thread>
+
 #include "base/error.h"
 #include "cli/connection.h"
 
@@ -16,6 +18,18 @@ Result<nlohmann::json> ExecuteAdmin(AdminClient& admin, AdminCommand command,
                      text->substr(0, 100));
   }
   return result;
+}
+
+Result<nlohmann::json> GetConfirmedInfo(AdminClient& admin) {
+  if (auto started = ExecuteAdmin(admin, AdminCommand::kConfirmPeers); !started) return started;
+  const Time deadline = Clock::now() + kConfirmationTimeout;
+  while (true) {
+    Result<nlohmann::json> info = ExecuteAdmin(admin, AdminCommand::kGetInfo);
+    if (!info || Clock::now() >= deadline) return info;
+    const nlohmann::json& node = info->at("node");
+    if (node.at("unrepaired_flows") == 0 && node.at("lagging_witnesses") == 0) return info;
+    std::this_thread::sleep_for(kConfirmationPollInterval);
+  }
 }
 
 void DaemonCommand::AddOptions(CLI::App& app) { AddSocketOption(app, socket_path_); }

@@ -9,6 +9,10 @@ namespace coflow {
 Result<nlohmann::json> ExecuteAdmin(AdminClient& admin, AdminCommand command,
                                     const nlohmann::json& arguments = nlohmann::json::object());
 
+// The result of AdminCommand::kGetInfo, in which the repair gauges count every loss before the
+// call.
+Result<nlohmann::json> GetConfirmedInfo(AdminClient& admin);
+
 // A command that acts on the daemon itself.
 class DaemonCommand : public Command {
  public:

@@ -6,6 +6,7 @@
 #include "cli/description.h"
 #include "cli/progress.h"
 #include "cli/quantity.h"
+#include "core/counters.h"
 
 namespace coflow {
 namespace {
@@ -15,28 +16,31 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 // What would be lost if the host were removed. It covers every user's coflows.
 struct HeldWork {
   uint64_t running_lead_coflows = 0;
+  uint64_t unrecorded_outcomes = 0;
   uint64_t inbound_coflows = 0;
   uint64_t outbound_coflows = 0;
+  uint64_t sending_coflows = 0;
+  uint64_t required_copies = 0;
   uint64_t stored_bytes = 0;
   uint64_t witnessed_hosts = 0;
   uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
   uint64_t unanswered_calls = 0;
 
-  [[nodiscard]] uint64_t CountItems() const {
-    return running_lead_coflows + inbound_coflows + outbound_coflows + witnessed_hosts +
-           catching_up + unanswered_calls;
-  }
+  [[nodiscard]] uint64_t CountItems() const { return CountDrainWork(*this) + unanswered_calls; }
   [[nodiscard]] std::string Describe() const {
     if (catching_up != 0) return "has not caught up with its witnesses";
     return fmt::format(
-        "leads {}, receives {} ({}), holds sent copies of {}, is a witness of {}, runs {}",
-        DescribeCount(running_lead_coflows, "coflow"), inbound_coflows, FormatSize(stored_bytes),
-        outbound_coflows, DescribeCount(witnessed_hosts, "host"),
-        DescribeCount(unanswered_calls, "call"));
+        "leads {}, announces {}, receives {} ({}), sends {}, holds second copies of {}, is a "
+        "witness of {}, runs {}",
+        DescribeCount(running_lead_coflows, "coflow"),
+        DescribeCount(unrecorded_outcomes, "outcome"), inbound_coflows, FormatSize(stored_bytes),
+        sending_coflows, DescribeCount(required_copies, "flow"),
+        DescribeCount(witnessed_hosts, "host"), DescribeCount(unanswered_calls, "call"));
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, inbound_coflows,
-                                   outbound_coflows, stored_bytes, witnessed_hosts, catching_up)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, unrecorded_outcomes,
+                                   inbound_coflows, outbound_coflows, sending_coflows,
+                                   required_copies, stored_bytes, witnessed_hosts, catching_up)
 
 class DrainCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
@@ -45,9 +49,10 @@ class DrainCommand final : public DaemonCommand {
     app.footer(
         "The host refuses new calls, and to lead or receive new stored coflows, until `coflow\n"
         "undrain` or a restart. It still leads gathers and sends flows. The command waits until\n"
-        "running calls and coflows have ended, every flow that the host received or sent is\n"
-        "released, and other hosts have replaced it as a witness. The exit status is 11 if work\n"
-        "remains at the timeout. Needs root or the daemon's user.");
+        "running calls, coflows and Sends have ended, every flow that the host received is\n"
+        "released, and other hosts have taken over its second copies and its role as a witness.\n"
+        "The host can then be removed. The exit status is 11 if work remains at the timeout.\n"
+        "Needs root or the daemon's user.");
   }
 
   Result<ExitCode> RunOnDaemon(AdminClient& admin, const nlohmann::json& info,
@@ -60,14 +65,17 @@ class DrainCommand final : public DaemonCommand {
     uint64_t max_count = 0;
     HeldWork work;
     while (true) {
-      const auto sample = ExecuteAdmin(admin, AdminCommand::kGetInfo);
+      // The hosts that have taken over may have failed since, so the last sample confirms them.
+      const bool is_confirmed = work.CountItems() == 0;
+      const auto sample =
+          is_confirmed ? GetConfirmedInfo(admin) : ExecuteAdmin(admin, AdminCommand::kGetInfo);
       if (!sample) return tl::unexpected(sample.error());
       work = sample->at("node").get<HeldWork>();
       for (const nlohmann::json& service : sample->at("services")) {
         work.unanswered_calls += service.at("running_calls").get<uint64_t>() +
                                  service.at("queued_calls").get<uint64_t>();
       }
-      if (work.CountItems() == 0 || Clock::now() >= deadline) break;
+      if (work.CountItems() == 0 ? is_confirmed : Clock::now() >= deadline) break;
       max_count = std::max(max_count, work.CountItems());
       progress.Update(1 - static_cast<double>(work.CountItems()) / static_cast<double>(max_count),
                       work.Describe());

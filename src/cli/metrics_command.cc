@@ -1,5 +1,4 @@
 #include <map>
-#include <thread>
 
 #include "cli/admin.h"
 #include "cli/description.h"
@@ -8,23 +7,6 @@
 
 namespace coflow {
 namespace {
-
-constexpr Duration kConfirmationTimeout = std::chrono::milliseconds(500);
-constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(10);
-
-// The result of AdminCommand::kGetInfo, in which the repair gauges count every loss before the
-// call.
-Result<nlohmann::json> GetConfirmedInfo(AdminClient& admin) {
-  if (auto started = ExecuteAdmin(admin, AdminCommand::kConfirmPeers); !started) return started;
-  const Time deadline = Clock::now() + kConfirmationTimeout;
-  while (true) {
-    Result<nlohmann::json> info = ExecuteAdmin(admin, AdminCommand::kGetInfo);
-    if (!info || Clock::now() >= deadline) return info;
-    const nlohmann::json& node = info->at("node");
-    if (node.at("unrepaired_flows") == 0 && node.at("lagging_witnesses") == 0) return info;
-    std::this_thread::sleep_for(kConfirmationPollInterval);
-  }
-}
 
 class MetricsCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {

@@ -53,7 +53,7 @@ namespace coflow {
   X(peer_restarts, "New incarnations of peers")                                    \
   X(copies_rebuilt, "Lost second copies that receivers have rebuilt on this host") \
   X(flows_recovered, "Flows that this host lost and got back from their holders")  \
-  X(flows_lost, "Requests for a lost flow whose holder had lost it too")           \
+  X(flows_lost, "Acknowledged flows of which no host has a copy")                  \
   X(witnesses_replaced, "Changes of the witnesses of this or an absent host")      \
   X(copies_damaged, "Second copies that this host found damaged, and erased")
 
@@ -64,6 +64,9 @@ namespace coflow {
   X(receiving_coflows, "Running coflows that this host receives")                      \
   X(inbound_coflows, "Coflows that this host receives or has not released")            \
   X(outbound_coflows, "Coflows that this host sends or holds copies of")               \
+  X(sending_coflows, "Coflows that have unfinished Sends on this host")                \
+  X(required_copies, "Second copies that a drain has yet to hand over to other hosts") \
+  X(unrecorded_outcomes, "Outcomes that this lead or a receiver has yet to commit")    \
   X(held_copies, "Second copies of flows that this host holds for their receivers")    \
   X(unrepaired_flows, "Flows that are not known to have two copies")                   \
   X(own_facts, "Statuses and parts of manifests that this host replicates")            \
@@ -95,5 +98,13 @@ struct NodeMetrics {
   COFLOW_NODE_GAUGES(COFLOW_DECLARE_METRIC)
 #undef COFLOW_DECLARE_METRIC
 };
+
+// A draining host can be removed without harm to any stored coflow once this is 0.
+template <typename Gauges>
+uint64_t CountDrainWork(const Gauges& gauges) {
+  return gauges.running_lead_coflows + gauges.unrecorded_outcomes + gauges.inbound_coflows +
+         gauges.sending_coflows + gauges.required_copies + gauges.witnessed_hosts +
+         gauges.catching_up;
+}
 
 }  // namespace coflow

@@ -41,4 +41,9 @@ enum class AdminCommand : uint8_t {
   kConfirmPeers,
 };
 
+// After kConfirmPeers, a reader samples the repair gauges at this interval until they are 0, or
+// until the timeout.
+inline constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(10);
+inline constexpr Duration kConfirmationTimeout = std::chrono::milliseconds(500);
+
 }  // namespace coflow

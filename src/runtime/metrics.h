@@ -32,6 +32,7 @@ struct MetricsSnapshot {
   std::optional<std::string> health_problem;  // Why the host cannot take new coflows.
   IterationMeter iterations;
   std::vector<ServiceReport> services;
+  bool has_pending_repairs = false;  // unrepaired_flows or lagging_witnesses is not 0.
 };
 
 // The metrics of one service, in the section "service".

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/signal_mask.h"
+#include "ipc/admin.h"
 #include "ipc/descriptor.h"
 #include "runtime/prometheus_text.h"
 
@@ -29,7 +30,10 @@ std::string FormatHttpResponse(std::string_view status, std::string_view body,
       status, body.size(), includes_body ? body : "");
 }
 
-std::string BuildHttpResponse(const std::string& header, const MetricsSource& source) {
+// Returns an empty string while a scrape waits for the node's peers. Only its first call confirms
+// them, and sets `scrape_expiry`.
+std::string BuildHttpResponse(const std::string& header, const MetricsSource& source,
+                              std::optional<Time>& scrape_expiry) {
   const std::vector<std::string> fields = absl::StrSplit(header.substr(0, header.find('\n')), ' ');
   if (fields.size() != 3 || !fields[2].starts_with("HTTP/1.")) {
     return FormatHttpResponse("400 Bad Request", "expected an HTTP/1 request line\n");
@@ -37,12 +41,15 @@ std::string BuildHttpResponse(const std::string& header, const MetricsSource& so
   const bool includes_body = fields[0] != "HEAD";
   const std::string path = fields[1].substr(0, fields[1].find('?'));
   if (path == "/metrics") {
-    return FormatHttpResponse("200 OK", FormatPrometheusText(source()), includes_body);
+    const std::optional<MetricsSnapshot> snapshot = source(/*confirms_peers=*/!scrape_expiry);
+    if (!scrape_expiry) scrape_expiry = Clock::now() + kConfirmationTimeout;
+    if (snapshot && snapshot->has_pending_repairs && Clock::now() < *scrape_expiry) return "";
+    return FormatHttpResponse("200 OK", FormatPrometheusText(snapshot), includes_body);
   }
   if (path != "/health") {
     return FormatHttpResponse("404 Not Found", "try /metrics or /health\n", includes_body);
   }
-  const std::optional<MetricsSnapshot> snapshot = source();
+  const std::optional<MetricsSnapshot> snapshot = source(/*confirms_peers=*/false);
   const std::optional<std::string> problem =
       snapshot ? snapshot->health_problem : "the event loop does not answer";
   return FormatHttpResponse(problem ? "503 Service Unavailable" : "200 OK",
@@ -54,12 +61,19 @@ class HttpConnection {
   explicit HttpConnection(ipc::Descriptor socket) : socket_(std::move(socket)) {}
 
   [[nodiscard]] pollfd GetPollRequest() const {
-    return {.fd = socket_.Get(), .events = response_.empty() ? int16_t{POLLIN} : int16_t{POLLOUT}};
+    return {.fd = IsWaiting() ? -1 : socket_.Get(),
+            .events = response_.empty() ? int16_t{POLLIN} : int16_t{POLLOUT}};
   }
+
+  [[nodiscard]] bool IsWaiting() const { return scrape_expiry_ && response_.empty(); }
 
   // Reads or writes without blocking. Returns false once the connection is to be closed.
   bool TransferBytes(const MetricsSource& source) {
-    if (response_.empty() && !ReadHeader(source)) return false;
+    if (IsWaiting()) {
+      response_ = BuildHttpResponse(header_, source, scrape_expiry_);
+    } else if (response_.empty() && !ReadHeader(source)) {
+      return false;
+    }
     if (response_.empty()) return true;
     const ssize_t size = send(socket_.Get(), response_.data(), response_.size(), MSG_NOSIGNAL);
     if (size < 0) return errno == EAGAIN;
@@ -73,13 +87,15 @@ class HttpConnection {
     if (size <= 0) return size < 0 && errno == EAGAIN;
     header_.append(buffer.data(), size);
     if (header_.find("\n\r\n") != std::string::npos || header_.find("\n\n") != std::string::npos) {
-      response_ = BuildHttpResponse(header_, source);
+      response_ = BuildHttpResponse(header_, source, scrape_expiry_);
+      return true;
     }
-    return !response_.empty() || header_.size() < buffer.size();
+    return header_.size() < buffer.size();
   }
 
   ipc::Descriptor socket_;
   std::string header_;
+  std::optional<Time> scrape_expiry_;
   std::string response_;  // The unsent part; empty until the header is complete.
 };
 
@@ -100,16 +116,23 @@ class MetricsServer {
       std::vector<pollfd> events{{.fd = stop_event_.Get(), .events = POLLIN},
                                  {.fd = listener_.Get(), .events = POLLIN}};
       for (const auto& connection : connections_) events.push_back(connection.GetPollRequest());
-      poll(events.data(), events.size(), -1);
+      const bool has_waiting_scrape = std::ranges::any_of(connections_, &HttpConnection::IsWaiting);
+      poll(events.data(), events.size(),
+           has_waiting_scrape ? kConfirmationPollInterval / std::chrono::milliseconds(1) : -1);
       if (events[0].revents != 0) return;
       // These requests share one snapshot, so an unresponsive event loop delays them only once.
       std::optional<std::optional<MetricsSnapshot>> snapshot;
-      const MetricsSource get_snapshot = [&] {
-        return snapshot ? *snapshot : snapshot.emplace(source_());
+      bool has_confirmed_peers = false;
+      const MetricsSource get_snapshot = [&](bool confirms_peers) {
+        if (!snapshot || (*snapshot && confirms_peers && !has_confirmed_peers))
+          snapshot.emplace(source_(confirms_peers));
+        has_confirmed_peers |= confirms_peers;
+        return *snapshot;
       };
       auto event = events.begin() + 2;
       connections_.remove_if([&](HttpConnection& connection) {
-        return (event++)->revents != 0 && !connection.TransferBytes(get_snapshot);
+        return ((event++)->revents != 0 || connection.IsWaiting()) &&
+               !connection.TransferBytes(get_snapshot);
       });
       // Without a free descriptor the listener stays readable, so wait on the stop event alone.
       if (events[1].revents != 0 && !AcceptConnection()) {

@@ -155,13 +155,16 @@ std::vector<Metric> NodeRuntime::CollectMetrics() const {
 
 Result<> NodeRuntime::StartMetrics() {
   if (host_.metrics_address.empty()) return {};
-  const auto source = [this] {
+  const auto source = [this](bool confirms_peers) {
     auto promise = std::make_shared<std::promise<MetricsSnapshot>>();
     auto future = promise->get_future();
-    tasks_.Post([this, promise] {
+    tasks_.Post([this, promise, confirms_peers] {
+      if (confirms_peers) node_->ConfirmPeers(Clock::now());
+      const NodeMetrics node = node_->GetMetrics();
       promise->set_value({CollectMetrics(), outcome_statistics_.ListGroups(),
                           is_draining_ ? "the host is draining" : GetStoreProblem(), iterations_,
-                          node_->ListServices()});
+                          node_->ListServices(),
+                          node.unrepaired_flows + node.lagging_witnesses > 0});
     });
     const bool is_ready = future.wait_for(kMetricsTimeout) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;

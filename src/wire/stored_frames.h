@@ -188,6 +188,8 @@ struct CopyOfferFrame {
   // Present if the coflow's completion waits for the copy. Otherwise it gets leftover bandwidth.
   std::optional<Duration> time_left;
   bool has_alternative = false;  // Another host could keep the copy, so a draining one refuses.
+  // The copy replaces one on a draining host, so a draining destination refuses even if it has it.
+  bool is_handover = false;
 
   [[nodiscard]] CoflowKey GetTransferKey() const {
     return ~ComputeKey(spec) ^ CoflowKey { time_left.has_value() };
@@ -195,7 +197,8 @@ struct CopyOfferFrame {
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(spec, receiver, attempt, time_left, has_alternative);
+    codec(spec, receiver, attempt, time_left);
+    SerializeFlags(codec, has_alternative, is_handover);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };
@@ -240,6 +243,32 @@ struct CopyLossFrame {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(loss_count, is_ack);
+  }
+};
+
+// Draining holder to receiver: requests that another host keep this copy. Repeated until it is
+// echoed with `is_ack`, which lets the holder erase the copy unless it was renewed after `time`.
+struct CopyHandoverFrame {
+  CoflowKey key = 0;
+  Attempt attempt;
+  Time time;
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, attempt, time, is_ack);
+  }
+};
+
+// Receiver to any host: requests a CopyOfferFrame for every copy that the destination holds for the
+// source. Repeated until it is echoed with `is_ack`, which follows the results of those offers.
+struct CopySearchFrame {
+  uint64_t search_id = 0;
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{search_id}, is_ack);
   }
 };
 

@@ -14,6 +14,7 @@ import time
 
 import pytest
 from conftest import wait_until
+from host_support import store_flow
 
 import coflow
 
@@ -130,6 +131,19 @@ def test_health_fails_while_the_host_is_draining(fetch_page, run_cli):
 @pytest.mark.parametrize("metrics_host", ["::1"])
 def test_metrics_address_may_be_ipv6(fetch_page):
     wait_until(lambda: fetch_page("/health") == (200, "ok\n"))
+
+
+def test_first_scrape_after_the_loss_of_a_holder_counts_its_flow(
+    cluster, fetch_page, lead, senders
+):
+    def count_unrepaired_flows():
+        page = fetch_page("/metrics")[1]
+        return int(re.search(r"^coflow_unrepaired_flows (\d+)", page, re.MULTILINE)[1])
+
+    store_flow(lead, senders[0], b"bytes")
+    wait_until(lambda: count_unrepaired_flows() == 0)
+    cluster.kill_host(1)
+    assert count_unrepaired_flows() > 0
 
 
 def test_idle_connections_delay_neither_health_nor_a_stop(cluster, metrics_address, fetch_page):

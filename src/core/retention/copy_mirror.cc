@@ -1,20 +1,18 @@
 #include "core/retention/copy_mirror.h"
 
+#include "core/retention/repair_tuning.h"
+
 namespace coflow {
-namespace {
-
-constexpr size_t kMaxMirrorOfferCount = 64;
-constexpr Duration kMirrorRetryDelay = 1s;
-
-}  // namespace
 
 CopyMirror::LostReceiver::LostReceiver(CopyMirror& mirror, HostId receiver)
     : loss_time(mirror.services_.now),
+      pass(mirror.copies_, mirror.copy_sender_, receiver),
       timer(mirror.services_.timers, [&mirror, receiver] { mirror.AdvancePass(receiver); }) {}
 
-void CopyMirror::StartPass(LostReceiver& lost) {
-  lost.position.emplace();
-  lost.timer.SetIfEarlier(services_.now);
+void CopyMirror::StartPass(LostReceiver& lost, Duration delay) {
+  lost.pass.Restart();
+  lost.handed_over_count = 0;
+  lost.timer.Set(services_.now + delay);
 }
 
 void CopyMirror::HandleSilence(HostId host) {
@@ -33,22 +31,28 @@ void CopyMirror::CheckPartner(HostId host) {
   }
 }
 
+void CopyMirror::SetDraining(bool is_draining) {
+  if (std::exchange(is_draining_, is_draining) == is_draining) return;
+  for (auto& [receiver, lost] : lost_receivers_) StartPass(lost);
+}
+
 void CopyMirror::HandleOffer(HostId partner, HostId receiver, CoflowKey key) {
   const auto [entry, is_new] = lost_receivers_.try_emplace(receiver, *this, receiver);
   LostReceiver& lost = entry->second;
   // The coflow may have another partner, which gets this copy too if `partner` fails.
-  lost.partners.emplace(key, partner);
-  if (lost.monitored_partners.insert(partner).second) monitor_.AddHost(partner);
+  if (Partners& partners = lost.partners[key]; partners.empty()) partners.push_back(partner);
+  MonitorPartner(lost, partner);
   if (is_new) StartPass(lost);
 }
 
+void CopyMirror::MonitorPartner(LostReceiver& lost, HostId partner) {
+  if (lost.monitored_partners.insert(partner).second) monitor_.AddHost(partner);
+}
+
 void CopyMirror::RemovePartner(LostReceiver& lost, HostId partner) {
-  absl::erase_if(lost.offers, [&](const auto& offer) {
-    const auto [host, key, flow_id] = offer;
-    if (host == partner) copy_sender_.CancelCopy(host, key, flow_id);
-    return host == partner;
-  });
-  absl::erase_if(lost.partners, [&](const auto& entry) { return entry.second == partner; });
+  lost.pass.CancelOffers(partner);
+  for (auto& [key, partners] : lost.partners)
+    partners.erase(std::remove(partners.begin(), partners.end(), partner), partners.end());
   if (lost.monitored_partners.erase(partner) > 0) monitor_.RemoveHost(partner);
 }
 
@@ -56,75 +60,113 @@ void CopyMirror::HandleResult(HostId partner, HostId receiver, const CopyResultF
   const auto found = lost_receivers_.find(receiver);
   if (found == lost_receivers_.end()) return;
   LostReceiver& lost = found->second;
-  lost.offers.erase({partner, frame.key, frame.attempt.flow_id});
+  lost.pass.FinishOffer(partner, frame);
   if (frame.result != CopyResult::kRefused)
     return lost.timer.SetIfEarlier(services_.now + kSliceInterval);
   RemovePartner(lost, partner);
-  lost.position.emplace();
-  lost.timer.Set(services_.now + kMirrorRetryDelay);
+  lost.refusing_hosts.insert(partner);
+  StartPass(lost, kSliceInterval);
 }
 
-HostId CopyMirror::FindPartner(HostId receiver, CoflowKey key) const {
+std::span<const HostId> CopyMirror::GetPartners(HostId receiver, CoflowKey key) const {
   const auto lost = lost_receivers_.find(receiver);
-  if (lost == lost_receivers_.end()) return kUnknownHost;
-  const auto partner = lost->second.partners.find(key);
-  return partner == lost->second.partners.end() ? kUnknownHost : partner->second;
+  if (lost == lost_receivers_.end()) return {};
+  const auto partners = lost->second.partners.find(key);
+  if (partners == lost->second.partners.end()) return {};
+  return partners->second;
+}
+
+bool CopyMirror::IsMirrored(const LostReceiver& lost) const {
+  return lost.pass.IsFinished() && std::ranges::none_of(lost.monitored_partners, [&](HostId host) {
+           return monitor_.IsUnconfirmed(host);
+         });
+}
+
+bool CopyMirror::IsHandedOver(HostId receiver) const {
+  const auto count = copies_.GetCopyCounts().find(receiver);
+  const auto lost = lost_receivers_.find(receiver);
+  return count == copies_.GetCopyCounts().end() ||
+         (lost != lost_receivers_.end() && IsMirrored(lost->second) &&
+          lost->second.handed_over_count == count->second);
 }
 
 size_t CopyMirror::CountUnmirroredCopies() const {
-  const auto is_unconfirmed = [&](HostId host) { return monitor_.IsUnconfirmed(host); };
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (!is_unconfirmed(receiver)) continue;
+    if (!monitor_.IsUnconfirmed(receiver)) continue;
     const auto lost = lost_receivers_.find(receiver);
-    if (lost == lost_receivers_.end() || lost->second.position || !lost->second.offers.empty() ||
-        std::ranges::any_of(lost->second.monitored_partners, is_unconfirmed)) {
-      total_count += copy_count;
-    }
+    if (lost == lost_receivers_.end() || !IsMirrored(lost->second)) total_count += copy_count;
   }
   return total_count;
+}
+
+size_t CopyMirror::CountRequiredCopies() const {
+  size_t total_count = 0;
+  for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
+    if (services_.options.membership->Contains(receiver) && !IsHandedOver(receiver))
+      total_count += copy_count;
+  }
+  return total_count;
+}
+
+std::vector<HostId> CopyMirror::ListCandidates(const LostReceiver& lost) const {
+  const auto is_excluded = [&](HostId host) {
+    return lost_receivers_.contains(host) || lost.refusing_hosts.contains(host);
+  };
+  // The voters are known to have a store. A host that has never had a fact does not replace its
+  // witnesses, so all three may be dead.
+  std::vector<HostId> candidates;
+  for (const WitnessLink& link : witnesses_.GetLinks()) {
+    if (link.has_voted && link.silent_tick_count < WitnessTicks::kStall && !is_excluded(link.host))
+      candidates.push_back(link.host);
+  }
+  if (candidates.size() >= (is_draining_ ? 2 : 1)) return candidates;
+  // A host that is still searching for its witness set has no voters. One without a store refuses.
+  for (const HostId host : peers_.ChooseHosts(services_.random(), kWitnessCount + kSpareCount)) {
+    if (!is_excluded(host) && std::ranges::count(candidates, host) == 0) candidates.push_back(host);
+  }
+  return candidates;
 }
 
 void CopyMirror::AdvancePass(HostId receiver) {
   LostReceiver& lost = lost_receivers_.at(receiver);
   const Time now = services_.now;
   const Duration loss_timeout = services_.options.host_loss_timeout;
-  CopyStore::Position first_position;
   if (peers_.GetLastHeardTime(receiver) > lost.loss_time ||
-      (now >= lost.loss_time + loss_timeout &&
-       !copies_.TakeNextIdleCopy(receiver, first_position))) {
+      (now >= lost.loss_time + loss_timeout && !copies_.GetCopyCounts().contains(receiver))) {
     while (!lost.monitored_partners.empty()) RemovePartner(lost, *lost.monitored_partners.begin());
     lost_receivers_.erase(receiver);
     return;
   }
-  lost.timer.Set(now + (lost.position ? kMirrorRetryDelay : loss_timeout / 2));
-  // The voters are known to have a store. A host that has never had a fact does not replace its
-  // witnesses, so all three may be dead.
-  std::vector<HostId> candidates;
-  for (const WitnessLink& link : witnesses_.GetLinks()) {
-    if (link.host != receiver && link.has_voted && link.silent_tick_count < WitnessTicks::kStall &&
-        !lost_receivers_.contains(link.host)) {
-      candidates.push_back(link.host);
+  const std::vector<HostId> candidates = ListCandidates(lost);
+  if (candidates.empty() && !lost.pass.IsFinished()) {
+    lost.has_alternative = false;
+    lost.refusing_hosts.clear();
+    return StartPass(lost, RepairTuning::kPassBackoff);
+  }
+  const bool is_handover = is_draining_ && lost.has_alternative;
+  while (auto copy = lost.pass.TakeNextCopy()) {
+    Partners& partners = lost.partners[copy->key];
+    const size_t first_index = services_.random() % candidates.size();
+    for (size_t count = 0; count < candidates.size() && partners.size() < (is_handover ? 2 : 1);
+         ++count) {
+      const HostId host = candidates[(first_index + count) % candidates.size()];
+      if (std::ranges::count(partners, host) == 0) partners.push_back(host);
+    }
+    copy->offer.has_alternative = lost.has_alternative;
+    copy->offer.is_handover = is_handover;
+    lost.handed_over_count += is_handover && partners.size() == 2;
+    for (const HostId partner : partners) {
+      MonitorPartner(lost, partner);
+      lost.pass.OfferCopy(partner, *copy, IfUnreachable::kRefuse);
     }
   }
-  // A host that is still searching for its witness set has no voters. One without a store refuses.
-  if (lost.position && candidates.empty()) {
-    candidates = peers_.ChooseHosts(services_.random(), kWitnessCount + kSpareCount);
-    std::erase_if(candidates, [&](HostId host) { return lost_receivers_.contains(host); });
-  }
-  while (lost.position && !candidates.empty() && lost.offers.size() < kMaxMirrorOfferCount) {
-    const std::optional<CopyRecord> copy = copies_.TakeNextIdleCopy(receiver, *lost.position);
-    if (!copy) return lost.position.reset();
-    const CoflowKey key = lost.position->key;
-    const HostId partner =
-        lost.partners.emplace(key, candidates[services_.random() % candidates.size()])
-            .first->second;
-    if (lost.monitored_partners.insert(partner).second) monitor_.AddHost(partner);
-    lost.offers.emplace(partner, key, copy->attempt.flow_id);
-    copy_sender_.StartCopy(partner, key, {copy->spec, receiver, copy->attempt},
-                           copies_.FindPayload(MakeCopyId(key, receiver, copy->attempt)),
-                           IfUnreachable::kRefuse);
-  }
+  lost.timer.Set(now + (lost.pass.IsFinished() && !is_draining_ ? loss_timeout / 2
+                                                                : RepairTuning::kPassBackoff));
+  if (!lost.pass.IsFinished()) return;
+  lost.has_alternative = true;
+  lost.refusing_hosts.clear();
+  if (is_draining_ && !IsHandedOver(receiver)) StartPass(lost, RepairTuning::kPassBackoff);
 }
 
 }  // namespace coflow

@@ -1,11 +1,13 @@
 // While a receiver is lost, the copies that this host holds for it are the only ones, and the
 // receiver cannot repair that. So this host copies them to a partner, and again whenever the
 // partner restarts or is lost. The partner does the same in return. Both hold the copies for the
-// receiver, which finds them by their heartbeats if it returns.
+// receiver, which searches for them if it returns. A draining host takes two partners that do not
+// drain, so that two copies remain without it.
 #pragma once
 
-#include "core/retention/copy_sender.h"
-#include "core/retention/copy_store.h"
+#include <absl/container/inlined_vector.h>
+
+#include "core/retention/copy_pass.h"
 #include "core/status/witness_group.h"
 
 namespace coflow {
@@ -29,28 +31,38 @@ class CopyMirror {
   void HandleOffer(HostId partner, HostId receiver, CoflowKey key);
   void HandleResult(HostId partner, HostId receiver, const CopyResultFrame& frame);
 
-  // kUnknownHost if the coflow's copies are not mirrored.
-  [[nodiscard]] HostId FindPartner(HostId receiver, CoflowKey key) const;
+  void SetDraining(bool is_draining);
+
+  [[nodiscard]] std::span<const HostId> GetPartners(HostId receiver, CoflowKey key) const;
   // The copies for receivers that do not respond, unless a responding partner has them too.
   [[nodiscard]] size_t CountUnmirroredCopies() const;
+  // The copies for hosts of the cluster, unless this host drains and two partners have them.
+  [[nodiscard]] size_t CountRequiredCopies() const;
 
  private:
+  using Partners = absl::InlinedVector<HostId, 2>;
   struct LostReceiver {
     LostReceiver(CopyMirror& mirror, HostId receiver);
 
     Time loss_time;
-    absl::btree_map<CoflowKey, HostId> partners;
+    absl::btree_map<CoflowKey, Partners> partners;
     absl::btree_set<HostId> monitored_partners;
-    // The pass over the copies: the next one, and those that are being offered.
-    std::optional<CopyStore::Position> position;
-    absl::btree_set<std::tuple<HostId, CoflowKey, FlowId>> offers;
+    absl::btree_set<HostId> refusing_hosts;
+    bool has_alternative = true;  // False for one pass after every candidate has refused.
+    CopyPass pass;
+    uint64_t handed_over_count = 0;  // The copies that the pass has offered to two partners.
     Timer timer;
   };
 
-  void StartPass(LostReceiver& lost);
+  void StartPass(LostReceiver& lost, Duration delay = 0s);
   void AdvancePass(HostId receiver);
+  [[nodiscard]] std::vector<HostId> ListCandidates(const LostReceiver& lost) const;
+  void MonitorPartner(LostReceiver& lost, HostId partner);
   // Cancels the offers to `partner`, and makes the next pass choose another.
   void RemovePartner(LostReceiver& lost, HostId partner);
+  // Whether the partners have confirmed every offer, and still respond.
+  [[nodiscard]] bool IsMirrored(const LostReceiver& lost) const;
+  [[nodiscard]] bool IsHandedOver(HostId receiver) const;
 
   NodeServices& services_;
   Peers& peers_;
@@ -58,6 +70,7 @@ class CopyMirror {
   PeerMonitor& monitor_;
   CopyStore& copies_;
   CopySender& copy_sender_;
+  bool is_draining_ = false;
   std::map<HostId, LostReceiver> lost_receivers_;
 };
 

@@ -46,6 +46,10 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
                                bool is_copying, bool is_draining) {
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
+  const auto respond = [&](CopyResult result) {
+    ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result});
+  };
+  if (offer.is_handover && is_draining) return respond(CopyResult::kRefused);
   if (Sink* sink = FindSink(key, attempt.flow_id)) {
     if (!sink->idle_timer.IsSet()) return;
     if (sink->source == peer && sink->offer.attempt == attempt &&
@@ -55,9 +59,6 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
     if (sink->source != peer && !ports_.GetPeers().IsUnreachable(sink->source)) return;
     FinishCopy(*sink, std::nullopt);
   }
-  const auto respond = [&](CopyResult result) {
-    ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result});
-  };
   const bool is_own = IsOwnFlow(offer);
   const CopyState state = copies_.RenewCopy(MakeCopyId(key, offer.receiver, attempt));
   if (is_own ? FindMissingFlow(key, attempt) == nullptr : state == CopyState::kSynced)

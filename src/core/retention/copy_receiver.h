@@ -30,6 +30,8 @@ class CopyReceiver {
   // Call after each Poll of the ingress port.
   void HandlePortEvents() { proposals_.clear(); }
 
+  [[nodiscard]] size_t GetTransferCount() const { return inbound_copies_.size(); }
+
  private:
   using Id = std::pair<CoflowKey, FlowId>;  // The key has its lowest bit set, as in CopySender.
 

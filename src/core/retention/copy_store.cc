@@ -35,6 +35,7 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
   CopySet& set = sets_[key]
                      .try_emplace(record.receiver, *this, key, record.receiver, record.spec)
                      .first->second;
+  if (set.copies.empty()) keys_by_receiver_.emplace(record.receiver, key);
   set.change_time = services_.now;
   set.idle_timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
   set.total_size += copy.size;
@@ -116,17 +117,16 @@ std::optional<CopyId> CopyStore::FindNextCopy(const CopyId& id) const {
   return std::nullopt;
 }
 
-std::optional<CopyRecord> CopyStore::TakeNextIdleCopy(HostId receiver, Position& position) {
-  const auto idle = idle_sets_.find(receiver);
-  if (idle == idle_sets_.end()) return std::nullopt;
-  for (auto key = idle->second.keys.lower_bound(position.key); key != idle->second.keys.end();
-       ++key) {
-    const CopySet& set = *FindSet(*key, receiver);
-    const auto next = *key == position.key && position.last_copy
+std::optional<CopyRecord> CopyStore::TakeNextCopy(HostId receiver, Position& position) {
+  for (auto entry = keys_by_receiver_.lower_bound({receiver, position.key});
+       entry != keys_by_receiver_.end() && entry->first == receiver; ++entry) {
+    const CoflowKey key = entry->second;
+    const CopySet& set = *FindSet(key, receiver);
+    const auto next = key == position.key && position.last_copy
                           ? set.copies.upper_bound(*position.last_copy)
                           : set.copies.begin();
     if (next == set.copies.end()) continue;
-    position = {*key, next->first};
+    position = {key, next->first};
     return CopyRecord{
         set.spec, receiver, {next->first.first, next->second.size, next->first.second}};
   }
@@ -147,6 +147,7 @@ void CopyStore::EraseCopy(const CopyId& id) {
   total_size_ -= copy.size;
   set->total_size -= copy.size;
   if (!set->copies.empty()) return;
+  keys_by_receiver_.erase({receiver, key});
   sets_[key].erase(receiver);
   if (sets_[key].empty()) sets_.erase(key);
   if (const auto idle = idle_sets_.find(receiver); idle != idle_sets_.end()) {
@@ -155,6 +156,11 @@ void CopyStore::EraseCopy(const CopyId& id) {
     idle_sets_.erase(idle);
     monitor_.RemoveHost(receiver);
   }
+}
+
+void CopyStore::EraseCopyIfOlder(const CopyId& id, Time time) {
+  const CopySet* set = FindSet(id.key, id.receiver);
+  if (set != nullptr && set->change_time < time) EraseCopy(id);
 }
 
 void CopyStore::HandleReceipt(HostId receiver, const ReceiptFrame& frame) {

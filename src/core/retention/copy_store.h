@@ -63,20 +63,23 @@ class CopyStore {
   // second.
   void MarkIdle(CoflowKey key, HostId receiver);
   void EraseCopy(const CopyId& id);
+  // Erases the copy, unless one of its coflow and receiver was added or renewed at `time` or later.
+  void EraseCopyIfOlder(const CopyId& id, Time time);
   void HandleReceipt(HostId receiver, const ReceiptFrame& frame);
   void HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame);
 
   [[nodiscard]] CopyState GetState(const CopyId& id);
   // A blob's payload can hold a descriptor, so it should not be kept.
   [[nodiscard]] PayloadRef FindPayload(const CopyId& id);
-  // Advances `position` to the next idle copy for `receiver`, and returns that copy.
-  std::optional<CopyRecord> TakeNextIdleCopy(HostId receiver, Position& position);
+  // Advances `position` to the next copy for `receiver`, and returns that copy.
+  std::optional<CopyRecord> TakeNextCopy(HostId receiver, Position& position);
   // The first copy that follows `id`.
   [[nodiscard]] std::optional<CopyId> FindNextCopy(const CopyId& id) const;
   [[nodiscard]] const absl::btree_set<CopyId>& GetBlobs() const { return blobs_; }
   // The number of copies of each receiver that has any.
   [[nodiscard]] const std::map<HostId, uint64_t>& GetCopyCounts() const { return copy_counts_; }
 
+  [[nodiscard]] bool IsSending(CoflowKey key) const { return is_sending_(key); }
   [[nodiscard]] bool IsFull() const;
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
@@ -123,6 +126,7 @@ class CopyStore {
   PeerMonitor& monitor_;
   std::function<bool(CoflowKey)> is_sending_;
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
+  absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.
   absl::btree_set<CopyId> blobs_;
   std::map<HostId, uint64_t> copy_counts_;
   uint64_t total_size_ = 0;

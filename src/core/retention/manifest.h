@@ -13,7 +13,7 @@ namespace coflow {
 enum class FlowState : uint8_t {
   kStored,
   kMissing,  // The bytes were lost or damaged, and are requested from the holder.
-  kLost,     // The holder lacks them too.
+  kLost,     // The holder lacks them too, or is lost. CopySearch asks all other hosts.
   kReleased,
 };
 
@@ -67,6 +67,10 @@ class Manifest {
   [[nodiscard]] uint64_t GetTotalSize() const { return total_size_; }
   [[nodiscard]] size_t CountFlows(FlowState state) const {
     return state_counts_.at(static_cast<size_t>(state));
+  }
+
+  [[nodiscard]] size_t CountAbsentFlows() const {
+    return CountFlows(FlowState::kMissing) + CountFlows(FlowState::kLost);
   }
 
   // `flow` is one of GetFlows. A release or a new holder reaches the facts at the next WriteParts.

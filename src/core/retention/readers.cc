@@ -214,6 +214,22 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   return CollectFlows(operation, *holding);
 }
 
+Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const {
+  const std::optional<HostId> host =
+      flow.state == FlowState::kLost ? search_.FindPendingHost() : flow.holder;
+  if (!host) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "this host lost flow {} of coflow {}, and no other host has a copy",
+                     flow.attempt.flow_id, holding.spec.id)
+        .value();
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "this host lost flow {} of coflow {}, and host {}, which may have a copy, has "
+                   "not returned it",
+                   flow.attempt.flow_id, holding.spec.id, *host)
+      .value();
+}
+
 std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& holding) {
   const Manifest& manifest = *holding.manifest;
   const bool is_success = holding.outcome.IsSuccess();
@@ -222,8 +238,7 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
   const size_t end = std::min(count, operation.next_index + 4 * kSliceSize);
   FlowData& data = operation.data;
   data.flows.reserve(count);
-  PayloadSlicer slicer(
-      manifest.CountFlows(FlowState::kMissing) > 0 ? 1 : std::min(count, 4 * kSliceSize));
+  PayloadSlicer slicer(manifest.CountAbsentFlows() > 0 ? 1 : std::min(count, 4 * kSliceSize));
   for (size_t& index = operation.next_index; index < end; ++index) {
     const ManifestFlow* flow =
         reads_all ? &manifest.GetFlows()[index] : manifest.FindFlow(operation.flow_ids[index]);
@@ -239,24 +254,17 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
                        holding.spec.id)
           .value();
     }
-    if (flow != nullptr && holding.NeedsCopies()) {
-      // Another host may have a copy of a lost flow, and say so in its next heartbeat.
-      const size_t missing_count = manifest.CountFlows(FlowState::kMissing);
+    if (flow != nullptr && holding.NeedsCopies() &&
+        !(flow->state == FlowState::kLost && search_.IsSettled())) {
+      const size_t missing_count = manifest.CountAbsentFlows();
       if (std::exchange(operation.missing_count, missing_count) != missing_count ||
           services_.now < holding.recovery_time + services_.options.outcome_timeout) {
         operation.expiry = kNever;
       }
-      const int multiple = flow->state == FlowState::kMissing ? kStorageTimeoutMultiple : 1;
-      if (KeepWaiting(operation, multiple * services_.options.outcome_timeout)) return std::nullopt;
+      if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
+        return std::nullopt;
     }
-    if (is_success) {
-      const bool is_lost =
-          flow->state == FlowState::kLost || !services_.options.membership->Contains(flow->holder);
-      return MakeError(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
-                       "this host lost flow {} of coflow {}, and host {} {} its copy", id,
-                       holding.spec.id, flow->holder, is_lost ? "has lost" : "has not returned")
-          .value();
-    }
+    if (is_success) return ExplainAbsence(holding, *flow);
     data.missing_flows.push_back(id);
   }
   if (end < count) {

@@ -2,6 +2,7 @@
 // host to know what it has of the coflow. A read also waits for flows that are being recovered.
 #pragma once
 
+#include "core/retention/copy_search.h"
 #include "core/retention/scrubber.h"
 #include "core/status/follower.h"
 #include "core/status/lead.h"
@@ -12,12 +13,13 @@ namespace coflow {
 class Readers {
  public:
   Readers(NodeServices& services, FactLog& facts, const Lead& lead, Inventory& inventory,
-          Scrubber& scrubber)
+          Scrubber& scrubber, const CopySearch& search)
       : services_(services),
         facts_(facts),
         lead_(lead),
         inventory_(inventory),
-        scrubber_(scrubber) {}
+        scrubber_(scrubber),
+        search_(search) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
@@ -51,6 +53,7 @@ class Readers {
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
+  [[nodiscard]] Error ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const;
   // Has the collected flows verified, and then collects them again.
   void StartVerification(RequestHandle handle, Operation& operation, FlowData data);
   // Starts a wait unless one is running. Returns false once `timeout` has passed since its start.
@@ -61,6 +64,7 @@ class Readers {
   const Lead& lead_;
   Inventory& inventory_;
   Scrubber& scrubber_;
+  const CopySearch& search_;
   RequestTable<Operation> operations_;
   std::vector<CoflowKey> changed_keys_;
   absl::btree_set<CoflowKey> unrecovered_keys_;

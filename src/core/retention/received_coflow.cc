@@ -226,9 +226,7 @@ void ReceivedCoflow::AdvanceSync() {
                                      std::move(on_synced));
   } else if (state_ == ReceiveState::kChecking) {
     layers_.scrubber.CheckBlobs(GetKey(), MakeSyncCallback(ReceiveState::kRepairing));
-  } else if (holding_->manifest->CountFlows(FlowState::kMissing) +
-                 holding_->manifest->CountFlows(FlowState::kLost) ==
-             0) {
+  } else if (holding_->manifest->CountAbsentFlows() == 0) {
     SetState(state_, ReceiveState::kSynced);
     view_->host_state.synced_flow_count = listed_count_;
     view_->ReportLazily();

@@ -2,41 +2,44 @@
 
 #include <fmt/format.h>
 
+#include "core/retention/repair_tuning.h"
+
 namespace coflow {
-namespace {
 
-// For each holder. Copies that a deadline waits for may exceed the limit for repairs.
-constexpr size_t kMaxRepairTaskCount = 64;
-constexpr size_t kMaxFirstCopyTaskCount = 512;
-// Between the rounds in which every host refuses a copy.
-constexpr Duration kRefusalBackoff = 100ms;
-// After the bytes have failed their checksum. The scrubber finds out whether they are damaged here.
-constexpr Duration kCorruptionBackoff = 5s;
-constexpr uint32_t kMaxAlternativeHolderCount = 4;
-
-}  // namespace
-
-Repairer::Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers,
-                   const WitnessGroup& witnesses, const PeerMonitor& holder_monitor,
-                   Inventory& inventory, CopySender& copy_sender)
+Repairer::Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers, FactLog& facts,
+                   const PeerMonitor& holder_monitor, Inventory& inventory, CopySender& copy_sender,
+                   CopySearch& search)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
-      witnesses_(witnesses),
+      facts_(facts),
       holder_monitor_(holder_monitor),
       inventory_(inventory),
       copy_sender_(copy_sender),
+      search_(search),
       timer_(services.timers, [this] { AdvanceWork(); }),
       awaited_copy_timer_(services.timers, [this] { RequestOverdueCopies(); }) {}
 
 void Repairer::Start() {
   is_started_ = true;
-  CheckHolder(services_.options.host);
+  search_.Invalidate();
+  HandleMembership();
 }
 
 void Repairer::CheckHolder(HostId holder) {
   next_sweep_.is_holder_lost[holder] = holder == services_.options.host;
   if (!timer_.IsSet()) timer_.Set(services_.now);
+}
+
+void Repairer::HandleMembership() {
+  CheckHolder(services_.options.host);
+  for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
+    const auto holder = static_cast<HostId>(index);
+    if (holder_monitor_.GetReferenceCount(holder) > 0 &&
+        !services_.options.membership->Contains(holder)) {
+      ReplaceHolder(holder);
+    }
+  }
 }
 
 void Repairer::ReplaceHolder(HostId holder) {
@@ -63,8 +66,8 @@ void Repairer::AdvanceWork() {
     const HostId holder = *ready_holders_.begin();
     HolderQueue& queue = queues_[holder];
     if (queue.flows.empty() || queue.task_count >= (uncopied_flows_.contains(queue.flows.front().id)
-                                                        ? kMaxFirstCopyTaskCount
-                                                        : kMaxRepairTaskCount)) {
+                                                        ? RepairTuning::kMaxFirstCopyTaskCount
+                                                        : RepairTuning::kMaxTaskCount)) {
       ready_holders_.erase(holder);
       if (queue.task_count == 0) queues_.erase(holder);
       continue;
@@ -97,6 +100,9 @@ void Repairer::SweepSlice() {
       } else if (flow.state == FlowState::kStored) {
         work += 16;
         AssignHolder(holding, flow, 0);
+      } else if (flow.state == FlowState::kMissing) {
+        work += 16;
+        MarkLost(holding, flow);
       }
     }
   }
@@ -139,7 +145,18 @@ void Repairer::RecoverFlow(CoflowKey key, FlowId flow_id) {
       "stored flow {} of coflow {} is missing or damaged; requesting the copy on host {}", flow_id,
       holding->spec.id, flow->holder));
   holding->manifest->SetFlowState(*flow, FlowState::kMissing);
+  inventory_.NoteChange(key);
+  search_.Invalidate();
   EnqueueFlow(flow->holder, {{key, flow_id}});
+}
+
+// The flow then has no holder, so no host is monitored for it.
+void Repairer::MarkLost(Holding& holding, const ManifestFlow& flow) {
+  FinishTask(holding.key, flow.attempt.flow_id);
+  holding.manifest->SetFlowState(flow, FlowState::kLost);
+  holding.manifest->SetHolder(flow, services_.options.host);
+  inventory_.NoteChange(holding.key);
+  search_.Start();
 }
 
 bool Repairer::HasUncopiedFlows(CoflowKey key) const {
@@ -147,27 +164,33 @@ bool Repairer::HasUncopiedFlows(CoflowKey key) const {
   return next != uncopied_flows_.end() && next->first == key;
 }
 
+std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
+                                             uint32_t refusal_count) const {
+  // Most hosts may have no store, but the witnesses do.
+  const std::list<WitnessLink>& links = facts_.GetWitnessGroup().GetLinks();
+  if (refusal_count > 0 && refusal_count <= links.size()) {
+    const HostId witness = std::next(links.begin(), refusal_count - 1)->host;
+    if (witness != previous_host && !peers_.IsUnreachable(witness)) return witness;
+  }
+  std::vector<HostId> hosts = peers_.ChooseHosts(
+      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : previous_host + 1, 2);
+  if (hosts.size() > 1) std::erase(hosts, previous_host);
+  return hosts.empty() ? std::nullopt : std::optional(hosts.front());
+}
+
 void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count) {
   const Id id{holding.key, flow.attempt.flow_id};
   FinishTask(id.first, id.second);
-  std::vector<HostId> hosts = peers_.ChooseHosts(
-      refusal_count == 0 ? ComputeFingerprint(id.second, id.first) : flow.holder + 1, 2);
-  if (hosts.size() > 1) std::erase(hosts, flow.holder);
-  // Most hosts may have no store, but the witnesses do.
-  if (refusal_count > 0 && refusal_count <= witnesses_.GetLinks().size()) {
-    const HostId witness = std::next(witnesses_.GetLinks().begin(), refusal_count - 1)->host;
-    if (witness != flow.holder && !peers_.IsUnreachable(witness)) hosts = {witness};
-  }
+  std::optional<HostId> holder = ChooseHolder(id, flow.holder, refusal_count);
   // A running coflow depends on its lead anyway, so that choice adds no host that could slow it.
   const HostId lead = holding.spec.lead;
   if (uncopied_flows_.contains(id) && refusal_count == 0 && lead != services_.options.host &&
       lead != flow.holder) {
-    hosts = {lead};
+    holder = lead;
   }
-  holding.manifest->SetHolder(flow, hosts.empty() ? services_.options.host : hosts.front());
+  holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
   holding.manifest->WriteParts(/*includes_last_part=*/false);
-  if (!hosts.empty())
-    return EnqueueFlow(hosts.front(), {id, refusal_count, /*is_new_holder=*/true});
+  if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
   // A cluster of one host keeps one copy.
   if (uncopied_flows_.erase(id) > 0) inventory_.NoteChange(id.first);
 }
@@ -179,23 +202,23 @@ void Repairer::EnqueueFlow(HostId holder, QueuedFlow flow) {
   if (!timer_.IsSet()) timer_.Set(services_.now);
 }
 
+Repairer::Task& Repairer::CreateTask(Id id, HostId holder, uint32_t refusal_count) {
+  FinishTask(id.first, id.second);
+  Task& task = tasks_.try_emplace(id, *this, id).first->second;
+  task.holder = holder;
+  task.refusal_count = refusal_count;
+  ++queues_[holder].task_count;
+  return task;
+}
+
 void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   const auto [holding, flow] = FindFlow(queued.id);
-  if (flow == nullptr ||
-      !(queued.is_search ? NeedsSearch(queued.id.first, *flow) : flow->holder == holder))
-    return;
-  FinishTask(queued.id.first, queued.id.second);
-  Task& task = tasks_.try_emplace(queued.id, *this, queued.id).first->second;
-  task.holder = holder;
-  task.refusal_count = queued.refusal_count;
-  ++queues_[holder].task_count;
-  if (flow->state != FlowState::kStored) {
-    if (!queued.is_search) holding->manifest->SetFlowState(*flow, FlowState::kMissing);
-    return task.retry.Start(holder, 0s, Urgency::kBackground);
-  }
+  if (flow == nullptr || flow->holder != holder) return;
+  Task& task = CreateTask(queued.id, holder, queued.refusal_count);
+  if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
-  offer.has_alternative = task.refusal_count < kMaxAlternativeHolderCount;
+  offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount;
   // A holder that may have the copy is awaited for host_loss_timeout, unless a deadline is running.
   const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
   PayloadSlicer slicer(1);
@@ -203,12 +226,60 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
                          can_replace ? IfUnreachable::kRefuse : IfUnreachable::kWait);
 }
 
+void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
+  const Id id{frame.key, frame.attempt.flow_id};
+  const Handover handover{source, frame};
+  const auto [holding, flow] = FindFlow(id);
+  if (flow == nullptr || flow->attempt != frame.attempt) {
+    const Holding* closed = inventory_.FindHolding(frame.key);
+    if (closed != nullptr && closed->HasOutcome()) AcknowledgeHandover(handover);
+    return;
+  }
+  // A repair goes first, and `source` repeats its request.
+  if (flow->state != FlowState::kStored || tasks_.contains(id) || uncopied_flows_.contains(id))
+    return;
+  const bool needs_holder = flow->holder == source || flow->holder == services_.options.host;
+  if (const auto holder = needs_holder ? ChooseHolder(id, source, 0) : flow->holder)
+    OfferHandover(*holding, *flow, handover, *holder, 0);
+}
+
+void Repairer::OfferHandover(Holding& holding, const ManifestFlow& flow, Handover handover,
+                             HostId holder, uint32_t refusal_count) {
+  CreateTask({holding.key, flow.attempt.flow_id}, holder, refusal_count).handover = handover;
+  PayloadSlicer slicer(1);
+  copy_sender_.StartCopy(holder, holding.key,
+                         {.spec = holding.spec,
+                          .receiver = services_.options.host,
+                          .attempt = flow.attempt,
+                          .has_alternative = true,
+                          .is_handover = true},
+                         holding.storage.GetPayload(flow, slicer), IfUnreachable::kRefuse);
+}
+
+// After the loss of this disk, the manifest must not name a holder that has erased its copy.
+void Repairer::AcknowledgeHandover(Handover handover) {
+  handover.request.is_ack = true;
+  facts_.WaitUntilCommitted(0s, [this, handover] {
+    const CopyHandoverFrame& frame = handover.request;
+    const ManifestFlow* flow = FindFlow({frame.key, frame.attempt.flow_id}).second;
+    if (flow == nullptr || flow->attempt != frame.attempt ||
+        (flow->holder != handover.source && flow->state == FlowState::kStored)) {
+      transmitter_.Post(handover.source, frame);
+    }
+  });
+}
+
 void Repairer::HandleTimeout(Id id) {
   const Task& task = tasks_.at(id);
   const auto [holding, flow] = FindFlow(id);
   if (flow == nullptr) return FinishTask(id.first, id.second);
-  if (flow->state == FlowState::kStored)
-    return AssignHolder(*holding, *flow, task.refusal_count + 1);
+  const uint32_t refusal_count = task.refusal_count + 1;
+  if (task.handover) {
+    const std::optional<HostId> holder = ChooseHolder(id, task.holder, refusal_count);
+    if (!holder || flow->state != FlowState::kStored) return FinishTask(id.first, id.second);
+    return OfferHandover(*holding, *flow, *task.handover, *holder, refusal_count);
+  }
+  if (flow->state == FlowState::kStored) return AssignHolder(*holding, *flow, refusal_count);
   transmitter_.Post(task.holder, CopyRequestFrame{holding->spec, flow->attempt});
 }
 
@@ -220,25 +291,22 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
   const auto [holding, flow] = FindFlow(id);
   if (frame.result == CopyResult::kAbsent) {
     if (flow == nullptr || flow->state == FlowState::kStored) return;
-    if (flow->holder != peer || flow->state == FlowState::kLost)
-      return FinishTask(id.first, id.second);
-    holding->manifest->SetFlowState(*flow, FlowState::kLost);
-    // A sender rightly drops its copy of a coflow that missed while this host was down.
-    if (holding->outcome.IsSuccess()) {
-      ++services_.metrics.flows_lost;
-      services_.environment.LogWarning(
-          fmt::format("flow {} of coflow {} is lost, and host {} has lost its copy", id.second,
-                      holding->spec.id, peer));
-    }
-    inventory_.NoteChange(id.first);
+    if (flow->holder == peer) MarkLost(*holding, *flow);
   } else if (frame.result == CopyResult::kRefused) {
-    return task.retry.Start(
-        peer, task.refusal_count < 2 * kMaxAlternativeHolderCount ? 0s : kRefusalBackoff,
-        Urgency::kBackground);
+    return task.retry.Start(peer,
+                            task.refusal_count < 2 * RepairTuning::kMaxAlternativeHolderCount
+                                ? 0s
+                                : RepairTuning::kRefusalBackoff,
+                            Urgency::kBackground);
   } else if (frame.result == CopyResult::kCorrupt) {
-    return task.retry.Start(peer, kCorruptionBackoff, Urgency::kBackground);
-  } else {
+    return task.retry.Start(peer, RepairTuning::kCorruptionBackoff, Urgency::kBackground);
+  } else if (!task.handover) {
     ConfirmCopy(peer, frame.key, frame.attempt);
+  } else if (flow != nullptr && flow->attempt == frame.attempt &&
+             flow->state == FlowState::kStored) {
+    holding->manifest->SetHolder(*flow, peer);
+    if (holding->manifest->WriteParts(/*includes_last_part=*/false))
+      AcknowledgeHandover(*task.handover);
   }
   FinishTask(id.first, id.second);
 }
@@ -264,36 +332,12 @@ void Repairer::HandleChange(const Holding& holding) {
   }
 }
 
-void Repairer::RequestLostFlows(HostId peer, const Holding& holding) {
-  const Manifest& manifest = *holding.manifest;
-  if (!holding.NeedsCopies() ||
-      manifest.CountFlows(FlowState::kLost) + manifest.CountFlows(FlowState::kMissing) == 0) {
-    return;
-  }
-  const std::vector<ManifestFlow>& flows = manifest.GetFlows();
-  const size_t first_index = services_.random() % flows.size();
-  for (size_t count = 0; count < std::min(flows.size(), 4 * kSliceSize); ++count) {
-    const ManifestFlow& flow = flows[(first_index + count) % flows.size()];
-    const auto queue = queues_.find(peer);
-    if (queue != queues_.end() && queue->second.flows.size() >= 4 * kSliceSize) return;
-    const bool is_candidate = flow.state == FlowState::kLost || flow.holder == peer ||
-                              holder_monitor_.IsOverdue(flow.holder);
-    if (is_candidate && NeedsSearch(holding.key, flow))
-      EnqueueFlow(peer, {.id = {holding.key, flow.attempt.flow_id}, .is_search = true});
-  }
-}
-
-bool Repairer::NeedsSearch(CoflowKey key, const ManifestFlow& flow) const {
-  if (flow.state != FlowState::kMissing && flow.state != FlowState::kLost) return false;
-  const auto task = tasks_.find({key, flow.attempt.flow_id});
-  return task == tasks_.end() || peers_.IsUnreachable(task->second.holder);
-}
-
 size_t Repairer::CountUnrepairedFlows() const {
   // A flow that waits for its first copy has not been acknowledged.
   const auto is_repair = [&](const Id& id) { return !uncopied_flows_.contains(id); };
-  size_t count =
-      std::ranges::count_if(tasks_, [&](const auto& task) { return is_repair(task.first); });
+  size_t count = search_.CountSoughtFlows() + std::ranges::count_if(tasks_, [&](const auto& task) {
+                   return is_repair(task.first) && !task.second.handover;
+                 });
   if (!is_started_) count += inventory_.GetUnreleasedCount();
   for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
     const auto holder = static_cast<HostId>(index);

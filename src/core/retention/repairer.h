@@ -6,9 +6,11 @@
 // Afterwards nothing is checked while no host fails. When a holder restarts or reports a damaged
 // copy, or this host restarts, each flow that they share is offered to the holder, which takes it
 // if it lacks it, or is requested from the holder if this host lacks it. A holder that is silent
-// for host_loss_timeout is replaced.
+// for host_loss_timeout is replaced. A draining holder is replaced only once its successor has the
+// copy.
 #pragma once
 
+#include "core/retention/copy_search.h"
 #include "core/retention/copy_sender.h"
 #include "core/retention/inventory.h"
 
@@ -16,9 +18,9 @@ namespace coflow {
 
 class Repairer {
  public:
-  Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers,
-           const WitnessGroup& witnesses, const PeerMonitor& holder_monitor, Inventory& inventory,
-           CopySender& copy_sender);
+  Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers, FactLog& facts,
+           const PeerMonitor& holder_monitor, Inventory& inventory, CopySender& copy_sender,
+           CopySearch& search);
 
   // Call once the inventory is recovered.
   void Start();
@@ -26,6 +28,9 @@ class Repairer {
   // one.
   void CheckHolder(HostId holder);
   void ReplaceHolder(HostId holder);
+  void HandleMembership();
+  // Acknowledges the request of a draining host once the flow has two copies without that host's.
+  void HandOverCopy(HostId source, const CopyHandoverFrame& frame);
 
   // The flow of a running coflow has no confirmed second copy. Its holder is asked for one after
   // `delay`, with the coflow's deadline, unless it has confirmed one by then.
@@ -35,10 +40,6 @@ class Repairer {
   // Marks a stored flow whose bytes are damaged as missing, and requests it from its holder.
   void RecoverFlow(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
-  // `peer` has copies of the coflow, which may include flows whose holder is silent or has lost
-  // them.
-  void RequestLostFlows(HostId peer, const Holding& holding);
-
   // Of a copy that this host sent or requested as the flow's receiver.
   void HandleResult(HostId peer, const CopyResultFrame& frame);
   void FinishTask(CoflowKey key, FlowId flow_id);
@@ -54,11 +55,14 @@ class Repairer {
     Id id;
     uint32_t refusal_count = 0;
     bool is_new_holder = false;
-    bool is_search = false;  // The flow is requested from a host that need not be its holder.
   };
   struct HolderQueue {
     std::deque<QueuedFlow> flows;
     size_t task_count = 0;
+  };
+  struct Handover {
+    HostId source = kUnknownHost;
+    CopyHandoverFrame request;
   };
   // An offer to the holder, or a request from it.
   struct Task {
@@ -67,6 +71,7 @@ class Repairer {
 
     HostId holder = kUnknownHost;
     uint32_t refusal_count = 0;
+    std::optional<Handover> handover;  // `holder` is then not yet in the manifest.
     Retry retry;  // Repeats a request, or delays the next offer after a refusal.
   };
   // One pass over the manifests, for the holders that had an event before it began.
@@ -77,23 +82,31 @@ class Repairer {
   };
 
   [[nodiscard]] std::pair<Holding*, const ManifestFlow*> FindFlow(Id id) const;
-  // Whether this host lacks the flow, and no responding host is being asked for it.
-  [[nodiscard]] bool NeedsSearch(CoflowKey key, const ManifestFlow& flow) const;
   void AdvanceWork();
   void RequestOverdueCopies();
   void SweepSlice();
+  void MarkLost(Holding& holding, const ManifestFlow& flow);
+  // Returns nothing in a cluster of one host, and `previous_host` only if there is no other.
+  [[nodiscard]] std::optional<HostId> ChooseHolder(Id id, HostId previous_host,
+                                                   uint32_t refusal_count) const;
   void AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count);
   void EnqueueFlow(HostId holder, QueuedFlow flow);
+  // Replaces the flow's task, if it has one.
+  Task& CreateTask(Id id, HostId holder, uint32_t refusal_count);
   void StartTask(HostId holder, QueuedFlow queued);
+  void OfferHandover(Holding& holding, const ManifestFlow& flow, Handover handover, HostId holder,
+                     uint32_t refusal_count);
+  void AcknowledgeHandover(Handover handover);
   void HandleTimeout(Id id);
 
   NodeServices& services_;
   Transmitter& transmitter_;
   Peers& peers_;
-  const WitnessGroup& witnesses_;
+  FactLog& facts_;
   const PeerMonitor& holder_monitor_;
   Inventory& inventory_;
   CopySender& copy_sender_;
+  CopySearch& search_;
   bool is_started_ = false;
   Sweep sweep_;
   Sweep next_sweep_;

@@ -42,6 +42,7 @@ class Sender {
 
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return coflows_.contains(key); }
   void Describe(CoflowListing& listing) const;
+  [[nodiscard]] size_t GetSendingCount() const { return coflows_.size(); }
   // Includes the coflows of which only copies remain.
   [[nodiscard]] size_t CountCoflows() const;
 

@@ -37,7 +37,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       loss_reporter_(services_, transmitter_, peers_),
       scrubber_(services_, inventory_, copies_,
                 std::bind_front(&StoredCoflows::HandleDamage, this)),
-      readers_(services_, facts_, lead_, inventory_, scrubber_),
+      search_(services_, transmitter_, peers_, holder_monitor_, inventory_),
+      readers_(services_, facts_, lead_, inventory_, scrubber_, search_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
       copy_sender_(ports, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
@@ -45,8 +46,10 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                      [this](CoflowKey key, FlowId flow_id) { repairer_.FinishTask(key, flow_id); }),
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
               copy_sender_),
-      repairer_(services_, transmitter_, peers_, facts_.GetWitnessGroup(), holder_monitor_,
-                inventory_, copy_sender_),
+      returner_(services_, transmitter_, copies_, copy_sender_),
+      handover_(services_, transmitter_, peers_, copies_),
+      repairer_(services_, transmitter_, peers_, facts_, holder_monitor_, inventory_, copy_sender_,
+                search_),
       sender_(ports, log_, timing_, follower_, lead_, copies_),
       receiver_({ports, transmitter_, peers_, log_, facts_, timing_, announcer_, follower_, sinks_,
                  inventory_, receipts_, repairer_, scrubber_}) {
@@ -203,7 +206,8 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyLossFrame& frame) {
 void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
                                      const CopyResultFrame& frame) {
   if (receiver == services_.options.host) return repairer_.HandleResult(destination, frame);
-  if (destination != receiver) mirror_.HandleResult(destination, receiver, frame);
+  destination == receiver ? returner_.HandleResult(receiver, frame)
+                          : mirror_.HandleResult(destination, receiver, frame);
   if (frame.result == CopyResult::kCorrupt)
     HandleDamage(MakeCopyId(frame.key, receiver, frame.attempt));
 }
@@ -216,20 +220,26 @@ void StoredCoflows::HandleDamage(const CopyId& id) {
   ++services_.metrics.copies_damaged;
   copies_.EraseCopy(id);
   loss_reporter_.ReportLoss(id.receiver);
-  if (const HostId partner = mirror_.FindPartner(id.receiver, id.key); partner != kUnknownHost)
+  for (const HostId partner : mirror_.GetPartners(id.receiver, id.key))
     loss_reporter_.ReportLoss(partner);
+}
+
+bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
+  const Holding* holding = inventory_.FindHolding(key);
+  return holding != nullptr ? holding->state >= HoldingState::kExpiring
+                            : inventory_.IsKnown(key) && !receiver_.HasCoflow(key);
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
+  if (frame.is_ack) return handover_.HandleAck(peer, frame);
+  if (!AreCopiesObsolete(frame.key)) return repairer_.HandOverCopy(peer, frame);
+  transmitter_.Post(peer, CopyHandoverFrame{frame.key, frame.attempt, frame.time, /*is_ack=*/true});
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   ObsoleteCopiesFrame response{{frame.time}};
-  for (const CoflowKey key : frame.keys) {
-    const Holding* holding = inventory_.FindHolding(key);
-    if (holding != nullptr) repairer_.RequestLostFlows(peer, *holding);
-    if (holding != nullptr ? holding->state >= HoldingState::kExpiring
-                           : inventory_.IsKnown(key) && !receiver_.HasCoflow(key)) {
-      response.keys.push_back(key);
-    }
-  }
+  std::ranges::copy_if(frame.keys, std::back_inserter(response.keys),
+                       [&](CoflowKey key) { return AreCopiesObsolete(key); });
   if (!response.keys.empty()) transmitter_.Post(peer, response);
 }
 
@@ -346,13 +356,15 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   follower_.HandleRestart(peer);
   repairer_.CheckHolder(peer);
   mirror_.CheckPartner(peer);
+  search_.HandleIncarnation(peer);
   sender_.HandleIncarnation(peer);
 }
 
 void StoredCoflows::HandleMembership() {
   facts_.GetWitnessGroup().HandleMembership();
   witness_.HandleMembership();
-  repairer_.CheckHolder(services_.options.host);
+  repairer_.HandleMembership();
+  search_.HandleMembership();
 }
 
 bool StoredCoflows::PropagateChanges() {
@@ -364,6 +376,7 @@ bool StoredCoflows::PropagateChanges() {
       receipts_.HandleChange(*holding);
       copy_receiver_.HandleChange(*holding);
       repairer_.HandleChange(*holding);
+      search_.HandleChange(*holding);
       scrubber_.HandleChange(*holding);
     }
     receiver_.HandleChange(key);
@@ -407,6 +420,8 @@ void StoredCoflows::HandleEgressEvents() {
 void StoredCoflows::SetDraining(bool is_draining) {
   receiver_.GetLimits().SetDraining(is_draining);
   witness_.SetDraining(is_draining);
+  mirror_.SetDraining(is_draining);
+  handover_.SetDraining(is_draining);
 }
 
 void StoredCoflows::ConfirmPeers() {
@@ -424,6 +439,10 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.inbound_coflows = inventory_.GetUnreleasedCount();
   metrics.receiving_coflows = receiver_.GetCoflowCount();
   metrics.outbound_coflows = sender_.CountCoflows();
+  metrics.sending_coflows = sender_.GetSendingCount();
+  metrics.required_copies = mirror_.CountRequiredCopies() + copy_receiver_.GetTransferCount();
+  metrics.unrecorded_outcomes =
+      lead_.CountUncommittedCoflows() + announcer_.CountUnacknowledgedSuccesses();
   metrics.unrepaired_flows = repairer_.CountUnrepairedFlows() + mirror_.CountUnmirroredCopies() +
                              loss_reporter_.GetReportCount();
   metrics.sync_latency_ns = log_.GetSyncLatency().count();

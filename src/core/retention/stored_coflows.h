@@ -3,9 +3,11 @@
 // docs/state-machines.md explains how they work together.
 #pragma once
 
+#include "core/retention/copy_handover.h"
 #include "core/retention/copy_loss_reporter.h"
 #include "core/retention/copy_mirror.h"
 #include "core/retention/copy_receiver.h"
+#include "core/retention/copy_returner.h"
 #include "core/retention/inventory_loader.h"
 #include "core/retention/migration.h"
 #include "core/retention/readers.h"
@@ -35,6 +37,10 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const CopyRequestFrame& frame);
   void HandleFrame(HostId peer, const CopyResultFrame& frame);
   void HandleFrame(HostId peer, const CopyLossFrame& frame);
+  void HandleFrame(HostId peer, const CopyHandoverFrame& frame);
+  void HandleFrame(HostId peer, const CopySearchFrame& frame) {
+    frame.is_ack ? search_.HandleAck(peer, frame) : returner_.HandleSearch(peer, frame);
+  }
   void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
     copies_.HandleObsoleteCopies(peer, frame);
@@ -74,6 +80,8 @@ class StoredCoflows {
   void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
   // The disk no longer has a received flow or a copy intact.
   void HandleDamage(const CopyId& id);
+  // Whether this host, as a receiver, needs no copy of any flow of the coflow.
+  [[nodiscard]] bool AreCopiesObsolete(CoflowKey key) const;
 
   Result<> Authorize(const CoflowSpec& spec, uint32_t uid) const;
   ViewRef GetView(const CoflowSpec& spec);
@@ -104,12 +112,15 @@ class StoredCoflows {
   CopyStore copies_;
   CopyLossReporter loss_reporter_;
   Scrubber scrubber_;
+  CopySearch search_;
   Readers readers_;
   ReceiptSender receipts_;
   SinkPool sinks_;
   CopySender copy_sender_;
   CopyReceiver copy_receiver_;
   CopyMirror mirror_;
+  CopyReturner returner_;
+  CopyHandover handover_;
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;

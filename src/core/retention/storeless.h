@@ -25,6 +25,8 @@ void RefuseStoredFrame(Transmitter& transmitter, HostId peer, const Message& fra
                      CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kAbsent});
   } else if constexpr (std::is_same_v<Message, CopyLossFrame>) {
     if (!frame.is_ack) transmitter.Post(peer, CopyLossFrame{frame.loss_count, /*is_ack=*/true});
+  } else if constexpr (std::is_same_v<Message, CopySearchFrame>) {
+    if (!frame.is_ack) transmitter.Post(peer, CopySearchFrame{frame.search_id, /*is_ack=*/true});
   } else if constexpr (std::is_same_v<Message, StatusFrame>) {
     // A success is for a data directory that this host had before, and may have again.
     if (frame.needs_ack && !frame.outcome.IsSuccess()) {

@@ -226,6 +226,13 @@ std::vector<ExpectedFlow> Lead::ListLateFlows(CoflowKey key) const {
                                  : found->second.ListLateFlows(kMaxFlowCount);
 }
 
+size_t Lead::CountUncommittedCoflows() const {
+  return std::ranges::count_if(running_keys_, [&](CoflowKey key) {
+    const LeadState state = coflows_.at(key).GetState();
+    return state == LeadState::kResuming || state == LeadState::kCommitting;
+  });
+}
+
 void Lead::Describe(CoflowListing& listing) const {
   const auto describe = [&](CoflowKey key, const LedCoflow& coflow) {
     if (CoflowReport* report = listing.AddReport(key, coflow.GetSpec())) coflow.Describe(*report);

@@ -34,6 +34,8 @@ class Lead {
 
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(CoflowKey key) const;
   void Describe(CoflowListing& listing) const;
+  // Those whose outcome, or whose resumption after a restart, waits for a commit.
+  [[nodiscard]] size_t CountUncommittedCoflows() const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
 
  private:

@@ -52,6 +52,7 @@ class LedCoflow {
   void ContactReceiver(HostId receiver);
   void RecordEnding();
 
+  [[nodiscard]] LeadState GetState() const { return state_; }
   [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(size_t max_count) const;
   void Describe(CoflowReport& report) const;

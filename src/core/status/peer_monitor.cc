@@ -48,6 +48,13 @@ bool PeerMonitor::IsOverdue(HostId host) const {
           services_.now > probe_time + kResponseTimeout);
 }
 
+bool PeerMonitor::HasOverdueHost() const {
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    if (IsOverdue(static_cast<HostId>(index))) return true;
+  }
+  return false;
+}
+
 void PeerMonitor::ScheduleHeartbeats() {
   interval_ = ComputeHeartbeatInterval(host_count_, timeout_);
   for (const Host& host : hosts_) {

@@ -28,6 +28,7 @@ class PeerMonitor {
 
   // Whether a monitored host is removed, or has not answered its heartbeat.
   [[nodiscard]] bool IsOverdue(HostId host) const;
+  [[nodiscard]] bool HasOverdueHost() const;
   // Also true from ConfirmHosts until the host is heard.
   [[nodiscard]] bool IsUnconfirmed(HostId host) const {
     return IsOverdue(host) || (GetReferenceCount(host) > 0 && !peers_.IsConfirmed(host));

@@ -60,6 +60,12 @@ void StatusAnnouncer::HandleAck(HostId peer, const StatusAckFrame& frame) {
   }
 }
 
+size_t StatusAnnouncer::CountUnacknowledgedSuccesses() const {
+  return std::ranges::count_if(announcements_, [&](const auto& entry) {
+    return entry.second.expiry == kNever && !IsObsolete(entry.first.second, entry.second);
+  });
+}
+
 bool StatusAnnouncer::IsAnnouncing(CoflowKey key) const {
   const auto next = announcements_.lower_bound({key, 0});
   return next != announcements_.end() && next->first.first == key;

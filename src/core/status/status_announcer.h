@@ -30,6 +30,8 @@ class StatusAnnouncer {
   [[nodiscard]] bool IsAnnouncing(CoflowKey key, HostId host) const {
     return announcements_.contains({key, host});
   }
+  // The announcements that never expire: those of a success to its receivers.
+  [[nodiscard]] size_t CountUnacknowledgedSuccesses() const;
   [[nodiscard]] bool IsAnnouncing(CoflowKey key) const;
 
  private:

@@ -1,0 +1,120 @@
+#include "core/retention/copy_search.h"
+
+#include <fmt/format.h>
+
+#include "core/retention/repair_tuning.h"
+
+namespace coflow {
+
+CopySearch::Request::Request(CopySearch& search, HostId host)
+    : start_time(search.services_.now), retry(search.peers_, [&search, host] {
+        search.transmitter_.Post(host, CopySearchFrame{search.search_id_});
+      }) {}
+
+CopySearch::CopySearch(NodeServices& services, Transmitter& transmitter, Peers& peers,
+                       const PeerMonitor& holder_monitor, Inventory& inventory)
+    : services_(services),
+      transmitter_(transmitter),
+      peers_(peers),
+      holder_monitor_(holder_monitor),
+      inventory_(inventory),
+      timer_(services.timers, [this] { HandleTick(); }) {}
+
+void CopySearch::HandleChange(const Holding& holding) {
+  if (holding.NeedsCopies() && holding.manifest->CountAbsentFlows() > 0) {
+    reported_loss_counts_.try_emplace(holding.key);
+    return timer_.SetIfEarlier(services_.now + RepairTuning::kPollInterval);
+  }
+  if (reported_loss_counts_.erase(holding.key) == 0 || !reported_loss_counts_.empty()) return;
+  search_id_ = 0;
+  is_current_ = false;
+  requests_.clear();
+  timer_.Stop();
+}
+
+void CopySearch::Start() {
+  // Spreads the requests, so that the responses of many hosts do not arrive together.
+  constexpr Duration kIntervalPerHost = 125us;
+  if (std::exchange(is_current_, true)) return;
+  search_id_ = services_.random() | 1;
+  requests_.clear();
+  was_settled_ = false;
+  const Membership& membership = *services_.options.membership;
+  for (size_t index = 0; index < membership.link_mbps.size(); ++index) {
+    const auto host = static_cast<HostId>(index);
+    if (host != services_.options.host && membership.Contains(host))
+      AskHost(host, requests_.size() * kIntervalPerHost);
+  }
+}
+
+void CopySearch::AskHost(HostId host, Duration delay) {
+  was_settled_ = false;
+  requests_.erase(host);
+  requests_.try_emplace(host, *this, host)
+      .first->second.retry.Start(host, delay, Urgency::kBackground);
+  timer_.SetIfEarlier(services_.now + RepairTuning::kPollInterval);
+}
+
+void CopySearch::HandleAck(HostId peer, const CopySearchFrame& frame) {
+  if (frame.search_id != search_id_ || requests_.erase(peer) == 0 || !requests_.empty()) return;
+  was_settled_ = false;
+  timer_.SetIfEarlier(services_.now);
+}
+
+void CopySearch::HandleIncarnation(HostId peer) {
+  if (search_id_ != 0) AskHost(peer, 0s);
+}
+
+void CopySearch::HandleMembership() {
+  if (search_id_ == 0) return;
+  Invalidate();
+  Start();
+  timer_.SetIfEarlier(services_.now);
+}
+
+bool CopySearch::IsSettled() const {
+  return std::ranges::all_of(requests_, [&](const auto& entry) {
+    return services_.now >=
+           std::max(entry.second.start_time, peers_.GetLastHeardTime(entry.first)) +
+               services_.options.outcome_timeout;
+  });
+}
+
+std::optional<HostId> CopySearch::FindPendingHost() const {
+  return requests_.empty() ? std::nullopt : std::optional(requests_.begin()->first);
+}
+
+size_t CopySearch::CountSoughtFlows() const {
+  size_t count = 0;
+  if (requests_.empty()) return count;
+  for (const auto& [key, reported_count] : reported_loss_counts_) {
+    if (const Holding* holding = inventory_.FindHolding(key))
+      count += holding->manifest->CountFlows(FlowState::kLost);
+  }
+  return count;
+}
+
+void CopySearch::HandleTick() {
+  if (!is_current_ && holder_monitor_.HasOverdueHost()) Start();
+  const bool is_settled = search_id_ != 0 && IsSettled();
+  const bool has_settled = is_settled && !was_settled_;
+  was_settled_ = is_settled;
+  size_t missing_count = 0;
+  for (auto& [key, reported_count] : reported_loss_counts_) {
+    const Holding* holding = inventory_.FindHolding(key);
+    if (holding == nullptr) continue;
+    missing_count += holding->manifest->CountFlows(FlowState::kMissing);
+    const size_t lost_count = holding->manifest->CountFlows(FlowState::kLost);
+    if (has_settled && lost_count > 0) inventory_.NoteChange(key);
+    // A sender rightly drops its copy of a coflow that missed while this host was down.
+    if (!requests_.empty() || lost_count <= reported_count || !holding->outcome.IsSuccess())
+      continue;
+    services_.metrics.flows_lost += lost_count - std::exchange(reported_count, lost_count);
+    services_.environment.LogWarning(fmt::format(
+        "{} flows of coflow {} are lost: no host has a copy", lost_count, holding->spec.id));
+  }
+  if (!requests_.empty() || (missing_count > 0 && !is_current_))
+    timer_.SetIfEarlier(services_.now + RepairTuning::kPollInterval);
+}
+
+}  // namespace coflow

@@ -1,0 +1,60 @@
+// Looks for the flows that this host lacks and that their holders do not return. A mirror or a
+// replaced holder can have left a copy on any host, so every host is asked to offer its copies. A
+// flow that is still absent when all have done so is lost.
+#pragma once
+
+#include "core/retention/inventory.h"
+
+namespace coflow {
+
+class CopySearch {
+ public:
+  CopySearch(NodeServices& services, Transmitter& transmitter, Peers& peers,
+             const PeerMonitor& holder_monitor, Inventory& inventory);
+
+  // Call after any change of the holding. While flows are absent, an overdue holder starts a
+  // search.
+  void HandleChange(const Holding& holding);
+  // Does nothing if a search has begun since the last call of Invalidate.
+  void Start();
+  // Call when a flow becomes missing, because this host has declined the earlier offers of it.
+  void Invalidate() { is_current_ = false; }
+  void HandleAck(HostId peer, const CopySearchFrame& frame);
+  // The new incarnation can have another disk.
+  void HandleIncarnation(HostId peer);
+  void HandleMembership();
+
+  // Whether every host has offered its copies, or has been silent for outcome_timeout.
+  [[nodiscard]] bool IsSettled() const;
+  // A host that has not offered all its copies.
+  [[nodiscard]] std::optional<HostId> FindPendingHost() const;
+  // The lost flows that such a host may have.
+  [[nodiscard]] size_t CountSoughtFlows() const;
+
+ private:
+  struct Request {
+    Request(CopySearch& search, HostId host);
+
+    Time start_time;
+    Retry retry;
+  };
+
+  void AskHost(HostId host, Duration delay);
+  void HandleTick();
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  Peers& peers_;
+  const PeerMonitor& holder_monitor_;
+  Inventory& inventory_;
+
+  // The holdings with absent flows, and how many of those the counter flows_lost includes.
+  absl::btree_map<CoflowKey, size_t> reported_loss_counts_;
+  uint64_t search_id_ = 0;  // 0 if there is no search.
+  bool is_current_ = false;
+  bool was_settled_ = false;  // At the last tick.
+  std::map<HostId, Request> requests_;
+  Timer timer_;
+};
+
+}  // namespace coflow

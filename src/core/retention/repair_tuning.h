@@ -1,0 +1,26 @@
+// The tuning constants of the repair, the search and the handover of second copies.
+#pragma once
+
+#include "core/services.h"
+
+namespace coflow {
+
+struct RepairTuning {
+  // The offers or requests in progress between one receiver and one holder.
+  static constexpr size_t kMaxTaskCount = 64;
+  // The same, for copies that a coflow's deadline waits for.
+  static constexpr size_t kMaxFirstCopyTaskCount = 512;
+  // After this many refusals of a copy, a draining host accepts it.
+  static constexpr uint32_t kMaxAlternativeHolderCount = 4;
+  // Between a receiver's offers of a copy, once twice as many hosts have refused it.
+  static constexpr Duration kRefusalBackoff = 100ms;
+  // After the bytes have failed their checksum. The scrubber finds out which host has the damage.
+  static constexpr Duration kCorruptionBackoff = 5s;
+  // Before a holder repeats a pass over its copies in which no destination took one.
+  static constexpr Duration kPassBackoff = 1s;
+  // How often a draining holder looks for copies to hand over, and a receiver that lacks flows
+  // looks for silent hosts.
+  static constexpr Duration kPollInterval = 200ms;
+};
+
+}  // namespace coflow
