@@ -108,6 +108,9 @@ struct HostState {
   std::optional<uint32_t> list_index;  // The host needs its flow list from this position.
   // The number of flows in the host's manifest, once they are durable and that is committed.
   uint32_t synced_flow_count = 0;
+  // How often the host has withdrawn that number, because it found a flow missing. Of two Reports,
+  // the one with the higher count is the later.
+  uint32_t revocation_count = 0;
   std::optional<DemotionCause> proposal;
   MissReason failure = MissReason::kNone;
   // After a miss: the flows that had not arrived, sorted, if they fit in a frame.
@@ -119,6 +122,7 @@ struct HostState {
     SerializeFlags(codec, is_watching, is_ingress_ready, is_egress_ready);
     codec(list_index, synced_flow_count, proposal, failure, late_flows, late_stage);
     if (proposal) codec(proposal->bottleneck);
+    codec(revocation_count);
     codec.Require(failure <= MissReason::kRefused &&
                   (!proposal || proposal->bottleneck <= Bottleneck::kHandler));
   }

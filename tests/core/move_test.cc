@@ -65,12 +65,37 @@ TEST_F(MoveTest, ReadAfterAMissDoesNotOmitFlowsThatWereMovedToItsHost) {
   EXPECT_EQ(GetError(GetHost(5).Submit(ReadRequest{coflow.spec})), ErrorCode::kMissed);
 }
 
-TEST_F(MoveTest, MoveFailsIfTheCoflowMissesBeforeTheNewReceiverKnowsOfIt) {
+// Host 5 has all the flows of its first list, and hears of the move only with the miss: from the
+// lead, from a restarted lead, or first from host 6, to which it sends.
+TEST_F(MoveTest, MoveSucceedsIfTheCoflowMissesBeforeTheNewReceiverKnowsOfIt) {
+  for (const bool restarts_lead : {false, true}) {
+    Start({.host_count = 8});
+    coflow = Create(0, {.timeout = 2s, .flows = {{0, 4, 1}, {1, 5, 2}, {2, 6, 5}}});
+    Open(coflow);
+    for (const ExpectedFlow& flow : std::span(coflow.flows).subspan(1))
+      Send(coflow, flow, kFirstSize);
+    read = GetHost(5).Submit(ReadRequest{coflow.spec});
+    cluster->RunFor(1s);
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      return datagram.source != 0 || datagram.destination != 5;
+    });
+    EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5})), std::nullopt);
+    EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+    cluster->RunFor(1s);
+    if (restarts_lead) Restart(0);
+    cluster->GetFabric().SetFilter(nullptr);
+    EXPECT_EQ(GetError(read), ErrorCode::kMissed);
+    EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5})), std::nullopt);
+  }
+}
+
+TEST_F(MoveTest, MoveAfterAMissFailsAndChangesNothing) {
   coflow = Create(0, {.timeout = 2s, .flows = {{0, 4, 1}, {1, 5, 2}}});
   Open(coflow);
-  cluster->RunFor(1s);
-  GetHost(5).Pause();
+  Send(coflow, coflow.flows[0], kFirstSize);
+  cluster->RunFor(3s);
   EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5})), ErrorCode::kConflict);
+  EXPECT_THAT(ReadVerified(coflow, 4, kFirstSize), ElementsAre(0));
 }
 
 TEST_F(MoveTest, SuccessThatAnotherReceiverRelaysAcceptsNothing) {

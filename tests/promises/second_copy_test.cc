@@ -189,6 +189,28 @@ TEST_P(BlobCopyTest, BlobThatIsDeletedBeforeTheCompletionIsFetchedFirst) {
   EXPECT_THAT(ReadVerified(coflow, kReceiver, kBlobSize), ElementsAre(0, 1));
 }
 
+TEST_P(BlobCopyTest, BlobThatIsDeletedAfterItsReceiverHasReportedDelaysTheCompletion) {
+  for (const bool is_copy_lost : {false, true}) {
+    Start({.host_count = 8});
+    coflow = Create(kLead, {.timeout = 20s, .flows = {{0, kReceiver, kSender}, {1, 5, 2}}});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kBlobSize);
+    cluster->RunFor(2s);
+    GetHost(kSender).Pause();
+    ASSERT_TRUE(RemoveBlobs(kReceiver));
+    ASSERT_TRUE(!is_copy_lost || RemoveBlobs(kSender));
+    cluster->RunFor(1600ms);
+    Send(coflow, coflow.flows[1], kBlobSize);
+    cluster->RunFor(3s);
+    EXPECT_FALSE(coflow.watch->is_finished);
+    GetHost(kSender).Resume();
+    EXPECT_EQ(GetStatuses(coflow.watch).back(), is_copy_lost ? Status::kMissed : Status::kComplete);
+    if (is_copy_lost) continue;
+    GetHost(kSender).Kill();
+    EXPECT_THAT(ReadVerified(coflow, kReceiver, kBlobSize), ElementsAre(0));
+  }
+}
+
 TEST_P(BlobCopyTest, SourceThatChangesBetweenTheTransferAndTheCopyIsCopiedBack) {
   Start({.host_count = 8, .fabric = {.link_mbps = 1000}});
   coflow = Create(kLead, {.timeout = 60s, .flows = {{0, kReceiver, kSender}}});

@@ -188,8 +188,10 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   } else if (operation.kind != Kind::kReadAnyStatus) {
     return facts_.ExplainError(MakeUnknownOutcomeError(spec));
   }
-  if (outcome.IsFailure(spec) && operation.flow_ids.empty() &&
-      (holding == nullptr || (!holding->was_sealed && holding->missing_flows.empty()))) {
+  const bool has_whole_list =
+      holding != nullptr && (holding->was_sealed || !holding->missing_flows.empty()) &&
+      !(view.GetFlowCount() > holding->manifest->GetFlows().size() + holding->missing_flows.size());
+  if (outcome.IsFailure(spec) && operation.flow_ids.empty() && !has_whole_list) {
     for (const ExpectedFlow& flow : lead_.ListLateFlows(view.key)) {
       if (flow.receiver == spec.lead) operation.flow_ids.push_back(flow.id);
     }

@@ -188,6 +188,12 @@ void ReceivedCoflow::HandleChange() {
     SetTimeout(relay_time_, services_.now);
   }
   SealIfComplete();
+  if (state_ == ReceiveState::kSynced && holding_->manifest->CountAbsentFlows() > 0) {
+    SetState(state_, ReceiveState::kRepairing);
+    view_->host_state.synced_flow_count = 0;
+    ++view_->host_state.revocation_count;
+    view_->QueryLead();
+  }
   if (state_ == ReceiveState::kRepairing) AdvanceSync();
   UpdateDemand();
 }

@@ -50,6 +50,7 @@ constexpr bool IsValidTransition(ReceiveState from, ReceiveState to) {
   using enum ReceiveState;
   // The list grows if the job moves flows to this host.
   return static_cast<int>(to) == static_cast<int>(from) + 1 ||
+         (from == kSynced && to == kRepairing) ||
          (from < kClosing && (to == kClosing || to == kAwaitingList));
 }
 

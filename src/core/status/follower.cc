@@ -113,13 +113,16 @@ void CoflowView::MergeOutcome(const Outcome& outcome, std::optional<Duration> ti
   CheckSilence();
 }
 
-// A success ends the queries. The view of a bulk coflow waits for the lead's own frame, because
-// only that has the flow_count with which a host that receives nothing answers a Read.
+// A final outcome ends the queries, and only the lead's own frame has this host's flow_count. A
+// Read needs that after the success of a bulk coflow, on a host that receives nothing, and after a
+// miss, on a host to which flows were moved.
 void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
+  const bool needs_lead = outcome.IsSuccess()
+                              ? IsBulk(spec)
+                              : outcome.IsFinal(spec) && !outcome.moved_receivers.empty();
   MergeOutcome(
-      outcome.IsSuccess() && IsBulk(spec)
-          ? Outcome{.decision = outcome.decision, .moved_receivers = outcome.moved_receivers}
-          : outcome.GetStatuses());
+      needs_lead ? Outcome{.decision = outcome.decision, .moved_receivers = outcome.moved_receivers}
+                 : outcome.GetStatuses());
 }
 
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
@@ -180,7 +183,7 @@ ViewRef Follower::GetView(const CoflowSpec& spec, CoflowKey key, const Outcome& 
   view->MergeOutcome(known_outcome);
   if (const EarlyStatus& early = early_statuses_[key % early_statuses_.size()];
       existing == nullptr && early.key == key && early.lead == spec.lead) {
-    view->MergeOutcome(early.outcome);
+    view->MergeRelayedOutcome(early.outcome);
   }
   if (existing != nullptr || view->state_ == ViewState::kFinished) return view;
   if (spec.lead == services_.options.host) {

@@ -135,10 +135,15 @@ Result<bool> Lead::AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time e
                      spec.id);
   }
   if (services_.now < expiry) return coflow != nullptr ? coflow->MoveReceiver(move) : false;
-  return tl::unexpected(facts_.ExplainError(
-      MakeError(ErrorCode::kUnavailable, "coflow {} is not open, or to_host {} does not respond",
-                spec.id, move.to)
-          .value()));
+  const auto error =
+      coflow != nullptr && coflow->HasMove(move)
+          ? MakeError(ErrorCode::kUnavailable,
+                      "the flows of coflow {} are being moved to to_host {}, but it or a witness "
+                      "does not respond; repeat the call, or move them on from there",
+                      spec.id, move.to)
+          : MakeError(ErrorCode::kUnavailable, "coflow {} is not open on host {}", spec.id,
+                      spec.lead);
+  return tl::unexpected(facts_.ExplainError(error.value()));
 }
 
 void Lead::HandleReport(HostId peer, const ReportFrame& frame) {

@@ -157,8 +157,7 @@ void LedCoflow::SetMonitoring(bool is_monitoring) {
 }
 
 Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
-  // After a miss, to_host may never learn of the move.
-  if (std::ranges::count(moves_, move) > 0 && !decided_.IsFailure(spec_)) {
+  if (HasMove(move)) {
     return uncommitted_move_count_ == 0 &&
            (state_ > LeadState::kRunning || !lead_.announcer_.IsAnnouncing(key_, move.to));
   }
@@ -288,8 +287,9 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
     if (frame.query) participant.query_time = frame.query->time;
     participant.is_watching |= state.is_watching;
     participant.is_ready |= state.is_ingress_ready || state.synced_flow_count > 0;
-    participant.synced_flow_count =
-        std::max(participant.synced_flow_count, state.synced_flow_count);
+    std::tie(participant.revocation_count, participant.synced_flow_count) =
+        std::max(std::pair{participant.revocation_count, participant.synced_flow_count},
+                 std::pair{state.revocation_count, state.synced_flow_count});
     is_egress_ready_ |= peer == spec_.lead && state.is_egress_ready;
     if (state_ == LeadState::kRunning && list_.receivers.contains(peer)) {
       unready_count_ -= int{IsReady(peer)} - int{was_ready};
@@ -320,7 +320,7 @@ void LedCoflow::HandleRestart(HostId peer) {
   const auto found = participants_.find(peer);
   if (found == participants_.end() || state_ > LeadState::kRunning) return;
   if (list_.receivers.contains(peer) && IsSynced(peer)) ++unsynced_count_;
-  found->second.synced_flow_count = 0;
+  found->second.synced_flow_count = found->second.revocation_count = 0;
   found->second.query_time.reset();
   SendList(peer, 0);
 }
@@ -449,6 +449,8 @@ void LedCoflow::AwaitCommit(std::function<void(LedCoflow&)> action) {
 void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
   const bool had_ended = announced_.HasEnded();
   if (!announced_.Merge(outcome)) return;
+  // A miss can precede the commit of a move, and is the last status that a receiver waits for.
+  if (announced_.IsFailure(spec_)) announced_.Merge(DescribeMoves(moves_));
   COFLOW_CHECK(!announced_.IsSuccess() || uncommitted_move_count_ == 0);
   if (announced_.HasEnded() && !had_ended) {
     NodeServices& services = GetServices();
@@ -512,11 +514,14 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   // A count of 0 makes the host release its flows, so it must hold however late the frame arrives.
   const bool is_moved = std::ranges::any_of(
       moves_, [&](ReceiverMove move) { return move.from == host || move.to == host; });
-  if (announced_.IsSuccess()
-          ? !list_.receivers.contains(host) && (!list_.receivers.empty() || spec_.flow_count == 0)
-          : is_moved && uncommitted_move_count_ == 0 &&
-                (state_ == LeadState::kRunning ||
-                 (announced_.IsFailure(spec_) && list_.receivers.contains(host)))) {
+  if (announced_.IsFailure(spec_)) {
+    // A new receiver must know that its list has grown. A restarted lead has only an upper bound.
+    if (std::ranges::count(moves_, host, &ReceiverMove::to) > 0)
+      frame.flow_count = list_.receivers.empty() ? spec_.flow_count : list_.GetFlows(host).size();
+  } else if (announced_.IsSuccess()
+                 ? !list_.receivers.contains(host) &&
+                       (!list_.receivers.empty() || spec_.flow_count == 0)
+                 : is_moved && uncommitted_move_count_ == 0 && state_ == LeadState::kRunning) {
     frame.flow_count = list_.GetFlows(host).size();
   }
   if (unreachable_receiver_ &&

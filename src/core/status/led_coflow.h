@@ -43,8 +43,12 @@ class LedCoflow {
 
   // `refusal`: why this host cannot take a new coflow.
   Result<> Open(FlowList list, const std::optional<Error>& refusal);
-  // Returns true once the new receiver knows of the move. Repeating the call is harmless.
+  // Returns true once the move is committed, and the new receiver knows of it or the coflow has
+  // ended. An error means that no move was made. Repeating the call is harmless.
   Result<bool> MoveReceiver(ReceiverMove move);
+  [[nodiscard]] bool HasMove(ReceiverMove move) const {
+    return std::ranges::count(moves_, move) > 0;
+  }
   void HandleReport(HostId peer, const ReportFrame& frame);
   void HandleRestart(HostId peer);
   void HandleSilentReceiver(HostId receiver);
@@ -62,6 +66,7 @@ class LedCoflow {
   struct Participant {
     std::optional<Time> query_time;
     uint32_t synced_flow_count = 0;
+    uint32_t revocation_count = 0;
     bool is_watching = false;
     bool is_ready = false;  // Its ingress port agrees to admission.
     std::optional<std::vector<FlowId>> late_flows;
