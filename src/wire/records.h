@@ -80,6 +80,18 @@ struct CopyRecord {
   }
 };
 
+// kCopy: the second copies of several small flows, whose bytes are the payload, in order.
+struct CopyBatchRecord {
+  CoflowSpec spec;
+  HostId receiver = 0;
+  std::vector<Attempt> attempts;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, receiver, attempts);
+  }
+};
+
 // kLeadFacts and kReceiverFacts: a fact, whose value is the payload. Without one, it is erased.
 struct FactRecord {
   HostId owner = 0;
@@ -112,6 +124,6 @@ using Record =
     std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
                  legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
                  legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
-                 legacy::ReplicaRecord, ReplicaRecord>;
+                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord>;
 
 }  // namespace coflow

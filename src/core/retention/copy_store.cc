@@ -56,6 +56,34 @@ void CopyStore::RestoreCopy(const CopyRecord& record, Group group, PayloadRef pa
   }
 }
 
+bool CopyStore::InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
+                            const PayloadRef& payload, LogSequence sequence) {
+  PayloadSlicer slicer(record.attempts.size());
+  uint64_t offset = 0;
+  for (const Attempt& attempt : record.attempts) {
+    if (RenewCopy(MakeCopyId(key, record.receiver, attempt)) == CopyState::kAbsent) {
+      InsertCopy(key, {record.spec, record.receiver, attempt},
+                 {attempt.size, slicer.Slice(payload, offset, attempt.size), group.key, sequence});
+      ++batch_copy_counts_[group.key];
+    }
+    offset += attempt.size;
+  }
+  return batch_copy_counts_.contains(group.key);
+}
+
+void CopyStore::RestoreBatch(const CopyBatchRecord& record, Group group,
+                             const PayloadRef& payload) {
+  if (!InsertBatch(ComputeKey(record.spec), record, group, payload, 0))
+    duplicate_groups_.push_back(group);
+}
+
+void CopyStore::AddBatch(CoflowKey key, const CopyBatchRecord& record, PayloadRef payload) {
+  Store& store = log_.GetStore();
+  const Group group = CreateGroup();
+  payload = log_.AppendRecord(group, record, std::move(payload));
+  if (!InsertBatch(key, record, group, payload, store.GetAppendedSequence())) store.Drop(group);
+}
+
 void CopyStore::FinishReplay() {
   for (const Group group : std::exchange(duplicate_groups_, {})) log_.GetStore().Drop(group);
 }
@@ -140,7 +168,11 @@ void CopyStore::EraseCopy(const CopyId& id) {
   const auto entry = set->copies.extract({flow_id, checksum});
   if (entry.empty()) return;
   const Copy& copy = entry.mapped();
-  log_.GetStore().Drop(MakeGroup(copy.group_key, GroupKind::kCopy));
+  const auto batch = batch_copy_counts_.find(copy.group_key);
+  if (batch == batch_copy_counts_.end() || --batch->second == 0) {
+    batch_copy_counts_.erase(copy.group_key);
+    log_.GetStore().Drop(MakeGroup(copy.group_key, GroupKind::kCopy));
+  }
   if (!copy.payload) blobs_.erase(id);
   if (--copy_counts_[receiver] == 0) copy_counts_.erase(receiver);
   --services_.metrics.held_copies;

@@ -50,6 +50,7 @@ class CopyStore {
 
   // For the replay of the log. A null `payload` is the blob of `group`.
   void RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload);
+  void RestoreBatch(const CopyBatchRecord& record, Group group, const PayloadRef& payload);
   void FinishReplay();
 
   // A group for one new copy, so that two writers of the same attempt never share a blob.
@@ -57,6 +58,9 @@ class CopyStore {
   // Appends the record of a verified copy: `payload`, or the synced blob of `group` if that is
   // null.
   void AddCopy(CoflowKey key, const CopyRecord& record, Group group, PayloadRef payload);
+  // Appends one record for verified copies. It stays on the disk until all of them are erased, so a
+  // restart can restore an erased one.
+  void AddBatch(CoflowKey key, const CopyBatchRecord& record, PayloadRef payload);
   // The same as GetState. A response to an earlier heartbeat then no longer erases the copy.
   CopyState RenewCopy(const CopyId& id);
   // Starts the heartbeats for a coflow of which this host has copies, which otherwise takes a
@@ -107,6 +111,9 @@ class CopyStore {
   [[nodiscard]] CopySet* FindSet(CoflowKey key, HostId receiver);
   [[nodiscard]] const Copy* FindCopy(const CopyId& id);
   void InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy);
+  // Inserts the copies that are absent. Returns false if that leaves `group` unused.
+  bool InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
+                   const PayloadRef& payload, LogSequence sequence);
   // Erases a slice of the copies of the sets that are older than `max_change_time`, if there are
   // any.
   bool EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time max_change_time);
@@ -129,6 +136,7 @@ class CopyStore {
   absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.
   absl::btree_set<CopyId> blobs_;
   std::map<HostId, uint64_t> copy_counts_;
+  absl::flat_hash_map<uint64_t, uint32_t> batch_copy_counts_;  // By the key of the group.
   uint64_t total_size_ = 0;
   uint64_t group_count_ = 0;
   std::vector<Group> duplicate_groups_;  // Found by the replay.

@@ -1,5 +1,6 @@
 #include "core/retention/copy_writer.h"
 
+#include "core/retention/flow_storage.h"
 #include "core/transfer/reassembly.h"
 
 namespace coflow {
@@ -76,6 +77,7 @@ void CopyWriter::Poll() {
   FinishReads();
   if (!StartChunks()) poll_timer_.SetIfEarlier(services_.now + kSliceInterval);
   if (batch_.ids.empty()) return;
+  FlushSharedRecord();
   Batch batch = std::exchange(batch_, {});
   const Duration sync_delay = unsynced_log_bytes_ < kEarlySyncBytes ? batch.sync_delay : 0s;
   log_.WaitUntilDurable(sync_delay, [this, batch = std::move(batch)] {
@@ -198,8 +200,41 @@ void CopyWriter::AppendCopy(const CopyId& id, Job& job, PayloadRef payload) {
   batch_.ids.push_back(id);
   batch_.sync_delay =
       std::min(batch_.sync_delay, IsBulk(job.record.spec) ? kBulkCopySyncDelay : 0s);
-  copies_.AddCopy(id.key, job.record, job.group, std::move(payload));
+  const auto& [spec, receiver, attempt] = job.record;
+  if (FlowStorage::CanBatch(attempt)) {
+    if (shared_.key != id.key || shared_.record.receiver != receiver ||
+        FlowStorage::IsBatchFull(shared_.payloads.size(), shared_.size + attempt.size)) {
+      FlushSharedRecord();
+    }
+    shared_.key = id.key;
+    shared_.record.spec = spec;
+    shared_.record.receiver = receiver;
+    shared_.record.attempts.push_back(attempt);
+    shared_.payloads.push_back(std::move(payload));
+    shared_.size += attempt.size;
+  } else {
+    copies_.AddCopy(id.key, job.record, job.group, std::move(payload));
+  }
   jobs_.erase(id);
+}
+
+void CopyWriter::FlushSharedRecord() {
+  auto& [key, record, payloads, size] = shared_;
+  if (payloads.size() == 1) {
+    copies_.AddCopy(key, {record.spec, record.receiver, record.attempts.front()},
+                    copies_.CreateGroup(), std::move(payloads.front()));
+  } else if (!payloads.empty()) {
+    std::shared_ptr<MemoryPayload> buffer = MemoryPayload::Allocate(size);
+    std::byte* next = buffer->GetMutableBytes().data();
+    for (const PayloadRef& payload : payloads) {
+      CopyBytes(payload->GetResidentBytes(), next);
+      next += payload->GetSize();
+    }
+    copies_.AddBatch(key, record, std::move(buffer));
+  }
+  record.attempts.clear();
+  payloads.clear();
+  size = 0;
 }
 
 }  // namespace coflow

@@ -54,6 +54,13 @@ class CopyWriter {
     QueueKey queue_key;
     std::shared_ptr<PayloadRead> read;
   };
+  // Consecutive small copies for one receiver, which share a record.
+  struct SharedRecord {
+    CoflowKey key = 0;
+    CopyBatchRecord record;
+    std::vector<PayloadRef> payloads;
+    uint64_t size = 0;
+  };
   // The records that one Poll has appended.
   struct Batch {
     std::vector<CopyId> ids;
@@ -75,6 +82,7 @@ class CopyWriter {
   uint64_t StartChunk(const CopyId& id, Job& job);
   void StoreChunk(const CopyId& id, Job& job, PayloadRef chunk);
   void AppendCopy(const CopyId& id, Job& job, PayloadRef payload);
+  void FlushSharedRecord();
   void FailCopy(const CopyId& id);
 
   NodeServices& services_;
@@ -88,6 +96,7 @@ class CopyWriter {
   std::optional<uint64_t> polled_blob_version_;
   uint64_t buffered_blob_bytes_ = 0;
   uint64_t unsynced_log_bytes_ = 0;
+  SharedRecord shared_;
   Batch batch_;
   Timer poll_timer_;  // Only causes a Poll.
 };

@@ -35,6 +35,10 @@ PayloadRef FlowStorage::AppendRecord(const Message& record, PayloadRef payload) 
 
 bool FlowStorage::CanBatch(const Attempt& attempt) { return attempt.size <= kMaxBatchedFlowBytes; }
 
+bool FlowStorage::IsBatchFull(size_t flow_count, uint64_t size) {
+  return flow_count >= kMaxBatchFlowCount || size > kMaxBatchBytes;
+}
+
 FlowLocation FlowStorage::AddToBatch(const Attempt& attempt, HostId sender, Bytes bytes,
                                      size_t flow_count) {
   if (batch_ && (batch_->size + bytes.size() > batch_->buffer->GetSize() ||

@@ -20,6 +20,9 @@ class FlowStorage {
   void MarkLogged() { is_logged_ = true; }
 
   [[nodiscard]] static bool CanBatch(const Attempt& attempt);
+  // Whether a batch of `flow_count` flows cannot take another, with which it would have `size`
+  // bytes.
+  [[nodiscard]] static bool IsBatchFull(size_t flow_count, uint64_t size);
   // `flow_count` flows, this one included, are expected to follow.
   FlowLocation AddToBatch(const Attempt& attempt, HostId sender, Bytes bytes, size_t flow_count);
   void FlushBatch();

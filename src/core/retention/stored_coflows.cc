@@ -92,6 +92,9 @@ void StoredCoflows::ReplayLog() {
               get_table(record.owner).Restore(static_cast<GroupKind>(group.kind), record);
             },
             restore_copy,
+            [&](const CopyBatchRecord& record) {
+              copies_.RestoreBatch(record, group, payload ? payload : MemoryPayload::Allocate(0));
+            },
             [&](const legacy::CopyRecord& record) {
               restore_copy({record.spec,
                             record.receiver,
