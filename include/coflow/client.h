@@ -70,19 +70,36 @@ struct ReceivedFlow {
   std::shared_ptr<const void> owner;
 };
 
+// A verified flow whose bytes the job reads in parts. It stays valid after Release, and any thread
+// may use it.
+class FlowReader {
+ public:
+  explicit FlowReader(ReceivedFlow flow) : flow_(std::move(flow)) {}
+
+  [[nodiscard]] FlowId GetId() const { return flow_.id; }
+  [[nodiscard]] uint64_t GetSize() const { return flow_.bytes.size(); }
+  // Fills `destination` with the bytes from `offset`. Fails with kDataLoss if the node's disk has
+  // failed since the Read, and with kInvalidArgument if the range exceeds the flow.
+  Result<> ReadBytes(uint64_t offset, std::span<std::byte> destination) const;
+
+ private:
+  ReceivedFlow flow_;  // Its bytes can be a mapped file, which only the kernel may access.
+};
+
 struct ReadOptions {
   // If the status cannot be established, return the flows that this host has verified, without a
   // status, and not kOutcomeUnknown. They may be only a part of the coflow, or none of it.
   bool allow_unknown_status = false;
-  // Maps flows above 1 MiB from the node's files instead of copying them, so that the result can
-  // exceed the job's memory. A later failure of that disk then raises SIGBUS in the job.
-  bool map_files = false;
+  // Returns ReadResult::readers instead of ReadResult::flows. Flows above 1 MiB then stay in the
+  // node's files, so the result can exceed the job's memory.
+  bool use_readers = false;
 };
 
 struct ReadResult {
   std::optional<Status> status;       // Complete or missed; see also ReadOptions.
   std::vector<ReceivedFlow> flows;    // Sorted by id.
   std::vector<FlowId> missing_flows;  // Empty if the status is complete.
+  std::vector<FlowReader> readers;    // With ReadOptions::use_readers. Sorted by id.
 };
 
 struct HostInfo {

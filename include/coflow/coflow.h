@@ -27,9 +27,9 @@ extern "C" {
 /* For coflow_read_with_flags: if the status cannot be established, return the flows that this host
  * has verified, which may be only a part of the coflow, and not COFLOW_ERROR_OUTCOME_UNKNOWN. */
 #define COFLOW_ALLOW_UNKNOWN_STATUS 1u
-/* For coflow_read_with_flags: map flows above 1 MiB from the node's files instead of copying them.
- * A later failure of that disk then raises SIGBUS in the job. */
-#define COFLOW_MAP_FILES 2u
+/* For coflow_read_with_flags: leave flows above 1 MiB in the node's files, so that the result can
+ * exceed the job's memory. Each flow's `data` is then NULL; call coflow_read_flow_bytes. */
+#define COFLOW_USE_READERS 2u
 
 typedef int32_t coflow_error;
 enum {
@@ -376,10 +376,14 @@ coflow_error coflow_cancel(coflow_client* client, const char* spec, coflow_updat
 /* Waits for the outcome, then returns this host's flows; all of them if `flow_id_count` is 0. */
 coflow_error coflow_read(coflow_client* client, const char* spec, const uint64_t* flow_ids,
                          size_t flow_id_count, coflow_read_result** result);
-/* `flags` is 0 or a bitwise OR of COFLOW_ALLOW_UNKNOWN_STATUS and COFLOW_MAP_FILES. */
+/* `flags` is 0 or a bitwise OR of COFLOW_ALLOW_UNKNOWN_STATUS and COFLOW_USE_READERS. */
 coflow_error coflow_read_with_flags(coflow_client* client, const char* spec,
                                     const uint64_t* flow_ids, size_t flow_id_count, uint32_t flags,
                                     coflow_read_result** result);
+/* Copies `size` bytes from `offset` of `result->flows[flow_index]`. Fails with
+ * COFLOW_ERROR_DATA_LOSS if the node's disk has failed since the read. */
+coflow_error coflow_read_flow_bytes(const coflow_read_result* result, size_t flow_index,
+                                    uint64_t offset, void* destination, size_t size);
 /* Accepts NULL. */
 void coflow_free_read_result(coflow_read_result* result);
 /* Durably frees this host's flows and the senders' copies; all if `flow_id_count` is 0. */

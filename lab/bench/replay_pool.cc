@@ -14,6 +14,27 @@
 namespace coflow {
 namespace {
 
+class ReaderPayload final : public Payload {
+ public:
+  explicit ReaderPayload(FlowReader reader) : reader_(std::move(reader)) {}
+
+  [[nodiscard]] uint64_t GetSize() const override { return reader_.GetSize(); }
+  Result<> Read(uint64_t offset, MutableBytes destination) const override {
+    return reader_.ReadBytes(offset, destination);
+  }
+
+ private:
+  FlowReader reader_;
+};
+
+FlowData ConvertReadResult(const ReadResult& result) {
+  FlowData data{.status = result.status};
+  for (const FlowReader& reader : result.readers)
+    data.flows.push_back(
+        {.id = reader.GetId(), .payload = std::make_shared<ReaderPayload>(reader)});
+  return data;
+}
+
 // Replies carry their own timestamps, so those that nothing urgent follows wake no thread.
 constexpr Duration kReplyPollInterval = std::chrono::milliseconds(5);
 // The checksum of a larger flow would delay the flows behind it.
@@ -145,13 +166,13 @@ class ReplayPool::Shard final : public ReplayClient {
                      pool_.worker_tasks_.Push([this, request, time, result = std::move(result)] {
                        const auto summary = result.map([&](const ReadResult& read) {
                          return VerifyRead(pool_.trace_, options_.seed, request.coflow,
-                                           request.host, read);
+                                           request.host, ConvertReadResult(read));
                        });
                        Post([=, this] { GetReplay().HandleRead(time, request.id, summary); });
                      });
                      ipc::SignalEvent(pool_.worker_event_.Get());
                    },
-                   {.map_files = true});
+                   {.use_readers = true});
   }
 
  private:

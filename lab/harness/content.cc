@@ -56,36 +56,9 @@ class ContentPayload final : public Payload {
   bool is_on_disk_;
 };
 
-bool MatchesFlow(const FlowContent& content, const ReceivedFlow& flow) {
-  return flow.bytes.size() == content.size && content.MatchesBytes(0, flow.bytes);
-}
-
 bool MatchesFlow(const FlowContent& content, const StoredFlow& flow) {
   if (flow.payload == nullptr) return content.size == 0;
   return content.MatchesPayload(*flow.payload);
-}
-
-template <typename ReadReply>
-ReadSummary VerifyFlows(const Trace& trace, uint64_t seed, CoflowIndex coflow, HostId receiver,
-                        const ReadReply& reply) {
-  const auto expected_flows = trace.GetFlows(coflow);
-  std::vector<bool> is_delivered(expected_flows.size());
-  ReadSummary summary{.status = reply.status};
-  for (const auto& flow : reply.flows) {
-    if (flow.id >= expected_flows.size() || expected_flows[flow.id].receiver != receiver ||
-        !MatchesFlow(FlowContent::Select(seed, coflow, flow.id, expected_flows[flow.id].bytes),
-                     flow)) {
-      summary.has_wrong_bytes = true;
-    } else if (is_delivered[flow.id]) {
-      summary.has_duplicate = true;
-    } else {
-      is_delivered[flow.id] = true;
-      ++summary.verified_count;
-    }
-  }
-  summary.has_all_flows =
-      summary.verified_count == std::ranges::count(expected_flows, receiver, &TraceFlow::receiver);
-  return summary;
 }
 
 }  // namespace
@@ -160,13 +133,25 @@ Result<> FlowContent::WriteFile(const std::filesystem::path& path) const {
 }
 
 ReadSummary VerifyRead(const Trace& trace, uint64_t seed, CoflowIndex coflow, HostId receiver,
-                       const ReadResult& result) {
-  return VerifyFlows(trace, seed, coflow, receiver, result);
-}
-
-ReadSummary VerifyRead(const Trace& trace, uint64_t seed, CoflowIndex coflow, HostId receiver,
-                       const FlowData& data) {
-  return VerifyFlows(trace, seed, coflow, receiver, data);
+                       const FlowData& reply) {
+  const auto expected_flows = trace.GetFlows(coflow);
+  std::vector<bool> is_delivered(expected_flows.size());
+  ReadSummary summary{.status = reply.status};
+  for (const StoredFlow& flow : reply.flows) {
+    if (flow.id >= expected_flows.size() || expected_flows[flow.id].receiver != receiver ||
+        !MatchesFlow(FlowContent::Select(seed, coflow, flow.id, expected_flows[flow.id].bytes),
+                     flow)) {
+      summary.has_wrong_bytes = true;
+    } else if (is_delivered[flow.id]) {
+      summary.has_duplicate = true;
+    } else {
+      is_delivered[flow.id] = true;
+      ++summary.verified_count;
+    }
+  }
+  summary.has_all_flows =
+      summary.verified_count == std::ranges::count(expected_flows, receiver, &TraceFlow::receiver);
+  return summary;
 }
 
 }  // namespace coflow

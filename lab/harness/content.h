@@ -50,8 +50,6 @@ struct ReadSummary {
 
 // Compare every byte. Thread-safe.
 ReadSummary VerifyRead(const Trace& trace, uint64_t seed, CoflowIndex coflow, HostId receiver,
-                       const ReadResult& result);
-ReadSummary VerifyRead(const Trace& trace, uint64_t seed, CoflowIndex coflow, HostId receiver,
                        const FlowData& data);
 
 }  // namespace coflow

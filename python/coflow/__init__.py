@@ -14,6 +14,7 @@ from coflow._errors import (
     ResourceExhaustedError,
     UnavailableError,
 )
+from coflow._flow_reader import FlowReader
 from coflow._gather import AsyncGather, Gather, GatherUpdate, Reply
 from coflow._native import VERSION, Spec
 from coflow._serving import Request
@@ -31,6 +32,7 @@ __all__ = [
     "ConflictError",
     "DataLossError",
     "ExpectedFlow",
+    "FlowReader",
     "Gather",
     "GatherUpdate",
     "InvalidArgumentError",

@@ -308,17 +308,17 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         flow_ids: Iterable[int] | None = None,
         *,
         allow_unknown_status: bool = False,
-        map_files: bool = False,
+        use_readers: bool = False,
     ) -> PendingResult[ReadResult]:
         """Waits for the outcome, then returns this host's flows; all of them by default.
 
         If the status cannot be established, it raises OutcomeUnknownError, or with
         `allow_unknown_status` returns what this host has verified, which may be only a part.
-        `map_files` maps flows above 1 MiB instead of copying them, so that they can exceed the
-        job's memory; a later failure of the node's disk then raises SIGBUS.
+        With `use_readers` the result has `readers` instead of `flows`. Flows above 1 MiB then stay
+        in the node's files, so they can exceed the job's memory.
         """
         operation = self._connection.read(
-            spec, encode_flow_ids(flow_ids), allow_unknown_status, map_files
+            spec, encode_flow_ids(flow_ids), allow_unknown_status, use_readers
         )
         return PendingResult(operation, decode_read_result)
 

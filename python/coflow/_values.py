@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 from coflow._errors import InvalidArgumentError
+from coflow._flow_reader import FlowReader
 from coflow._native import Spec
 
 _UNKNOWN_HOST = 0xFFFF
@@ -91,6 +92,8 @@ class ReadResult:
     flows: dict[int, memoryview]
     """Read-only views of verified flows, ordered by id. They stay valid after `release`."""
     missing_flows: list[int]
+    readers: dict[int, FlowReader] = dataclasses.field(default_factory=dict)
+    """With `use_readers`, the flows as binary files; `flows` is then empty."""
 
 
 def check_integer(name: str, value: int, limit: int = 2**64) -> int:
@@ -189,5 +192,6 @@ def decode_reports(reply: Any) -> list[CoflowReport]:
 
 
 def decode_read_result(reply: Any) -> ReadResult:
-    status, flows, missing_flows = reply
-    return ReadResult(None if status is None else Status(status), flows, missing_flows)
+    status, flows, missing_flows, native_readers = reply
+    readers = {flow_id: FlowReader(reader) for flow_id, reader in native_readers.items()}
+    return ReadResult(None if status is None else Status(status), flows, missing_flows, readers)

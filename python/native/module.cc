@@ -124,10 +124,10 @@ class Connection {
   }
 
   [[nodiscard]] OperationRef Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
-                                  bool allow_unknown_status, bool map_files) const {
+                                  bool allow_unknown_status, bool use_readers) const {
     return StartRequest([&](Client& client, const OperationRef& operation) {
       client.ReadAsync(spec, std::move(flow_ids), MakeCallback<ReadResult>(operation),
-                       {.allow_unknown_status = allow_unknown_status, .map_files = map_files});
+                       {.allow_unknown_status = allow_unknown_status, .use_readers = use_readers});
     });
   }
 
@@ -219,9 +219,11 @@ struct ReplyConverter {
     for (const ReceivedFlow& flow : result.flows) {
       flows[py::int_(flow.id)] = py::memoryview(py::cast(flow, py::return_value_policy::copy));
     }
+    py::dict readers;
+    for (const FlowReader& reader : result.readers) readers[py::int_(reader.GetId())] = reader;
     std::optional<std::string_view> status;
     if (result.status) status = GetName(*result.status);
-    return py::make_tuple(status, flows, result.missing_flows);
+    return py::make_tuple(status, flows, result.missing_flows, readers);
   }
 
   py::object operator()(const std::vector<CoflowReport>& reports) const {
@@ -287,6 +289,16 @@ void DefineOperations(py::module_& module) {
         const std::byte* data = flow.bytes.empty() ? &kEmpty : flow.bytes.data();
         return py::buffer_info(reinterpret_cast<const uint8_t*>(data),
                                static_cast<py::ssize_t>(flow.bytes.size()));
+      });
+
+  py::class_<FlowReader>(module, "FlowReader")
+      .def_property_readonly("size", &FlowReader::GetSize)
+      .def("read_into", [](const FlowReader& reader, uint64_t offset, const py::buffer& buffer) {
+        const py::buffer_info view = buffer.request(/*writable=*/true);
+        const std::span destination(static_cast<std::byte*>(view.ptr), view.size);
+        Result<> result;
+        RunWithoutGil([&] { result = reader.ReadBytes(offset, destination); });
+        if (!result) RaiseError(result.error());
       });
 
   py::class_<Notifier, std::shared_ptr<Notifier>>(module, "Notifier")

@@ -74,6 +74,9 @@ coflow_read_result* ConvertReadResult(ReadResult source) {
   for (const ReceivedFlow& flow : owned->source.flows) {
     owned->flow_views.push_back({flow.id, flow.bytes.data(), flow.bytes.size()});
   }
+  for (const FlowReader& reader : owned->source.readers) {
+    owned->flow_views.push_back({reader.GetId(), nullptr, reader.GetSize()});
+  }
   const std::optional<Status> status = owned->source.status;
   owned->status = status ? static_cast<coflow_status>(*status) : COFLOW_STATUS_UNKNOWN;
   owned->flows = owned->flow_views.data();
@@ -325,20 +328,37 @@ coflow_error coflow_read_with_flags(coflow_client* client, const char* spec,
   return RunSpecCall(
       client, spec, {{"flow_ids", flow_ids, flow_id_count > 0}, {"result", result}},
       [&](Client& connection, const CoflowSpec& decoded) -> Result<> {
-        if ((flags & ~(COFLOW_ALLOW_UNKNOWN_STATUS | COFLOW_MAP_FILES)) != 0) {
-          return MakeError(
-              ErrorCode::kInvalidArgument,
-              "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS and COFLOW_MAP_FILES, got {:#x}",
-              flags);
+        if ((flags & ~(COFLOW_ALLOW_UNKNOWN_STATUS | COFLOW_USE_READERS)) != 0) {
+          return MakeError(ErrorCode::kInvalidArgument,
+                           "flags may contain only COFLOW_ALLOW_UNKNOWN_STATUS and "
+                           "COFLOW_USE_READERS, got {:#x}",
+                           flags);
         }
         const coflow::ReadOptions options{
             .allow_unknown_status = (flags & COFLOW_ALLOW_UNKNOWN_STATUS) != 0,
-            .map_files = (flags & COFLOW_MAP_FILES) != 0};
+            .use_readers = (flags & COFLOW_USE_READERS) != 0};
         return coflow::ConvertFlowIds(flow_ids, flow_id_count)
             .and_then([&](auto ids) { return connection.Read(decoded, std::move(ids), options); })
             .map([&](coflow::ReadResult read) {
               *result = coflow::ConvertReadResult(std::move(read));
             });
+      });
+}
+
+coflow_error coflow_read_flow_bytes(const coflow_read_result* result, size_t flow_index,
+                                    uint64_t offset, void* destination, size_t size) {
+  return coflow::RunCall(
+      {{"result", result}, {"destination", destination, size > 0}}, [&]() -> Result<> {
+        if (flow_index >= result->flow_count) {
+          return MakeError(ErrorCode::kInvalidArgument, "flow_index must be below {}, got {}",
+                           result->flow_count, flow_index);
+        }
+        const coflow::ReadResult& read =
+            static_cast<const coflow::OwnedReadResult*>(result)->source;
+        const coflow::FlowReader reader = read.readers.empty()
+                                              ? coflow::FlowReader(read.flows[flow_index])
+                                              : read.readers[flow_index];
+        return reader.ReadBytes(offset, {static_cast<std::byte*>(destination), size});
       });
 }
 

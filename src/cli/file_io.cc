@@ -12,7 +12,6 @@
 #include <random>
 
 #include "base/error.h"
-#include "ipc/parallel_checksum.h"
 
 namespace coflow {
 namespace {
@@ -46,22 +45,35 @@ ssize_t ReadAll(int descriptor, MutableBytes buffer) {
   return static_cast<ssize_t>(size);
 }
 
-// Succeeds if `path` is a regular file that holds exactly `bytes`, and syncs it. `bytes` can be a
-// mapping, so they are read in a way that turns a disk error into an error.
-Result<> AdoptExistingFile(const std::filesystem::path& path, Bytes bytes) {
+// Calls `consume` for each chunk of the flow, until it returns false.
+Result<bool> VisitChunks(const FlowReader& flow, const std::function<bool(Bytes)>& consume) {
+  std::vector<std::byte> chunk;
+  for (uint64_t offset = 0; offset < flow.GetSize(); offset += chunk.size()) {
+    chunk.resize(std::min<uint64_t>(flow.GetSize() - offset, kChunkBytes));
+    if (auto read = flow.ReadBytes(offset, chunk); !read) return tl::unexpected(read.error());
+    if (!consume(chunk)) return false;
+  }
+  return true;
+}
+
+// Succeeds if `path` is a regular file that holds exactly the flow's bytes, and syncs it.
+Result<> AdoptExistingFile(const std::filesystem::path& path, const FlowReader& flow) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
   const absl::Cleanup closer = [&] { descriptor >= 0 && close(descriptor); };
   struct stat status {};
-  bool is_equal = descriptor >= 0 && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) &&
-                  static_cast<uint64_t>(status.st_size) == bytes.size();
-  std::vector<std::byte> chunk;
-  for (; is_equal && !bytes.empty(); bytes = bytes.subspan(chunk.size())) {
-    chunk.resize(std::min(bytes.size(), kChunkBytes));
-    is_equal =
-        ReadAll(descriptor, chunk) == std::ssize(chunk) &&
-        ipc::ComputeMappingChecksum(bytes.first(chunk.size()), {}, {}) == ComputeChecksum(chunk);
+  Result<bool> is_equal = descriptor >= 0 && fstat(descriptor, &status) == 0 &&
+                          S_ISREG(status.st_mode) &&
+                          static_cast<uint64_t>(status.st_size) == flow.GetSize();
+  std::vector<std::byte> existing;
+  if (*is_equal) {
+    is_equal = VisitChunks(flow, [&](Bytes chunk) {
+      existing.resize(chunk.size());
+      return ReadAll(descriptor, existing) == std::ssize(chunk) &&
+             std::memcmp(existing.data(), chunk.data(), chunk.size()) == 0;
+    });
   }
-  if (!is_equal) {
+  if (!is_equal) return tl::unexpected(is_equal.error());
+  if (!*is_equal) {
     return MakeError(ErrorCode::kConflict,
                      "{} exists with other content; pass --overwrite or another path",
                      path.string());
@@ -142,6 +154,11 @@ Result<> CreateOutputDirectory(const std::filesystem::path& directory) {
 }
 
 Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool overwrite) {
+  return WriteOutputFile(path, FlowReader({.bytes = bytes}), overwrite);
+}
+
+Result<> WriteOutputFile(const std::filesystem::path& path, const FlowReader& flow,
+                         bool overwrite) {
   const std::filesystem::path temporary_path =
       path.parent_path() / fmt::format(".coflow-{}-{:08x}.tmp", getpid(), std::random_device()());
   const int descriptor =
@@ -151,10 +168,13 @@ Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool ov
     close(descriptor);
     unlink(temporary_path.c_str());
   };
-  if (!WriteAll(descriptor, bytes) || fsync(descriptor) != 0) return MakeFileError("write", path);
+  const auto is_written =
+      VisitChunks(flow, [&](Bytes chunk) { return WriteAll(descriptor, chunk); });
+  if (!is_written) return tl::unexpected(is_written.error());
+  if (!*is_written || fsync(descriptor) != 0) return MakeFileError("write", path);
   // Unlike RENAME_NOREPLACE, link also works on NFS.
   if ((overwrite ? rename : link)(temporary_path.c_str(), path.c_str()) == 0) return {};
-  if (errno == EEXIST && !overwrite) return AdoptExistingFile(path, bytes);
+  if (errno == EEXIST && !overwrite) return AdoptExistingFile(path, flow);
   return MakeFileError("create", path);
 }
 

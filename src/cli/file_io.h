@@ -28,6 +28,7 @@ Result<> CreateOutputDirectory(const std::filesystem::path& directory);
 // is kept: that is a success if it holds `bytes`, otherwise kConflict. The name is durable after
 // SyncDirectory.
 Result<> WriteOutputFile(const std::filesystem::path& path, Bytes bytes, bool overwrite);
+Result<> WriteOutputFile(const std::filesystem::path& path, const FlowReader& flow, bool overwrite);
 Result<> SyncDirectory(const std::filesystem::path& directory);
 
 }  // namespace coflow

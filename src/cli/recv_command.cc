@@ -61,11 +61,11 @@ class RecvCommand final : public Command {
     connection->client->ReadAsync(
         *spec, *flow_ids,
         [promise](Result<ReadResult> read) { promise->set_value(std::move(read)); },
-        {.allow_unknown_status = partial_, .map_files = true});
+        {.allow_unknown_status = partial_, .use_readers = true});
     TransferMonitor monitor(*connection, *spec, PortSide::kIngress, output);
     const Result<ReadResult> read = monitor.WaitFor(std::move(future));
     if (!read) return tl::unexpected(read.error());
-    if (read->status == Status::kComplete && read->flows.empty() && spec->flow_count > 0) {
+    if (read->status == Status::kComplete && read->readers.empty() && spec->flow_count > 0) {
       return MakeError(
           ErrorCode::kNotFound,
           "coflow {} is complete, but host {} holds none of its flows; run `recv` on a receiver",
@@ -116,13 +116,13 @@ class RecvCommand final : public Command {
     return spec;
   }
 
-  Result<> WriteFlows(std::span<const ReceivedFlow> flows, const Output& output) const {
+  Result<> WriteFlows(std::span<const FlowReader> flows, const Output& output) const {
     ProgressDisplay progress(output);
     for (size_t index = 0; index < flows.size(); ++index) {
-      const std::filesystem::path path = GetFlowPath(flows[index].id);
+      const std::filesystem::path path = GetFlowPath(flows[index].GetId());
       progress.Update(static_cast<double>(index) / static_cast<double>(flows.size()),
                       "writing " + path.filename().string());
-      if (auto written = WriteOutputFile(path, flows[index].bytes, overwrite_); !written) {
+      if (auto written = WriteOutputFile(path, flows[index], overwrite_); !written) {
         return written;
       }
     }
@@ -140,7 +140,7 @@ class RecvCommand final : public Command {
     }
     const bool is_whole = read.status == Status::kComplete || update.finished_late;
     const auto flows =
-        is_whole || partial_ ? std::span(read.flows) : std::span<const ReceivedFlow>();
+        is_whole || partial_ ? std::span(read.readers) : std::span<const FlowReader>();
     if (auto written = WriteFlows(flows, output); !written) {
       return MakeError(written.error().code,
                        "{}. No flow was released; retry with: coflow recv {} -o DIRECTORY",
@@ -150,11 +150,12 @@ class RecvCommand final : public Command {
     std::vector<FlowId> written_ids;
     uint64_t written_bytes = 0;
     nlohmann::json files = nlohmann::json::array();
-    for (const ReceivedFlow& flow : flows) {
-      written_ids.push_back(flow.id);
-      written_bytes += flow.bytes.size();
-      files.push_back(
-          {{"id", flow.id}, {"path", GetFlowPath(flow.id).string()}, {"bytes", flow.bytes.size()}});
+    for (const FlowReader& flow : flows) {
+      written_ids.push_back(flow.GetId());
+      written_bytes += flow.GetSize();
+      files.push_back({{"id", flow.GetId()},
+                       {"path", GetFlowPath(flow.GetId()).string()},
+                       {"bytes", flow.GetSize()}});
     }
     // To Release, an empty list means every flow.
     if (!keep_ && !written_ids.empty()) {
@@ -173,9 +174,9 @@ class RecvCommand final : public Command {
                                    output_directory_);
     if (!read.missing_flows.empty()) text += "; missing flows: " + DescribeIds(read.missing_flows);
     output.PrintResult(json, text);
-    if (flows.size() < read.flows.size()) {
+    if (flows.size() < read.readers.size()) {
       output.PrintNotice(fmt::format("--partial would have written {}",
-                                     DescribeCount(read.flows.size(), "verified flow")));
+                                     DescribeCount(read.readers.size(), "verified flow")));
     }
     if (!read.status) return ExitCode::kOutcomeUnknown;
     return read.status == Status::kComplete ? ExitCode::kSuccess : ExitCode::kMissed;

@@ -5,6 +5,7 @@
 #include "client/admin_client.h"
 #include "client/client_impl.h"
 #include "client/flow_source.h"
+#include "ipc/parallel_checksum.h"
 
 namespace coflow {
 namespace {
@@ -51,7 +52,15 @@ ReadRequest MakeReadRequest(const CoflowSpec& spec, std::vector<FlowId> flow_ids
   return {.spec = spec,
           .flow_ids = std::move(flow_ids),
           .allow_unknown_status = options.allow_unknown_status,
-          .map_files = options.map_files};
+          .map_files = options.use_readers};
+}
+
+Result<ReadResult> ConvertToReaders(Result<ReadResult> result) {
+  if (!result) return result;
+  result->readers.reserve(result->flows.size());
+  for (ReceivedFlow& flow : std::exchange(result->flows, {}))
+    result->readers.emplace_back(std::move(flow));
+  return result;
 }
 
 }  // namespace
@@ -205,13 +214,31 @@ Result<StatusUpdate> Client::Wait(const CoflowSpec& spec) {
   });
 }
 
+Result<> FlowReader::ReadBytes(uint64_t offset, std::span<std::byte> destination) const {
+  if (offset > GetSize() || destination.size() > GetSize() - offset) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "offset {} and size {} exceed flow {}, which has {} bytes", offset,
+                     destination.size(), GetId(), GetSize());
+  }
+  return ipc::CopyFromMapping(flow_.bytes, offset, destination).map_error([&](const Error& error) {
+    return MakeError(error.code, "flow {}: {}", GetId(), error.message).value();
+  });
+}
+
 Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                                 const ReadOptions& options) {
-  return impl_->Call<ReadResult>(MakeReadRequest(spec, std::move(flow_ids), options));
+  auto result = impl_->Call<ReadResult>(MakeReadRequest(spec, std::move(flow_ids), options));
+  if (options.use_readers) return ConvertToReaders(std::move(result));
+  return result;
 }
 
 void Client::ReadAsync(const CoflowSpec& spec, std::vector<FlowId> flow_ids,
                        Callback<ReadResult> on_read, const ReadOptions& options) {
+  if (options.use_readers && on_read) {
+    on_read = [on_read = std::move(on_read)](Result<ReadResult> result) {
+      on_read(ConvertToReaders(std::move(result)));
+    };
+  }
   impl_->Submit(MakeReadRequest(spec, std::move(flow_ids), options), std::move(on_read));
 }
 

@@ -212,7 +212,7 @@ Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& 
       copy_size > limit) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "the flows have {} bytes, and the job has {} bytes of memory available; pass "
-                     "flow_ids to read fewer, or set map_files",
+                     "flow_ids to read fewer, or set use_readers",
                      copy_size, limit);
   }
   for (auto& [flow, is_file_mapping] : large_flows_) {

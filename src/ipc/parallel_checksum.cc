@@ -1,5 +1,6 @@
 #include "ipc/parallel_checksum.h"
 
+#include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/xxh3.h"
+#include "ipc/descriptor.h"
 
 namespace coflow::ipc {
 namespace {
@@ -19,17 +21,40 @@ constexpr uint64_t kChecksumBlockBytes = 512 << 10;
 constexpr uint64_t kChecksumBytesPerThread = 32 << 20;
 constexpr uint64_t kMaxChecksumThreadCount = 4;
 
-// The kernel does the copy, and so reports a failed page fault as an error.
-bool CopyFromMapping(Bytes source, MutableBytes destination) {
+// These two let the kernel do the copy, which then reports a failed page fault as an error. They
+// return the number of bytes copied, or -1.
+ssize_t CopyWithinProcess(Bytes source, MutableBytes destination) {
   const iovec local{destination.data(), destination.size()};
   const iovec remote{const_cast<std::byte*>(source.data()), source.size()};
-  const ssize_t count = process_vm_readv(gettid(), &local, 1, &remote, 1, 0);
-  if (count >= 0 || errno == EFAULT) return count == std::ssize(source);
-  CopyBytes(source, destination.data());  // A container's seccomp filter forbids the call.
-  return true;
+  return process_vm_readv(gettid(), &local, 1, &remote, 1, 0);
+}
+
+ssize_t CopyThroughFile(Bytes source, MutableBytes destination) {
+  const Descriptor file(memfd_create("coflow-copy", MFD_CLOEXEC));
+  const ssize_t count = file.IsOpen() ? write(file.Get(), source.data(), source.size()) : -1;
+  return count <= 0 ? count : pread(file.Get(), destination.data(), count, 0);
 }
 
 }  // namespace
+
+Result<> CopyFromMapping(Bytes mapping, uint64_t offset, MutableBytes destination) {
+  while (!destination.empty()) {
+    const MutableBytes block = destination.first(std::min(destination.size(), kChecksumBlockBytes));
+    const Bytes source = mapping.subspan(offset, block.size());
+    ssize_t count = CopyWithinProcess(source, block);
+    // A container's seccomp filter can forbid that call.
+    if (count < 0 && errno != EFAULT) count = CopyThroughFile(source, block);
+    if (count < 0 && errno != EFAULT) return MakeSystemError(errno, "cannot copy its bytes");
+    if (count != std::ssize(block)) {
+      return MakeError(
+          ErrorCode::kDataLoss,
+          "cannot read its file at offset {}: the disk failed or the file was truncated", offset);
+    }
+    offset += block.size();
+    destination = destination.subspan(block.size());
+  }
+  return {};
+}
 
 Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block) {
   XXH3_state_t state;
@@ -76,10 +101,7 @@ Result<uint64_t> ComputeMappingChecksum(Bytes mapping, MutableBytes copy,
           return MakeError(ErrorCode::kUnavailable, "the verification was stopped");
         }
         const MutableBytes block = copy.empty() ? buffer : copy.subspan(offset, buffer.size());
-        if (CopyFromMapping(mapping.subspan(offset, block.size()), block)) return block;
-        return MakeError(
-            ErrorCode::kDataLoss,
-            "cannot read its file at offset {}: the disk failed or the file was truncated", offset);
+        return CopyFromMapping(mapping, offset, block).map([&] { return Bytes(block); });
       });
 }
 

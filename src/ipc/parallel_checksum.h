@@ -8,6 +8,10 @@
 
 namespace coflow::ipc {
 
+// Fills `destination` from `offset` of a mapping. A page that cannot be loaded gives kDataLoss
+// instead of SIGBUS.
+Result<> CopyFromMapping(Bytes mapping, uint64_t offset, MutableBytes destination);
+
 // Returns the `buffer.size()` bytes at `offset`, in `buffer` or where they are. Several threads
 // call it at once.
 using BlockLoader = absl::FunctionRef<Result<Bytes>(uint64_t offset, MutableBytes buffer)>;

@@ -63,6 +63,15 @@ static void test_delivers_bytes_file_and_empty_flow(coflow_client* lead, coflow_
   EXPECT(record.error == COFLOW_OK && record.status == COFLOW_STATUS_COMPLETE);
 
   coflow_read_result* result;
+  char word[4];
+  EXPECT_OK(coflow_read_with_flags(lead, spec.text, NULL, 0, COFLOW_USE_READERS, &result));
+  EXPECT(result->flow_count == 3 && result->flows[1].size == 11 && result->flows[1].data == NULL);
+  EXPECT_OK(coflow_read_flow_bytes(result, 1, 7, word, 4));
+  EXPECT(memcmp(word, "file", 4) == 0);
+  EXPECT(coflow_read_flow_bytes(result, 1, 8, word, 4) == COFLOW_ERROR_INVALID_ARGUMENT);
+  EXPECT(coflow_read_flow_bytes(result, 3, 0, word, 0) == COFLOW_ERROR_INVALID_ARGUMENT);
+  coflow_free_read_result(result);
+
   EXPECT_OK(coflow_read(lead, spec.text, NULL, 0, &result));
   EXPECT_OK(coflow_release(lead, spec.text, NULL, 0));
   EXPECT(result->status == COFLOW_STATUS_COMPLETE);

@@ -234,10 +234,13 @@ def test_large_flows_are_mapped_only_on_request(lead, senders):
     assert copied.flows[0] == data
     # The mapping from which the flow was copied is released in the background.
     wait_until(lambda: count_mapped_blobs() == 0)
-    mapped = lead.read(spec, map_files=True)
-    assert mapped.flows[0] == data
-    assert count_mapped_blobs() == 1
+    streamed = lead.read(spec, use_readers=True)
+    assert not streamed.flows
     lead.release(spec)
+    with streamed.readers[0] as reader:
+        assert reader.read(len(data) + 1) == data
+        assert count_mapped_blobs() == 1
+    wait_until(lambda: count_mapped_blobs() == 0)
 
 
 def test_recomputable_flows_are_read(lead, senders):

@@ -226,6 +226,17 @@ def test_flow_stays_readable_after_its_blob_is_truncated(cluster, lead, senders)
     assert copy_path.read_bytes() == BLOB_DATA
 
 
+def test_reader_of_a_truncated_blob_raises_data_loss(cluster, lead, senders):
+    reader = lead.read(store_flow(lead, senders[0], BLOB_DATA), use_readers=True).readers[0]
+    reader.seek(-1000, os.SEEK_END)
+    assert reader.read() == BLOB_DATA[-1000:]
+    (blob_path,) = cluster.get_data_directory(0).glob("blob-*")
+    os.truncate(blob_path, 0)
+    reader.seek(0)
+    with pytest.raises(coflow.DataLossError, match="flow 0"):
+        reader.read()
+
+
 @contextlib.contextmanager
 def abort_file_system(mount_point):
     """ext4 then fails every write, as it does after a device error."""
