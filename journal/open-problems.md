@@ -9,15 +9,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
 - On a machine that is short of CPU, a repair of 35 MB took 5 to 8 s, which exceeds the repair time. A host with an empty disk
   spent up to 2.5 s of that catching up.
-- In a Prometheus scrape, `unrepaired_flows` reads 0 for the 3 to 10 s in which a lost host's heartbeat is not yet overdue.
-- A draining host does not hand on the second copies that it holds for other hosts, so `coflow drain` waits for their release.
-- A `Read` of a flow whose holder was removed waits 20 s for another copy each time before it fails. While a manifest names that
-  holder, its receiver logs the removal and sweeps its holdings once a second.
 - The checksum pass reads through the caches, so it finds damage on the device only after they have evicted the flow.
-- A blob that is deleted after its receiver has reported, while other receivers are still running, is rebuilt within seconds,
-  but the coflow can complete meanwhile. A `Read` waits for the rebuild.
-- A `Read` with `map_files` can raise `SIGBUS`.
-- A sender logs one record for each flow. A million small flows are not batched as they are at the receiver.
 
 ## Witnesses and the checker
 
