@@ -27,6 +27,18 @@ LOAD_FLOW_BYTES = 30_000
 PAYLOAD_SHARE = 0.92
 # A host is declared lost after nine tenths of host_loss_timeout.
 SILENCE_SECONDS = 27
+VERBOSE_METRICS = [
+    "catching_up",
+    "unrepaired_flows",
+    "flows_recovered",
+    "copies_rebuilt",
+    "payload_bytes_received",
+    "link_bytes_received",
+    "link_datagrams_received",
+    "link_ingress_port_drops",
+    "ingress_bottleneck",
+    "cpu_ns",
+]
 # A spec, its receiver and the bytes of its flows.
 StoredCoflow = tuple[coflow.Spec, int, list[bytes]]
 
@@ -46,7 +58,8 @@ class Cluster:
 
     def get_metrics(self, host: int) -> dict[str, int]:
         command = [self.program, "status", "--json", "--socket", self.sockets[host]]
-        return dict(json.loads(subprocess.check_output(command))["node"])
+        info = json.loads(subprocess.check_output(command))
+        return dict(info["node"] | info["link"] | info["process"])
 
     def wait_for_repair(self, hosts: list[int], start_time: float, is_verbose: bool) -> float:
         """Returns the seconds from `start_time` until no host has an unrepaired flow."""
@@ -54,8 +67,7 @@ class Cluster:
             while True:
                 metrics = self.get_metrics(host)
                 if is_verbose:
-                    names = ["catching_up", "flows_recovered", "copies_rebuilt", "unrepaired_flows"]
-                    values = {name: metrics[name] for name in [*names, "payload_bytes_received"]}
+                    values = {name: metrics[name] for name in VERBOSE_METRICS}
                     print(f"{time.monotonic() - start_time:.2f} s, host {host}: {values}")
                 if metrics["catching_up"] + metrics["unrepaired_flows"] == 0:
                     break
@@ -133,10 +145,12 @@ def measure_repair(cluster: Cluster, options: argparse.Namespace) -> dict[str, A
     cluster.control("fault", "empty-disk", str(SECOND_VICTIM))
     for host in [SECOND_VICTIM] + [VICTIM] * (not options.returns):
         cluster.control("fault", "empty-disk", str(host), "--heal")
-    is_intact = True
-    for spec, receiver, payloads in stored:
-        with coflow.Client(cluster.sockets[receiver]) as client:
-            is_intact &= list(client.read(spec).flows.values()) == payloads
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(coflow.Client(path)) for path in cluster.sockets]
+        is_intact = all(
+            list(map(bytes, clients[receiver].read(spec).flows.values())) == payloads
+            for spec, receiver, payloads in stored
+        )
     # Without the host, all others share the work.
     size = sum(sum(map(len, payloads)) for _, _, payloads in stored)
     leftover_rate = link_rate * (1 - options.load) * (1 if options.returns else len(hosts))
