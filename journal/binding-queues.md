@@ -34,10 +34,15 @@ fewer calls ahead to a worker that seems slow. Medians of nine alternating round
 | Threads | 2.9 (2.2 to 5.1) |
 | Coroutines, 32 taken at once | 6.5 (4.5 to 8.6) |
 | Coroutines, 4 at once | 5.2 (4.2 to 8.4) |
-| **Coroutines, one at a time** | 4.7 (3.4 to 7.1) |
+| Coroutines, one at a time | 4.7 (3.4 to 7.1) |
 
-The ranges overlap, and an earlier run of three rounds had the last row slowest. One at a time was chosen because its
-handler times are right. Running a coroutine's first step without a task would save the loop's iteration, but then
+The ranges overlap, and an earlier run of three rounds had the last row slowest. One at a time was chosen first, because its
+handler times are right. It still took an iteration of the loop for each call.
+
+**The task now takes the request,** in its first step. The loop creates one task for each queued request, up to 32, and runs them all
+in one iteration, while each handler time still starts with its own task. In seven alternating rounds on a busy machine,
+threads took 2.28 ms (2.00 to 2.90), one at a time 3.31 ms (2.97 to 3.58), and this 2.52 ms (2.35 to 2.94). A plain function
+now runs in a task too, which leaves one path for both kinds. Running a coroutine's first step without a task would save the loop's iteration, but then
 `asyncio.timeout` fails in Python 3.11.
 
 ## One definition for two clients

@@ -40,3 +40,16 @@ default systemd gives up after five such starts, so the unit now sets `StartLimi
 
 At 3e83ec9, in a new root on two CPUs: 29 s for the packages, 248 s for the build, 7 s for the demo
 (92.3% on time), and 336 s for `make test`, in which none of 522 tests failed and one that needs root was skipped.
+
+## Repeated for 0.5.0
+
+A fresh clone of 43e4e3a with the packages already installed, on two CPUs that other builds also used: `make demo` took 12 minutes
+(23 of CPU time) and `make test` 20 more, of which its 1,157 tests took 6. None failed. Every command of the README and of
+`examples/README.md` then ran as written.
+
+## The time of CI
+
+`.ci/run` had grown to 30 minutes on 32 CPUs. The builds and tests above suggest about 10 minutes of work for each CPU, so the rest
+must be serial: links with LTO, the Dask tests, the longest tests under the sanitizers, and the packaging. The script now runs four
+sequences of builds at once, and then two of tests. Running all steps at once was rejected, because a test under TSan has timed out on a
+loaded machine. The Debian packages are still compiled file by file, since that is the only check that each source includes what it uses.
