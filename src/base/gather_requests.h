@@ -35,7 +35,10 @@ struct GatherRequest {
   uint32_t required_reply_count = 0;  // 0: every shard.
   // A nested gather has that of its parent. For any other the node computes it.
   std::optional<SheddingRank> shedding_rank;
-  bool is_hedge = false;  // It is nested in a hedge, so all of its calls are hedges.
+  bool is_hedge = false;        // It is nested in a hedge, so all of its calls are hedges.
+  uint64_t parent_call_id = 0;  // The ServiceCall that it is nested in, or 0.
+  // The node sets it; see RequestBody.
+  uint32_t sibling_count = 1;
   // For how long results currently wait for the client and its callbacks; see `report_time`.
   Duration callback_delay{};
 };
@@ -114,6 +117,7 @@ struct ServiceCall {
 inline void InheritPriority(const ServiceCall& parent, GatherRequest& request) {
   request.shedding_rank = parent.shedding_rank;
   request.is_hedge = parent.is_hedge;
+  request.parent_call_id = parent.call_id;
 }
 
 // The caller no longer needs the answer to an unanswered call. The core also sends this at the

@@ -70,7 +70,7 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
   codec(request.service, request.service_owner_uid, request.id, request.deadline, request.timeout,
         request.weight, request.min_reply_count, request.required_reply_count,
         request.expected_handler_time, request.shedding_rank, request.is_hedge,
-        request.callback_delay);
+        request.callback_delay, request.parent_call_id);
   SerializeList(codec, request.shards, kMaxShardCount, [&](ReplicaList& replicas) {
     SerializeList(codec, replicas, kMaxReplicaCount, [&](HostId& host) { codec(host); });
   });

@@ -97,6 +97,8 @@ struct RequestBody {
   Duration timeout{};
   uint32_t weight = 1;
   uint32_t shard_count = 1;
+  // The product of the shard counts of the gathers that this one is nested in.
+  uint32_t sibling_count = 1;
   SheddingRank shedding_rank;
   HandlerCost cost;
   // What the network and the hosts have added to the slowest response of the lead's recent gathers.
@@ -107,11 +109,12 @@ struct RequestBody {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(service, service_owner_uid, caller_uid, coflow_id, timeout, weight, shard_count, cost,
-          shedding_rank, reply_delay_us, offer);
+          sibling_count, shedding_rank, reply_delay_us, offer);
     SerializeTail(codec, payload);
     codec.Require(service.size() <= kMaxServiceNameBytes && timeout > Duration::zero() &&
                   timeout <= kMaxGatherTimeout && weight >= 1 && weight <= kMaxWeight &&
-                  shard_count >= 1 && shard_count <= kMaxShardCount);
+                  shard_count >= 1 && shard_count <= kMaxShardCount && sibling_count >= 1 &&
+                  sibling_count <= kMaxShardCount);
   }
 };
 
@@ -211,34 +214,41 @@ struct CallProgressFrame {
 
 // Lead to unfinished senders, possibly through a relay: the gather's status and cost. With kMissed,
 // the lead no longer needs these calls. Before a demotion it also revokes a sender's rejection of a
-// call whose cost it corrects. It is not acknowledged, because grants expire.
+// call whose cost it corrects, and renews the grants of unanswered calls. It is not acknowledged,
+// because grants expire.
 struct GatherStatusFrame {
   GatherId gather;
   Status status = Status::kDemoted;
   TargetList targets;
   HandlerCost cost;
+  Time issue_time;  // On the lead's clock.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(gather, status, cost);
+    codec(gather, status, cost, issue_time);
     SerializeTargets(codec, targets);
     codec.Require(status <= Status::kDemoted || status == Status::kMissed);
   }
 };
 
-// Sender to lead: the sender's Moore-Hodgson pass has rejected the gather.
+// Sender to lead: the sender's Moore-Hodgson pass has rejected the gather, or a gather that is
+// nested in one of its calls has been demoted.
 struct GatherProposalFrame {
   CoflowKey key = 0;
   DemotionCause cause;
-  // These two are present only for Bottleneck::kHandler: the rejected call, and the cost by which
-  // the sender planned it.
+  // These two are present only if IsForCall: the call, and the cost by which the sender planned it.
   uint16_t shard_index = 0;
   HandlerCost cost;
+  bool is_nested = false;  // `cause` is that of the nested gather.
+
+  [[nodiscard]] bool IsForCall() const {
+    return is_nested || cause.bottleneck == Bottleneck::kHandler;
+  }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(Fixed64{key}, cause, cause.bottleneck);
-    if (cause.bottleneck == Bottleneck::kHandler) codec(shard_index, cost);
+    codec(Fixed64{key}, cause, cause.bottleneck, is_nested);
+    if (IsForCall()) codec(shard_index, cost);
     codec.Require(cause.bottleneck <= Bottleneck::kHandler);
   }
 };

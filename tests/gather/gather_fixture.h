@@ -77,8 +77,8 @@ class GatherTest : public testing::Test {
     }
     return shards;
   }
-  Observation& Launch(GatherRequest request) {
-    SimulatedHost& caller = cluster->GetHost(0);
+  Observation& Launch(GatherRequest request, HostId caller_host = 0) {
+    SimulatedHost& caller = cluster->GetHost(caller_host);
     if (request.service.empty()) request.service = kTestService;
     if (request.requests.empty()) request.requests = {MakeTestPayload(0, 200)};
     request.deadline = caller.GetLocalTime() + request.timeout;

@@ -71,6 +71,22 @@ TEST_F(GatherTest, SlowdownOfEveryReplicaAddsLittleLoad) {
   EXPECT_LE(calls.size(), 200 * 40 * 1.05);
 }
 
+TEST_F(GatherTest, HedgesThatNeverWinBecomeRare) {
+  Start({.host_count = 3, .fabric = {.link_mbps = 10'000}});
+  handler = [&](HostId, const ServiceCall& call) {
+    return Answer{MakeReply(call), call.coflow_id % 12 == 0 ? 20ms : 1ms};
+  };
+  const auto count_hedges = [&](CoflowId gather_count) {
+    const uint64_t earlier_count = GetLeadMetrics().requests_hedged;
+    for (CoflowId id = 1; id <= gather_count; ++id) {
+      ExpectComplete(Launch({.id = id, .timeout = 100ms, .shards = {{1, 2}}}));
+    }
+    return GetLeadMetrics().requests_hedged - earlier_count;
+  };
+  EXPECT_GE(count_hedges(3000), 30);
+  EXPECT_LE(count_hedges(2000), 2000 * 0.01);
+}
+
 TEST_F(GatherTest, CutOffLeadSendsFewRetriesAndResumesAfterTheHeal) {
   Start({.host_count = 401, .fabric = {.link_mbps = 10'000}});
   const GatherRequest request{.timeout = 900ms, .shards = MakeShards(400)};

@@ -119,6 +119,28 @@ TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
 }
 
+TEST_F(SenderTranscriptTest, StatusRenewsAGrantFromItsIssueTime) {
+  const RequestFrame first = MakeRequest(1);
+  const RequestFrame second = MakeRequest(2);
+  transcript.Feed(kLead, first);
+  transcript.Feed(kLead, second);
+  transcript.RunFor(10ms);
+  const auto make_status = [&](const RequestFrame& request) {
+    return GatherStatusFrame{.gather = request.gather,
+                             .status = Status::kPending,
+                             .targets = request.targets,
+                             .issue_time = transcript.GetPeer(kLead).GetLocalTime()};
+  };
+  const GatherStatusFrame delayed_status = make_status(second);
+  transcript.RunFor(100ms);
+  transcript.Feed(kLead, make_status(first));
+  transcript.Feed(2, delayed_status);
+  Answer(0, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(500));
+  Answer(1, 500);
+  EXPECT_THAT(ListSentSizes(), ElementsAre(0));
+}
+
 // The lead's host is a shard, so it downloads the request from the relay. That download goes on
 // granting after the gather has ended.
 TEST_F(SenderTranscriptTest, GrantOfADownloadOnTheLeadsHostDoesNotPermitRelaying) {

@@ -238,6 +238,100 @@ TEST_F(WorkerTest, ReplicaOutsideTheClusterIsIgnored) {
   EXPECT_EQ(RunGather({.timeout = 100ms, .shards = {{9}}}).error, ErrorCode::kInvalidArgument);
 }
 
+TEST_F(WorkerTest, ReplyNearTheDeadlineNeedsNoSecondGrant) {
+  worker_count = 16;
+  Start({.host_count = 41,
+         .fabric = {.link_mbps = 10'000, .rtt = 20ms},
+         .node = {.initial_rtt = 20ms}});
+  RunStream({.id = 1, .timeout = 300ms, .shards = MakeShards(40)}, 10, 50ms);
+  // The handlers end 10 ms before their replies must leave, and a grant would take 20 ms.
+  ExpectComplete(Launch({.id = 270, .timeout = 300ms, .shards = MakeShards(40)}));
+}
+
+TEST_F(WorkerTest, GatherIsNotAdmittedWithoutTimeForItsLastGrant) {
+  reply_size = 100'000;
+  Start({.host_count = 2, .fabric = {.link_mbps = 10'000, .jitter = 5ms}});
+  const auto observations = RunStream({.id = 5, .timeout = 30ms, .shards = {{1}}}, 300, 30ms);
+  const auto is_admitted_and_missed = [](const Observation* seen) {
+    return seen->updates.front().status == Status::kAdmitted && !IsComplete(seen);
+  };
+  EXPECT_LE(std::ranges::count_if(observations, IsComplete), 290);
+  EXPECT_LE(std::ranges::count_if(observations, is_admitted_and_missed), 2);
+}
+
+TEST_F(WorkerTest, StallsOfTheNodeDoNotIdleItsWorkers) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 10'000}, .poll_interval = 8ms});
+  // With one call for each poll, the worker would finish half of them.
+  const auto observations = RunStream({.id = 3, .timeout = 200ms, .shards = {{1}}}, 1000, 4ms);
+  EXPECT_GE(std::ranges::count_if(observations, IsComplete), 900);
+}
+
+// Hosts 1 and 2 aggregate. Host 1 gathers from host 3, and host 2 from host 4.
+class NestedGatherTest : public WorkerTest {
+ protected:
+  static constexpr const char* kAggregator = "aggregate";
+  static constexpr CoflowId kNestedHandlerMs = 20;
+
+  void SetUp() override {
+    StartHosts(5);
+    for (const HostId host : {1, 2}) {
+      cluster->GetHost(host).Submit(ServeRequest{kAggregator, {.concurrency = 100}},
+                                    [this, host](const NodeReply& reply) {
+                                      if (const auto* call = std::get_if<ServiceCall>(&reply))
+                                        StartNestedGather(host, *call);
+                                    });
+    }
+  }
+  void StartNestedGather(HostId host, const ServiceCall& parent) {
+    GatherRequest request{.id = kNestedHandlerMs,
+                          .timeout = 90ms,
+                          .shards = {{static_cast<HostId>(host + 2)}},
+                          .expected_handler_time = kNestedHandlerMs * 1ms};
+    InheritPriority(parent, request);
+    cluster->GetQueue().Schedule(cluster->GetTime() + start_delays[host],
+                                 [this, host, request] { nested[host] = &Launch(request, host); });
+  }
+  // Host 3 is then busy for longer than a nested gather can wait.
+  Observation& LaunchRoot(uint32_t required_reply_count = 0) {
+    LaunchHinted(80, 300ms, {{3}});
+    LaunchHinted(10, 300ms, {{4}});
+    cluster->RunFor(1ms);
+    Observation& root = Launch({.service = kAggregator,
+                                .timeout = 100ms,
+                                .shards = {{1}, {2}},
+                                .required_reply_count = required_reply_count});
+    cluster->RunFor(8ms);
+    return root;
+  }
+  static std::vector<Status> ListStatuses(const Observation& seen) {
+    std::vector<Status> statuses;
+    statuses.reserve(seen.updates.size());
+    for (const GatherUpdate& update : seen.updates) statuses.push_back(update.status);
+    return statuses;
+  }
+
+  std::map<HostId, Duration> start_delays;
+  std::map<HostId, Observation*> nested;
+};
+
+TEST_F(NestedGatherTest, DemotionReachesTheRootAndTheSiblings) {
+  EXPECT_THAT(ListStatuses(LaunchRoot()), ElementsAre(Status::kDemoted));
+  EXPECT_THAT(ListStatuses(*nested.at(1)), ElementsAre(Status::kDemoted));
+  EXPECT_THAT(ListStatuses(*nested.at(2)), ElementsAre(Status::kDemoted));
+}
+
+TEST_F(NestedGatherTest, GatherOfADemotedCallStartsDemoted) {
+  start_delays[2] = 5ms;
+  LaunchRoot();
+  EXPECT_THAT(ListStatuses(*nested.at(2)), ElementsAre(Status::kDemoted));
+}
+
+TEST_F(NestedGatherTest, RootThatCanSpareAShardIsNotDemoted) {
+  EXPECT_THAT(ListStatuses(LaunchRoot(/*required_reply_count=*/1)), ElementsAre());
+  EXPECT_THAT(ListStatuses(*nested.at(1)), ElementsAre(Status::kDemoted));
+  EXPECT_EQ(Finish(*nested.at(2)).updates.front().status, Status::kComplete);
+}
+
 TEST(HandlerTimeModelTest, CorrectsABiasedHintAndIgnoresAUselessOne) {
   HandlerTimeModel biased;
   HandlerTimeModel useless;

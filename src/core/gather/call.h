@@ -37,6 +37,13 @@ enum class SpareReason : uint8_t {
 // The gather's key and the shard's index.
 using CallKey = std::pair<CoflowKey, uint16_t>;
 
+// An event: a plan has demoted a gather that is nested in a call of `client`.
+struct NestedDemotion {
+  ClientId client;
+  uint64_t parent_call_id;
+  DemotionCause cause;
+};
+
 struct Call {
   [[nodiscard]] bool IsUnanswered() const { return state <= CallState::kRunning; }
   [[nodiscard]] bool HasReply() const {
@@ -58,6 +65,8 @@ struct Call {
   uint64_t call_id = 0;  // See ServiceCall.
   Duration timeout{};
   HandlerCost cost;
+  // The calls of this tier that its root gather is expected to have. Victims are ranked by it.
+  uint32_t tree_call_count = 1;
   Time arrival_time;
   SheddingRank shedding_rank;
   uint32_t queue_time_us = 0;  // See ReplyFrame.

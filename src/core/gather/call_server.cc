@@ -183,6 +183,7 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   call.call_id = ++last_call_id_;
   call.timeout = body.timeout;
   call.cost = body.cost;
+  call.tree_call_count = std::min<uint32_t>(body.shard_count * body.sibling_count, kMaxShardCount);
   call.shedding_rank = body.shedding_rank;
   call.arrival_time = services_.now;
   calls_by_deadline_.emplace(deadline, key);
@@ -197,6 +198,9 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
 
 void CallServer::UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason) {
   if (status <= call.status && cost == call.cost && spare_reason == call.spare_reason) return;
+  if (status == Status::kDemoted && call.status != status && call.state == CallState::kRunning) {
+    demoted_call_ids_.push_back(call.call_id);
+  }
   call.status = std::max(call.status, status);
   if (call.state != CallState::kWaiting || call.service == nullptr) return;
   if (cost.source != CostSource::kUnknown) call.cost = cost;
@@ -214,6 +218,20 @@ void CallServer::SendProposal(const Call& call, std::vector<CoflowId> competitor
                                                   .bottleneck = Bottleneck::kHandler},
                                         .shard_index = call.key.second,
                                         .cost = call.cost});
+}
+
+const Call* CallServer::FindRunningCall(ClientId client, uint64_t call_id) {
+  const Service* service = service_table_.FindServiceOfCall(client, call_id);
+  return service == nullptr ? nullptr : service->pool.FindCall(call_id);
+}
+
+void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
+  const Call* call = FindRunningCall(demotion.client, demotion.parent_call_id);
+  if (call == nullptr || call->status != Status::kPending) return;
+  transmitter_.Post(call->spec.lead, GatherProposalFrame{.key = call->key.first,
+                                                         .cause = std::move(demotion.cause),
+                                                         .shard_index = call->key.second,
+                                                         .is_nested = true});
 }
 
 bool CallServer::IsUnfinished(const Call& call) {
@@ -341,6 +359,11 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
     if (frame.status == Status::kMissed) {
       CancelCall(call);
       continue;
+    }
+    if (frame.status != Status::kDemoted && call.IsUnanswered()) {
+      call.grant.expiry = std::max(call.grant.expiry,
+                                   ComputeGrantExpiry(ports_.GetPeers(), frame.gather.lead,
+                                                      frame.gather.lead_boot_id, frame.issue_time));
     }
     const bool is_reinstated = call.spare_reason == SpareReason::kRejected &&
                                (frame.cost != call.cost || frame.status == Status::kAdmitted);

@@ -32,6 +32,12 @@ class CallServer {
   // `payload` is null, or shares the bytes of the frame's payload.
   void HandleRequest(HostId peer, const RequestFrame& frame, PayloadRef payload = nullptr);
   void HandleStatus(HostId peer, const GatherStatusFrame& frame);
+  // Null unless `client` has the call, and it is neither answered nor cancelled.
+  const Call* FindRunningCall(ClientId client, uint64_t call_id);
+  // Proposes to the parent's lead that it demote the parent's gather too.
+  void ReportNestedDemotion(NestedDemotion demotion);
+  // The running calls whose gathers have been demoted since the last time.
+  std::vector<uint64_t> TakeDemotedCallIds() { return std::exchange(demoted_call_ids_, {}); }
   // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();
 
@@ -80,6 +86,7 @@ class CallServer {
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
   absl::btree_set<std::pair<Time, uint64_t>> unanswered_calls_;  // Deadlines and call ids.
   std::list<Call*> finished_calls_;  // The next candidate for an eviction is first.
+  std::vector<uint64_t> demoted_call_ids_;
   uint64_t last_call_id_;
   uint64_t cached_bytes_ = 0;
   bool is_draining_ = false;

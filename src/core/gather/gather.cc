@@ -294,11 +294,14 @@ bool Gather::DropShard(Shard& shard) {
 }
 
 void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
-  if (frame.cause.bottleneck != Bottleneck::kHandler) return Demote(frame.cause);
+  if (!frame.IsForCall()) return Demote(frame.cause);
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || shard->host != peer || shard->receiver || GetStatus() == Status::kDemoted)
     return;
-  if (GetStatus() == Status::kPending && frame.cost == cost_.Get()) {
+  if (frame.is_nested) {
+    // Another replica would call the same shards.
+    if (!DropShard(*shard)) Demote(frame.cause);
+  } else if (GetStatus() == Status::kPending && frame.cost == cost_.Get()) {
     if (!switcher_.TryMove(*shard) && !DropShard(*shard)) Demote(frame.cause);
   } else {
     writer_.SetCost(cost_.Get());
@@ -313,8 +316,20 @@ void Gather::HandleOverrun(HostId peer, const HandlerOverrunFrame& frame) {
   RequestPoll();
 }
 
-void Gather::SendCostIfDue() {
-  if (GetStatus() != Status::kPending || !cost_.TakeUpdate()) return;
+// A reply whose grant has expired needs another round trip. That matters only near the deadline, so
+// only then are grants renewed, early enough for the renewal to arrive before they expire.
+Time Gather::ComputeRenewalTime() const {
+  const Duration delay = std::min(resources_.model.max_network_delay, kGrantLifetime / 2);
+  // A later reply is probably too late in any case.
+  const Time last_reply_time = request_.deadline - delay / 2;
+  if (GetStatus() != Status::kPending || grant_expiry_ >= last_reply_time) return kNever;
+  return std::max(grant_expiry_ - delay, last_reply_time - kGrantLifetime);
+}
+
+void Gather::UpdateSendersIfDue() {
+  if (GetStatus() != Status::kPending) return;
+  if (!cost_.TakeUpdate() && services_.now < ComputeRenewalTime()) return;
+  grant_expiry_ = services_.now + kGrantLifetime;
   writer_.SetCost(cost_.Get());
   NotifyUnfinishedSenders(Status::kPending);
 }
@@ -328,14 +343,28 @@ bool Gather::Decide(Status status) {
   return true;
 }
 
-void Gather::Admit() { services_.metrics.gathers_admitted += Decide(Status::kAdmitted); }
+// The port's plan does not know how slow the slowest host is, whose bytes are the last to come.
+void Gather::Admit() {
+  const Duration delay =
+      Scale(resources_.model.max_network_delay, kGatherTuning.decision.admission_delay_count);
+  if (services_.now + delay > request_.deadline) return;
+  services_.metrics.gathers_admitted += Decide(Status::kAdmitted);
+}
 
 void Gather::Demote(std::optional<DemotionCause> cause) {
   if (!Decide(Status::kDemoted)) return;
   ++services_.metrics.gathers_demoted;
+  if (cause && request_.parent_call_id != 0) {
+    resources_.nested_demotions.push_back({handle_.client, request_.parent_call_id, *cause});
+  }
   demotion_cause_ = std::move(cause);
   resources_.router.DemoteUploads(GetKey());
   NotifyUnfinishedSenders(Status::kDemoted);
+}
+
+void Gather::DemoteWithParent() {
+  is_parent_demoted_ = true;
+  Demote(std::nullopt);
 }
 
 void Gather::NotifyUnfinishedSenders(Status status) {
@@ -344,8 +373,10 @@ void Gather::NotifyUnfinishedSenders(Status status) {
     if (shard.state == ShardState::kHeld || shard.HasResult() ||
         (shard.receiver && status == Status::kPending))
       continue;
-    for (const HostId host :
-         table_.ListReplicas(shard, shard.chosen_replicas & ~shard.failed_replicas)) {
+    // Another cost would revoke a rejection that the lead has accepted.
+    const ReplicaSet excluded =
+        shard.failed_replicas | (status == Status::kPending ? shard.rejecting_replicas : 0);
+    for (const HostId host : table_.ListReplicas(shard, shard.chosen_replicas & ~excluded)) {
       targets.push_back({host, shard.index});
     }
   }
@@ -359,7 +390,6 @@ void Gather::Stop(MissReason reason) {
   miss_reason_ = services_.now >= request_.deadline ? MissReason::kDeadline : reason;
   Unschedule();
   RequestPoll();
-  if (miss_reason_ == MissReason::kDeadline) switcher_.HandleMiss();
   // Senders know the deadline themselves.
   if (miss_reason_ > MissReason::kDeadline) NotifyUnfinishedSenders(Status::kMissed);
 }
@@ -378,6 +408,7 @@ void Gather::HandleTimeout() {
 
 void Gather::SendInitialRequests() {
   SetState(phase_, Phase::kRunning);
+  grant_expiry_ = services_.now + kGrantLifetime;
   if (GetStatus() != Status::kDemoted) {
     scheduler_.SendFirstRequests(monitor_.ComputeNetworkDeviation());
   }
@@ -406,8 +437,8 @@ bool Gather::Poll() {
 
   Time timeout = GetStatus() == Status::kPending ? demotion_deadline_ : request_.deadline;
   if (phase_ == Phase::kRunning) {
-    SendCostIfDue();
-    timeout = std::min(timeout, monitor_.GetCheckTime());
+    UpdateSendersIfDue();
+    timeout = std::min({timeout, monitor_.GetCheckTime(), ComputeRenewalTime()});
     if (GetStatus() != Status::kDemoted)
       timeout = std::min(timeout, scheduler_.ComputeReleaseTime());
     if (const Time grant_time = scheduler_.GetNextGrantTime(); grant_time > services_.now) {
@@ -435,7 +466,8 @@ void Gather::RecordOutcome() {
   }
   scheduler_.UpdateHistory();
   monitor_.UpdateModel();
-  RecordGatherDelays(resources_.ports, query_, request_, table_, demotion_cause_);
+  if (!is_parent_demoted_)
+    RecordGatherDelays(resources_.ports, query_, request_, table_, demotion_cause_);
   const bool is_demoted = GetStatus() == Status::kDemoted;
   services_.environment.RecordOutcome(
       {.id = request_.id,

@@ -2,6 +2,7 @@
 // to the caller. To the ingress port it is one demand.
 #pragma once
 
+#include "core/gather/call.h"
 #include "core/gather/cost_estimate.h"
 #include "core/gather/gather_shedding.h"
 #include "core/gather/reply_arena.h"
@@ -16,6 +17,7 @@ struct GatherResources {
   ResponseModel model;
   ReceiveBuffers buffers;
   std::vector<Proposal> proposals;
+  std::vector<NestedDemotion> nested_demotions;
   std::vector<CoflowKey> changed_keys;  // The gathers whose Poll is due.
   uint32_t planned_count = 0;           // The gathers that are in the ingress port's plan.
   bool has_new_demands = false;         // One has joined it since the port's last Poll.
@@ -36,9 +38,10 @@ class Gather final : private InboundGroup {
   // Reconciles a sender's proposal: corrects the sender's cost, moves the call to another replica,
   // does without the shard, or else demotes the gather.
   void HandleProposal(HostId peer, const GatherProposalFrame& frame);
-  // These two do nothing unless the gather is pending.
+  // These three do nothing unless the gather is pending.
   void Admit();
   void Demote(std::optional<DemotionCause> cause);
+  void DemoteWithParent();
   // Ends the gather as missed, unless it has ended.
   void Stop(MissReason reason);
 
@@ -48,6 +51,7 @@ class Gather final : private InboundGroup {
 
   [[nodiscard]] Time GetDeadline() const { return request_.deadline; }
   [[nodiscard]] RequestHandle GetHandle() const { return handle_; }
+  [[nodiscard]] uint64_t GetParentCallId() const { return request_.parent_call_id; }
   [[nodiscard]] uint32_t GetShardCount() const { return table_.GetSize(); }
 
  private:
@@ -85,7 +89,9 @@ class Gather final : private InboundGroup {
   void AddResult(Shard& shard, HostId host, uint64_t checksum, Result<PayloadRef> result);
   // Returns false if the gather cannot do without the shard.
   bool DropShard(Shard& shard);
-  void SendCostIfDue();
+  // When the unanswered calls need a newer grant; kNever if theirs lasts until the deadline.
+  [[nodiscard]] Time ComputeRenewalTime() const;
+  void UpdateSendersIfDue();
   void NotifyUnfinishedSenders(Status status);
   void RecordOutcome();
 
@@ -107,8 +113,10 @@ class Gather final : private InboundGroup {
   bool needs_port_ = false;
   MissReason miss_reason_ = MissReason::kNone;
   Time demotion_deadline_;  // A gather that is still pending then is demoted.
+  Time grant_expiry_;       // Of the first requests, or of their last renewal.
   std::optional<Duration> decided_after_;
   std::optional<DemotionCause> demotion_cause_;
+  bool is_parent_demoted_ = false;  // Its delays then say nothing about the load.
   bool is_poll_due_ = false;
   GatherProgress progress_;  // Not yet reported.
   ReplyArena arena_;

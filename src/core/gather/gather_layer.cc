@@ -5,7 +5,10 @@
 namespace coflow {
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, GatherRequest request) {
-  return lead_.Start(handle, uid, std::move(request));
+  const Call* parent = request.parent_call_id == 0
+                           ? nullptr
+                           : server_.FindRunningCall(handle.client, request.parent_call_id);
+  return lead_.Start(handle, uid, std::move(request), parent);
 }
 
 Result<> GatherLayer::HandleRequest(RequestHandle handle, uint32_t uid, ServeRequest request) {
@@ -79,7 +82,12 @@ bool GatherLayer::Poll() {
   sender_.SendProposals();
   router_.SendProposals();
   server_.Poll();
-  return lead_.Poll();
+  for (const uint64_t call_id : server_.TakeDemotedCallIds()) lead_.DemoteNestedGathers(call_id);
+  const bool needs_port_poll = lead_.Poll();
+  for (NestedDemotion& demotion : lead_.TakeNestedDemotions()) {
+    server_.ReportNestedDemotion(std::move(demotion));
+  }
+  return needs_port_poll;
 }
 
 void GatherLayer::FillGauges(NodeMetrics& metrics) const {

@@ -47,7 +47,8 @@ std::shared_ptr<ServiceHistory> GatherLead::GetHistory(ServiceNameView name) {
   return histories_[ServiceName(name)] = std::make_shared<ServiceHistory>();
 }
 
-Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request) {
+Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
+                           const Call* parent) {
   if (auto checked = CheckRequest(request); !checked) return checked;
   if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
@@ -69,16 +70,28 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
     return {};
   }
   request.shedding_rank = query.rank;
+  request.parent_call_id = parent != nullptr ? parent->call_id : 0;
+  request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
   shard_count_ += request.shards.size();
   resources_.model.hedge_budget.AddRequests(request.shards.size());
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
   auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
                                          std::move(history));
   gathers_by_handle_[{handle.client, handle.request_id}] = gather.get();
+  if (parent != nullptr) {
+    nested_gathers_.emplace(parent->call_id, id.GetKey());
+    if (parent->status == Status::kDemoted) gather->DemoteWithParent();
+  }
   gathers_.emplace(id.GetKey(), std::move(gather));
   waiting_gathers_.emplace(deadline, id.GetKey());
   ActivateGathers();
   return {};
+}
+
+void GatherLead::DemoteNestedGathers(uint64_t parent_call_id) {
+  std::for_each(nested_gathers_.lower_bound({parent_call_id, 0}),
+                nested_gathers_.upper_bound({parent_call_id, UINT64_MAX}),
+                [&](const auto& entry) { gathers_.at(entry.second)->DemoteWithParent(); });
 }
 
 void GatherLead::ActivateGathers() {
@@ -117,6 +130,7 @@ bool GatherLead::Poll() {
     shard_count_ -= gather.GetShardCount();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
     waiting_gathers_.erase({gather.GetDeadline(), key});
+    nested_gathers_.erase({gather.GetParentCallId(), key});
     gathers_.erase(found);
   }
   resources_.changed_keys.clear();

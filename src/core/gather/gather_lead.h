@@ -14,7 +14,12 @@ class GatherLead {
  public:
   GatherLead(Ports& ports, RequestRouter& router);
 
-  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request);
+  // `parent` is the running call that the gather is nested in, or null.
+  Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, const Call* parent);
+  void DemoteNestedGathers(uint64_t parent_call_id);
+  std::vector<NestedDemotion> TakeNestedDemotions() {
+    return std::exchange(resources_.nested_demotions, {});
+  }
   // Cancels one gather of `client`, or all of them.
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
   Gather* Find(CoflowKey key) {
@@ -39,7 +44,8 @@ class GatherLead {
   std::map<ServiceName, std::shared_ptr<ServiceHistory>, ServiceNameLess> histories_;
   absl::flat_hash_map<CoflowKey, std::unique_ptr<Gather>> gathers_;
   absl::btree_map<std::pair<ClientId, uint64_t>, Gather*> gathers_by_handle_;
-  absl::btree_set<std::pair<Time, CoflowKey>> waiting_gathers_;  // By deadline.
+  absl::btree_set<std::pair<Time, CoflowKey>> waiting_gathers_;     // By deadline.
+  absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
   uint64_t shard_count_ = 0;
   uint64_t last_sequence_ = 0;
 };

@@ -99,6 +99,8 @@ struct GatherTuning {
   struct Decision {
     // A gather is admitted early only if it has time left for this many slow responses in a row.
     int admission_response_count = 4;
+    // Any admission needs time for this many of the slowest responses of recent gathers.
+    double admission_delay_count = 3;
     // The time that a status takes to reach the caller.
     Duration caller_delay = 300us;
   } decision;
@@ -132,9 +134,10 @@ struct GatherTuning {
   // WorkerPool; journal/worker-scheduling.md.
   struct Pool {
     int mean_window = 32;
-    // Calls are delivered ahead until they cover this many delays of an answer, but no longer than
-    // `max_lookahead_time`, because the plan cannot reorder them.
-    int lookahead_delay_count = 16;
+    // Calls are delivered ahead until they cover `max_lookahead_time`, because the plan cannot
+    // reorder them, but between these two multiples of the delay of an answer.
+    int min_lookahead_delay_count = 3;
+    int max_lookahead_delay_count = 16;
     Duration max_lookahead_time = 2ms;
     double max_lookahead_count = 256;
     // Handlers are not preempted, so calls without the normal priority leave other workers free.
@@ -152,14 +155,16 @@ struct GatherTuning {
     Duration min_worker_plan_expiry = 500us;
     // Whatever its uncertainty, a call may wait for this share of the time that it has to spare.
     double min_wait_share = 0.85;
-    // Among equal gathers, all hosts must choose the same victim, and the newest has run the fewest
-    // calls. So a gather's work counts with this small power of the time that it has left.
-    double remaining_work_exponent = 0.05;
     // A plan leaves this multiple of the leads' reply delay, but at most this share of the time
     // that a call has to spare. Without that, a full queue makes every gather's slowest reply late.
     double reply_delay_factor = 1.2;
     double max_reply_delay_share = 0.3;
     int reply_delay_window = 32;
+    // A gather that has less to spare than this multiple of the reply delay will probably be late
+    // anyway. Its weight counts with this power of the ratio, but with at least this share.
+    double safe_reply_delay_count = 1.3;
+    double success_exponent = 4;
+    double min_success_share = 0.02;
     // A gather with this multiple of the queue's mean work must fit in less time: the first share
     // of it, less this many reply delays, but at least the second share.
     double large_job_factor = 3;
@@ -181,14 +186,15 @@ struct GatherTuning {
     // How much a lost call counts against its host; see ReplicaSelector::RecordLoss.
     double failure_weight = 0.75;
     double lateness_weight = 0.25;
-    // The hosts of a miss are blamed for it only if they are at most this share of the shards.
-    double max_blamed_share = 0.125;
     // If the service's calls wait for a larger share of their timeouts, the other replicas are
     // overloaded too. A move would then only delay a demotion.
     double max_queue_share_for_move = 0.2;
-    // Above this share, a hedge would find no spare worker.
-    double max_queue_share_for_hedge = 0.15;
     double queue_time_window = 4;  // In gathers.
+    // The HedgeBudget fills at its full rate while this share of the recent hedges win, and at this
+    // share of that rate if none does.
+    double full_budget_win_share = 0.25;
+    double min_budget_share = 0.1;
+    int hedge_win_window = 32;
   } replicas;
 };
 

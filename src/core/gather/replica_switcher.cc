@@ -17,9 +17,7 @@ bool IsReplicaSpecific(ErrorCode code) {
 }  // namespace
 
 bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
-  if (shard.is_hedged ||
-      queue_time_.GetTimeoutShare() > kGatherTuning.replicas.max_queue_share_for_hedge ||
-      !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
+  if (shard.is_hedged || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
       !hedge_budget_.TryTakeToken(is_urgent)) {
     return false;
   }
@@ -63,6 +61,7 @@ void ReplicaSwitcher::LeaveSilentHost(Shard& shard) {
 void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
   const ServiceKey service = table_.GetServiceKey();
   selector_.RecordSuccess(service, host);
+  if (shard.is_hedged && host != shard.first_host) hedge_budget_.RecordWin();
   const ReplicaSet losers = shard.chosen_replicas & ~table_.GetReplicaSet(shard, host);
   for (const HostId loser : table_.ListReplicas(shard, losers)) {
     const ReplicaSet replica = table_.GetReplicaSet(shard, loser);
@@ -73,19 +72,6 @@ void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
     writer_.SendStatus({{{loser, shard.index}}}, Status::kMissed);
     if (loser == shard.first_host)
       selector_.RecordLoss(service, loser, kGatherTuning.replicas.lateness_weight);
-  }
-}
-
-void ReplicaSwitcher::HandleMiss() {
-  if (table_.GetSize() - table_.GetCount(ShardState::kDelivered) >
-      1 + kGatherTuning.replicas.max_blamed_share * table_.GetSize()) {
-    return;
-  }
-  for (const Shard& shard : table_.GetShards()) {
-    if (!shard.HasResult() && shard.request_count > 0 && table_.HasReplicaOutside(shard, 1)) {
-      selector_.RecordLoss(table_.GetServiceKey(), shard.first_host,
-                           kGatherTuning.replicas.lateness_weight);
-    }
   }
 }
 

@@ -34,8 +34,6 @@ class ReplicaSwitcher {
 
   // `host` has delivered the shard's reply.
   void HandleReply(const Shard& shard, HostId host);
-  // The gather has reached its deadline.
-  void HandleMiss();
 
   [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
 

@@ -7,7 +7,7 @@ namespace coflow {
 namespace {
 
 // Upper bounds on the encoded sizes, apart from the service's name and the payload.
-constexpr size_t kMaxRequestHeaderBytes = 102;
+constexpr size_t kMaxRequestHeaderBytes = 105;
 constexpr size_t kMaxTargetBytes = 5;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 
@@ -102,11 +102,11 @@ void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, Reque
 }
 
 void RequestRouter::Forward(const GatherStatusFrame& frame) {
+  GatherStatusFrame copy = frame;
   ForEachTargetHost(frame.targets, [&](HostId host, std::span<const CallTarget> targets) {
     if (host == services_.options.host) return;
-    ports_.GetTransmitter().Post(
-        host, GatherStatusFrame{
-                  frame.gather, frame.status, {targets.begin(), targets.end()}, frame.cost});
+    copy.targets.assign(targets.begin(), targets.end());
+    ports_.GetTransmitter().Post(host, copy);
   });
 }
 

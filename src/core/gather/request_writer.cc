@@ -21,6 +21,7 @@ RequestWriter::RequestWriter(Ports& ports, RequestRouter& router, ReplicaSelecto
             .timeout = request.timeout,
             .weight = request.weight,
             .shard_count = shard_count,
+            .sibling_count = request.sibling_count,
             .shedding_rank = request.shedding_rank.value_or(SheddingRank{})} {
   uint64_t upload_size = 0;
   for (const PayloadRef& payload : request.requests) {
@@ -122,7 +123,8 @@ void RequestWriter::SendHedge(const Shard& shard, HostId host) {
 }
 
 void RequestWriter::SendStatus(std::span<const CallTarget> targets, Status status) {
-  GatherStatusFrame frame{.gather = id_, .status = status, .cost = body_.cost};
+  GatherStatusFrame frame{
+      .gather = id_, .status = status, .cost = body_.cost, .issue_time = services_.now};
   for (; !targets.empty(); targets = targets.subspan(frame.targets.size())) {
     // A few unfinished hosts are likely the slow ones, which make bad relays.
     const size_t count = targets.size() > relay_group_size_ ? CountGroup(targets) : 1;

@@ -41,6 +41,8 @@ class ServiceTable {
   Result<Service*> Authorize(ServiceNameView name, uint32_t caller_uid);
 
   // These pass a message of `client` to the service whose call it concerns; see WorkerPool.
+  // Null unless `client` has been given the call, and has not answered it.
+  Service* FindServiceOfCall(ClientId client, uint64_t call_id);
   void HandleDeferral(ClientId client, uint64_t call_id);
   Call* HandleAnswer(ClientId client, const AnswerRequest& answer);
   // Polls the queue of each service that has requested it.
@@ -62,7 +64,6 @@ class ServiceTable {
   };
 
   RegistrationRange FindRegistrations(ClientId client, std::optional<uint64_t> request_id);
-  Service* FindServiceOfCall(ClientId client, uint64_t call_id);
 
   NodeServices& services_;
   std::vector<Service*> changed_services_;

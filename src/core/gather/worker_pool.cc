@@ -42,8 +42,9 @@ const ServeOptions* WorkerPool::FindOptions() const {
 uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {
   if (registration.is_retired) return 0;
   const Duration lookahead_time =
-      std::min(kGatherTuning.pool.lookahead_delay_count * mean_answer_delay_,
-               kGatherTuning.pool.max_lookahead_time);
+      std::clamp(kGatherTuning.pool.max_lookahead_time,
+                 kGatherTuning.pool.min_lookahead_delay_count * mean_answer_delay_,
+                 kGatherTuning.pool.max_lookahead_delay_count * mean_answer_delay_);
   return registration.worker_count +
          static_cast<uint32_t>(
              std::min(1.0 * registration.worker_count * lookahead_time / (mean_handler_time_ + 1ns),

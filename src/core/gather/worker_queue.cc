@@ -19,13 +19,21 @@ void WorkerQueue::AddReplyDelay(Duration delay) {
     reply_delay_ += (delay - reply_delay_) / kGatherTuning.plan.reply_delay_window;
 }
 
+double WorkerQueue::EstimateSuccessShare(Duration spare_time) const {
+  const GatherTuning::Plan& tuning = kGatherTuning.plan;
+  const Duration safe_time = Scale(reply_delay_, tuning.safe_reply_delay_count);
+  if (spare_time >= safe_time) return 1;
+  return std::max(std::pow(1.0 * spare_time / safe_time, tuning.success_exponent),
+                  tuning.min_success_share);
+}
+
 void WorkerQueue::Insert(Call& call) {
   Remove(call);
   const HandlerTimePrediction time = pool_.Predict(call);
   Position position{Tier::kDeadline, call.deadline.time_since_epoch().count(), call.call_id};
   if (HasDemotedPriority(call.status) || call.spare_reason != SpareReason::kNone) {
     position.tier = Tier::kSpare;
-    position.order = time.mean.count() * call.spec.flow_count / call.spec.weight;
+    position.order = time.mean.count() * call.tree_call_count / call.spec.weight;
   } else if (call.cost.source == CostSource::kUnknown &&
              IsSampleCall(call.key.first, call.key.second, call.spec.flow_count)) {
     position.tier = Tier::kSample;
@@ -40,7 +48,9 @@ void WorkerQueue::Insert(Call& call) {
   const Time latest_start =
       std::max(end - std::max(time.high, GetMinRiskGuard(call.timeout)),
                start_time + Scale(end - start_time - time.mean, kGatherTuning.plan.min_wait_share));
-  entries_.emplace(position, Entry{&call, time, latest_start});
+  entries_.emplace(
+      position, Entry{&call, time, latest_start,
+                      EstimateSuccessShare(spare_time) * call.spec.weight / call.tree_call_count});
   positions_.emplace(call.call_id, position);
   newest_call_id_ = std::max(newest_call_id_, call.call_id);
   is_plan_due_ |= position.tier != Tier::kSpare;
@@ -142,15 +152,12 @@ void WorkerQueue::Plan(std::vector<CallRejection>& rejections) {
       break;
     const Call& call = *entry.call;
     const Duration work = entry.time.mean / worker_count;
-    const double remaining_share = std::max(1.0 * (call.deadline - now) / call.timeout, 1e-3);
     // The first call in the queue is kept past its latest start, while it can probably finish.
     const bool is_blocked = now + busy_times_.front() + entry.time.mean > call.deadline;
     jobs_.push_back(
         {.work = work,
          .time_left = is_blocked ? kNoTimeLeft : compute_free_time(entry.latest_start - now) + work,
-         .weight = call.spec.weight /
-                   (call.spec.flow_count *
-                    std::pow(remaining_share, kGatherTuning.plan.remaining_work_exponent)),
+         .weight = entry.value,
          .is_evictable = call.status == Status::kPending,
          .user = &user_loads_.GetUser(call.spec.owner_uid)});
     planned_calls_.push_back(entry.call);
