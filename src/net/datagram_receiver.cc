@@ -55,10 +55,11 @@ void DatagramReceiver::ApplyPendingPeers() {
   pending_peers_.reset();
 }
 
-bool DatagramReceiver::ReceiveBatch(Link::Handler handler, OutputGetter get_output) {
+bool DatagramReceiver::ReceiveBatch(size_t max_count, Link::Handler handler,
+                                    OutputGetter get_output) {
   call_count_.Add(1);
   // Large messages are decrypted before the next ones push them out of the CPU's cache.
-  const size_t max_count = load_.HasLargeMessages() ? kLargeMessageCount : kMessageCount;
+  if (load_.HasLargeMessages()) max_count = std::min(max_count, kLargeMessageCount);
   const int count =
       socket_.GetCalls().ReceiveMessages(socket_.GetDescriptor(), headers_.data(), max_count);
   if (count <= 0) return true;

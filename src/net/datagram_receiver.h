@@ -22,8 +22,8 @@ class DatagramReceiver {
   DatagramReceiver(const UdpSocket& socket, HostId host);
 
   void SetPeers(const LinkPeers& peers);
-  // Makes one system call. Returns true if it emptied the socket.
-  bool ReceiveBatch(Link::Handler handler, OutputGetter get_output);
+  // Makes one system call, for 1 to kMessageCount messages. Returns true if it emptied the socket.
+  bool ReceiveBatch(size_t max_count, Link::Handler handler, OutputGetter get_output);
   [[nodiscard]] const LoadMeter& GetLoad() const { return load_; }
   void AddCounters(LinkCounters& counters) const;
 

@@ -22,6 +22,7 @@ static_assert(2 * kRecordAlignment <= 4 * kEnvelopeBytes &&
 constexpr uint64_t kMaxBatchRecordBytes =
     4 * DatagramReceiver::kMessageCount * DatagramReceiver::kMaxMessageBytes;
 constexpr std::chrono::milliseconds kIdleCheckInterval{10};
+constexpr size_t kDatagramsPerClockRead = 4;
 constexpr uint64_t kPrefetchDistance = 3072;  // About two datagrams.
 
 uint64_t GetNextPosition(uint64_t position, size_t plaintext_size) {
@@ -121,7 +122,8 @@ void ReceiveThread::Run() {
       });
       if (is_stopping_) return;
     }
-    const bool is_drained = receiver_.ReceiveBatch(append_record, get_output);
+    const bool is_drained =
+        receiver_.ReceiveBatch(DatagramReceiver::kMessageCount, append_record, get_output);
     if (published_position_.exchange(position) != position) Signal();
     if (is_drained) socket_.Wait(POLLIN, kIdleCheckInterval);
   } while (receiver_.GetLoad().IsBusy(Clock::now()));
@@ -133,7 +135,7 @@ void ReceiveThread::Signal() {
   if (!is_signalled_.exchange(true)) eventfd_write(event_descriptor_, 1);
 }
 
-bool ReceiveThread::Deliver(Link::Handler handler) {
+bool ReceiveThread::Deliver(Time end_time, Link::Handler handler) {
   const uint64_t end = published_position_;
   uint64_t position = read_position_;
   for (size_t count = 0; count < kMaxReceiveDatagramCount && position != end; ++count) {
@@ -145,6 +147,7 @@ bool ReceiveThread::Deliver(Link::Handler handler) {
     }
     handler(datagram);
     position = next_position;
+    if (count % kDatagramsPerClockRead == 0 && Clock::now() >= end_time) break;
   }
   {
     const std::lock_guard lock(mutex_);

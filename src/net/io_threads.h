@@ -53,7 +53,7 @@ class ReceiveThread {
 
   // Passes on a bounded part of what the thread has opened. Returns false once the link is no
   // longer busy and the last datagram has been delivered.
-  bool Deliver(Link::Handler handler);
+  bool Deliver(Time end_time, Link::Handler handler);
   // True if the next Deliver is due without an event.
   [[nodiscard]] bool HasUndelivered() const { return read_position_ != published_position_; }
 

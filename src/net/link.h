@@ -3,7 +3,7 @@
 //   link = OpenLink(options);  link->Attach(epoll_descriptor, kLinkToken);
 //   loop:
 //     wait for events until min(node_timeout, link_timeout)
-//     link->Receive(now, an event had kLinkToken, [&](const ReceivedDatagram& datagram) {
+//     link->Receive(now, end_time, an event had kLinkToken, [&](const ReceivedDatagram& datagram) {
 //       node.HandleDatagram(now, {peer, boot_id, sequence}, datagram.plaintext); });
 //     node_timeout = node.Poll(now);
 //     link_timeout = link->Flush(Clock::now());
@@ -118,8 +118,9 @@ class Link {
   virtual Result<> Attach(int epoll_descriptor, uint64_t token) = 0;
 
   // Passes a bounded number of authenticated datagrams to `handler`, which may call the three
-  // datagram methods. Call in every iteration; it costs no system call unless `is_readable`.
-  virtual void Receive(Time now, bool is_readable, Handler handler) = 0;
+  // datagram methods. Call in every iteration; it costs no system call unless `is_readable`. It
+  // stops soon after `end_time`, but always makes progress.
+  virtual void Receive(Time now, Time end_time, bool is_readable, Handler handler) = 0;
 
   // As in Environment.
   virtual MutableBytes ReserveDatagram() = 0;

@@ -35,7 +35,7 @@ void ShapedLink::ApplyImpairments(const Impairments& impairments) {
 
 // The ingress port runs on the kernel's arrival times, so its queues and drops do not depend on
 // when this process runs. While it is backlogged its timer wakes the loop, and arrivals need not.
-void ShapedLink::Receive(Time now, bool is_readable, Handler handler) {
+void ShapedLink::Receive(Time now, Time end_time, bool is_readable, Handler handler) {
   const auto release = [&](ReceivedDatagram datagram, Bytes plaintext) {
     datagram.plaintext = plaintext;
     link_->Dispatch(datagram, handler);
@@ -49,7 +49,7 @@ void ShapedLink::Receive(Time now, bool is_readable, Handler handler) {
     }
   };
   if (!is_readable && now < ingress_.GetTimeout()) return;
-  const bool is_drained = link_->ReceiveInline(submit);
+  const bool is_drained = link_->ReceiveInline(end_time, submit);
   if (is_drained) ingress_.Advance(now, release);
   link_->SetSocketWatched(!is_drained || ingress_.GetTimeout() == kNever);
 }

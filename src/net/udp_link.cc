@@ -13,8 +13,10 @@
 namespace coflow {
 namespace {
 
-// Bounds the time between two runs of the protocol's timers.
+// Bounds the reads of unauthenticated datagrams, which no handler counts.
 constexpr int kMaxReceiveCallCount = 16;
+// The handling of one system call's datagrams cannot be interrupted.
+constexpr Duration kMaxBatchTime = std::chrono::microseconds(300);
 
 }  // namespace
 
@@ -81,31 +83,45 @@ void UdpLink::Dispatch(const ReceivedDatagram& datagram, Handler handler) {
   handler(datagram);
 }
 
-bool UdpLink::ReceiveInline(Handler handler) {
-  size_t datagram_count = 0;
+bool UdpLink::ReceiveInline(Time end_time, Handler handler) {
+  const size_t max_count = undrained_count_ + kMaxReceiveDatagramCount;
   const auto count_and_handle = [&](const ReceivedDatagram& datagram) {
-    ++datagram_count;
+    ++undrained_count_;
     handler(datagram);
   };
-  for (int call = 0; call < kMaxReceiveCallCount && datagram_count < kMaxReceiveDatagramCount;
-       ++call) {
-    if (receiver_.ReceiveBatch(count_and_handle, []() -> std::byte* { return nullptr; }))
+  Time now = Clock::now();
+  for (int call = 0; call < kMaxReceiveCallCount && undrained_count_ < max_count; ++call) {
+    const bool is_drained = receiver_.ReceiveBatch(max_message_count_, count_and_handle,
+                                                   []() -> std::byte* { return nullptr; });
+    const Time start_time = std::exchange(now, Clock::now());
+    if (now - start_time > kMaxBatchTime) {
+      max_message_count_ = (max_message_count_ + 1) / 2;
+    } else if (!is_drained && max_message_count_ < DatagramReceiver::kMessageCount) {
+      ++max_message_count_;
+    }
+    if (is_drained) {
+      undrained_count_ = 0;
       return true;
+    }
+    if (now >= end_time) break;
   }
   return false;
 }
 
-void UdpLink::Receive(Time now, bool is_readable, Handler handler) {
+void UdpLink::Receive(Time now, Time end_time, bool is_readable, Handler handler) {
   if (!is_readable && !HasUndelivered()) return;
   const auto dispatch = [&](const ReceivedDatagram& datagram) { Dispatch(datagram, handler); };
   if (receive_thread_) {
     ++offloaded_batch_count_;
-    if (!receive_thread_->Deliver(dispatch)) receive_thread_.reset();
+    if (!receive_thread_->Deliver(end_time, dispatch)) receive_thread_.reset();
   } else {
     const LoadMeter& load = receiver_.GetLoad();
     // A loop that is being preempted falls behind without using a whole core.
-    const bool is_behind = !ReceiveInline(dispatch) && load.IsBusy(now) && !load.HasLargeMessages();
+    const bool is_behind = !ReceiveInline(end_time, dispatch) &&
+                           undrained_count_ >= kMaxReceiveDatagramCount && load.IsBusy(now) &&
+                           !load.HasLargeMessages();
     if (io_thread_count_ >= 1 && (is_behind || NeedsThread(load, now))) {
+      undrained_count_ = 0;
       StartThread(receive_thread_, *socket_, receiver_, event_descriptor_);
     }
   }

@@ -12,7 +12,7 @@ class UdpLink final : public Link {
   ~UdpLink() override;
 
   Result<> Attach(int epoll_descriptor, uint64_t token) override;
-  void Receive(Time now, bool is_readable, Handler handler) override;
+  void Receive(Time now, Time end_time, bool is_readable, Handler handler) override;
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId peer) override;
@@ -27,7 +27,7 @@ class UdpLink final : public Link {
   // For the shaped link, which holds datagrams between these steps.
 
   // Reads a bounded number of datagrams on the calling thread. Returns true if none is left.
-  bool ReceiveInline(Handler handler);
+  bool ReceiveInline(Time end_time, Handler handler);
   // Calls `handler` with `datagram` as the datagram being handled.
   void Dispatch(const ReceivedDatagram& datagram, Handler handler);
   [[nodiscard]] Route GetRoute(const DatagramHeader& header) const;
@@ -64,6 +64,9 @@ class UdpLink final : public Link {
   int event_descriptor_ = -1;
   uint64_t token_ = 0;
   bool is_socket_watched_ = true;
+  // Of one system call. One datagram can start hundreds of calls, so it adapts to their cost.
+  size_t max_message_count_ = DatagramReceiver::kMessageCount;
+  size_t undrained_count_ = 0;  // Of the datagrams since the socket was last empty.
 
   SendBatch batch_;
   LoadMeter send_load_{std::chrono::microseconds(10)};

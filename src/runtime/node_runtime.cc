@@ -12,10 +12,9 @@ namespace {
 
 enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, kTimerToken };
 
-// Clients yield to the link and the timers after as long as the link has just taken, within these
-// bounds.
-constexpr Duration kMinClientTimeSlice = std::chrono::microseconds(300);
-constexpr Duration kMaxClientTimeSlice = std::chrono::microseconds(600);
+// The link and the clients each get this long in an iteration. The Poll and the writes that follow
+// take about as long again. See journal/event-loop-stalls.md.
+constexpr Duration kTimeSlice = std::chrono::microseconds(350);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr int kShutdownPollMilliseconds = 1000;
 
@@ -156,18 +155,23 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Time start_time = now_ = Clock::now();
   if (!events.empty()) timer_.NoteWakeUp(start_time);
   socket_delay_ = {};
-  link_->Receive(now_, HasToken(events, kLinkToken), [this](const ReceivedDatagram& datagram) {
-    if (Prober::IsProbe(datagram.plaintext)) return prober_.HandleDatagram(*link_, datagram);
-    // The time must not precede the datagram's departure, or the time_left in a lead's answer would
-    // put a watcher's deadline too late. This thread can be descheduled within a batch.
-    now_ = Clock::now();
-    if (stamp_log_) stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
-    socket_delay_ = now_ - datagram.arrival;
-    node_->NoteSocketDelay(now_, std::max(now_ - datagram.arrival, Duration::zero()));
-    node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},
-                          datagram.plaintext);
-  });
-  ServeClients(events, std::clamp(now_ - start_time, kMinClientTimeSlice, kMaxClientTimeSlice));
+  link_->Receive(now_, now_ + kTimeSlice, HasToken(events, kLinkToken),
+                 [this](const ReceivedDatagram& datagram) {
+                   if (Prober::IsProbe(datagram.plaintext))
+                     return prober_.HandleDatagram(*link_, datagram);
+                   // The time must not precede the datagram's departure, or the time_left in a
+                   // lead's answer would put a watcher's deadline too late. This thread can be
+                   // descheduled within a batch.
+                   now_ = Clock::now();
+                   if (stamp_log_)
+                     stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
+                   socket_delay_ = now_ - datagram.arrival;
+                   node_->NoteSocketDelay(now_,
+                                          std::max(now_ - datagram.arrival, Duration::zero()));
+                   node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},
+                                         datagram.plaintext);
+                 });
+  ServeClients(events);
   if (HasToken(events, kTaskToken)) {
     executor_->RunCompletions();
     if (store_) store_health_.LogChanges(*store_);
@@ -193,13 +197,13 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.
-void NodeRuntime::ServeClients(std::span<const epoll_event> events, Duration time_slice) {
+void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
   std::optional<Time> slice_end;
   for (size_t index = 0; index < events.size(); ++index) {
     const epoll_event& event = events[(index + wakeup_count_) % events.size()];
     if (event.data.u64 < ClientServer::kFirstToken) continue;
     const Time now = Clock::now();
-    if (!slice_end) slice_end = now + time_slice;
+    if (!slice_end) slice_end = now + kTimeSlice;
     if (now > *slice_end) return;
     clients_->HandleEvent(event.data.u64, event.events, socket_delay_ > ReadPacer::kMaxSocketDelay,
                           *slice_end);

@@ -117,7 +117,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Result<> OpenStampLog();
   Result<> OpenNetwork();
   Result<> OpenClientSocket();
-  void ServeClients(std::span<const epoll_event> events, Duration time_slice);
+  void ServeClients(std::span<const epoll_event> events);
   void AdvanceStopPhase();
 
   // node_runtime_admin.cc

@@ -72,7 +72,7 @@ TEST_F(IoThreadTest, ReceiveThreadHandsBackTheSocketWithoutLossOrReordering) {
     ReceiveThread thread(*socket, receiver, event.fd);
     do {
       ASSERT_TRUE(thread.HasUndelivered() || poll(&event, 1, 30'000) == 1);
-    } while (thread.Deliver(record));
+    } while (thread.Deliver(kNever, record));
   }
   EXPECT_EQ(sequences, MakeSequence(50));
   EXPECT_EQ(poll(&event, 1, 0), 0);
@@ -106,7 +106,7 @@ TEST_F(IoThreadTest, ReceiveThreadKeepsPlaintextsIntactAroundItsRing) {
     peer.link->Flush(Clock::now());
     if (!thread) thread.emplace(*socket, receiver, event.fd);
     ASSERT_TRUE(thread->HasUndelivered() || poll(&event, 1, 30'000) == 1);
-    if (!thread->Deliver(verify)) thread.reset();
+    if (!thread->Deliver(kNever, verify)) thread.reset();
   }
   EXPECT_EQ(received_count, kDatagramCount);
   thread.reset();

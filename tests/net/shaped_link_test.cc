@@ -25,7 +25,7 @@ TEST(ShapedLinkTest, IngressPortOrdersByTheDscpOnTheWireAndDropsTheTail) {
   sender.AddPeer(receiver);
   CommitOneDatagramPerQueue(sender);
   ASSERT_TRUE(receiver.PollUntil([&] {
-    receiver.link->Receive(Clock::now(), true,
+    receiver.link->Receive(Clock::now(), kNever, true,
                            [&](const auto&) { receiver.sequences.push_back(0); });
     return receiver.link->GetCounters().link_ingress_port_drops == 4;
   }));

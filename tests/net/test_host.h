@@ -62,13 +62,14 @@ class TestHost {
   void Poll(int timeout_ms = 1) {
     epoll_event event{};
     const bool is_readable = epoll_wait(epoll_descriptor_, &event, 1, timeout_ms) > 0;
-    link->Receive(Clock::now() + clock_offset, is_readable, [&](const ReceivedDatagram& datagram) {
-      uint32_t sequence = 0;
-      std::memcpy(&sequence, datagram.plaintext.data(), sizeof sequence);
-      EXPECT_EQ(datagram.plaintext.back(), static_cast<std::byte>(sequence));
-      sequences.push_back(sequence);
-      if (on_datagram) on_datagram(datagram);
-    });
+    link->Receive(Clock::now() + clock_offset, receive_end_time, is_readable,
+                  [&](const ReceivedDatagram& datagram) {
+                    uint32_t sequence = 0;
+                    std::memcpy(&sequence, datagram.plaintext.data(), sizeof sequence);
+                    EXPECT_EQ(datagram.plaintext.back(), static_cast<std::byte>(sequence));
+                    sequences.push_back(sequence);
+                    if (on_datagram) on_datagram(datagram);
+                  });
     link->Flush(Clock::now() + clock_offset);
   }
 
@@ -96,6 +97,7 @@ class TestHost {
   std::unique_ptr<Link> link;
   std::vector<uint32_t> sequences;
   std::function<void(const ReceivedDatagram&)> on_datagram;
+  Time receive_end_time = kNever;
   Duration clock_offset{};
 
  private:

@@ -63,6 +63,17 @@ class UdpLinkTest : public ::testing::Test {
   TestHost receiver{1};
 };
 
+TEST_F(UdpLinkTest, ReceiveYieldsAtItsEndTimeAndLosesNothing) {
+  // Increasing sizes are not coalesced.
+  for (uint32_t sequence = 0; sequence < 100; ++sequence)
+    sender.Commit({1}, sequence, 10 + sequence);
+  sender.link->Flush(Clock::now());
+  receiver.receive_end_time = Time::min();
+  ASSERT_TRUE(receiver.PollUntil([&] { return !receiver.sequences.empty(); }));
+  EXPECT_LT(receiver.sequences.size(), 50);
+  EXPECT_EQ(receiver.TakeSequences(100), MakeSequence(100));
+}
+
 TEST_F(UdpLinkTest, DeliversIdentitySizeAndDscp) {
   const std::vector<size_t> sizes = {1439, 1439, 700, 1439, 5, 5, 900, 900};
   receiver.on_datagram = [&](const ReceivedDatagram& datagram) {

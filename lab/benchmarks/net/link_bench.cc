@@ -65,7 +65,7 @@ LoopCost RunLoop(Link& link, Time end, const std::function<void(uint64_t)>& on_n
     const timespec wait{wait_ns / 1'000'000'000, wait_ns % 1'000'000'000};
     epoll_event event{};
     const bool is_readable = epoll_pwait2(epoll_descriptor, &event, 1, &wait, nullptr) > 0;
-    link.Receive(Clock::now(), is_readable, [&](const ReceivedDatagram& datagram) {
+    link.Receive(Clock::now(), kNever, is_readable, [&](const ReceivedDatagram& datagram) {
       uint64_t number = 0;
       std::memcpy(&number, datagram.plaintext.data(), sizeof number);
       on_number(number);

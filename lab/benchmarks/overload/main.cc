@@ -3,8 +3,10 @@
 
 #include <CLI/CLI.hpp>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 
+#include "core/counters.h"
 #include "testbed.h"
 
 namespace coflow {
@@ -29,6 +31,7 @@ struct Flags {
   std::string daemon_path;
   std::string data_root;
   bool prints_timeline = false;
+  bool prints_counters = false;
 };
 
 // Collects the results of the queries that one thread starts.
@@ -64,12 +67,53 @@ class ResultList {
 
 constexpr auto kAnyResult = [](const QueryResult& /*result*/) { return true; };
 
+// Prints by how much the counters of the slow hosts, or else of all hosts, grow in its lifetime.
+class CounterPrinter {
+ public:
+  CounterPrinter(const Testbed& testbed, const Flags& flags)
+      : testbed_(testbed), is_enabled_(flags.prints_counters), first_sums_(SumCounters()) {}
+
+  void PrintPerQuery(double query_count) {
+    if (!is_enabled_) return;
+    fmt::print("  for each of {} queries on time:", query_count);
+    for (const auto& [name, sum] : SumCounters()) {
+      const double value = (sum - first_sums_[name]) / std::max(query_count, 1.0);
+      if (value >= kMinPrintedValue) fmt::print(" {}={:.4g}", name, value);
+    }
+    fmt::print("\n");
+  }
+
+ private:
+  static constexpr double kMinPrintedValue = 0.05;
+
+  [[nodiscard]] std::map<std::string, double> SumCounters() const {
+    std::map<std::string, double> sums;
+    if (!is_enabled_) return sums;
+    for (const HostId host : testbed_.ListBottleneckHosts()) {
+      nlohmann::json metrics = testbed_.GetCluster().GetMetrics(host).value_or(nlohmann::json());
+#define COFLOW_ADD_COUNTER(name, help) sums[#name] += metrics["node"].value(#name, 0.0);
+      if (!metrics.contains("node")) continue;
+      COFLOW_NODE_COUNTERS(COFLOW_ADD_COUNTER)
+#undef COFLOW_ADD_COUNTER
+      for (const char* name : {"cpu_ns", "wakeups"})
+        sums[name] += metrics["process"].value(name, 0.0);
+    }
+    return sums;
+  }
+
+  const Testbed& testbed_;
+  const bool is_enabled_;
+  std::map<std::string, double> first_sums_;
+};
+
 // The best rate of on-time queries that a closed loop of callers reaches.
-double MeasureCapacity(Testbed& testbed, Duration timeout) {
+double MeasureCapacity(Testbed& testbed, const Flags& flags) {
+  const Duration timeout = flags.timeout_ms * 1ms;
   constexpr Duration kWarmUpTime = 200ms;
   constexpr Duration kMeasurementTime = 800ms;
   double capacity = 0;
   for (const size_t caller_count : {3, 10, 32}) {
+    CounterPrinter counters(testbed, flags);
     ResultList results;
     const Time start_time = Clock::now() + kWarmUpTime;
     while (Clock::now() < start_time + kMeasurementTime) {
@@ -77,6 +121,7 @@ double MeasureCapacity(Testbed& testbed, Duration timeout) {
       results.WaitForUnfinishedCount(caller_count - 1);
     }
     results.WaitForUnfinishedCount(0);
+    counters.PrintPerQuery(results.Count(&QueryResult::is_on_time));
     capacity = std::max(capacity, results.Count(&QueryResult::is_on_time, start_time) /
                                       Seconds(kMeasurementTime).count());
   }
@@ -123,6 +168,7 @@ void PrintTimeline(const ResultList& results, Time begin, Time end) {
 // Offers Poisson arrivals: a normal load, `load` times the capacity, and the normal load again.
 void RunOverload(Testbed& testbed, const Flags& flags, double capacity, double load) {
   const Duration timeout = flags.timeout_ms * 1ms;
+  CounterPrinter counters(testbed, flags);
   const auto first_counts = CountIterations(testbed.GetCluster());
   const Time overload_start = Clock::now() + kNormalTime;
   const Time overload_end = overload_start + std::chrono::round<Duration>(flags.overload_s * 1s);
@@ -170,6 +216,7 @@ void RunOverload(Testbed& testbed, const Flags& flags, double capacity, double l
       other_results.Count(&QueryResult::is_shed),
       get_percent(last_counts.slow_count - first_counts.slow_count, iteration_count),
       get_percent(last_counts.slow_cpu_count - first_counts.slow_cpu_count, iteration_count));
+  counters.PrintPerQuery(results.Count(&QueryResult::is_on_time));
   if (flags.prints_timeline) PrintTimeline(results, overload_start, end);
   std::fflush(stdout);
 }
@@ -180,7 +227,7 @@ bool RunScenario(const OverloadScenario& scenario, const std::string& api, const
     fmt::print(stderr, "{}\n", started.error().message);
     return false;
   }
-  const double capacity = MeasureCapacity(testbed, flags.timeout_ms * 1ms);
+  const double capacity = MeasureCapacity(testbed, flags);
   if (capacity == 0) {
     fmt::print(stderr, "no query of {} completes within timeout_ms {}\n", scenario.name,
                flags.timeout_ms);
@@ -216,6 +263,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--daemon", flags.daemon_path, "The coflowd to run");
   app.add_option("--data-root", flags.data_root, "Holds the data directories");
   app.add_flag("--timeline", flags.prints_timeline, "Print the counts of every 100 ms");
+  app.add_flag("--counters", flags.prints_counters, "Print the costs of each on-time query");
   CLI11_PARSE(app, argument_count, arguments);
 
   fmt::print(

@@ -120,6 +120,14 @@ Result<> Testbed::Start(const std::filesystem::path& daemon_path,
   return result;
 }
 
+std::vector<HostId> Testbed::ListBottleneckHosts() const {
+  std::vector<HostId> hosts = cluster_->GetHosts();
+  if (scenario_.slow_hosts.count > 0) {
+    std::erase_if(hosts, [&](HostId host) { return !Contains(scenario_.slow_hosts, host); });
+  }
+  return hosts;
+}
+
 std::span<const std::byte> Testbed::GetReplyBytes(uint32_t shard_index) const {
   const bool is_hot = shard_index == 0 && scenario_.hot_reply_size > 0;
   return std::span(*content_).subspan(shard_index,

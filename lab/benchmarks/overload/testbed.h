@@ -40,6 +40,8 @@ class Testbed {
   void StartOtherGather(Duration timeout, ResultCallback on_result);
 
   [[nodiscard]] const LocalCluster& GetCluster() const { return *cluster_; }
+  // The hosts that are short of CPU, or else all.
+  [[nodiscard]] std::vector<HostId> ListBottleneckHosts() const;
   [[nodiscard]] uint64_t GetWrongReplyCount() const { return wrong_reply_count_; }
 
  private:
