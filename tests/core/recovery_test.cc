@@ -112,6 +112,30 @@ TEST_F(RecoveryTest, BulkCoflowKeepsItsDeadlineAcrossARebootOfItsLead) {
   EXPECT_GT(watch->times.back(), coflow.deadline - 100ms);
 }
 
+// The sessions with the witnesses are too young to show the rates of their clocks.
+TEST_F(RecoveryTest, RebootOfANewLeadNeverMakesTheDeadlineLater) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedClusterOptions options{.host_count = 8};
+    options.seed = seed;
+    options.max_clock_skew = 0.083;
+    Start(options);
+    cluster->RunFor(2ms);
+    Coflow coflow = Create(0, {.timeout = 10s, .flows = MakeFanIn(1, 2, 1)});
+    const Time open_time = cluster->GetTime();
+    const Time local_open_time = GetHost(0).GetLocalTime();
+    Open(coflow);
+    cluster->RunFor(100ms);
+    const double clock_rate =
+        std::chrono::duration<double>(GetHost(0).GetLocalTime() - local_open_time) / 100ms;
+    GetHost(0).LosePower();
+    ASSERT_TRUE(GetHost(0).Start());
+    const Log watch = GetHost(0).Submit(WatchRequest{coflow.spec});
+    EXPECT_EQ(GetStatuses(watch).back(), Status::kMissed);
+    EXPECT_LT(watch->times.back(), open_time + 10s / clock_rate + 5ms);
+  }
+}
+
 TEST_F(RecoveryTest, BulkCoflowResumesIfItsLeadRebootsSoonAfterTheOpen) {
   Coflow coflow = Create(0, {.timeout = 10s, .flows = MakeFanIn(1, 2, 1)});
   Open(coflow);
@@ -129,6 +153,25 @@ TEST_F(RecoveryTest, ReceiverWithAnEmptyDiskPullsAcknowledgedFlowsBack) {
   EXPECT_THAT(ReadVerified(coflow, 0, 30'000), ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(GetStatuses(GetHost(0).Submit(WatchRequest{coflow.spec})),
               ElementsAre(Status::kComplete));
+}
+
+// No host can take over the copies, and each attempt to name one would queue a change of a fact.
+TEST_F(RecoveryTest, ReceiverThatWasCutOffForLongCompletesCoflowsAtOnce) {
+  std::vector<ExpectedFlow> flows(24, {0, 0, 1});
+  for (FlowId id = 0; id < flows.size(); ++id) flows[id].id = id;
+  ExpectOnTime(Launch(0, {.timeout = 500ms, .flows = flows}, 3000));
+  cluster->GetFabric().Partition({0});
+  cluster->RunFor(1200s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(3s);
+  int write_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    write_count += HasFrame<WitnessWriteFrame>(datagram);
+    return true;
+  });
+  ExpectOnTime(Launch(0, {.timeout = 100ms, .flows = MakeFanIn(0, 1, 2)}, 3000));
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_LT(write_count, 50);
 }
 
 TEST_F(RecoveryTest, ReadFailsExplicitlyWhenBothCopiesAreLost) {

@@ -283,6 +283,14 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
   return times;
 }
 
+double FactLog::GetExportErrorRate() const {
+  double rate = 0;
+  for (const WitnessLink& link : group_.GetLinks()) {
+    if (link.HasSession()) rate = std::max(rate, link.BoundClockLagRate());
+  }
+  return rate;
+}
+
 // A witness read its clock after the session was requested, and shortly before its last response.
 std::optional<Time> FactLog::ImportTime(const std::vector<ClockTime>& times) const {
   std::optional<Time> earliest;

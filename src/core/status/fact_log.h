@@ -71,6 +71,8 @@ class FactLog final : private WitnessGroup::Delegate {
 
   // `time` on this host's clock and on the witnesses' clocks.
   [[nodiscard]] std::vector<ClockTime> ExportTime(Time time) const;
+  // The share of the time until then by which those results can be early.
+  [[nodiscard]] double GetExportErrorRate() const;
   // The reverse, which errs on the early side. Fails if all of those hosts have rebooted.
   [[nodiscard]] std::optional<Time> ImportTime(const std::vector<ClockTime>& times) const;
 

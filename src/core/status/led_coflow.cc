@@ -12,6 +12,8 @@ constexpr size_t kReceiversPerFact = 128;
 // A receiver commits a success lazily before it acknowledges it.
 constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
+// A deadline is recorded again while it can be early by more than this share of the time left.
+constexpr double kMaxExportErrorRate = 0.002;
 
 Outcome DescribeMoves(std::span<const ReceiverMove> moves) {
   Outcome outcome;
@@ -77,7 +79,12 @@ Time LedCoflow::GetEarliestDeadline() const {
 
 void LedCoflow::ScheduleDeadlineCorrection() {
   const Time now = GetServices().now;
-  if (deadline_ > now + kLazyDelay) clock_timer_.Set(now + (deadline_ - now) * 3 / 4);
+  if (deadline_ <= now + kLazyDelay) return;
+  if (!IsCurrentLead(GetServices(), spec_))
+    return clock_timer_.Set(now + (deadline_ - now) * 3 / 4);
+  // The bound on a witness's clock rate improves with the age of its session.
+  if (lead_.facts_.GetExportErrorRate() > kMaxExportErrorRate)
+    clock_timer_.Set(now + std::max(now - (deadline_ - spec_.timeout), kLazyDelay));
 }
 
 // This host's clock may be slower than the witnesses'. A commit yields fresh readings of theirs.
@@ -130,6 +137,7 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
     WriteFact();
     AwaitCommit([](LedCoflow& coflow) {
       if (coflow.state_ != LeadState::kRunning) return;
+      coflow.ScheduleDeadlineCorrection();
       coflow.WriteFact();
       coflow.AwaitCommit([](LedCoflow& /*coflow*/) {});
     });
@@ -405,12 +413,12 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
 void LedCoflow::WriteFact() {
   if (spec_.recomputable) return;
   FactLog& facts = lead_.facts_;
-  std::vector<ClockTime> deadline = facts.ExportTime(deadline_);
-  deadline.front().time = GetEarliestDeadline();  // The next incarnation would not correct it.
-  // A new incarnation has not yet measured the rates of the witnesses' clocks.
+  // The next incarnation would not correct deadline_.
+  std::vector<ClockTime> deadline = facts.ExportTime(GetEarliestDeadline());
+  // Each conversion errs on the early side, so the result of an earlier one is kept.
   for (const ClockTime& earlier : witnessed_deadline_) {
     const auto time = std::ranges::find(deadline, earlier.clock_id, &ClockTime::clock_id);
-    if (time != deadline.end()) time->time = std::min(time->time, earlier.time);
+    if (time != deadline.end()) time->time = earlier.time;
   }
   // Only a coflow that can resume needs the deadline after a reboot.
   if (decided_.IsFinal(spec_)) deadline.resize(1);

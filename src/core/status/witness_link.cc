@@ -31,13 +31,17 @@ bool WitnessLink::IsWaiting() const {
   return needs_state_ || state == WitnessState::kScanning || stream.GetQueueLength() > 0;
 }
 
+// Each reading is uncertain by its round trip, so two that are close in time bound nothing.
+double WitnessLink::BoundClockLagRate() const {
+  const Duration lag = max_first_offset_ - clock_offset;
+  const Duration interval = clock_offset_time_ - first_reading_time_;
+  if (lag >= Scale(interval, kClockRateTolerance)) return kClockRateTolerance;
+  return lag <= 0s ? 0 : std::chrono::duration<double>(lag) / interval;
+}
+
 Time WitnessLink::ConvertTime(Time time, Time now) const {
-  constexpr Duration kOffsetNoise = 100us;
-  const Duration lag = first_clock_offset_ - clock_offset;
-  if (time <= now || lag <= kOffsetNoise) return time + clock_offset;
-  const double lag_rate = std::chrono::duration<double>(lag) / (clock_offset_time_ - request_time);
-  return time + clock_offset -
-         Scale(time - clock_offset_time_, std::min(lag_rate, kClockRateTolerance));
+  if (time <= now) return time + clock_offset;
+  return time + clock_offset - Scale(time - clock_offset_time_, BoundClockLagRate());
 }
 
 void WitnessLink::Open(bool with_session) {
@@ -112,8 +116,9 @@ bool WitnessLink::HandleState(const WitnessStateFrame& frame) {
   }
   if (state != WitnessState::kOpening) return false;
   response = frame;
-  clock_offset_time_ = coordination_.services.now;
-  first_clock_offset_ = clock_offset = frame.clock.time - clock_offset_time_;
+  first_reading_time_ = clock_offset_time_ = coordination_.services.now;
+  clock_offset = frame.clock.time - clock_offset_time_;
+  max_first_offset_ = frame.clock.time - request_time;
   SetState(state, frame.session != 0 ? WitnessState::kScanning : WitnessState::kVoted);
   if (!HasSession()) return false;
   stream.StartSession(frame.session);

@@ -42,6 +42,8 @@ class WitnessLink {
   [[nodiscard]] bool IsFilled() const;
   // Whether a request or a change has no response yet.
   [[nodiscard]] bool IsWaiting() const;
+  // At most this share of this host's time does not pass on the host's clock.
+  [[nodiscard]] double BoundClockLagRate() const;
   // `time` on the host's clock. It errs on the early side, also if that clock is the slower one.
   [[nodiscard]] Time ConvertTime(Time time, Time now) const;
 
@@ -90,7 +92,8 @@ class WitnessLink {
   FactVersion stored_set_version_;
   uint64_t fill_index_ = 0;
   Time clock_offset_time_;
-  Duration first_clock_offset_{};  // `clock_offset` just after `request_time`.
+  Time first_reading_time_;
+  Duration max_first_offset_{};  // An upper bound on the offset at that time.
   Retry open_retry_;
   Retry scan_retry_;
 };
