@@ -108,4 +108,6 @@ conversion now commits before the first watermark, so the watermark itself is th
 | A flow of an absent receiver is safe once it is mirrored | At least 12 of the first 60 membership seeds lost flows: a mirror did not monitor a second host that offered it copies | It monitors every one |
 | A host that has never had a fact needs no live witnesses | It may hold copies, and mirrored them only to its witnesses. Five of 5,000 membership seeds lost flows. One still did, in which a new host was waiting for silent hosts and had no set | It mirrors to any voter, or else to any host |
 | The search may wait a few retransmissions for any silent host | One dead host delayed a new cluster's first coflow from under 10 ms to 111 ms | One silent host cannot hide a set |
+| Two readings of a witness's clock give its rate | Seed 41003638: they were 4 ms apart, and each was uncertain by a sync. After a reboot of the lead the deadline was 108 ms late, and 6 of 40 directed runs were late too | The rate is bounded with that uncertainty. While the bound exceeds 0.2%, the lead records the deadline again at doubling intervals |
+| A receiver that no host answers may keep trying other holders | Long-outages seed 42300192: each try rewrote a part of the manifest, 15,574 times in 66 s. The backlog kept it from committing for 6 s after the heal | It changes the holder only to a host that is not known to be unreachable. With 100 flows and 60 s, that cut the datagrams to the witnesses from 73,718 to 8,697 |
 | Dead witnesses were why a host kept pinging dead peers | An announcement to an unreachable host never expired, because only its retry checked that | A sweep frees it |

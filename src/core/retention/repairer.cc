@@ -188,6 +188,9 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
       lead != flow.holder) {
     holder = lead;
   }
+  // Each new holder is a change of a fact. A host that is cut off would queue them without end.
+  if (refusal_count > 0 && holder && peers_.IsUnreachable(*holder))
+    return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
   holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
   holding.manifest->WriteParts(/*includes_last_part=*/false);
   if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
