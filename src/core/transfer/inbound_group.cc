@@ -15,6 +15,7 @@ constexpr size_t kMinEstimateSamples = 10;
 // So only background classes stop at the quota, and others at this multiple of it.
 constexpr uint64_t kMaxQuotaMultiple = 3;
 constexpr uint32_t kShuffleFlowCount = 64;
+constexpr size_t kRepairFlowCount = 8;
 // Smaller grants would cost more CPU time than they gain.
 constexpr uint64_t kMinShuffleDatagrams = 8;
 // A flow with 6% more bytes left than the mean may have twice its share outstanding.
@@ -165,6 +166,13 @@ uint64_t InboundGroup::ComputeFlowLimit(PortWork remaining_work, ServiceClass se
   };
   if (!IsBulk(GetSpec())) return divide(window_size, options.transport.overcommit_flow_count);
   const uint64_t bulk_limit = divide(window_size, 2);
+  // Each repaired coflow is a demand of its own, and its sender may be busy with queries. So
+  // several share the window; see journal/repair-share.md.
+  if (GetTerms().has_guaranteed_share) {
+    const size_t demand_count = ports_.GetIngress().GetPlanner().GetDemands().size();
+    const uint64_t share = window_size / std::clamp<size_t>(demand_count, 1, kRepairFlowCount);
+    return std::min(bulk_limit, std::max<uint64_t>(share, 2 * options.mtu));
+  }
   if (!HasSeveralReceivers(GetSpec())) return bulk_limit;
   // The senders also serve other receivers. With little more than its share of the path, a flow
   // whose sender is busy leaves the next grants to other flows. See journal/shuffle-grants.md.
