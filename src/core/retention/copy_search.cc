@@ -23,6 +23,8 @@ CopySearch::CopySearch(NodeServices& services, Transmitter& transmitter, Peers& 
 void CopySearch::HandleChange(const Holding& holding) {
   if (holding.NeedsCopies() && holding.manifest->CountAbsentFlows() > 0) {
     reported_loss_counts_.try_emplace(holding.key);
+    // The change of another holding can have ended the search before this one was known.
+    if (search_id_ == 0 && holding.manifest->CountFlows(FlowState::kLost) > 0) Start();
     return timer_.SetIfEarlier(services_.now + RepairTuning::kPollInterval);
   }
   if (reported_loss_counts_.erase(holding.key) == 0 || !reported_loss_counts_.empty()) return;
