@@ -60,6 +60,7 @@ The [documentation](../README.md#documentation) describes the current product.
 - [Changing the witnesses of an absent owner](witness-changes.md)
 - [Two synced copies](second-copies.md)
 - [A guaranteed share for repairs](repair-share.md)
+- [Handing over copies, and knowing that a flow is lost](handover-and-search.md)
 - [Who decides, and what a restart may say](lead-and-durability.md)
 - [Rival attempts of one flow](rival-attempts.md)
 - [Late Sends, and senders that have nothing left to send](late-sends.md)
