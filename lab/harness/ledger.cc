@@ -63,7 +63,8 @@ void Ledger::Record(const Event& event) {
     case EventKind::kMoveResult:
       if (event.HasFlag(kWrongResultFlag)) {
         summary_.violations.Add("P4/moved-success", event,
-                                "a Send or a Read succeeded with the flows of a replaced receiver");
+                                "a Send or a Read succeeded with the flows of a replaced receiver, "
+                                "or a refused move took effect");
       }
       // It may fail in any way, for example because the coflow has missed its deadline.
       return CountRequest(event, -1);

@@ -322,6 +322,15 @@ void ScriptedJob::HandleReply(Task& task, const NodeReply& reply) {
   }
   if (task.source) std::exchange(task.source, nullptr)->Change(step.source_change);
   task.coflow.has_moved |= step.action == Action::kMove && !event.error;
+  if (const auto* error = std::get_if<Error>(&reply);
+      error && event.kind == EventKind::kMoveResult) {
+    if (step.action == Action::kMove) {
+      task.coflow.was_move_refused |= error->code == ErrorCode::kConflict;
+    } else {
+      task.coflow.has_seen_move |= error->message.find("were moved") != std::string::npos;
+    }
+    event.SetFlagIf(kWrongResultFlag, task.coflow.was_move_refused && task.coflow.has_seen_move);
+  }
 
   // A read of nothing but released flows is expected to fail.
   const bool expects_error = step.action == Action::kRead && ListUnreleasedFlows(task).empty();

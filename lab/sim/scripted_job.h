@@ -33,6 +33,8 @@ class ScriptedJob final : public SimulatedJob {
     CoflowIndex index = 0;
     bool has_started = false;
     bool has_moved = false;
+    bool was_move_refused = false;  // With kConflict, which says that nothing was moved.
+    bool has_seen_move = false;     // In the error of a request to the old receiver.
     CoflowSpec spec;
     std::set<FlowId> released_flows;  // Whether or not the release has succeeded.
   };

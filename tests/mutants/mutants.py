@@ -65,7 +65,9 @@ MUTANTS = [
         "P1/incomplete",
         [
             insert_before(
-                READERS, "if (flow != nullptr && holding.NeedsCopies())", "if (reads_all) continue;"
+                READERS,
+                "if (flow != nullptr && holding.NeedsCopies() &&",
+                "if (reads_all) continue;",
             )
         ],
     ),
@@ -120,8 +122,8 @@ MUTANTS = [
             ),
             (
                 "core/retention/copy_store.cc",
-                "payload = log_.AppendRecord(group, record, std::move(payload));",
-                "log_.AppendRecord(group, record, payload);",
+                "payload = log_.AppendRecord(group, record, std::move(payload)); InsertCopy",
+                "log_.AppendRecord(group, record, payload); InsertCopy",
             ),
         ],
     ),
@@ -134,6 +136,28 @@ MUTANTS = [
         "hide-moved-receivers",
         "P4/moved-success",
         [(LED_COFLOW, "outcome.moved_receivers.push_back(move.from);", "std::ignore = move;")],
+    ),
+    Mutant(
+        "hand-over-without-a-copy",
+        "P1/lost-data",
+        [
+            (
+                STORED_COFLOWS,
+                "if (!AreCopiesObsolete(frame.key)) return repairer_",
+                "if (false) return repairer_",
+            )
+        ],
+    ),
+    Mutant(
+        "refuse-a-move-that-was-made",
+        "P4/moved-success",
+        [
+            (
+                LED_COFLOW,
+                "if (HasMove(move)) {",
+                "if (HasMove(move) && !decided_.IsFailure(spec_)) {",
+            )
+        ],
     ),
     Mutant(
         "acknowledge-any-attempt",
@@ -340,7 +364,13 @@ MUTANTS = [
     Mutant(
         "call-lost-flows-released",
         "P1/false-release",
-        [(READERS, "is_lost ? ErrorCode::kDataLoss", "is_lost ? ErrorCode::kNotFound")],
+        [
+            (
+                READERS,
+                "if (!host) { return MakeError(ErrorCode::kDataLoss",
+                "if (!host) { return MakeError(ErrorCode::kNotFound",
+            )
+        ],
     ),
     Mutant(
         "change-queue-after-stamp",
