@@ -43,7 +43,8 @@ class GatherObserver {
     for (ShardResult& shard : progress.results) {
       // Its end delivers the due notices, so a long batch delays none.
       const StandbyNotifier::CallbackLock lock;
-      if (HasEnded() || *is_cancelled_) break;
+      // Callbacks for expired gathers would keep an overloaded thread from catching up.
+      if (HasEnded() || *is_cancelled_ || (on_reply_ && Clock::now() >= view_.GetDeadline())) break;
       if (!view_.AcceptResult(shard) || !on_reply_) continue;
       Reply reply{.shard_index = shard.shard_index, .host = shard.host};
       if (shard.result) {

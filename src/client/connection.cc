@@ -47,6 +47,11 @@ uint64_t EstimateBufferedBytes(const ClientRequest& request) {
                             request);
 }
 
+std::optional<Time> FindReportTime(const NodeReply& reply) {
+  const auto* progress = std::get_if<GatherProgress>(&reply);
+  return progress != nullptr ? progress->report_time : std::nullopt;
+}
+
 // The node has verified the replies. This check covers their way from it to the client.
 void VerifyResults(GatherProgress& progress) {
   for (ShardResult& shard : progress.results) {
@@ -493,16 +498,17 @@ void DaemonConnection::HandleReply(uint64_t request_id, NodeReply reply) {
   }
   if (!submissions_.IsEmpty()) AcceptSubmissions();
   const Time now = Clock::now();
-  if (const auto* progress = std::get_if<GatherProgress>(&reply);
-      progress != nullptr && progress->report_time) {
-    // The first update of a batch has waited for the callbacks of the whole previous batch.
-    const Duration delay = now - *progress->report_time;
-    if (now + delay >= callback_delay_time_.load() + callback_delay_.load()) {
-      callback_delay_ = std::max(delay, Duration::zero());
-      callback_delay_time_ = now;
-    }
-  }
+  // The session may already have ended the gather, which then has no further callback.
+  if (const auto report_time = FindReportTime(reply)) RecordCallbackDelay(now, *report_time);
   session_.HandleReply(now, request_id, std::move(reply));
+}
+
+// A long delay stays valid for as long again, because the next batch waits behind this one.
+void DaemonConnection::RecordCallbackDelay(Time now, Time report_time) {
+  const Duration delay = now - report_time;
+  if (now + delay < callback_delay_time_.load() + callback_delay_.load()) return;
+  callback_delay_ = std::max(delay, Duration::zero());
+  callback_delay_time_ = now;
 }
 
 Duration DaemonConnection::GetCallbackDelay(Time min_time) const {
@@ -568,8 +574,10 @@ void DaemonConnection::RunNextHandler() {
     Delivery delivery = std::move(deliveries_[next_delivery_index_++]);
     finished_request = std::move(delivery.finished_request);
     if (std::holds_alternative<GatherProgress>(delivery.reply)) batch_handler_ = &delivery.handler;
+    const std::optional<Time> report_time = FindReportTime(delivery.reply);
     delivery.handler(std::move(delivery.reply));
     batch_handler_ = nullptr;
+    if (report_time) RecordCallbackDelay(Clock::now(), *report_time);
   }
   if (finished_request) disposer_.Add(std::move(*finished_request));
 }

@@ -47,8 +47,8 @@ class DaemonConnection final : public EventHandler,
   void Reject(ReplyHandler handler, Error error);
 
   [[nodiscard]] EventDispatcher& GetDispatcher() const { return *dispatcher_; }
-  // How long the last final update of a gather took from the node to this client, or zero if it
-  // arrived before `min_time`.
+  // How long the last final update of a gather took from the node to the end of its callback, or
+  // zero if it arrived before `min_time`.
   [[nodiscard]] Duration GetCallbackDelay(Time min_time) const;
   [[nodiscard]] HostId GetHostId() const { return host_; }
   [[nodiscard]] const std::filesystem::path& GetSocketPath() const { return socket_path_; }
@@ -104,6 +104,7 @@ class DaemonConnection final : public EventHandler,
   Result<> HandleHello(const ipc::Frame& frame);
   void HandleConnect(const LeadIdentity& identity);
   void HandleReply(uint64_t request_id, NodeReply reply);
+  void RecordCallbackDelay(Time now, Time report_time);
   void HandleLocalReplies(std::span<ipc::ReplyMessage> messages);
   void EnqueueDueCallbacks(Time now);
   void FinishReads();

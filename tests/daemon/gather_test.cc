@@ -190,6 +190,19 @@ TEST_P(GatherApiTest, IsNotCompleteIfACallbackOutlastsTheDeadline) {
   EXPECT_EQ(update.value().miss_reason, MissReason::kDeadline);
 }
 
+TEST_P(GatherApiTest, StartsNoReplyCallbackAfterTheDeadline) {
+  Serve(1, EchoRequest);
+  constexpr Duration kTimeout = 300ms;
+  size_t callback_count = 0;
+  const auto update = GetClient(0).Gather(MakeGather({{1}, {1}, {1}}, kTimeout), [&](const Reply&) {
+    ++callback_count;
+    std::this_thread::sleep_for(kTimeout);
+  });
+  EXPECT_LE(callback_count, 1);
+  EXPECT_EQ(update.value().miss_reason, MissReason::kDeadline);
+  EXPECT_EQ(update.value().absent_shards.size(), 3 - callback_count);
+}
+
 TEST_P(GatherApiTest, NoMoreRequestsAreUnansweredThanTheStatedConcurrency) {
   RequestCollector collector(GetClient(1), "test", {.concurrency = 2});
   Serve(1, EchoRequest, "other");
