@@ -64,6 +64,11 @@ double RequestScheduler::ComputePortLoad() const {
   return ingress_.GetPlannedTime() / (request_.timeout * kGatherTuning.requests.busy_timeout_share);
 }
 
+bool RequestScheduler::IsCpuLimited() const {
+  return ingress_.GetCapacity().GetBottleneck(ComputeReplyWork(services_, GetMeanSize())) ==
+         Bottleneck::kCpu;
+}
+
 Duration RequestScheduler::ComputeSpread() const {
   // The network's delay includes the queue at this port, which spreads no arrivals.
   const Duration buffer_time =
@@ -158,8 +163,7 @@ void RequestScheduler::SendFirstRequests(Duration network_deviation) {
 
 void RequestScheduler::RequestSampleOnContendedPort(double window_room) {
   // A header costs a CPU almost as much as a full datagram, so a small grant would save nothing.
-  if (ingress_.GetCapacity().GetBottleneck(ComputeReplyWork(services_, GetMeanSize())) ==
-      Bottleneck::kCpu) {
+  if (IsCpuLimited()) {
     if (!IsSizeKnown()) GrantImmediately(GetSampleSize(), GetDatagramCapacity());
     return;
   }
@@ -221,7 +225,9 @@ Time RequestScheduler::GetNextGrantTime() const {
 bool RequestScheduler::GrantNext(ServiceClass service_class) {
   if (table_.GetCount(ShardState::kRetrying) > 0) return GrantRetry(service_class);
   ReplyGrant grant{ComputeGrantSize(), service_class};
-  if (IsWindowFull()) {
+  // On a slow CPU the awaited replies wait in the socket, not at the port, and a small grant would
+  // only cost a second one.
+  if (IsWindowFull() && !IsCpuLimited()) {
     if (!window_wait_end_) {
       window_wait_end_ = ComputeWaitEnd();
       return true;

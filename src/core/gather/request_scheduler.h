@@ -83,6 +83,7 @@ class RequestScheduler {
   [[nodiscard]] double ComputeWindowSize() const;
   [[nodiscard]] double ComputeWindowRoom() const;
   [[nodiscard]] bool IsWindowFull() const { return ComputeWindowRoom() <= 0; }
+  [[nodiscard]] bool IsCpuLimited() const;
   // The end of a wait for replies that starts now.
   [[nodiscard]] Time ComputeWaitEnd() const;
   // The spare port time to leave after a grant, as a multiple of its expected `work`.
