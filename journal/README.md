@@ -29,6 +29,8 @@ The [documentation](../README.md#documentation) describes the current product.
 - [Shedding whole coflows at their leads](shedding.md)
 - [Measuring the base round trip](base-round-trip.md)
 - [Shedding by one controller, measured end to end](shedding.md)
+- [Shedding stored coflows in their spec](shedding-in-the-spec.md)
+- [Where an overloaded CPU's time goes](cpu-overload.md)
 - [Shedding by a detector for each queue, which it replaced](shedding-by-queue.md)
 - [Overloaded rack uplinks](shared-uplinks.md)
 - [One delay-based window instead of three controllers](delay-based-window.md)

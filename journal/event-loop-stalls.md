@@ -28,6 +28,28 @@ stack does.
 - `doctor` hung, unkillably, on a frozen file system. A thread would not help, because the process could
   not exit, so a child process now measures the sync latency.
 
+## Bounding the intake by time
+
+In `lab/benchmarks/overload`, 0.2% to 14% of the iterations took over 2 ms, but on a starved CPU that includes the wait for it. The
+loop now also records its thread's CPU time, with one system call for each 200 us of work. That showed two different problems:
+most slow iterations were preempted, and the rest read up to 256 datagrams, each of which could start 25 calls.
+
+The link and the clients now get 350 us each. A system call's batch cannot be interrupted, so its size halves when it takes over 300 us,
+and otherwise grows by one. These are single runs on a busy VM, at 2 to 10 times the capacity, before the controller was rewritten:
+
+| Iterations with over 2 ms of CPU time, % | 256 datagrams | 350 us |
+|---|---|---|
+| `shared-cpu` | 0.6 to 1.3 | 0.1 to 0.2 |
+| `every-cpu`, stored, while collapsed | 6.7 | 0.2 to 1.8 |
+| `receiver-cpu`, gathers | 0.1 | 0.05 to 0.3 |
+
+Timing the phases of the remaining slow iterations found two kinds. `Poll` takes 1 to 5 ms at the start of a surge, with several hundred
+running gathers. And a single read takes 7 to 10 ms, a few times in a process's life. I suspect the first touch of new pages, which this VM's
+host has to map, but did not confirm it.
+
+The simulator keeps its batches of 512 datagrams. With 350 us there, which is 3 datagrams at 120 us each, `crossed` sent nearly three times as
+many datagrams and completed nothing, because frames no longer shared datagrams. A real slice holds 30 to 200.
+
 ## What remains
 
 - `million-flows`: a sender handles a fixed number of datagrams in an iteration, but each holds dozens of
