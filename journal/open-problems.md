@@ -9,7 +9,6 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
 - On a machine that is short of CPU, a repair of 35 MB took 5 to 8 s, which exceeds the repair time. A host with an empty disk
   spent up to 2.5 s of that catching up.
-- The checksum pass reads through the caches, so it finds damage on the device only after they have evicted the flow.
 
 ## Witnesses and the checker
 

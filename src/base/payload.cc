@@ -31,6 +31,11 @@ class PayloadSlice final : public Payload {
       return whole_->Read(offset_ + offset, destination);
     });
   }
+  Result<> ReadFromDevice(uint64_t offset, MutableBytes destination) const override {
+    return CheckPayloadRange(offset, destination.size(), size_).and_then([&] {
+      return whole_->ReadFromDevice(offset_ + offset, destination);
+    });
+  }
   [[nodiscard]] Bytes GetResidentBytes() const override {
     const Bytes bytes = whole_->GetResidentBytes();
     const bool is_inside = offset_ <= bytes.size() && size_ <= bytes.size() - offset_;

@@ -38,6 +38,10 @@ class Payload {
   [[nodiscard]] virtual uint64_t GetSize() const = 0;
   // Fills `destination`. A short source fails with kDataLoss, naming both lengths.
   virtual Result<> Read(uint64_t offset, MutableBytes destination) const = 0;
+  // The same as Read, but a payload of the store bypasses the caches, so that it finds damage.
+  virtual Result<> ReadFromDevice(uint64_t offset, MutableBytes destination) const {
+    return Read(offset, destination);
+  }
   // Fills `destination` from the kernel's page cache, or returns false. It waits for no device.
   [[nodiscard]] virtual bool TryReadCached(uint64_t /*offset*/,
                                            MutableBytes /*destination*/) const {

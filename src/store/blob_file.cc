@@ -35,6 +35,12 @@ class BlobPayload final : public Payload {
     return (*file)->Read(offset, destination);
   }
 
+  Result<> ReadFromDevice(uint64_t offset, MutableBytes destination) const override {
+    if (const Result<FileRef> file = file_->Open())
+      (*file)->EvictWholePages(offset, destination.size());
+    return Read(offset, destination);
+  }
+
   // A missing or short file has no region, so that the caller gets the error from Read.
   [[nodiscard]] std::optional<FileRegion> GetFileRegion() const override {
     const Result<FileRef> file = file_->Pin();

@@ -39,6 +39,12 @@ class File {
   virtual void StartReadAhead(uint64_t /*offset*/, uint64_t /*size*/) {}
   // Hint: frees the cached pages that are already on the device.
   virtual void EvictCache(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // The same, including the pages that the range covers only in part.
+  void EvictWholePages(uint64_t offset, uint64_t size) {
+    constexpr uint64_t kMaxPageBytes = 64 << 10;
+    const uint64_t begin = offset - offset % kMaxPageBytes;
+    EvictCache(begin, (offset + size - begin + kMaxPageBytes - 1) / kMaxPageBytes * kMaxPageBytes);
+  }
   // -1 if the file is not an operating system file.
   [[nodiscard]] virtual int GetDescriptor() const { return -1; }
 };

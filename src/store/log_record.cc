@@ -14,20 +14,33 @@ struct BlockCache {
   std::weak_ptr<SharedFile> file;
   uint64_t offset = 0;
   std::vector<std::byte> bytes;
+  // The block came from the device, and ReadFromDevice has not yet returned its bytes from this
+  // position on. So the flows of a batch share one read, and the next pass makes another.
+  uint64_t unread_position = kBlockBytes;
 };
 
+// `device_position` is the first byte that the caller needs, if that must come from the device.
 Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64_t size,
-                        FileRef& file) {
+                        std::optional<uint64_t> device_position, FileRef& file) {
   thread_local BlockCache cache;
-  if (cache.offset == offset && cache.file.lock() == location.file) return Bytes(cache.bytes);
+  const uint64_t unread_position = cache.unread_position;
+  cache.unread_position = device_position ? *device_position + 1 : kBlockBytes;
+  if (cache.offset == offset && cache.file.lock() == location.file &&
+      device_position.value_or(kBlockBytes) >= unread_position) {
+    return Bytes(cache.bytes);
+  }
   cache.file.reset();
   if (!file) {
     const Result<FileRef> opened = location.file->Open();
     COFLOW_STORE_TRY(opened);
     file = *opened;
   }
-  // Each read has a new descriptor, for which the kernel has no history to read ahead from.
-  if (size == kBlockBytes) file->StartReadAhead(offset, kReadAheadBytes);
+  if (device_position) {
+    file->EvictWholePages(offset, ComputeStoredSize(size));
+  } else if (size == kBlockBytes) {
+    // Each read has a new descriptor, for which the kernel has no history to read ahead from.
+    file->StartReadAhead(offset, kReadAheadBytes);
+  }
   const auto status = ReadBlock(*file, location.block_seed, offset, size, cache.bytes);
   COFLOW_STORE_TRY(status);
   if (*status == BlockStatus::kCorrupt) {
@@ -54,13 +67,14 @@ LogRecord::LogRecord(const Entry& entry, PayloadRef source)
       bytes_(entry.record.begin(), entry.record.end()),
       source_(std::move(source)) {}
 
-Result<> LogRecord::Read(uint64_t offset, MutableBytes destination) const {
+Result<> LogRecord::ReadRange(uint64_t offset, MutableBytes destination,
+                              bool bypasses_caches) const {
   if (offset > payload_size_ || destination.size() > payload_size_ - offset) {
     return MakeError(ErrorCode::kDataLoss, "expected {} bytes, payload has {}",
                      offset + destination.size(), payload_size_);
   }
   std::unique_lock lock(mutex_);
-  if (const PayloadRef source = source_) {
+  if (const PayloadRef source = source_; source && !(bypasses_caches && location_.file)) {
     lock.unlock();
     return source->Read(offset, destination);
   }
@@ -71,7 +85,8 @@ Result<> LogRecord::Read(uint64_t offset, MutableBytes destination) const {
     const uint64_t block_begin = offset - offset % kBlockBytes;
     const uint64_t block_size = std::min(kBlockBytes, payload_size_ - block_begin);
     const Result<Bytes> block =
-        LoadBlock(location, location.offset + ComputeStoredSize(block_begin), block_size, file);
+        LoadBlock(location, location.offset + ComputeStoredSize(block_begin), block_size,
+                  bypasses_caches ? std::optional(offset - block_begin) : std::nullopt, file);
     COFLOW_STORE_TRY(block);
     const uint64_t count = std::min(destination.size(), block_begin + block_size - offset);
     std::copy_n(block->data() + (offset - block_begin), count, destination.data());

@@ -22,7 +22,12 @@ class LogRecord final : public Payload {
   LogRecord(const Entry& entry, PayloadRef source);
 
   [[nodiscard]] uint64_t GetSize() const override { return payload_size_; }
-  Result<> Read(uint64_t offset, MutableBytes destination) const override;
+  Result<> Read(uint64_t offset, MutableBytes destination) const override {
+    return ReadRange(offset, destination, /*bypasses_caches=*/false);
+  }
+  Result<> ReadFromDevice(uint64_t offset, MutableBytes destination) const override {
+    return ReadRange(offset, destination, /*bypasses_caches=*/true);
+  }
   [[nodiscard]] PayloadRef FindCachedCopy() const override;
   [[nodiscard]] bool IsOnDisk() const override { return true; }
 
@@ -38,6 +43,8 @@ class LogRecord final : public Payload {
 
  private:
   friend class LogIndex;
+
+  Result<> ReadRange(uint64_t offset, MutableBytes destination, bool bypasses_caches) const;
 
   Group group_;
   LogSequence sequence_;

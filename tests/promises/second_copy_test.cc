@@ -23,6 +23,12 @@ class SecondCopyTest : public ScenarioTest, public testing::WithParamInterface<u
     coflow.sends.push_back(GetHost(kSender).Submit(
         SendRequest{coflow.spec, 0, kReceiver, content.ComputeChecksum(), source}));
   }
+  void StoreIdleFlowOnNewCluster() {
+    Start({.host_count = 8});
+    SendFile();
+    ExpectOnTime(coflow);
+    cluster->RunFor(5s);
+  }
   void ExpectFlowAfterTheLossOfTheReceiver() {
     Restart(kReceiver, /*wipe_disk=*/true);
     EXPECT_THAT(ReadVerified(coflow, kReceiver, GetParam()), ElementsAre(0));
@@ -106,9 +112,11 @@ TEST_P(SecondCopyTest, CopyOfACoflowThatIsOpenedLateIsKept) {
 }
 
 TEST_P(SecondCopyTest, DamageOnEitherHostIsRepairedWithoutARead) {
-  for (const auto& [damaged_host, lost_host] :
-       {std::pair(kSender, kReceiver), {kReceiver, kSender}}) {
-    Start({.host_count = 8, .store = {.cache_bytes = 0}});
+  for (const auto& [damaged_host, lost_host, cache_bytes] : {std::tuple(kSender, kReceiver, 0U),
+                                                             {kReceiver, kSender, 0U},
+                                                             {kSender, kReceiver, 1U << 24},
+                                                             {kReceiver, kSender, 1U << 24}}) {
+    Start({.host_count = 8, .store = {.cache_bytes = cache_bytes}});
     SendFile();
     ExpectOnTime(coflow);
     cluster->RunFor(10s);
@@ -123,10 +131,7 @@ TEST_P(SecondCopyTest, DamageOnEitherHostIsRepairedWithoutARead) {
 TEST_P(SecondCopyTest, FlowCountsAsUnrepairedAsSoonAsThePeersAreConfirmed) {
   for (const auto& [lost_host, other_host] :
        {std::pair(kSender, kReceiver), {kReceiver, kSender}}) {
-    Start({.host_count = 8});
-    SendFile();
-    ExpectOnTime(coflow);
-    cluster->RunFor(5s);
+    StoreIdleFlowOnNewCluster();
     SimulatedHost& survivor = GetHost(other_host);
     const auto count_unrepaired_flows = [&] {
       survivor.ConfirmPeers();
@@ -148,10 +153,7 @@ TEST_P(SecondCopyTest, FlowCountsAsUnrepairedAsSoonAsThePeersAreConfirmed) {
 TEST_P(SecondCopyTest, FlowCountsAsUnrepairedUntilAnotherHostHasIt) {
   for (const auto& [lost_host, other_host] :
        {std::pair(kSender, kReceiver), {kReceiver, kSender}}) {
-    Start({.host_count = 8});
-    SendFile();
-    ExpectOnTime(coflow);
-    cluster->RunFor(5s);
+    StoreIdleFlowOnNewCluster();
     EXPECT_EQ(cluster->SumMetrics().unrepaired_flows, 0);
     GetHost(lost_host).Kill();
     GetHost(lost_host).GetFileSystem().Wipe();

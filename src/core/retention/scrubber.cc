@@ -46,7 +46,9 @@ struct Scrubber::Range {
     if (has_checksum && !hash) hash = CreateHash();
     for (; begin < end; begin += block.size()) {
       block.resize(std::min(kScrubBlockBytes, end - begin));
-      if (const Result<> read = payload->Read(begin, block); !read) {
+      const Result<> read =
+          has_checksum ? payload->ReadFromDevice(begin, block) : payload->Read(begin, block);
+      if (!read) {
         has_checksum = false;
         // Another error, such as a lack of descriptors, says nothing about the flow.
         return read.error().code != ErrorCode::kDataLoss;
