@@ -87,10 +87,10 @@ def store_flows(cluster: Cluster, options: argparse.Namespace) -> list[StoredCof
         flows = [coflow.ExpectedFlow(index, receiver, sender) for index in range(len(payloads))]
         spec = clients[other].create_spec(len(stored), flows, timeout=60)
         clients[other].open(spec, flows)
-        sends = [clients[sender].send(spec, *flow, receiver) for flow in enumerate(payloads)]
+        for flow_id, payload in enumerate(payloads):
+            clients[sender].send(spec, flow_id, payload, receiver)
         clients[other].wait(spec)
         stored.append((spec, receiver, payloads))
-        del sends
     for client in clients:
         client.close()
     return stored
