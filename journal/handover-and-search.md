@@ -71,6 +71,11 @@ could itself raise `SIGBUS`.
 No host can know of a loss before a heartbeat goes unanswered, so a gauge is safe only relative to a heartbeat. Exporting the age of the oldest confirmation
 would have left every operator to combine two series correctly. A scrape now sends the heartbeats and waits for them, without blocking the other connections.
 
+## The checksum pass
+
+It read through the log's cache and the page cache, so a cached flow could be damaged on the device for as long as it stayed cached. It now bypasses the first, and asks the
+kernel to drop the pages. The flows of one batch share a read of their block. The simulator tests the first part; no test damages a real device under the page cache.
+
 ## A sender's small copies
 
 Copies of up to 16 KiB that one iteration writes for one receiver share a record. Processes on one loaded machine, 200,000 flows of 100 bytes, three
@@ -82,3 +87,11 @@ alternating runs; the sender's figures include the release.
 | Shared records | 25.9 MB | 3.6 to 4.1 s | 217 MiB |
 
 The build with shared records had the other changes of this page too.
+
+## Checks
+
+The `membership` mix now ends with drains of copy holders, each removed as another host loses its disk. Its first run failed in 18 of 300 seeds, all by a
+mistake in the new drain check: a host that was added or restarted while others are lost cannot catch up, and `coflow drain` rightly waits for that.
+The check now ignores `catching_up` while a fault lasts. After that, builds from b02a847 to 69eb55e had no violation in 3,500 `membership`, 7,500 `standard`,
+1,100 `many-disks`, 1,000 `power-loss` and 600 `long-outages` seeds. A planted bug that acknowledges a handover at once fails seed 16, and one that restores the
+false `conflict` fails seed 73.

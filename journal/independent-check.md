@@ -55,7 +55,7 @@ A host that is lost for good makes no final reads.
 ## Results for 0.5.0
 
 "Read back" counts the acknowledged, unreleased flows that the final reads requested. "Late" counts the exempt late notices,
-of all that were checked. The one machine was shared with other work; seeds 7, 21, 41, 42 and 45 had 8 CPUs to themselves.
+of all that were checked. The one machine was shared with other work; seeds 7, 21, 41, 42, 45 and 62 to 66 had 8 CPUs to themselves.
 
 | Commit | Seed, hosts | Gathers | Stored | Read back | Late | Result |
 |---|---|---|---|---|---|---|
@@ -72,17 +72,25 @@ of all that were checked. The one machine was shared with other work; seeds 7, 2
 | c554f15 | 44, 3 | 4,861 | 2,205 | 1,270 | 27 of 9,716 | Failed: 4 `false-conflict` |
 | 5cfb193 | 45, 4 | 3,891 | 9,426 | 6,491 | 22 of 26,796 | Failed: 2 `false-conflict` |
 | 5cfb193 | 46, 6 | 4,916 | 3,541 | 2,354 | 40 of 13,838 | Failed: 2 `false-conflict` |
+| Before b02a847 | 61, 8 | 7,302 | 4,442 | 2,184 | 1,548 of 18,284 | Failed `progress` only, with 55 runnable threads on its 24 CPUs. 24 exempt losses |
+| Before b02a847 | 62, 8 | 8,646 | 5,668 | 4,872 | 17 of 23,623 | Passed. 86 exempt losses |
+| Before b02a847 | 63, 4 | 3,948 | 9,425 | 6,410 | 40 of 26,649 | Passed, with no exempt loss |
+| Before b02a847 | 64, 6 | 3,473 | 2,292 | 1,613 | 5 of 9,023 | Passed, with no exempt loss |
+| Before 69eb55e | 65, 8 | 8,598 | 5,494 | 4,586 | 36 of 22,967 | Passed. 78 exempt losses |
+| Before 69eb55e | 66, 3 | 3,691 | 1,706 | 1,005 | 19 of 7,434 | Passed, with no exempt loss |
 | *Separate machines, 4 cores each, MTU 1,500* | | | | | | |
 | e535e1d | 31, 16 | 50,250 | 20,055 | 12,507 | 131 of 105,643 | Failed: the drain |
 | e535e1d | 32, 16 | 40,872 | 16,672 | 10,672 | 82 of 86,533 | Passed |
 
 | Seeds | Options |
 |---|---|
-| 7, 42, 45 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
-| 21, 41 | `--gather-rate 10 --embedded-hosts 1 2 7 --changes add:7@14 drain:3@28 remove:3@50 lose:5@36 remove:5@78` |
+| 7, 42, 45, 63 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
+| 21, 41, 61, 62, 65 | `--gather-rate 10 --embedded-hosts 1 2 7 --changes add:7@14 drain:3@28 remove:3@50 lose:5@36 remove:5@78` |
 | 22 | `--duration 70 --gather-rate 5 --stored-rate 6 --limited-rate 3 --embedded-hosts 1 6 --changes add:6@10 drain:3@18 remove:3@38 lose:5@28 remove:5@50` |
 | 23, 43, 46 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 12 --faults kill pause kill-with-job terminate empty-disk old-disk empty-disk empty-disk old-disk --embedded-hosts 0 3 --changes lose:2@15`. Seeds 43 and 46 also have `add:5@40 remove:2@90`, and host 5 is embedded |
 | 24, 44 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 8 --embedded-hosts 1 --fault-interval 7` |
+| 64 | `--duration 100 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 10 --faults kill pause kill-with-job empty-disk old-disk empty-disk empty-disk old-disk terminate --embedded-hosts 0 5 --changes lose:2@15 add:5@30 drain:4@55 remove:4@75` |
+| 66 | As for seed 24, with `--duration 100` |
 | 31 | `--duration 150 --fault-interval 14 --faults empty-disk old-disk kill pause kill-with-job terminate empty-disk kill old-disk --embedded-hosts 1 5 9 13 15 --changes add:15@10 drain:3@20 remove:3@38 lose:6@45 remove:6@110`. Power losses of 1, 8, 1 and all 16 machines; three partitions of 3 to 6 s, one of them one-way |
 | 32 | `--duration 120 --fault-interval 20 --faults pause kill-with-job kill empty-disk old-disk --embedded-hosts 0 2 4 6 8 10 12 14 --changes lose:9@15 add:4@30 remove:9@70`. Power losses of 8, 16 and 16 machines; one host cut off for 35 s; 0.5% loss, 2% duplication and 2% reordering |
 
@@ -93,9 +101,9 @@ time from the recorded losses. The runs on separate machines precede the last ch
 | Finding | Afterwards |
 |---|---|
 | A move succeeded as its coflow missed. The new receiver's read of all flows named none of the moved flows as missing | Fixed in 5d2439c. It occurred once, in a trial run, so its absence afterwards is weak evidence |
-| Since that fix, `MoveReceiver` can fail with `conflict` after the old receiver has dropped its flows and failed their sends | Open. `api.md` allows the error, so the checker's assumption that it means "no move" may be what is wrong. The check was not relaxed without a second reader |
-| A host that never sent or received cannot be drained, because it holds 10 to 22 second copies of other hosts' flows. All four drains timed out | Open |
-| In seeds 21 and 41, a receiver lost its disk 28 s after another host was lost for good, which is within the repair time. Each read of a flow with both copies there waits 20 s before `data_loss`, and the final reads have 20 s | Open. Those reads concerned only flows from the lost host or within the receiver |
+| Since that fix, `MoveReceiver` can fail with `conflict` after the old receiver has dropped its flows and failed their sends | [Fixed](handover-and-search.md#the-move) in the product; the check is unchanged |
+| A host that never sent or received cannot be drained, because it holds 10 to 22 second copies of other hosts' flows. All four drains timed out | [Fixed](handover-and-search.md#the-handover) |
+| In seeds 21 and 41, a receiver lost its disk 28 s after another host was lost for good, which is within the repair time. Each read of a flow with both copies there waits 20 s before `data_loss`, and the final reads have 20 s | [Fixed](handover-and-search.md#the-search). Those reads concerned only flows from the lost host or within the receiver |
 | Four documents and comments still said that a source file must not change until the release | Corrected |
 
 The trial run, seed 21 for 32 s, is not in the table: the script passed `--socket` in the wrong position, so no host reloaded its

@@ -7,8 +7,11 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - Two synced copies cost 8 to 14 points on `mixed` and 2 to 6 on `crossed` when 32 daemons share one disk. In tmpfs `mixed` loses
   nothing, so the cause is that disk, which every sender syncs. One large flow and separate machines were not measured again.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
-- On a machine that is short of CPU, a repair of 35 MB took 5 to 8 s, which exceeds the repair time. A host with an empty disk
-  spent up to 2.5 s of that catching up.
+- A repair [misses its target](repair-share.md#the-repair-time-on-real-daemons) by 3 s when queries take 70% of every port, and by 3 s at 1 Gbps on
+  a machine where the daemon's event loop is the limit. With 70 runnable threads on 24 CPUs, a repair of 35 MB took 5 to 8 s.
+- A drain needs the receiver of each copy, so it waits for `host_loss_timeout` if one is down. It has not run on separate machines.
+- `CliTransferTest.WarnsOfAnUnreachableLeadWhileItWaits` failed once in 29 runs on a loaded machine. Probably the receiver had already
+  learned the deadline from the lead, so that no warning was due; that is not confirmed.
 
 ## Witnesses and the checker
 
@@ -21,17 +24,6 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
-
-## The independent check
-
-[Its runs](independent-check.md#results-for-050) at commits c554f15 and 5cfb193 still fail in three ways. None loses acknowledged data within the fault model.
-
-- `failed-command`, in every run with a drain: the [drain](#copies-and-reads) waits for second copies of other hosts' flows.
-- `unfinished` and `no-final-read`, in seed 41: after two disk failures within the repair time, a `Read` waits 20 s before it
-  fails, which is all the time that the check gives its final reads. No document states that wait.
-- `false-conflict`, in seeds 41 and 43 to 46: `MoveReceiver` fails with `conflict` if the coflow misses before the new receiver responds,
-  although the old receiver has already dropped its flows and failed their sends as moved. A job cannot tell that from a move that was never made.
-  Either the error should differ, or `check_move` should treat the move of a missed coflow as uncertain.
 
 ## Workers and replicas
 
