@@ -39,7 +39,8 @@ inline constexpr uint32_t kStoredService = 0;
 
 enum class HostRole : uint8_t { kLead, kParticipant };
 
-// The queries of one user and one service in which `host` has `role`.
+// The queries of one user and one service in which `host` has `role`. Without a host, it is the
+// scope of the controller that all leads share.
 struct ThresholdScope {
   uint32_t uid = 0;
   uint32_t service = kStoredService;

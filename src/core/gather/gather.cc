@@ -184,7 +184,7 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     }
     shard.receiver.reset();
   }
-  shard.result_age = -Duration(frame.queue_time_us * 1us);
+  shard.response_delay = services_.now - shard.start_time - frame.queue_time_us * 1us;
   cost_.AddReply(shard.index, frame.handler_time_us * 1us);
   history_->GetQueueTime().AddSample(frame.queue_time_us * 1us, request_.timeout, table_.GetSize());
   const Duration handler_time = GetCallTime(frame);
@@ -263,7 +263,7 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
   table_.SetState(shard, result ? ShardState::kDelivered : ShardState::kFailed);
   table_.ReleaseReservation(shard, /*has_arrived=*/false);
   shard.receiver.reset();
-  shard.result_age += GetAge();
+  if (!result) shard.response_delay = services_.now - shard.start_time;
   last_shard_ = &shard;
   if (result) {
     ++services_.metrics.flows_verified;

@@ -5,10 +5,6 @@ namespace {
 
 // A handler that runs for this long costs as much as a call's datagrams.
 constexpr std::chrono::duration<double> kHandlerTimePerFlowCost = 100us;
-// A demoted gather costs little, so its plans may reject most gathers before any is shed. But the
-// plans of a nested gather's siblings choose other victims, and each victim fails a whole root.
-constexpr uint32_t kGatherDemotionsPerExpiry = 8;
-constexpr uint32_t kNestedDemotionsPerExpiry = 2;
 constexpr int kMaxProbeCount = 2;  // For each expired gather.
 // An error after this share of the timeout is an expiry: a nested gather ends at 90% of it.
 constexpr double kLateErrorShare = 0.85;
@@ -30,9 +26,7 @@ Query DescribeQuery(const GatherRequest& request, uint32_t caller_uid, CoflowKey
       .service = HashServiceName(request.service_owner_uid.value_or(caller_uid), request.service),
       .rank = request.shedding_rank ? *request.shedding_rank
                                     : ComputeSheddingRank(key, cost, request.weight),
-      .timeout = request.timeout,
-      .demotions_per_expiry =
-          request.shedding_rank ? kNestedDemotionsPerExpiry : kGatherDemotionsPerExpiry};
+      .timeout = request.timeout};
 }
 
 std::optional<DemotionCause> CheckGather(LoadShedder& shedder, Query& query,
@@ -99,22 +93,25 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
   delays.reserve(table.GetSize());
   for (const Shard& shard : table.GetShards()) {
     const HostId host = shard.state == ShardState::kHeld ? services.options.host : shard.host;
-    if (shard.HasResult()) {
-      const bool is_late_error = shard.state == ShardState::kFailed &&
-                                 shard.result_age > Scale(request.timeout, kLateErrorShare);
-      const Duration delay = shard.result_age + request.callback_delay;
-      delays.push_back({host, delay, delay >= request.timeout || (has_failed && is_late_error)});
-    } else if (has_failed) {
-      const bool has_expired = age >= request.timeout;
-      if (peers.IsResponsive(host, start_time)) delays.push_back({host, age, has_expired});
+    if (shard.state == ShardState::kFailed && has_failed &&
+        shard.response_delay > Scale(request.timeout, kLateErrorShare)) {
+      delays.push_back({host, kExpiredDelay});
+    } else if (shard.HasResult() || shard.receiver) {
+      const Duration delay = query.age + shard.response_delay + request.callback_delay;
+      delays.push_back({host, delay < request.timeout ? delay : kExpiredDelay});
+    } else if (has_failed && age >= request.timeout) {
+      if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
       // A host whose calls all expire sends nothing, so only a Ping tells it from a dead one.
-      if (has_expired && peers.GetLastHeardTime(host) <= start_time &&
-          probe_count++ < kMaxProbeCount) {
+      if (peers.GetLastHeardTime(host) <= start_time && probe_count++ < kMaxProbeCount) {
         peers.ProbePeer(host, request.timeout / 2);
       }
     }
   }
-  ports.GetShedder().RecordDelays(query, delays);
+  if (delays.empty()) return;
+  // No single host decides the lead's sample, unless it is the only one.
+  const auto sample = delays.begin() + (delays.size() > 1 ? 1 : 0);
+  std::ranges::nth_element(delays, sample, std::greater(), &HostDelay::delay);
+  ports.GetShedder().RecordDelays(query, sample->delay, delays);
 }
 
 }  // namespace coflow

@@ -50,8 +50,8 @@ struct Shard {
   Time start_time;            // When `host` was sent the body.
   Time wait_time;             // When the wait for a response, or for more bytes, began.
   PortWork reservation;       // At the ingress port, for granted bytes that have not arrived.
-  Duration
-      result_age{};  // The gather's age at the result, less the wait that the workers' plan chose.
+  // From the request to its response, less the wait that the workers' plan chose.
+  Duration response_delay{};
   std::unique_ptr<MessageReceiver> receiver;
   // These three are only for `coflow explain`.
   HostId progress_host = kUnknownHost;  // The last replica that reported progress.

@@ -5,9 +5,9 @@
 // queues. An OverloadController turns the delays into a threshold, and the lead sheds the queries
 // whose SheddingRank exceeds it. All hosts compute the same rank, so they shed the same queries.
 //
-// A controller applies to one user and one service. If several hosts of a query are late, the cause
-// is the lead or the whole cluster, and the lead's own controller reacts. If a single host is late,
-// that host gets a controller, which affects only the queries that need it. See
+// A controller applies to one user and one service. If many hosts of a query are late, the cause is
+// the lead or the whole cluster, and the lead's controller reacts. Leads with few queries also
+// share one. A late host gets its own, which affects only the queries that need that host. See
 // journal/shedding.md.
 #pragma once
 
@@ -20,31 +20,22 @@ namespace coflow {
 
 uint32_t HashServiceName(uint32_t owner_uid, std::string_view name);
 
-// The shedder counts the copies of a token as running queries.
-using RunningToken = std::shared_ptr<const void>;
-
 struct Query {
   uint32_t uid = 0;
   uint32_t service = kStoredService;
   SheddingRank rank;
   Duration timeout{};
   Duration age{};  // When its lead got it.
-  // This many queries in a row that a plan demoted, and that missed, count as one expiry.
-  uint32_t demotions_per_expiry = 1;
 
-  // CheckQuery sets these two.
-  RunningToken token;
-  double backlog_penalty = 0;  // Added to the rank; see OverloadController::ComputeBacklogPenalty.
+  // CheckQuery sets these two. The shedder counts the copies of the token as running queries.
+  std::shared_ptr<const void> token;
+  LeadLoad load;
 };
 
-// Requires CanShed(spec).
-Query DescribeStoredQuery(const CoflowSpec& spec);
-
-// How long a query waited for one host, less any wait that the host's plan chose.
+// How long a query waited for one host, less any wait that a plan chose; or kExpiredDelay.
 struct HostDelay {
   HostId host = kUnknownHost;
   Duration delay{};
-  bool has_expired = false;
 };
 
 class LoadShedder {
@@ -66,52 +57,54 @@ class LoadShedder {
   void RecordFlows(uint32_t uid, uint32_t flow_count) {
     if (HasThresholds()) table_.GetShares().RecordFlows(uid, flow_count);
   }
-  // The lead calls one of these two when a query that it has not shed ends. `delays` may list a
-  // host several times, and leaves out silent hosts.
-  void RecordDelays(const Query& query, std::span<const HostDelay> delays);
+  // The lead calls this when a query that it has not shed ends. `lead_delay` is a delay that no
+  // single host caused, if one is known. `delays` leaves out silent hosts.
+  void RecordDelays(const Query& query, std::optional<Duration> lead_delay,
+                    std::span<const HostDelay> delays);
+
+  // Or this, if a plan demoted it and it missed.
   void RecordDemotedMiss(const Query& query, HostId demoting_host);
 
   void HandleThreshold(HostId peer, const ThresholdFrame& frame) {
+    frame_time_ = services_.now;
     table_.HandleFrame(peer, frame);
   }
   void Poll() { table_.Poll(); }
 
  private:
+  using ServiceId = std::pair<uint32_t, uint32_t>;  // The `uid` and `service` of a Query.
+
   // The queries that this host leads for one user and service.
   struct Service {
     OverloadController controller;
-    RunningToken token = std::make_shared<char>();
-    double max_rank_bound = 0;  // Of the recent queries, shed ones included.
-    // Counts of queries, which decay over about one timeout, and the peak of the second.
-    double offered_count = 0;
-    double on_time_count = 0;
-    double peak_on_time_count = 0;
-    Time query_time = Time::min();
-    Time sample_time = Time::min();
-    // Until then, its own samples suggest that it is part of an overload of many leads.
-    Time follow_expiry = Time::min();
-    HostDelay last_single_host;   // Of the last query that had only one host.
-    uint64_t demotion_count = 0;  // Of demoted misses since a query was last on time.
+    std::shared_ptr<const void> token = std::make_shared<char>();
+    double max_rank_bound = std::numeric_limits<double>::lowest();  // Shed queries count too.
+    double sampled_running_count = 0;
+    double demoted_share = 0;  // Of the recent queries, those that a plan demoted and that missed.
+    Time query_time;
+    Time end_time;              // Of the last query that ended.
+    Time idle_time;             // When a query last found no other running.
+    bool is_following = false;  // The overload of other leads is this one's too.
   };
 
-  [[nodiscard]] ThresholdScope GetLeadScope(const Query& query) const {
-    return {query.uid, query.service, HostRole::kLead, services_.options.host};
-  }
-  Service& GetService(const Query& query);
-  // A lead with few samples of its own continues from the newest state of any lead.
-  void FollowOtherLeads(const Query& query, Service& service) const;
-  void AddLeadSample(const Query& query, Service& service, const HostDelay& delay);
-  // Only an expiry with `may_create` gives the host a controller.
-  void AddHostSample(const Query& query, const Service& service, const HostDelay& delay,
-                     bool may_create);
-  void AddSample(OverloadController& controller, const Query& query, const Service& service,
-                 const HostDelay& delay);
-  [[nodiscard]] double ComputeBacklogPenalty(uint32_t uid, const Service& service) const;
-  [[nodiscard]] bool ExceedsThreshold(const ThresholdScope& scope, double rank) const;
+  [[nodiscard]] LeadLoad MeasureLoad(uint32_t uid, const Service& service) const;
+  // The controller that all leads share, if it sheds and `service` lacks samples for its own.
+  [[nodiscard]] const OverloadController* FindSharedController(ServiceId id,
+                                                               const Service& service) const;
+  [[nodiscard]] double ComputeLeadThreshold(ServiceId id, const Service& service,
+                                            const LeadLoad& load) const;
+  // Returns null if `query`, which has ended, gives no sample.
+  Service* EndQuery(const Query& query);
+  void AddSamples(const Query& query, Service& service, std::optional<Duration> lead_delay,
+                  std::span<const HostDelay> delays);
+  void CheckStall(ServiceId id, Service& service, const Query& query);
+  void AddLeadSample(ServiceId id, Service& service, const DelaySample& sample,
+                     const LeadLoad& load);
 
   const NodeServices& services_;
+  Time frame_time_;  // Of the last ThresholdFrame.
   ThresholdTable table_;
-  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, Service> led_services_;
+  absl::flat_hash_map<ServiceId, Service> led_services_;
 };
 
 }  // namespace coflow

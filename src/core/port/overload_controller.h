@@ -1,9 +1,9 @@
 // Turns the end-to-end delays of one service's queries into an admission threshold.
 //
-// The controller is idle until queries expire or surge. It then moves the threshold, by a
-// proportional and an integral term, so that queueing takes a fixed share of the timeout. Queueing
-// is the delay above a baseline, which stands for all that shedding cannot shorten: round trips,
-// handlers and syncs.
+// The signal is the *standing delay*, the lower envelope of the samples. An overloaded queue delays
+// every query. A burst, a pause, a lost datagram or a slow handler delays only some, and shedding
+// would not help those. The controller holds the standing delay a little above a baseline, which
+// stands for round trips, handlers and syncs. So it sheds only while the bottleneck is never idle.
 //
 // Each update is weighted by the time since the previous one. Any lead that has a sample can
 // therefore continue from the state that another lead has published. See journal/shedding.md.
@@ -14,19 +14,25 @@
 
 namespace coflow {
 
+inline constexpr Duration kExpiredDelay = Duration::max();
+
 struct DelaySample {
-  double delay = 0;  // As a share of `timeout`, from 0 to 1.
-  bool has_expired = false;
+  Duration delay{};  // Or kExpiredDelay.
   Duration timeout{};
   double rank_bound = 0;  // The query's SheddingRank::upper_bound, as a plain logarithm.
 };
 
-// What the lead that has a sample knows besides it.
-struct SampleContext {
+// What a lead knows about its own queries of the service.
+struct LeadLoad {
+  // A sample shows a queue only after passing it. This factor is how the queue has grown since.
+  [[nodiscard]] double ComputeGrowth() const;
+
   double max_rank_bound = 0;  // A threshold above this sheds none of the recent queries.
-  // The best recent rate of on-time queries divided by the offered rate, if it is known.
-  std::optional<double> supported_share;
-  double user_share = 1;  // See UserShares.
+  double user_share = 1;      // See UserShares.
+  double running_count = 0;
+  double sampled_running_count = 0;  // When the queries of the latest samples started.
+  // The age of the newest sample or threshold that the lead had when it started the query.
+  Duration feedback_delay{};
 };
 
 class OverloadController {
@@ -35,48 +41,45 @@ class OverloadController {
   // A controller for one host of the service that `other` controls.
   static OverloadController CopyBaseline(const OverloadController& other, Time now);
 
-  void AddSample(Time now, const DelaySample& sample, const SampleContext& context);
+  void AddSample(Time now, const DelaySample& sample, const LeadLoad& load);
   // Continues from another lead's `state`, which dates from `update_time` on this host's clock.
   void SetState(const ControllerState& state, Time update_time);
   [[nodiscard]] ControllerState GetState() const;
 
   // Infinite unless the controller sheds.
-  [[nodiscard]] double GetThreshold(Time now) const;
-  // By how much to lower a threshold while the running queries need `backlog`, a share of the
-  // timeout. Samples show a queue only once queries have passed it, which is too late to damp it.
-  [[nodiscard]] double ComputeBacklogPenalty(double backlog, double user_share) const;
+  [[nodiscard]] double ComputeThreshold(Time now, const LeadLoad& load) const;
+  // True if a query with `delay` has waited in a queue like the one that the controller keeps.
+  [[nodiscard]] bool IsQueued(Duration delay) const;
+  // The standing delay exceeds the target.
+  [[nodiscard]] bool HasQueue() const;
   [[nodiscard]] bool IsShedding(Time now) const { return threshold_ && !IsStale(now); }
-  // It sheds, or a few more expiries would make it shed.
+  // It sheds, or a few more slow samples would make it shed.
   [[nodiscard]] bool IsActive(Time now) const;
   [[nodiscard]] Time GetUpdateTime() const { return update_time_; }
+  [[nodiscard]] Duration GetStandingDelay() const { return Scale(timeout_, standing_delay_); }
   [[nodiscard]] Duration GetTimeout() const { return timeout_; }
 
  private:
-  // Sums over the samples since the last update.
-  struct Interval {
-    double sample_count = 0;
-    double delay = 0;  // Of those that were on time.
-    double expired_count = 0;
-    Duration timeout{};
-    double rank_bound = 0;
-  };
-
   [[nodiscard]] bool IsStale(Time now) const;
+  [[nodiscard]] double ConvertToShare(Duration delay) const {
+    return std::clamp(1.0 * delay / timeout_, 0.0, 1.0);
+  }
   [[nodiscard]] double ComputeQueueing(double delay) const {
     return std::max(delay - baseline_, 0.0) / (1 - baseline_);
   }
-  void MoveThreshold(double elapsed, double queueing_increase, double rank_bound,
-                     const SampleContext& context);
-  void Update(Time now, const Interval& interval, const SampleContext& context);
+  // Of a query that starts now.
+  [[nodiscard]] double PredictQueueing(const LeadLoad& load) const {
+    return ComputeQueueing(standing_delay_) * load.ComputeGrowth();
+  }
+  [[nodiscard]] bool ShouldStart(const LeadLoad& load) const;
+  void MoveThreshold(double elapsed, double min_threshold, const LeadLoad& load);
 
   Time update_time_ = Time::min();
-  std::optional<double> threshold_;
-  // Moving averages of the samples.
-  Duration timeout_{};
-  double delay_ = 0;
+  std::optional<double> threshold_;  // The integral term.
+  Duration timeout_{};               // A moving average, and the unit of the next two.
+  double standing_delay_ = 0;
   double baseline_ = 0;
   double expired_share_ = 0;
-  Interval interval_;
 };
 
 }  // namespace coflow

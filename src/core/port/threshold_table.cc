@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kThresholdInterval = 5ms;
 // Counts for the time on the way, so that a state that is passed on and on still becomes stale.
 constexpr Duration kThresholdHopAge = 3ms;
+constexpr int kReportsPerTimeout = 4;
 constexpr size_t kMaxThresholdCount = 4096;
 // A datagram carries this many states about its sender, and as many about other hosts.
 constexpr size_t kMaxCarriedCount = 2;
@@ -52,13 +53,13 @@ void ThresholdTable::MergeFrame(const ThresholdScope& scope, const ThresholdFram
 void ThresholdTable::Publish(const ThresholdScope& scope, const OverloadController& controller) {
   Entry* entry = FindOrCreateEntry(scope);
   if (entry == nullptr) return;
-  const bool is_updated = controller.GetUpdateTime() != entry->controller.GetUpdateTime();
   entry->controller = controller;
-  if (!is_updated) return;
   entry->author = services_.options.host;
   // One lead seldom calls a host often enough to find its overload, so the host collects the
   // evidence of all leads.
-  if (scope.role == HostRole::kParticipant && !controller.IsShedding(services_.now)) {
+  if (scope.role == HostRole::kParticipant && !controller.IsShedding(services_.now) &&
+      services_.now >= entry->next_report_time) {
+    entry->next_report_time = services_.now + controller.GetTimeout() / kReportsPerTimeout;
     transmitter_.Post(scope.host, MakeFrame(scope, *entry));
   }
 }

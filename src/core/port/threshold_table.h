@@ -43,6 +43,7 @@ class ThresholdTable {
   struct Entry {
     OverloadController controller;
     HostId author = kUnknownHost;  // The lead that last updated it.
+    Time next_report_time = Time::min();
   };
 
   // Null if the table is full.
@@ -57,11 +58,5 @@ class ThresholdTable {
   Time poll_time_;
   size_t rotation_index_ = 0;
 };
-
-// The scope under which a table keeps the newest state that any lead has for the service of
-// `scope`.
-constexpr ThresholdScope GetAnyLeadScope(const ThresholdScope& scope) {
-  return {scope.uid, scope.service, HostRole::kLead, kUnknownHost};
-}
 
 }  // namespace coflow

@@ -123,8 +123,7 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
     ++services.metrics.coflows_refused;
     DecideMissed(MissReason::kRefused);
   } else if (is_new && !decided_.HasEnded()) {
-    running_token_ =
-        StartStoredQuery(lead_.shedder_, spec_, services.now - (deadline_ - spec_.timeout));
+    query_ = StartStoredQuery(lead_.shedder_, spec_, services.now - (deadline_ - spec_.timeout));
   }
   Decide();
   list_ = std::move(list);
@@ -467,8 +466,8 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
     finished_after_ = services.now - (deadline_ - spec_.timeout);
     end_time_ = services.now;
     lead_.ended_keys_.push_back(key_);
-    if (announced_.ending == Status::kComplete && !demotion_cause_) {
-      RecordCompleteQuery(lead_.shedder_, spec_, list_, *finished_after_);
+    if (announced_.ending == Status::kComplete && query_ && !demotion_cause_) {
+      RecordCompleteQuery(lead_.shedder_, *query_, spec_, list_, *finished_after_);
     }
   }
   participants_.try_emplace(spec_.lead);
@@ -631,9 +630,11 @@ void LedCoflow::RecordEnding() {
                           .is_host_unreachable = lead_.peers_.IsUnreachable(remote_host)});
   }
   record.slow_flows = slow_flows;
-  if (std::exchange(running_token_, nullptr) && announced_.miss_reason == MissReason::kDeadline) {
-    RecordMissedQuery(lead_.shedder_, lead_.peers_, spec_, deadline_ - spec_.timeout, record);
+  if (query_ && announced_.miss_reason == MissReason::kDeadline) {
+    RecordMissedQuery(lead_.shedder_, lead_.peers_, *query_, deadline_ - spec_.timeout, spec_.lead,
+                      record);
   }
+  query_.reset();
   GetServices().environment.RecordOutcome(record);
 }
 

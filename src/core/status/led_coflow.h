@@ -128,7 +128,7 @@ class LedCoflow {
   bool is_egress_ready_ = false;
   std::optional<HostId> unreachable_receiver_;
 
-  RunningToken running_token_;
+  std::optional<Query> query_;
   std::optional<DemotionCause> demotion_cause_;
   // From the creation of the spec.
   std::optional<Duration> opened_after_;

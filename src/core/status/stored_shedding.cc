@@ -116,41 +116,42 @@ NodeReply StoredShedder::AnswerOpen(const OpenRequest& request) {
   return update;
 }
 
-RunningToken StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age) {
-  if (!CanShed(spec)) return nullptr;
-  Query query = DescribeStoredQuery(spec);
-  query.age = age;
+std::optional<Query> StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age) {
+  if (!CanShed(spec)) return std::nullopt;
+  Query query{.uid = spec.owner_uid,
+              .rank = ComputeSheddingRank(spec),
+              .timeout = spec.timeout,
+              .age = age};
   std::ignore = shedder.CheckQuery(query);  // CreateSpec has decided.
   if (!spec.is_shed) shedder.RecordFlows(query.uid, spec.flow_count);
-  return std::move(query.token);
+  return query;
 }
 
-void RecordCompleteQuery(LoadShedder& shedder, const CoflowSpec& spec, const FlowList& list,
-                         Duration delay) {
-  if (!CanShed(spec)) return;
+void RecordCompleteQuery(LoadShedder& shedder, const Query& query, const CoflowSpec& spec,
+                         const FlowList& list, Duration delay) {
   std::vector<HostDelay> delays;
   for (const HostId host : ListCheckedHosts(shedder, spec, list)) delays.push_back({host, delay});
-  shedder.RecordDelays(DescribeStoredQuery(spec), delays);
+  shedder.RecordDelays(query, delay, delays);
 }
 
-void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const CoflowSpec& spec, Time start_time,
-                       const OutcomeRecord& record) {
-  if (!CanShed(spec)) return;
-  const Query query = DescribeStoredQuery(spec);
+void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const Query& query, Time start_time,
+                       HostId lead, const OutcomeRecord& record) {
   if (record.demotion_cause != nullptr) {
     return shedder.RecordDemotedMiss(query, record.demotion_cause->host);
   }
   std::vector<HostDelay> delays;
-  // With no flow absent, the coflow waited for a sync or for its commit.
-  if (record.slow_flows.empty()) delays.push_back({spec.lead, spec.timeout, /*has_expired=*/true});
   for (const SlowFlow& flow : record.slow_flows) {
-    const bool is_fan_in = flow.receiver == spec.lead && flow.sender != kUnknownHost;
+    const bool is_fan_in = flow.receiver == lead && flow.sender != kUnknownHost;
     const HostId host = is_fan_in ? flow.sender : flow.receiver;
-    if (peers.IsResponsive(host, start_time)) {
-      delays.push_back({host, spec.timeout, /*has_expired=*/true});
-    }
+    if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
   }
-  shedder.RecordDelays(query, delays);
+  // With no flow absent, the coflow waited for a sync or for its commit. One among many absent is
+  // its
+  // own host's fault.
+  const bool is_general = record.slow_flows.empty() ||
+                          (!delays.empty() && record.flow_count - record.delivered_flow_count >=
+                                                  std::min(record.flow_count, 2U));
+  shedder.RecordDelays(query, is_general ? std::optional(kExpiredDelay) : std::nullopt, delays);
 }
 
 }  // namespace coflow

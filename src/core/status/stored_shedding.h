@@ -39,16 +39,14 @@ class StoredShedder {
   Time due_time_ = kNever;  // The earliest of the subscribers'.
 };
 
-// These functions do nothing unless CanShed(spec).
-
-// Counts a new coflow as offered. The caller holds the token until the coflow ends, and reports a
-// miss only if the token is not null.
-RunningToken StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age);
+// Counts a new coflow as offered, if CanShed(spec). It counts as running until the result is
+// destroyed.
+std::optional<Query> StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age);
 // For a coflow that no plan demoted, and whose success was committed after `delay`.
-void RecordCompleteQuery(LoadShedder& shedder, const CoflowSpec& spec, const FlowList& list,
-                         Duration delay);
+void RecordCompleteQuery(LoadShedder& shedder, const Query& query, const CoflowSpec& spec,
+                         const FlowList& list, Duration delay);
 // For a coflow that has missed its deadline.
-void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const CoflowSpec& spec, Time start_time,
-                       const OutcomeRecord& record);
+void RecordMissedQuery(LoadShedder& shedder, Peers& peers, const Query& query, Time start_time,
+                       HostId lead, const OutcomeRecord& record);
 
 }  // namespace coflow
