@@ -119,6 +119,18 @@ TEST_F(SenderTranscriptTest, RequestThatARelayHeldGrantsNothing) {
   EXPECT_THAT(transcript.ListOutput(), ElementsAre("DataFrame to 1"));
 }
 
+TEST_F(SenderTranscriptTest, CallsThatFindIdleWorkersReportNoOverrun) {
+  transcript.GetHost().Submit(ServeRequest{kTestService, {.concurrency = 8}},
+                              [](const NodeReply&) {});
+  transcript.RunFor(1ms);
+  RequestFrame request = MakeRequest();
+  request.body->shard_count = 2;
+  request.targets = {{Transcript::kSelf, 0}, {Transcript::kSelf, 1}};
+  transcript.Feed(kLead, request);
+  transcript.RunFor(100ms);
+  EXPECT_THAT(transcript.ListFrames<HandlerOverrunFrame>(kLead), IsEmpty());
+}
+
 TEST_F(SenderTranscriptTest, StatusRenewsAGrantFromItsIssueTime) {
   const RequestFrame first = MakeRequest(1);
   const RequestFrame second = MakeRequest(2);

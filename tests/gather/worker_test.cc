@@ -259,6 +259,47 @@ TEST_F(WorkerTest, GatherIsNotAdmittedWithoutTimeForItsLastGrant) {
   EXPECT_LE(std::ranges::count_if(observations, is_admitted_and_missed), 2);
 }
 
+TEST_F(WorkerTest, WaitingCallOfADemotedGatherIsRarelyAskedAgain) {
+  StartHosts(2);
+  RunStream({.id = 1, .timeout = 100ms, .shards = {{1}}}, 20, 2ms);
+  LaunchHinted(300, 1s, {{1}});
+  cluster->RunFor(1ms);
+  Observation& demoted = LaunchHinted(1, 200ms, {{1}});
+  cluster->RunFor(100ms);
+  ASSERT_EQ(demoted.updates.front().status, Status::kDemoted);
+  const uint64_t retry_count = GetLeadMetrics().requests_retried;
+  Finish(demoted);
+  EXPECT_LE(GetLeadMetrics().requests_retried - retry_count, 4);
+}
+
+TEST_F(WorkerTest, JitterIsNotTakenForASilentHost) {
+  worker_count = 100;
+  Start({.host_count = 9, .fabric = {.link_mbps = 10'000, .jitter = 4ms}});
+  const GatherRequest request{.id = 5, .timeout = 40ms, .shards = MakeShards(4, 2)};
+  RunStream(request, 20, 10ms);
+  const uint64_t earlier_count = GetLeadMetrics().requests_failed_over;
+  RunStream(request, 1000, 10ms);
+  EXPECT_LE(GetLeadMetrics().requests_failed_over - earlier_count, 4);
+}
+
+TEST_F(WorkerTest, LeadWithASaturatedCpuDoesNotHedge) {
+  worker_count = 100;
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), calls.size() % 20 == host ? 60ms : 1ms};
+  };
+  Start({.host_count = 3,
+         .fabric = {.link_mbps = 10'000},
+         .datagram_cpu_time = 200us,
+         .last_slow_host = 0});
+  const auto count_hedges = [&](Duration interval) {
+    const uint64_t earlier_count = GetLeadMetrics().requests_hedged;
+    RunStream({.timeout = 200ms, .shards = {{1, 2}}}, 3000, interval);
+    return GetLeadMetrics().requests_hedged - earlier_count;
+  };
+  EXPECT_GE(count_hedges(2ms), 50);
+  EXPECT_LE(count_hedges(450us), 15);
+}
+
 TEST_F(WorkerTest, StallsOfTheNodeDoNotIdleItsWorkers) {
   Start({.host_count = 2, .fabric = {.link_mbps = 10'000}, .poll_interval = 8ms});
   // With one call for each poll, the worker would finish half of them.

@@ -73,6 +73,9 @@ struct GatherTuning {
     double probes_per_loss = 3;
     // Each reply permits this many retries to silent hosts, and to the shards of a silent relay.
     double retries_per_response = 0.25;
+    // A host is left for another replica only after it has ignored retries for this multiple of the
+    // slowest response of recent gathers.
+    double silence_delay_count = 2;
     // A shard is hedged this many mean deviations after the usual response time.
     int hedge_deviation_count = 4;
     int urgent_hedge_deviation_count = 0;
@@ -187,8 +190,8 @@ struct GatherTuning {
     double failure_weight = 0.75;
     double lateness_weight = 0.25;
     // If the service's calls wait for a larger share of their timeouts, the other replicas are
-    // overloaded too. A move would then only delay a demotion.
-    double max_queue_share_for_move = 0.2;
+    // overloaded too. A move would then only delay a demotion, and a hedge find no spare worker.
+    double max_queue_share = 0.2;
     double queue_time_window = 4;  // In gathers.
     // The HedgeBudget fills at its full rate while this share of the recent hedges win, and at this
     // share of that rate if none does.

@@ -16,8 +16,14 @@ bool IsReplicaSpecific(ErrorCode code) {
 
 }  // namespace
 
+bool ReplicaSwitcher::IsOverloaded() const {
+  return queue_time_.GetTimeoutShare() > kGatherTuning.replicas.max_queue_share ||
+         scheduler_.IsCpuSaturated();
+}
+
 bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
-  if (shard.is_hedged || !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
+  if (shard.is_hedged || IsOverloaded() ||
+      !table_.HasReplicaOutside(shard, shard.chosen_replicas) ||
       !hedge_budget_.TryTakeToken(is_urgent)) {
     return false;
   }
@@ -31,8 +37,7 @@ bool ReplicaSwitcher::TryHedge(Shard& shard, bool is_urgent) {
 bool ReplicaSwitcher::TryMove(Shard& shard) {
   shard.rejecting_replicas |= table_.GetReplicaSet(shard, shard.host);
   // Many rejections of one gather show a general overload too.
-  if (queue_time_.GetTimeoutShare() > kGatherTuning.replicas.max_queue_share_for_move ||
-      move_count_ > 1 + std::sqrt(table_.GetSize()) ||
+  if (IsOverloaded() || move_count_ > 1 + std::sqrt(table_.GetSize()) ||
       !table_.SwitchReplica(shard, shard.rejecting_replicas | shard.failed_replicas)) {
     return false;
   }

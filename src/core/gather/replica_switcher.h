@@ -38,6 +38,9 @@ class ReplicaSwitcher {
   [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
 
  private:
+  // True if a second call would add load to a bottleneck: all of the workers, or the lead's CPU.
+  [[nodiscard]] bool IsOverloaded() const;
+
   NodeServices& services_;
   ShardTable& table_;
   RequestScheduler& scheduler_;

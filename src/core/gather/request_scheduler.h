@@ -48,6 +48,10 @@ class RequestScheduler {
   [[nodiscard]] PortWork EstimateWork(uint32_t reply_count) const;
   // True if the port's planned work leaves the gather little slack.
   [[nodiscard]] bool IsPortBusy() const { return ComputePortLoad() > 1; }
+  // True if the lead's event loop is saturated, so that any further datagram delays its replies.
+  [[nodiscard]] bool IsCpuSaturated() const {
+    return ingress_.GetCapacity().GetCpuTime(ComputeReplyWork(services_, 0)) > Duration::zero();
+  }
   // True if a reply that is this much later than its grant misses the port time reserved for it.
   [[nodiscard]] bool IsSlowHandler(Duration handler_time) const;
   [[nodiscard]] const ReplySample& GetSample() const { return sample_; }

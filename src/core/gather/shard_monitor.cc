@@ -93,6 +93,10 @@ Duration ShardMonitor::ComputeNetworkDeviation() const {
 }
 
 Time ShardMonitor::ComputeRetryTime(const Shard& shard, Timeouts timeouts) const {
+  // The call of a demoted gather waits for a spare worker, so a retry only renews its grant.
+  if (shard.state == ShardState::kRunning && demand_.GetTerms().status == Status::kDemoted) {
+    timeouts.network = std::max(timeouts.network, kGatherTuning.monitor.max_retry_backoff);
+  }
   // The backoff grows with the age of the request, but leaves time for further attempts.
   const Duration age = shard.request_count > 1 ? shard.wait_time - shard.start_time : Duration{};
   const Duration backoff =
@@ -221,13 +225,19 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
 }
 
 void ShardMonitor::Retry(Shard& shard) {
+  if (shard.timeout_count == 0) shard.silence_time = services_.now;
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
   model_.backoff.RecordRetry(shard.host, services_.now, shard.timeout_count);
   if (shard.timeout_count > 1) {
     if (request_.requests.size() > 1 || request_.requests.front()->GetSize() > 256) {
       ports_.GetPeers().CheckPathMtu(shard.host);
     }
-    switcher_.LeaveSilentHost(shard);
+    // Retries can be more frequent than a slow host's responses, and a second call costs a worker.
+    if (services_.now - shard.silence_time >=
+        Scale(model_.max_network_delay, kGatherTuning.monitor.silence_delay_count)) {
+      switcher_.LeaveSilentHost(shard);
+      shard.silence_time = services_.now;
+    }
   }
   ++retry_count_;
   ++services_.metrics.requests_retried;

@@ -48,6 +48,7 @@ struct Shard {
   uint8_t request_count = 0;                            // Saturates.
   uint8_t timeout_count = 0;  // Since `host` was chosen or last responded; saturates.
   Time start_time;            // When `host` was sent the body.
+  Time silence_time;          // When `host` was sent the first retry that it has not answered.
   Time wait_time;             // When the wait for a response, or for more bytes, began.
   PortWork reservation;       // At the ingress port, for granted bytes that have not arrived.
   // From the request to its response, less the wait that the workers' plan chose.

@@ -89,9 +89,10 @@ void WorkerQueue::Reject(Call& call, std::vector<CoflowId> competitors,
 }
 
 void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
+  absl::InlinedVector<const Call*, 4> reported_calls;
   while (!entries_.empty() && pool_.CanDeliver()) {
     const auto [position, entry] = *entries_.begin();
-    if (position.tier == Tier::kSpare && !pool_.HasSpareWorker()) return;
+    if (position.tier == Tier::kSpare && !pool_.HasSpareWorker()) break;
     Call& call = *entry.call;
     Remove(call);
     // A first call that finds a free worker always starts, so a wrong prediction corrects itself.
@@ -105,17 +106,19 @@ void WorkerQueue::DeliverCalls(std::vector<CallRejection>& rejections) {
           position.tier == Tier::kSample ||
           (position.tier == Tier::kDeadline && call.cost.source == CostSource::kUnknown &&
            shard_count > 1 && shard_count < kGatherTuning.cost.min_sampled_shard_count);
-      if (is_reported && (!entries_.empty() || !pool_.HasSpareWorker())) {
-        overrun_checks_.emplace(
-            services_.now +
-                std::max(Scale(pool_.GetMeanHandlerTime(), kGatherTuning.cost.first_overrun_factor),
-                         call.timeout / 100),
-            call.call_id, services_.now);
-      }
+      if (is_reported) reported_calls.push_back(&call);
       continue;
     }
     call.service = nullptr;
     if (position.tier != Tier::kSpare) Reject(call, {}, rejections);
+  }
+  // No plan needs a cost while workers are idle.
+  if (entries_.empty() && pool_.HasSpareWorker()) return;
+  for (const Call* call : reported_calls) {
+    const Duration usual_time =
+        Scale(pool_.GetMeanHandlerTime(), kGatherTuning.cost.first_overrun_factor);
+    overrun_checks_.emplace(services_.now + std::max(usual_time, call->timeout / 100),
+                            call->call_id, services_.now);
   }
 }
 
