@@ -22,8 +22,8 @@ most 512 bytes, because it travels in one datagram. The options were reasoned th
 
 The fetch has its own service so that it neither waits for a worker nor lowers the service's cost estimate.
 
-That service was first `NAME.status`. Two bridges of one service on a host, as during a deployment, then shared it, and about half of the
-fetches reached the one without the status. Each process now has a random name, which the truncated status carries. A small slot number, taken
+That service was first `NAME.status`. Two bridges of one service on a host, as during a deployment, then shared it, and a
+fetch could reach the one without the status. Each process now has a random name, which the truncated status carries. A small slot number, taken
 by binding an abstract socket, would keep the names few, but is not exclusive between containers. Random names would use up a user's 16 metric
 labels at the lead, so a label ends at `#`.
 
@@ -32,7 +32,7 @@ labels at the lead, so a label ends at `#`.
 A gRPC client that cancels a call gets its result at once, and the server sends nothing when the handler returns. An expired deadline has the same effect.
 So the bridge can either pass on the cancellation or know when the worker is free, but not both. The default passes it on, and `--no-cancel`
 chooses the other for servers whose handlers never check. With such handlers at a utilization of 1.05, on an idle VM, seeds 1 to 3 missed 6.8%, 8.9% and 9.7% by default and
-7.4%, 7.9% and 8.9% with it. The gain is within the noise, because the node cancels few running calls: it does not start one that cannot finish.
+7.4%, 7.9% and 8.9% with it. The gain is within the noise, presumably because the node cancels few running calls: it does not start one that cannot finish.
 
 ## One bridge for each user
 
