@@ -34,6 +34,19 @@ lead's timers run in order, so a transfer's retry precedes the gather's end. The
 guard grows to half the timeout, and the node does not learn of the library's demotion. The last change was not measured without that one.
 The limit then became 100 ms, the least guard of a long timeout, so that a paused daemon's gather is still demoted. The worst split is thus 190 ms.
 
+## A round trip that was none
+
+On 56 VMs at 5 and 10 times the rate, 12 of 40,000 gathers still had a split, of up to 332 ms. The simulator had none, even with 50 ms of jitter.
+Processes on one machine share a clock, so there an unsound round trip can be logged: its answer is older than its question. That
+happened 6 times in two overloaded runs, by up to 154 ms.
+
+A call had expired at its sender, a delayed retry had run it again, and a GrantFrame for the first announcement was taken for the answer to
+the second. The sender then believed all of that lead's delayed grants to be fresh. Now an announcement starts a round trip only if its gather
+began later than every other of that lead that the sender has announced a reply to. That needs one time for each peer. A set of the forgotten
+calls would have to be bounded, and so could overflow in just such an overload. The other replies fall back on the Ping.
+
+A second cause follows from the code: a lead that resumed after a deadline could renew grants. A renewal now counts from the deadline at the latest.
+
 ## Options
 
 | Option | Verdict |

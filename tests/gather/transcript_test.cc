@@ -243,6 +243,25 @@ TEST_F(SenderTranscriptTest, GrowingDelayOfGrantsDoesNotExtendThem) {
   }
 }
 
+TEST_F(SenderTranscriptTest, DelayedGrantForAnEarlierRunIsNoRoundTrip) {
+  RequestFrame request = MakeRequest();
+  request.granted_size = 0;
+  transcript.Feed(kLead, request);
+  Answer(0, 5000);
+  // The call expires here before a retry and a grant arrive, both 250 ms after their issue.
+  transcript.RunFor(950ms);
+  transcript.Feed(kLead, PingFrame{});
+  request.is_retry = true;
+  request.issue_time += 700ms;
+  request.time_left -= 700ms;
+  transcript.Feed(kLead, request);
+  Answer(1, 5000);
+  transcript.Feed(kLead, GrantFrame{.key = request.gather.GetKey(),
+                                    .range = {0, 5000},
+                                    .time_left = request.time_left});
+  EXPECT_THAT(transcript.ListFrames<DataFrame>(kLead), IsEmpty());
+}
+
 TEST_F(SenderTranscriptTest, GrantsOfALeadWithASlowClockAreUsedAfterOneRoundTrip) {
   RequestFrame request = MakeRequest();
   request.time_left = request.body->timeout = 10s;

@@ -32,7 +32,8 @@ MessageSender::Message& MessageSender::Add(CoflowKey key, const CoflowSpec& spec
   group->MergeStatus(MergeStatus(key, status));
   const auto [position, is_new] =
       group->messages.try_emplace({receiver, flow_id}, *group, flow_id, receiver, payload);
-  if (is_new) position->second.creation_time = ports_.GetServices().now;
+  if (is_new && flow_id < kFirstRequestFlowId && ports_.GetPeers().NoteReply(spec))
+    position->second.creation_time = ports_.GetServices().now;
   return position->second;
 }
 
@@ -93,8 +94,8 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
   } else if (peer == spec.lead && !is_from_download) {
     Peers& peers = ports_.GetPeers();
     const Time issue_time = Time(Duration(spec.rank)) - frame.time_left;
-    if (grants_bytes)
-      peers.NoteRoundTrip(peer, spec.lead_boot_id, found->second.creation_time, issue_time);
+    if (grants_bytes && found->second.creation_time)
+      peers.NoteRoundTrip(peer, spec.lead_boot_id, *found->second.creation_time, issue_time);
     expiry = ComputeGrantExpiry(peers, peer, spec.lead_boot_id, issue_time);
     // Either the frame was delayed, or the lead's clock is slow. A round trip corrects the latter.
     if (expiry < ports_.GetServices().now + kGrantLifetime / 2)

@@ -21,7 +21,9 @@ class MessageSender {
     using OutboundTransfer::OutboundTransfer;
 
     ReplyFrame announcement;  // Only replies are announced.
-    Time creation_time;       // Every GrantFrame for the message is issued later.
+    // Every GrantFrame for the message is issued later. Absent if a delayed one may answer the
+    // announcement of an earlier run of the call.
+    std::optional<Time> creation_time;
   };
 
   explicit MessageSender(Ports& ports) : ports_(ports) {}

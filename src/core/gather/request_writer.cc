@@ -124,7 +124,11 @@ void RequestWriter::SendHedge(const Shard& shard, HostId host) {
 
 void RequestWriter::SendStatus(std::span<const CallTarget> targets, Status status) {
   GatherStatusFrame frame{
-      .gather = id_, .status = status, .cost = body_.cost, .issue_time = services_.now};
+      .gather = id_,
+      .status = status,
+      .cost = body_.cost,
+      // A lead that resumes after the deadline reads its socket before it ends the gather.
+      .issue_time = std::min(services_.now, request_.deadline)};
   for (; !targets.empty(); targets = targets.subspan(frame.targets.size())) {
     // A few unfinished hosts are likely the slow ones, which make bad relays.
     const size_t count = targets.size() > relay_group_size_ ? CountGroup(targets) : 1;

@@ -39,6 +39,11 @@ class PeerClock {
         std::max(min_offset_.value_or(Duration::min()), std::min(start_time, now) - peer_time);
   }
 
+  // Returns true if `peer_time` is later than in all earlier calls.
+  bool AdvanceGatherStart(Time peer_time) {
+    return peer_time > std::exchange(gather_start_, std::max(gather_start_, peer_time));
+  }
+
   // A local time at which the peer's clock has certainly reached `peer_time`, or kNever.
   [[nodiscard]] Time ConvertToLocalTime(Time peer_time) const {
     if (sample_time_ == kNever) return kNever;
@@ -59,7 +64,8 @@ class PeerClock {
   Time sample_time_ = kNever;
   Time peer_time_;
   std::optional<Duration> min_offset_;  // Of this host's clock from the peer's.
-  Time confirmation_time_;              // Of the last sample.
+  Time gather_start_ = Time::min();
+  Time confirmation_time_;  // Of the last sample.
 };
 
 }  // namespace coflow

@@ -261,6 +261,12 @@ void Peers::NoteRoundTrip(HostId peer, BootId boot_id, Time start_time, Time pee
   if (entry.boot_id == boot_id) entry.clock.AddRoundTrip(start_time, services_.now, peer_time);
 }
 
+bool Peers::NoteReply(const CoflowSpec& spec) {
+  Peer& entry = GetPeer(spec.lead);
+  return entry.boot_id == spec.lead_boot_id &&
+         entry.clock.AdvanceGatherStart(Time(Duration(spec.rank)) - spec.timeout);
+}
+
 std::optional<Time> Peers::ConvertToEarliestTime(HostId peer, BootId boot_id, Time peer_time) {
   if (boot_id == services_.options.boot_id) return std::min(peer_time, services_.now);
   Peer& entry = GetPeer(peer);

@@ -61,6 +61,9 @@ class Peers final : private HandshakePacer::Delegate {
   void NoteClock(HostId peer, BootId boot_id, Time peer_time);
   // The same, if that clock showed `peer_time` no earlier than the local `start_time`.
   void NoteRoundTrip(HostId peer, BootId boot_id, Time start_time, Time peer_time);
+  // Call for each new reply to the gather `spec`. Returns true if this host has certainly had no
+  // earlier reply to it, which it may since have forgotten.
+  bool NoteReply(const CoflowSpec& spec);
   // For a `peer_time` that has passed: a local time that is not after it, if one is known.
   std::optional<Time> ConvertToEarliestTime(HostId peer, BootId boot_id, Time peer_time);
   // A local time at which the clock of `boot_id` has certainly reached `peer_time`; kNever if it is
