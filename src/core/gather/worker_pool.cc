@@ -1,5 +1,7 @@
 #include "core/gather/worker_pool.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "core/gather/gather_tuning.h"
 
@@ -46,7 +48,7 @@ uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {
                  kGatherTuning.pool.min_lookahead_delay_count * mean_answer_delay_,
                  kGatherTuning.pool.max_lookahead_delay_count * mean_answer_delay_);
   return registration.worker_count +
-         static_cast<uint32_t>(
+         std::lround(
              std::min(1.0 * registration.worker_count * lookahead_time / (mean_handler_time_ + 1ns),
                       kGatherTuning.pool.max_lookahead_count));
 }
