@@ -24,7 +24,7 @@ datagram would also have lost the replies and requests that share it. On the sam
 |---|---|
 | The same generator as the built-in workloads | One place for skew, bursts and sizes. An unused feature draws no random number, so the older workloads are unchanged. |
 | The rate comes from a sample of 500 gathers | The load of the drawn bottleneck is then known, whatever the widths and the cost distribution. It ignores skew among workers and slow hosts, so those can be overloaded at a load below 1. |
-| At least 2,500 gathers and ten of the longest timeout | At 80% on time, one run's standard error is then 0.8 points if gathers are independent. The runs of a seed share their trace, so their difference is less noisy than that, but bursts make it more so. The noise of a difference was not measured. |
+| At least 2,500 gathers and ten of the longest timeout | At 80% on time, one run's standard error is then 0.8 points if gathers are independent. The runs of a seed share their trace, so their difference is less noisy than that, but bursts make it more so. See [the noise](#the-noise-of-a-comparison). |
 | Links of 50 to 200 Mbps when a link is the bottleneck | A run costs CPU time for each datagram, and 10 Gbps would need a hundred times as many to queue for as long. |
 | An alternative that equals the defaults is not run | Seeds with one replica would otherwise count as ties with `one-replica`, and inflate the share within 0.5 points. |
 | The weighted share is compared | With weights, the unweighted share penalizes the intended choice. |

@@ -142,18 +142,87 @@ I had planned to hold a contended gather's requests at its lead until its sample
 before the cost of the extra round trip. On the VMs, stricter rules were worse too: 61% with an allowance of 3 delays, and 65% with early
 rejection from 1.5 times the mean, against 70% and 77% unchanged.
 
+## Noisy hosts, second round
+
+The figures of this section are single simulator runs of `compute` on 224 hosts for 4 s, with shedding off. *Jitter* is `--rtt 4ms --set jitter_us=5000`, and *steal* is
+`--rtt 4ms --set jitter_us=1500 --set max_steal_share=0.6 --set steal_period_us=12000` with 3 replicas. Both are harsher than the traced VMs. Each row removes one change from the
+final design, which was built after reading the outcome of every gather in such runs.
+
+| Without | Traced delays, load 1 | Jitter, load 1 | Steal, load 1 |
+|---|---|---|---|
+| Nothing | 89.2 | 78.1 | 50.2 |
+| The renewal of grants | 88.8 | 76.6 | 45.9 |
+| Less weight for gathers that are too short for the network | 88.6 | 74.5 | 45.2 |
+| Delivering ahead for 2 delays of an answer; 3 are used, and 4 gave 52.9 | 89.1 | 78.1 | 41.7 |
+| The early pass over large gathers | 86.5 | 70.5 | 42.9 |
+
+**Misses after admission.** We had expected these to be calls that a full queue had delayed. In fact every reply had been announced, and one had no bytes: its call had waited for longer than its
+grant lasts, so the slowest host needed another round trip. Two changes followed. The lead renews the grants once, so that they last until the deadline; renewing them all the
+time gained 0.1 points more, and would be periodic. And it admits a gather only with three of the slowest responses' time left. On 112 hosts with steal, 84 admitted gathers had missed, and then 2.
+On 22 campaign seeds with such misses, the stricter admission changed the on-time share by 0.00 points: admission protects little, so it can be late.
+
+**Hopeless gathers.** With jitter, no gather with a timeout under 50 ms is ever on time, but those run first and take a seventh of the workers. A victim's rank now divides its work by the weight that it
+can be expected to gain. They still run while nothing else needs the workers.
+
+**A stalling node** idled its workers, because it delivered at most 2 ms of calls ahead. The hosts with the most stolen time so lost over half of their capacity, and made most of the proposals.
+
+Two ideas failed. Exempting a large gather from its own early deadline changed nothing (-0.3). Nor did it help to keep back proposals that could not reach the lead in time (-0.1 on 12 campaign seeds).
+
+## Nested gathers
+
+A nested gather's demotion used to reach its root only as an error at the deadline. Its siblings ran until then, and each chose other victims. The node knows which call a gather is nested in, so no API had to change:
+it proposes the demotion to the parent's lead, and demotes the gathers below a demoted call. The root does not move that call, since another aggregator would ask the same shards.
+
+| Campaign, the 15 worker-bound seeds with nesting among 5001 to 5240, shedding off | Mean percent on time | Largest loss |
+|---|---|---|
+| **Up, down, and victims ranked by the calls of the whole tree** | 77.0 | |
+| Without that rank | 76.7 | 2.2 |
+| Only the workers' demotions go up, not the ports' | 77.0 | 0.1 |
+| Nothing goes up | 71.9 | 23.0 |
+| None of the three | 71.7 | 23.0 |
+
+## What each mechanism gains
+
+Each row removes one mechanism, on the 94 worker-bound campaign seeds among 5001 to 5240 that run fastest, with shedding off. Another random stream changes the mean by 0.05 and single seeds by about 1 point, and the
+chaotic seed 5197 by 6.
+
+| Without | Mean, points | Worst seed | Verdict |
+|---|---|---|---|
+| Any use of a gather's cost | -0.80 | -12.1 | Kept |
+| Reports of overruns | -0.45 | -10.3 | Kept |
+| The allowance for the reply | -0.33 | -14.3 | Kept |
+| The learned slope of the regression | -0.15 | -6.7 | Kept |
+| The early pass over large gathers | -0.13 | -6.1 | Kept |
+| The allowance for a slow run of the handler | -0.08 | -4.9 | Kept |
+| The idle time between calls | -0.06 | -4.0 | Kept |
+| The least wait of a call | -0.02 | -1.1 | Kept for the traced delays, where it gains 3.6 |
+| The limit on spare workers | +0.02 | -0.5 | Kept. It gains only 0.1 on the `compute` rows, but no workload here has demoted handlers that outlast other gathers' timeouts by much |
+| The rule that a call which cannot finish does not start | +0.04 | -1.0 | Kept, since such a call is certain waste. The plan rejects most of them first |
+| The discount of a gather's work by its time left | +0.02 | -2.2 | **Deleted** |
+| The priority of a sample; every call then reports | +0.23 | -0.2 | Kept |
+
+The last row looked like a deletion. But its gain is mostly seed 5197, whose hot hosts have one worker and 22 ms timeouts. Without the sample, `compute` at load 2 falls from 75.6 to 62.2. A sample only from 64 shards kept
+both gains, and then a test with 16 shards and one worker each fell from over 320 of 360 cheap gathers to 239: behind equal queues, all calls of a gather start together, and its cost comes too late.
+
 ## The rival: deadline order with an adaptive cap
 
-The rival has no pass and no proposals. A lead demotes a gather whose estimated work exceeds a cap, which falls by 5% for each
-miss and rises by 0.05% for each success. In the model all leads even share one cap, and have hints.
+The rival has no pass and no proposals. A lead demotes a gather whose estimated work exceeds a cap. In the model, with hints and a cap that follows the misses, it had 95.5, 76.9 and 61.5 at loads 1, 1.3 and 2, against
+97.6, 90.0 and 78.1. Misses come a timeout late, so the version for the product's simulator, [worker-rivals.patch](../lab/experiments/worker-rivals.patch), steers the wait of each gather's slowest call to a target share of its timeout.
+It learns the cost as the product does. These are single runs on 224 hosts, and 448 for skewed, without hints or shedding. The last column is the mean change on the 94 campaign seeds.
 
-| Model, with hints | 0.7 | 1 | 1.3 | 2 | Noisy | Skewed |
-|---|---|---|---|---|---|---|
-| Adaptive cap | 100.0 | 95.5 | 76.9 | 61.5 | 86.8 | 88.3 |
-| Negotiation | 99.8 | 97.6 | 90.0 | 78.1 | 98.4 | 96.0 |
+| Design | 0.7 | 1 | 1.3 | 2 | Noisy | Skewed | Campaign |
+|---|---|---|---|---|---|---|---|
+| **Negotiation** | 99.8 | 97.0 | 89.9 | 75.6 | 98.7 | 97.4 | |
+| One cap that all leads share at no cost; target 0.3, gain 0.02 | 95.4 | 77.5 | 47.6 | 19.6 | 90.0 | 81.0 | |
+| Target 0.5 | 95.6 | 87.5 | 77.7 | 58.7 | 94.1 | 85.9 | -7.1 |
+| Target 0.7 | 96.1 | 89.3 | 77.4 | 64.0 | 96.1 | 88.8 | -9.3 |
+| Target 0.5, gain 0.005 | 93.8 | 75.8 | 62.8 | 49.2 | 89.0 | 69.7 | |
+| Target 0.5, gain 0.08 | 98.9 | 90.2 | 76.4 | 58.4 | 95.6 | 91.3 | |
+| A cap for each lead; target 0.5, gain 0.3 | 99.3 | 94.5 | 86.7 | 64.4 | 97.3 | 91.6 | |
+| The shared cap with target 0.7, and negotiation | 96.1 | 89.1 | 82.4 | 69.7 | 95.9 | 88.7 | -1.8 |
 
-The cap learns only from misses, a timeout late, and deadline order has collapsed by then. We tried one gain, so a tuned cap would do
-better, but needing that tuning is its weakness. Combining the two is the last row of the previous table, and did not pay.
+The best cap is 0.5 to 11 points behind, and one cap cannot see which hosts are hot. Adding it to the negotiation only adds victims. We did not expect separate caps to beat the shared one. Probably
+they oscillate out of phase, which was not checked, and they were not run on the campaign.
 
 ## Handlers that answer later
 
@@ -163,4 +232,5 @@ the job states a `concurrency`. Otherwise the client reports that the handler ha
 
 Through `coflowd` a worker idles for two context switches between calls, which would cap a 10 µs handler at a fraction of its
 rate. The pool delivers calls ahead for 16 times the measured delay of an answer, at most 2 ms. For handlers of milliseconds that
-is no call at all. The idle time that remains is added to each prediction.
+is no call at all, unless the exchange is slow too. The count is rounded to the nearest: rounding up lowered the misses through the gRPC bridge from 7.3% to 6.6% in two runs, but would
+always hold one call out of the plan's order. The idle time that remains is added to each prediction.
