@@ -65,8 +65,11 @@ class IngressPort {
   // Charges a grant of `size` bytes to the pacer and the window. Returns false if either has no
   // room; a later Poll then serves the demand again. Only for use in GrantNext.
   bool TryCharge(WindowCharge& charge, uint64_t size, ServiceClass service_class);
-  // Call after each grant. Resends show that the bursts of grants are too large.
-  void NoteGrant(uint64_t size, bool is_resend) { burst_limit_.NoteGrant(size, is_resend); }
+  // Call after each grant. Resends show that a buffer has overflowed.
+  void NoteGrant(uint64_t size, bool is_resend) {
+    burst_limit_.NoteGrant(size, is_resend);
+    uplink_monitor_.RecordGrant(size, is_resend);
+  }
   // The configured port buffer, or more once larger bursts have passed without loss.
   [[nodiscard]] uint64_t EstimateBufferSize() const {
     return static_cast<uint64_t>(services_.options.port_buffer_bytes * burst_limit_.GetFactor());

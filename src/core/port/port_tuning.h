@@ -84,6 +84,12 @@ struct PortTuning {
     double level_seconds = 10;
     double slowdown_per_fill = 5;
     Duration max_fill_sample_age = 30ms;
+    Duration sample_lifetime = 1s;
+    // After a sample above this fill, the share of resends in this window adds to the slowdown.
+    double long_queue_fill = 0.4;
+    std::chrono::duration<double> resend_window = 50ms;
+    double slowdown_per_resend_share = 50;
+    double min_granted_bytes = 20'000;  // Added to the divisor of that share.
   } uplink;
 
   // DemotedTrafficWindow; journal/shared-uplinks.md.

@@ -33,7 +33,17 @@ void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t receiv
   AddSample(is_reference ? -fill : fill);
 }
 
+void UplinkMonitor::RecordGrant(uint64_t size, bool is_resend) {
+  const Duration elapsed = services_.now - std::exchange(grant_time_, services_.now);
+  const double decay = 1 / (1 + elapsed / kPortTuning.uplink.resend_window);
+  granted_bytes_ = granted_bytes_ * decay + size;
+  resent_bytes_ = resent_bytes_ * decay + (is_resend ? size : 0);
+}
+
 void UplinkMonitor::AddSample(double fill) {
+  if (std::abs(fill) > kPortTuning.uplink.long_queue_fill) {
+    long_queue_expiry_ = services_.now + (fill > 0 ? kPortTuning.uplink.sample_lifetime : 0s);
+  }
   level_ = GetOverloadLevel();
   const std::chrono::duration<double> elapsed =
       std::min(services_.now - std::exchange(sample_time_, services_.now),
@@ -48,15 +58,21 @@ void UplinkMonitor::AddSample(double fill) {
 }
 
 double UplinkMonitor::GetOverloadLevel() const {
-  if (level_ == 0 || services_.now > sample_time_ + 1s) return 0;
+  if (level_ == 0 || services_.now > sample_time_ + kPortTuning.uplink.sample_lifetime) return 0;
   const std::chrono::duration<double> elapsed = services_.now - sample_time_;
   return level_ * std::max(0.0, 1 - elapsed.count() / kPortTuning.uplink.level_seconds);
 }
 
 double UplinkMonitor::GetSlowdown() const {
-  if (services_.now > sample_time_ + 1s) return 1;
-  return 1 + kPortTuning.uplink.slowdown_per_fill *
-                 std::max(0.0, mean_fill_ - kPortTuning.uplink.target_fill);
+  if (services_.now > sample_time_ + kPortTuning.uplink.sample_lifetime) return 1;
+  // A port with a slow path loses bytes in its own buffer, and PathEstimator handles that.
+  const double resend_share =
+      services_.now < long_queue_expiry_ && !capacity_.GetPathMbps()
+          ? resent_bytes_ / (granted_bytes_ + kPortTuning.uplink.min_granted_bytes)
+          : 0;
+  return 1 + kPortTuning.uplink.slowdown_per_resend_share * resend_share +
+         kPortTuning.uplink.slowdown_per_fill *
+             std::max(0.0, mean_fill_ - kPortTuning.uplink.target_fill);
 }
 
 }  // namespace coflow

@@ -9,6 +9,10 @@
 // limit on the work of a query until the queue is gone. All hosts behind the link see the same
 // queue, and so they sacrifice their largest coflows without exchanging a message. See
 // journal/shared-uplinks.md.
+//
+// Few probes cross any one uplink, and a full one drops most of those. Its lost bytes are granted
+// again at once, which keeps it full. So after any probe has met a long queue, the port also slows
+// down by the share of its grants that are resends.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -24,6 +28,8 @@ class UplinkMonitor {
 
   // Call for either copy. `received_bytes` is the port's total.
   void HandleResponse(const QueueProbeFrame& frame, uint64_t received_bytes);
+  // Call for each grant of the port.
+  void RecordGrant(uint64_t size, bool is_resend);
 
   // From 0, without an overload. Each unit halves the largest query that the port keeps.
   [[nodiscard]] double GetOverloadLevel() const;
@@ -49,6 +55,11 @@ class UplinkMonitor {
   double mean_fill_ = 0;
   double level_ = 0;
   Time sample_time_;
+  Time long_queue_expiry_ = Time::min();  // Resends count until then.
+  // Sums with exponential forgetting, as of `grant_time_`.
+  double granted_bytes_ = 0;
+  double resent_bytes_ = 0;
+  Time grant_time_;
 };
 
 }  // namespace coflow
