@@ -81,6 +81,21 @@ TEST_F(BulkThrottleTest, BulkIgnoresStallsThatAreShortForTheQueriesSlack) {
   EXPECT_LT(RunBulkBesideStalls(0, 40ms), 3s);
 }
 
+TEST_F(BulkThrottleTest, SmallBulkFlowsLeaveTheReceiversCpuToQueries) {
+  SimulatedClusterOptions options{.host_count = 8, .fabric = {.link_mbps = 10'000}};
+  options.store_kind = StoreKind::kTiming;
+  options.datagram_cpu_time = 20us;
+  options.last_slow_host = 0;
+  Start(options);
+  const Time start = cluster->GetTime() + 200ms;
+  RunQueries([&] { return cluster->GetTime() >= start; });
+  std::vector<ExpectedFlow> flows;
+  for (FlowId id = 0; id < 40'000; ++id) flows.push_back({id, 0, static_cast<HostId>(1 + id % 4)});
+  const Coflow bulk = Launch(0, {.timeout = 120s, .flows = flows}, 100);
+  EXPECT_EQ(RunQueries([&] { return bulk.watch->is_finished; }), 1);
+  ExpectOnTime(bulk);
+}
+
 TEST_F(BulkThrottleTest, ReceiversSeldomProbeAThrottledSender) {
   const Time start = cluster->GetTime() + 1s;
   RunQueries([&] { return cluster->GetTime() >= start; });

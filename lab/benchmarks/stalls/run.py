@@ -289,6 +289,12 @@ def run_after_open_flood(run: Run) -> None:
         time.sleep(3)
 
 
+def run_with_gather_burst(run: Run) -> None:
+    with run.measure_queries():
+        shape = ["--coflows=16000", "--concurrency=16000", "--flows=4", "--timeout-s=10"]
+        run.run_load("--gather", *shape, OTHER_UID)
+
+
 CASES: dict[str, Callable[[Run], None]] = {
     "alone": run_alone,
     "slow-source": lambda run: run_with_source_fault(run, "slow"),
@@ -311,6 +317,7 @@ CASES: dict[str, Callable[[Run], None]] = {
     ),
     "small-coflow-user": lambda run: run_with_other_user(run, "--flows=4", "--concurrency=2000"),
     "open-flood": run_after_open_flood,
+    "gather-burst": run_with_gather_burst,
 }
 
 

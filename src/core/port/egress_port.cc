@@ -49,7 +49,10 @@ std::pair<EgressDemand*, ServiceClass> EgressPort::SelectDemand() {
   EgressDemand* unprotected_demand = nullptr;
   for (const auto& [key, demand] : queue_) {
     const std::optional<ServiceClass> service_class = std::get<0>(key);
-    if (!service_class) return {demand, demand->GetServiceClass()};
+    if (!service_class) {
+      if (demand->CanSendNext()) return {demand, demand->GetServiceClass()};
+      continue;
+    }
     if (unprotected_demand != nullptr && *service_class >= ServiceClass::kBulk) break;
     if (*service_class == ServiceClass::kProtected && !planner_.CheckProtectedShare()) {
       // Beyond its share, protected bulk is ordinary bulk.

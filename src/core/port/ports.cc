@@ -23,7 +23,9 @@ void Ports::HandlePong(const PongFrame& frame) {
       std::min(stall_time, kPortTuning.congestion.max_ignored_socket_delay);
   const Duration queue_delay = control->HandlePong(frame, meters_.base_rtt.GetRtt(), ignored_time);
   meters_.queries.RecordStall(stall_time);
-  meters_.queries.RecordDelay(queue_delay - (stall_time - ignored_time));
+  // `queue_delay` is a median, which includes the earlier stalls beyond `ignored_time`.
+  const Duration path_rtt = services_.now - frame.ping_time - stall_time;
+  meters_.queries.RecordDelay(std::min(queue_delay, path_rtt - meters_.base_rtt.GetRtt()));
   NodeMetrics& metrics = services_.metrics;
   (control->GetSide() == PortSide::kIngress ? metrics.ingress_window_bytes
                                             : metrics.egress_window_bytes) =

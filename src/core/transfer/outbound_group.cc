@@ -29,8 +29,7 @@ void OutboundGroup::UpdateNextTurn() {
 
 bool OutboundGroup::CanSendNext() {
   const OutboundTransfer& transfer = *queue_.begin()->second;
-  CongestionControl* congestion =
-      transfer.needs_announcement_ ? nullptr : FindCongestionControl(transfer.GetReceiver());
+  CongestionControl* congestion = FindCongestionControl(transfer.GetReceiver());
   return congestion == nullptr || congestion->CheckRoom();
 }
 

@@ -164,6 +164,8 @@ void OutboundTransfer::SendAnnouncement() {
   NoteSent({0, size});
   transmitter.SendPayloadBytes(receiver_, size == 0 ? kControlQueue : GetQueue(), frame,
                                bytes->first(size));
+  // An announcement costs its receiver's event loop at least as much as a full datagram does.
+  ChargeWindow(max_size, /*is_resend=*/false);
 }
 
 void OutboundTransfer::SendData() {
@@ -185,13 +187,16 @@ void OutboundTransfer::SendData() {
         DataFrame{group_.GetKey(), flow_id_, range.begin + offset, group_.GetTerms().status},
         bytes->subspan(offset, std::min<uint64_t>(capacity, size - offset)));
   }
-  if (CongestionControl* congestion = group_.FindCongestionControl(receiver_)) {
-    if (is_resend) congestion->NoteLoss(size);
-    if (const auto ping =
-            congestion->AddBytes(size, group_.ports_.GetQueryMonitor().HasRecentQueries())) {
-      transmitter.Post(receiver_, *ping);
-    }
-  }
+  ChargeWindow(size, is_resend);
+}
+
+void OutboundTransfer::ChargeWindow(uint64_t size, bool is_resend) {
+  CongestionControl* congestion = group_.FindCongestionControl(receiver_);
+  if (congestion == nullptr) return;
+  if (is_resend) congestion->NoteLoss(size);
+  const bool has_queries = group_.ports_.GetQueryMonitor().HasRecentQueries();
+  if (const auto ping = congestion->AddBytes(size, has_queries))
+    GetTransmitter().Post(receiver_, *ping);
 }
 
 std::optional<Bytes> OutboundTransfer::ReadRange(Range range) {

@@ -67,6 +67,8 @@ class OutboundTransfer {
   [[nodiscard]] Transmitter& GetTransmitter() const { return group_.ports_.GetTransmitter(); }
   [[nodiscard]] uint8_t GetQueue() const;
   [[nodiscard]] size_t GetDatagramCapacity() const;
+  // Counts `size` sent bytes against the coflow's congestion window, if it has one.
+  void ChargeWindow(uint64_t size, bool is_resend);
   void CountWork(bool is_unfinished);
   // Leaves the current state's timer or queue.
   void SetIdle();
