@@ -3,12 +3,6 @@
 #include "core/port/queue_probe.h"
 
 namespace coflow {
-namespace {
-
-// The median of this many responses survives one that is local or late.
-constexpr size_t kMinRttSampleCount = 3;
-
-}  // namespace
 
 void BaseRttMeter::SetPortBusy(PortSide side, bool is_busy, bool is_path_limited) {
   const auto index = static_cast<size_t>(side);
@@ -26,7 +20,7 @@ void BaseRttMeter::SetPortBusy(PortSide side, bool is_busy, bool is_path_limited
   // A response must return before the next probe replaces `probe_time_`.
   if (services_.now < probe_time_ + std::max(interval, 2 * rtt_)) return;
   if (is_idle) {
-    SendProbes(is_starting ? kMinRttSampleCount : 1, /*is_idle=*/true);
+    SendProbes(is_starting ? kPortTuning.min_rtt_sample_count : 1, /*is_idle=*/true);
   } else if (is_busy && is_path_limited) {
     SendProbes(1, /*is_idle=*/false);
   }
@@ -50,7 +44,7 @@ void BaseRttMeter::HandleResponse(const QueueProbeFrame& frame) {
 void BaseRttMeter::AddIdleSample(Duration rtt) {
   samples_[sample_count_++ % samples_.size()] = std::max<Duration>(rtt, 1us);
   busy_sample_count_ = 0;
-  if (sample_count_ < kMinRttSampleCount) return;
+  if (sample_count_ < kPortTuning.min_rtt_sample_count) return;
   std::array sorted = samples_;
   const std::span recent = std::span(sorted).first(std::min(sample_count_, sorted.size()));
   std::ranges::sort(recent);

@@ -5,8 +5,6 @@
 namespace coflow {
 
 void BulkThrottle::Update() {
-  // A share above 1 leaves the pacing to the port.
-  constexpr double kMaxShare = 2;
   const Time now = services_.now;
   if (now == update_time_) return;
   const std::chrono::duration<double> elapsed = now - std::exchange(update_time_, now);
@@ -31,7 +29,7 @@ void BulkThrottle::Update() {
   }
   share_ = std::clamp(share_,
                       is_undisturbed ? kPortTuning.initial_bulk_share : kPortTuning.min_bulk_share,
-                      kMaxShare);
+                      kPortTuning.max_bulk_share);
   is_limiting_ = debt_ > Duration::zero();
 }
 

@@ -1,33 +1,22 @@
 #include "core/port/cpu_meter.h"
 
 namespace coflow {
-namespace {
-
-constexpr Duration kCpuPeriod = 10ms;
-constexpr double kSaturatedUtilization = 0.8;
-// A period with less traffic was a stall or other work, and says nothing about the cost of
-// datagrams.
-constexpr uint64_t kMinPeriodCostBytes = 40'000;
-constexpr Duration kBusyMemory = 100ms;
-constexpr Duration kCpuEstimateLifetime = 300ms;
-
-}  // namespace
 
 void CpuMeter::NoteBusyTime(Duration time) {
   period_.busy_time += time;
   const Duration elapsed = std::max(services_.now - start_time_, period_.busy_time);
-  if (elapsed < kCpuPeriod) return;
+  if (elapsed < kPortTuning.cpu.period) return;
   // The last iteration may run beyond `now`. That time belongs to this period, not to the next.
   start_time_ = std::min(start_time_ + elapsed, services_.now + time);
   const Period period = std::exchange(period_, {});
   const double utilization =
       std::min(1.0, std::chrono::duration<double>(period.busy_time) / elapsed);
-  if (utilization < kSaturatedUtilization) {
+  if (utilization < kPortTuning.cpu.saturated_utilization) {
     saturated_count_ = 0;
     return;
   }
-  busy_expiry_ = services_.now + kBusyMemory;
-  if (period.cost_bytes < kMinPeriodCostBytes) return;
+  busy_expiry_ = services_.now + kPortTuning.cpu.busy_memory;
+  if (period.cost_bytes < kPortTuning.cpu.min_period_cost_bytes) return;
   samples_[saturated_count_++ % kSampleCount] = period;
   if (saturated_count_ < kSampleCount) return;
   const auto get_cost = [](const Period& sample) {
@@ -41,7 +30,7 @@ void CpuMeter::NoteBusyTime(Duration time) {
       total = {total.busy_time + sample.busy_time, total.cost_bytes + sample.cost_bytes};
   }
   nanoseconds_per_byte_ = get_cost(total);
-  expiry_ = services_.now + kCpuEstimateLifetime;
+  expiry_ = services_.now + kPortTuning.cpu.estimate_lifetime;
 }
 
 }  // namespace coflow

@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "core/port/port_tuning.h"
 #include "core/port/port_work.h"
 
 namespace coflow {
@@ -38,9 +39,8 @@ class CpuMeter {
     uint64_t cost_bytes = 0;
   };
 
-  // Handling a datagram costs about as much as copying, encrypting and verifying 4,000 bytes.
   static uint64_t ComputeCostBytes(PortWork work) {
-    return work.wire_bytes + 4000 * work.datagram_count;
+    return work.wire_bytes + kPortTuning.cpu.datagram_cost_bytes * work.datagram_count;
   }
 
   const NodeServices& services_;

@@ -1,12 +1,6 @@
 #include "core/port/egress_port.h"
 
 namespace coflow {
-namespace {
-
-constexpr size_t kTypicalControlFrameBytes = 30;
-constexpr Duration kMaxSendCpuTime = 1ms;
-
-}  // namespace
 
 EgressDemand::EgressDemand(EgressPort& port, CoflowKey key, std::vector<Proposal>& proposals)
     : Demand(port.GetPlanner(), key, proposals), port_(port), sequence_(port.demand_count_++) {}
@@ -92,7 +86,7 @@ void EgressPort::Poll() {
   ProbeIfDue();
   const uint64_t control_count = services_.metrics.control_datagrams_sent;
   planner_.RecordOverhead(capacity_.GetPathTime(
-      PortWork{kDatagramOverheadBytes + kTypicalControlFrameBytes, 1} *
+      PortWork{kDatagramOverheadBytes + kPortTuning.plan.typical_control_frame_bytes, 1} *
       (control_count - std::exchange(control_datagram_count_, control_count))));
   planner_.PlanIfDue(1);
   Duration cpu_time{};
@@ -100,7 +94,7 @@ void EgressPort::Poll() {
     const auto [demand, service_class] = SelectDemand();
     if (demand == nullptr) return;
     // New inputs may change the plan, so a saturated loop handles them before it sends more.
-    if (cpu_time > kMaxSendCpuTime) return yield_timer_.Set(services_.now + 1ns);
+    if (cpu_time > kPortTuning.cpu.max_send_time) return yield_timer_.Set(services_.now + 1ns);
     const uint64_t earlier_bytes = transmitter_.GetSentBytes();
     demand->SendNext();
     is_sending_demoted_ = HasDemotedPriority(demand->GetTerms().status);

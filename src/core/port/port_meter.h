@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/units.h"
+#include "core/port/port_tuning.h"
 
 namespace coflow {
 
@@ -15,12 +15,12 @@ class PortMeter {
   // Call before granting. `idle_time`: when the port has passed all that was granted.
   void Advance(Time now, Time idle_time) {
     const Duration elapsed = now - std::exchange(time_, now);
-    const double decay = 1 / (1 + Seconds(elapsed) / kWindow);
+    const double decay = 1 / (1 + Seconds(elapsed) / kPortTuning.meter.window);
     lost_time_ *= decay;
     backlogged_time_ *= decay;
     if (!std::exchange(is_backlogged_, false)) return;
     const Duration idle = std::clamp(now - idle_time, Duration::zero(), elapsed);
-    const Duration lost = std::min(idle, kMaxSample);
+    const Duration lost = std::min(idle, kPortTuning.meter.max_sample);
     lost_time_ += lost;
     backlogged_time_ += elapsed - idle + lost;
   }
@@ -28,15 +28,13 @@ class PortMeter {
   void NoteBacklog() { is_backlogged_ = true; }
 
   [[nodiscard]] double GetUsableShare() const {
-    return 1 - std::clamp(lost_time_ / (backlogged_time_ + kMaxSample) - kIgnoredShare, 0.0, 0.9);
+    return 1 - std::clamp(lost_time_ / (backlogged_time_ + kPortTuning.meter.max_sample) -
+                              kPortTuning.meter.ignored_share,
+                          0.0, 0.9);
   }
 
  private:
   using Seconds = std::chrono::duration<double>;
-  static constexpr Duration kWindow = std::chrono::milliseconds(200);
-  // One pause of the daemon says little about the next.
-  static constexpr Duration kMaxSample = std::chrono::milliseconds(20);
-  static constexpr double kIgnoredShare = 0.02;
 
   Time time_;
   Seconds lost_time_{};

@@ -215,9 +215,7 @@ void PortPlanner::PlanIfDue(double usable_share, double overload_level) {
 double PortPlanner::ComputeRequiredBulkShare() const {
   double share = 0;
   for (const PortJob& job : jobs_) {
-    // A flow has one copy until its repair ends, so a repair needs all the leftover bandwidth.
-    constexpr std::chrono::duration<double> kRepairTime = 50ms;
-    if (job.has_guaranteed_share) share += job.remaining_work / kRepairTime;
+    if (job.has_guaranteed_share) share += job.remaining_work / kPortTuning.repair_time;
     if (!IsBulk(*job.spec) || job.has_guaranteed_share ||
         job.service_class == ServiceClass::kScavenger) {
       continue;

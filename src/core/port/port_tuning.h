@@ -15,6 +15,8 @@ struct PortTuning {
   Duration max_rtt_probe_interval = 1000ms;  // ...this far.
   // A round trip above this multiple of the base has met a queue.
   double unqueued_rtt_multiple = 2.5;
+  // The median of this many responses survives one that is local or late.
+  size_t min_rtt_sample_count = 3;
 
   // QueryMonitor and BulkThrottle; journal/bulk-throttle.md.
   // A host takes part in queries for this long after a flow of one.
@@ -26,10 +28,13 @@ struct PortTuning {
   double stall_slack_share = 0.3;
   // Bulk coflows always get the rate that ends them after this share of their timeouts.
   double bulk_finish_share = 0.75;
+  // A flow has one copy until its repair ends, so repairs get the rate that ends them in this time.
+  std::chrono::duration<double> repair_time = 50ms;
   // For this long after an excess delay, the share grows slowly and may be below its initial value.
   Duration bulk_recovery_time = 2000ms;
   double initial_bulk_share = 1.0 / 64;
   double min_bulk_share = 1.0 / 4096;
+  double max_bulk_share = 2;  // A share above 1 leaves the pacing to the port.
   Duration fast_bulk_doubling_time = 100ms;
   Duration slow_bulk_doubling_time = 700ms;
   Duration bulk_usage_window = 100ms;  // Of the moving average of the used share.
@@ -63,6 +68,8 @@ struct PortTuning {
     double max_probing_gain = 2;
     // An estimate that no queue confirms doubles in this time.
     std::chrono::duration<double> doubling_time = 20s;
+    // A sender uses the estimate in a receiver's grant for this long.
+    Duration peer_estimate_lifetime = 10s;
   } path;
 
   // UplinkMonitor; journal/shared-uplinks.md. A fill is a delay as a share of a full buffer's.
@@ -127,6 +134,28 @@ struct PortTuning {
     Duration base_rtt_lifetime = 2s;
   } congestion;
 
+  // CpuMeter; journal/measured-capacity.md.
+  struct Cpu {
+    Duration period = 10ms;
+    double saturated_utilization = 0.8;
+    // Handling a datagram costs about as much as copying, encrypting and verifying this many bytes.
+    uint64_t datagram_cost_bytes = 4000;
+    // A period with less traffic was a stall or other work, and says nothing about that cost.
+    uint64_t min_period_cost_bytes = 40'000;
+    Duration busy_memory = 100ms;
+    Duration estimate_lifetime = 300ms;
+    // A saturated loop reads its inputs again after it has sent for this long.
+    Duration max_send_time = 1ms;
+  } cpu;
+
+  // PortMeter; journal/overload.md.
+  struct Meter {
+    Duration window = 200ms;
+    // One pause of the daemon says little about the next.
+    Duration max_sample = 20ms;
+    double ignored_share = 0.02;
+  } meter;
+
   // BurstLimit; journal/busiest-receiver.md.
   struct Burst {
     // Longer than the detection of a loss takes.
@@ -188,7 +217,15 @@ struct PortTuning {
     int protected_time_per_query_credit = 10;
     double max_overhead_share = 0.9;
     Duration protected_burst = 1ms;
+    size_t typical_control_frame_bytes = 30;
   } plan;
+
+  // UserLoads; journal/fair-shares.md.
+  struct Users {
+    std::chrono::duration<double> load_window = 1s;
+    Duration decay_interval = 20ms;
+    Duration absence_timeout = 10s;
+  } users;
 };
 
 inline constexpr PortTuning kPortTuning;

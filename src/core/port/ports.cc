@@ -48,9 +48,8 @@ void Ports::HandleQueueProbe(HostId peer, QueueProbeFrame frame) {
 }
 
 void Ports::NotePeerPath(HostId peer, uint32_t path_mbps) {
-  constexpr Duration kLifetime = 10s;
   if (path_mbps > 0) {
-    slow_peer_paths_[peer] = {path_mbps, services_.now + kLifetime};
+    slow_peer_paths_[peer] = {path_mbps, services_.now + kPortTuning.path.peer_estimate_lifetime};
   } else if (!slow_peer_paths_.empty()) {
     slow_peer_paths_.erase(peer);
   }

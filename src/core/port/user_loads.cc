@@ -2,22 +2,18 @@
 
 #include <cmath>
 
+#include "core/port/port_tuning.h"
+
 namespace coflow {
-namespace {
-
-constexpr std::chrono::duration<double> kUserLoadWindow = 1s;
-constexpr Duration kUserDecayInterval = 20ms;
-constexpr Duration kAbsentUserTimeout = 10s;
-
-}  // namespace
 
 void UserLoads::Decay() {
   const Time now = services_.now;
-  if (now < decay_time_ + kUserDecayInterval) return;
-  const double factor = std::exp((decay_time_ - now) / kUserLoadWindow);
+  if (now < decay_time_ + kPortTuning.users.decay_interval) return;
+  const double factor = std::exp((decay_time_ - now) / kPortTuning.users.load_window);
   decay_time_ = now;
-  std::erase_if(entries_,
-                [&](const auto& pair) { return now > pair.second.use_time + kAbsentUserTimeout; });
+  std::erase_if(entries_, [&](const auto& pair) {
+    return now > pair.second.use_time + kPortTuning.users.absence_timeout;
+  });
   for (auto& [uid, entry] : entries_) {
     const PortUser& user = entry.user;
     entry.user = {services_.options.membership->GetShareWeight(uid),
@@ -38,8 +34,8 @@ UserLoads::Entry& UserLoads::GetEntry(uint32_t uid) {
 void UserLoads::NoteQuery(uint32_t uid, Duration asked_time, Duration served_time, double weight) {
   PortUser& user = GetEntry(uid).user;
   user.recent_service += served_time;
-  user.query_load = std::max(0.0, user.query_load + asked_time / kUserLoadWindow);
-  user.query_weight_per_second += weight / kUserLoadWindow.count();
+  user.query_load = std::max(0.0, user.query_load + asked_time / kPortTuning.users.load_window);
+  user.query_weight_per_second += weight / kPortTuning.users.load_window.count();
 }
 
 // Each other user keeps what its queries ask for, up to its weighted share.
