@@ -7,8 +7,10 @@
 namespace coflow {
 namespace {
 
-nlohmann::ordered_json SimulateOverload(const std::string& workload, Duration datagram_cpu_time) {
+nlohmann::ordered_json SimulateOverload(const std::string& workload, Duration datagram_cpu_time,
+                                        uint64_t seed = 1) {
   SimulationOptions options;
+  options.workload.seed = seed;
   options.workload.name = workload;
   options.workload.host_count = 128;
   options.workload.duration_s = 2;
@@ -26,6 +28,14 @@ TEST(OverloadTest, RetransmissionsDoNotAddToTheOverload) {
               1.25 * healthy["datagrams_per_flow"].get<double>())
         << workload;
     EXPECT_LT(result["drop_share"], 0.01) << workload;
+  }
+}
+
+// A demotion waits for over 200 ms in the sockets of the busiest receivers.
+TEST(OverloadTest, ReceiversThatAreFarBehindDoNotSplitAPriority) {
+  for (const uint64_t seed : {3, 4}) {
+    const auto result = SimulateOverload("crossed", std::chrono::microseconds(120), seed);
+    EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
   }
 }
 

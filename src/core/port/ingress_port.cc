@@ -102,6 +102,9 @@ Duration IngressPort::GetStallTimeout(const WindowCharge& charge) const {
 
 void IngressPort::NoteDatagram(HostId sender, size_t plaintext_size) {
   last_sender_ = sender;
+  const bool is_behind = services_.socket_delay > kPortTuning.ingress.max_granting_socket_delay;
+  grant_resume_time_ =
+      is_behind ? services_.now + kPortTuning.ingress.socket_drain_time : Time::min();
   capacity_.NoteDatagrams({plaintext_size + kDatagramOverheadBytes, 1});
   const Duration time = GetPacingTime({plaintext_size + kDatagramOverheadBytes, 1});
   received_bytes_ += plaintext_size + kDatagramOverheadBytes;
@@ -171,6 +174,7 @@ void IngressPort::Poll() {
   planner_.PlanIfDue(meter_.GetUsableShare(), overload_level);
   pacer_timer_.Stop();
   if (planner_.GetDemands().empty()) return bulk_rtt_.reset();
+  if (services_.now < grant_resume_time_) return pacer_timer_.Set(grant_resume_time_);
   limits_ = ComputeLimits();
   burst_limit_.Advance(
       services_.now,

@@ -154,6 +154,7 @@ class IngressPort {
   // Advances by the port time of each arrival, and so falls behind the clock while the port is
   // idle.
   Time arrival_clock_;
+  Time grant_resume_time_ = Time::min();  // Later than now while the socket has a long backlog.
   Time cpu_idle_time_;  // When a saturated loop will have handled all that was reserved.
   Time foreground_time_ = Time::min();
   uint64_t foreground_size_ = 0;

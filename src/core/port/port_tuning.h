@@ -188,6 +188,11 @@ struct PortTuning {
     // allow, but long enough for grants of several datagrams.
     uint64_t min_queue_datagrams = 12;
     Duration max_queue_time = 4ms;
+    // A node that reads its datagrams later than this grants nothing, because an unread one may be
+    // a demotion (P3), and more bytes would only wait too. It resumes at the first recent datagram,
+    // or after the second time without any.
+    Duration max_granting_socket_delay = 50ms;
+    Duration socket_drain_time = 1ms;
     // Below this share of the port, bursts beyond the configured port buffer are tried.
     double min_usable_share = 0.98;
     // Lower queues share the port buffer, so they get less of it for this long after deadline
