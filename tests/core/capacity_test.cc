@@ -123,6 +123,18 @@ TEST_F(CapacityTest, OverloadedDiskShedsLightCoflowsAndRecovers) {
   EXPECT_EQ(CountComplete(OfferFanIns(20, 20ms, 10'000)), 20);
 }
 
+TEST_F(CapacityTest, SheddingLastsUntilTheDiskHasWrittenASurge) {
+  Start({.host_count = kSenderCount + 1, .fabric = kFastFabric, .store_kind = StoreKind::kTiming});
+  GetHost(0).GetDisk().SetOptions({.bytes_per_second = 16e6});
+  OfferFanIns(50, 10ms, 10'000);
+  // The disk takes 200 coflows a second, so the start of this surge keeps it busy beyond 0.35 s.
+  OfferFanIns(200, 500us, 10'000);
+  const std::vector<Coflow> coflows = OfferFanIns(500, 500us, 10'000);
+  EXPECT_LT(
+      std::ranges::count_if(coflows, [](const Coflow& coflow) { return !coflow.spec.is_shed; }),
+      15);
+}
+
 TEST_F(CapacityTest, PauseShedsNothing) {
   Start({.host_count = kSenderCount + 1, .fabric = kFastFabric, .datagram_cpu_time = 50us});
   OfferFanIns(200, 10ms, 2000);

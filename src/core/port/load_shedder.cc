@@ -40,7 +40,10 @@ const OverloadController* LoadShedder::FindSharedController(ServiceId id,
 double LoadShedder::ComputeLeadThreshold(ServiceId id, const Service& service,
                                          const LeadLoad& load) const {
   const OverloadController* shared = FindSharedController(id, service);
-  const bool is_following = shared != nullptr && service.is_following;
+  // A lead that starts the shared controller leaves its first state there, which sheds little.
+  const bool is_following = shared != nullptr && service.is_following &&
+                            (!service.controller.IsShedding(services_.now) ||
+                             shared->GetUpdateTime() >= service.controller.GetUpdateTime());
   return (is_following ? *shared : service.controller).ComputeThreshold(services_.now, load);
 }
 

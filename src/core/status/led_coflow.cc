@@ -633,6 +633,8 @@ void LedCoflow::RecordEnding() {
   if (query_ && announced_.miss_reason == MissReason::kDeadline) {
     RecordMissedQuery(lead_.shedder_, lead_.peers_, *query_, deadline_ - spec_.timeout, spec_.lead,
                       record);
+    // A slow disk still writes the flows of a missed coflow, so it counts as running until then.
+    lead_.log_.WaitUntilDurable(kLazyDelay, [token = query_->token] {});
   }
   query_.reset();
   GetServices().environment.RecordOutcome(record);
