@@ -8,6 +8,8 @@ Unless stated, figures are from processes on one machine: goodput in percent of 
 capacity, one run each, start of the overload included. The measured capacity of a starved CPU varies by a factor of two
 between runs, so those rows are rough, and can exceed 100.
 
+The first sections describe a controller on the *mean* delay, which was [replaced](#the-standing-delay). Their lessons still hold.
+
 ## The rules, in the order in which they were built
 
 A and B ran for 3 s on 8 CPUs of a shared machine; C and D for 4 s on VMs of 6 CPUs, after other changes to the workers and ports.
@@ -108,3 +110,52 @@ gathers a second with 3 replicas, where the probe had 95%. The last column is th
 
 The 3 s were chosen on that test. With one replica the first rule had 50.0% and shed 29%, against the probe's 81.0%, and the last had 38.2% and shed 32%, against
 89.4%. There the thresholds of single hosts probably do the shedding, and whether it helps is not known.
+
+## The standing delay
+
+The controller above had 35 constants, and did harm. On 400 campaign seeds it lost over 0.5 points to no shedding on 38, and over 3 on 12. Nearly all
+of those had bursts, jitter or stolen CPU time, or an overload that a plan handled. It gained on CPUs, but kept only 20% of the capacity when all were slow.
+
+A mean cannot tell a full queue from noise. The least recent delay can, as in CoDel: only a queue that is never empty raises it, and
+shedding for such a queue cannot leave the bottleneck idle. The second idea is Little's law for one sample. If a query waited for q with
+r others running, a new one will wait for q times the ratio of the present count to r. That needs no estimate of the capacity, so the peak
+rates, the supported share and the three integral gains are gone. The same prediction starts the shedding in a surge.
+
+Goodput in percent at 2, 5 and 10 times the capacity, in the simulator, seed 1:
+
+| Bottleneck | The mean | The first version of this | As landed |
+|---|---|---|---|
+| Path, stored | 77, 83, 82 | 98, 88, 75 | 97, 96, 91 |
+| Disk | 79, 70, 62 | 80, 86, 61 | 82, 85, 78 |
+| Receiver's CPU, stored | 21, 19, 13 | 95, 102, 96 | 98, 95, 87 |
+| Every CPU, gathers | 97, 50, 20 | 119, 121, 112 | 65, 76, 59 |
+| Every CPU, stored | 23, 10, 10 | 55, 61, 67 | 65, 73, 55 |
+| Campaign seeds that lose 0.5 points; 3 points | 38; 12 | 69; 49 | 35; 7 |
+
+The first column also lacks the cheaper refusal of stored coflows, and the last includes more retries, which cost the slow CPUs. The first version was
+best in overloads and worst elsewhere, and the rest of the work traded between the two. I had expected harm to be impossible by construction.
+
+| Finding | Change | Its effect alone |
+|---|---|---|
+| A port's plan ends every gather just in time, which is a standing delay | Measure from a request to its first response | Seeds that lose 3 points: 49 to 8. A path at 10 times: 89 to 48 |
+| At 10 times a path's rate, the victims' first datagrams fill it | A demoted share above a half counts as a delay | That path: 48 to 90 |
+| A disk's batches grow, so a surge gives no sample for a timeout | A stall of stored coflows is a sample | Disk at 10 times: 31 to 75 |
+| The fewer samples, the closer their minimum is to their mean. So under jitter, shedding raised its own signal, down to 1% admitted | The baseline is a low mean, not a minimum, starts high, and keeps rising slowly | Seed 5338: 39 to about 87, where no shedding has 96 |
+| A lead that is no shard hears of a threshold only with its own replies, three timeouts late, and oscillated | The gains fall with that lag | Leads with few gathers: from 44% to over 70% |
+| With an empty queue, the ratio multiplied zero and admitted a whole surge | While shedding, it multiplies the whole delay | The disk test: from 104 to over 120 |
+| A busy lead's own queue made each host look late | Gathers of one shard give no host sample then | Seed 5137: 85 to 96. Applied to all gathers, it cost seed 6073 13 points |
+
+These were tried and dropped:
+
+- The delay of the slowest quarter of a gather's hosts, instead of the second slowest: 9 points less with every CPU slow, and no less harm.
+- A rise of the standing delay that starts at 5% of the timeout and doubles: only 13 seeds lost 0.5 points, but a receiver's CPU lost 17 and every CPU 29.
+- A dead band for bursts in the proportional term: 0.5 points less harm, and 6 points less goodput at a receiver's CPU.
+- A Ping from a lead whose threshold is old: no gain on average.
+- Not counting demoted gathers as running; counting the port's wait when a CPU limits it: no gain that exceeded the noise.
+
+The constants come from three rounds of 48 to 97 random settings and a linear regression, on the simulated overloads with random seeds, 19 campaign seeds and the
+unit tests. So `SheddingTest` and `CapacityTest` are tuning data, and no independent evidence. `start_expired_share` and `half_gain_lag` were chosen on them.
+
+**What limits it.** Under jitter of a tenth of the timeout, or with a CPU at 90% to 110% of its capacity, a few slow queries in a row look the same as
+the start of an overload. Every setting that reacted later did less harm there and lost more in overloads. A host's own measurement of its queue
+would see hundreds of samples where a lead sees one; that was not built.

@@ -189,11 +189,13 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
     AddLeadSample(id, service, sample, load);
   }
 
-  // The queue of a busy lead's own would make all of its hosts look late.
-  if (service.controller.HasQueue() && std::max(load.running_count, load.sampled_running_count) >=
-                                           kOverloadTuning.busy_running_count)
-    return;
+  // Without a second host to compare, a busy lead's own queue would make each host look late.
   const auto slowest = std::ranges::max_element(delays, {}, &HostDelay::delay);
+  if (delays.size() == 1 && service.controller.HasQueue() &&
+      std::max(load.running_count, load.sampled_running_count) >=
+          kOverloadTuning.busy_running_count) {
+    return;
+  }
   for (const HostDelay& delay : delays) {
     const ThresholdScope scope{query.uid, query.service, HostRole::kParticipant, delay.host};
     const OverloadController* known = table_.Find(scope);
