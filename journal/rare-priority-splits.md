@@ -28,6 +28,12 @@ The first fix of the second seed copied the moves into the relayed frame, from t
 a Receipt had no such field. In the outcome they reach every frame and fact, at no cost in bytes without a move. It also ended
 the sender's query to the lead after each bulk success. Both kinds have directed tests, in `SenderTranscriptTest` and `MoveTest`.
 
+## A replaced sender
+
+Seed 44003731 (commit 8000ceb) split a priority for 223 ms. A duplicate `Send` took a flow over while its first sender was cut off, so
+that sender lost the Receipt that made it a standby. It still had a grant, which waited behind other work at its port. The receiver told only
+each flow's current sender of the demotion. It now remembers the senders that it has replaced, and relays a demotion or a miss to them too.
+
 ## Why the relay outlives the coflow
 
 | Option | Verdict |

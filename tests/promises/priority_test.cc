@@ -38,6 +38,23 @@ TEST_F(PriorityTest, SenderHearsOfACancellationThatItsReceiverHasReleased) {
   EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
 }
 
+// Host 2 takes the flow over while host 1 is cut off. Host 1 still has its grants, and loses every
+// Receipt.
+TEST_F(PriorityTest, ReplacedSenderHearsOfTheMiss) {
+  Start({.host_count = 4});
+  Coflow coflow = Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 50 << 20);
+  cluster->RunFor(20ms);
+  cluster->GetFabric().Partition({1});
+  Send(coflow, {0, 0, 2}, 50 << 20);
+  cluster->RunFor(10ms);
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  DropFrames<ReceiptFrame>(INT_MAX);
+  cluster->GetFabric().HealPartitions();
+  const Time heal_time = cluster->GetTime();
+  EXPECT_EQ(GetError(coflow.sends[0]), ErrorCode::kMissed);
+  EXPECT_LT(coflow.sends[0]->times.back() - heal_time, 200ms);
+}
+
 TEST_F(PriorityTest, LateSenderThatLosesItsOfferHearsOfTheMissAlthoughItsReceiverHasLagged) {
   StartRecording(
       {.host_count = 201, .fabric = {.link_mbps = 100, .rtt = 1ms}, .node = {.initial_rtt = 1ms}});

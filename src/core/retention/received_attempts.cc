@@ -108,6 +108,10 @@ bool ReceivedCoflow::ChooseSender(Flow& flow, HostId peer, const OfferFrame& fra
     flow.sink->Detach();
     if (!is_same_attempt) AbandonAttempt(flow);
   }
+  if (flow.sender != peer && flow.sender != kUnknownHost) {
+    replaced_senders_.insert(flow.sender);
+    if (demotion_time_) RelayStatus(flow.sender);
+  }
   flow.sender = peer;
   return true;
 }

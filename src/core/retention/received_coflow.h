@@ -166,6 +166,8 @@ class ReceivedCoflow final : public InboundGroup {
   std::optional<WaitingOffers::Key> offer_cursor_;
   std::optional<size_t> flow_cursor_;
   absl::flat_hash_set<HostId> informed_senders_;
+  // Senders whose flow another took over. They may still have grants, and so need the status.
+  absl::btree_set<HostId> replaced_senders_;
   std::vector<uint32_t> unacknowledged_flows_;
   std::vector<FlowId> missing_flows_;
   FlowStage late_stage_ = FlowStage::kSyncing;  // The least advanced flow that CloseSlice has seen.

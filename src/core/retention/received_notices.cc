@@ -118,6 +118,9 @@ void ReceivedCoflow::RelayDemotion() {
       demotion_time_.value_or(services_.now) + (IsBulk(view_->spec) ? 0ms : kSilentSenderDelay);
   const size_t begin = flow_cursor_.value_or(0);
   const size_t end = std::min(flows_.size(), begin + 4 * kSliceSize);
+  if (begin == 0) {
+    for (const HostId sender : replaced_senders_) RelayStatus(sender);
+  }
   for (const Flow& flow : std::span(flows_).subspan(begin, end - begin)) {
     // A sender that waits for its first grant learns of the demotion from that grant. It is told
     // sooner only if the flow is large enough to matter in its plan.
@@ -144,6 +147,9 @@ void ReceivedCoflow::CloseSlice() {
       outcome.IsFinal(spec) && view_->GetDeadline() > services_.now + kMinRelayTime;
   const size_t begin = flow_cursor_.value_or(0);
   flow_cursor_ = std::min(flows_.size(), begin + kSliceSize);
+  if (begin == 0 && (informs_all || informs_unfinished)) {
+    for (const HostId sender : replaced_senders_) RelayStatus(sender);
+  }
   for (Flow& flow : std::span(flows_).subspan(begin, *flow_cursor_ - begin)) {
     if (flow.state != InboundFlowState::kExpected &&
         (informs_all || (flow.sink && informs_unfinished))) {
