@@ -36,6 +36,7 @@ The [documentation](../README.md#documentation) describes the current product.
 - [One delay-based window instead of three controllers](delay-based-window.md)
 - [Bulk beside queries](bulk-throttle.md)
 - [The gap to the fluid model on three traces](trace-gap.md)
+- [Which of the ports' mechanisms earn their place](port-ablations.md)
 - [Fair shares between users, and protecting bulk by weight](fair-shares.md)
 - [Overload: why daemons collapsed, and the retransmission limiter](overload.md)
 - [Baseline schedulers](baselines.md)

@@ -70,3 +70,48 @@ With second copies and parts of 512 KiB, `large-flow` had 97.1% and 100%, and `m
 
 With a million flows, single iterations of the event loops took 20 to 100 ms, which no rate limit shortens. The last
 case has no bulk, so its gain over the 25% of 0.4.0 is not the throttle's; that figure came from a loaded machine.
+
+## Stalls are judged by the queries' slack
+
+Beside gathers with a p99 of 12 ms and a timeout of 100 ms, the throttle [slowed Dask's shuffles](dask-shuffle.md#what-limited-the-receivers).
+Where jobs and daemons share CPUs, an event loop stalls for 10 ms at any rate of bulk.
+
+| Option | Result |
+|---|---|
+| Every delay may take 30% of the least slack of the recent queries | Bulk kept a queue on a slow path that suited a query of 300 ms, and the next one of 30 ms missed (`SlowPathTest`) |
+| **Only a stall may. A queue on the path or at the disk keeps its limit of a tenth of the timeout** | Chosen. Those queues are certainly the bulk's own |
+
+The slack is the time that a query had left when it was done at this host, so queries that bulk delays tighten the limit themselves.
+
+Dask's sort of 10 GB ran on a 32-vCPU VM, with the two commits in turn. Each time is a process's second run, in seconds.
+
+| Version | `coflow.dask` | P2P, directly afterwards |
+|---|---|---|
+| 245e4ff | 15.0, 15.9; one output was lost | Not run |
+| 3a9a690 | 12.6, 19.0, 16.7 | 19.0, 25.0, 23.9 |
+
+That is 1.31 to 1.52 times P2P's speed, with every gather on time. But the VM waited for its host's CPUs for 3 to 212 s in a run, so **these runs do
+not separate the change's gain from noise**. In the simulator, 200 MB beside stalls of 40 ms and queries of 250 ms took over 4 s before and takes under 3.
+
+## Granted bytes that a sender holds
+
+A throttled sender of a shuffle holds each grant for seconds, and its receivers kept probing each flow meanwhile.
+
+| Option | Verdict |
+|---|---|
+| The sender reports its rate in every datagram | Not built. The receiver would also need the number of flows that share that rate |
+| A timeout from the measured time between a grant and its bytes | Not built. A real loss would lengthen it too |
+| **The sender answers a probe for queued bytes with an empty Data frame** | Chosen. All flows of the coflow then wait for three times that delay |
+
+In the simulator, 16 x 16 flows of 3 MB ran beside 400 gathers a second on 64 hosts with CPU costs and stolen time. The shuffle added 85,000 control
+datagrams before and 25,000 now, which include its grants and Pings. It cost the gathers under 0.1 points in both versions, so this model does not
+reproduce the loss on the VMs. The same answer for the flows of queries gained nothing on hot-senders (89.8% with and without), and added 3% to the control datagrams.
+
+## A million small flows
+
+The misses beside `million-flows` came in two bursts, at the coflow's start and at its end. I had blamed long iterations of the event loop. The first burst had another
+cause: a flow that fits in its Offer bypassed the congestion window, so no Ping followed it and the throttle had no signal.
+
+Charging only the Offers that carry a whole flow changed nothing. An Offer that waits loses its permission to carry payload, and so escaped again. Now every announcement of a
+bulk coflow counts as a full datagram. In the simulator, stored queries beside 40,000 flows to a slow CPU rose from 39% on time to 100%. On real daemons in tmpfs, the first burst
+fell from 258 and 297 stored queries to 14, in one run that also had a newer overload controller. The second burst remains.

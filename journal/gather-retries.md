@@ -53,3 +53,33 @@ On compute, a third of the replies are ready after their grant has expired. Each
 the 4.2 datagrams a flow; a reply window a hundred times as large changes that by only 0.06. Renewing the grants of all unanswered calls through
 the relays would cost one datagram for each call and each 80 ms, so about as many for calls that wait up to 300 ms. It would move that work from
 the lead to the relays, but make a gather periodic. It was not built.
+
+## Timeouts that shrink with the time left
+
+I traced a case like the one above that had 78%: 150 gathers of 300 replies of 2 KB, with 8 KB requests, a 50 ms timeout, a round trip of 1 ms,
+0.5 ms of jitter and 2% loss. I had blamed the loss of a flow's last datagram. That was the smallest of three causes.
+
+1. A fifth of the requests need a repair, which gives the network's delay a long tail. Six deviations of it were 15 to 20 ms, so a shard
+   had two attempts. Each attempt fails about one time in ten, and each gather has a dozen shards that need one.
+2. The lead ignored a reply's second datagram when its first was lost, although that proves the loss.
+3. A lost last datagram waited for a stall timeout and a retransmission timeout, about 8 ms.
+
+Simulator with shedding off, tuning seeds 11 and 12; the rows with the final form have seeds 11 to 14.
+
+| Change | On time, % |
+|---|---|
+| None | 67.7 |
+| 1 alone: a retry waits for at most a sixteenth of the time left | 95.3 |
+| The same with an eighth | 95.7 |
+| 2 alone: a later datagram causes a retry at once | 81.0 |
+| 3 alone: the probe waits for at most a thirty-second of the time left | 78.3 |
+| All three | 98.5 |
+| All three, and a backoff of at most a quarter of the time left instead of half | 99.7 |
+| **The same, with 1 and 3 only while the port has spare time** | 99.5 |
+
+Without the last condition, `fanin` on 200 Mbit/s links without DSCP, with a 2 ms round trip and 1 ms of jitter, fell from 92.2% to 89.3%.
+Its replies wait in the port's own queue, and every needless retry repeats a datagram of 9,000 bytes. With the condition it has 92.3%.
+Resetting a shard's backoff when its host reports a missing request made no measurable difference, and was not kept.
+
+A shard still ignores a request's bytes when the frame that offers them is lost. It could ask its relay at once, but the relay would have
+to keep that frame.

@@ -52,3 +52,34 @@ Group commit makes any busy disk look exactly as fast as its offered load. So on
 as long as the shortest one count. The disk gets a Moore-Hodgson pass of its own, because adding its time to
 the port's would make gathers wait for it. Blobs are not measured: their writes alternate between the page cache
 and long syncs, and a low estimate would demote a shuffle for good.
+
+## Jitter looked like a slow path
+
+Once the performance campaign drew jitter, leads on idle 10 Gbit/s links estimated 20 to 130 Mbit/s and demoted gathers. Three delayed probes in a row are common under
+jitter, and the bytes that passed meanwhile were only the offered load. Pacing at that rate then confirmed it.
+
+| Evidence of a bottleneck | Verdict |
+|---|---|
+| Only the probe in the payload's queue is late, and not its copy in the control queue | Not built. It finds nothing on a fabric that ignores DSCP |
+| No burst arrives faster than the estimate | Not built. Token buckets and tunnels deliver bursts |
+| A larger queue, in bytes | Not built. At a higher load, the same jitter holds as many bytes |
+| **The samples agree** | Chosen. A bottleneck delivers one rate, and the offered load varies |
+
+Simulator, percent on time. The first two columns are campaign seeds with shedding off. The last is `fanin` on 200 Mbit/s paths without DSCP, with a `link_mbps` of 10,000,
+a 2 ms round trip and 1 ms of jitter, on tuning seeds 11 and 12.
+
+| Samples in a row, and their largest ratio | Seed 5181 | 5170 | A real bottleneck |
+|---|---|---|---|
+| No estimator | 99.7 | 98.9 | |
+| 3, any | 62.4 | 88.9 | 85.2, 74.6 |
+| 3, 1.3 | 95.7 | 96.0 | |
+| 5, 1.3 | 98.6 | 98.9 | 84.4, 88.4 |
+| 6, 1.15 | 99.7 | 98.9 | 86.7, 70.9 |
+| **6, 1.3** | 99.7 | 98.9 | 88.9, 88.2, with shedding off |
+
+The runs near 70% are those in which the overload controller of that time began to shed. With 0.3 ms of jitter on a 0.3 ms round trip, the longer series costs about a point
+on a real bottleneck (91.4 against 90.3 to 90.7). It has not been run on separate machines.
+
+The same study found that a busy sender never measured its path. An egress sample needs two probes in one queue, and the probes came closer only when the previous one had met no
+queue. With egress ports at 60% of `link_mbps`, `hot-senders` had 41% on time, and a quarter of the admitted gathers missed. Now any delayed probe brings the next one closer: 77%, and 1.3%.
+That adds 6% to the datagrams of a cluster whose `link_mbps` is 50 times too high.

@@ -77,3 +77,25 @@ A log of every thousandth drop showed that all were at the uplink of one rack, w
 queries. A gather requested its shards in the order of their host ids, and so drew its whole rate from one rack at a time.
 I infer that gathers stay longer at a congested rack, which congests it further. Only one probe in six goes to that rack, so the
 monitors saw little. The simulator's racks are ranges of ids, as real ones often are.
+
+## Resends kept one uplink full
+
+Unrelated changes brought the collapse back, on seed 11. A log of each rack's buffer showed one or two uplinks that dropped 50% to 85% of their datagrams for over a second, while
+the others had no queue. Every gather soon waits only for that rack, so each receiver spends its whole rate on asking it again. The few probes that cross it are mostly lost.
+
+Runs of 1.2 s on 240 hosts with shedding off; percent on time.
+
+| Change, by itself | Seed 11 | 12 |
+|---|---|---|
+| None | 34.9 | 83.5 |
+| The level rises five times as fast | 50.1 | 75.5 |
+| The slowdown by fill is four times as strong | 48.8 | 79.6 |
+| A lost probe counts as a long queue, with higher gains | 47.2 | 80.9 |
+| After a long queue, a slowdown of 20 times the share of resends | 74.2 | 83.4 |
+| 50 times | 78.0 | 83.1 |
+| 120 times | 79.5 | 80.7 |
+| 50 times, in place of the slowdown by fill | 72.2 | 77.4 |
+| **50 times, unless the port has a path estimate**, on a later commit that had 55.9 and 83.8 | 81.9 | 83.0 |
+
+Without that exception, stored coflows with a `link_mbps` 50 times too high lost 5 points, because their losses are in their own port's buffer. Ignoring the first 5% or 15% of resends
+recovered only part of that, and the latter let seed 11 collapse again (49.3). Ignoring resends after a queue at the own port recovered all of it, but seed 11 had 66.0.
