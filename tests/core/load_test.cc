@@ -27,7 +27,8 @@ TEST_F(LoadTest, DatagramsToAPausedPeerDoNotGrowWithTheOverdueFlows) {
 }
 
 TEST_F(LoadTest, SlowDiskBoundsTheUnscheduledBytesThatWaitForIt) {
-  Start({.host_count = 9, .fabric = {.link_mbps = 10'000}});
+  // Shedding would end the load before it reaches the limit.
+  Start({.host_count = 9, .fabric = {.link_mbps = 10'000}, .node = {.is_shedding_enabled = false}});
   GetHost(0).GetDisk().SetOptions({.sync_latency = 10s});
   for (int index = 0; index < 1000; ++index) {
     Launch(0, {.timeout = 500ms, .flows = MakeFanIn(0, 1, 8)}, 30'000);
