@@ -41,13 +41,14 @@ TEST_F(PriorityTest, SenderHearsOfACancellationThatItsReceiverHasReleased) {
 // Host 2 takes the flow over while host 1 is cut off. Host 1 still has its grants, and loses every
 // Receipt.
 TEST_F(PriorityTest, ReplacedSenderHearsOfTheMiss) {
-  Start({.host_count = 4});
-  Coflow coflow = Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 50 << 20);
-  cluster->RunFor(20ms);
+  Start({.host_count = 4, .fabric = {.link_mbps = 100}});
+  Coflow coflow = Launch(0, {.timeout = 60s, .flows = MakeFanIn(0, 1, 1)}, 10 << 20);
+  cluster->RunFor(100ms);
   cluster->GetFabric().Partition({1});
-  Send(coflow, {0, 0, 2}, 50 << 20);
-  cluster->RunFor(10ms);
+  Send(coflow, {0, 0, 2}, 10 << 20);
+  cluster->RunFor(100ms);
   Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(100ms);
   DropFrames<ReceiptFrame>(INT_MAX);
   cluster->GetFabric().HealPartitions();
   const Time heal_time = cluster->GetTime();
