@@ -27,10 +27,19 @@ HANDLER_SECONDS = 0.01
 
 
 Task = Coroutine[Any, Any, None]
+FlowDigest = tuple[int, str]
 
 
 def compute_digest(payload: bytes | bytearray | memoryview) -> str:
     return hashlib.sha256(payload).hexdigest()[:16]
+
+
+def read_in_parts(reader: coflow.FlowReader, rng: random.Random) -> bytes:
+    """Returns the bytes of `reader`, of which it reads the later part first."""
+    offset = reader.seek(rng.randint(0, reader.size))
+    later_part = reader.read(reader.size - offset)
+    reader.seek(0)
+    return reader.read(offset) + later_part
 
 
 class Job:
@@ -121,7 +130,7 @@ class Job:
             await asyncio.sleep(0.1)
 
     def add_announcement(self, record: Record) -> None:
-        fields = {key: record[key] for key in ("id", "spec", "hosts")}
+        fields = {key: record[key] for key in ("id", "spec", "hosts", "active_hosts")}
         record = self.history.append_record(record["kind"], **fields)
         lead = coflow.Spec(record["spec"]).lead
         self.announcements[lead].append(record)
@@ -132,14 +141,16 @@ class Job:
 
     def decode_announcement(self, record: Record) -> tuple[coflow.Spec, Plan]:
         spec = coflow.Spec(record["spec"])
-        return spec, create_plan(self.options.seed, spec.id, spec.lead, record["hosts"])
+        host_lists = record["hosts"], record["active_hosts"]
+        return spec, create_plan(self.options.seed, spec.id, spec.lead, *host_lists)
 
     async def create_coflow(self) -> None:
         hosts = self.membership.list_storage_hosts(time.time())
+        active_hosts = self.membership.list_active_hosts(time.time())
         if self.host not in hosts:
             return
         coflow_id = self.rng.getrandbits(48)
-        plan = create_plan(self.options.seed, coflow_id, self.host, hosts)
+        plan = create_plan(self.options.seed, coflow_id, self.host, hosts, active_hosts)
         with self.history.record_call(
             "create", coflow_id, receivers=plan.receivers, finish_late=plan.finish_late
         ) as result:
@@ -147,9 +158,9 @@ class Job:
                 coflow_id, list_flows(plan), timeout=plan.timeout, finish_late=plan.finish_late
             )
             result.update(deadline=time.time() + plan.timeout, timeout=plan.timeout)
-            self.add_announcement(
-                {"kind": "spec", "id": spec.id, "spec": str(spec), "hosts": hosts}
-            )
+            result["is_shed"] = spec.is_shed
+            host_lists = {"hosts": hosts, "active_hosts": active_hosts}
+            self.add_announcement({"kind": "spec", "id": spec.id, "spec": str(spec), **host_lists})
 
     async def handle_announcement(self, record: Record) -> None:
         """Makes every request that the plan assigns to this host after `record`."""
@@ -252,10 +263,24 @@ class Job:
         self, spec: coflow.Spec, flow_ids: list[int] | None, is_final: bool = False
     ) -> bool:
         with self.history.record_call("read", spec.id, flows=flow_ids, final=is_final) as result:
-            read = await self.client.read(spec, flow_ids)
+            read = await self.client.read(spec, flow_ids, use_readers=self.rng.random() < 0.3)
             digests = [(flow_id, compute_digest(view)) for flow_id, view in read.flows.items()]
+            digests += self.compute_reader_digests(read.readers)
             result.update(status=read.status, digests=digests, missing=read.missing_flows)
+            if read.readers and not is_final:
+                self.tasks.create_task(self.reread_flows(spec, read.readers, digests))
         return "error" not in result
+
+    def compute_reader_digests(self, readers: dict[int, coflow.FlowReader]) -> list[FlowDigest]:
+        return [(key, compute_digest(read_in_parts(r, self.rng))) for key, r in readers.items()]
+
+    async def reread_flows(
+        self, spec: coflow.Spec, readers: dict[int, coflow.FlowReader], digests: list[FlowDigest]
+    ) -> None:
+        """Uses `readers` again after a delay, in which a release or a restart can happen."""
+        await asyncio.sleep(self.rng.uniform(0, 6))
+        with self.history.record_call("reread", spec.id, digests=digests) as result:
+            result["digests"] = self.compute_reader_digests(readers)
 
     async def consume_flows(self, spec: coflow.Spec, flow_ids: list[int]) -> None:
         """Reads repeatedly, around no release, a partial release, a whole one, or both."""

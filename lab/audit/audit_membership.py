@@ -52,7 +52,7 @@ class Membership:
         return [host for host in members if now < self.get_leave_time(host)]
 
     def list_storage_hosts(self, now: float) -> list[int]:
-        """Omits hosts that will be drained, because a drain waits for flows that jobs retain."""
+        """Omits hosts that will be drained, because a drain waits for the flows received there."""
         return [h for h in self.list_active_hosts(now) if self.get_time(h, "drain") == math.inf]
 
     def write_cluster_file(self, source: Path, destination: Path, now: float) -> None:
@@ -60,6 +60,9 @@ class Membership:
         settings, *entries = source.read_text().split("[[hosts]]")
         if "key_file" not in tomllib.loads(settings):
             settings = f'key_file = "{source.resolve().with_name("cluster.key")}"\n{settings}'
+        if any(change.kind == "add" for change in self.changes):
+            # The setting must not cover a host that is added later.
+            settings = re.sub(r"(?m)^last_initial_host_id\b.*\n", "", settings)
         members = self.list_members(now)
         entries = [entry for entry in entries if tomllib.loads(entry)["id"] in members]
         temporary = destination.with_suffix(".new")

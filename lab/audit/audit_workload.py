@@ -44,7 +44,10 @@ def draw_size(rng: random.Random) -> int:
     return rng.randint(0, rng.choices([0, 1500, 40_000, 300_000, 2_500_000], [4, 55, 35, 5, 1])[0])
 
 
-def create_plan(seed: int, coflow_id: int, lead: int, storage_hosts: list[int]) -> Plan:
+def create_plan(
+    seed: int, coflow_id: int, lead: int, storage_hosts: list[int], active_hosts: list[int]
+) -> Plan:
+    """Returns the plan of a coflow. Hosts that are only in `active_hosts` only send."""
     rng = random.Random(f"{seed}/{coflow_id}")
     hosts = rng.sample(storage_hosts, rng.randint(2, min(len(storage_hosts), 8)))
     fan_in = [(host, lead) for host in hosts]
@@ -59,6 +62,8 @@ def create_plan(seed: int, coflow_id: int, lead: int, storage_hosts: list[int]) 
     for flow_id, (sender, _) in enumerate(pairs):
         if rng.random() < 0.005:
             continue  # This flow is never sent, so the coflow must not succeed.
+        if (other_sender := rng.choice(active_hosts)) not in storage_hosts:
+            sender = other_sender
         delay = timeout * rng.uniform(0, 1.3 if rng.random() < 0.1 else 0.1)
         content_seed = f"{coflow_id}/{flow_id}"
         first = Attempt(flow_id, sender, content_seed, draw_size(rng), delay, rng.random() < 0.2)

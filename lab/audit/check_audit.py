@@ -24,6 +24,7 @@ ALLOWED_ERRORS = defaultdict(
     move=UNCERTAIN_ERRORS | {"ConflictError", "NotFoundError"},
     gather=REFUSALS,
     create=REFUSALS,
+    reread=set(),
 )
 # Each API must complete this share of its coflows: on every host, and in every fifth of the run.
 MIN_COMPLETE_SHARE = 0.5
@@ -59,8 +60,8 @@ class Checker:
         self.repair_rate = REPAIR_PORT_SHARE * link_mbps * 1e6 / 8  # Bytes a second.
         self.restart_times: dict[int, list[float]] = defaultdict(list)
         self.disk_loss_times: dict[int, list[float]] = defaultdict(list)
-        self.departed_hosts: set[int] = set()
-        self.drained_hosts: set[int] = set()
+        self.removal_times: dict[int, float] = {}  # Of the hosts that have left; can be infinite.
+        self.drain_times: dict[int, float] = {}
         self.hosts = list(histories)
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
@@ -115,7 +116,7 @@ class Checker:
                 case "fault":
                     self.counts[f"fault: {record['fault']}"] += 1
                     if record["fault"] == "drain":
-                        self.drained_hosts.add(host)
+                        self.drain_times[host] = record["time"]
                 case "restart":
                     self.restart_times[host].append(record["time"])
                 case "disk_loss":
@@ -125,13 +126,13 @@ class Checker:
                 case "excess_worker":
                     self.violations["api/concurrency"].append(f"host {host}: {record}")
                 case "end" if record.get("has_left"):
-                    self.departed_hosts.add(host)
+                    self.removal_times[host] = record["removal_time"]
                 case "crash":
                     self.violations["crash"].append(f"host {host}: {record}")
                 case "job_start":
                     self.counts["job starts"] += 1
                     open_calls.clear()  # The calls of a killed job cannot return.
-        for call in () if host in self.departed_hosts else open_calls.values():
+        for call in () if host in self.removal_times else open_calls.values():
             self.report_violation("P4/unfinished", call)
         if all(record["kind"] != "end" for record in records):
             self.violations["progress"].append(f"the history of host {host} has no end record")
@@ -160,10 +161,12 @@ class Checker:
     def names_removed_host(self, result: Record) -> bool:
         message = result.get("message", "")
         named_hosts = set(map(int, re.findall(r"(?:lead|receiver|to_host) (\d+)", message)))
-        return "is not in the cluster" in message and bool(named_hosts & self.departed_hosts)
+        return "is not in the cluster" in message and any(
+            self.removal_times.get(host, math.inf) <= result["time"] for host in named_hosts
+        )
 
     def check_progress(self, api: str, outcomes: list[tuple[float, int, bool]]) -> None:
-        hosts = set(self.hosts) - (self.drained_hosts if api == "stored" else set())
+        hosts = set(self.hosts) - (set(self.drain_times) if api == "stored" else set())
         groups: dict[str, list[bool]] = {f"host {host}": [] for host in hosts}
         for index, (_, host, is_complete) in enumerate(outcomes):
             groups[f"host {host}"].append(is_complete)
@@ -274,6 +277,11 @@ class Checker:
         self.check_agreement(create, statuses)
         if create.has_succeeded():
             self.check_deadline(calls, is_complete)
+        if create.result.get("is_shed"):
+            self.check_shed_coflow(every_call)
+        for reread in calls["reread"]:
+            if reread.has_succeeded() and reread.result["digests"] != reread.request["digests"]:
+                self.report_violation("P1/wrong-bytes", reread)
 
         is_acknowledged = is_complete or None in send_errors
         is_acknowledged |= any(watch.result.get("finished_late") for watch in calls["watch"])
@@ -287,9 +295,24 @@ class Checker:
             releases = [call for call in calls["release"] if call.host == host]
             for read in reads:
                 self.check_read(read, flow_ids, releases, is_acknowledged)
+                self.check_data_loss(read, flow_ids)
             final_ids = {read.request["flows"][0] for read in reads if read.request["final"]}
-            if is_acknowledged and final_ids != flow_ids and host not in self.departed_hosts:
+            if is_acknowledged and final_ids != flow_ids and host not in self.removal_times:
                 self.report_violation("P1/no-final-read", create, f"at host {host}")
+
+    def check_shed_coflow(self, calls: list[Call]) -> None:
+        """A shed coflow is missed from the start, so it accepts and delivers nothing."""
+        self.counts["shed stored coflows"] += 1
+        for call in calls:
+            method, result = call.request["method"], call.result
+            has_failed = not result or result.get("error") == "MissedError"
+            if (
+                set(call.list_statuses()) - {"missed"}
+                or result.get("miss_reason", "refused") != "refused"
+                or result.get("digests")
+                or (method == "send" and not has_failed)
+            ):
+                self.report_violation("api/shed-coflow", call)
 
     def check_move(
         self, calls: dict[str, list[Call]], is_acknowledged: bool
@@ -300,6 +323,12 @@ class Checker:
         from_host, to_host = moves[0].request["from_host"], moves[0].request["to_host"]
         has_moved = any(move.has_succeeded() for move in moves)
         was_refused = all(move.result.get("error") == "ConflictError" for move in moves)
+        for move in moves:
+            if has_moved and move.result.get("error") == "ConflictError":
+                self.report_violation("P4/false-refusal", move, "another call made this move")
+        for call in calls["send"] + calls["read"] if was_refused else ():
+            if "were moved" in call.result.get("message", ""):
+                self.report_violation("P4/false-refusal", call, "every move failed with conflict")
         # Jobs send to the new receiver only after a success, so no other move can be acknowledged.
         if not has_moved and (was_refused or is_acknowledged):
             return calls, receivers
@@ -354,17 +383,58 @@ class Checker:
             if send_time < time < read.result["time"]
         ]
         senders = {send.host for send in sends if send.result.get("error") != "ConflictError"}
+        # A delivery shows that the flow has survived every earlier loss of the receiver's disk.
+        delivery_times = [other.request["time"] for other in self.list_deliveries(read, flow_id)]
+        survival_time = max((t for t in delivery_times if t < read.request["time"]), default=0)
         for first, second in itertools.combinations(sorted(losses), 2):
-            if len(holders := {first[1], second[1]} - {read.host}) != 1:
+            receiver_losses = [time for time, host in (first, second) if host == read.host]
+            if len(receiver_losses) != 1 or receiver_losses[0] < survival_time:
                 continue
-            # Another host can hold the copy of a local flow, or of a sender that lost its disk.
+            # Any host can hold the copy of a local flow, or of a sender that was lost or drained.
             is_copy_elsewhere = read.host in senders or any(
-                host in senders and time < second[0] for time, host in losses
+                host in senders and time < second[0]
+                for time, host in [*losses, *((t, h) for h, t in self.drain_times.items())]
             )
-            if holders <= senders or is_copy_elsewhere:
+            if {first[1], second[1]} - {read.host} <= senders or is_copy_elsewhere:
                 if second[0] <= self.compute_repair_end(first[1], first[0]):
                     return True
         return False
+
+    def list_deliveries(self, read: Call, flow_id: int) -> list[Call]:
+        """Returns the reads of the same coflow and host as `read` that delivered `flow_id`."""
+        return [
+            other
+            for other in self.calls[read.request["id"]]["read"]
+            if other.host == read.host and flow_id in dict(other.result.get("digests", []))
+        ]
+
+    def check_data_loss(self, read: Call, flow_ids: set[int]) -> None:
+        """`data_loss` says that no host has a copy, so only a send or an old disk can undo it."""
+        selected = read.request["flows"] or list(flow_ids)
+        if read.result.get("error") != "DataLossError" or len(selected) != 1:
+            return
+        sends = self.calls[read.request["id"]]["send"]
+        change_times = [time for times in self.disk_loss_times.values() for time in times]
+        change_times += [
+            send.result.get("time", read.result["time"])
+            for send in sends
+            if send.request["flow"] == selected[0]
+        ]
+        for delivery in self.list_deliveries(read, selected[0]):
+            if delivery.request["time"] > read.result["time"] and not any(
+                read.request["time"] <= time <= delivery.result["time"] for time in change_times
+            ):
+                self.report_violation("P1/false-data-loss", read)
+
+    def count_handovers(self, read: Call) -> None:
+        """Counts a final read that only a copy which a drained sender handed over can answer."""
+        self.counts["final reads after a sender's drain and a loss of the receiver's disk"] += any(
+            send.has_succeeded()
+            and [send.request["flow"]] == read.request["flows"]
+            and self.drain_times.get(send.host, math.inf) < loss_time
+            for send in self.calls[read.request["id"]]["send"]
+            for loss_time in self.disk_loss_times[read.host]
+        )
 
     def check_deadline(self, calls: dict[str, list[Call]], is_complete: bool) -> None:
         create = calls["create"][0]
@@ -427,6 +497,8 @@ class Checker:
         if request["final"]:
             self.counts["final reads of released flows"] += selected <= released
             self.counts["final reads of acknowledged flows"] += is_acknowledged and bool(expected)
+            if is_acknowledged and expected:
+                self.count_handovers(read)
 
         error = result.get("error")
         if not error:
@@ -441,11 +513,12 @@ class Checker:
                 self.report_violation("P1/incomplete", read)
         elif is_acknowledged and expected:
             names_released_flow = bool(request["flows"] and selected & possibly_released)
+            # The search for a lost flow ends with `unavailable` only while a member is silent.
+            has_silent_member = any(time > request["time"] for time in self.removal_times.values())
+            is_loss = error == "DataLossError" or error == "UnavailableError" and has_silent_member
             if error in UNCERTAIN_ERRORS and not request["final"]:
                 self.counts[f"exempt read: {error} before the final read"] += 1
-            elif error in ("DataLossError", "UnavailableError") and any(
-                self.has_lost_both_disks(read, flow_id) for flow_id in expected
-            ):
+            elif is_loss and any(self.has_lost_both_disks(read, flow_id) for flow_id in expected):
                 self.counts["exempt read: two disks failed within the repair time"] += 1
             elif not (error == "NotFoundError" and names_released_flow):
                 self.report_violation("P1/lost-data", read)

@@ -177,7 +177,10 @@ class Host:
             elif end_time < run_end_time:
                 self.history.append_record("fault", fault="permanent loss")
                 self.history.append_record("disk_loss")
-            self.history.append_record("end", has_left=end_time < run_end_time)
+            removal_time = self.membership.get_time(self.host_id, "remove")
+            self.history.append_record(
+                "end", has_left=end_time < run_end_time, removal_time=removal_time
+            )
         finally:
             if not self.is_embedded:
                 self.kill_job()

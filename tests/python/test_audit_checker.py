@@ -44,6 +44,7 @@ def create_records(index: int) -> dict[str, Record]:
     add_call("conflicting", "send", 0.1, {"flow": 0, "digest": "b"}, {"error": "ConflictError"})
     add_call("second_send", "send", 0.1, {"flow": 1, "digest": "c"}, {})
     add_call("read", "read", 2, {"flows": None, "final": False}, first_read)
+    add_call("reread", "reread", 3.2, {"digests": [[0, "a"]]}, {"digests": [[0, "a"]]})
     add_call("release", "release", 3, {"flows": [1]}, {})
     final_read = {**first_read, "digests": [[0, "a"]]}
     add_call("retained", "read", 4, {"flows": [0], "final": True}, final_read)
@@ -84,6 +85,10 @@ def test_correct_history_passes() -> None:
     [
         ("P1/wrong-bytes", "read.return", {"digests": [[0, "x"], [1, "c"]]}),
         ("P1/wrong-bytes", "gather.reply", {"digest": "x"}),
+        ("P1/wrong-bytes", "reread.return", {"digests": [[0, "x"]]}),
+        ("api/unexpected-error", "reread.return", {"error": "UnavailableError"}),
+        ("api/shed-coflow", "create.return", {"is_shed": True}),
+        ("P4/false-refusal", "conflicting.return", {"message": "its flows were moved"}),
         ("P1/wrong-request", "gather.handler", {"request": "x"}),
         ("P1/duplicate", "gather.admitted", {"kind": "reply", "shard": 0, "digest": ""}),
         ("P1/two-attempts", "conflicting.return", {"error": None}),
@@ -133,6 +138,7 @@ def test_notice_within_a_measured_stall_is_exempt() -> None:
         (None, 1000, "DataLossError", False),
         (0.05, 1000, "DataLossError", False),  # Before the send.
         (1.2, 1000, "DataLossError", True),
+        (1.2, 1000, "UnavailableError", False),  # No host is silent.
         (1.2, 1000, "NotFoundError", False),  # No loss of disks permits a false release.
         (0.5, 1000, "DataLossError", False),  # The repair ended at 2.5.
         (0.5, 0.01, "DataLossError", True),  # The transfer takes 8 s.
@@ -155,15 +161,54 @@ def test_loss_is_exempt_only_after_two_disk_failures_within_the_repair_time(
     assert ("P1/lost-data" not in failed_checks) == is_exempt
 
 
+@pytest.mark.parametrize("receiver_loss_time", [None, 1.5])
+def test_loss_is_not_exempt_unless_the_receiver_lost_its_disk_after_the_last_delivery(
+    receiver_loss_time: float | None,
+) -> None:
+    records = create_records(0)
+    losses = [{"kind": "disk_loss", "time": time} for time in (1.1, 1.2)]
+    changes: dict[str, Record | None] = {
+        "send": None,
+        "send.return": None,
+        "stall": {"kind": "disk_loss", "time": receiver_loss_time} if receiver_loss_time else {},
+        "retained.return": {"error": "DataLossError"},
+    }
+    sender_history = [records["send"], records["send.return"], *losses]
+    assert "P1/lost-data" in run_checker(changes, other_histories={1: sender_history})
+
+
+def test_delivery_after_data_loss_fails() -> None:
+    result = {"error": "DataLossError", "digests": []}
+    assert "P1/false-data-loss" in run_checker({"read": {"flows": [0]}, "read.return": result})
+
+
+def test_refusal_of_a_move_that_another_call_made_fails() -> None:
+    records = create_records(0)
+    repeated_move = [records["move"], records["move.return"] | {"error": None}]
+    assert "P4/false-refusal" in run_checker({}, other_histories={1: repeated_move})
+
+
+@pytest.mark.parametrize(("removal_time", "is_exempt"), [(2.5, True), (3.5, False)])
+def test_request_may_fail_for_a_host_only_after_its_removal(
+    removal_time: float, is_exempt: bool
+) -> None:
+    error = {"error": "InvalidArgumentError", "message": "lead 1 is not in the cluster"}
+    history = [{"kind": "end", "has_left": True, "removal_time": removal_time}]
+    failed_checks = run_checker({"release.return": error}, other_histories={1: history})
+    assert ("api/unexpected-error" not in failed_checks) == is_exempt
+
+
 def test_cluster_file_and_host_lists_follow_the_changes(tmp_path: pathlib.Path) -> None:
     changes = [parse_change(text) for text in ("add:2@10", "drain:1@20", "remove:1@30")]
     membership = Membership(3, 100, changes)
     source, destination = tmp_path / "cluster.toml", tmp_path / "host0.toml"
-    source.write_text("".join(f"[[hosts]]\nid = {host}\n" for host in range(3)))
+    entries = "".join(f"[[hosts]]\nid = {host}\n" for host in range(3))
+    source.write_text(f"last_initial_host_id = 2\n{entries}")
     for now, expected_ids in ((105, [0, 1]), (125, [0, 1, 2]), (135, [0, 2])):
         membership.write_cluster_file(source, destination, now)
-        hosts = tomllib.loads(destination.read_text())["hosts"]
-        assert [host["id"] for host in hosts] == expected_ids
+        settings = tomllib.loads(destination.read_text())
+        assert [host["id"] for host in settings["hosts"]] == expected_ids
+        assert "last_initial_host_id" not in settings
     assert membership.list_active_hosts(115) == [0, 1, 2]
     assert membership.list_storage_hosts(115) == [0, 2]
     assert membership.list_active_hosts(125) == [0, 2]
