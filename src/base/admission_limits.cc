@@ -37,4 +37,13 @@ Error MakeShedError(const CoflowSpec& spec) {
       .value();
 }
 
+StatusUpdate MakeShedUpdate(HostId lead, std::vector<ExpectedFlow> flows) {
+  for (ExpectedFlow& flow : flows) {
+    if (flow.receiver == kUnknownHost) flow.receiver = lead;
+  }
+  return {.status = Status::kMissed,
+          .miss_reason = MissReason::kRefused,
+          .late_flows = std::move(flows)};
+}
+
 }  // namespace coflow

@@ -39,5 +39,7 @@ std::optional<HostId> FindOverloadedHost(const AdmissionLimits& limits, const Co
 
 // The result of each Send of a coflow with `is_shed`.
 Error MakeShedError(const CoflowSpec& spec);
+// The only update of such a coflow. It lists `flows` as late.
+StatusUpdate MakeShedUpdate(HostId lead = kUnknownHost, std::vector<ExpectedFlow> flows = {});
 
 }  // namespace coflow

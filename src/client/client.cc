@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/admission_limits.h"
 #include "client/admin_client.h"
 #include "client/client_impl.h"
 #include "client/flow_source.h"
@@ -44,6 +45,16 @@ template <typename T>
 ReplyHandler MakeHandler(Callback<T> callback) {
   return [callback = std::move(callback)](NodeReply reply) {
     if (callback) callback(ConvertReply<T>(reply));
+  };
+}
+
+// The spec of a shed coflow determines its only update. If the node is late, that update replaces
+// the library's at_risk, and the node's response is dropped.
+Callback<StatusUpdate> WrapShedWatch(StatusUpdate shed_update, Callback<StatusUpdate> on_update) {
+  return [shed_update = std::move(shed_update), on_update = std::move(on_update),
+          has_ended = false](const Result<StatusUpdate>& update) mutable {
+    if (!on_update || std::exchange(has_ended, true)) return;
+    on_update(update && update->at_risk ? Result<StatusUpdate>(shed_update) : update);
   };
 }
 
@@ -164,6 +175,8 @@ void Client::OpenWithoutWatchAsync(const CoflowSpec& spec, std::vector<ExpectedF
 
 void Client::OpenAsync(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
                        Callback<StatusUpdate> on_update) {
+  if (spec.is_shed)
+    on_update = WrapShedWatch(MakeShedUpdate(spec.lead, flows), std::move(on_update));
   impl_->Submit(OpenRequest{spec, std::move(flows), true}, std::move(on_update));
 }
 
@@ -201,6 +214,7 @@ void Client::Impl::StartSend(const CoflowSpec& spec, FlowId flow_id,
 }
 
 void Client::Watch(const CoflowSpec& spec, Callback<StatusUpdate> on_update) {
+  if (spec.is_shed) on_update = WrapShedWatch(MakeShedUpdate(), std::move(on_update));
   impl_->Submit(WatchRequest{spec}, std::move(on_update));
 }
 

@@ -117,6 +117,32 @@ TEST_F(ClientTest, ShedsByTheNodesLimitsAndDoesNotPassOnAShedSend) {
   EXPECT_EQ(requests_.size(), 1);
 }
 
+TEST_F(ClientTest, WatchOfAShedCoflowGetsOneUpdateAlthoughTheNodeIsLate) {
+  auto client = Connect().value();
+  CoflowSpec spec = MakeSpec(*client, 20ms);
+  spec.is_shed = true;
+  std::vector<Result<StatusUpdate>> updates;
+  std::atomic<size_t> update_count = 0;
+  const auto record_update = [&](Result<StatusUpdate> update) {
+    updates.push_back(std::move(update));
+    ++update_count;
+  };
+  client->OpenAsync(spec, {{0}}, record_update);
+  ASSERT_TRUE(WaitUntil([&] { return update_count == 1; }));
+  client->Watch(spec, record_update);
+  ASSERT_TRUE(WaitUntil([&] { return update_count == 2; }));
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
+  server_->SendReply(requests_[0].first, MakeShedUpdate());
+  server_->Flush();
+  client.reset();
+  ASSERT_EQ(updates.size(), 2);
+  for (const Result<StatusUpdate>& update : updates) {
+    EXPECT_EQ(update.value().status, Status::kMissed);
+    EXPECT_EQ(update.value().miss_reason, MissReason::kRefused);
+  }
+  EXPECT_EQ(updates[0].value().late_flows.size(), 1);
+}
+
 TEST_F(ClientTest, RepeatsASendToTheNextIncarnation) {
   const auto client = Connect().value();
   const auto bytes = MakeBytes(3 << 20, 1);

@@ -29,10 +29,6 @@ std::vector<HostId> ListCheckedHosts(const LoadShedder& shedder, const CoflowSpe
   return hosts;
 }
 
-StatusUpdate MakeShedUpdate() {
-  return {.status = Status::kMissed, .miss_reason = MissReason::kRefused};
-}
-
 }  // namespace
 
 void StoredShedder::Subscribe(ClientId client, const CoflowSpec& spec) {
@@ -108,12 +104,7 @@ NodeReply StoredShedder::AnswerOpen(const OpenRequest& request) {
                                          .flow_count = spec.flow_count});
   }
   if (!request.watch) return Done{};
-  StatusUpdate update = MakeShedUpdate();
-  update.late_flows = request.flows;
-  for (ExpectedFlow& flow : update.late_flows) {
-    if (flow.receiver == kUnknownHost) flow.receiver = spec.lead;
-  }
-  return update;
+  return MakeShedUpdate(spec.lead, request.flows);
 }
 
 std::optional<Query> StartStoredQuery(LoadShedder& shedder, const CoflowSpec& spec, Duration age) {
