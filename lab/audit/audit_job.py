@@ -151,11 +151,12 @@ class Job:
             return
         coflow_id = self.rng.getrandbits(48)
         plan = create_plan(self.options.seed, coflow_id, self.host, hosts, active_hosts)
+        flags = {"finish_late": plan.finish_late, "recomputable": plan.recomputable}
         with self.history.record_call(
-            "create", coflow_id, receivers=plan.receivers, finish_late=plan.finish_late
+            "create", coflow_id, receivers=plan.receivers, **flags
         ) as result:
             spec = self.client.create_spec(
-                coflow_id, list_flows(plan), timeout=plan.timeout, finish_late=plan.finish_late
+                coflow_id, list_flows(plan), timeout=plan.timeout, **flags
             )
             result.update(deadline=time.time() + plan.timeout, timeout=plan.timeout)
             result["is_shed"] = spec.is_shed

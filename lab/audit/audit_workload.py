@@ -37,6 +37,7 @@ class Plan:
     finish_late: bool
     cancel_delay: float | None
     move: Move | None = None
+    recomputable: bool = False
 
 
 def draw_size(rng: random.Random) -> int:
@@ -83,6 +84,7 @@ def create_plan(
         cancel_delay = timeout + 8  # Without it, an unsent flow keeps the coflow open for an hour.
     watchers = [host for host in rng.sample(storage_hosts, 2) if host != lead]
     plan = Plan([pair[1] for pair in pairs], attempts, watchers, timeout, finish_late, cancel_delay)
+    plan = dataclasses.replace(plan, recomputable=rng.random() < 0.1)
     is_bulk = timeout > 1
     return add_move(rng, plan, storage_hosts) if is_bulk and rng.random() < 0.3 else plan
 

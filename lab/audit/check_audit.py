@@ -29,6 +29,7 @@ ALLOWED_ERRORS = defaultdict(
 # Each API must complete this share of its coflows: on every host, and in every fifth of the run.
 MIN_COMPLETE_SHARE = 0.5
 MIN_COMPLETE_COUNT = 10
+MAX_QUERY_TIMEOUT = 1
 # The terms of the repair time in docs/guarantees.md.
 HOST_LOSS_TIMEOUT = 30
 REPAIR_SECONDS = 2
@@ -234,6 +235,7 @@ class Checker:
         self.check_agreement(call, set(call.list_statuses()))
         self.check_updates(call, result.get("deadline", 0), "deadline" in result)
         is_complete = result.get("status") == "complete"
+        self.counts["shed gathers"] += result.get("miss_reason") == "refused"
         has_enough = result.get("miss_reason") == "enough_replies"
         if has_enough and len(replies) < request.get("min_reply_count", math.inf):
             self.report_violation("api/wrong-result", call, f"{len(replies)} replies")
@@ -303,6 +305,9 @@ class Checker:
     def check_shed_coflow(self, calls: list[Call]) -> None:
         """A shed coflow is missed from the start, so it accepts and delivers nothing."""
         self.counts["shed stored coflows"] += 1
+        create = next(call for call in calls if call.request["method"] == "create")
+        if create.request["finish_late"] or create.result["timeout"] > MAX_QUERY_TIMEOUT:
+            self.report_violation("api/shed-coflow", create, "it must not be shed")
         for call in calls:
             method, result = call.request["method"], call.result
             has_failed = not result or result.get("error") == "MissedError"
@@ -399,6 +404,18 @@ class Checker:
                 if second[0] <= self.compute_repair_end(first[1], first[0]):
                     return True
         return False
+
+    def has_lost_recomputable_state(self, read: Call) -> bool:
+        """Returns whether a restart or a loss permits the error of a recomputable coflow's read."""
+        create, error = self.calls[read.request["id"]]["create"][0], read.result["error"]
+
+        def has_failed(host: int) -> bool:
+            times = self.restart_times[host] + self.disk_loss_times[host]
+            return any(create.request["time"] < time < read.result["time"] for time in times)
+
+        if not create.request["recomputable"] or error not in UNCERTAIN_ERRORS | {"DataLossError"}:
+            return False
+        return has_failed(read.host) or error != "DataLossError" and has_failed(create.host)
 
     def list_deliveries(self, read: Call, flow_id: int) -> list[Call]:
         """Returns the reads of the same coflow and host as `read` that delivered `flow_id`."""
@@ -518,6 +535,8 @@ class Checker:
             is_loss = error == "DataLossError" or error == "UnavailableError" and has_silent_member
             if error in UNCERTAIN_ERRORS and not request["final"]:
                 self.counts[f"exempt read: {error} before the final read"] += 1
+            elif self.has_lost_recomputable_state(read):
+                self.counts["exempt read: recomputable, after a restart"] += 1
             elif is_loss and any(self.has_lost_both_disks(read, flow_id) for flow_id in expected):
                 self.counts["exempt read: two disks failed within the repair time"] += 1
             elif not (error == "NotFoundError" and names_released_flow):

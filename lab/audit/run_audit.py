@@ -23,8 +23,11 @@ from audit_history import History
 from audit_job import FINAL_READ_SECONDS, SETTLE_SECONDS, run_job
 from audit_membership import Membership, parse_change
 
-FAULT_KINDS = ["kill", "empty-disk", "pause", "old-disk", "kill-with-job", "terminate"]
+FAULT_KINDS = ["kill", "empty-disk", "pause", "old-disk", "kill-with-job", "terminate", "throttle"]
 UNAVAILABLE_EXIT_STATUS = 5
+# The fault "throttle" stops and continues a node for these times, which makes leads shed queries.
+THROTTLE_STOP_SECONDS = 0.1
+THROTTLE_RUN_SECONDS = 0.002
 
 
 def sleep_until(unix_time: float) -> None:
@@ -110,6 +113,14 @@ class Host:
             self.signal_node(signal.SIGSTOP)
             time.sleep(duration)
             self.signal_node(signal.SIGCONT)
+            return
+        if kind == "throttle":
+            end_time = time.time() + duration
+            while time.time() < end_time:
+                self.signal_node(signal.SIGSTOP)
+                time.sleep(THROTTLE_STOP_SECONDS)
+                self.signal_node(signal.SIGCONT)
+                time.sleep(THROTTLE_RUN_SECONDS)
             return
         if kind == "old-disk":
             snapshot = self.data_directory.with_suffix(".old")

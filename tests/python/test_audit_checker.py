@@ -37,7 +37,7 @@ def create_records(index: int) -> dict[str, Record]:
 
     complete = {"status": "complete"}
     first_read = {**complete, "digests": [[0, "a"], [1, "c"]], "missing": []}
-    create_request = {"receivers": [0, 0], "finish_late": False}
+    create_request = {"receivers": [0, 0], "finish_late": False, "recomputable": False}
     add_call("create", "create", 0, create_request, {"deadline": 1, "timeout": 1})
     add_call("watch", "watch", 0.5, {}, {**complete, "watch_start": 0})
     add_call("send", "send", 0.1, {"flow": 0, "digest": "a"}, {})
@@ -175,6 +175,26 @@ def test_loss_is_not_exempt_unless_the_receiver_lost_its_disk_after_the_last_del
     }
     sender_history = [records["send"], records["send.return"], *losses]
     assert "P1/lost-data" in run_checker(changes, other_histories={1: sender_history})
+
+
+@pytest.mark.parametrize(
+    ("recomputable", "kind", "error", "is_exempt"),
+    [
+        (True, "restart", "DataLossError", True),
+        (True, "stall", "DataLossError", False),
+        (True, "restart", "NotFoundError", False),
+        (False, "restart", "DataLossError", False),
+    ],
+)
+def test_only_a_recomputable_flow_may_be_lost_in_a_restart(
+    recomputable: bool, kind: str, error: str, is_exempt: bool
+) -> None:
+    changes: dict[str, Record | None] = {
+        "create": {"recomputable": recomputable},
+        "stall": {"kind": kind, "time": 3},
+        "retained.return": {"error": error},
+    }
+    assert ("P1/lost-data" not in run_checker(changes)) == is_exempt
 
 
 def test_delivery_after_data_loss_fails() -> None:
