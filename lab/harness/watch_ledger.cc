@@ -103,7 +103,7 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
   const bool is_inherited = std::exchange(watcher.is_status_inherited, false);
   if (!IsForward(previous, status)) {
     summary_.violations.Add(
-        is_inherited ? "P2/conflict" : "P2/backward", event,
+        is_inherited && HasLeadLostDisk(event.coflow) ? "P2/conflict" : "P2/backward", event,
         fmt::format("status {} follows {}", GetName(status), GetName(previous)));
   }
   // The announcement of a stored coflow's completion waits for syncs, so it can be late.
@@ -120,6 +120,13 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
     KeepEarliest(summary_.coflows[event.coflow].first_direct_watch, watcher.start);
   }
   if (is_at_risk || status >= Status::kDemoted) RecordNotice(watcher, event);
+}
+
+bool WatchLedger::HasLeadLostDisk(CoflowIndex coflow) const {
+  return std::ranges::any_of(summary_.faults, [&](const auto& fault) {
+    return fault.host == trace_.coflows[coflow].lead &&
+           (fault.kind == FaultKind::kEmptyDisk || fault.kind == FaultKind::kOldDisk);
+  });
 }
 
 void WatchLedger::CheckError(Watcher& watcher, const Event& event, ErrorCode error) {

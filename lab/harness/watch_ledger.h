@@ -48,6 +48,8 @@ class WatchLedger {
   };
 
   void CheckStatus(Watcher& watcher, const Event& event, Status status);
+  // Only such a lead can make a restarted job see an earlier status, beyond the fault model.
+  [[nodiscard]] bool HasLeadLostDisk(CoflowIndex coflow) const;
   void CheckError(Watcher& watcher, const Event& event, ErrorCode error);
   void RecordNotice(Watcher& watcher, const Event& event);
 

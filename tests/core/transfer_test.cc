@@ -152,6 +152,21 @@ TEST_F(TransferTest, FullQuotaRefusesUntilTheRelease) {
   ExpectOnTime(Launch(0, options, 100));
 }
 
+// A heartbeat stores no value, requests no sync and starts no scan.
+template <typename Message>
+bool IsHeartbeatOfHostZero(const SimulatedDatagram& datagram,
+                           [[maybe_unused]] const Message& frame) {
+  if constexpr (std::is_same_v<Message, WitnessWriteFrame>) {
+    return datagram.source == 0 && !frame.sync_delay && frame.changes.size() == 1 &&
+           frame.changes.front().value.empty();
+  } else if constexpr (std::is_same_v<Message, WitnessOpenFrame>) {
+    return datagram.source == 0;
+  } else {
+    return datagram.destination == 0 &&
+           (std::is_same_v<Message, WitnessStateFrame> || std::is_same_v<Message, WitnessAckFrame>);
+  }
+}
+
 TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   const Coflow coflow = Launch(0, {.timeout = 100ms, .flows = MakeFanIn(0, 0, 5)}, 5000);
   ExpectOnTime(coflow);
@@ -164,8 +179,8 @@ TEST_F(TransferTest, ReleaseFreesEverythingAndLeavesOnlyWitnessHeartbeats) {
   const uint64_t datagram_count = cluster->SumMetrics().control_datagrams_sent;
   std::vector<std::string> other_frames;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
-      if (!WitnessRequest<Message> && !WitnessResponse<Message>)
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
+      if (!IsHeartbeatOfHostZero(datagram, frame))
         other_frames.push_back(FormatFrames(datagram.GetPlaintext()).front());
     });
     return true;

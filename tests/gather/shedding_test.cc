@@ -219,6 +219,21 @@ TEST_F(SheddingTest, UsersAboveTheirSharesGetEqualParts) {
   EXPECT_GT(first.complete_count + second.complete_count, 0.8 * 3 * kCapacity);
 }
 
+TEST_F(SheddingTest, UserWithALargeShareWeightIsNotShedForAnother) {
+  Start();
+  const auto membership = std::make_shared<Membership>(
+      Membership{.link_mbps = std::vector(8, 10'000.0), .share_weights = {{2, 100}}});
+  for (HostId host = 0; host < 8; ++host) {
+    SimulatedHost& member = cluster->GetHost(host);
+    member.GetNode().SetMembership(member.GetLocalTime(), membership);
+  }
+  AddLoad({.rate = 4 * kCapacity, .uid = 1});
+  // With equal share weights, this rate would exceed the user's half of the capacity.
+  const Load& preferred = AddLoad({.rate = 0.7 * kCapacity, .leads = {7}, .uid = 2});
+  Run(4s, 3s);
+  EXPECT_GT(preferred.complete_count, 0.95 * preferred.offered_count);
+}
+
 TEST_F(SheddingTest, NestedGatherKeepsTheRankOfItsRoot) {
   Start();
   AddLoad({.rate = 20, .rank = SheddingRank{.value = -77, .upper_bound = 300}});

@@ -464,6 +464,18 @@ def test_cancelled_computation_frees_its_coflows(dask_client, cluster_directory,
     wait_until(lambda: not list_spools(cluster_directory))
 
 
+def test_computation_that_is_cancelled_during_the_splits_frees_its_spools(
+    dask_client, cluster_directory, sum_metric
+):
+    frame = block_last_partition(create_dask_frame(), cluster_directory)
+    future = dask_client.compute(frame.shuffle("key", shuffle_method="coflow"))
+    wait_until(lambda: count_splits(dask_client) == INPUT_COUNT - 1)
+    assert list_spools(cluster_directory)
+    future.cancel()
+    wait_until(lambda: not list_spools(cluster_directory))
+    assert sum_metric("running_lead_coflows") + sum_metric("stored_bytes") == 0
+
+
 def test_invalid_options_are_rejected():
     with pytest.raises(coflow.InvalidArgumentError, match="timeout must be positive"):
         coflow.dask.configure_shuffles(timeout=-1)
