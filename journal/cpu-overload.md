@@ -33,3 +33,45 @@ These are simulated runs of 1 s on 128 hosts at 10 Gbit/s, with seed 1. Each cel
 
 The pacer still spaces the grants, and at most 4 ms of CPU time is reserved ahead. Stored flows needed no change: their grants follow the
 path's rate and not the CPU's.
+
+## The controller
+
+Most of the loss was the controller's: it admitted 4 to 9 timeouts of work at the start of a surge, and then oscillated. [shedding.md](shedding.md)
+has its rewrite. With the new one, `disk` at 10 times still kept only 35% to 43% in most runs of 2 s, because it admitted a second surge
+of 60 to 70 coflows while the disk was writing the first. A trace of its state showed two causes.
+
+| Change | Four runs of `disk` at 10, 10, 5 and 10 times, 2 s each |
+|---|---|
+| A missed coflow counts as running until the log is durable | 86, 43, 83, 74 |
+| Also, a lead follows the shared controller only if that is as recent as its own | 73, 61, 75, 72, on a busier machine; no second surge |
+
+Between two of the disk's batches the lead had no sample, so it followed the shared controller, which held nothing but the lead's own first state.
+
+## Grants from a receiver that is far behind
+
+With 120 us for each datagram, seed 3 of the simulated `crossed` split a priority for 239 ms. A receiver's socket then holds over 200 ms of
+datagrams, so it can go on granting while a demotion waits there. A node now grants nothing while it reads datagrams more than 50 ms late. Seeds 1 to 6 then had no
+violation, and 13 to 23 of about 250 coflows on time, against 4 to 18 on four seeds before the controller's rewrite. The rest of that overload is Offers, which
+no plan can stop: a run of 2 s with about one coflow a second at each lead sheds only a third of them.
+
+## Stored coflows at a normal rate
+
+On 250 VMs, `search` had 12% of its stored coflows on time and shed 62%. The simulator shows the same kind of loss on 512 hosts with syncs of 15 ms,
+stolen CPU time of up to 70% and a jitter of 1 ms, although less of it. A coflow waits for the slowest of hundreds of senders' syncs, and
+shedding cannot shorten that.
+
+| Seed | Controller | Complete | Shed | Complete without shedding |
+|---|---|---|---|---|
+| 1 | Before the rewrite | 124 of 254 | 48 | 152; 243 if `recomputable` |
+| 2 | After it | 140 of 236 | 0 | 140 |
+| 3 | After it | 153 of 233 | 0 | 154 |
+
+## What failed
+
+- **Fewer admitted misses through a larger slack.** With three times the sync and commit time required for an early admission, and a
+  late success labelled demoted, `receiver-cpu` at 10 times went from 7.9% to 5.1% and 3.7%, and `disk` from 4.2% to 4.0% and 3.0%. Those
+  coflows are admitted in the first milliseconds of a surge, when every estimate is still low. Both changes were dropped.
+- **A faster recovery for leads with few queries.** After `every-cpu`, about two admitted coflows a second must raise the shared threshold.
+  Ignoring the feedback lag whenever there is no queue took `LeadsWithFewGathersShareOneController` from over 700 gathers to between 0 and 410.
+- **A cheaper stored flow.** In `every-cpu` it costs 450 us and over 3 wake-ups of a daemon with cold caches. The profile is flat: half of it is
+  the kernel, and no function of the node exceeds 3%.
