@@ -61,7 +61,7 @@ tasks were waiting, for three reasons, each of which hid the next:
 3. **The [bulk throttle](bulk-throttle.md).** Beside 100 gathers a second, the 1.25 GB took 3.7 s to move, and without them 1.5 s;
    the query took 6.5 and 4.7 s. The throttle halves the rate at each delay of a tenth of the gathers' timeout, and where
    workers and daemons share the CPUs such delays occur whatever the shuffle's rate is. With the default `timeout` of 600 s the
-   deadline sets no useful floor. This is the limit that remains.
+   deadline sets no useful floor.
 
 The disk is no longer a limit: the 10 GB group-by took 14.5 and 13.1 s in tmpfs, and 9.5 to 13.2 s on a disk in a later series.
 
@@ -72,6 +72,19 @@ every gather still on time. It is not the default, because a shuffle cannot know
 The sort gains least because Dask's own work is half of it: in one run, the quantiles, the choice of partitions and the sort of each
 output summed to 87 s of task time, the splits to 53 s, and the receives, with their waits, to 62 s. The splits take strings in
 random order, which makes them nearly twice as expensive as the group-by's.
+
+## Strings
+
+With the design above, the speedups were 1.55 for the group-by, 1.33 for the merge and 1.29 for the sort. Splitting one 100 MB partition of the sort
+100 ways took 300 ms of CPU time on a busy machine: 243 ms for its two string columns, and 5 ms for each numeric one. Arrow's `take` of one string
+column took 22 ms in sequential order and 95 to 149 ms in the split's, so the cost was cache misses, as it had been for numbers.
+
+Neither Arrow nor NumPy scatters values of varying size. So NumPy now computes the offsets and the validity, and a loop in the extension module
+copies the bytes. The split takes 139 ms. Two takes, of which the first stays within blocks that fit the cache, would need no native code; by the
+sequential figure they would cost at least 44 ms a column, and they were not built.
+
+On the idle VM the sort's splits now sum to 30 s instead of 53 s, and its receives to 38 s instead of 62 s. The first gain is this change's. The second
+came with the [throttle's](bulk-throttle.md) new trigger, and the two were not timed apart.
 
 ## The first design (0.4.0)
 

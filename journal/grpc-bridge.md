@@ -59,6 +59,20 @@ At light load a query passes through four more processes in each direction than 
 and two daemons. Embedding the nodes removes two of them, and lowers the added p50 from 1.27 to 0.80 ms. It
 is not the default, because a host may have other jobs and the bridge would hold the cluster's key.
 
+## Where the added latency is
+
+A trace of every system call on one query's path, and a comparison of each query's latency in both modes, found no wait of the protocol: on a
+busy machine the median difference was 1.4 to 1.6 ms for every width, handler time and reply size that had 40 queries. It is eight wake-ups of 60 to 100 µs each, and
+the work after them with cold caches. The profile is flat: of the bridges' and daemons' time, 44% is in the kernel and 19% in libgrpc.
+
+One further wake-up could be removed. A call with a deadline arms a timer in gRPC, whose thread is woken for it, although the node cancels the call at
+the deadline anyway. That timer is now off; the gain was not measured by itself. Busy polling would remove four of the eight and cost a core for each process, and
+was not built. The rest of the earlier miss was the busy machine.
+
+Above capacity, a worker idles from its answer until the next call has passed through the daemon and the bridge. On an idle VM, seeds 2 and 3 missed 7.3% each.
+Delivering one call ahead to the bridge gave 6.5% and 6.6%, so the node now rounds that count. Keeping a fifth call at the server gave 4.3% and 11.5%, and would break the
+promise of `--concurrency`.
+
 ## Other languages
 
 The tests use C++ and Python. A Go 1.19 client and server with grpc-go 1.33 were also run once through two

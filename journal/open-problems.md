@@ -92,27 +92,23 @@ Every known fault and missed target. An entry is deleted when it is solved.
   640 µs of callbacks in each gather, about 1 in 1,300 is late. [No default can change that](late-notices.md#only-the-jobs-code-excludes-a-notice) while callbacks never overlap.
 - Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 2 late
   notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
-- `memory_quota` limits the bytes of retained replies, not the resident memory, which exceeds it by up to 27% in `coflowd`;
-  see [retained-replies.md](retained-replies.md).
-- For a burst of 32 trivial calls on each host, coroutine handlers take about 1.6 times as long as thread handlers. In
-  0.4.0 they were equal; see [binding-queues.md](binding-queues.md#the-cost-of-a-burst).
 - The two-tier search was compared with 0.4.0 only on 8 CPUs of a busy machine, and with a build without link-time
   optimization against a release build. CPU per flow was 4% higher through `coflowd` and 6% embedded, and p50 1% and 3%
   (medians of three alternating runs; the worst pair had 23% more CPU and 20% more p50, embedded).
-- An embedded node keeps a reply's whole owner, such as the buffer behind `Buffer::Borrow`, but counts only its size.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
-- A service's queue time and handler time are exported as recent means, not as histograms.
+- `memory_quota_bytes` applies separately to retained replies, arriving requests and a lead's reassembly, so a host with all three can exceed it.
+  Unfinished calls may fill all of it, and the process then has about 40 MiB more.
+- Beside another user's overload (`heavy-user`), stored queries were 98.2% on time in one run, against a target of 99%. In `open-flood`, one
+  iteration of the receiver's event loop took over 100 ms.
 
 ## gRPC bridge and packaging
 
 - At light load the bridge adds 1.0 to 1.4 ms to p50 with `coflowd`, and 0.7 to 1.1 ms with embedded nodes. The
   target is 1 ms. Both were measured on a busy machine; see [the figures](../docs/performance-grpc.md).
-- The bridge frees a worker when it cancels a call, because gRPC does not report when the handler returns. A
-  handler that ignores cancellation then delays the next call, and the node's plan does not see that.
+- By default the bridge frees a worker when it cancels a call, because [gRPC does not report](grpc-bridge.md#cancelled-handlers) when the handler
+  returns. A server whose handlers ignore cancellation needs `--no-cancel`.
 - Response metadata other than the status is not carried, and a gather that a server starts through the
   socket is not nested: the server has to pass on its own deadline and cancellation.
-- If two bridges of one user serve the same service on one host, the fetch of a long status can reach the
-  other one, and the result is then marked as truncated.
 - The bridge does not use gRPC's health service, so a server that accepts connections counts as reachable.
 - The template unit is checked with `systemd-analyze`, but has not been started under systemd.
 
