@@ -68,7 +68,8 @@ struct GatherCaller::Progress {
   CoflowIndex coflow = 0;
   std::vector<bool> has_result;  // By shard.
   uint32_t verified_count = 0;
-  uint16_t flags = 0;  // kWrongBytesFlag and kDuplicateFlag.
+  Duration last_reply_time{};  // Set once every shard has a verified reply.
+  uint16_t flags = 0;          // kWrongBytesFlag and kDuplicateFlag.
   // A standby thread can deliver the notice before StartGather has recorded the gather. Each of the
   // two threads sets this flag, and the second to do so records `early_notice`.
   std::atomic<bool> has_start_or_notice = false;
@@ -190,7 +191,9 @@ void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
   const auto content =
       FlowContent::Select(options_.seed, progress.coflow, shard_index, flows[shard_index].bytes);
   if (result->size() == content.size && content.MatchesBytes(0, *result)) {
-    ++progress.verified_count;
+    if (++progress.verified_count == flows.size()) {
+      progress.last_reply_time = client_.GetTime() - origin_;
+    }
   } else {
     progress.flags |= kWrongBytesFlag;
   }
@@ -199,6 +202,9 @@ void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
 void GatherCaller::RecordUpdate(Progress& progress, const Result<GatherUpdate>& update) {
   Event event{client_.GetTime() - origin_, EventKind::kUpdate, host_, progress.coflow};
   DescribeUpdate(update, event);
+  if (event.status == Status::kComplete) {
+    event.value = static_cast<uint64_t>(progress.last_reply_time.count());
+  }
   if (!progress.has_start_or_notice && !event.HasFlag(kFinalFlag)) {
     progress.early_notice = event;
     if (!progress.has_start_or_notice.exchange(true)) return;

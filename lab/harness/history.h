@@ -15,7 +15,9 @@ enum class EventKind : uint8_t {
   kOpen,    // Open and Watch. `value`: the spec's deadline, in ns of run time.
   kGather,  // The same for a gather, which is never repeated.
   kWatch,   // Any other watch.
-  kUpdate,  // A watcher's `status` or `error`. `value`: the MissReason.
+  // A watcher's `status` or `error`. `value`: the MissReason, or for a complete gather the time at
+  // which its last reply callback returned, if the job records that.
+  kUpdate,
   // In the next four, `value` is the flow id. `detail` is the checksum of the attempt, or 0 if the
   // job never sends different attempts of a flow.
   kSend,

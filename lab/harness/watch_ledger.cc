@@ -109,7 +109,13 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
   // The announcement of a stored coflow's completion waits for syncs, so it can be late.
   const bool is_complete_gather =
       status == Status::kComplete && trace_.coflows[event.coflow].is_gather;
-  if ((status == Status::kDemoted || is_complete_gather) && event.time > watcher.deadline) {
+  if (is_complete_gather && event.value != 0) {
+    // The library reads its clock after the last reply callback, so no stall exempts that one.
+    if (Duration(event.value) >= watcher.deadline) {
+      summary_.violations.Add("P2/late-complete", event,
+                              "the last reply callback returned after the deadline");
+    }
+  } else if ((status == Status::kDemoted || is_complete_gather) && event.time > watcher.deadline) {
     summary_.late_notices.push_back(
         {event.coflow, event.host, watcher.deadline, event.time, status});
   }

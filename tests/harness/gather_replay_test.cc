@@ -72,6 +72,31 @@ TEST_F(GatherReplayTest, RightRepliesAreOnTime) {
   EXPECT_EQ(result["on_time_by_read"], 1);
 }
 
+// The deadline is at 60 ms.
+TEST_F(GatherReplayTest, CompleteIsJudgedByTheLastReplyCallback) {
+  on_update_(GatherUpdate{.status = Status::kDemoted, .at_risk = true});
+  now_ = Time(59ms);
+  for (const uint32_t shard_index : {0, 1}) on_result_(shard_index, MakeReply(shard_index));
+  now_ = Time(61ms);
+  const auto result = CompleteGather();
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["on_time"], 0);
+}
+
+TEST_F(GatherReplayTest, CompleteAfterALateReplyCallbackIsAViolation) {
+  on_update_(GatherUpdate{.status = Status::kDemoted, .at_risk = true});
+  on_result_(0, MakeReply(0));
+  now_ = Time(61ms);
+  on_result_(1, MakeReply(1));
+  EXPECT_EQ(CompleteGather()["violations_by_check"]["P2/late-complete"], 1);
+}
+
+TEST_F(GatherReplayTest, LateCompleteWithoutAnEarlierNoticeIsAViolation) {
+  for (const uint32_t shard_index : {0, 1}) on_result_(shard_index, MakeReply(shard_index));
+  now_ = Time(61ms);
+  EXPECT_EQ(CompleteGather()["violations_by_check"]["P2/late-notice"], 1);
+}
+
 TEST_F(GatherReplayTest, OneWrongByteIsAViolation) {
   const Bytes expected = MakeReply(1);
   std::vector<std::byte> reply(expected.begin(), expected.end());
