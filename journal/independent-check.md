@@ -12,21 +12,28 @@ listed the promises from the design and the user docs, and built `lab/audit` on 
 | P1: one result for each shard, one accepted attempt for each flow, and identical attempts succeed | `duplicate`, `two-attempts`, `false-conflict` |
 | P1: complete means every flow; a miss names the absent ones; a read has a status | `incomplete`, `unreported-absence`, `read-without-status` |
 | P1: acknowledged data survives the total loss of a host, any crashes and power losses, disk losses that are a repair time apart, additions and removals of hosts, and any change of its source | `lost-data`, `no-final-read` |
+| P1: a drain hands over the copies of the flows that its host sent or held | `lost-data`, `failed-command` |
+| P1: `data_loss` means that no host has a copy, and a search ends with `unavailable` only while a member is silent | `false-data-loss`, `lost-data` |
+| P1: a flow reader returns the same bytes at any offset, also after a release, a restart or a loss of the disk | `wrong-bytes`, `unexpected-error` |
 | P1: released bytes are never delivered again | `read-after-release` |
+| A recomputable coflow keeps every promise until its receiver or lead restarts, and then fails only its reads | All checks |
+| A shed coflow has one update, accepts no `Send` and delivers nothing; bulk and `finish_late` are never shed | `shed-coflow` |
 | P2: the status moves forward, and all observers agree | `backward`, `conflict` |
 | P2: a notice precedes the deadline, `demoted` never follows it, and late bytes complete nothing | `late-notice`, `no-notice`, `late-demoted`, `late-complete` |
 | P3: one priority within 200 ms of a heal | Not in `lab/audit`: `coflow bench --faults random`, so not independent |
 | P4: every request ends, and unfinished flows are never reported done | `unfinished`, `false-success` |
 | After a move, the old receiver acknowledges and delivers nothing as complete, and the new one has every promise above | `moved-success`, and all others |
+| A move that fails with `conflict` has moved nothing | `false-refusal`, `false-conflict` |
 | A node runs a handler once for each request, unless it restarts | `repeated-handler` |
 | At most `concurrency` requests are unanswered | `concurrency` |
 | `enough_replies` means at least `min_reply_count` replies | `wrong-result` |
-| A reload succeeds, and a host that neither sent nor received a stored flow can be drained | `failed-command` |
+| A reload succeeds, and a host that received no stored flow can be drained | `failed-command` |
 | Embedded nodes keep the same promises | All checks |
 
-`lab/audit` does not cover recomputable coflows, retention, nested gathers, metadata, full or damaged disks, several users, skipped
-status steps, the drain of a host with flows of its own, or that a planned restart fails no query. It checks that workers and
-replicas give right answers, not how well they are scheduled.
+`lab/audit` does not cover retention, nested gathers, metadata, full or damaged disks, several users, skipped
+status steps, the drain of a lead or receiver, or that a planned restart fails no query. It checks that workers and
+replicas give right answers, not how well they are scheduled. Python always allows concurrent notices and queues the replies, so two
+promises to C and C++ jobs are outside it too: notices under the default serialized callbacks, and that no reply callback starts after the deadline.
 
 ## Method
 
@@ -41,13 +48,19 @@ withheld until the move. Half of the moved flows are sent again with other bytes
 ends, and a file is also truncated. A second service has two workers on each host and handlers of 10 ms on average, of which
 0.2% fail. Its gathers vary `required_reply_count`, `min_reply_count` and `expected_handler_time`.
 
+From seed 71 on, a host that will be drained sends its share of the flows, and three reads in ten use flow readers, which the job
+reads again up to 6 s later. From seed 72 on, a tenth of the coflows are recomputable, and the fault `throttle` lets a node run for
+2 ms in every 100, which makes leads shed.
+
 These cases are exempt and counted:
 
 - An update is late by no more than the measured stall of the job's event loop. This is generous, because a busy Python loop counts as stalled.
 - A watch began too late, was refused or died with its job.
 - A read before the final one fails with `unavailable` or `outcome_unknown`.
 - A read fails after the receiver and a possible holder of the second copy lost their disks within the repair time. The history
-  does not name the holder of a flow within one host, or of a rebuilt copy, so any host counts for those.
+  does not name the holder of a flow within one host, or of a copy that was rebuilt or handed over, so any host counts for those.
+  The receiver must not have delivered the flow since its loss.
+- A read of a recomputable coflow fails after a restart of its receiver, or with another error than `data_loss` after one of its lead.
 - A request names a host that has been removed. It is checked as a refusal, so a final read of acknowledged flows must still succeed.
 
 A host that is lost for good makes no final reads.
@@ -108,6 +121,31 @@ time from the recorded losses. The runs on separate machines precede the last ch
 
 The trial run, seed 21 for 32 s, is not in the table: the script passed `--socket` in the wrong position, so no host reloaded its
 cluster file. The exemption for requests that name a removed host was added after it.
+
+## Review of changed tests
+
+Each of these tests or checks was changed together with the product. The verdicts are by a reader who made none of those changes.
+The last row is the exception: its reader wrote the replacement, at the request of the run's author.
+
+| Change | Verdict |
+|---|---|
+| The silence test after a release allows heartbeats | Looser than needed: it accepted any witness frame, such as a repeated write or scan. It now accepts only exchanges of the receiver that store no value and request no sync. The bound on datagrams stays. That a cluster falls silent is no longer a promise |
+| The campaign's recovery gather calls a service with unlimited workers | As strict. All workers were unlimited before, and a second gather now requires the limited ones to be free |
+| `lab/audit` exempts a loss after two disk failures | Too loose. It also matched two losses of one sender's disk, a loss that a later delivery had disproved, and `unavailable` without a silent host. All three now fail |
+| `lab/audit` exempts a request that names a removed host | Too loose: it applied to any host that left, at any time. It now applies from the removal |
+| The tests of `ThresholdTest` and `OverloadDetectorTest` were deleted with their classes | One case was lost: no test of shedding used `share_weight`. `UserWithALargeShareWeightIsNotShedForAnother` restores it, and fails with equal weights. `SheddingTest` has the shares and the usual rate, `BulkThrottleTest` the queries beside bulk, and `PauseShedsNothing` the draining queue |
+| Dask: the kill of every daemon, and the loss of a worker, wait for splits instead of flows | Looser by themselves, because no flow exists at that time any more. Three further tests kill daemons or a worker during the transfer, so the set is stricter |
+| Dask: the missed deadline comes from a slow link | As strict |
+| Dask: the cancellation comes during the transfer | It lost the cancellation while an input is blocked, which is now a test of its own |
+| `MoveFailsIfTheCoflowMissesBeforeTheNewReceiverKnowsOfIt` was replaced by two tests | Stricter. The old one required `conflict` for a move that had been made. The new ones check each answer against a read, and keep the old test's concern, that the new receiver omits no flow |
+| The campaign's drain waits for every gauge, but ignores `catching_up` while a fault lasts | Stricter. The old check looked only at `witnessed_hosts`, with the same exemption as now, and never at `catching_up`. A new or restarted host is documented to wait for silent ones |
+| A step backward across a job's restart is `P2/conflict`, which `many-disks` exempts | Looser than its argument, which needs the loss of the lead's disk. It is `P2/backward` again unless that disk was lost or restored. Seed 12403490 passes |
+| The recorder of gathers holds a notice until the start is recorded | As strict: the notice keeps its time |
+| `StandbyNotifierTest` follows the narrower lock; the test of mapped flows uses a reader; `bench` verifies through readers | As strict. The reader is also read after the release |
+| `BulkKeepsTheRateOfItsDeadlineWhileTheEventLoopIsLate` became two tests | Its bound now holds for stalls of 100 ms instead of 40, and the opposite is asserted for 40 ms. That is an intended change of behaviour; both keep 99% of the queries on time |
+| `SlowDiskBoundsTheUnscheduledBytesThatWaitForIt` disables shedding | As strict. Both bounds are unchanged, and only this way does the load reach the limit |
+| Four mutants follow moved code | As strict: each plants the same bug |
+| `P2/late-complete` failed for a gather whose update was recorded 0.17 ms late | The check was wrong. The promise concerns the reply callbacks, and a thread can lose its CPU after any reading of the clock. It now uses the return of the last reply callback, with no exemption for stalls. A late `complete` without an earlier notice is still `P2/late-notice` |
 
 ## Results for 0.4.0
 
