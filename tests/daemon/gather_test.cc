@@ -125,6 +125,27 @@ TEST_P(GatherApiTest, ANestedGatherInheritsTheDeadlineAndTheCancellation) {
   EXPECT_LT(Clock::now(), request.GetDeadline());
 }
 
+TEST_P(GatherApiTest, ANestedGatherIsDemotedWithItsRoot) {
+  RequestCollector middle(GetClient(1), "test");
+  RequestCollector sibling(GetClient(2), "test");
+  RequestCollector leaf(GetClient(2), "leaf");
+  GatherLog root(GetClient(0), MakeGather({{1}, {2}}));
+  const Request parent = middle.WaitForRequest();
+  const auto is_demoted = std::make_shared<std::atomic<bool>>(false);
+  GetClient(1).GatherAsync({.service = "leaf", .shards = {{2}}, .parent = &parent}, nullptr,
+                           [is_demoted](const Result<GatherUpdate>& update) {
+                             if (update && update->status == Status::kDemoted && !update->at_risk)
+                               *is_demoted = true;
+                           });
+  const Request leaf_request = leaf.WaitForRequest();
+  sibling.WaitForRequest().Fail({ErrorCode::kInvalidArgument, "bad query"});
+  EXPECT_TRUE(WaitUntil([&] { return is_demoted->load(); }));
+  // The lead's own timer would demote it only in the last 100 ms.
+  EXPECT_LT(Clock::now() + 200ms, leaf_request.GetDeadline());
+  parent.Reply("partial");
+  EXPECT_EQ(root.WaitForEnd().value().miss_reason, MissReason::kShardFailed);
+}
+
 TEST_P(GatherApiTest, ABlockedHandlerStopsNeitherItsClientNorItsNode) {
   std::promise<void> entered;
   std::promise<void> released;
