@@ -29,11 +29,16 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 - On 56 VMs, `compute` has 63% to 89% on time at load 1 against a target of 87%, and up to 11% of the admitted gathers miss. At load 0.7 one
   replica has 80% to 96%. Those runs precede the change to following other leads. Timeouts under 50 ms do worst.
-- The performance campaign misses its target against every alternative by a few seeds. The worst are 5012, 5347 and 5105 against shedding off, 5151 and
-  5137 against one replica and round robin, and 5201 against FIFO. Most of those against replicas are bound by a CPU. None is diagnosed.
-- The demotion of a nested gather does not reach its root or its siblings, so up to 39% of the workers' time is wasted in such overloads.
-- The constants of the workers and replicas are file-local, and the gather layer has more loops than in 0.4.0, not fewer.
-- The rival with an adaptive cap, and tied requests, were compared only in a model.
+- The performance campaign [misses its target](../docs/performance.md#random-workloads): every alternative wins a few seeds by 3 points, and three of them win over 5% of the seeds by 0.5.
+  [Chance alone](performance-campaign.md#the-noise-of-a-comparison) does that too, most of all under the overload controller. Seeds 9216, 9418, 9332, 9067, 9482 and 9400 are the worst, and were not diagnosed.
+  Seeds 9067, 9359 and 9106 also lose 5 to 9 points to shedding off, with a CPU below its capacity.
+- When bursts saturate a lead's CPU and its shards have one worker each, the plan loses up to 11 points to FIFO (seed 6122). The reply's allowance, proposals and cost updates each account for a part.
+- In 16 of 500 seeds over 1% of the admitted gathers miss, mostly where bursts of large replies meet a slow link. Most of those that were traced had been admitted early, not at the guard.
+- In 50 of 500 seeds over 2% of the gathers are at risk, mostly because their lead is short of CPU.
+- With 1% of the calls stalled and a host killed, `simulate.py replicas` has a median of 99.2% over five seeds against a target of 99.5%.
+- A nested gather's demotion reaches its root in one unacknowledged datagram, and only if one client both serves the parent and starts it. Otherwise the root learns of it from the handler's error.
+- The ablations deleted three rules of the workers and replicas, but no whole estimator: each of those gains somewhere. The gather layer still has more loops than in 0.4.0.
+- Nested demotion is tested on real daemons, but its gain, and those of the later changes to hedges and failover, were measured only in the simulator.
 
 ## Overload
 
@@ -82,7 +87,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - With jitter, `aggregator` drops 1.3% of its datagrams, and seeds have 97.3% to 99.7% on time; the target is 99%.
 - Slow handlers on a fast port cost 0.7 second grants a flow on varied-handlers, against 0.15 in 0.4.0. On `uniform` they rose from 0.07 to
   0.09, and to 0.13 in a service's first gathers.
-- On compute, a third of the replies outlive their grant and cost two more datagrams. With 0.1% loss at load 0.7, 98.4% are on time.
+- On compute, a reply that outlives its grant more than 90 ms before the deadline still costs two more datagrams. With 0.1% loss at load 0.7, 98.4% are on time.
 - A gather whose reply is announced is always planned, so thousands of such gathers still lengthen each poll of the port. With equal deadlines
   that cost is quadratic. The limit of 256 planned gathers was measured only in the simulator, and an urgent gather cannot displace one of them.
 
@@ -125,7 +130,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 - Two late notices at the start of runs on 250 VMs are [unexplained](late-notices.md#the-recorder-on-250-machines). One run before the last change to shedding had a
   priority split of 209 ms.
-- The performance campaign draws a jitter of at most 1 ms and no stolen CPU time, so it missed a [collapse](worker-scheduling.md#the-collapse-on-separate-machines). It has no
+- The performance campaign has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
 - Parts of the performance pages are still figures of 0.4.0, and no release build has been timed against 0.4.0 on an idle machine.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).

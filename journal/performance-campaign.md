@@ -47,3 +47,18 @@ gather that must complete 1.5 s after the last heal then missed. The logs that w
 timeouts of several seconds still running then, and their handlers cannot be preempted, so no scheduler could have passed. That gather
 now calls a service with unlimited workers, as it did before. A second one calls the shared workers after every earlier deadline, which
 would show a worker that is never freed. Seeds 1 to 600 then had no violation.
+
+## Jitter and stolen CPU time
+
+The first campaign drew a jitter of at most 1 ms, and so missed a [collapse on VMs](worker-scheduling.md#the-collapse-on-separate-machines). Now 15% of the seeds draw 1 to 5 ms, and 15% draw stolen time. Those numbers are
+drawn last, so the other seeds are unchanged. The share within 0.5 points of round robin fell from 90% to 86%, and the new seeds showed three faults: jitter taken for a queue, slow hosts taken for dead ones, and
+admissions without time for the last grant. See [replica choice](replica-choice.md#the-second-campaign).
+
+## The noise of a comparison
+
+`--alternatives random_stream=1` changes only the nodes' random numbers: the keys by which gathers are shed and sampled, and the order of requests. The trace, the slow hosts and the jitter stay. On seeds 9001 to 9500 the
+defaults were within 0.5 points of *themselves* in 92.0% of the seeds, and 3 points below in three, all bound by a CPU. So a mechanism that changes nothing on average cannot reach 95% at this length of run; only one that
+mostly gains can, as the plan does against FIFO. We kept the criterion and the length.
+
+The noise does not explain everything. Round robin wins 8 of 286 seeds by 3 points, where chance would give about 2. On tuning seeds such losses came from the overload controller, which converged slowly when replicas
+took the place of its hosts' thresholds: seed 6073 had 42.5% against 58.0%, and 43.2% in another stream. Seed 9216 is more likely chance, since another stream alone gains 15.9 of its 22.8 points.

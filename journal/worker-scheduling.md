@@ -146,7 +146,7 @@ rejection from 1.5 times the mean, against 70% and 77% unchanged.
 
 The figures of this section are single simulator runs of `compute` on 224 hosts for 4 s, with shedding off. *Jitter* is `--rtt 4ms --set jitter_us=5000`, and *steal* is
 `--rtt 4ms --set jitter_us=1500 --set max_steal_share=0.6 --set steal_period_us=12000` with 3 replicas. Both are harsher than the traced VMs. Each row removes one change from the
-final design, which was built after reading the outcome of every gather in such runs.
+new design, which was built after reading the outcome of every gather in such runs.
 
 | Without | Traced delays, load 1 | Jitter, load 1 | Steal, load 1 |
 |---|---|---|---|
@@ -161,10 +161,10 @@ grant lasts, so the slowest host needed another round trip. Two changes followed
 time gained 0.1 points more, and would be periodic. And it admits a gather only with three of the slowest responses' time left. On 112 hosts with steal, 84 admitted gathers had missed, and then 2.
 On 22 campaign seeds with such misses, the stricter admission changed the on-time share by 0.00 points: admission protects little, so it can be late.
 
-**Hopeless gathers.** With jitter, no gather with a timeout under 50 ms is ever on time, but those run first and take a seventh of the workers. A victim's rank now divides its work by the weight that it
+**Hopeless gathers.** With jitter, no gather with a timeout under 50 ms is ever on time, but those are a twelfth of the gathers, and run first. A victim's rank now divides its work by the weight that it
 can be expected to gain. They still run while nothing else needs the workers.
 
-**A stalling node** idled its workers, because it delivered at most 2 ms of calls ahead. The hosts with the most stolen time so lost over half of their capacity, and made most of the proposals.
+**A stalling node** idled its workers, because it delivered at most 2 ms of calls ahead. The hosts with the most stolen time so lost much of their capacity.
 
 Two ideas failed. Exempting a large gather from its own early deadline changed nothing (-0.3). Nor did it help to keep back proposals that could not reach the lead in time (-0.1 on 12 campaign seeds).
 
@@ -195,7 +195,7 @@ chaotic seed 5197 by 6.
 | The early pass over large gathers | -0.13 | -6.1 | Kept |
 | The allowance for a slow run of the handler | -0.08 | -4.9 | Kept |
 | The idle time between calls | -0.06 | -4.0 | Kept |
-| The least wait of a call | -0.02 | -1.1 | Kept for the traced delays, where it gains 3.6 |
+| The least wait of a call | -0.02 | -1.1 | Kept for the traced delays, where a longer one gained 3.6 |
 | The limit on spare workers | +0.02 | -0.5 | Kept. It gains only 0.1 on the `compute` rows, but no workload here has demoted handlers that outlast other gathers' timeouts by much |
 | The rule that a call which cannot finish does not start | +0.04 | -1.0 | Kept, since such a call is certain waste. The plan rejects most of them first |
 | The discount of a gather's work by its time left | +0.02 | -2.2 | **Deleted** |
