@@ -67,11 +67,24 @@ the work after them with cold caches. The profile is flat: of the bridges' and d
 
 One further wake-up could be removed. A call with a deadline arms a timer in gRPC, whose thread is woken for it, although the node cancels the call at
 the deadline anyway. That timer is now off; the gain was not measured by itself. Busy polling would remove four of the eight and cost a core for each process, and
-was not built. The rest of the earlier miss was the busy machine.
+was not built.
 
 Above capacity, a worker idles from its answer until the next call has passed through the daemon and the bridge. On an idle VM, seeds 2 and 3 missed 7.3% each.
 Delivering one call ahead to the bridge gave 6.5% and 6.6%, so the node now rounds that count. Keeping a fifth call at the server gave 4.3% and 11.5%, and would break the
 promise of `--concurrency`.
+
+## Runs on an idle VM
+
+These are release builds. The last column is the mean number of the VM's vCPUs that waited for a physical CPU, over a period with other measurements too.
+
+| Code | Seeds | Misses, as a share of least-request's | Added p50 at light load, ms | Waiting vCPUs |
+|---|---|---|---|---|
+| Just before 3963571, with gRPC's timer | 1, 2, 3 | 46%, 54%, 50% | 0.77, 0.89, 1.39 | 0.01 |
+| cf7c7fd | 2, 3 | 45%, 42% | | 0.2 to 0.6 |
+| 1e3626a | 11, 12, 13 | 60%, 54%, 39% | 1.73, 1.15, 1.23 | 0.3 to 1.0 |
+
+So the medians of the quiet series just meet both targets, and those of the last miss both. I expected an idle VM to settle the question, but its host matters as
+much. The series differ in code, seeds and host, so none of the three is shown to be the cause.
 
 ## Other languages
 

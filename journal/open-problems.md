@@ -4,6 +4,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Copies and reads
 
+- **Stored fan-ins on 512 daemons that share one disk have 14% on time, where 0.4.0 has 89%,** because three quarters are shed. In tmpfs they have 90%;
+  see [the figures](../docs/performance-one-machine.md#overloaded-fan-ins-on-shaped-links).
 - Two synced copies cost 8 to 14 points on `mixed` and 2 to 6 on `crossed` when 32 daemons share one disk. In tmpfs `mixed` loses
   nothing, so the cause is that disk, which every sender syncs. One large flow and separate machines were not measured again.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
@@ -97,9 +99,11 @@ Every known fault and missed target. An entry is deleted when it is solved.
   640 µs of callbacks in each gather, about 1 in 1,300 is late. [No default can change that](late-notices.md#only-the-jobs-code-excludes-a-notice) while callbacks never overlap.
 - Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 2 late
   notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
-- The two-tier search was compared with 0.4.0 only on 8 CPUs of a busy machine, and with a build without link-time
-  optimization against a release build. CPU per flow was 4% higher through `coflowd` and 6% embedded, and p50 1% and 3%
-  (medians of three alternating runs; the worst pair had 23% more CPU and 20% more p50, embedded).
+- At 1e3626a on a contended host, the two-tier search's CPU time and p50 were 17% to 34% above 0.4.0's, against a target of 10%, and one run had a p50 of 45 ms.
+  [An earlier commit](baseline.md#release-050) met the target on a quiet host.
+- **In the same series the busiest aggregator had 49% to 65% on time,** and `query_load.py` on 400 daemons 49% to 98%. 0.4.0 had 96% to 100% for the
+  aggregator on another day, and was not run beside it. This is undiagnosed.
+- Embedded nodes carried 1.95 times gRPC's flows of 1 KB per CPU-second, against a target of 2, which 0.4.0 met.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
 - `memory_quota_bytes` applies separately to retained replies, arriving requests and a lead's reassembly, so a host with all three can exceed it.
   Unfinished calls may fill all of it, and the process then has about 40 MiB more.
@@ -108,8 +112,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## gRPC bridge and packaging
 
-- At light load the bridge adds 1.0 to 1.4 ms to p50 with `coflowd`, and 0.7 to 1.1 ms with embedded nodes. The
-  target is 1 ms. Both were measured on a busy machine; see [the figures](../docs/performance-grpc.md).
+- At 1e3626a on a contended host, the bridge adds 1.2 ms to p50 at light load, against a target of 1 ms, and has 54% of the misses of direct calls,
+  against 50%. [An earlier commit](grpc-bridge.md#runs-on-an-idle-vm) just met both on a quiet host.
 - By default the bridge frees a worker when it cancels a call, because [gRPC does not report](grpc-bridge.md#cancelled-handlers) when the handler
   returns. A server whose handlers ignore cancellation needs `--no-cancel`.
 - Response metadata other than the status is not carried, and a gather that a server starts through the
@@ -119,8 +123,6 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Dask
 
-- The 10 GB sort is 1.29 times as fast as with P2P, against a target of 1.3, and the merge's 1.33 is within the noise of it. The
-  bulk throttle slows the transfer beside gathers that are far from their deadlines; see [the journal](dask-shuffle.md).
 - No row moves until every input partition is split. On a slow network P2P may therefore be faster; nothing was measured on
   separate machines or shaped links.
 - A merge has no hash join of its own, so Dask can load all of one side before the other. Merges that exceed memory were not measured.
@@ -132,7 +134,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
   priority split of 209 ms.
 - The performance campaign has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
-- Parts of the performance pages are still figures of 0.4.0, and no release build has been timed against 0.4.0 on an idle machine.
+- Parts of the performance pages are still figures of 0.4.0.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
-- The gRPC figures in `docs/performance-one-machine.md` were not measured again on an idle machine for 0.5.0.
+- The comparisons with kernel TCP on kernel-shaped links and with bare UDP on one machine were not repeated for 0.5.0.
+- `.ci/run` now runs steps concurrently, and its duration has not been measured since.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.
