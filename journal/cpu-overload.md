@@ -69,7 +69,7 @@ shedding cannot shorten that.
 ## What failed
 
 - **Fewer admitted misses through a larger slack.** With three times the sync and commit time required for an early admission, and a
-  late success labelled demoted, `receiver-cpu` at 10 times went from 7.9% to 5.1% and 3.7%, and `disk` from 4.2% to 4.0% and 3.0%. Those
+  late success labelled demoted, `receiver-cpu` at 10 times went from 7.9% to 5.1% and 3.7%, and `disk` from 4.2% to 4.0% and 3.0%. I suspect that those
   coflows are admitted in the first milliseconds of a surge, when every estimate is still low. Both changes were dropped.
 - **A faster recovery for leads with few queries.** After `every-cpu`, about two admitted coflows a second must raise the shared threshold.
   Ignoring the feedback lag whenever there is no queue took `LeadsWithFewGathersShareOneController` from over 700 gathers to between 0 and 410.

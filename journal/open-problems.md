@@ -44,19 +44,24 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Overload
 
-- With 120 us of CPU for each datagram, stored `crossed` on 128 simulated hosts has 4 of 231 coflows on time, and 0.4.0 had 14.
-  `OverloadTest.RetransmissionsDoNotAddToTheOverload` passes its progress check of 2% by one coflow, and seed 3 would fail it.
-- Stored coflows still collapse when a CPU is offered 5 to 10 times its capacity. A shed coflow costs a witnessed record, and a
-  refused `Send` must first be read from the socket with its bytes. A check in the client library would avoid the second.
-- A sender's refusal is not reported to the lead. If the lead has admitted that coflow, it counts as an expiry.
-- Gathers keep only 40% to 60% of the capacity in `shared-cpu`, `callback` and, from 5 times, `receiver-cpu` and `every-cpu`. This is undiagnosed.
+- [The matrix](../docs/performance-one-machine.md#overload) has two runs on a busy VM, and none of a release build on an idle one.
+- **Stored coflows miss the goodput targets at a CPU from 5 times its capacity, and in `every-cpu` at any overload.** There 100 leads each see a sample
+  every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
+  Gathers in `every-cpu` suffer from the same lag.
+- In `shared-cpu` the workers' plans reject 8% of the calls although the daemon's CPU is the limit, and a tenth of the calls run in vain.
+- Several percent of the admitted stored coflows miss at a CPU or a disk. They are probably those that are admitted at the start of a surge.
+- Stored coflows at an overloaded `path` are not shed at twice its capacity, and keep less of it than at 5 times. `disk` loses the first 300 ms of a surge.
+- Over 0.1% of the iterations take 2 ms of CPU time in `sender-cpu`, `shared-cpu` and stored `every-cpu`. `Node::Poll` has no time limit.
+- With 120 us of CPU for each datagram, stored `crossed` on 128 simulated hosts has only 13 to 23 of about 250 coflows on time.
+- A client's first stored coflow is never shed, so a job that connects for each query escapes the shedding. The C API does not expose `is_shed`.
+- With slow syncs, a stored coflow waits for the slowest of its senders' disks. That is [the likely cause](cpu-overload.md#stored-coflows-at-a-normal-rate) of
+  `search`'s stored misses on 250 VMs, which was reproduced only in the simulator.
 - The controller that leads with few queries share is the least tested part. `LeadsWithFewGathersShareOneController`, the disk case of
   `CapacityTest` and the progress check of `OverloadTest` on `crossed` pass with little margin, and constants were chosen on the first two.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
 - **On 250 VMs, 2,000 hosts have 91.6% on time with 3 replicas and 38% with one,** against the probe's 95% and 89%. With one replica a third of the
   gathers are shed at the normal rate, and with `search` 62% of the stored coflows. Whether that shedding does harm has not been measured.
 - The runs on 56 machines at 2, 5 and 10 times the rate precede the change to following other leads. Restarts and power loss at scale are not measured.
-- A node that is short of CPU does not yet send fewer and larger grants.
 - The controller's constants are file-local, not in the tuning struct.
 
 ## Ports and bulk
