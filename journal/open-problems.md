@@ -44,10 +44,10 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Overload
 
-- [The matrix](../docs/performance-one-machine.md#overload) has two runs on a busy VM, and none of a release build on an idle one.
-- **Stored coflows miss the goodput targets at a CPU from 5 times its capacity, and in `every-cpu` at any overload.** There 100 leads each see a sample
+- [The matrix](../docs/performance-one-machine.md#overload) has one or two runs of each row on a busy VM, and none of a release build on an idle one.
+- **Stored coflows miss the goodput targets at a CPU in most runs, and are not always back to normal after 1 s.** In `every-cpu`, 100 leads each see a sample
   every second or so, and the shared threshold takes 1 to 2 s to fall. It also takes over 1 s to rise again; see [what failed](cpu-overload.md#what-failed).
-  Gathers in `every-cpu` suffer from the same lag.
+  Gathers in `every-cpu` suffer from the same lag. The other misses of `receiver-cpu`, `sender-cpu` and `callback` are undiagnosed.
 - In `shared-cpu` the workers' plans reject 8% of the calls although the daemon's CPU is the limit, and a tenth of the calls run in vain.
 - Several percent of the admitted stored coflows miss at a CPU or a disk. They are probably those that are admitted at the start of a surge.
 - Stored coflows at an overloaded `path` are not shed at twice its capacity, and keep less of it than at 5 times. `disk` loses the first 300 ms of a surge.
