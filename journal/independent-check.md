@@ -68,7 +68,7 @@ A host that is lost for good makes no final reads.
 ## Results for 0.5.0
 
 "Read back" counts the acknowledged, unreleased flows that the final reads requested. "Late" counts the exempt late notices,
-of all that were checked. The one machine was shared with other work; seeds 7, 21, 41, 42, 45 and 62 to 66 had 8 CPUs to themselves.
+of all that were checked. The one machine was shared with other work; seeds 7, 21, 41, 42, 45 and 62 to 75 had 8 CPUs to themselves.
 
 | Commit | Seed, hosts | Gathers | Stored | Read back | Late | Result |
 |---|---|---|---|---|---|---|
@@ -91,19 +91,29 @@ of all that were checked. The one machine was shared with other work; seeds 7, 2
 | Before b02a847 | 64, 6 | 3,473 | 2,292 | 1,613 | 5 of 9,023 | Passed, with no exempt loss |
 | Before 69eb55e | 65, 8 | 8,598 | 5,494 | 4,586 | 36 of 22,967 | Passed. 78 exempt losses |
 | Before 69eb55e | 66, 3 | 3,691 | 1,706 | 1,005 | 19 of 7,434 | Passed, with no exempt loss |
+| 53c1cfd | 71, 7 | 5,493 | 3,172 | 3,084 | 22 of 13,670 | Passed, with no exempt loss |
+| 53c1cfd | 72, 5 | 2,744 | 5,106 | 3,685 | 44 of 14,562 | Failed: 33 `shed-coflow`, with 240 shed coflows |
+| 45750da | 72, 5, after the fix | 2,699 | 5,176 | 3,418 | 48 of 14,640 | Passed, with 315 shed coflows |
+| 8d43c06 | 73, 8 | 8,759 | 5,452 | 5,220 | 15 of 23,088 | Passed. 73 exempt losses |
+| 8d43c06 | 74, 4 | 3,825 | 9,268 | 6,898 | 29 of 26,341 | Passed, with no exempt loss |
+| 8d43c06 | 75, 6 | 3,485 | 4,587 | 3,729 | 11 of 14,694 | Passed. 42 exempt losses |
 | *Separate machines, 4 cores each, MTU 1,500* | | | | | | |
 | e535e1d | 31, 16 | 50,250 | 20,055 | 12,507 | 131 of 105,643 | Failed: the drain |
 | e535e1d | 32, 16 | 40,872 | 16,672 | 10,672 | 82 of 86,533 | Passed |
 
 | Seeds | Options |
 |---|---|
-| 7, 42, 45, 63 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
+| 7, 42, 45, 63, 74 | `--duration 100 --gather-rate 5 --stored-rate 25 --fault-interval 5 --fault-duration 0 1 --faults old-disk empty-disk kill-with-job pause` |
 | 21, 41, 61, 62, 65 | `--gather-rate 10 --embedded-hosts 1 2 7 --changes add:7@14 drain:3@28 remove:3@50 lose:5@36 remove:5@78` |
 | 22 | `--duration 70 --gather-rate 5 --stored-rate 6 --limited-rate 3 --embedded-hosts 1 6 --changes add:6@10 drain:3@18 remove:3@38 lose:5@28 remove:5@50` |
 | 23, 43, 46 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 12 --faults kill pause kill-with-job terminate empty-disk old-disk empty-disk empty-disk old-disk --embedded-hosts 0 3 --changes lose:2@15`. Seeds 43 and 46 also have `add:5@40 remove:2@90`, and host 5 is embedded |
 | 24, 44 | `--duration 130 --gather-rate 5 --stored-rate 6 --limited-rate 8 --embedded-hosts 1 --fault-interval 7` |
 | 64 | `--duration 100 --gather-rate 5 --stored-rate 6 --limited-rate 3 --fault-interval 10 --faults kill pause kill-with-job empty-disk old-disk empty-disk empty-disk old-disk terminate --embedded-hosts 0 5 --changes lose:2@15 add:5@30 drain:4@55 remove:4@75` |
 | 66 | As for seed 24, with `--duration 100` |
+| 71 | `--duration 70 --gather-rate 8 --stored-rate 8 --fault-interval 7 --faults kill empty-disk pause old-disk kill-with-job empty-disk terminate --embedded-hosts 1 6 --changes add:6@10 drain:3@22 remove:3@44` |
+| 72 | `--duration 70 --gather-rate 5 --stored-rate 20 --fault-interval 7 --fault-duration 2 5 --faults throttle empty-disk kill throttle old-disk kill-with-job throttle terminate empty-disk --embedded-hosts 1 --changes drain:3@12 remove:3@40` |
+| 73 | As for seed 21, with `--faults kill empty-disk pause old-disk kill-with-job empty-disk throttle terminate` |
+| 75 | `--duration 100 --gather-rate 5 --stored-rate 12 --limited-rate 3 --faults throttle pause kill-with-job empty-disk old-disk empty-disk throttle empty-disk old-disk terminate --embedded-hosts 0 4 5 --changes lose:2@15 add:5@30 drain:4@55 remove:4@75` |
 | 31 | `--duration 150 --fault-interval 14 --faults empty-disk old-disk kill pause kill-with-job terminate empty-disk kill old-disk --embedded-hosts 1 5 9 13 15 --changes add:15@10 drain:3@20 remove:3@38 lose:6@45 remove:6@110`. Power losses of 1, 8, 1 and all 16 machines; three partitions of 3 to 6 s, one of them one-way |
 | 32 | `--duration 120 --fault-interval 20 --faults pause kill-with-job kill empty-disk old-disk --embedded-hosts 0 2 4 6 8 10 12 14 --changes lose:9@15 add:4@30 remove:9@70`. Power losses of 8, 16 and 16 machines; one host cut off for 35 s; 0.5% loss, 2% duplication and 2% reordering |
 
@@ -117,7 +127,11 @@ time from the recorded losses. The runs on separate machines precede the last ch
 | Since that fix, `MoveReceiver` can fail with `conflict` after the old receiver has dropped its flows and failed their sends | [Fixed](handover-and-search.md#the-move) in the product; the check is unchanged |
 | A host that never sent or received cannot be drained, because it holds 10 to 22 second copies of other hosts' flows. All four drains timed out | [Fixed](handover-and-search.md#the-handover) |
 | In seeds 21 and 41, a receiver lost its disk 28 s after another host was lost for good, which is within the repair time. Each read of a flow with both copies there waits 20 s before `data_loss`, and the final reads have 20 s | [Fixed](handover-and-search.md#the-search). Those reads concerned only flows from the lost host or within the receiver |
+| A watcher of a shed coflow got `pending` with `at_risk` before `missed` if its daemon was late, although one update is promised | Fixed in bcb6766: the library's timer delivers the `missed` |
+| `many-disks` seed 51401263: the lead and the only witness that had a committed move lost their disks 32 ms apart. The coflow resumed, and completed at the old receiver | Beyond the fault model, and now documented. The seed is not exempt, and still fails |
 | Four documents and comments still said that a source file must not change until the release | Corrected |
+
+In seeds 71, 73 and 75, the final reads included 70, 106 and 129 flows whose sender had been drained before their receiver lost its disk.
 
 The trial run, seed 21 for 32 s, is not in the table: the script passed `--socket` in the wrong position, so no host reloaded its
 cluster file. The exemption for requests that name a removed host was added after it.

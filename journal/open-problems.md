@@ -24,6 +24,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
   directory. Removing the lost hosts from the cluster file ends that.
 - A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
+- `many-disks` seed 51401263 fails, 1 of 2,000: if a lead and its witnesses lose their disks together, a committed `MoveReceiver` can be undone.
+  The old receiver then completes, and a `Read` at the new one is `complete` without the moved flows. That is beyond the fault model.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
