@@ -68,20 +68,23 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Ports and bulk
 
-- With two synced copies, facebook had 85.8% against a target of 88.5, and 144 of its 4,571 coflows were shed. The whole trace was not
-  run again after short coflows stopped waiting for their copies, which ended the shedding on dense. So the overload controller
-  can shed a tenth of the coflows when only the links are overloaded.
-- On dense, 1.4% of the admitted coflows miss, against a target of 1%. Without the sender's copy, a short trace had the same share.
-- crossed has 87% to 89% against a target of 91; see [the gap](trace-gap.md).
-- On seed 1, hot-senders has 88.0% against 88.3% in 0.4.0.
+- On seed 1, crossed has 87.9% on time, or 89.0% with `recomputable`, against a target of 91. Free control datagrams would not reach it, and
+  no policy that was tried beats the fluid model's; see [the gap](trace-gap.md#what-limits-crossed).
+- With two synced copies, facebook has 87.5% against 88.5, and dense 71.3% against 73.5. Of the admitted, 1.04% and 1.1% to 2.2% miss, against 1%.
+  With `recomputable`, both traces meet both targets.
+- On seed 1, fanin has 92.9% against 93.0% in 0.4.0, and hot-senders 87.9% against 88.3%. Over three seeds fanin equals 0.4.0. Over 18 seeds of
+  development builds, hot-senders was about 0.2 points below it, with 6% more control datagrams; that is undiagnosed.
 - A shuffle beside gathers on separate machines is [not shown](bulk-throttle.md#a-shuffle) to cost under 0.5 points; it cost
-  0.05 to 2.9. A throttled sender's granted bytes look lost to its receiver, which keeps asking for them.
-- Stored queries are 97% on time beside a flow of 4 GB or a million flows, and 95% beside another user's small coflows.
-- On overloaded racks, up to 2.6% of the admitted stored coflows miss. One probe in six reaches a given rack, so an overload of a
-  single rack's uplink is seen weakly.
-- After a rate halves, stored coflows were 3.2 points below the right setting on one seed of three.
+  0.05 to 2.9 before the last changes to the throttle.
+- Beside another user's 20,000 small coflows a second, 60% to 96% of the stored queries and 87% to 98% of the gathers are on time. The receiver's event
+  loop is saturated, and the controller sheds queries of the light user too.
+- On a shared disk, stored queries miss for about 2 s when a flow of 4 GB ends, which left 97% on time. The end of a coflow of a million flows had the
+  same effect in most runs, in tmpfs. Most of those queries are shed after a shorter stall, which is undiagnosed.
+- `BulkThrottle` is slow beside a busy machine's delays: that flow of 4 GB took 21 to 51 s.
+- After a rate halves, stored coflows were 4.7 points below the right setting on one seed of three, and 3.6 with shedding off.
+- The agreement that `PathEstimator` requires of its samples has been run only in the simulator. So has the uplinks' slowdown for resends.
+- In campaign seed 5201, 3.6% of the admitted gathers missed at an ingress port, in bursts of large single replies. It is undiagnosed.
 - The `incast` workload sends 0.08 probes a flow, twice as many as 0.4.0.
-- `IngressPort::ServeDemands` takes time in proportion to the square of the planned demands that have one deadline.
 - One bulk flow on an idle cluster has not been compared with 0.3.0 again.
 
 ## Gather transport
@@ -89,16 +92,14 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - The priority splits of [grant-expiry.md](grant-expiry.md) are gone on one saturated machine, where about 2% of the gathers still get a late
   notice. A lead whose clock is being slewed
   forward can still hide delay.
-- In the simulator, seed 1 of fanin has 92.9% on time against 93.0% in 0.4.0, and hot-senders 88.2% against 88.3%.
-- With 16,000 gathers at once on real daemons of a busy machine, one run had 45% on time within 0.9 s, and 0.4.0 had 60%. The loop's stalls were not measured.
-- With 2% loss, 8 KB requests to 300 shards and a jittery round trip of 1 ms, 78% of 50 ms gathers are on time; the target is 99%.
-  The loss of a flow's last datagram still waits for a timeout on each hop.
-- With jitter, `aggregator` drops 1.3% of its datagrams, and seeds have 97.3% to 99.7% on time; the target is 99%.
+- Beside 16,000 gathers at once, single iterations of the event loop take 10 to 50 ms on a busy machine, and one run of three had 95% of the other queries on time.
+- A shard ignores the bytes of a large request whose first frame was lost, and waits for the lead's retry.
+- With jitter, `aggregator` drops 1.4% of its datagrams.
 - Slow handlers on a fast port cost 0.7 second grants a flow on varied-handlers, against 0.15 in 0.4.0. On `uniform` they rose from 0.07 to
   0.09, and to 0.13 in a service's first gathers.
 - On compute, a reply that outlives its grant more than 90 ms before the deadline still costs two more datagrams. With 0.1% loss at load 0.7, 98.4% are on time.
-- A gather whose reply is announced is always planned, so thousands of such gathers still lengthen each poll of the port. With equal deadlines
-  that cost is quadratic. The limit of 256 planned gathers was measured only in the simulator, and an urgent gather cannot displace one of them.
+- A gather whose reply is announced is always planned, so thousands of such gathers still lengthen each poll of the port.
+  The limit of 256 planned gathers was measured only in the simulator, and an urgent gather cannot displace one of them.
 
 ## Interfaces
 
