@@ -109,8 +109,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
   notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
 - At 1e3626a on a contended host, the two-tier search's CPU time and p50 were 17% to 34% above 0.4.0's, against a target of 10%, and one run had a p50 of 45 ms.
   [An earlier commit](baseline.md#release-050) met the target on a quiet host.
-- **In the same series the busiest aggregator had 49% to 65% on time,** and `query_load.py` on 400 daemons 49% to 98%. 0.4.0 had 96% to 100% for the
-  aggregator on another day, and was not run beside it. This is undiagnosed.
+- **In the same series the busiest aggregator had 49% to 65% on time,** and `query_load.py` on 400 daemons 49% to 98%. This is undiagnosed. 0.4.0 once had
+  96% to 100% for the aggregator, but in three alternating runs with seed 11 on a quiet VM it had 34% to 63%, and a development build of 63d1eb5 had 45% to 55%.
 - Embedded nodes carried 1.95 times gRPC's flows of 1 KB per CPU-second, against a target of 2, which 0.4.0 met.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
 - `memory_quota_bytes` applies separately to retained replies, arriving requests and a lead's reassembly, so a host with all three can exceed it.
