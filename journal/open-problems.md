@@ -29,6 +29,11 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
+## The independent check
+
+- It last ran on separate machines, and so with power loss, at commit e535e1d. Later changes have passed it only on one machine.
+- It is written in Python, so it checks neither the notices of C and C++ jobs under default settings nor that no reply callback starts late.
+
 ## Workers and replicas
 
 - On 56 VMs, `compute` has 63% to 89% on time at load 1 against a target of 87%, and up to 11% of the admitted gathers miss. At load 0.7 one
