@@ -83,3 +83,6 @@ Resetting a shard's backoff when its host reports a missing request made no meas
 
 A shard still ignores a request's bytes when the frame that offers them is lost. It could ask its relay at once, but the relay would have
 to keep that frame.
+
+The first version of "spare time" looked only at the port. When every host's CPU was offered twice its capacity, the short timeouts fed the overload, and the goodput was 42% (median of
+seeds 1 and 2). A node whose event loop is saturated now has no spare time, which gives 91%. The lossy case is unchanged.

@@ -102,12 +102,12 @@ class IngressPort {
   }
   // The port time that the planned demands in the deadline class still need.
   [[nodiscard]] Duration GetPlannedTime() const { return planner_.GetPlannedTime(); }
-  // Whether the port has so little work for the next `time_left` that overdue bytes are in no
-  // queue, and that a needless request for them would delay no coflow.
+  // Whether the port and the event loop have so little work for the next `time_left` that overdue
+  // bytes are in no queue, and that a needless request for them would delay no coflow.
   [[nodiscard]] bool HasSpareTime(Duration time_left) const {
     return GetPlannedTime() + GetBacklog() <
                Scale(time_left, kPortTuning.ingress.max_spare_time_load) &&
-           uplink_monitor_.GetOverloadLevel() == 0;
+           uplink_monitor_.GetOverloadLevel() == 0 && !capacity_.IsCpuBusy();
   }
   // As of the last Poll that served demands.
   [[nodiscard]] const Limits& GetLimits() const { return limits_; }

@@ -26,6 +26,7 @@ class PortCapacity {
   // The same at the rate of the path or of the CPU, whichever is slower.
   [[nodiscard]] Duration GetTime(PortWork work) const;
   [[nodiscard]] Duration GetCpuTime(PortWork work) const { return cpu_.GetTime(work); }
+  [[nodiscard]] bool IsCpuBusy() const { return cpu_.IsBusy(); }
   // The time that a pacer allows for `work`. It differs a little from the path's, so that the
   // estimate can adapt. It leaves out the CPU: slower pacing would make the batches smaller, and so
   // the CPU slower still.
