@@ -67,6 +67,28 @@ loss as after it. It finished in a quarter of its timeout, with about one grant 
 659,000 requests to resend against 848 in the 8 s without it. Longer timeouts cut those to 95,000. Pacing a shuffle to its
 deadline was not tried.
 
+## Release 0.5.0
+
+Gathers on time a second, on 56 VMs of 6 vCPUs, with 3 replicas. Each row is another cluster, so code and machines are confounded.
+
+| Build | Twice the rate | 5 times | 10 times | Retries for each call at 5 times | Priority splits |
+|---|---|---|---|---|---|
+| The controller on the mean delay, before 39a173a | 1,310 | 1,770 | 1,510 | | 0 |
+| On the standing delay, just before 53c1cfd | 1,320 | 1,660 | 1,420 | 0.14 | [12](grant-expiry.md#a-round-trip-that-was-none) |
+| 1e3626a, two seeds | 1,310, 1,330 | 780, 1,000 | 570, 570 | 0.24, 0.21 | 0 |
+
+In the last row, 7% to 15% of the requests had expired when they arrived, and failovers fell from 0.04 to 0.01 for each call. So I suspect that the stricter
+rule for leaving a silent host keeps calls on saturated machines, whose silence gives the controller no sample. No alternating run has tested that.
+
+A profile on 4 vCPUs at the normal rate had 1.5 busy cores on the median VM: about half for the tunnel, which has one thread, and half for
+8 hosts. No function of ours took over 0.2% of the samples. So datagrams and wake-ups are the cost, and the bench's `ready_us` timer adds a wake-up that the probe lacks.
+
+On 56 VMs, daemons had 97.0% of `search` on time, with 83% of its stored coflows complete, and 99.1% and 97% as `recomputable`. On 250 VMs they had 72.9% and 17%.
+With one replica on 250 VMs, the two controllers had 38% and 22% on different clusters, where the probe had 89% and 92%.
+
+A run of `search` with a shuffle of 3 GB had the shuffle on time and 90% of all coflows. Its power loss came only after the load, and that machine's record was
+lost. The checker then reported two `P3/wrong-dscp`, probably because the record held the only senders that had chosen that queue.
+
 ## Open
 
 - P3 fails, by tens of milliseconds in the examples seen, when a VM is saturated or all hosts are in their handshakes.

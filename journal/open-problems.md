@@ -17,6 +17,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Witnesses and the checker
 
+- **Three of 100,000 standard seeds fail at commit ac4b13e.** Seeds 61051692 and 61023458 have priority splits of 428 and 258 ms, and in 61028320 three requests never end.
 - A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
   witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
 - A host that has no witnesses yet completes no stored coflow while any other host is silent, unless most hosts saw it being added or
@@ -36,8 +37,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Workers and replicas
 
-- On 56 VMs, `compute` has 63% to 89% on time at load 1 against a target of 87%, and up to 11% of the admitted gathers miss. At load 0.7 one
-  replica has 80% to 96%. Those runs precede the change to following other leads. Timeouts under 50 ms do worst.
+- On 56 VMs, one of three runs of `compute` at load 1 with 3 replicas had 57% on time, against a target of 87%. It is undiagnosed.
+  In it and one other, 17% and 5% of the admitted gathers missed, and up to 34% in overloads of `uniform`.
 - The performance campaign [misses its target](../docs/performance.md#random-workloads): every alternative wins a few seeds by 3 points, and three of them win over 5% of the seeds by 0.5.
   [Chance alone](performance-campaign.md#the-noise-of-a-comparison) does that too, most of all under the overload controller. Seeds 9216, 9418, 9332, 9067, 9482 and 9400 are the worst, and were not diagnosed.
   Seeds 9067, 9359 and 9106 also lose 5 to 9 points to shedding off, with a CPU below its capacity.
@@ -63,13 +64,13 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - A client's first stored coflow is never shed, so a job that connects for each query escapes the shedding. The C API does not expose `is_shed`.
 - With slow syncs, a stored coflow waits for the slowest of its senders' disks. That is [the likely cause](cpu-overload.md#stored-coflows-at-a-normal-rate) of
   `search`'s stored misses on 250 VMs, which was reproduced only in the simulator.
-- The controller that leads with few queries share is the least tested part. `LeadsWithFewGathersShareOneController`, the disk case of
-  `CapacityTest` and the progress check of `OverloadTest` on `crossed` pass with little margin, and constants were chosen on the first two.
+- The controller's constants were chosen partly on `SheddingTest` and `CapacityTest`, so those tests are no independent evidence for it.
+- In the simulator, gathers keep 62% of a sender's CPU at twice its capacity, and 30% of the admitted miss when every CPU is overloaded. Both are undiagnosed.
 - Fairness between users, and the isolation of a slow host, are tested only in the simulator.
-- **On 250 VMs, 2,000 hosts have 91.6% on time with 3 replicas and 38% with one,** against the probe's 95% and 89%. With one replica a third of the
-  gathers are shed at the normal rate, and with `search` 62% of the stored coflows. Whether that shedding does harm has not been measured.
-- The runs on 56 machines at 2, 5 and 10 times the rate precede the change to following other leads. Restarts and power loss at scale are not measured.
-- The controller's constants are file-local, not in the tuning struct.
+- **On 250 VMs, 2,000 hosts have 93.8% on time with 3 replicas and 22% with one,** against the probe's 97% and 92%. With one replica a quarter of the
+  gathers are shed at the normal rate, and with `search` 41% of the stored coflows. Whether that shedding does harm has not been measured.
+- **On 56 machines, 5 and 10 times the rate gave 780 to 1,000 and 570 gathers a second,** against 1,310 at twice the rate. [Earlier builds](gathers-on-machines.md#release-050)
+  met both targets on other VMs. Restarts and power loss at scale are not measured.
 
 ## Ports and bulk
 
@@ -110,7 +111,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 - A notice waits for a running callback of a C or C++ job, unless the job allows concurrent notices. With 4 busy threads for each CPU and
   640 µs of callbacks in each gather, about 1 in 1,300 is late. [No default can change that](late-notices.md#only-the-jobs-code-excludes-a-notice) while callbacks never overlap.
-- Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 2 late
+- Concurrent notices were compared with the default only in C++ on one machine. The runs on 250 VMs used them, and still had up to 3 late
   notices each. In Python and the bridge, a notice still shares a short lock with the replies of its own gather, and a further thread must run.
 - At 1e3626a on a contended host, the two-tier search's CPU time and p50 were 17% to 34% above 0.4.0's, against a target of 10%, and one run had a p50 of 45 ms.
   [An earlier commit](baseline.md#release-050) met the target on a quiet host.
@@ -143,8 +144,9 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Measurements
 
-- Two late notices at the start of runs on 250 VMs are [unexplained](late-notices.md#the-recorder-on-250-machines). One run before the last change to shedding had a
-  priority split of 209 ms.
+- Runs of embedded nodes on 250 VMs have 1 to 3 late notices each, and one run on 56 VMs at 10 times the rate had one. They come in a run's first seconds,
+  and are [unexplained](late-notices.md#the-recorder-on-250-machines).
+- A run on 56 VMs that lost one machine's record had [two reports](gathers-on-machines.md#release-050) of `P3/wrong-dscp`. The lost record probably explains them.
 - The performance campaign has no
   stored coflows, bulk or faults, and does not check the notices and priorities of nested gathers.
 - Parts of the performance pages are still figures of 0.4.0.
