@@ -111,3 +111,10 @@ conversion now commits before the first watermark, so the watermark itself is th
 | Two readings of a witness's clock give its rate | Seed 41003638: they were 4 ms apart, and each was uncertain by a sync. After a reboot of the lead the deadline was 108 ms late, and 6 of 40 directed runs were late too | The rate is bounded with that uncertainty. While the bound exceeds 0.2%, the lead records the deadline again at doubling intervals |
 | A receiver that no host answers may keep trying other holders | Long-outages seed 42300192: each try rewrote a part of the manifest, 15,574 times in 66 s. The backlog kept it from committing for 6 s after the heal | It changes the holder only to a host that is not known to be unreachable. With 100 flows and 60 s, that cut the datagrams to the witnesses from 73,718 to 8,697 |
 | Dead witnesses were why a host kept pinging dead peers | An announcement to an unreachable host never expired, because only its retry checked that | A sweep frees it |
+
+## A refusal without a record
+
+Standard seed 61028320 failed `P4/unfinished`. A lead with a full table refused an `Open` with `finish_late`, and had no room to
+record that. A minute later the table had room, and a query created the coflow as unopened, so each `Read` waited for `copy_retention`.
+The lead now keeps the latest creation time of a spec that it refused so. Up to that watermark, only an `Open` creates a coflow with
+`finish_late`, and a query gets `outcome_unknown`, as it does while the table is full. That includes an older spec that is not open yet.

@@ -228,6 +228,25 @@ TEST_F(RecoveryTest, CancellationThatOvertakesTheFlowListReachesTheSenders) {
   EXPECT_EQ(GetError(send), ErrorCode::kMissed);
 }
 
+TEST_F(RecoveryTest, QueryDoesNotRecreateACoflowThatAFullLeadRefused) {
+  Start({.host_count = 3, .node = {.max_coflow_count = 1}});
+  for (int count = 0; count < 10; ++count) {
+    Coflow missed = Create(0, {.timeout = 100ms, .flows = {{0, 1, 2}}});
+    Open(missed);
+  }
+  cluster->RunFor(10ms);
+  Coflow refused = Create(0, {.timeout = 10s, .finish_late = true, .flows = {{0, 1, 2}}});
+  Open(refused);
+  ASSERT_EQ(GetError(refused.watch), ErrorCode::kResourceExhausted);
+  // The lead forgets the missed coflows, while the refused one is within its retry_period.
+  cluster->RunFor(cluster->GetOptions().node.retry_period + 3s);
+  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{refused.spec})), ErrorCode::kOutcomeUnknown);
+
+  // An Open can still be repeated.
+  Open(refused);
+  EXPECT_EQ(GetError(Send(refused, refused.flows[0], 100)), std::nullopt);
+}
+
 TEST_F(RecoveryTest, DeadWitnessDoesNotDelayABulkCoflow) {
   Start({.host_count = 3});
   GetHost(2).Kill();

@@ -12,6 +12,8 @@ Result<> CheckIsLead(const NodeServices& services, const CoflowSpec& spec, const
                    spec.lead, services.options.host);
 }
 
+Time GetCreationTime(const CoflowSpec& spec) { return Time(Duration(spec.rank)) - spec.timeout; }
+
 }  // namespace
 
 Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -109,6 +111,7 @@ Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, const std::optional<Err
   }
   if (!IsFull() || !IsCurrentLead(services_, spec)) return true;
   ++services_.metrics.coflows_refused;
+  refusal_watermark_ = std::max(refusal_watermark_, GetCreationTime(spec));
   return MakeError(ErrorCode::kResourceExhausted,
                    "host {} remembers {} coflows that it led, which is {} times max_coflow_count",
                    spec.lead, coflows_.size(), kIdleCoflowMultiple);
@@ -153,9 +156,10 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
   }
   const CoflowSpec& spec = frame.query->spec;
   if (spec.lead != services_.options.host) return;
-  if (LedCoflow* coflow = FindOrCreateCoflow(spec, frame.key)) {
-    return coflow->HandleReport(peer, frame);
-  }
+  // With finish_late, a new entry would wait for copy_retention for an Open that was refused.
+  const bool may_be_refused = spec.finish_late && GetCreationTime(spec) <= refusal_watermark_;
+  LedCoflow* coflow = may_be_refused ? FindCoflow(frame.key) : FindOrCreateCoflow(spec, frame.key);
+  if (coflow != nullptr) return coflow->HandleReport(peer, frame);
   // While this host recovers, a short coflow may yet prove to have ended, and a bulk one resume.
   const bool is_recovering = recovery_cursor_ && !IsCurrentLead(services_, spec);
   const Outcome outcome{.is_lead_lost = !is_recovering || !CanResume(spec),

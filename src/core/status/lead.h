@@ -70,6 +70,8 @@ class Lead {
   PeerMonitor receiver_monitor_;
   absl::btree_set<CoflowKey> running_keys_;  // Of the coflows that are not finished.
   std::map<CoflowKey, LedCoflow> coflows_;
+  // The latest creation time of a spec whose Open was refused because coflows_ was full.
+  Time refusal_watermark_ = Time::min();
   std::vector<CoflowKey> ended_keys_;
   std::deque<Operation> operations_;
   Timer operation_timer_;
