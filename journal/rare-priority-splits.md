@@ -34,6 +34,18 @@ Seed 44003731 (commit 8000ceb) split a priority for 223 ms. A duplicate `Send` t
 that sender lost the Receipt that made it a standby. It still had a grant, which waited behind other work at its port. The receiver told only
 each flow's current sender of the demotion. It now remembers the senders that it has replaced, and relays a demotion or a miss to them too.
 
+## A queued retransmission
+
+Seed 61051692 (commit ac4b13e) split a priority for 428 ms. A repeated grant crossed the bytes that it requested. The receiver stored the
+flow, and the retransmission waited 870 ms at the sender's port. Meanwhile the coflow was demoted, but the receiver relayed that only to the
+senders of unfinished flows. It now also relays a demotion or an early outcome to the sender of a stored flow that had a repeated grant.
+The seed keeps its schedule up to the demotion and passes, and `PriorityTest` has two directed tests. This does not cover a receiver that
+has restarted since, or one that has synced all its flows and so is not told of a demotion.
+
+Seed 61023458 (258 ms) is not fixed. The lead, which was also the sender, restarted after a demotion. One witness was cut off and another
+had restarted, so the read quorum was unverified, and recovery waited for the third witness (`kUnverifiedQuorumDelay`, at most 500 ms).
+Until then the lead reported `pending`, and its host sent at the normal priority. That wait protects facts against a second lost disk.
+
 ## Why the relay outlives the coflow
 
 | Option | Verdict |
