@@ -17,7 +17,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## Witnesses and the checker
 
-- **Three of 100,000 standard seeds fail at commit ac4b13e.** Seeds 61051692 and 61023458 have priority splits of 428 and 258 ms, and in 61028320 three requests never end.
+- **Standard seeds 61051692 and 61023458 break P3,** with priority splits of 428 and 258 ms. Their [causes are known](rare-priority-splits.md#a-queued-retransmission): a queued retransmission of a
+  stored flow, and a restarted lead that waits for a witness. They are 2 of 100,000 seeds; a third failure among those is fixed.
 - A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
   witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
 - A host that has no witnesses yet completes no stored coflow while any other host is silent, unless most hosts saw it being added or
@@ -152,5 +153,5 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - Parts of the performance pages are still figures of 0.4.0.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
 - The comparisons with kernel TCP on kernel-shaped links and with bare UDP on one machine were not repeated for 0.5.0.
-- `.ci/run` now runs steps concurrently, and its duration has not been measured since.
+- `.ci/run` takes about 20 minutes on 32 cores, against an aim of 15.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.

@@ -38,9 +38,9 @@ each flow's current sender of the demotion. It now remembers the senders that it
 
 Seed 61051692 (commit ac4b13e) split a priority for 428 ms. A repeated grant crossed the bytes that it requested. The receiver stored the
 flow, and the retransmission waited 870 ms at the sender's port. Meanwhile the coflow was demoted, but the receiver relayed that only to the
-senders of unfinished flows. It now also relays a demotion or an early outcome to the sender of a stored flow that had a repeated grant.
-The seed keeps its schedule up to the demotion and passes, and `PriorityTest` has two directed tests. This does not cover a receiver that
-has restarted since, or one that has synced all its flows and so is not told of a demotion.
+senders of unfinished flows. `lab/experiments/relay-after-repeated-grant.patch` also relays it to the sender of a stored flow that had a repeated grant.
+The seed then passes, but two tests of `OverloadTest` fail: overloaded racks fall to 67% on time, below the 70% required, and a slow CPU makes too little progress.
+I suspect the added statuses, since an overload repeats many grants. The patch is not applied, and the seed still fails. An expiry of the queued retransmission would add no datagram.
 
 Seed 61023458 (258 ms) is not fixed. The lead, which was also the sender, restarted after a demotion. One witness was cut off and another
 had restarted, so the read quorum was unverified, and recovery waited for the third witness (`kUnverifiedQuorumDelay`, at most 500 ms).

@@ -56,46 +56,6 @@ TEST_F(PriorityTest, ReplacedSenderHearsOfTheMiss) {
   EXPECT_LT(coflow.sends[0]->times.back() - heal_time, 200ms);
 }
 
-// A repeated grant can cross the bytes that it requests. The retransmission can then wait at the
-// sender's port for long after the flow is stored.
-TEST_F(PriorityTest, SenderOfAStoredFlowWithARepeatedGrantIsNotifiedOfTheMiss) {
-  Start({.host_count = 4, .fabric = {.link_mbps = 100}});
-  Coflow coflow = Create(0, {.timeout = 1s, .flows = MakeFanIn(0, 1, 2)});
-  Open(coflow);
-  DropFrames<DataFrame>(1);
-  const Log send = Send(coflow, coflow.flows[0], 50'000);
-  cluster->RunFor(200ms);
-  ASSERT_EQ(dropped_count, 1);
-  DropFrames<ReceiptFrame>(INT_MAX);
-  const Time cancel_time = cluster->GetTime();
-  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
-  EXPECT_EQ(GetError(send), ErrorCode::kMissed);
-  EXPECT_LT(send->times.back() - cancel_time, 200ms);
-}
-
-// The lead, host 3, resumes the coflow as demoted, because receiver 2 never agreed to admit it.
-TEST_F(PriorityTest, SenderOfAStoredFlowWithARepeatedGrantIsNotifiedOfTheDemotion) {
-  Start({.host_count = 6, .fabric = {.link_mbps = 100}});
-  Coflow coflow = Create(3, {.timeout = 60s, .flows = {{0, 0, 1}, {1, 0, 4}, {2, 2, 4}}});
-  Open(coflow);
-  DropFrames<DataFrame>(1);
-  Send(coflow, coflow.flows[0], 50'000);
-  cluster->RunFor(500ms);
-  ASSERT_EQ(dropped_count, 1);
-  bool is_notified = false;
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    is_notified |=
-        datagram.destination == 1 && HasFrame<StatusFrame>(datagram, [](const StatusFrame& frame) {
-          return frame.outcome.IsDemoted();
-        });
-    return true;
-  });
-  Restart(3);
-  cluster->RunFor(200ms);
-  EXPECT_TRUE(is_notified);
-  cluster->GetFabric().SetFilter(nullptr);
-}
-
 TEST_F(PriorityTest, LateSenderThatLosesItsOfferHearsOfTheMissAlthoughItsReceiverHasLagged) {
   StartRecording(
       {.host_count = 201, .fabric = {.link_mbps = 100, .rtt = 1ms}, .node = {.initial_rtt = 1ms}});

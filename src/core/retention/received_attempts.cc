@@ -153,7 +153,6 @@ void ReceivedCoflow::StoreFlow(Flow& flow, const Attempt& attempt, Bytes bytes,
   const std::unique_ptr<Sink> sink = std::move(flow.sink);
   SetState(flow.state, InboundFlowState::kStored);
   flow.needs_ack &= !sink || !sink->WasGranted();
-  flow.has_repeated_grant = sink && sink->HasRepeatedGrant();
   Manifest& manifest = *holding_->manifest;
   FlowStorage& storage = holding_->storage;
   manifest.AddFlow({attempt,

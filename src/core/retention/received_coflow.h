@@ -105,8 +105,6 @@ class ReceivedCoflow final : public InboundGroup {
     InboundFlowState state = InboundFlowState::kExpected;
     bool needs_ack = false;  // The sender repeats its Offer unless a frame comes soon.
     bool is_copied = false;  // The sender has confirmed its copy.
-    // The flow is stored, but its sender may have a retransmission queued, and so needs the status.
-    bool has_repeated_grant = false;
     uint64_t checksum = 0;
     std::unique_ptr<Sink> sink;
   };

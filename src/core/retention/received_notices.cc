@@ -124,8 +124,7 @@ void ReceivedCoflow::RelayDemotion() {
   for (const Flow& flow : std::span(flows_).subspan(begin, end - begin)) {
     // A sender that waits for its first grant learns of the demotion from that grant. It is told
     // sooner only if the flow is large enough to matter in its plan.
-    if (flow.has_repeated_grant ||
-        (flow.sink &&
+    if ((flow.sink &&
          (flow.sink->WasGranted() || flow.sink->GetAttempt().size > kMaxSmallFlowBytes)) ||
         (flow.state == InboundFlowState::kExpected && services_.now >= second_pass_time)) {
       RelayStatus(flow.sender);
@@ -153,7 +152,7 @@ void ReceivedCoflow::CloseSlice() {
   }
   for (Flow& flow : std::span(flows_).subspan(begin, *flow_cursor_ - begin)) {
     if (flow.state != InboundFlowState::kExpected &&
-        (informs_all || ((flow.sink || flow.has_repeated_grant) && informs_unfinished))) {
+        (informs_all || (flow.sink && informs_unfinished))) {
       RelayStatus(flow.sender);
     }
     if (flow.state != InboundFlowState::kStored) {

@@ -53,7 +53,6 @@ void InboundTransfer::UpdateRemainingWork() {
 void InboundTransfer::SetProbe(Probe probe) {
   group_.probed_count_ += int{probe == Probe::kSent} - int{probe_ == Probe::kSent};
   probe_ = probe;
-  has_repeated_grant_ |= probe == Probe::kSent;
 }
 
 void InboundTransfer::StopAwaiting() {

@@ -49,8 +49,6 @@ class InboundTransfer {
   [[nodiscard]] bool IsReceived() const { return state_ == InboundTransferState::kReceived; }
   // A GrantFrame has been sent, which also tells the sender that its announcement arrived.
   [[nodiscard]] bool WasGranted() const { return has_had_turn_; }
-  // Some bytes were granted twice, so the sender may still send after the flow is received.
-  [[nodiscard]] bool HasRepeatedGrant() const { return has_repeated_grant_; }
   [[nodiscard]] FlowId GetFlowId() const { return flow_id_; }
   [[nodiscard]] HostId GetSender() const { return sender_; }
   [[nodiscard]] uint64_t GetSize() const { return size_; }
@@ -95,7 +93,6 @@ class InboundTransfer {
   InboundTransferState state_ = InboundTransferState::kDetached;
   Probe probe_ = Probe::kNone;
   bool has_had_turn_ = false;
-  bool has_repeated_grant_ = false;
 
   Reassembly reassembly_;
   PortWork remaining_work_;
