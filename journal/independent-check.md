@@ -100,6 +100,8 @@ of all that were checked. The one machine was shared with other work; seeds 7, 2
 | *Separate machines, 4 cores each, MTU 1,500* | | | | | | |
 | e535e1d | 31, 16 | 50,250 | 20,055 | 12,507 | 131 of 105,643 | Failed: the drain |
 | e535e1d | 32, 16 | 40,872 | 16,672 | 10,672 | 82 of 86,533 | Passed |
+| ac4b13e | 31, 16 | 48,706 | 19,443 | 13,797 | 220 of 102,039 | Failed: 1 `unexpected-error`. No exempt loss |
+| 2040451 | 33, 16 | 37,783 | 15,170 | 9,807 | 159 of 79,563 | Passed. 36 exempt losses |
 
 | Seeds | Options |
 |---|---|
@@ -116,10 +118,15 @@ of all that were checked. The one machine was shared with other work; seeds 7, 2
 | 75 | `--duration 100 --gather-rate 5 --stored-rate 12 --limited-rate 3 --faults throttle pause kill-with-job empty-disk old-disk empty-disk throttle empty-disk old-disk terminate --embedded-hosts 0 4 5 --changes lose:2@15 add:5@30 drain:4@55 remove:4@75` |
 | 31 | `--duration 150 --fault-interval 14 --faults empty-disk old-disk kill pause kill-with-job terminate empty-disk kill old-disk --embedded-hosts 1 5 9 13 15 --changes add:15@10 drain:3@20 remove:3@38 lose:6@45 remove:6@110`. Power losses of 1, 8, 1 and all 16 machines; three partitions of 3 to 6 s, one of them one-way |
 | 32 | `--duration 120 --fault-interval 20 --faults pause kill-with-job kill empty-disk old-disk --embedded-hosts 0 2 4 6 8 10 12 14 --changes lose:9@15 add:4@30 remove:9@70`. Power losses of 8, 16 and 16 machines; one host cut off for 35 s; 0.5% loss, 2% duplication and 2% reordering |
+| 33 | `--duration 120 --fault-interval 14 --faults throttle kill-with-job empty-disk old-disk throttle empty-disk pause --embedded-hosts 0 2 4 6 8 10 12 14 --changes add:4@10 drain:11@20 remove:11@50 lose:9@55 remove:9@100`. Power losses of 8 other machines during the drain, and twice of all 16; one host cut off for 5 s; 0.5% loss, 2% duplication and 2% reordering |
 
 Seed 7, which lost flows in 0.4.0, now passes. One earlier run of it on a build with two copies had lost a flow, when a slow
 `sync` in the script left only 1.2 s between two disk losses. The script's timing is unchanged; the checker now computes the repair
-time from the recorded losses. The runs on separate machines precede the last changes to witnesses and copies.
+time from the recorded losses.
+
+The second run of seed 31 has the options of the first, and the same kinds of power losses and partitions at newly chosen times.
+Its drain succeeded in 9 s, and that of seed 33 in 21 s. After the power losses, 1,923 and 1,876 failed reads of recomputable coflows
+were exempt. Commit 396e804 reverts the change of 2040451, and was not run itself.
 
 | Finding | Afterwards |
 |---|---|
@@ -129,6 +136,7 @@ time from the recorded losses. The runs on separate machines precede the last ch
 | In seeds 21 and 41, a receiver lost its disk 28 s after another host was lost for good, which is within the repair time. Each read of a flow with both copies there waits 20 s before `data_loss`, and the final reads have 20 s | [Fixed](handover-and-search.md#the-search). Those reads concerned only flows from the lost host or within the receiver |
 | A watcher of a shed coflow got `pending` with `at_risk` before `missed` if its daemon was late, although one update is promised | Fixed in bcb6766: the library's timer delivers the `missed` |
 | `many-disks` seed 51401263: the lead and the only witness that had a committed move lost their disks 32 ms apart. The coflow resumed, and completed at the old receiver | Beyond the fault model, and now documented. The seed is not exempt, and still fails |
+| Seed 31 at ac4b13e: a partition held a move until its coflow had missed, and the move then succeeded. A `Send` of a moved flow to the new receiver failed with `invalid_argument` ("Open did not list this flow for this receiver"), 2 ms before that host reported the miss. Apparently it still had its flow list from before the move, so `AcceptOffer` answered `kUnlisted` | Open. It occurred once and was not reproduced. Seed 33 passed without a fix |
 | Four documents and comments still said that a source file must not change until the release | Corrected |
 
 In seeds 71, 73 and 75, the final reads included 70, 106 and 129 flows whose sender had been drained before their receiver lost its disk.

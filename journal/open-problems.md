@@ -33,7 +33,9 @@ Every known fault and missed target. An entry is deleted when it is solved.
 
 ## The independent check
 
-- It last ran on separate machines, and so with power loss, at commit e535e1d. Later changes have passed it only on one machine.
+- **Seed 31 failed on 16 machines at commit ac4b13e, and the fault is not fixed.** `MoveReceiver` can succeed because its coflow has missed, before the new receiver
+  knows of the move or the miss. A valid `Send` to that host then fails with `invalid_argument` instead of `missed`. It [occurred once](independent-check.md#results-for-050), and lost no acknowledged data.
+- It last ran at commit 2040451, where seed 33 passed on 16 machines with power loss. It has not run on later commits, the first of which reverts that commit's change.
 - It is written in Python, so it checks neither the notices of C and C++ jobs under default settings nor that no reply callback starts late.
 
 ## Workers and replicas
