@@ -155,5 +155,5 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - Parts of the performance pages are still figures of 0.4.0.
 - The gRPC peer's settings were chosen from one run each, on VMs where its CPU time is the limit; see [grpc-tuning.md](grpc-tuning.md).
 - The comparisons with kernel TCP on kernel-shaped links and with bare UDP on one machine were not repeated for 0.5.0.
-- `.ci/run` takes about 20 minutes on 32 cores, against an aim of 15.
+- `.ci/run` takes 18 minutes on 32 cores, against an aim of 15.
 - `coflow bench` reports the offered and the useful time of the workers, but only `coflow sim` reports the wasted time.
