@@ -12,8 +12,8 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - A repair [misses its target](repair-share.md#the-repair-time-on-real-daemons) by 3 s when queries take 70% of every port, and by 3 s at 1 Gbps on
   a machine where the daemon's event loop is the limit. With 70 runnable threads on 24 CPUs, a repair of 35 MB took 5 to 8 s.
 - A drain needs the receiver of each copy, so it waits for `host_loss_timeout` if one is down. It has not run on separate machines.
-- `CliTransferTest.WarnsOfAnUnreachableLeadWhileItWaits` failed once in 29 runs on a loaded machine. Probably the receiver had already
-  learned the deadline from the lead, so that no warning was due; that is not confirmed.
+- **`CliTransferTest.WarnsOfAnUnreachableLeadWhileItWaits` fails about once in 90 runs under load.** The lead is killed just after `open`, and `recv` then prints
+  no warning for 60 s. With a pause of 1 s before the kill, one run passed, so a receiver that knows the deadline does not explain it. It may be a fault of the product.
 
 ## Witnesses and the checker
 
