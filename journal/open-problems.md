@@ -11,7 +11,7 @@ Every known fault and missed target. An entry is deleted when it is solved.
 - With syncs of 3 ms, waiting for the sender's sync loses up to 2 points to overlapping it. The wait does not adapt to the disk.
 - A repair [misses its target](repair-share.md#the-repair-time-on-real-daemons) by 3 s when queries take 70% of every port, and by 3 s at 1 Gbps on
   a machine where the daemon's event loop is the limit. With 70 runnable threads on 24 CPUs, a repair of 35 MB took 5 to 8 s.
-- A drain needs the receiver of each copy, so it waits for `host_loss_timeout` if one is down. It has not run on separate machines.
+- A drain needs the receiver of each copy, so it waits for `host_loss_timeout` if one is down.
 - **`CliTransferTest.WarnsOfAnUnreachableLeadWhileItWaits` fails about once in 90 runs under load.** The lead is killed just after `open`, and `recv` then prints
   no warning for 60 s. With a pause of 1 s before the kill, one run passed, so a receiver that knows the deadline does not explain it. It may be a fault of the product.
 

@@ -123,7 +123,7 @@ rates, the supported share and the three integral gains are gone. The same predi
 
 Goodput in percent at 2, 5 and 10 times the capacity, in the simulator, seed 1:
 
-| Bottleneck | The mean | The first version of this | As landed |
+| Bottleneck | The mean | The first version of this | A late version |
 |---|---|---|---|
 | Path, stored | 77, 83, 82 | 98, 88, 75 | 97, 96, 91 |
 | Disk | 79, 70, 62 | 80, 86, 61 | 82, 85, 78 |
@@ -132,6 +132,7 @@ Goodput in percent at 2, 5 and 10 times the capacity, in the simulator, seed 1:
 | Every CPU, stored | 23, 10, 10 | 55, 61, 67 | 65, 73, 55 |
 | Campaign seeds that lose 0.5 points; 3 points | 38; 12 | 69; 49 | 35; 7 |
 
+The late version precedes the decay of the demoted share, the predicted queueing in the integral term and the rule for gathers of one shard.
 The first column also lacks the cheaper refusal of stored coflows, and the last includes more retries, which cost the slow CPUs. The first version was
 best in overloads and worst elsewhere, and the rest of the work traded between the two. I had expected harm to be impossible by construction.
 

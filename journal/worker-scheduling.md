@@ -136,7 +136,7 @@ campaign's worker-bound seeds among 6001 to 6400.
 | Demoted calls may use a quarter of the workers, instead of three quarters | 82.5 | 87.0 | |
 | Grants never expire | 82.3 | | |
 | 0.2 for the allowance, and a call may wait all of its spare time | 89.1 | 90.1 | -0.30, with 0.3 |
-| **0.3, 0.85 and 0.55** | About 89 | About 90 | +0.03 |
+| **0.3, 0.85 and 0.55** | Not run alone; 89.2 after later changes | Not run | +0.03 |
 
 I had planned to hold a contended gather's requests at its lead until its sample had returned. Hints bound the gain of that, and it is now one point,
 before the cost of the extra round trip. On the VMs, stricter rules were worse too: 61% with an allowance of 3 delays, and 65% with early
