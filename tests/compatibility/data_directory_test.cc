@@ -23,7 +23,7 @@ struct Release {
   }
 };
 constexpr std::array kReleases{Release{"0.1.0", 9}, Release{"0.2.0", 10}, Release{"0.3.0", 10},
-                               Release{"0.4.0", 7}};
+                               Release{"0.4.0", 7}, Release{"0.5.0", 7}};
 
 void PrintTo(const Release& release, std::ostream* stream) { *stream << release.version; }
 
@@ -215,6 +215,16 @@ TEST_P(BatchedDataDirectoryTest, KeepsTheStoredFlowOfARunningShuffle) {
   EXPECT_THAT(list->reports,
               ElementsAre(testing::AllOf(testing::Field(&CoflowReport::verified_flow_count, 1),
                                          testing::Field(&CoflowReport::received_bytes, 90'000))));
+}
+
+// The archives before 0.5.0 lack this coflow.
+using MovedDataDirectoryTest = ReleasedDataDirectoryTest;
+INSTANTIATE_TEST_SUITE_P(Releases, MovedDataDirectoryTest,
+                         testing::ValuesIn(kReleases.begin() + 4, kReleases.end()));
+
+TEST_P(MovedDataDirectoryTest, ReturnsTheFlowOfAMovedReceiver) {
+  EXPECT_THAT(ReadFlows(0, "moved"), ElementsAre(Pair(1, 500)));
+  EXPECT_THAT(QueryStatus("moved"), ElementsAre(Status::kComplete));
 }
 
 }  // namespace

@@ -55,6 +55,13 @@ coflow cluster fault kill 2 --duration 100ms
 send_flow 2 "$spec" 1 200 0
 wait
 
+# Host 0 is the lead, and takes over the flow of receiver 2.
+spec=$(open_coflow moved 0 --flow 0:1 --flow 1:2)
+run_on_host 0 move "$spec" 2 0
+send_flow 2 "$spec" 0 400 1 &
+send_flow 1 "$spec" 1 500 0
+wait
+
 # A shuffle in progress: host 0 has stored one of its two flows.
 spec=$(open_coflow running 0 --flow 0-1:0 --flow 2:1)
 head -c 90000 <(yes "flow 0") | timeout 2 coflow send --socket cluster/host1.sock "$spec" 0 --to 0 || true
