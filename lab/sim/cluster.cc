@@ -42,25 +42,44 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options, ShardId shar
 }
 
 void SimulatedCluster::SetMemberCount(size_t member_count) {
-  SetMembership({std::vector(member_count, options_.fabric.link_mbps)});
+  Membership membership{std::vector(member_count, options_.fabric.link_mbps)};
+  for (size_t host = member_count; host < options_.host_count; ++host)
+    membership.removed_hosts.insert(static_cast<HostId>(host));
+  SetMembership(std::move(membership));
 }
 
 void SimulatedCluster::SetMembers(const std::vector<HostId>& hosts, bool is_member) {
   Membership membership = *options_.node.membership;
   membership.link_mbps.resize(options_.host_count);
   membership.may_have_grown |= is_member;
-  for (const HostId host : hosts)
+  for (const HostId host : hosts) {
     membership.link_mbps[host] = is_member ? options_.fabric.link_mbps : 0;
+    if (is_member) {
+      membership.removed_hosts.erase(host);
+    } else {
+      membership.removed_hosts.insert(host);
+    }
+  }
   SetMembership(std::move(membership));
+}
+
+Membership SimulatedCluster::CopyMembershipWithout(const std::vector<HostId>& hosts) const {
+  Membership membership = *options_.node.membership;
+  for (const HostId host : hosts) membership.link_mbps.at(host) = 0;
+  return membership;
+}
+
+void SimulatedCluster::OmitMembers(const std::vector<HostId>& hosts) {
+  SetMembership(CopyMembershipWithout(hosts));
+}
+
+void SimulatedCluster::OmitMembersAt(HostId host, const std::vector<HostId>& omitted_hosts) {
+  GetHost(host).SetMembership(std::make_shared<Membership>(CopyMembershipWithout(omitted_hosts)));
 }
 
 void SimulatedCluster::SetMembership(Membership membership) {
   options_.node.membership = std::make_shared<Membership>(std::move(membership));
-  for (SimulatedHost& host : hosts_) {
-    if (!host.IsRunning()) continue;
-    host.GetNode().SetMembership(host.GetLocalTime(), options_.node.membership);
-    host.Wake();
-  }
+  for (SimulatedHost& host : hosts_) host.SetMembership(options_.node.membership);
 }
 
 NodeMetrics SimulatedCluster::SumMetrics() const {

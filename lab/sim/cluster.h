@@ -36,10 +36,16 @@ class SimulatedCluster {
   // The sum of each metric over all hosts.
   [[nodiscard]] NodeMetrics SumMetrics() const;
 
-  // Makes the first `member_count` hosts the cluster, as a reload of the cluster file does.
+  // Makes the first `member_count` hosts the cluster, as a reload of the cluster file does, and
+  // declares the others removed.
   void SetMemberCount(size_t member_count);
-  // Adds `hosts` to the cluster, or removes them, in the same way.
+  // Adds `hosts` to the cluster, or removes them and lists them in `removed_host_ids`.
   void SetMembers(const std::vector<HostId>& hosts, bool is_member);
+  // Deletes the entries of `hosts` from every cluster file, without declaring them removed.
+  void OmitMembers(const std::vector<HostId>& hosts);
+  // Gives `host` its own cluster file, which is the common one without `omitted_hosts`. That lasts
+  // across restarts, until the next change of the common file.
+  void OmitMembersAt(HostId host, const std::vector<HostId>& omitted_hosts);
 
   void RunFor(Duration duration);
   // Tests `condition` after each event. Returns false if `timeout` passes first.
@@ -49,6 +55,7 @@ class SimulatedCluster {
   }
 
  private:
+  [[nodiscard]] Membership CopyMembershipWithout(const std::vector<HostId>& hosts) const;
   void SetMembership(Membership membership);
 
   SimulatedClusterOptions options_;

@@ -180,6 +180,7 @@ Result<> SimulatedHost::Start() {
   if (node_) return {};
   NodeOptions node_options = options_.node;
   node_options.host = id_;
+  node_options.membership = membership_;
   node_options.boot_id = DrawRandom() | 1;
   node_options.clock_id = clock_id_;
   if (boot_id_ == 0) {
@@ -208,6 +209,13 @@ Result<> SimulatedHost::Start() {
   ConnectClient();
   Wake();
   return {};
+}
+
+void SimulatedHost::SetMembership(std::shared_ptr<const Membership> membership) {
+  membership_ = std::move(membership);
+  if (!node_) return;
+  node_->SetMembership(GetLocalTime(), membership_);
+  Wake();
 }
 
 void SimulatedHost::Resume() {

@@ -102,6 +102,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void Receive(SimulatedDatagram* datagram) override;
 
+  // Replaces the host's cluster file, and reloads it if the daemon runs.
+  void SetMembership(std::shared_ptr<const Membership> membership);
   uint64_t DrawRandom();
   static Time ComputeFirstClockTime(uint64_t seed, HostId host);
   void ResetClock();
@@ -114,6 +116,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
 
   HostId id_;
   const SimulatedClusterOptions& options_;
+  std::shared_ptr<const Membership> membership_ = options_.node.membership;
   EventQueue& queue_;
   Fabric& fabric_;
   Policy* policy_ = nullptr;

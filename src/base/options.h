@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "coflow/types.h"
@@ -17,10 +18,15 @@ struct Membership {
   std::map<uint32_t, double> share_weights;
   // False only if the cluster file states that no host was added after the cluster's first start.
   bool may_have_grown = true;
+  // The hosts that an operator has declared gone for good. None of them is in the cluster.
+  std::set<HostId> removed_hosts;
 
   [[nodiscard]] bool Contains(HostId host) const {
     return host < link_mbps.size() && link_mbps[host] > 0;
   }
+  // A host that is neither contained nor removed may be missing from an outdated cluster file, so
+  // its absence must not erase anything, acknowledge anything or lower a quorum.
+  [[nodiscard]] bool IsRemoved(HostId host) const { return removed_hosts.contains(host); }
   [[nodiscard]] double GetShareWeight(uint32_t uid) const {
     const auto found = share_weights.find(uid);
     return found == share_weights.end() ? 1 : found->second;

@@ -92,6 +92,7 @@ std::shared_ptr<const Membership> BuildMembership(const ClusterConfig& config) {
     membership->link_mbps[host.id] = host.link_mbps != 0 ? host.link_mbps : config.link_mbps;
   }
   membership->share_weights = config.share_weights;
+  membership->removed_hosts = config.removed_host_ids;
   membership->may_have_grown =
       config.last_initial_host_id == kUnknownHost ||
       membership->link_mbps.size() > config.last_initial_host_id + size_t{1};

@@ -213,6 +213,13 @@ void ReadCluster(const toml::table& root, ClusterConfig& config, Diagnostics& di
   } else {
     ReadHosts(*hosts->as_array(), config, diagnostics);
   }
+  for (const HostConfig& host : config.hosts) {
+    if (!config.removed_host_ids.contains(host.id)) continue;
+    diagnostics.Report(reader.GetSource("removed_host_ids"),
+                       fmt::format("removed_host_ids has {}, which is the id of host {}; delete "
+                                   "either that element or the [[hosts]] entry",
+                                   host.id, host.name));
+  }
 }
 
 // toml++ recurses once for each component of a dotted key, without a limit.

@@ -65,6 +65,7 @@ void VisitHostFields(auto& host, auto& visit) {
 void VisitTopLevelFields(auto& config, auto& visit) {
   visit("key_file", config.key_file, Path{});
   visit("last_initial_host_id", config.last_initial_host_id, kHostId);
+  visit("removed_host_ids", config.removed_host_ids, kHostId);
   VisitInheritedFields(config, visit);
   visit("io_threads", config.io_thread_count, Range<uint32_t>{0, 2});
   auto& node = config.node;

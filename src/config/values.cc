@@ -123,6 +123,23 @@ Result<> ReadValue(const toml::node& node, std::string& field, Path rule) {
   return {};
 }
 
+Result<> ReadValue(const toml::node& node, std::set<HostId>& field, const Range<HostId>& rule) {
+  if (!node.is_array()) return MakeValueError(node, "an array of host ids, like [3, 7]");
+  for (const toml::node& element : *node.as_array()) {
+    HostId id = 0;
+    if (const Result<> result = ReadValue(element, id, rule); !result) {
+      return MakeError(ErrorCode::kInvalidArgument, "has an element that {}",
+                       result.error().message);
+    }
+    field.insert(id);
+  }
+  return {};
+}
+
+std::string FormatValue(const std::set<HostId>& value) {
+  return fmt::format("[{}]", fmt::join(value, ", "));
+}
+
 std::string FormatValue(const std::string& value) {
   return FormatNode(toml::value<std::string>(value));
 }

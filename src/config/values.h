@@ -16,6 +16,7 @@ Result<> ReadValue(const toml::node& node, std::string& field, HostName rule);
 Result<> ReadValue(const toml::node& node, std::string& field, Address rule);
 Result<> ReadValue(const toml::node& node, std::string& field, BindAddress rule);
 Result<> ReadValue(const toml::node& node, std::string& field, Path rule);
+Result<> ReadValue(const toml::node& node, std::set<HostId>& field, const Range<HostId>& rule);
 
 tl::unexpected<Error> MakeValueError(const toml::node& node, std::string_view expected);
 
@@ -33,6 +34,7 @@ Result<> ReadValue(const toml::node& node, T& field, const Range<T>& rule) {
 
 std::string FormatValue(const std::string& value);
 std::string FormatValue(Duration value);
+std::string FormatValue(const std::set<HostId>& value);
 
 template <typename T>
 std::string FormatValue(T value) {

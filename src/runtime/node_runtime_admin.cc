@@ -229,6 +229,7 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   effective.key_file = loaded.config.key_file;
   effective.hosts = loaded.config.hosts;
   effective.last_initial_host_id = loaded.config.last_initial_host_id;
+  effective.removed_host_ids = loaded.config.removed_host_ids;
   const bool needs_restart =
       *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);
   if (needs_restart) {

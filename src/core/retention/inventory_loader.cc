@@ -5,7 +5,7 @@
 namespace coflow {
 
 void InventoryLoader::RestoreMissingFlows(CoflowKey key, const PayloadRef& payload) {
-  auto flow_ids = DecodeValue<std::vector<FlowId>>(LoadPayload(payload)->GetResidentBytes());
+  auto flow_ids = LoadValue<std::vector<FlowId>>(payload);
   Holding* holding = inventory_.FindHolding(key);
   if (flow_ids && holding != nullptr) holding->missing_flows = std::move(*flow_ids);
 }

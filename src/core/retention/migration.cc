@@ -23,8 +23,7 @@ void Migration::Restore(CoflowKey key, const legacy::LeadRecord& record,
                         const PayloadRef& payload) {
   Coflow& coflow = coflows_[key];
   coflow.lead = record;
-  if (auto receivers = DecodeValue<std::vector<legacy::HostManifest>>(
-          LoadPayload(payload)->GetResidentBytes())) {
+  if (auto receivers = LoadValue<std::vector<legacy::HostManifest>>(payload)) {
     coflow.receivers = std::move(*receivers);
   }
   obsolete_groups_.insert(MakeGroup(key, GroupKind::kLegacyLead));

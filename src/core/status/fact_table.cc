@@ -27,7 +27,7 @@ FactTable::FactTable(NodeServices& services, LogWriter& log, HostId owner)
 
 void FactTable::Restore(const FactRecord& record, const PayloadRef& payload) {
   if (payload) {
-    facts_[record.id] = {record.version, LoadPayload(payload)};
+    facts_[record.id] = {record.version, LoadPayload(payload).value_or(MemoryPayload::Allocate(0))};
   } else {
     EraseFromMemory(record.id);
   }

@@ -189,8 +189,7 @@ void Lead::RecordOutcomes() {
 
 void Lead::RestoreFlowList(CoflowKey key, const PayloadRef& payload) {
   std::vector<ExpectedFlow>& list = restored_lists_[key];
-  const auto flows =
-      DecodeValue<std::vector<ExpectedFlow>>(LoadPayload(payload)->GetResidentBytes());
+  const auto flows = LoadValue<std::vector<ExpectedFlow>>(payload);
   if (flows) list.insert(list.end(), flows->begin(), flows->end());
 }
 

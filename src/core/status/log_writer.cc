@@ -57,10 +57,10 @@ void LogWriter::AddSyncSample(Duration latency) {
   max_queueing_time_ = std::max(max_queueing_time_, latency - 2 * min_sync_latency_);
 }
 
-PayloadRef LoadPayload(const PayloadRef& payload) {
+Result<PayloadRef> LoadPayload(const PayloadRef& payload) {
   auto copy = MemoryPayload::Allocate(payload ? payload->GetSize() : 0);
-  if (payload && !payload->Read(0, copy->GetMutableBytes())) copy->Truncate(0);
-  return copy;
+  if (!payload) return copy;
+  return payload->Read(0, copy->GetMutableBytes()).map([&] { return PayloadRef(copy); });
 }
 
 }  // namespace coflow

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "base/error.h"
 #include "core/services.h"
 #include "store/store.h"
 #include "wire/records.h"
@@ -77,8 +78,18 @@ std::optional<Value> DecodeValue(Bytes bytes) {
   return decoder.IsValid() ? std::optional(std::move(value)) : std::nullopt;
 }
 
-// A copy in memory of a record's payload; empty if there is none or it cannot be read. It reads the
-// disk, so it is for use while the log is replayed.
-PayloadRef LoadPayload(const PayloadRef& payload);
+// A copy in memory of a record's payload, which is empty if `payload` is null. It reads the disk,
+// so it is for use while the log is replayed.
+Result<PayloadRef> LoadPayload(const PayloadRef& payload);
+
+// Calls LoadPayload and DecodeValue.
+template <typename Value>
+Result<Value> LoadValue(const PayloadRef& payload) {
+  return LoadPayload(payload).and_then([](const PayloadRef& copy) -> Result<Value> {
+    if (auto value = DecodeValue<Value>(copy->GetResidentBytes())) return std::move(*value);
+    return MakeError(ErrorCode::kDataLoss, "a payload of {} bytes does not decode",
+                     copy->GetSize());
+  });
+}
 
 }  // namespace coflow
