@@ -36,6 +36,16 @@ void SerializeFlags(Codec& codec, Flags&... flags) {
   }
 }
 
+// Fields that were added at the end of a released message. They keep their default values if the
+// message comes from an earlier release.
+template <typename Codec, typename... Fields>
+void SerializeTrailingFields(Codec& codec, Fields&&... fields) {
+  if constexpr (requires { codec.GetRemainingSize(); }) {
+    if (codec.GetRemainingSize() == 0) return;
+  }
+  codec(std::forward<Fields>(fields)...);
+}
+
 // Appends to a vector.
 class Encoder {
  public:

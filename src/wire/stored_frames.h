@@ -230,15 +230,20 @@ struct CopyResultFrame {
   CoflowKey key = 0;
   Attempt attempt;
   CopyResult result = CopyResult::kStored;
+  // Of the offer. After a move, two hosts can exchange copies of one attempt for two receivers.
+  std::optional<HostId> receiver;
+
+  [[nodiscard]] bool IsForReceiver(HostId host) const { return receiver.value_or(host) == host; }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, attempt, result);
+    SerializeTrailingFields(codec, receiver);
     codec.Require(result <= CopyResult::kAbsent);
   }
 };
 
-// Holder to receiver, or to another holder: the source has found a copy damaged and erased it, so
+// Holder to receiver, or to another holder: the source has found a copy damaged, so
 // the destination offers their shared flows again. Repeated until it is echoed with `is_ack`.
 struct CopyLossFrame {
   uint64_t loss_count = 0;  // In this incarnation of the holder.
@@ -280,10 +285,14 @@ struct CopySearchFrame {
 struct HeldCopiesFrame {
   Time time;
   std::vector<CoflowKey> keys;
+  // In a response: the receiver cannot store or repair its flows, so the holder must mirror them.
+  // A heartbeat repeats the value of the last response, and then always gets one.
+  bool needs_mirror = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(time, keys);
+    SerializeTrailingFields(codec, needs_mirror);
   }
 };
 
