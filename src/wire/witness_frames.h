@@ -128,7 +128,8 @@ struct WitnessOpenFrame {
   Ballot ballot;
   WitnessSet witnesses;
   bool needs_session = false;
-  // The host is draining and no other can replace it, but no job's flows depend on the facts.
+  // The host is draining and no other can replace it, but two other hosts have the facts, or no
+  // job's flows depend on them.
   bool may_leave = false;
 
   template <typename Codec>

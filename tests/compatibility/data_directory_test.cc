@@ -175,6 +175,18 @@ TEST_P(ReleasedDataDirectoryTest, ConversionSurvivesAPowerLossAtAnyTime) {
   }
 }
 
+TEST_P(ReleasedDataDirectoryTest, NewFactsBeforeTheFirstCatchUpDoNotPreventTheConversion) {
+  DropFrames<WitnessPageFrame>(INT_MAX);
+  cluster->RunFor(1s);
+  const Coflow coflow = Launch(0, {.timeout = 900ms, .flows = {{0, 0, 1}}}, 100);
+  ASSERT_EQ(GetError(coflow.sends[0]), std::nullopt);
+  GetHost(0).Kill();
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(20s);
+  ASSERT_TRUE(IsOk(GetHost(0).Start()));
+  ExpectUnreleasedFlows();
+}
+
 TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsNotCalledReleased) {
   for (const HostId host : {1, 2}) {
     for (const char* name : {"sent", "complete"}) {

@@ -25,6 +25,8 @@ void Migration::Restore(CoflowKey key, const legacy::LeadRecord& record,
   coflow.lead = record;
   if (auto receivers = LoadValue<std::vector<legacy::HostManifest>>(payload)) {
     coflow.receivers = std::move(*receivers);
+  } else if (payload) {
+    services_.environment.ReportDiskFailure(receivers.error());  // No other host has the list.
   }
   obsolete_groups_.insert(MakeGroup(key, GroupKind::kLegacyLead));
 }

@@ -42,7 +42,6 @@ void Deputy::SendValues(WitnessLink& link, std::vector<FactChange> changes) {
 }
 
 void Deputy::HandleProgress() {
-  if (group_.GetState() == CoordinatorState::kResigned) return on_resigned_();
   if (is_caught_up_ || !group_.HasReadQuorum()) return;
   is_caught_up_ = true;
   for (WitnessLink& link : group_.GetLinks()) {

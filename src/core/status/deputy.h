@@ -21,6 +21,8 @@ class Deputy final : private WitnessGroup::Delegate {
   void HandleSession(WitnessLink& /*link*/) override {}
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override;
+  void HandleResignation() override { on_resigned_(); }
+  void HandleElection() override { is_caught_up_ = false; }
   [[nodiscard]] bool IsCaughtUp() const override { return is_caught_up_; }
   [[nodiscard]] FactVersion GetCompleteVersion() const override {
     return is_caught_up_ ? table_.GetWatermark() : FactVersion{};

@@ -7,6 +7,7 @@ namespace {
 
 // Beyond this many changes, a host without a quorum refuses new coflows.
 constexpr size_t kMaxQueuedChangeCount = 200'000;
+constexpr size_t kMaxConfirmationCount = 1024;
 constexpr Duration kWriteErrorPollInterval = 100ms;
 
 }  // namespace
@@ -54,12 +55,41 @@ void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
   if (!group_.HasAllSessions() || group_.GetWitnesses().empty()) HandleProgress();
 }
 
+void FactLog::WriteValue(const FactId& id, PayloadRef value) {
+  if (deferred_erasures_.erase({id.key, id.kind}) > 0)
+    ApplyChange({id.key, id.kind, FactId::kAllIndexes}, nullptr);
+  ApplyChange(id, std::move(value));
+}
+
+// Only a watermark keeps a stale replica from restoring an erased fact, and there is none before
+// this host has caught up.
 void FactLog::EraseFacts(CoflowKey key, FactKind kind) {
   const FactId id{key, kind, FactId::kAllIndexes};
   const FactTable::Map& facts = table_.GetFacts();
-  if (!IsCaughtUp() || facts.lower_bound({key, kind, 0}) != facts.lower_bound(id)) {
+  if (!IsCaughtUp()) {
+    deferred_erasures_.emplace(key, kind);
+  } else if (facts.lower_bound({key, kind, 0}) != facts.lower_bound(id)) {
     ApplyChange(id, nullptr);
   }
+}
+
+void FactLog::ApplyDeferredErasures() {
+  FactVersion watermark;
+  for (const auto& [key, kind] : deferred_erasures_)
+    watermark = std::max(watermark, table_.GetCurrentValue({key, kind, 0}).version);
+  // These facts have expired, so on a working disk every change up to them is durable.
+  if (!log_.GetStore().GetWriteError()) table_.StoreWatermark(watermark);
+  for (const auto& [key, kind] : std::exchange(deferred_erasures_, {})) EraseFacts(key, kind);
+}
+
+void FactLog::ConfirmCurrent(std::function<void()> callback) {
+  if (!IsCaughtUp() || confirmation_count_ == kMaxConfirmationCount) return;
+  ++confirmation_count_;
+  ApplyChange(kEndFactId, nullptr);
+  WaitUntilCommitted(0s, [this, callback = std::move(callback)] {
+    --confirmation_count_;
+    callback();
+  });
 }
 
 std::optional<CoflowKey> FactLog::TakeNextKey(std::optional<CoflowKey>& cursor) const {
@@ -146,6 +176,10 @@ void FactLog::AdvanceCommit() {
   }
 }
 
+void FactLog::HandleResignation() {
+  if (const auto error = GetFencingError()) services_.environment.LogWarning(error->message);
+}
+
 void FactLog::HandleSession(WitnessLink& link) {
   for (const FactChange& change : uncommitted_changes_) link.stream.AppendChange(change);
   if (awaited_sequence_ > committed_sequence_) link.stream.RequestSync(0s);
@@ -176,9 +210,10 @@ FactVersion FactLog::GetErasedVersion(const FactId& id, const WitnessLink& sourc
   return version;
 }
 
-// Every witness may have lost its disk since the owner erased them.
+// Every witness may have lost its disk since the owner erased them. Epoch 0 only says that there
+// have been facts, and not that an incarnation has caught up.
 void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
-  if (erased_version <= table_.GetWatermark()) return;
+  if (erased_version.epoch == 0 || erased_version <= table_.GetWatermark()) return;
   has_history_ = true;
   std::vector<FactId> ids;
   for (const auto& [id, entry] : table_.GetFacts()) {
@@ -193,6 +228,7 @@ void FactLog::AdvanceCatchUp() {
   if (state_ == CatchUpState::kMerging) {
     if (!group_.HasReadQuorum()) return;
     SetState(state_, CatchUpState::kRewriting);
+    group_.StartFencing();
     EraseObsoleteFacts(group_.GetWitnessSet().erased_version);
     claims_.clear();
     merged_sequence_ = last_sequence_;
@@ -224,6 +260,13 @@ void FactLog::AdvanceCatchUp() {
   }
   SetState(state_, CatchUpState::kCaughtUp);
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
+  if (NeedsHeartbeats(table_, group_.GetWitnessSet())) {
+    for (WitnessLink& link : group_.GetLinks()) {
+      link.MarkFillIndex();
+      link.stream.RequestSync(0s);
+    }
+  }
+  ApplyDeferredErasures();
   group_.ScheduleUpdate();
   callbacks_.on_caught_up();
 }
@@ -234,7 +277,17 @@ bool FactLog::IsBacklogged() const {
          services_.now < commit_time_ + services_.options.outcome_timeout;
 }
 
+std::optional<Error> FactLog::GetFencingError() const {
+  if (group_.GetState() != CoordinatorState::kResigned) return std::nullopt;
+  return MakeError(ErrorCode::kUnavailable,
+                   "another daemon has run as host {} since this one started; stop one of them, "
+                   "and restart this one if it is to stay",
+                   services_.options.host)
+      .value();
+}
+
 std::optional<Error> FactLog::GetWriteError() const {
+  if (auto error = GetFencingError()) return error;
   if (auto error = log_.GetStore().GetWriteError()) {
     return Error{ErrorCode::kResourceExhausted, std::move(error->message)};
   }
@@ -247,6 +300,7 @@ std::optional<Error> FactLog::GetWriteError() const {
 }
 
 Error FactLog::ExplainError(Error error) const {
+  if (auto cause = GetFencingError()) return *cause;
   const HostId host = services_.options.host;
   if (!IsCaughtUp()) error.code = ErrorCode::kUnavailable;
   if (const auto cause = log_.GetStore().GetWriteError()) {
@@ -254,7 +308,7 @@ Error FactLog::ExplainError(Error error) const {
   } else if (!IsCaughtUp()) {
     error.message += fmt::format(
         "; host {} has restarted, and has not caught up with {}, of which a "
-        "permanently lost one must be removed from the cluster file",
+        "permanently lost one must be removed from the cluster file and listed in removed_host_ids",
         host, group_.DescribeQuorum());
   } else if (!waiters_.empty() &&
              services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {

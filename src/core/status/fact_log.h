@@ -42,8 +42,9 @@ class FactLog final : private WitnessGroup::Delegate {
 
   template <typename Value>
   void WriteFact(const FactId& id, const Value& value) {
-    ApplyChange(id, MemoryPayload::Copy(Encode(value)));
+    WriteValue(id, MemoryPayload::Copy(Encode(value)));
   }
+  // Takes effect once this host has caught up.
   void EraseFacts(CoflowKey key, FactKind kind);
   // Returns the first key with facts from `cursor` on, and advances `cursor`, or resets it at the
   // end.
@@ -57,6 +58,12 @@ class FactLog final : private WitnessGroup::Delegate {
   // Calls `callback` from a timer, once the changes so far are committed and everything else in
   // this host's log is durable. All the syncs run in parallel, and start within `sync_delay`.
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
+  // Calls `callback` after a new commit, which proves that no other daemon has replaced this one.
+  // Only then does the absence of a fact mean that it was erased. It drops `callback` if this host
+  // has not caught up or too many wait, so the caller's peer must repeat its request.
+  void ConfirmCurrent(std::function<void()> callback);
+  // Set for good once another daemon has replaced this one, whose table is then outdated.
+  [[nodiscard]] std::optional<Error> GetFencingError() const;
 
   // The smoothed latency of a commit without a sync delay.
   [[nodiscard]] Duration GetCommitLatency() const { return commit_latency_; }
@@ -84,13 +91,16 @@ class FactLog final : private WitnessGroup::Delegate {
     std::function<void()> callback;
   };
 
+  void HandleResignation() override;
   void HandleSession(WitnessLink& link) override;
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
   [[nodiscard]] bool IsOwnerWithoutFlows() const override { return callbacks_.has_no_flows(); }
   [[nodiscard]] FactVersion GetCompleteVersion() const override;
 
+  void WriteValue(const FactId& id, PayloadRef value);
   void ApplyChange(const FactId& id, PayloadRef value);
+  void ApplyDeferredErasures();
   // The highest watermark of the replicas, other than `source`, that were compared and lack the
   // fact.
   [[nodiscard]] FactVersion GetErasedVersion(const FactId& id, const WitnessLink& source) const;
@@ -108,6 +118,7 @@ class FactLog final : private WitnessGroup::Delegate {
 
   CatchUpState state_ = CatchUpState::kMerging;
   absl::btree_set<std::pair<CoflowKey, FactKind>> claims_;
+  absl::btree_set<std::pair<CoflowKey, FactKind>> deferred_erasures_;
   absl::btree_set<FactId> differing_ids_;
   std::vector<FactChange> rewrites_;  // The next one is last.
   bool has_history_ = false;          // A merged replica had a watermark.
@@ -116,6 +127,7 @@ class FactLog final : private WitnessGroup::Delegate {
   LogSequence rewritten_log_sequence_ = 0;
 
   std::vector<std::function<void()>> deferred_calls_;  // Made before there was an epoch.
+  size_t confirmation_count_ = 0;                      // The calls of ConfirmCurrent that wait.
   uint64_t last_sequence_ = 0;
   uint64_t awaited_sequence_ = 0;
   uint64_t committed_sequence_ = 0;

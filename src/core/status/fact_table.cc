@@ -1,5 +1,7 @@
 #include "core/status/fact_table.h"
 
+#include <absl/container/btree_set.h>
+
 namespace coflow {
 namespace {
 
@@ -26,11 +28,44 @@ FactTable::FactTable(NodeServices& services, LogWriter& log, HostId owner)
       watermark_timer_(services.timers, [this] { SaveWatermark(); }) {}
 
 void FactTable::Restore(const FactRecord& record, const PayloadRef& payload) {
-  if (payload) {
-    facts_[record.id] = {record.version, LoadPayload(payload).value_or(MemoryPayload::Allocate(0))};
-  } else {
-    EraseFromMemory(record.id);
+  if (!payload) return void(EraseFromMemory(record.id));
+  const Result<PayloadRef> value = LoadPayload(payload);
+  if (!value) read_error_ = value.error();
+  facts_[record.id] = {record.version, value.value_or(nullptr)};
+}
+
+// The facts of one coflow depend on each other, so they are discarded together. Under the
+// watermark they would look erased.
+void FactTable::DiscardUnreadableFacts() {
+  const std::optional<Error> error = std::exchange(read_error_, std::nullopt);
+  if (!error) return;
+  absl::btree_set<CoflowKey> keys;
+  for (const auto& [id, entry] : facts_) {
+    if (!entry.value) keys.insert(id.key);
   }
+  if (keys.empty()) return;  // Later records have replaced the unreadable ones.
+  absl::erase_if(facts_, [&](const auto& fact) { return keys.contains(fact.first.key); });
+  const std::string message =
+      fmt::format("the statuses or manifests of {} coflows of host {} are unreadable ({})",
+                  keys.size(), record_.owner, error->message);
+  if (record_.owner == services_.options.host && GetWitnesses().current.witnesses.empty()) {
+    return services_.environment.ReportDiskFailure(
+        {ErrorCode::kDataLoss, message + ", and no other host has them"});
+  }
+  services_.environment.LogWarning(message + "; they are fetched from the other replicas");
+  ResetWatermark();
+  log_.WaitUntilDurable(0s, [this, keys = std::move(keys)] {
+    for (const CoflowKey key : keys) {
+      for (const FactKind kind : {FactKind::kLead, FactKind::kReceiver}) {
+        if (!HasFacts(key, kind)) log_.GetStore().Drop(GetFactGroup(record_.owner, {key, kind}));
+      }
+    }
+  });
+}
+
+bool FactTable::HasFacts(CoflowKey key, FactKind kind) const {
+  const auto next = facts_.lower_bound({key, kind, 0});
+  return next != facts_.end() && next->first.key == key && next->first.kind == kind;
 }
 
 void FactTable::Restore(GroupKind kind, const ReplicaRecord& record) {
@@ -64,8 +99,7 @@ void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef va
     log_.AppendRecord(group, record, value);
     entry = {version, std::move(value)};
   } else if (EraseFromMemory(id)) {
-    const auto next = facts_.lower_bound({id.key, id.kind, 0});
-    if (next != facts_.end() && next->first.key == id.key && next->first.kind == id.kind) {
+    if (HasFacts(id.key, id.kind)) {
       log_.AppendRecord(group, record);
     } else {
       log_.GetStore().Drop(group);
@@ -114,9 +148,14 @@ void FactTable::AdvanceWatermark(FactVersion watermark) {
 void FactTable::SaveWatermark() {
   log_.WaitUntilDurable(kLazySync, [this, watermark = watermark_, number = record_.number] {
     if (number != record_.number) return SaveWatermark();
-    record_.watermark = watermark;
-    AppendReplicaRecord();
+    StoreWatermark(watermark);
   });
+}
+
+void FactTable::StoreWatermark(FactVersion watermark) {
+  if (watermark <= record_.watermark) return;
+  record_.watermark = watermark;
+  AppendReplicaRecord();
 }
 
 void FactTable::StoreVote(const Ballot& ballot, const WitnessSet& witnesses) {

@@ -33,6 +33,9 @@ class FactTable {
   void Restore(const FactRecord& record, const PayloadRef& payload);
   void Restore(GroupKind kind, const ReplicaRecord& record);
   void Restore(GroupKind kind, const legacy::ReplicaRecord& record);
+  // Call it after the last Restore and before any other method. If a fact could not be read, the
+  // replica becomes an incomplete one, which the next comparison repairs.
+  void DiscardUnreadableFacts();
 
   // Replaces the fact, or erases it if `value` is null.
   void ApplyChange(const FactId& id, FactVersion version, PayloadRef value);
@@ -50,7 +53,10 @@ class FactTable {
   // no newer, and this one lacks it, the owner has erased it. That makes tombstones unnecessary,
   // however old the other replica's disk is.
   [[nodiscard]] FactVersion GetWatermark() const { return watermark_; }
+  // The log gets the watermark some seconds later.
   void AdvanceWatermark(FactVersion watermark);
+  // Appends a record with `watermark` now. The changes up to it must be durable.
+  void StoreWatermark(FactVersion watermark);
 
   [[nodiscard]] const WitnessSet& GetWitnesses() const { return record_.witnesses; }
   [[nodiscard]] const Ballot& GetBallot() const { return record_.ballot; }
@@ -62,6 +68,7 @@ class FactTable {
   void DropRecords();
 
  private:
+  [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;
   // Returns true if there was one.
   bool EraseFromMemory(const FactId& id);
   void AppendReplicaRecord();
@@ -70,6 +77,7 @@ class FactTable {
   NodeServices& services_;
   LogWriter& log_;
   Map facts_;
+  std::optional<Error> read_error_;  // Of a Restore, whose entry has no value.
   FactVersion watermark_;
   ReplicaRecord record_;  // The last one in the log.
   GroupKind record_kind_ = GroupKind::kReplica;

@@ -1,5 +1,7 @@
 #include "core/status/witness.h"
 
+#include "wire/facts.h"
+
 namespace coflow {
 namespace {
 
@@ -22,6 +24,14 @@ std::vector<Fact> ReadPage(const FactTable::Map& table, size_t capacity, const F
     }
   }
   return facts;
+}
+
+bool HasUnreleasedFlows(const FactTable& table) {
+  return std::ranges::any_of(table.GetFacts(), [](const auto& entry) {
+    if (entry.first.kind != FactKind::kReceiver || entry.first.index != 0) return false;
+    const auto fact = DecodeValue<ReceiverFact>(entry.second.value->GetResidentBytes());
+    return !fact || !fact->is_released;
+  });
 }
 
 }  // namespace
@@ -71,8 +81,11 @@ Duration Witness::ConvertTicks(int tick_count) const {
 
 bool Witness::IsNeeded(const Replica& replica) const {
   const FactTable& table = replica.table;
-  return services_.options.membership->Contains(replica.owner) &&
-         (!table.GetFacts().empty() || table.GetWatermark() != FactVersion{});
+  const Membership& membership = *services_.options.membership;
+  if (membership.Contains(replica.owner))
+    return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{};
+  // An owner that has drained needs no entry in removed_host_ids.
+  return !membership.IsRemoved(replica.owner) && HasUnreleasedFlows(table);
 }
 
 WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
@@ -167,11 +180,26 @@ void Witness::HandleFrame(HostId peer, const WitnessWriteFrame& frame) {
   }
   replica->table.AdvanceWatermark(frame.watermark);
   replica->is_verified |= frame.watermark != FactVersion{};
+  session.watermark = std::max(session.watermark, frame.watermark);
   log_.WaitUntilDurable(frame.sync_delay, [this, replica, written = session] {
-    if (replica->session.id != written.id) return;
-    replica->session.durable_count = written.applied_count;
-    replica->ack_timer.Set(services_.now);
+    AcknowledgeWrite(*replica, written);
   });
+}
+
+// The coordinator takes an acknowledged replica for complete, so the first watermark of a session
+// must be durable too.
+void Witness::AcknowledgeWrite(Replica& replica, const Session& written) {
+  Session& session = replica.session;
+  if (session.id != written.id) return;
+  if (written.watermark != FactVersion{} && !session.has_durable_watermark) {
+    replica.table.StoreWatermark(written.watermark);
+    return log_.WaitUntilDurable(0s, [this, &replica, written] {
+      replica.session.has_durable_watermark |= replica.session.id == written.id;
+      AcknowledgeWrite(replica, written);
+    });
+  }
+  session.durable_count = std::max(session.durable_count, written.applied_count);
+  replica.ack_timer.Set(services_.now);
 }
 
 void Witness::HandleFrame(HostId peer, const WitnessScanFrame& frame) {
@@ -187,6 +215,7 @@ void Witness::HandleFrame(HostId peer, const WitnessScanFrame& frame) {
 
 void Witness::RecordContact(Replica& replica, HostId coordinator) {
   replica.coordinator = coordinator;
+  replica.coordinator_boot_id = peers_.GetBootId(coordinator);
   replica.contact_time = services_.now;
   replica.notice_count = 0;
   replica.takeover_timer.Set(services_.now + ConvertTicks(WitnessTicks::kTakeover));
@@ -250,7 +279,7 @@ void Witness::DiscardSlice(Replica& replica) {
     replica.table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
   }
   if (!facts.empty()) return replica.discard_timer.Set(services_.now + kSliceInterval);
-  if (!services_.options.membership->Contains(replica.owner) && !replica.removal_timer.IsSet())
+  if (services_.options.membership->IsRemoved(replica.owner) && !replica.removal_timer.IsSet())
     replica.table.DropRecords();
 }
 
@@ -274,13 +303,18 @@ void Witness::HandleMembership() {
     if (membership_->Contains(host) && !previous->Contains(host)) added_hosts_[host].reset();
   }
   for (auto& [owner, replica] : replicas_) {
-    if (services_.options.membership->Contains(owner)) {
+    replica.table.DiscardUnreadableFacts();
+    if (membership_->IsRemoved(owner)) {
+      replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
+    } else {
       replica.removal_timer.Stop();
+    }
+    if (membership_->Contains(owner)) {
       replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership()
                      : RequestReview(replica);
     } else {
       replica.deputy.reset();
-      replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
+      replica.may_leave = false;
     }
   }
 }
@@ -314,6 +348,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
       metrics.lagging_witnesses +=
           ExpectsHeartbeats(replica) &&
           (!peers_.IsConfirmed(replica.coordinator) ||
+           replica.coordinator_boot_id != peers_.GetBootId(replica.coordinator) ||
            services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator));
     }
   }

@@ -45,6 +45,8 @@ class Witness {
     uint64_t applied_count = 0;
     uint64_t durable_count = 0;
     std::optional<uint64_t> reported_gap;
+    FactVersion watermark;  // The highest one that it has received.
+    bool has_durable_watermark = false;
   };
   struct Replica {
     Replica(Witness& witness, HostId replica_owner);
@@ -56,6 +58,7 @@ class Witness {
     bool may_leave = false;    // See WitnessOpenFrame.
     HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.
     Time contact_time;         // Of its last frame.
+    std::optional<BootId> coordinator_boot_id;  // The sender of that frame.
     // Since then, the voters may have changed. Even a replica without facts has a watermark.
     bool needs_review = false;
     int notice_count = 0;  // Since then.
@@ -64,7 +67,7 @@ class Witness {
     Timer takeover_timer;
     Timer resignation_timer;
     Timer discard_timer;
-    Timer removal_timer;  // Runs while the owner is not in the cluster.
+    Timer removal_timer;  // Runs while the owner is in removed_host_ids.
   };
 
   Replica& GetReplica(HostId owner);
@@ -80,6 +83,7 @@ class Witness {
   }
   [[nodiscard]] Duration ConvertTicks(int tick_count) const;
 
+  void AcknowledgeWrite(Replica& replica, const Session& written);
   void RecordContact(Replica& replica, HostId coordinator);
   void RequestReview(Replica& replica);
   void HandleTakeoverTimeout(Replica& replica);

@@ -34,6 +34,7 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
 void WitnessGroup::Start() {
+  table_.DiscardUnreadableFacts();
   coordination_.ballot = {table_.GetBallot().epoch, services_.random()};
   search_.emplace(services_, coordination_.transmitter, coordination_.owner,
                   [this] { ScheduleUpdate(); });
@@ -42,13 +43,18 @@ void WitnessGroup::Start() {
 }
 
 void WitnessGroup::StartHeartbeats() {
-  if (!tick_timer_.IsSet())
+  if (!tick_timer_.IsSet() && state_ != CoordinatorState::kResigned)
     tick_timer_.Set(services_.now + GetWitnessTickInterval(services_.options));
 }
 
 bool WitnessGroup::IsEligible(HostId host) const {
   return host != coordination_.owner && services_.options.membership->Contains(host) &&
          !storeless_hosts_.contains(host);
+}
+
+// Silence, a missing store and a missing entry in the cluster file can all be temporary.
+bool WitnessGroup::IsVoteWaived(HostId host) const {
+  return services_.options.membership->IsRemoved(host) || drained_hosts_.contains(host);
 }
 
 const WitnessLink* WitnessGroup::FindLink(HostId host) const {
@@ -61,16 +67,26 @@ WitnessLink* WitnessGroup::FindLink(HostId host) {
   return link == links_.end() ? nullptr : &*link;
 }
 
-// An owner whose only witness is lost goes on alone. That witness still counts for a read quorum,
-// because it may be paused while the owner's own disk is the lost one.
 bool WitnessGroup::HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
                                  LinkPredicate predicate) const {
   return HasQuorum(quorum, hosts, [&](HostId host) {
     const WitnessLink* link = FindLink(host);
-    const bool is_alone = quorum == Quorum::kWrite && hosts.size() == 1 && link != nullptr &&
-                          link->silent_tick_count >= WitnessTicks::kHostLossTimeout;
-    return ConvertToVote(IsEligible(host) && !is_alone, link != nullptr && predicate(*link));
+    return ConvertToVote(!IsVoteWaived(host), link != nullptr && predicate(*link));
   });
+}
+
+// Only a whole read quorum leads to every later set. Without one, any host may have a later set.
+bool WitnessGroup::NeedsMoreSearchResponses() const {
+  const auto has_quorum = [&](const std::vector<HostId>& hosts) {
+    return 2 * std::ranges::count_if(hosts, [&](HostId host) { return !IsVoteWaived(host); }) >
+           std::ssize(hosts);
+  };
+  return search_ &&
+         !HoldsForBothSides(GetWitnessSet(),
+                            [&](const Voters& voters) {
+                              return has_quorum(voters.witnesses) && has_quorum(ListVoters(voters));
+                            }) &&
+         !search_->HasAllResponses();
 }
 
 bool WitnessGroup::IsLost(const WitnessLink& link) const {
@@ -86,6 +102,9 @@ bool WitnessGroup::HasAllSessions() const {
 
 uint64_t WitnessGroup::GetQuorumSequence(uint64_t last_sequence) const {
   if (state_ != CoordinatorState::kElected) return 0;
+  // A cluster of one host has grown, so a commit waits for the first witness.
+  if (GetWitnesses().empty() && !GetWitnessSet().next && !links_.empty() && delegate_.IsCaughtUp())
+    return 0;
   const auto is_synced = [&](uint64_t sequence) {
     return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
       return HasLinkQuorum(Quorum::kWrite, voters.witnesses, [&](const WitnessLink& link) {
@@ -100,6 +119,18 @@ uint64_t WitnessGroup::GetQuorumSequence(uint64_t last_sequence) const {
     if (sequence > highest && is_synced(sequence)) highest = sequence;
   }
   return highest;
+}
+
+// A replica without a watermark may have lost committed changes, however long ago.
+bool WitnessGroup::HasScannedCompleteReplicas(const Voters& voters) const {
+  const auto is_scanned_or_waived = [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    return IsVoteWaived(host) || (link != nullptr && link->state == WitnessState::kScanned);
+  };
+  return std::ranges::all_of(voters.witnesses, is_scanned_or_waived) ||
+         HasLinkQuorum(Quorum::kRead, voters.witnesses, [](const WitnessLink& link) {
+           return link.state == WitnessState::kScanned && link.response.watermark != FactVersion{};
+         });
 }
 
 // A read quorum suffices if only one disk was lost. A witness that has restarted may have lost a
@@ -122,6 +153,10 @@ bool WitnessGroup::HasReadQuorum() {
   if (state_ != CoordinatorState::kElected || !has_quorum(false)) return false;
   if (has_quorum(true)) return true;
   if (has_witness_in(WitnessState::kScanning)) return false;
+  if (set.erased_version != FactVersion{} &&
+      !HoldsForBothSides(set, std::bind_front(&WitnessGroup::HasScannedCompleteReplicas, this))) {
+    return false;
+  }
   unverified_quorum_time_ =
       std::min(unverified_quorum_time_, services_.now + kUnverifiedQuorumDelay);
   if (!has_witness_in(WitnessState::kOpening) || services_.now >= unverified_quorum_time_)
@@ -138,7 +173,8 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
            link->silent_tick_count > 2 ||
            (NeedsHeartbeats(table_, GetWitnessSet()) && !coordination_.peers.IsConfirmed(host));
   });
-  return std::max<size_t>(count, target_.witnesses != witnesses);
+  const bool is_deputy_unsafe = !IsOwner() && (!delegate_.IsCaughtUp() || witnesses.size() < 2);
+  return std::max<size_t>(count, target_.witnesses != witnesses || is_deputy_unsafe);
 }
 
 void WitnessGroup::ConfirmWitnesses() {
@@ -156,13 +192,29 @@ std::string WitnessGroup::DescribeQuorum() const {
                            ? "; for a new cluster, see last_initial_host_id"
                            : "");
   }
-  const Voters& voters =
-      GetWitnessSet().version == FactVersion{} ? target_ : GetWitnessSet().current;
+  const bool has_set = GetWitnessSet().version != FactVersion{};
+  if (has_set && search_ && (NeedsMoreSearchResponses() || IsSetForgotten())) {
+    return fmt::format("the silent hosts that may have replaced its witnesses (such as hosts {})",
+                       fmt::join(search_->ListSilentHosts(kVoterCount), ", "));
+  }
+  const Voters& voters = has_set ? GetWitnessSet().current : target_;
   std::string text =
       fmt::format("a majority of its witnesses (hosts {})", fmt::join(voters.witnesses, ", "));
-  if (state_ == CoordinatorState::kElected || voters.spares.empty()) return text;
-  return text +
-         fmt::format(" and of those with its spares (hosts {})", fmt::join(voters.spares, ", "));
+  if (state_ != CoordinatorState::kElected && !voters.spares.empty())
+    text += fmt::format(" and of those with its spares (hosts {})", fmt::join(voters.spares, ", "));
+  std::vector<HostId> hosts = ListVoters(voters);
+  if (const std::optional<Voters>& next = GetWitnessSet().next) {
+    text += fmt::format(" and of its next witnesses (hosts {})", fmt::join(next->witnesses, ", "));
+    std::ranges::copy(ListVoters(*next), std::back_inserter(hosts));
+  }
+  for (const HostId host : absl::btree_set<HostId>(hosts.begin(), hosts.end())) {
+    if (IsEligible(host) || IsVoteWaived(host)) continue;
+    text += fmt::format(" (host {} {})", host,
+                        services_.options.membership->Contains(host)
+                            ? "runs without its data directory"
+                            : "is neither in the cluster file nor in its removed_host_ids");
+  }
+  return text;
 }
 
 void WitnessGroup::Update() {
@@ -173,6 +225,7 @@ void WitnessGroup::Update() {
   if (state_ == kElecting && IsElected()) {
     SetState(state_, kElected);
     epoch_ = coordination_.ballot.epoch;
+    if (!own_epochs_.empty()) own_epochs_.insert(epoch_);
     search_.reset();
   }
   if (state_ == kElected && delegate_.IsCaughtUp()) AdvanceChange();
@@ -183,6 +236,11 @@ void WitnessGroup::HandleSearchResponse(HostId peer, const WitnessStateFrame& fr
   if (frame.witnesses.version != FactVersion{}) informed_hosts_.insert(peer);
   if (state_ != CoordinatorState::kSearching) return;
   coordination_.ballot.epoch = std::max(coordination_.ballot.epoch, frame.ballot.epoch);
+}
+
+bool WitnessGroup::IsSetForgotten() const {
+  return state_ == CoordinatorState::kSearching && informed_hosts_.empty() &&
+         GetWitnessSet().erased_version != FactVersion{};
 }
 
 // The election would reveal any newer set too, unless the voters have since lost their disks. The
@@ -202,6 +260,7 @@ bool WitnessGroup::FinishSearch() {
     return state_ == CoordinatorState::kSearching &&
            has_quorum([&](HostId host) { return search.HasResponded(host); });
   }
+  if (IsSetForgotten()) return search.HasAllResponses();
   const auto is_informed = [&](HostId host) { return informed_hosts_.contains(host); };
   if (!has_quorum(is_informed) || std::ranges::none_of(witnesses, is_informed))
     return search.IsFinished();
@@ -242,7 +301,8 @@ bool WitnessGroup::CreateFirstSet() {
     }
     return false;
   }
-  if (hosts.size() > 1 && !HasQuorum(Quorum::kWrite, target_.witnesses, get_vote)) {
+  // The election needs as many, and a silent host may turn out to have no store.
+  if (!HasQuorum(Quorum::kRead, target_.witnesses, get_vote)) {
     if (!search.HasTimedOut() || !HasQuorum(Quorum::kRead, hosts, get_vote)) return false;
     std::erase_if(hosts, std::not_fn(has_responded));
     target_ = {list_nearest()};
@@ -257,8 +317,15 @@ bool WitnessGroup::CreateFirstSet() {
   return true;
 }
 
-void WitnessGroup::StartElection() {
+void WitnessGroup::EnterElectingState() {
   if (state_ != CoordinatorState::kElecting) SetState(state_, CoordinatorState::kElecting);
+  unverified_quorum_time_ = kNever;
+  drained_hosts_.clear();
+  delegate_.HandleElection();
+}
+
+void WitnessGroup::StartElection() {
+  EnterElectingState();
   Ballot& ballot = coordination_.ballot;
   ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   can_abandon_change_ = false;
@@ -273,17 +340,18 @@ void WitnessGroup::StartElection() {
 }
 
 // An owner whose disk is full goes on without it, because its jobs must read and release their
-// flows.
+// flows. Any two read quorums intersect, so the epoch never goes backward.
 bool WitnessGroup::IsElected() const {
   if (IsOwner() && durable_epoch_ != GetBallot().epoch &&
       !coordination_.log.GetStore().GetWriteError()) {
     return false;
   }
+  if (NeedsMoreSearchResponses()) return false;
   return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
     const auto has_voted = [](const WitnessLink& link) {
       return link.state != WitnessState::kOpening;
     };
-    return HasLinkQuorum(Quorum::kWrite, voters.witnesses, has_voted) &&
+    return HasLinkQuorum(Quorum::kRead, voters.witnesses, has_voted) &&
            (voters.spares.empty() || HasLinkQuorum(Quorum::kRead, ListVoters(voters), has_voted));
   });
 }
@@ -301,7 +369,7 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
     return;
   }
   if (witnesses.version.epoch >= GetBallot().epoch) return StartElection();
-  if (state_ == CoordinatorState::kElected) SetState(state_, CoordinatorState::kElecting);
+  EnterElectingState();
   if (IsOwner()) table_.StoreVote(GetBallot(), witnesses);
   for (WitnessLink& link : links_) link.RequestState();
   StartHeartbeats();
@@ -311,7 +379,16 @@ void WitnessGroup::Resign() {
   SetState(state_, CoordinatorState::kResigned);
   links_.clear();
   tick_timer_.Stop();
-  delegate_.HandleProgress();
+  delegate_.HandleResignation();
+}
+
+bool WitnessGroup::ResignIfSuperseded(FactVersion version) {
+  if (own_epochs_.empty() || version.epoch < *own_epochs_.begin() ||
+      own_epochs_.contains(version.epoch)) {
+    return false;
+  }
+  Resign();
+  return true;
 }
 
 WitnessLink& WitnessGroup::AddLink(HostId host) {
@@ -363,8 +440,8 @@ void WitnessGroup::UpdateLinks() {
   }
 }
 
-// A witness that nobody can replace stays if it is lost, because it may return. If it is draining,
-// it stays only until the facts are on two other hosts.
+// A witness that nobody can replace stays if it is lost or draining, because it may return. Other
+// draining hosts fill the set, so that it is as large as the cluster allows.
 Voters WitnessGroup::ChooseVoters() const {
   const WitnessSet& set = GetWitnessSet();
   Voters voters;
@@ -376,15 +453,29 @@ Voters WitnessGroup::ChooseVoters() const {
       voters.spares.push_back(link.host);
     }
   }
-  const bool has_two_copies = voters.witnesses.size() + IsOwner() >= 2;
-  for (const WitnessLink& link : links_) {
-    if (voters.witnesses.size() < kWitnessCount && IsWitness(set, link.host) &&
-        (link.is_draining ? !has_two_copies : IsLost(link))) {
-      voters.witnesses.push_back(link.host);
+  for (const bool is_witness : {true, false}) {
+    for (const WitnessLink& link : links_) {
+      if (voters.witnesses.size() < kWitnessCount && IsWitness(set, link.host) == is_witness &&
+          (IsLost(link) ? is_witness : link.is_draining)) {
+        voters.witnesses.push_back(link.host);
+      }
     }
+  }
+  if (voters.witnesses.empty() &&
+      !std::ranges::all_of(GetWitnesses(), [&](HostId host) { return IsVoteWaived(host); })) {
+    return set.current;
   }
   std::ranges::sort(voters.witnesses, {}, std::bind_front(GetRingDistance, coordination_.owner));
   return voters;
+}
+
+bool WitnessGroup::MayDrainingWitnessesLeave() const {
+  if (table_.GetFacts().empty() || delegate_.IsOwnerWithoutFlows()) return true;
+  const WitnessSet& set = GetWitnessSet();
+  const auto replica_count = std::ranges::count_if(links_, [&](const WitnessLink& link) {
+    return IsWitness(set, link.host) && !link.is_draining && link.IsFilled() && !IsLost(link);
+  });
+  return !set.next && target_ == set.current && replica_count + IsOwner() >= 2;
 }
 
 void WitnessGroup::AdvanceChange() {
@@ -396,7 +487,7 @@ void WitnessGroup::AdvanceChange() {
     }
     for (WitnessLink& link : links_) {
       const bool may_leave = link.is_draining && ContainsHost(target_.witnesses, link.host) &&
-                             (table_.GetFacts().empty() || delegate_.IsOwnerWithoutFlows());
+                             MayDrainingWitnessesLeave();
       if (std::exchange(link.may_leave, may_leave) != may_leave) link.RequestState();
     }
     const bool is_filled = std::ranges::all_of(links_, [&](const WitnessLink& link) {
@@ -476,6 +567,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     storeless_hosts_.insert(peer);
     return;
   }
+  if (ResignIfSuperseded(frame.watermark)) return;
   AdoptSet(frame.witnesses);
   if (frame.has_other_coordinator && !IsOwner()) return Resign();
   if (is_search) return HandleSearchResponse(peer, frame);
@@ -510,6 +602,9 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessPageFrame& frame) {
   WitnessLink* link = FindLink(peer);
   const auto differences = link != nullptr ? link->HandlePage(frame) : std::nullopt;
   if (!differences) return;
+  for (const FactChange& change : *differences) {
+    if (ResignIfSuperseded(change.version)) return;
+  }
   delegate_.HandleScanEnd(*link, *differences);
   // The witness learns that its replica is complete, once this host has caught up.
   link->stream.AppendChange({.watermark = delegate_.GetCompleteVersion()});
@@ -519,6 +614,12 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessPageFrame& frame) {
 }
 
 void WitnessGroup::HandleMembership() {
+  for (const WitnessLink& link : links_) {
+    if (link.is_draining && state_ == CoordinatorState::kElected && delegate_.IsCaughtUp())
+      drained_hosts_.insert(link.host);
+  }
+  absl::erase_if(drained_hosts_,
+                 [&](HostId host) { return services_.options.membership->Contains(host); });
   if (search_) search_->RestartWalk();
   ScheduleUpdate();
 }

@@ -17,7 +17,9 @@ enum class CoordinatorState : uint8_t {
   kSearching,  // It has stored nothing anywhere yet.
   kElecting,   // It asks the voters to store its ballot.
   kElected,
-  kResigned,  // Only a deputy: another coordinator runs, or none is needed.
+  // A deputy: another coordinator runs, or none is needed. An owner: another daemon with its host
+  // id has changed the facts.
+  kResigned,
 };
 
 constexpr bool IsValidTransition(CoordinatorState from, CoordinatorState to) {
@@ -38,6 +40,9 @@ class WitnessGroup {
     virtual void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) = 0;
     // The state, a quorum, or a link's state or durable sequence may have changed.
     virtual void HandleProgress() = 0;
+    virtual void HandleResignation() = 0;
+    // Another coordinator may have committed changes since this one was last elected.
+    virtual void HandleElection() {}
     // Whether the table has every committed change.
     [[nodiscard]] virtual bool IsCaughtUp() const = 0;
     // Whether the owner is known to hold no flows.
@@ -59,6 +64,9 @@ class WitnessGroup {
   void HandleMembership();
   // Each witness counts as lagging until it has responded again.
   void ConfirmWitnesses();
+  // The owner calls this when it stops merging. From then on it overwrites the replicas, so it
+  // resigns if one has a later version that it has not written itself.
+  void StartFencing() { own_epochs_.insert(epoch_); }
   // Call when the delegate has caught up.
   void ScheduleUpdate() { update_timer_.SetIfEarlier(services_.now); }
   void HandleFrame(HostId peer, const WitnessStateFrame& frame);
@@ -92,27 +100,37 @@ class WitnessGroup {
   using LinkPredicate = absl::FunctionRef<bool(const WitnessLink&)>;
 
   [[nodiscard]] bool IsOwner() const { return coordination_.owner == services_.options.host; }
+  // Whether `host` can be a voter now.
   [[nodiscard]] bool IsEligible(HostId host) const;
+  [[nodiscard]] bool IsVoteWaived(HostId host) const;
   [[nodiscard]] const WitnessLink* FindLink(HostId host) const;
   WitnessLink* FindLink(HostId host);
   [[nodiscard]] bool HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
                                    LinkPredicate predicate) const;
   [[nodiscard]] bool IsLost(const WitnessLink& link) const;
+  [[nodiscard]] bool NeedsMoreSearchResponses() const;
+  // Whether the owner has had facts, and no host that has responded to its search knows a set.
+  [[nodiscard]] bool IsSetForgotten() const;
+  [[nodiscard]] bool HasScannedCompleteReplicas(const Voters& voters) const;
 
   void Update();
   void HandleSearchResponse(HostId peer, const WitnessStateFrame& frame);
   // These two return false if the search must go on.
   bool FinishSearch();
   bool CreateFirstSet();
+  void EnterElectingState();
   void StartElection();
   [[nodiscard]] bool IsElected() const;
   void AdoptSet(const WitnessSet& witnesses);
   void Resign();
+  // See StartFencing. Returns true if it has resigned.
+  bool ResignIfSuperseded(FactVersion version);
 
   WitnessLink& AddLink(HostId host);
   void UpdateLinks();
   [[nodiscard]] bool NeedsSession(const WitnessLink& link) const;
   [[nodiscard]] Voters ChooseVoters() const;
+  [[nodiscard]] bool MayDrainingWitnessesLeave() const;
   void AdvanceChange();
   // The value that the set's erased_version should have.
   [[nodiscard]] FactVersion GetErasedVersion() const;
@@ -127,6 +145,9 @@ class WitnessGroup {
   std::optional<WitnessSearch> search_;     // Until the first election.
   absl::btree_set<HostId> informed_hosts_;  // That responded to the search with a set.
   absl::btree_set<HostId> storeless_hosts_;
+  // That were draining when they left the cluster file, since the last election.
+  absl::btree_set<HostId> drained_hosts_;
+  absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
   std::list<WitnessLink> links_;
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.

@@ -83,6 +83,12 @@ void WitnessSearch::SendBatch() {
   on_progress_();
 }
 
+bool WitnessSearch::HasAllResponses() const {
+  const Membership& membership = *services_.options.membership;
+  return VisitRing(membership, owner_, 1, [&](HostId host) { return HasResponded(host); }) >=
+         membership.link_mbps.size();
+}
+
 bool WitnessSearch::IsAwaited(HostId host) const {
   const auto query = queries_.find(host);
   return query == queries_.end() ? !HasResponded(host)

@@ -46,6 +46,7 @@ class WitnessSearch {
   [[nodiscard]] bool HasResponded(HostId host) const {
     return host < has_responded_.size() && has_responded_[host];
   }
+  [[nodiscard]] bool HasAllResponses() const;
   [[nodiscard]] bool IsQueried(HostId host) const { return queries_.contains(host); }
   // Whether `host` has neither responded nor had time to.
   [[nodiscard]] bool IsAwaited(HostId host) const;

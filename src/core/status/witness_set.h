@@ -27,7 +27,7 @@ enum class Quorum : uint8_t { kWrite, kRead };
 enum class Vote : uint8_t {
   kNo,
   kYes,
-  // The host was removed or has no store. A quorum then needs at most all of the other hosts.
+  // The host is gone for good. A quorum then needs at most all of the other hosts.
   kIneligible,
 };
 
