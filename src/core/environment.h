@@ -49,9 +49,9 @@ class Environment {
     read->Complete();
   }
 
-  // The store has lost or cannot read state that the node must not run without. The driver stops
-  // the node's use of the store once the current call into the node has returned; until then, the
-  // caller must not act on the missing state. From the Node's constructor, it fails the start.
+  // The store has lost or cannot read state that the node must not run without; the caller must not
+  // act on that state. From the Node's constructor, it fails the start. Later, the host counts as
+  // lost until it restarts.
   virtual void ReportDiskFailure(const Error& cause) { LogWarning(cause.message); }
 
   // Called at the lead, once for each gather and stored coflow, when its final status is decided.

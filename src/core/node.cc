@@ -18,14 +18,19 @@ struct Node::Impl {
                 if (stored) stored->HandleIncarnation(peer, has_restarted);
               }),
         ports(services, transmitter, peers, policy),
-        gathers(ports) {
+        gathers(ports),
+        store(store) {
     if (store != nullptr) stored = std::make_unique<StoredCoflows>(ports, *store);
   }
 
   void HandleFrames(const DatagramOrigin& origin, Bytes plaintext) {
     const HostId peer = origin.peer;
-    const auto handle_stored_frame = [&](const auto& frame) {
-      stored ? stored->HandleFrame(peer, frame) : RefuseStoredFrame(transmitter, peer, frame);
+    const auto handle_stored_frame = [&]<typename Message>(const Message& frame) {
+      // A host whose disk has failed must neither confirm a copy nor call another host's obsolete.
+      const bool is_refused = peers.HasFailedDisk() && (std::is_same_v<Message, CopyOfferFrame> ||
+                                                        std::is_same_v<Message, HeldCopiesFrame>);
+      stored && !is_refused ? stored->HandleFrame(peer, frame)
+                            : RefuseStoredFrame(transmitter, peer, frame);
     };
     const Overloaded handle_frame{
         [&](const PingFrame& frame) { peers.HandlePing(origin, frame); },
@@ -82,6 +87,7 @@ struct Node::Impl {
       services.timer_lateness +=
           (std::min<Duration>(services.now - due_time, 5ms) - services.timer_lateness) / 16;
     }
+    peers.SetDiskFailed(store != nullptr && store->GetDiskFailure());
     bool has_work = true;
     while (has_work) {
       // Completions come before timers, which would otherwise call a finished coflow late.
@@ -111,6 +117,7 @@ struct Node::Impl {
   Peers peers;
   Ports ports;
   GatherLayer gathers;
+  const Store* store;
   std::unique_ptr<StoredCoflows> stored;  // Null without a store.
   std::vector<std::byte> loopback_datagram;
 };

@@ -22,13 +22,10 @@ DirectoryIdentity BuildDirectoryIdentity(const HostConfig& host, const Keyring& 
 }  // namespace
 
 Result<std::shared_ptr<FileSystem>> OpenDataDirectory(const std::string& path,
-                                                      const ClusterConfig& config,
-                                                      const HostConfig& host) {
-  const Result<Keyring> keyring = LoadKeyFile(config.GetKeyFilePath());
-  if (!keyring) return tl::unexpected(keyring.error());
+                                                      const HostConfig& host,
+                                                      const Keyring& keyring) {
   return OpenPosixFileSystem(path).and_then([&](const std::shared_ptr<FileSystem>& file_system) {
-    return CheckDirectoryIdentity(*file_system, BuildDirectoryIdentity(host, *keyring)).map([&] {
-      RecordDirectoryOwner(*file_system, host, *keyring);
+    return CheckDirectoryIdentity(*file_system, BuildDirectoryIdentity(host, keyring)).map([&] {
       return file_system;
     });
   });
@@ -55,7 +52,7 @@ void StoreHealthLogger::LogChanges(const DiskStore& store) {
 std::optional<std::string> DescribeStoreProblem(const DiskStore& store) {
   if (const std::optional<Error> error = store.GetWriteError()) return error->message;
   if (store.GetStallTime() < kReportedStallTime) return std::nullopt;
-  return fmt::format("a write to the log has not finished after {} s: the disk is stalled",
+  return fmt::format("a write has not finished after {} s: the disk is stalled",
                      kReportedStallTime.count());
 }
 

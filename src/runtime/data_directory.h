@@ -9,11 +9,11 @@ namespace coflow {
 // A scan of the log waits for the device much more than for a CPU.
 inline constexpr size_t kRecoveryThreadCount = 16;
 
-// Locks the directory at `path` for `host`. Fails if it belongs to another host or cluster. A new
-// directory, or one of a release before 0.4.0, becomes this host's. Blocking.
+// Locks the directory at `path` for `host`. Fails if its identity is that of another host or
+// cluster. Without an identity, OpenStore checks the host. Blocking.
 Result<std::shared_ptr<FileSystem>> OpenDataDirectory(const std::string& path,
-                                                      const ClusterConfig& config,
-                                                      const HostConfig& host);
+                                                      const HostConfig& host,
+                                                      const Keyring& keyring);
 
 // Records the keys that `host` now uses. A failure is only logged: a full disk must not prevent the
 // start that would free it. Blocking.

@@ -64,6 +64,10 @@ class FaultyFileSystem final : public FileSystem {
   }
   Result<> Remove(const std::string& name) override { return file_system_->Remove(name); }
   Result<> SyncDirectory() override { return file_system_->SyncDirectory(); }
+  Result<> CheckSegments() override { return file_system_->CheckSegments(); }
+  Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {
+    return file_system_->VerifyModifiedSegments(verifier);
+  }
   [[nodiscard]] std::string GetPath(const std::string& name) const override {
     return file_system_->GetPath(name);
   }

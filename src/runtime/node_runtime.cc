@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/session.h"
+#include "config/key_file.h"
 #include "runtime/log.h"
 #include "runtime/process.h"
 
@@ -16,12 +17,14 @@ enum Token : uint64_t { kLinkToken = NodeRuntime::kDriverToken + 1, kTaskToken, 
 // take about as long again. See journal/event-loop-stalls.md.
 constexpr Duration kTimeSlice = std::chrono::microseconds(350);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
+constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
+constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
 constexpr int kShutdownPollMilliseconds = 1000;
 
 }  // namespace
 
 NodeRuntime::~NodeRuntime() {
-  if (executor_) executor_->Stop();
+  if (executor_) executor_->Stop(kStalledJobTimeout);
 }
 
 Result<> NodeRuntime::Start() {
@@ -73,7 +76,9 @@ Result<> NodeRuntime::LoadHost() {
 Result<> NodeRuntime::OpenStorage() {
   executor_.emplace([this] { tasks_.Wake(); });
   if (options_.data_directory.empty()) return {};
-  auto file_system = OpenDataDirectory(options_.data_directory, config_, host_);
+  const Result<Keyring> keyring = LoadKeyFile(config_.GetKeyFilePath());
+  if (!keyring) return tl::unexpected(keyring.error());
+  auto file_system = OpenDataDirectory(options_.data_directory, host_, *keyring);
   if (!file_system) return tl::unexpected(file_system.error());
   file_system_ = *file_system;
   if (config_.shaping.enabled) {
@@ -86,9 +91,13 @@ Result<> NodeRuntime::OpenStorage() {
   auto store = OpenStore(*file_system, *executor_,
                          {.max_segment_bytes = ChooseSegmentSize(options_.data_directory),
                           .recovery_thread_count = kRecoveryThreadCount,
-                          .seed = *seed});
+                          .seed = *seed,
+                          .host_id = host_.id});
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
+  if (const auto warning = store_->GetRecoveryWarning())
+    LogEvent(spdlog::level::warn, "store", *warning);
+  RecordDirectoryOwner(*file_system_, host_, *keyring);
   return {};
 }
 
@@ -119,6 +128,8 @@ Result<> NodeRuntime::OpenNetwork() {
   now_ = Clock::now();
   node_.emplace(std::move(*node_options), static_cast<Environment&>(*this), store_.get(), *policy_,
                 now_);
+  if (auto failure = store_ ? store_->GetDiskFailure() : std::nullopt)
+    return tl::unexpected(std::move(*failure));
   return {};
 }
 
@@ -189,11 +200,25 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   node_->NoteBusyTime(busy_time);
   iterations_.RecordIteration(busy_time);
   if (stop_phase_ != StopPhase::kRunning) AdvanceStopPhase();
-  const Time timeout = std::min({node_timeout_, link_timeout, client_timeout, stop_deadline_});
+  const Time timeout =
+      std::min({node_timeout_, link_timeout, client_timeout, stop_deadline_, CheckDisk()});
   // A disconnection is an input, which a Poll must follow.
   if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
     return tasks_.Wake();
   timer_.SetTimeout(end_time, timeout);
+}
+
+// A host on which others depend gets their heartbeats, so an idle one needs no timer for this.
+Time NodeRuntime::CheckDisk() {
+  if (!store_) return kNever;
+  if (now_ >= disk_check_time_) {
+    disk_check_time_ = now_ + kDiskCheckInterval;
+    store_health_.LogChanges(*store_);
+    store_->StartDiskCheck();
+    return disk_check_time_;
+  }
+  const bool is_suspect = store_->GetStallTime() > Duration::zero() || store_->GetWriteError();
+  return is_suspect ? disk_check_time_ : kNever;
 }
 
 // Skipped clients stay ready, and the first one rotates, so none starves.
@@ -277,6 +302,11 @@ void NodeRuntime::LogStamp(Time time, const Stamp& stamp) {
     LogEvent(spdlog::level::err, "stamp_log_stopped", appended.error().message);
     stamp_log_.reset();
   }
+}
+
+void NodeRuntime::ReportDiskFailure(const Error& cause) {
+  store_->MarkDiskFailed(cause);
+  tasks_.Wake();
 }
 
 void NodeRuntime::LogWarning(std::string_view message) {

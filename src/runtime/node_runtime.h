@@ -106,6 +106,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
     outcome_history_.AddOutcome(now_, record);
   }
   void LogWarning(std::string_view message) override;
+  void ReportDiskFailure(const Error& cause) override;
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
   void HandleDisconnect(ClientId client) override { node_->HandleDisconnect(client); }
@@ -118,6 +119,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Result<> OpenNetwork();
   Result<> OpenClientSocket();
   void ServeClients(std::span<const epoll_event> events);
+  // Returns when to call it again at the latest.
+  Time CheckDisk();
   void AdvanceStopPhase();
 
   // node_runtime_admin.cc
@@ -162,6 +165,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   std::shared_ptr<FileSystem> file_system_;
   std::unique_ptr<DiskStore> store_;  // Null without a data directory.
   StoreHealthLogger store_health_;
+  Time disk_check_time_;
   std::unique_ptr<Link> link_;
   Prober prober_;
   std::unique_ptr<StampLogWriter> stamp_log_;

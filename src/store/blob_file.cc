@@ -13,10 +13,6 @@ namespace {
 
 Error ConvertToDataLoss(const Error& error) { return {ErrorCode::kDataLoss, error.message}; }
 
-Error ConvertMissingFile(const Error& error) {
-  return error.code == ErrorCode::kNotFound ? ConvertToDataLoss(error) : error;
-}
-
 class BlobPayload final : public Payload {
  public:
   BlobPayload(std::shared_ptr<SharedFile> file, uint64_t size)
@@ -26,19 +22,10 @@ class BlobPayload final : public Payload {
   [[nodiscard]] bool IsOnDisk() const override { return true; }
 
   Result<> Read(uint64_t offset, MutableBytes destination) const override {
-    if (offset > size_ || destination.size() > size_ - offset) {
-      return MakeError(ErrorCode::kDataLoss, "expected {} bytes, payload has {}",
-                       offset + destination.size(), size_);
-    }
-    const Result<FileRef> file = file_->Open().map_error(ConvertMissingFile);
-    COFLOW_STORE_TRY(file);
-    return (*file)->Read(offset, destination);
+    return ReadRange(file_->Open(), offset, destination);
   }
-
   Result<> ReadFromDevice(uint64_t offset, MutableBytes destination) const override {
-    if (const Result<FileRef> file = file_->Open())
-      (*file)->EvictWholePages(offset, destination.size());
-    return Read(offset, destination);
+    return ReadRange(file_->OpenUncached(), offset, destination);
   }
 
   // A missing or short file has no region, so that the caller gets the error from Read.
@@ -51,6 +38,15 @@ class BlobPayload final : public Payload {
   }
 
  private:
+  Result<> ReadRange(const Result<FileRef>& file, uint64_t offset, MutableBytes destination) const {
+    if (offset > size_ || destination.size() > size_ - offset) {
+      return MakeError(ErrorCode::kDataLoss, "expected {} bytes, payload has {}",
+                       offset + destination.size(), size_);
+    }
+    if (!file) return tl::unexpected(ConvertMissingFile(file.error()));
+    return (*file)->Read(offset, destination);
+  }
+
   std::shared_ptr<SharedFile> file_;
   uint64_t size_;
 };

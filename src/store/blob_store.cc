@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "store/blob_file.h"
+#include "store/log_format.h"
 #include "store/try.h"
 
 namespace coflow {
@@ -21,6 +22,17 @@ constexpr uint64_t kMinJobBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaxGatheringFileCount = 4;
 // Beyond this many files with unsynced bytes, each write syncs and closes its file.
 constexpr uint64_t kMaxOpenFileCount = 256;
+// The delay before a probe doubles with each failed sync, this many times.
+constexpr uint64_t kMaxProbeDoublingCount = 4;
+constexpr const char* kProbeFileName = "probe";
+
+Result<> WriteProbeFile(FileSystem& file_system) {
+  const Result<FileRef> file = file_system.Open(kProbeFileName, OpenMode::kCreate);
+  COFLOW_STORE_TRY(file);
+  Result<> result = WriteZeros(**file, 0, kBlockBytes).and_then([&] { return (*file)->Sync(); });
+  std::ignore = file_system.Remove(kProbeFileName);
+  return result;
+}
 
 }  // namespace
 
@@ -47,11 +59,13 @@ struct BlobStore::WriteTask {
   uint64_t hashed_size = 0;
   bool is_prefix = false;
   bool should_sync = false;
+  bool has_written = false;
   Result<> result;
 
-  [[nodiscard]] Result<> Run() const {
+  [[nodiscard]] Result<> Run() {
     if (is_prefix) return file->ReadPrefix(byte_count);
     COFLOW_STORE_TRY(file->AppendChunks(chunks, hashed_size));
+    has_written = true;
     return should_sync ? file->Sync() : Result<>();
   }
 };
@@ -141,7 +155,12 @@ PayloadRef BlobStore::GetBlob(Group group, uint64_t name, uint64_t size) {
 }
 
 std::optional<Error> BlobStore::GetWriteError() const {
-  return failed_streams_.empty() ? std::nullopt : failed_streams_.front()->error;
+  return sync_error_ || failed_streams_.empty() ? sync_error_ : failed_streams_.front()->error;
+}
+
+std::optional<Error> BlobStore::GetPersistentError() const {
+  const uint64_t failure_count = sync_error_ ? failed_sync_count_ : failed_write_count_;
+  return failure_count >= kPersistentFailureCount ? GetWriteError() : std::nullopt;
 }
 
 void BlobStore::BeginDrop(Group group, LogSequence sequence) {
@@ -168,8 +187,11 @@ void BlobStore::FinishDrop(Group group, LogSequence sequence) {
                       .completion = [this, size = blob.file_size] { disk_bytes_ -= size; }});
   }
   const auto reused = groups_.find(group);
-  if (reused == groups_.end()) return;
-  for (const auto& [name, blob] : reused->second) {
+  if (reused != groups_.end()) ResumeWrites(reused->second);
+}
+
+void BlobStore::ResumeWrites(const BlobsByName& blobs) {
+  for (const auto& [name, blob] : blobs) {
     if (const StreamRef stream = blob.stream.lock()) StartNextWrite(stream);
   }
 }
@@ -186,7 +208,7 @@ void BlobStore::AddMetrics(StoreMetrics& metrics) const {
 }
 
 void BlobStore::StartNextWrite(const StreamRef& stream) {
-  if (!stream->file || stream->is_busy || IsDropPending(stream->id.group)) return;
+  if (!stream->file || stream->is_busy || sync_error_ || IsDropPending(stream->id.group)) return;
   const bool is_prefix = stream->offset < stream->resume_offset;
   if (!is_prefix && stream->chunks.empty() && stream->offset < stream->size) return;
 
@@ -227,8 +249,10 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
 }
 
 void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
+  if (!task.result && task.has_written && !sync_error_) HandleSyncFailure(task.result.error());
   if (!stream->file) return;
   ++version_;
+  failed_write_count_ = task.result ? 0 : failed_write_count_ + 1;
   if (!task.result) {
     ++write_error_count_;
     if (task.result.error().code == ErrorCode::kDataLoss) {
@@ -256,6 +280,7 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
   }
   if (task.should_sync) {
     sync_count_ += stream->needs_syncs;
+    if (stream->needs_syncs) failed_sync_count_ = 0;
     --open_file_count_;
     stream->is_file_open = false;
     stream->state.durable_bytes = stream->offset;
@@ -265,6 +290,26 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
     }
   }
   StartNextWrite(stream);
+}
+
+void BlobStore::HandleSyncFailure(Error error) {
+  sync_error_ = std::move(error);
+  const int factor = 1 << std::min(failed_sync_count_++, kMaxProbeDoublingCount);
+  executor_.StartTimer(retry_delay_ * factor, [this] { StartSyncProbe(); });
+}
+
+void BlobStore::StartSyncProbe() {
+  const auto result = std::make_shared<Result<>>();
+  const auto finish_probe = [this, result] {
+    if (!*result) return HandleSyncFailure(result->error());
+    sync_error_.reset();
+    for (const auto& [group, blobs] : groups_) ResumeWrites(blobs);
+  };
+  executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_,
+                                            result] { *result = WriteProbeFile(*file_system); },
+                                   .completion = finish_probe,
+                                   .byte_count = kBlockBytes,
+                                   .sync_count = 1});
 }
 
 void BlobStore::StopStream(Stream& stream) {

@@ -24,6 +24,8 @@ class BlobStore {
   // See Store::SetBlobsYielding.
   void SetYielding(bool is_yielding) { is_yielding_ = is_yielding; }
   [[nodiscard]] std::optional<Error> GetWriteError() const;
+  // The error of writes or syncs that have failed repeatedly.
+  [[nodiscard]] std::optional<Error> GetPersistentError() const;
 
   // Stops the group's writers. Its files stay until the drop is durable, and writers opened in the
   // meantime wait for that.
@@ -49,6 +51,9 @@ class BlobStore {
   void StartNextWrite(const StreamRef& stream);
   void FinishWrite(const StreamRef& stream, const WriteTask& task);
   void StopStream(Stream& stream);
+  void HandleSyncFailure(Error error);
+  void StartSyncProbe();
+  void ResumeWrites(const BlobsByName& blobs);
 
   std::shared_ptr<FileSystem> file_system_;
   Executor& executor_;
@@ -56,6 +61,11 @@ class BlobStore {
   std::map<Group, BlobsByName> groups_;
   std::map<std::pair<Group, LogSequence>, BlobsByName> pending_drops_;
   std::vector<StreamRef> failed_streams_;
+  // Set from a failed sync until a probe succeeds. Writes wait meanwhile: each failure discards a
+  // whole blob, which its sender then transfers again.
+  std::optional<Error> sync_error_;
+  uint64_t failed_sync_count_ = 0;   // Since a blob was last synced.
+  uint64_t failed_write_count_ = 0;  // Since a blob was last written.
   uint64_t open_file_count_ = 0;
   uint64_t version_ = 0;
   bool is_yielding_ = false;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kTemporaryIdentityFileName = "identity-new";
 constexpr uint64_t kMaxIdentityBytes = 64 << 10;
+constexpr ptrdiff_t kMaxRecordedFingerprintCount = 3000;  // These fit in kMaxIdentityBytes.
 
 std::string FormatIdentity(const DirectoryIdentity& identity) {
   return fmt::format("coflow-data 1\nhost {} {}\nkeys {:016x}\n", identity.host_id,
@@ -65,8 +66,17 @@ Result<> CheckDirectoryIdentity(FileSystem& file_system, const DirectoryIdentity
                    : "");
 }
 
-Result<> SaveDirectoryIdentity(FileSystem& file_system, const DirectoryIdentity& identity) {
-  if (LoadIdentity(file_system) == identity) return {};
+Result<> SaveDirectoryIdentity(FileSystem& file_system, DirectoryIdentity identity) {
+  if (const Result<DirectoryIdentity> recorded = LoadIdentity(file_system)) {
+    std::vector<uint64_t> fingerprints = recorded->key_fingerprints;
+    for (const uint64_t fingerprint : identity.key_fingerprints) {
+      if (std::ranges::count(fingerprints, fingerprint) == 0) fingerprints.push_back(fingerprint);
+    }
+    identity.key_fingerprints.assign(
+        fingerprints.end() - std::min(std::ssize(fingerprints), kMaxRecordedFingerprintCount),
+        fingerprints.end());
+    if (*recorded == identity) return {};
+  }
   const std::string text = FormatIdentity(identity);
   const Result<FileRef> file = file_system.Open(kTemporaryIdentityFileName, OpenMode::kCreate);
   COFLOW_STORE_TRY(file);

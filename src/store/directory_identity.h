@@ -1,5 +1,5 @@
-// The record of which host and cluster a data directory belongs to. Log records do not name their
-// own host, so without it a host would serve another's flows as its own.
+// The record of which host and cluster a data directory belongs to. Segments before format 5 do not
+// name their host, so without it a host would serve another's flows as its own.
 #pragma once
 
 #include "store/file_system.h"
@@ -21,7 +21,8 @@ struct DirectoryIdentity {
 // Fails with kConflict if the directory records another host id, or none of the fingerprints. A
 // directory without a record passes. Blocking.
 Result<> CheckDirectoryIdentity(FileSystem& file_system, const DirectoryIdentity& identity);
-// Records `identity` durably and atomically, unless it is recorded already. Blocking.
-Result<> SaveDirectoryIdentity(FileSystem& file_system, const DirectoryIdentity& identity);
+// Records `identity` durably and atomically. Earlier fingerprints stay, because the new keys may be
+// a mistake that is then undone. Blocking.
+Result<> SaveDirectoryIdentity(FileSystem& file_system, DirectoryIdentity identity);
 
 }  // namespace coflow

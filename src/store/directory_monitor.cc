@@ -20,18 +20,22 @@ constexpr size_t kMaxCheckedSegmentCount = 1024;
 // Asking for no timestamp keeps the next write from updating one; see "multigrain timestamps" in
 // the kernel's documentation.
 Result<DirectoryMonitor::FileState> DirectoryMonitor::LoadState(int descriptor,
-                                                                const std::string& path) {
+                                                                const std::string& path,
+                                                                bool needs_time) {
   struct statx status {};
-  if (statx(descriptor, path.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_SIZE,
-            &status) != 0) {
+  if (statx(descriptor, path.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW,
+            STATX_INO | STATX_SIZE | (needs_time ? STATX_MTIME : 0), &status) != 0) {
     return MakeError(ErrorCode::kDataLoss, "{}", std::generic_category().message(errno));
   }
-  return FileState{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
-                   status.stx_size};
+  return FileState{
+      makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, status.stx_size,
+      needs_time
+          ? std::optional(std::pair(int64_t{status.stx_mtime.tv_sec}, status.stx_mtime.tv_nsec))
+          : std::nullopt};
 }
 
 void DirectoryMonitor::AddFileIfUnknown(const std::string& name, int descriptor) {
-  const Result<FileState> state = LoadState(descriptor, "");
+  const Result<FileState> state = LoadState(descriptor, "", ParseSegmentName(name).has_value());
   const std::lock_guard lock(mutex_);
   // Without a state, the next check of the file fails.
   expected_states_.try_emplace(name, state.value_or(FileState{}));
@@ -40,7 +44,10 @@ void DirectoryMonitor::AddFileIfUnknown(const std::string& name, int descriptor)
 void DirectoryMonitor::RaiseExpectedSize(const std::string& name, uint64_t size) {
   const std::lock_guard lock(mutex_);
   const auto found = expected_states_.find(name);
-  if (found != expected_states_.end()) found->second.size = std::max(found->second.size, size);
+  if (found == expected_states_.end()) return;
+  found->second.size = std::max(found->second.size, size);
+  found->second.modification_time.reset();
+  if (name != last_written_segment_ && ParseSegmentName(name)) last_written_segment_ = name;
 }
 
 void DirectoryMonitor::LowerExpectedSize(const std::string& name, uint64_t size) {
@@ -63,12 +70,28 @@ Result<> DirectoryMonitor::CheckSize(const std::string& name, uint64_t actual_si
 
 Result<> DirectoryMonitor::CheckPaths(const std::string& name) {
   COFLOW_STORE_TRY(CheckPath(name));
-  if (!ParseSegmentName(name)) return {};
+  return ParseSegmentName(name) ? CheckSegments() : Result<>();
+}
+
+Result<> DirectoryMonitor::CheckSegments() {
   for (const std::string& segment : SelectSegmentsToCheck()) {
     // After a failure, the next call starts with the same segment.
-    if (segment != name) COFLOW_STORE_TRY(CheckPath(segment));
+    COFLOW_STORE_TRY(CheckPath(segment));
     const std::lock_guard lock(mutex_);
     last_checked_segment_ = segment;
+  }
+  return {};
+}
+
+Result<> DirectoryMonitor::VerifyModifiedSegments(const SegmentVerifier& verifier) {
+  std::unique_lock lock(mutex_);
+  for (const auto& [index, count] : std::map(modification_counts_)) {
+    lock.unlock();
+    COFLOW_STORE_TRY(verifier(index));
+    lock.lock();
+    const auto found = modification_counts_.find(index);
+    if (found != modification_counts_.end() && found->second == count)
+      modification_counts_.erase(found);
   }
   return {};
 }
@@ -100,13 +123,26 @@ std::vector<std::string> DirectoryMonitor::SelectSegmentsToCheck() {
 Result<> DirectoryMonitor::CheckPath(const std::string& name) {
   const std::optional<FileState> expected = FindExpectedState(name);
   if (!expected) return {};
-  const Result<FileState> actual = LoadState(AT_FDCWD, directory_ + "/" + name);
+  std::unique_lock lock(mutex_);
+  // The log itself verifies the segment that it writes.
+  const auto sealed_index = name == last_written_segment_ ? std::nullopt : ParseSegmentName(name);
+  lock.unlock();
+  const Result<FileState> actual =
+      LoadState(AT_FDCWD, directory_ + "/" + name, sealed_index.has_value());
   if (FindExpectedState(name) != expected) return {};  // Another thread of the store changed it.
   if (!actual) {
     return MakeInterferenceError(name, fmt::format("is gone ({})", actual.error().message));
   }
   if (actual->device != expected->device || actual->inode != expected->inode) {
     return MakeInterferenceError(name, "was replaced by another file");
+  }
+  // NFS and FUSE also change the time at write-back, so a change only causes a verification.
+  if (sealed_index && actual->modification_time != expected->modification_time) {
+    lock.lock();
+    if (expected->modification_time) ++modification_counts_[*sealed_index];
+    if (const auto found = expected_states_.find(name); found != expected_states_.end())
+      found->second.modification_time = actual->modification_time;
+    lock.unlock();
   }
   return actual->size >= expected->size ? Result<>() : CheckSize(name, actual->size);
 }

@@ -10,7 +10,7 @@
 #include <mutex>
 #include <string>
 
-#include "coflow/types.h"
+#include "store/file_system.h"
 
 namespace coflow {
 
@@ -32,17 +32,23 @@ class DirectoryMonitor {
   // Call it after a sync. For a log segment it also checks the other segments, since a start needs
   // all of them; in a very large and busy log, successive calls check them in turn.
   Result<> CheckPaths(const std::string& name);
+  // As in FileSystem.
+  Result<> CheckSegments();
+  Result<> VerifyModifiedSegments(const SegmentVerifier& verifier);
 
  private:
   struct FileState {
     uint64_t device = 0;
     uint64_t inode = 0;
     uint64_t size = 0;
+    // Unknown from a write of the store until a check that follows its last write to the segment.
+    std::optional<std::pair<int64_t, uint32_t>> modification_time;
 
     bool operator==(const FileState&) const = default;
   };
 
-  static Result<FileState> LoadState(int descriptor, const std::string& path);
+  static Result<FileState> LoadState(int descriptor, const std::string& path,
+                                     bool needs_time = false);
   std::optional<FileState> FindExpectedState(const std::string& name);
   std::vector<std::string> SelectSegmentsToCheck();
   Result<> CheckPath(const std::string& name);
@@ -52,6 +58,8 @@ class DirectoryMonitor {
   std::string directory_;
   std::mutex mutex_;
   std::map<std::string, FileState> expected_states_;  // By file name.
+  std::string last_written_segment_;
+  std::map<uint64_t, uint64_t> modification_counts_;  // Of unverified segments, by index.
   std::string last_checked_segment_;
   Time last_check_time_;
 };

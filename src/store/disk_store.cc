@@ -11,7 +11,10 @@ class LogAndBlobStore final : public DiskStore {
  public:
   LogAndBlobStore(const std::shared_ptr<FileSystem>& file_system, Executor& executor,
                   const StoreOptions& options, RecoveredLog recovered, BlobStore blobs)
-      : blobs_(std::move(blobs)),
+      : executor_(executor),
+        write_timeout_(options.write_timeout),
+        recovery_warning_(recovered.warning),
+        blobs_(std::move(blobs)),
         log_(
             file_system, executor, options, std::move(recovered),
             [this](Group group, LogSequence sequence) { blobs_.FinishDrop(group, sequence); },
@@ -48,11 +51,31 @@ class LogAndBlobStore final : public DiskStore {
   void SetBlobsYielding(bool is_yielding) override { blobs_.SetYielding(is_yielding); }
 
   [[nodiscard]] std::optional<Error> GetWriteError() const override {
-    const std::optional<Error> log_error = log_.GetWriteError();
-    return log_error ? log_error : blobs_.GetWriteError();
+    if (std::optional<Error> error = log_.GetWriteError()) return error;
+    if (std::optional<Error> error = blobs_.GetWriteError()) return error;
+    return GetDiskFailure();
+  }
+  [[nodiscard]] std::optional<Error> GetDiskFailure() const override {
+    if (marked_failure_) return marked_failure_;
+    for (const std::optional<Error>& error :
+         {log_.GetPersistentError(), blobs_.GetPersistentError()}) {
+      if (error && error->code != ErrorCode::kResourceExhausted) return error;
+    }
+    if (GetStallTime() < write_timeout_) return std::nullopt;
+    return MakeError(ErrorCode::kUnavailable,
+                     "a write has not finished after {} s: the disk is stalled",
+                     write_timeout_ / std::chrono::seconds(1))
+        .value();
+  }
+  void StartDiskCheck() override { log_.StartDiskCheck(); }
+  void MarkDiskFailed(Error cause) override { marked_failure_ = std::move(cause); }
+  [[nodiscard]] std::optional<std::string> GetRecoveryWarning() const override {
+    return recovery_warning_;
   }
   [[nodiscard]] uint64_t GetUnsyncedBytes() const override { return log_.GetUnsyncedBytes(); }
-  [[nodiscard]] Duration GetStallTime() const override { return log_.GetStallTime(); }
+  [[nodiscard]] Duration GetStallTime() const override {
+    return std::max(log_.GetStallTime(), executor_.GetJobTime(IoLane::kBlob));
+  }
   [[nodiscard]] StoreMetrics GetMetrics() const override {
     StoreMetrics metrics = log_.GetMetrics();
     blobs_.AddMetrics(metrics);
@@ -60,6 +83,10 @@ class LogAndBlobStore final : public DiskStore {
   }
 
  private:
+  Executor& executor_;
+  Duration write_timeout_;
+  std::optional<std::string> recovery_warning_;
+  std::optional<Error> marked_failure_;
   BlobStore blobs_;
   Log log_;
 };

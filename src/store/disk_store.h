@@ -7,6 +7,9 @@
 
 namespace coflow {
 
+// This many consecutive failures of one kind of operation are a failure of the disk.
+inline constexpr uint64_t kPersistentFailureCount = 2;
+
 struct StoreOptions {
   // Durable payloads stay in memory up to this total; the oldest large ones are evicted first.
   uint64_t cache_bytes = uint64_t{192} << 20;
@@ -17,16 +20,14 @@ struct StoreOptions {
   uint64_t min_direct_segment_bytes = uint64_t{16} << 20;
   // Writes start without a RequestSync after this delay.
   Duration flush_delay = std::chrono::milliseconds(500);
-  // A log write that takes this long is reported as a write error, until it finishes.
-  Duration write_timeout = std::chrono::seconds(30);
-  // A start verifies the payloads of about this much of the newest log. Older payloads are verified
-  // when they are read, so the start time does not grow with their size.
-  uint64_t verified_recovery_bytes = uint64_t{256} << 20;
+  // A write that takes this long counts as a failure of the disk, until it finishes.
+  Duration write_timeout = std::chrono::seconds(10);
   // A start scans this many segments at once, each on a thread. With 0 it starts no thread.
   size_t recovery_thread_count = 0;
   // Random at each start (the boot id will do). It seeds the checksums of new segments, so that
   // stale or user-supplied bytes never parse as log frames.
   uint64_t seed = 0;
+  HostId host_id = 0;  // Segments record it, and those of another host are refused.
 };
 
 struct StoreMetrics {
@@ -47,8 +48,16 @@ struct StoreMetrics {
 class DiskStore : public Store {
  public:
   [[nodiscard]] virtual StoreMetrics GetMetrics() const = 0;
-  // How long the current log write has been running, rounded down to a multiple of `flush_delay`.
+  // How long the oldest current write has been running. For the log, it is rounded down to a
+  // multiple of `flush_delay`.
   [[nodiscard]] virtual Duration GetStallTime() const = 0;
+  // Checks in the background that the device responds and that the log's files are in place, and
+  // syncs an idle log's marker. Call it about once a second. GetWriteError shows the result.
+  virtual void StartDiskCheck() = 0;
+  // The disk counts as failed until the store is opened again.
+  virtual void MarkDiskFailed(Error cause) = 0;
+  // What the recovery has discarded, if anything.
+  [[nodiscard]] virtual std::optional<std::string> GetRecoveryWarning() const = 0;
 };
 
 // Recovers the directory, blocking. A torn tail is discarded; corruption of synced data fails with

@@ -30,6 +30,8 @@ class Executor {
   // Runs `callback` once after `delay`, on the thread that owns the store. An idle store has no
   // timer.
   virtual void StartTimer(Duration delay, std::function<void()> callback) = 0;
+  // How long the lane's current job has been running. Zero if it has none, or if jobs cannot stall.
+  [[nodiscard]] virtual Duration GetJobTime(IoLane /*lane*/) const { return {}; }
 };
 
 }  // namespace coflow

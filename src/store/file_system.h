@@ -2,6 +2,7 @@
 // renamed or removed name after SyncDirectory. A full disk fails with kResourceExhausted.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -39,24 +40,25 @@ class File {
   virtual void StartReadAhead(uint64_t /*offset*/, uint64_t /*size*/) {}
   // Hint: frees the cached pages that are already on the device.
   virtual void EvictCache(uint64_t /*offset*/, uint64_t /*size*/) {}
-  // The same, including the pages that the range covers only in part.
-  void EvictWholePages(uint64_t offset, uint64_t size) {
-    constexpr uint64_t kMaxPageBytes = 64 << 10;
-    const uint64_t begin = offset - offset % kMaxPageBytes;
-    EvictCache(begin, (offset + size - begin + kMaxPageBytes - 1) / kMaxPageBytes * kMaxPageBytes);
-  }
   // -1 if the file is not an operating system file.
   [[nodiscard]] virtual int GetDescriptor() const { return -1; }
 };
 
 using FileRef = std::shared_ptr<File>;
 
-enum class OpenMode : uint8_t { kRead, kReadWrite, kCreate };  // kCreate keeps existing contents.
+enum class OpenMode : uint8_t {
+  kRead,
+  kReadUncached,  // Reads bypass the page cache.
+  kReadWrite,
+  kCreate,  // Keeps existing contents.
+};
 
 struct FileInfo {
   std::string name;
   uint64_t size = 0;
 };
+
+using SegmentVerifier = std::function<Result<>(uint64_t segment_index)>;
 
 class FileSystem {
  public:
@@ -69,6 +71,11 @@ class FileSystem {
   // Succeeds if the file is missing.
   virtual Result<> Remove(const std::string& name) = 0;
   virtual Result<> SyncDirectory() = 0;
+  // Fails with kDataLoss if another process has removed, replaced or truncated a log segment.
+  virtual Result<> CheckSegments() { return {}; }
+  // Passes each segment that another process seems to have written, as of the last sync or
+  // CheckSegments, to `verifier`. A segment that fails is passed again in the next call.
+  virtual Result<> VerifyModifiedSegments(const SegmentVerifier& /*verifier*/) { return {}; }
   // For messages.
   [[nodiscard]] virtual std::string GetPath(const std::string& name) const = 0;
 };

@@ -30,15 +30,10 @@ uint64_t Log::WriteTask::GetEnd() const {
 // Copying an old backup over the segment changes neither its inode nor its size. A recovery would
 // stop at the end of the backup, and never reach the frames that are written afterwards.
 Result<> Log::WriteTask::VerifyEarlierWrites() const {
-  const auto make_error = [](uint64_t index, uint64_t offset) {
-    return MakeError(ErrorCode::kDataLoss,
-                     "{} is overwritten, truncated or unreadable at offset {}, so a restart would "
-                     "not find new data. Restart the daemon",
-                     FormatSegmentName(index), offset);
-  };
   const bool is_first_frame = frame.offset == kSegmentHeaderBytes;
-  if (is_first_frame && ReadSegmentHeader(*file, "", segment_index) != frame.header.salt) {
-    return make_error(segment_index, 0);
+  if (is_first_frame &&
+      ReadSegmentHeader(*file, "", segment_index, sealed_segments->host_id) != frame.header.salt) {
+    return MakeOverwriteError(segment_index, 0);
   }
   // Without the page cache, the check would add a read from the device to every write.
   if (!previous_frame || (previous_frame->segment.is_direct && !is_first_frame)) return {};
@@ -46,7 +41,7 @@ Result<> Log::WriteTask::VerifyEarlierWrites() const {
   const auto headers =
       FindFrameHeaders(*segment.file, segment.salt, offset, offset + kFrameHeaderBytes);
   if (headers && !headers->empty()) return {};
-  return make_error(segment.index, offset);
+  return MakeOverwriteError(segment.index, offset);
 }
 
 Result<> Log::WriteTask::Write() {
@@ -64,6 +59,7 @@ Result<> Log::WriteTask::Write() {
     return {};
   }
   COFLOW_STORE_TRY(file->Sync());
+  COFLOW_STORE_TRY(sealed_segments->VerifyModified());
   // The marker only improves the detection of corruption, so its failure is not the frame's.
   std::ignore = WriteSyncMarker(*file, GetEnd(), frame.header.salt, frame.header.number + 1);
   return {};
@@ -89,7 +85,7 @@ Log::Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const Stor
       on_drop_(std::move(on_drop)),
       has_dropped_blobs_(std::move(has_dropped_blobs)),
       index_(std::move(recovered.index)),
-      pool_(file_system_, executor, options.seed,
+      pool_(file_system_, executor, options,
             [this] {
               is_retry_due_ = is_reclaim_due_ = true;
               if (write_error_) ReleaseSpares();
@@ -130,12 +126,7 @@ Duration Log::GetStallTime() const {
 }
 
 std::optional<Error> Log::GetWriteError() const {
-  if (write_error_ || GetStallTime() < options_.write_timeout) return write_error_;
-  return MakeError(ErrorCode::kUnavailable,
-                   "a write to {} has not finished after {} s: the disk is stalled",
-                   file_system_->GetPath(FormatSegmentName(active_.index)),
-                   options_.write_timeout / std::chrono::seconds(1))
-      .value();
+  return write_error_ ? write_error_ : check_error_;
 }
 
 StoreMetrics Log::GetMetrics() const {
@@ -214,6 +205,7 @@ std::shared_ptr<Log::WriteTask> Log::BeginFrame() {
   }
   const Segment& segment = GetActiveSegment();
   auto task = std::make_shared<WriteTask>();
+  task->sealed_segments = GetSealedSegments();
   task->file = active_.file;
   task->segment_index = active_.index;
   task->previous_frame = last_synced_frame_;
@@ -294,6 +286,7 @@ void Log::IndexCommit(const std::shared_ptr<WriteTask>& task) {
 }
 
 void Log::FinishWrite(const WriteTask& task) {
+  failed_write_count_ = task.result ? 0 : failed_write_count_ + 1;
   if (task.result) {
     GetActiveSegment().file_size = task.new_file_size;
     // The active segment must not take all of the free space before the next one exists.

@@ -33,6 +33,10 @@ class Log {
   [[nodiscard]] const LogIndex& GetIndex() const { return index_; }
   [[nodiscard]] StoreMetrics GetMetrics() const;
   [[nodiscard]] Duration GetStallTime() const;
+  // The error of writes or checks that have failed repeatedly.
+  [[nodiscard]] std::optional<Error> GetPersistentError() const;
+  // As in DiskStore.
+  void StartDiskCheck();
 
  private:
   // An Append, or a Drop if `record` is null.
@@ -61,7 +65,17 @@ class Log {
     uint64_t offset = 0;
   };
 
+  // What a job needs to verify the sealed segments. It also keeps the directory locked.
+  struct SealedSegments {
+    std::shared_ptr<FileSystem> file_system;
+    HostId host_id = 0;
+    std::map<uint64_t, uint64_t> ends;  // By index.
+
+    [[nodiscard]] Result<> VerifyModified() const;
+  };
+
   struct WriteTask {
+    std::shared_ptr<const SealedSegments> sealed_segments;
     FileRef file;
     OutputFrame frame;                            // Not written if it has no entries.
     std::optional<FrameLocation> previous_frame;  // If set, that frame is verified first.
@@ -98,6 +112,9 @@ class Log {
   void CommitUnsynced();
   void RollBackUnsynced(const WriteTask& task);
   Segment& GetActiveSegment() { return index_.GetSegments().at(active_.index); }
+
+  // log_check.cc
+  std::shared_ptr<const SealedSegments> GetSealedSegments();
 
   // log_maintenance.cc
   void ScheduleTick();
@@ -151,7 +168,14 @@ class Log {
   LogSequence requested_sequence_ = 0;
   bool is_writing_ = false;
 
+  std::shared_ptr<const SealedSegments> sealed_segments_;  // Null after they change.
+  std::optional<Error> check_error_;
+  uint64_t failed_check_count_ = 0;  // Since the last success.
+  uint64_t marker_sync_count_ = 0;   // The value of log_sync_count when a marker was last synced.
+  bool is_checking_ = false;
+
   std::optional<Error> write_error_;
+  uint64_t failed_write_count_ = 0;  // Since the last success.
   bool is_retry_due_ = false;
   uint64_t retry_frame_bytes_ = 0;  // On a full disk: twice the last frame, if that succeeded.
   bool is_reclaim_due_ = false;

@@ -16,13 +16,14 @@ namespace {
 
 constexpr std::string_view kSegmentPrefix = "log-";
 constexpr std::array<char, 8> kMagic = {'c', 'o', 'f', 'l', 'o', 'w', 'l', 'g'};
-// Version 2 only adds a record type, which a daemon of version 1 would skip.
-constexpr uint64_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFirstVersionWithHost = 5;
 constexpr uint64_t kIoStepBytes = uint64_t{1} << 20;
 
 struct SegmentHeader {
   std::array<char, 8> magic{};
-  uint64_t version = 0;
+  uint32_t version = 0;
+  uint32_t host_id = 0;
   uint64_t index = 0;
   uint64_t salt = 0;
   uint64_t checksum = 0;
@@ -100,27 +101,15 @@ class GatherWriter {
   std::deque<uint64_t> checksums_;
 };
 
-// Checks that the entries' payloads exactly fill [offset, end) and, with kVerify, are intact.
-Result<bool> VerifyPayloads(const File& file, const InputFrame& frame, uint64_t offset,
-                            uint64_t end, PayloadCheck payload_check) {
-  std::vector<std::byte> buffer;
+// Whether the entries' payloads exactly fill the frame.
+bool HasValidPayloadSizes(const InputFrame& frame) {
+  uint64_t remaining = frame.header.payload_bytes;
   for (const Entry& entry : frame.entries) {
     if (entry.type != EntryType::kPayloadRecord) continue;
-    if (entry.size > end - offset || ComputeStoredSize(entry.size) > end - offset) return false;
-    if (payload_check == PayloadCheck::kSkip) {
-      offset += ComputeStoredSize(entry.size);
-      continue;
-    }
-    for (uint64_t remaining = entry.size; remaining > 0;) {
-      const uint64_t size = std::min(kBlockBytes, remaining);
-      const auto status = ReadBlock(file, frame.header.GetBlockSeed(), offset, size, buffer);
-      COFLOW_STORE_TRY(status);
-      if (*status == BlockStatus::kCorrupt) return false;
-      offset += ComputeStoredSize(size);
-      remaining -= size;
-    }
+    if (entry.size > remaining || ComputeStoredSize(entry.size) > remaining) return false;
+    remaining -= ComputeStoredSize(entry.size);
   }
-  return offset == end;
+  return remaining == 0;
 }
 
 }  // namespace
@@ -162,13 +151,21 @@ tl::unexpected<Error> MakeCorruptionError(const std::string& path, uint64_t offs
                    path, offset, cause);
 }
 
-Result<> WriteSegmentHeader(File& file, uint64_t index, uint64_t salt) {
-  SegmentHeader header{kMagic, kFormatVersion, index, salt};
+tl::unexpected<Error> MakeOverwriteError(uint64_t segment_index, uint64_t offset) {
+  return MakeError(ErrorCode::kDataLoss,
+                   "{} is overwritten, truncated or unreadable at offset {}, so a restart would "
+                   "not find new data. Restart the daemon",
+                   FormatSegmentName(segment_index), offset);
+}
+
+Result<> WriteSegmentHeader(File& file, uint64_t index, uint64_t salt, HostId host_id) {
+  SegmentHeader header{kMagic, kFormatVersion, host_id, index, salt};
   header.checksum = ComputeHeaderChecksum(header, 0);
   return file.Write(0, std::array{GetBytes(header)});
 }
 
-Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, uint64_t index) {
+Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, uint64_t index,
+                                   HostId host_id) {
   SegmentHeader header;
   const Result<> result = file.Read(0, std::as_writable_bytes(std::span(&header, 1)));
   if (!result && result.error().code != ErrorCode::kDataLoss) return tl::unexpected(result.error());
@@ -180,6 +177,12 @@ Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, ui
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} has format version {}; this daemon supports 1 to {}", path, header.version,
                      kFormatVersion);
+  }
+  if (header.version >= kFirstVersionWithHost && header.host_id != host_id) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} belongs to the host with id {}, but this host has id {}. Use this host's "
+                     "own data directory or an empty one",
+                     path, header.host_id, host_id);
   }
   return header.salt;
 }
@@ -212,7 +215,7 @@ Result<> WriteSyncMarker(File& file, uint64_t offset, uint64_t salt, uint64_t nu
 }
 
 Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uint64_t offset,
-                                            uint64_t limit, PayloadCheck payload_check) {
+                                            uint64_t limit) {
   if (limit < offset + kFrameHeaderBytes) return std::nullopt;
   InputFrame frame;
   const FrameHeader& header = frame.header;
@@ -229,13 +232,25 @@ Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uin
   }
   Decoder decoder(frame.entry_buffer);
   while (decoder.GetRemainingSize() > 0) decoder(frame.entries.emplace_back());
-  if (!decoder.IsValid()) return std::nullopt;
-  const uint64_t end = offset + header.GetFrameSize();
-  const Result<bool> is_intact =
-      VerifyPayloads(file, frame, end - header.payload_bytes, end, payload_check);
-  COFLOW_STORE_TRY(is_intact);
-  if (!*is_intact) return std::nullopt;
+  if (!decoder.IsValid() || !HasValidPayloadSizes(frame)) return std::nullopt;
   return frame;
+}
+
+Result<bool> VerifyPayloads(const File& file, const InputFrame& frame, uint64_t payload_offset) {
+  std::vector<std::byte> buffer;
+  for (const Entry& entry : frame.entries) {
+    if (entry.type != EntryType::kPayloadRecord) continue;
+    for (uint64_t remaining = entry.size; remaining > 0;) {
+      const uint64_t size = std::min(kBlockBytes, remaining);
+      const auto status =
+          ReadBlock(file, frame.header.GetBlockSeed(), payload_offset, size, buffer);
+      COFLOW_STORE_TRY(status);
+      if (*status == BlockStatus::kCorrupt) return false;
+      payload_offset += ComputeStoredSize(size);
+      remaining -= size;
+    }
+  }
+  return true;
 }
 
 Result<std::vector<FrameHeader>> FindFrameHeaders(const File& file, uint64_t salt, uint64_t begin,

@@ -25,6 +25,9 @@ std::optional<uint64_t> ParseSegmentName(const std::string& name);
 tl::unexpected<Error> MakeCorruptionError(const std::string& path, uint64_t offset,
                                           const std::string& cause);
 
+// For a running log that finds its own earlier writes changed.
+tl::unexpected<Error> MakeOverwriteError(uint64_t segment_index, uint64_t offset);
+
 enum class EntryType : uint8_t {
   kRecord = 1,
   kPayloadRecord,
@@ -78,20 +81,22 @@ struct InputFrame {
   std::vector<Entry> entries;  // Point into `entry_buffer`.
 };
 
-Result<> WriteSegmentHeader(File& file, uint64_t index, uint64_t salt);
-// Returns the salt.
-Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, uint64_t index);
+Result<> WriteSegmentHeader(File& file, uint64_t index, uint64_t salt, HostId host_id);
+// Returns the salt. Fails with kConflict if the segment names another host than `host_id`.
+Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, uint64_t index,
+                                   HostId host_id);
 
 Result<> WriteZeros(File& file, uint64_t begin, uint64_t end);
 Result<> WriteFrame(File& file, const OutputFrame& frame);
 // Records that the segment is durable up to `offset`. The next frame may overwrite the marker.
 Result<> WriteSyncMarker(File& file, uint64_t offset, uint64_t salt, uint64_t number);
 
-enum class PayloadCheck : uint8_t { kVerify, kSkip };
-// Verifies the frame at `offset`. Empty if it is invalid or crosses `limit`.
+// Verifies the header and the entries of the frame at `offset`. Empty if they are invalid or the
+// frame crosses `limit`.
 Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uint64_t offset,
-                                            uint64_t limit,
-                                            PayloadCheck payload_check = PayloadCheck::kVerify);
+                                            uint64_t limit);
+// Whether the payloads of `frame`, which start at `payload_offset`, match their checksums.
+Result<bool> VerifyPayloads(const File& file, const InputFrame& frame, uint64_t payload_offset);
 // Every valid frame header in [begin, end), whatever precedes it.
 Result<std::vector<FrameHeader>> FindFrameHeaders(const File& file, uint64_t salt, uint64_t begin,
                                                   uint64_t end);

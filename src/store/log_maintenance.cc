@@ -92,6 +92,7 @@ void Log::PrepareNextSegment() {
 void Log::RotateSegment() {
   GetActiveSegment().sealed_tick = tick_;
   active_ = pool_.TakeSegment();
+  sealed_segments_ = nullptr;
   index_.GetSegments()[active_.index] = {
       std::make_shared<SharedFile>(file_system_, FormatSegmentName(active_.index)),
       active_.file_size};
@@ -158,6 +159,7 @@ void Log::AddRetirement(OutputFrame& frame, uint64_t segment_index) {
 void Log::RetireSegment(uint64_t segment_index) {
   const Segment segment = std::move(index_.GetSegments().extract(segment_index).mapped());
   std::erase(victims_, segment_index);
+  sealed_segments_ = nullptr;
   const FileInfo file{FormatSegmentName(segment_index), segment.file_size};
   // Payloads of dropped records may still refer to the file.
   const bool is_referenced = segment.file.use_count() > 1;

@@ -31,13 +31,13 @@ Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64
   }
   cache.file.reset();
   if (!file) {
-    const Result<FileRef> opened = location.file->Open();
+    const Result<FileRef> opened =
+        (device_position ? location.file->OpenUncached() : location.file->Open())
+            .map_error(ConvertMissingFile);
     COFLOW_STORE_TRY(opened);
     file = *opened;
   }
-  if (device_position) {
-    file->EvictWholePages(offset, ComputeStoredSize(size));
-  } else if (size == kBlockBytes) {
+  if (!device_position && size == kBlockBytes) {
     // Each read has a new descriptor, for which the kernel has no history to read ahead from.
     file->StartReadAhead(offset, kReadAheadBytes);
   }

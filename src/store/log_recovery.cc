@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 
+#include "store/blob_file.h"
 #include "store/try.h"
 
 namespace coflow {
@@ -24,11 +25,10 @@ struct ScanResult {
   uint64_t last_frame_number = 0;
 };
 
-Result<ScanResult> ScanFrames(const WritableSegment& segment, uint64_t limit,
-                              PayloadCheck payload_check) {
+Result<ScanResult> ScanFrames(const WritableSegment& segment, uint64_t limit) {
   ScanResult scan;
   while (true) {
-    auto frame = ReadFrame(*segment.file, segment.salt, scan.end, limit, payload_check);
+    auto frame = ReadFrame(*segment.file, segment.salt, scan.end, limit);
     COFLOW_STORE_TRY(frame);
     std::optional<InputFrame>& input = *frame;
     if (!input || input->header.number <= scan.last_frame_number) return scan;
@@ -38,6 +38,22 @@ Result<ScanResult> ScanFrames(const WritableSegment& segment, uint64_t limit,
     scan.last_frame_number = header.number;
     scan.frames.push_back({std::move(*input), scan.end - header.payload_bytes});
   }
+}
+
+// Only a frame that may be torn needs intact payloads. In a synced frame, a damaged payload fails
+// its own reads, and its flow is fetched again.
+Result<ScanResult> ScanActiveSegment(const WritableSegment& segment) {
+  Result<ScanResult> scan = ScanFrames(segment, segment.file_size);
+  COFLOW_STORE_TRY(scan);
+  for (uint64_t offset = kSegmentHeaderBytes; const auto& [frame, payload_offset] : scan->frames) {
+    if (offset >= scan->synced_offset) {
+      const Result<bool> is_intact = VerifyPayloads(*segment.file, frame, payload_offset);
+      COFLOW_STORE_TRY(is_intact);
+      if (!*is_intact) return ScanFrames(segment, offset);
+    }
+    offset += frame.header.GetFrameSize();
+  }
+  return scan;
 }
 
 class Recovery {
@@ -51,7 +67,15 @@ class Recovery {
     for (const FileInfo& file : files) {
       if (const auto index = ParseSegmentName(file.name)) file_sizes_[*index] = file.size;
     }
-    if (file_sizes_.empty()) return CreateLog();
+    if (file_sizes_.empty()) {
+      // The first segment is durable before any blob is written. A new log would delete the blobs.
+      const auto is_blob = [](const FileInfo& file) {
+        return ParseBlobName(file.name).has_value();
+      };
+      if (std::ranges::none_of(files, is_blob)) return CreateLog();
+      return MakeCorruptionError(file_system_->GetPath("log-*"), 0,
+                                 "the directory has blobs, but every segment is missing");
+    }
 
     const Result<ScanResult> scan = FindActiveSegment();
     COFLOW_STORE_TRY(scan);
@@ -79,9 +103,8 @@ class Recovery {
 
  private:
   Result<RecoveredLog> CreateLog() {
-    const auto segment =
-        CreateSegment(*file_system_, kTemporarySegmentName,
-                      {kFirstSegmentIndex, options_.min_segment_bytes}, options_.seed);
+    const auto segment = CreateSegment(*file_system_, kTemporarySegmentName,
+                                       {kFirstSegmentIndex, options_.min_segment_bytes}, options_);
     COFLOW_STORE_TRY(segment);
     log_.active_segment = *segment;
     AddSegment(*segment, kSegmentHeaderBytes);
@@ -98,7 +121,8 @@ class Recovery {
     }
     const Result<FileRef> file = file_system_->Open(FormatSegmentName(index), OpenMode::kReadWrite);
     COFLOW_STORE_TRY(file);
-    const Result<uint64_t> salt = ReadSegmentHeader(**file, GetPath(index), index);
+    const Result<uint64_t> salt =
+        ReadSegmentHeader(**file, GetPath(index), index, options_.host_id);
     COFLOW_STORE_TRY(salt);
     const uint64_t size = file_sizes_[index];
     return WritableSegment{index, *salt, std::max(size, options_.min_segment_bytes), size, *file};
@@ -109,7 +133,7 @@ class Recovery {
     for (uint64_t index = file_sizes_.rbegin()->first;; --index) {
       const Result<WritableSegment> segment = OpenSegment(index);
       COFLOW_STORE_TRY(segment);
-      Result<ScanResult> scan = ScanFrames(*segment, segment->file_size, PayloadCheck::kVerify);
+      Result<ScanResult> scan = ScanActiveSegment(*segment);
       COFLOW_STORE_TRY(scan);
       for (const ScannedFrame& scanned : scan->frames) {
         for (const Entry& entry : scanned.frame.entries) {
@@ -135,6 +159,12 @@ class Recovery {
             GetPath(segment.index), end,
             fmt::format("invalid frame in data synced up to offset {}", header.synced_offset));
       }
+      if (header.entry_bytes > 0 && header.number > log_.last_frame_number) {
+        log_.warning = fmt::format(
+            "discarded an incomplete or damaged commit at offset {} of {}; check the disk unless a "
+            "crash or a power loss interrupted a write",
+            end, GetPath(segment.index));
+      }
       log_.last_frame_number = std::max(log_.last_frame_number, header.number);
     }
     return {};
@@ -151,8 +181,6 @@ class Recovery {
   Result<> LoadSegments() {
     const auto policy =
         options_.recovery_thread_count > 0 ? std::launch::async : std::launch::deferred;
-    uint64_t newer_bytes = 0;
-    for (const auto& [index, end] : segment_ends_) newer_bytes += end;
     std::deque<std::future<Result<ScanResult>>> scans;
     auto next = segment_ends_.begin();
     for (const auto& [index, end] : segment_ends_) {
@@ -161,11 +189,8 @@ class Recovery {
         const Result<WritableSegment> segment = OpenSegment(next->first);
         COFLOW_STORE_TRY(segment);
         AddSegment(*segment, next->second);
-        newer_bytes -= next->second;
-        const bool is_recent = newer_bytes < options_.verified_recovery_bytes;
-        scans.push_back(std::async(policy, ScanFrames, *segment,
-                                   std::min(next->second, segment->file_size),
-                                   is_recent ? PayloadCheck::kVerify : PayloadCheck::kSkip));
+        scans.push_back(
+            std::async(policy, ScanFrames, *segment, std::min(next->second, segment->file_size)));
       }
       COFLOW_STORE_TRY(ApplyScan(index, end, scans.front().get()));
       scans.pop_front();
@@ -207,7 +232,8 @@ class Recovery {
       COFLOW_STORE_TRY(file.Write(offset, std::array{Bytes(buffer)}));
     }
     // The segment gets the current format version before it gets records of that version.
-    COFLOW_STORE_TRY(WriteSegmentHeader(file, log_.active_segment.index, log_.active_segment.salt));
+    COFLOW_STORE_TRY(WriteSegmentHeader(file, log_.active_segment.index, log_.active_segment.salt,
+                                        options_.host_id));
     COFLOW_STORE_TRY(file.Sync());
     // The marker is optional, and the disk may be full.
     if (scan.end > scan.synced_offset + kFrameHeaderBytes) {
@@ -229,6 +255,19 @@ class Recovery {
 Result<RecoveredLog> RecoverLog(const std::shared_ptr<FileSystem>& file_system,
                                 const std::vector<FileInfo>& files, const StoreOptions& options) {
   return Recovery(file_system, options).RecoverFiles(files);
+}
+
+Result<> VerifySealedSegment(FileSystem& file_system, uint64_t index, uint64_t end,
+                             HostId host_id) {
+  const std::string name = FormatSegmentName(index);
+  const Result<FileRef> file = file_system.Open(name, OpenMode::kRead);
+  COFLOW_STORE_TRY(file);
+  const Result<ScanResult> scan =
+      ReadSegmentHeader(**file, name, index, host_id).and_then([&](uint64_t salt) {
+        return ScanFrames({.salt = salt, .file = *file}, end);
+      });
+  if (scan && scan->end == end) return {};
+  return MakeOverwriteError(index, scan ? scan->end : 0);
 }
 
 }  // namespace coflow

@@ -11,11 +11,15 @@ struct RecoveredLog {
   LogSequence last_sequence = 0;
   uint64_t last_frame_number = 0;
   std::optional<uint64_t> last_frame_offset;  // Of the active segment's last frame with entries.
+  std::optional<std::string> warning;         // See DiskStore::GetRecoveryWarning.
 };
 
 // Rebuilds the index from `files`, or creates an empty log. Everything returned is durable, and
 // unused segments are removed. A corrupt log is left unmodified. Blocking.
 Result<RecoveredLog> RecoverLog(const std::shared_ptr<FileSystem>& file_system,
                                 const std::vector<FileInfo>& files, const StoreOptions& options);
+
+// Fails unless a recovery would find the frames of segment `index` up to offset `end`. Blocking.
+Result<> VerifySealedSegment(FileSystem& file_system, uint64_t index, uint64_t end, HostId host_id);
 
 }  // namespace coflow

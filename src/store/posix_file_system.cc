@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <filesystem>
 
@@ -24,6 +25,7 @@ tl::unexpected<Error> MakeSystemError(const char* operation, const std::string& 
                                       int number = errno) {
   ErrorCode code = ErrorCode::kUnavailable;
   if (number == ENOSPC || number == EDQUOT || number == EFBIG) code = ErrorCode::kResourceExhausted;
+  if (number == EMFILE || number == ENFILE) code = ErrorCode::kResourceExhausted;
   if (number == ENOENT) code = ErrorCode::kNotFound;
   if (number == EACCES || number == EPERM) code = ErrorCode::kPermissionDenied;
   return MakeError(code, "cannot {} {}: {}", operation, path,
@@ -33,8 +35,9 @@ tl::unexpected<Error> MakeSystemError(const char* operation, const std::string& 
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string name, std::string path,
-            std::shared_ptr<DirectoryMonitor> monitor)
+            std::shared_ptr<DirectoryMonitor> monitor, bool is_direct)
       : descriptor_(descriptor),
+        is_direct_(is_direct),
         name_(std::move(name)),
         path_(std::move(path)),
         monitor_(std::move(monitor)) {}
@@ -53,22 +56,18 @@ class PosixFile final : public File {
   }
 
   Result<> Read(uint64_t offset, MutableBytes destination) const override {
-    const uint64_t end = offset + destination.size();
-    while (offset < end) {
-      const ssize_t count =
-          pread(descriptor_, destination.last(end - offset).data(), end - offset, offset);
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) {
-        return MakeError(ErrorCode::kDataLoss, "{}",
-                         MakeSystemError("read", path_).value().message);
-      }
-      if (count == 0) {
-        return MakeError(ErrorCode::kDataLoss, "expected {} bytes, {} has {}", end, path_,
-                         GetSize().value_or(0));
-      }
-      offset += count;
-    }
-    return {};
+    if (!is_direct_) return ReadAtLeast(offset, destination.size(), destination);
+    // The address, the offset and the size of a direct read must be aligned.
+    struct alignas(kDirectIoAlignment) AlignedBlock {
+      std::array<std::byte, kDirectIoAlignment> bytes;
+    };
+    const size_t prefix_size = offset % kDirectIoAlignment;
+    const size_t size = prefix_size + destination.size();
+    std::vector<AlignedBlock> blocks((size + kDirectIoAlignment - 1) / kDirectIoAlignment);
+    const MutableBytes buffer = std::as_writable_bytes(std::span(blocks));
+    return ReadAtLeast(offset - prefix_size, size, buffer).map([&] {
+      CopyBytes(buffer.subspan(prefix_size, destination.size()), destination.data());
+    });
   }
 
   Result<> Write(uint64_t offset, std::span<const Bytes> parts) override {
@@ -142,11 +141,30 @@ class PosixFile final : public File {
   [[nodiscard]] int GetDescriptor() const override { return descriptor_; }
 
  private:
+  Result<> ReadAtLeast(uint64_t offset, size_t min_size, MutableBytes buffer) const {
+    for (size_t size = 0; size < min_size;) {
+      const ssize_t count =
+          pread(descriptor_, buffer.data() + size, buffer.size() - size, offset + size);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) {
+        return MakeError(ErrorCode::kDataLoss, "{}",
+                         MakeSystemError("read", path_).value().message);
+      }
+      if (count == 0) {
+        return MakeError(ErrorCode::kDataLoss, "expected {} bytes, {} has {}", offset + min_size,
+                         path_, GetSize().value_or(0));
+      }
+      size += count;
+    }
+    return {};
+  }
+
   [[nodiscard]] Result<> CheckSize() const {
     return GetSize().and_then([&](uint64_t size) { return monitor_->CheckSize(name_, size); });
   }
 
   int descriptor_;
+  bool is_direct_;
   ForkGuard fork_guard_{descriptor_};
   std::string name_;
   std::string path_;
@@ -194,17 +212,21 @@ class PosixFileSystem final : public FileSystem {
       : path_(std::move(path)), directory_(std::move(directory)) {}
 
   Result<FileRef> Open(const std::string& name, OpenMode mode) override {
-    const int access_flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR;
-    const int descriptor = openat(
-        GetDirectoryDescriptor(), name.c_str(),
-        access_flags | O_CLOEXEC | O_NOFOLLOW | (mode == OpenMode::kCreate ? O_CREAT : 0), 0600);
+    const bool is_writable = mode == OpenMode::kReadWrite || mode == OpenMode::kCreate;
+    const int descriptor = openat(GetDirectoryDescriptor(), name.c_str(),
+                                  (is_writable ? O_RDWR : O_RDONLY) | O_CLOEXEC | O_NOFOLLOW |
+                                      (mode == OpenMode::kCreate ? O_CREAT : 0),
+                                  0600);
     if (descriptor < 0) {
       const int error_number = errno;
       return MakeSystemError("open", GetPath(name), error_number);
     }
     if (mode == OpenMode::kCreate) monitor_->ForgetFile(name);
-    if (mode != OpenMode::kRead) monitor_->AddFileIfUnknown(name, descriptor);
-    return std::make_shared<PosixFile>(descriptor, name, GetPath(name), monitor_);
+    if (is_writable) monitor_->AddFileIfUnknown(name, descriptor);
+    // A file system without a device, such as tmpfs, can refuse O_DIRECT.
+    const bool is_direct =
+        mode == OpenMode::kReadUncached && fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+    return std::make_shared<PosixFile>(descriptor, name, GetPath(name), monitor_, is_direct);
   }
 
   Result<std::vector<FileInfo>> ListFiles() override {
@@ -245,6 +267,11 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> SyncDirectory() override { return SyncMetadata(directory_, path_); }
+
+  Result<> CheckSegments() override { return monitor_->CheckSegments(); }
+  Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {
+    return monitor_->VerifyModifiedSegments(verifier);
+  }
 
   [[nodiscard]] std::string GetPath(const std::string& name) const override {
     return path_ + "/" + name;

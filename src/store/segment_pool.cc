@@ -30,7 +30,7 @@ Result<> PrewriteRange(File& file, uint64_t begin, uint64_t end) {
 }  // namespace
 
 Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string& source,
-                                      const SegmentRequest& request, uint64_t seed) {
+                                      const SegmentRequest& request, const StoreOptions& options) {
   const std::string name = FormatSegmentName(request.index);
   const Result<FileRef> opened = file_system.Open(source, OpenMode::kCreate);
   COFLOW_STORE_TRY(opened);
@@ -59,8 +59,8 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
     COFLOW_STORE_TRY(file.Truncate(size));
   }
   // The header is durable before the name, so an invalid header under that name is corruption.
-  const uint64_t salt = ComputeChecksum(Encode(seed, request.index));
-  COFLOW_STORE_TRY(WriteSegmentHeader(file, request.index, salt));
+  const uint64_t salt = ComputeChecksum(Encode(options.seed, request.index));
+  COFLOW_STORE_TRY(WriteSegmentHeader(file, request.index, salt, options.host_id));
   COFLOW_STORE_TRY(file.Sync());
   COFLOW_STORE_TRY(file_system.Rename(source, name));
   COFLOW_STORE_TRY(file_system.SyncDirectory());
@@ -69,11 +69,11 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
   });
 }
 
-SegmentPool::SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& executor, uint64_t seed,
-                         std::function<void()> on_change)
+SegmentPool::SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& executor,
+                         const StoreOptions& options, std::function<void()> on_change)
     : file_system_(std::move(file_system)),
       executor_(executor),
-      seed_(seed),
+      options_(options),
       on_change_(std::move(on_change)) {}
 
 void SegmentPool::PrepareSegment(const SegmentRequest& request) {
@@ -88,8 +88,8 @@ void SegmentPool::PrepareSegment(const SegmentRequest& request) {
   executor_.Submit(
       IoLane::kBlob,
       {.work =
-           [file_system = file_system_, source, request, seed = seed_, segment] {
-             *segment = CreateSegment(*file_system, source.name, request, seed);
+           [file_system = file_system_, source, request, options = options_, segment] {
+             *segment = CreateSegment(*file_system, source.name, request, options);
              if (!*segment) std::ignore = file_system->Remove(source.name);
            },
        .completion =

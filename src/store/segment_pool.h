@@ -37,7 +37,7 @@ struct SegmentRequest {
 
 // Turns file `source`, which is created if missing, into an empty segment. Blocking.
 Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string& source,
-                                      const SegmentRequest& request, uint64_t seed);
+                                      const SegmentRequest& request, const StoreOptions& options);
 
 inline constexpr const char* kTemporarySegmentName = "log-new";
 
@@ -45,8 +45,8 @@ class SegmentPool {
  public:
   // `on_change` runs when a segment becomes ready, disk space was freed, or a preparation failed
   // and a spare can replace it.
-  SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& executor, uint64_t seed,
-              std::function<void()> on_change);
+  SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& executor,
+              const StoreOptions& options, std::function<void()> on_change);
 
   // False if a segment is ready or in preparation, or if one has failed since AllowRetry and there
   // is no spare.
@@ -72,7 +72,7 @@ class SegmentPool {
  private:
   std::shared_ptr<FileSystem> file_system_;
   Executor& executor_;
-  uint64_t seed_;
+  StoreOptions options_;
   std::function<void()> on_change_;
   std::vector<FileInfo> spares_;
   std::optional<WritableSegment> ready_;

@@ -7,6 +7,11 @@
 
 namespace coflow {
 
+// The store needs every file that it opens, so a missing one is lost data.
+inline Error ConvertMissingFile(const Error& error) {
+  return {error.code == ErrorCode::kNotFound ? ErrorCode::kDataLoss : error.code, error.message};
+}
+
 // A read-only file that payloads refer to. It holds no descriptor until it is pinned. Thread-safe.
 class SharedFile {
  public:
@@ -17,6 +22,12 @@ class SharedFile {
     const std::lock_guard lock(mutex_);
     ++open_count_;
     return pinned_file_ ? *pinned_file_ : file_system_->Open(name_, OpenMode::kRead);
+  }
+
+  // A detached file has no name to open again, so its reads may come from the page cache.
+  Result<FileRef> OpenUncached() {
+    Result<FileRef> file = file_system_->Open(name_, OpenMode::kReadUncached);
+    return is_detached_ ? Open() : file;
   }
 
   // Keeps the file open from now on, if it can be opened.
@@ -35,6 +46,7 @@ class SharedFile {
     Result<FileRef> file = self->Pin();
     const std::lock_guard lock(self->mutex_);
     if (!self->pinned_file_) self->pinned_file_ = std::move(file);
+    self->is_detached_ = true;
   }
 
   // The calls of Open since the last call of this: about one for each read.
@@ -46,6 +58,7 @@ class SharedFile {
   std::shared_ptr<FileSystem> file_system_;
   std::string name_;
   std::atomic<uint64_t> open_count_ = 0;
+  std::atomic<bool> is_detached_ = false;
   std::mutex mutex_;
   std::optional<Result<FileRef>> pinned_file_;
 };

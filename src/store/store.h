@@ -82,6 +82,9 @@ class Store {
 
   // The cause, while writes fail (a full disk, for example).
   [[nodiscard]] virtual std::optional<Error> GetWriteError() const = 0;
+  // The cause, while the disk fails repeatedly or is stalled, so that what it has stored must count
+  // as lost. A full disk has not failed.
+  [[nodiscard]] virtual std::optional<Error> GetDiskFailure() const { return std::nullopt; }
   // Log bytes that are appended and not yet durable.
   [[nodiscard]] virtual uint64_t GetUnsyncedBytes() const = 0;
 };

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <array>
-#include <condition_variable>
-#include <deque>
-#include <map>
-#include <mutex>
+#include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -24,30 +21,20 @@ class ThreadedExecutor final : public Executor {
 
   void Submit(IoLane lane, Job job) override;
   void StartTimer(Duration delay, std::function<void()> callback) override;
+  [[nodiscard]] Duration GetJobTime(IoLane lane) const override;
 
   // Runs finished jobs' completions and expired timers. Returns how many ran.
   size_t RunCompletions();
-  // Waits for the running jobs and discards the rest. Call it before destroying the store.
-  void Stop();
+  // Waits for the running jobs and discards the rest. Call it before destroying the store. A job
+  // that outlasts `timeout` is left to its thread, which destroys it without running its
+  // completion.
+  void Stop(std::optional<Duration> timeout = std::nullopt);
 
  private:
-  struct LaneQueue {
-    std::deque<Job> jobs;
-    std::condition_variable changed;
-  };
+  struct State;
 
-  void RunLane(LaneQueue& lane);
-  void RunTimers();
-  void PostFinished(Job job, std::unique_lock<std::mutex>& lock);
-
-  std::function<void()> wake_;
-  std::mutex mutex_;
-  std::array<LaneQueue, kIoLaneCount> lanes_;
-  std::multimap<Time, std::function<void()>> timers_;
-  std::condition_variable timers_changed_;
-  std::vector<Job> finished_;
-  bool is_stopping_ = false;
-  std::vector<std::thread> threads_;
+  std::shared_ptr<State> state_;      // Shared with the threads.
+  std::vector<std::thread> threads_;  // Those of the lanes come first, in order.
 };
 
 }  // namespace coflow

@@ -30,6 +30,8 @@ struct PongFrame {
   bool has_other_incarnation = false;
   // The responder has recently seen two running nodes with the requester's host id.
   bool is_host_duplicated = false;
+  // What the responder has stored counts as lost. Such a Pong is also sent without a Ping.
+  bool has_failed_disk = false;
   std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
   Time sent_time;                 // On the responder's clock.
   Duration hold_time{};           // For how long the Ping waited in the responder's socket.
@@ -37,7 +39,8 @@ struct PongFrame {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{nonce}, ping_time);
-    SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated);
+    SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated,
+                   has_failed_disk);
     codec(ping, sent_time, hold_time);
     codec.Require(hold_time >= Duration::zero());
   }

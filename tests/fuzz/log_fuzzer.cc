@@ -19,7 +19,7 @@ uint8_t ConsumeByte(Decoder& input) {
 // Frames get valid checksums, so that the input reaches the entry decoder and the index.
 void WriteSegment(MemoryFileSystem& disk, uint64_t index, Decoder& input) {
   const WritableSegment segment =
-      CreateSegment(disk, kTemporarySegmentName, {index, 32 << 10}, 0).value();
+      CreateSegment(disk, kTemporarySegmentName, {index, 32 << 10}, {}).value();
   uint64_t offset = kSegmentHeaderBytes;
   for (uint64_t number = 1; number < 8 && ConsumeByte(input) % 2 != 0; ++number) {
     OutputFrame frame{offset, {segment.salt, number, ConsumeByte(input)}};

@@ -31,6 +31,9 @@ def test_another_hosts_directory_is_refused(cluster, lead, senders):
         cluster.stop_host(host_id)
     error = get_start_error(cluster, 2, "--data-directory", cluster.get_data_directory(0))
     assert "belongs to host host0 (id 0) of cluster" in error
+    (cluster.get_data_directory(0) / "identity").unlink()
+    error = get_start_error(cluster, 2, "--data-directory", cluster.get_data_directory(0))
+    assert "belongs to the host with id 0" in error
     for host_id in (0, 2):
         cluster.start_host(host_id)
     assert lead.read(spec).flows[0] == SMALL_DATA
@@ -101,6 +104,12 @@ def overwrite_segments(directory):
     apply_to_segments(directory, lambda path: path.write_bytes(bytes(path.stat().st_size)))
 
 
+def overwrite_oldest_segment(directory):
+    with open(list_segments(directory)[0], "r+b") as file:
+        file.seek(40)  # The header stays.
+        file.write(bytes(1000))
+
+
 def rename_directory(directory):
     directory.rename(directory.with_name("moved"))
 
@@ -125,6 +134,7 @@ def assert_send_is_not_acknowledged(lead, sender, data):
         delete_oldest_segment,
         truncate_segments,
         overwrite_segments,
+        overwrite_oldest_segment,
         shutil.rmtree,
         rename_directory,
         replace_directory_with_copy,
@@ -138,6 +148,12 @@ def test_nothing_is_acknowledged_into_a_damaged_directory(
     damage_directory(cluster.get_data_directory(0))
     assert_send_is_not_acknowledged(lead, senders[0], data)
     wait_until(lambda: "a restart would not find" in cluster.run_cli(0, "doctor").stdout, 30)
+
+
+@pytest.mark.parametrize("damage_directory", [delete_segments, overwrite_segments, shutil.rmtree])
+def test_damaged_directory_is_reported_without_a_write(cluster, damage_directory):
+    damage_directory(cluster.get_data_directory(0))
+    wait_until(lambda: "a restart would not find" in cluster.run_cli(0, "status").stdout, 30)
 
 
 def test_writes_resume_when_the_directory_is_renamed_back(cluster, lead, senders):

@@ -63,9 +63,17 @@ TEST_F(LogTest, ReportsCorruptionOfEverySyncedByte) {
   for (uint64_t offset = 0; offset < end; ++offset) {
     const uint64_t frame_offset = offset < second_offset ? kSegmentHeaderBytes : second_offset;
     ASSERT_TRUE(disk->CorruptByte(kFirstSegment, offset));
-    EXPECT_THAT(Restart(),
-                HasSubstr(kFirstSegment + " is corrupt at offset " +
-                          std::to_string(offset < kSegmentHeaderBytes ? 0 : frame_offset)));
+    const bool is_in_first_frame = offset < second_offset;
+    if (offset + ComputeStoredSize(7) >= (is_in_first_frame ? second_offset : end)) {
+      ASSERT_EQ(Restart(), "");
+      EXPECT_THAT(ReplayContents(*store)[1],
+                  testing::ElementsAre(is_in_first_frame ? "firstunreadable" : "firstpayload",
+                                       is_in_first_frame ? "lastpayload" : "lastunreadable"));
+    } else {
+      EXPECT_THAT(Restart(),
+                  HasSubstr(kFirstSegment + " is corrupt at offset " +
+                            std::to_string(offset < kSegmentHeaderBytes ? 0 : frame_offset)));
+    }
     disk->CorruptByte(kFirstSegment, offset);
   }
   EXPECT_EQ(Restart(), "");
@@ -81,19 +89,19 @@ TEST_F(LogTest, ReportsACorruptOrMissingSealedSegment) {
   const Result<std::string> text = ReadText(*first);
   ASSERT_FALSE(text);
   EXPECT_EQ(text.error().code, ErrorCode::kDataLoss);
+  ASSERT_TRUE(disk->CorruptByte(kFirstSegment, kSegmentHeaderBytes + kFrameHeaderBytes));
   EXPECT_THAT(Restart(), HasSubstr(kFirstSegment + " is corrupt at offset 40"));
   ASSERT_TRUE(disk->Remove(kFirstSegment));
   EXPECT_THAT(Restart(), HasSubstr("the file is missing"));
 }
 
-TEST_F(LogTest, VerifiesOldPayloadsOnlyWhenTheyAreRead) {
+TEST_F(LogTest, VerifiesSyncedPayloadsOnlyWhenTheyAreRead) {
   Contents expected;
   for (uint64_t key = 0; key < 10; ++key) {
     expected[key] = {MakeText(40'000, key)};
     Append(key, "", expected[key][0]);
     ASSERT_TRUE(Sync());
   }
-  options.verified_recovery_bytes = 100'000;
   ASSERT_TRUE(disk->CorruptByte(kFirstSegment, 1000));
   expected[0] = {"unreadable"};
   EXPECT_TRUE(RecoverFromPowerLoss() == expected);

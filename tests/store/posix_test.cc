@@ -1,3 +1,5 @@
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -30,6 +32,32 @@ TEST_F(PosixTest, LocksTheDirectory) {
   EXPECT_THAT(second.error().message, testing::HasSubstr("locked by another process"));
   *first = nullptr;
   EXPECT_TRUE(OpenPosixFileSystem(root));
+}
+
+// POSIX_FADV_DONTNEED skips a mapped page, as it skips a folio that is larger than its range.
+TEST_F(PosixTest, ReadFromDeviceBypassesPagesThatCannotBeEvicted) {
+  const std::shared_ptr<FileSystem> disk = OpenPosixFileSystem(root).value();
+  const std::string text = MakeText(20'001, 1);
+  const FileRef file = disk->Open("blob", OpenMode::kCreate).value();
+  ASSERT_TRUE(file->Write(0, std::array{AsBytes(text)}) && file->Sync());
+  const PayloadRef blob = MakeBlobPayload(std::make_shared<SharedFile>(disk, "blob"), text.size());
+  const auto count_device_reads = [&] {
+    rusage before{};
+    rusage after{};
+    std::string suffix(text.size() - 5000, '\0');
+    getrusage(RUSAGE_THREAD, &before);
+    EXPECT_TRUE(blob->ReadFromDevice(5000, std::as_writable_bytes(std::span(suffix))));
+    getrusage(RUSAGE_THREAD, &after);
+    EXPECT_TRUE(text.ends_with(suffix));
+    return after.ru_inblock - before.ru_inblock;
+  };
+  file->EvictCache(0, 1 << 20);
+  if (count_device_reads() == 0) GTEST_SKIP() << root << " is not on a block device";
+  void* mapping =
+      mmap(nullptr, text.size(), PROT_READ, MAP_SHARED | MAP_POPULATE, file->GetDescriptor(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  EXPECT_GT(count_device_reads(), 0);
+  munmap(mapping, text.size());
 }
 
 TEST_F(PosixTest, BlobThatIsDamagedWhileItIsWrittenIsLost) {

@@ -35,8 +35,7 @@ void TimeRecovery(const std::shared_ptr<FileSystem>& disk, const StoreOptions& o
   ThreadedExecutor executor([] {});
   const Time start = Clock::now();
   const auto store = OpenStore(disk, executor, options).value();
-  fmt::print("{} threads, verifying {} MiB: {:.2f} s\n", options.recovery_thread_count,
-             options.verified_recovery_bytes >> 20,
+  fmt::print("{} threads: {:.2f} s\n", options.recovery_thread_count,
              std::chrono::duration<double>(Clock::now() - start).count());
   executor.Stop();
 }
@@ -53,12 +52,8 @@ int main(int argc, char** argv) try {
   const auto disk = coflow::OpenPosixFileSystem(argv[1]).value();
   coflow::WriteLog(disk, size);
   for (int repeat = 0; repeat < 3; ++repeat) {
-    for (const uint64_t verified_bytes : {size, coflow::StoreOptions().verified_recovery_bytes}) {
-      for (const size_t thread_count : {0, 16}) {
-        coflow::TimeRecovery(disk, {.verified_recovery_bytes = verified_bytes,
-                                    .recovery_thread_count = thread_count});
-      }
-    }
+    for (const size_t thread_count : {0, 16})
+      coflow::TimeRecovery(disk, {.recovery_thread_count = thread_count});
   }
   std::filesystem::remove_all(argv[1]);
 } catch (const std::exception& error) {

@@ -102,7 +102,7 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
     } else if (has_failed && age >= request.timeout) {
       if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
       // A host whose calls all expire sends nothing, so only a Ping tells it from a dead one.
-      if (peers.GetLastHeardTime(host) <= start_time && probe_count++ < kMaxProbeCount) {
+      if (peers.GetLastDatagramTime(host) <= start_time && probe_count++ < kMaxProbeCount) {
         peers.ProbePeer(host, request.timeout / 2);
       }
     }

@@ -12,6 +12,7 @@ constexpr Duration kMaxHandshakeRtt = 10ms;
 constexpr int kPingsBeforeAddressRefresh = 3;
 constexpr size_t kMaxHeldDatagramCount = 1024;
 constexpr Duration kDuplicateReportInterval = 10s;
+constexpr Duration kDiskNoticeInterval = 1s;
 
 }  // namespace
 
@@ -60,7 +61,19 @@ bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
     ++services_.metrics.replayed_datagrams;
     return false;
   }
-  entry.last_heard_time = services_.now;
+  entry.last_datagram_time = services_.now;
+  if (entry.has_failed_disk) {
+    ProbePeer(origin.peer, kDiskNoticeInterval);  // The Pong shows a recovery.
+  } else {
+    entry.last_heard_time = services_.now;
+  }
+  // A peer that gets other datagrams sends no heartbeat, so it would not ask for this Pong.
+  if (has_failed_disk_ && services_.now >= entry.last_disk_notice_time + kDiskNoticeInterval) {
+    entry.last_disk_notice_time = services_.now;
+    transmitter_.PostProbe(origin.peer, PongFrame{.nonce = services_.random(),
+                                                  .has_failed_disk = true,
+                                                  .sent_time = services_.now});
+  }
   return true;
 }
 
@@ -161,9 +174,9 @@ bool Peers::IsConfirmed(HostId peer) const {
 
 bool Peers::IsResponsive(HostId peer, Time time) {
   const Peer& entry = GetPeer(peer);
-  return peer == services_.options.host || entry.last_heard_time > time ||
+  return peer == services_.options.host || entry.last_datagram_time > time ||
          (entry.last_probe_time > services_.now - 1s &&
-          entry.last_heard_time > entry.last_probe_time);
+          entry.last_datagram_time > entry.last_probe_time);
 }
 
 void Peers::CheckPathMtu(HostId peer) {
@@ -183,6 +196,7 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
                  .is_first_contact = !entry.has_answered_other_incarnation,
                  .has_other_incarnation = !is_verified && entry.boot_id != 0,
                  .is_host_duplicated = IsDuplicated(origin.peer),
+                 .has_failed_disk = has_failed_disk_,
                  .sent_time = services_.now,
                  .hold_time = services_.socket_delay};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
@@ -204,6 +218,8 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   entry.state =
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
   entry.unanswered_ping_count = 0;
+  entry.has_failed_disk = frame.has_failed_disk;
+  if (!entry.has_failed_disk) entry.last_heard_time = services_.now;
   entry.clock.AddSample(services_.now, frame.sent_time);
   if (is_fresh) {
     entry.clock.AddRoundTrip(frame.ping_time + Scale(frame.hold_time, 1 - kClockRateTolerance),
@@ -225,7 +241,7 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   ++(entry.boot_id == 0 ? services_.metrics.verified_peers : services_.metrics.peer_restarts);
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
-  entry.last_heard_time = services_.now;
+  entry.last_datagram_time = services_.now;
   entry.clock = {};
   // A new nonce keeps this Pong, and any from an earlier incarnation, from counting again.
   entry.nonce = 0;

@@ -50,6 +50,10 @@ class Peers final : private HandshakePacer::Delegate {
   void RequestConfirmation(HostId peer);
   [[nodiscard]] bool IsConfirmed(HostId peer) const;
 
+  // While it is set, every peer that sends a datagram is told so.
+  void SetDiskFailed(bool has_failed) { has_failed_disk_ = has_failed; }
+  [[nodiscard]] bool HasFailedDisk() const { return has_failed_disk_; }
+
   // The verified incarnation of `peer`, or 0.
   [[nodiscard]] BootId GetBootId(HostId peer) const;
   // True if a later incarnation of `peer` has replaced `boot_id`. Only the last one is remembered.
@@ -76,8 +80,11 @@ class Peers final : private HandshakePacer::Delegate {
   // The coflow's deadline on this host's clock. It is never early; see journal/late-sends.md.
   [[nodiscard]] Time BoundDeadline(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return retry_limiter_.IsUnreachable(peer); }
+  // A peer whose disk has failed is not heard, so that it is replaced like a lost host.
   [[nodiscard]] Time GetLastHeardTime(HostId peer) { return GetPeer(peer).last_heard_time; }
-  // Whether `peer` has been heard after `time`, or after a recent Ping of ProbePeer.
+  // The same whatever the state of its disk, for work that needs none.
+  [[nodiscard]] Time GetLastDatagramTime(HostId peer) { return GetPeer(peer).last_datagram_time; }
+  // Whether `peer` has sent a datagram after `time`, or after a recent Ping of ProbePeer.
   [[nodiscard]] bool IsResponsive(HostId peer, Time time);
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
   PingFrame MakePing(HostId peer);
@@ -95,11 +102,14 @@ class Peers final : private HandshakePacer::Delegate {
     BootId boot_id = 0;
     ReplayWindow window;
     Time last_heard_time;
+    Time last_datagram_time;
+    bool has_failed_disk = false;
     PeerClock clock;
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
     Time last_probe_time = Time::min();
+    Time last_disk_notice_time = Time::min();
     Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
     uint8_t unanswered_ping_count = 0;
     HandshakeState state = HandshakeState::kUnverified;
@@ -128,6 +138,7 @@ class Peers final : private HandshakePacer::Delegate {
   RetryLimiter retry_limiter_;
   PathMtuProber path_mtu_prober_;
   HandshakePacer handshake_pacer_;
+  bool has_failed_disk_ = false;
   std::deque<HostId> unprobed_peers_;  // Of RequestConfirmation.
   Timer confirmation_timer_{services_.timers, [this] { SendConfirmationProbes(); }};
 };

@@ -114,7 +114,7 @@ void RetryLimiter::SendPing(HostId peer, Window& window) {
     window.round_size = kMinRoundSize;
     window.credit = std::min(window.credit, kMinRoundSize - 1) / 2;
     window.is_silent = window.ping_count >= kPingsBeforeSilence &&
-                       peers_.GetLastHeardTime(peer) < window.ping_time;
+                       peers_.GetLastDatagramTime(peer) < window.ping_time;
   }
   window.ping_time = services_.now;
   window.ping_count = std::min(window.ping_count + 1, 100);

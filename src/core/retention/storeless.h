@@ -23,6 +23,8 @@ void RefuseStoredFrame(Transmitter& transmitter, HostId peer, const Message& fra
   } else if constexpr (std::is_same_v<Message, CopyRequestFrame>) {
     transmitter.Post(peer,
                      CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kAbsent});
+  } else if constexpr (std::is_same_v<Message, HeldCopiesFrame>) {
+    transmitter.Post(peer, ObsoleteCopiesFrame{{frame.time, {}, /*needs_mirror=*/true}});
   } else if constexpr (std::is_same_v<Message, CopyLossFrame>) {
     if (!frame.is_ack) transmitter.Post(peer, CopyLossFrame{frame.loss_count, /*is_ack=*/true});
   } else if constexpr (std::is_same_v<Message, CopySearchFrame>) {

@@ -1,0 +1,48 @@
+// A host whose disk fails while its daemon runs counts as lost, until the disk works again.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+// The parameter is the host whose disk fails: the receiver 0 or the holder 1.
+class FailedDiskTest : public ScenarioTest, public testing::WithParamInterface<HostId> {
+ protected:
+  static constexpr uint64_t kFlowSize = 2'000'000;
+
+  Coflow StoreFlow() {
+    Coflow coflow = Launch(2, {.timeout = 5s, .flows = MakeFanIn(0, 1, 1)}, kFlowSize);
+    ExpectOnTime(coflow);
+    cluster->RunFor(5s);
+    return coflow;
+  }
+  void FailDisk() {
+    GetHost(GetParam()).GetFileSystem().FailAfterOperations(0);
+    Launch(2, {.timeout = 1s, .flows = MakeFanIn(GetParam(), 3, 1)}, 100);  // Causes a write.
+    cluster->RunFor(40s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Hosts, FailedDiskTest, testing::Values(0, 1));
+
+TEST_P(FailedDiskTest, FlowsGetAnotherCopy) {
+  const Coflow coflow = StoreFlow();
+  FailDisk();
+  for (const HostId host : {0, 1}) {
+    GetHost(host).GetFileSystem().FailAfterOperations(MemoryFileSystem::kUnlimited);
+    Restart(host, /*wipe_disk=*/true);
+  }
+  cluster->RunFor(10s);
+  EXPECT_THAT(ReadVerified(coflow, 0, kFlowSize), testing::ElementsAre(0));
+}
+
+TEST_P(FailedDiskTest, HostReturnsOnceItsDiskWorks) {
+  const Coflow coflow = StoreFlow();
+  FailDisk();
+  GetHost(GetParam()).GetFileSystem().FailAfterOperations(MemoryFileSystem::kUnlimited);
+  cluster->RunFor(20s);
+  EXPECT_THAT(ReadVerified(coflow, 0, kFlowSize), testing::ElementsAre(0));
+  EXPECT_THAT(ReadVerified(StoreFlow(), 0, kFlowSize), testing::ElementsAre(0));
+  for (HostId host = 0; host < 8; ++host) EXPECT_EQ(GetHost(host).GetMetrics().unrepaired_flows, 0);
+}
+
+}  // namespace
+}  // namespace coflow
