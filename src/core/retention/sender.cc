@@ -31,15 +31,17 @@ void Sender::RememberOutcome(CoflowKey key, const Outcome& outcome) {
 
 Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendRequest& request) {
   const auto found = coflows_.find(key);
-  if (found != coflows_.end()) {
-    if (SentFlow* flow = found->second.FindFlow(request.receiver, request.flow_id)) {
-      return flow->AddRequest(handle, request);
-    }
+  SentFlow* const flow =
+      found == coflows_.end() ? nullptr : found->second.FindFlow(request.receiver, request.flow_id);
+  if (flow != nullptr && flow->CanShareSource(request)) {
+    flow->AddRequest(handle, request);
+    return {};
   }
   const NodeOptions& options = services_.options;
   const uint64_t pinned_bytes =
       services_.metrics.copy_memory_bytes + log_.GetStore().GetUnsyncedBytes();
-  if (flow_count_ >= options.max_flow_count || (copies_.IsFull() && !request.spec.recomputable) ||
+  if (flow_count_ >= options.max_flow_count ||
+      (flow == nullptr && copies_.IsFull() && !request.spec.recomputable) ||
       (found == coflows_.end() && coflows_.size() >= options.max_coflow_count) ||
       pinned_bytes > kRefusalQuotaMultiple * options.memory_quota_bytes) {
     return MakeError(
@@ -47,6 +49,10 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
         "this host holds too many unreleased flows: {} unfinished flows of {} coflows, "
         "{} copies, and {} bytes in memory",
         flow_count_, coflows_.size(), services_.metrics.held_copies, pinned_bytes);
+  }
+  if (flow != nullptr) {
+    flow->AddRequest(handle, request);
+    return {};
   }
   if (CanShed(request.spec)) ports_.GetShedder().RecordFlows(request.spec.owner_uid, 1);
   ++services_.metrics.flows_sent;

@@ -20,6 +20,10 @@ constexpr Duration kMinCopyWaitTimeout = 20ms;
 constexpr std::string_view kConflictCause = "an attempt with other bytes was accepted";
 constexpr std::string_view kMovedCause = "the flows of this receiver were moved to another";
 
+uint64_t GetPinnedSize(const SendRequest& request) {
+  return request.payload->IsOnDisk() ? 0 : request.payload->GetSize();
+}
+
 }  // namespace
 
 SentFlow::SentFlow(SentCoflow& sent_coflow, const SendRequest& request)
@@ -30,14 +34,28 @@ SentFlow::SentFlow(SentCoflow& sent_coflow, const SendRequest& request)
       is_in_memory(!request.payload->IsOnDisk()),
       retry(coflow.sender_.ports_.GetPeers(), [this] { coflow.RepeatOffer(*this); }) {}
 
-Result<> SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
-  if (request.checksum != checksum || request.payload->GetSize() != GetSize()) {
-    return tl::unexpected(
-        MakeFlowError(ErrorCode::kConflict, "this host is sending an attempt with other bytes"));
-  }
-  handles.push_back(handle);
+bool SentFlow::HasSameAttempt(const SendRequest& request) const {
+  return request.checksum == checksum && request.payload->GetSize() == GetSize();
+}
+
+bool SentFlow::CanShareSource(const SendRequest& request) const {
+  return HasSameAttempt(request) && GetPayload()->GetResidentBytes().size() == GetSize();
+}
+
+void SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
   coflow.progress_time_ = coflow.services_.now;
-  return {};
+  if (CanShareSource(request)) return handles.push_back(handle);
+  queued_sends.push_back({handle, request});
+  ++coflow.sender_.flow_count_;
+  coflow.services_.metrics.copy_memory_bytes += GetPinnedSize(request);
+}
+
+std::vector<QueuedSend> SentFlow::TakeQueuedSends() {
+  for (const QueuedSend& send : queued_sends) {
+    --coflow.sender_.flow_count_;
+    coflow.services_.metrics.copy_memory_bytes -= GetPinnedSize(send.request);
+  }
+  return std::exchange(queued_sends, {});
 }
 
 CopyId SentFlow::GetCopyId() const {
@@ -368,7 +386,7 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
     case AttemptResult::kAccepted:
       return RemoveFlow(flow, Done{}, /*keeps_copy=*/!frame.is_released);
     case AttemptResult::kConflict:
-      return fail(ErrorCode::kConflict, kConflictCause);
+      return FailSource(flow, ErrorCode::kConflict, kConflictCause);
     case AttemptResult::kMoved:
       return fail(ErrorCode::kConflict, kMovedCause);
     case AttemptResult::kUnlisted:
@@ -376,9 +394,10 @@ void SentCoflow::HandleReceipt(SentFlow& flow, const ReceiptFrame& frame) {
     case AttemptResult::kNoStore:
       return fail(ErrorCode::kUnavailable, "the receiver's node has no data_directory");
     case AttemptResult::kCorrupt:
-      return fail(ErrorCode::kDataLoss,
-                  "the bytes do not match the checksum; the source changed after Send, or the path "
-                  "corrupts them");
+      return FailSource(
+          flow, ErrorCode::kDataLoss,
+          "the bytes do not match the checksum; the source changed after Send, or the path "
+          "corrupts them");
     case AttemptResult::kStored:
     case AttemptResult::kStandby:
     case AttemptResult::kPending:
@@ -425,13 +444,26 @@ void SentCoflow::HandleSourceFailure(const SourceFailure& failure) {
   SentFlow* flow = FindFlow(failure.receiver, failure.flow_id);
   if (flow == nullptr) return;
   sender_.ports_.GetTransmitter().Post(failure.receiver, WithdrawFrame{GetKey(), failure.flow_id});
-  RemoveFlow(*flow, flow->MakeFlowError(failure.error.code, failure.error.message),
-             /*keeps_copy=*/true);
+  FailSource(*flow, failure.error.code, failure.error.message);
+}
+
+void SentCoflow::FailSource(SentFlow& flow, ErrorCode code, std::string_view cause) {
+  const std::vector<QueuedSend> sends = flow.TakeQueuedSends();
+  RemoveFlow(flow, flow.MakeFlowError(code, cause), /*keeps_copy=*/true);
+  for (const auto& [handle, request] : sends) {
+    SentFlow* next_flow = FindFlow(request.receiver, request.flow_id);
+    next_flow != nullptr ? next_flow->AddRequest(handle, request) : AddFlow(handle, request);
+  }
 }
 
 void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
   for (const RequestHandle handle : flow.handles) services_.environment.SendReply(handle, reply);
   flow.handles.clear();
+  for (const auto& [handle, request] : flow.TakeQueuedSends()) {
+    const bool is_conflict = std::holds_alternative<Done>(reply) && !flow.HasSameAttempt(request);
+    services_.environment.SendReply(
+        handle, is_conflict ? flow.MakeFlowError(ErrorCode::kConflict, kConflictCause) : reply);
+  }
 }
 
 void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy) {

@@ -21,11 +21,21 @@ constexpr bool IsValidTransition(SendState /*from*/, SendState to) {
   return to != SendState::kQueued;
 }
 
+// A Send of a flow that this host is already sending from another source.
+struct QueuedSend {
+  RequestHandle handle;
+  SendRequest request;
+};
+
 struct SentFlow : OutboundTransfer {
   SentFlow(SentCoflow& sent_coflow, const SendRequest& request);
 
-  // Adds a repeated Send, which fails unless it has the same attempt.
-  Result<> AddRequest(RequestHandle handle, const SendRequest& request);
+  [[nodiscard]] bool HasSameAttempt(const SendRequest& request) const;
+  // True if the source has the attempt of `request` in memory. A file can change or fail.
+  [[nodiscard]] bool CanShareSource(const SendRequest& request) const;
+  // Adds a later Send of the flow. It is queued unless it can share the source.
+  void AddRequest(RequestHandle handle, const SendRequest& request);
+  std::vector<QueuedSend> TakeQueuedSends();
   [[nodiscard]] Attempt GetAttempt() const { return {GetFlowId(), GetSize(), checksum}; }
   [[nodiscard]] CopyId GetCopyId() const;
   [[nodiscard]] Error MakeFlowError(ErrorCode code, std::string_view cause) const;
@@ -45,6 +55,7 @@ struct SentFlow : OutboundTransfer {
   uint8_t poll_count = 0;
   BootId receiver_boot_id = 0;  // As of the last Offer.
   absl::InlinedVector<RequestHandle, 1> handles;
+  std::vector<QueuedSend> queued_sends;  // Each counts as a flow in the limits of the sender.
   Retry retry;
 };
 
@@ -95,6 +106,8 @@ class SentCoflow final : public OutboundGroup {
   void ConfirmCopy(SentFlow& flow);
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
   [[nodiscard]] bool IsShortOfMemory() const;
+  // Fails the Sends that use the present source, and starts the queued ones.
+  void FailSource(SentFlow& flow, ErrorCode code, std::string_view cause);
   void AnswerRequests(SentFlow& flow, const NodeReply& reply);
   // A copy that is kept stays until the receiver releases it, or calls it obsolete.
   void RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy);
