@@ -5,13 +5,13 @@
 //   const CommandRegistrar<ExampleCommand> kExample("example", CommandGroup::kTesting, "Help");
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "base/command_line.h"
 #include "coflow/types.h"
 
 namespace coflow {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -33,9 +34,17 @@ tl::unexpected<Error> MakeFileError(std::string_view action, const std::filesyst
 }
 
 // Returns the number of bytes read, which is short only at the end of the input, or -1.
-ssize_t ReadAll(int descriptor, MutableBytes buffer) {
+ssize_t ReadAll(int descriptor, MutableBytes buffer, int cancel_event = -1) {
   size_t size = 0;
   while (size < buffer.size()) {
+    if (cancel_event >= 0) {
+      std::array entries{pollfd{descriptor, POLLIN}, pollfd{cancel_event, POLLIN}};
+      if (TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), -1)) < 0) return -1;
+      if (entries[1].revents != 0) {
+        errno = ECANCELED;
+        return -1;
+      }
+    }
     const ssize_t count =
         TEMP_FAILURE_RETRY(read(descriptor, buffer.data() + size, buffer.size() - size));
     if (count < 0) return -1;
@@ -82,6 +91,16 @@ Result<> AdoptExistingFile(const std::filesystem::path& path, const FlowReader& 
   return {};
 }
 
+// Gives a file the name `path`, or fails with EEXIST. NFS lacks RENAME_NOREPLACE, and FAT lacks
+// hard links. Some FUSE file systems lack both; the kernel has then just found that `path` is
+// absent.
+int PublishWithoutReplacing(const char* temporary_path, const char* path) noexcept {
+  if (link(temporary_path, path) == 0) return 0;
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS) return -1;
+  if (renameat2(AT_FDCWD, temporary_path, AT_FDCWD, path, RENAME_NOREPLACE) == 0) return 0;
+  return errno == EINVAL ? rename(temporary_path, path) : -1;
+}
+
 }  // namespace
 
 bool WriteAll(int descriptor, Bytes bytes) {
@@ -93,11 +112,13 @@ bool WriteAll(int descriptor, Bytes bytes) {
   return true;
 }
 
-Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max_bytes) {
+Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max_bytes,
+                               int cancel_event) {
   std::string text;
   std::array<char, 64 << 10> chunk;
   while (text.size() <= max_bytes) {
-    const ssize_t size = ReadAll(descriptor, std::as_writable_bytes(std::span(chunk)));
+    const ssize_t size =
+        ReadAll(descriptor, std::as_writable_bytes(std::span(chunk)), cancel_event);
     if (size < 0) return MakeFileError("read", name);
     text.append(chunk.data(), size);
     if (size < std::ssize(chunk) && text.size() <= max_bytes) return text;
@@ -172,8 +193,8 @@ Result<> WriteOutputFile(const std::filesystem::path& path, const FlowReader& fl
       VisitChunks(flow, [&](Bytes chunk) { return WriteAll(descriptor, chunk); });
   if (!is_written) return tl::unexpected(is_written.error());
   if (!*is_written || fsync(descriptor) != 0) return MakeFileError("write", path);
-  // Unlike RENAME_NOREPLACE, link also works on NFS.
-  if ((overwrite ? rename : link)(temporary_path.c_str(), path.c_str()) == 0) return {};
+  if ((overwrite ? rename : PublishWithoutReplacing)(temporary_path.c_str(), path.c_str()) == 0)
+    return {};
   if (errno == EEXIST && !overwrite) return AdoptExistingFile(path, flow);
   return MakeFileError("create", path);
 }

@@ -13,8 +13,9 @@ namespace coflow {
 bool WriteAll(int descriptor, Bytes bytes);
 
 // These read to the end of the input, and fail as soon as it exceeds `max_bytes`. `name` describes
-// the input in an error. A `path` of "-" is stdin.
-Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max_bytes);
+// the input in an error. A `path` of "-" is stdin. A readable `cancel_event` fails the read.
+Result<std::string> ReadStream(int descriptor, std::string_view name, size_t max_bytes,
+                               int cancel_event = -1);
 Result<std::string> ReadInputFile(const std::string& path, size_t max_bytes);
 
 // Reads `descriptor` to its end. Input beyond `memory_limit_bytes` goes to an unlinked file in

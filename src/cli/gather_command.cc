@@ -43,7 +43,7 @@ class GatherCommand final : public Command {
  public:
   void AddOptions(CLI::App& app) override {
     app.add_option("SERVICE", options_.service, "The name that the shards serve")->required();
-    app.add_option("SHARD", shards_, "Each shard: a host, or its replicas as HOST,HOST")
+    AddArgumentList(app, "SHARD", shards_, "Each shard: a host, or its replicas as HOST,HOST")
         ->required();
     CLI::Option* text = app.add_option("-r,--request", request_texts_,
                                        "The request. Give it once, or once for each shard")

@@ -59,7 +59,7 @@ ExitCode RunCommandLine(int argument_count, char** arguments) {
   root.footer(kFooter);  // Set last, since subcommands inherit it.
 
   try {
-    root.parse(argument_count, arguments);
+    ParseCommandLine(root, argument_count, arguments);
   } catch (const CLI::Success& request) {
     root.exit(request);
     return ExitCode::kSuccess;

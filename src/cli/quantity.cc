@@ -1,14 +1,14 @@
 #include "cli/quantity.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
-#include <absl/time/time.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 
+#include "base/duration_parser.h"
 #include "base/error.h"
 
 namespace coflow {
@@ -28,7 +28,7 @@ constexpr std::array<Unit, 5> kDurationUnits{
 
 // Integers up to this value are exact in a double.
 constexpr double kMaxSize = 0x1p53;
-constexpr absl::Duration kMaxDuration = absl::Hours(24 * 365);
+constexpr Duration kMaxDuration = std::chrono::hours(24 * 365);
 
 std::string FormatQuantity(double value, const std::array<Unit, 5>& units,
                            std::string_view separator) {
@@ -45,20 +45,20 @@ std::string FormatQuantity(double value, const std::array<Unit, 5>& units,
 }  // namespace
 
 Result<Duration> ParseDuration(std::string_view text) {
-  absl::Duration duration;
-  if (!absl::ParseDuration(absl::StrReplaceAll(std::string(text), {{"min", "m"}}), &duration) ||
-      duration < absl::ZeroDuration() || duration > kMaxDuration) {
+  const std::optional<Duration> duration = TryParseDuration(text);
+  if (!duration || *duration > kMaxDuration) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "expected a duration of at most one year with a unit, such as 250ms, 30s or "
                      "5m, got {:?}",
                      text);
   }
-  return absl::ToChronoNanoseconds(duration);
+  return *duration;
 }
 
 Result<uint64_t> ParseSize(std::string_view text) {
   const size_t unit_index = std::min(text.find_first_not_of("0123456789."), text.size());
-  const std::string unit_name(text.substr(unit_index));
+  std::string unit_name(text.substr(unit_index));
+  absl::StripAsciiWhitespace(&unit_name);
   double count = 0;
   if (absl::SimpleAtod(std::string(text.substr(0, unit_index)), &count)) {
     for (const auto& units : {kDecimalSizeUnits, kBinarySizeUnits}) {

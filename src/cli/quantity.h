@@ -8,7 +8,7 @@
 
 namespace coflow {
 
-// A non-negative duration with a unit (ns, us, ms, s, m or min, h), such as "250ms" or "1m30s".
+// TryParseDuration for a duration of at most one year.
 Result<Duration> ParseDuration(std::string_view text);
 // A byte count with an optional unit (B, KB, MB, GB, TB, KiB, MiB, GiB, TiB), such as "1.5GB".
 Result<uint64_t> ParseSize(std::string_view text);

@@ -1,8 +1,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -21,11 +23,33 @@ namespace {
 
 constexpr Duration kSignalPollInterval = std::chrono::milliseconds(20);
 
-// One run of the service's program, in a process group of its own. Kill is thread-safe.
+// Kills every process of a session. A program such as timeout(1) starts a process group of its own,
+// and no system call signals a whole session.
+void KillSession(pid_t session_id) {
+  kill(-session_id, SIGKILL);
+  absl::flat_hash_set<pid_t> killed_ids;
+  // A process can fork during a scan.
+  for (bool has_new_process = true; std::exchange(has_new_process, false);) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+         entry.increment(error)) {
+      pid_t id = 0;
+      if (absl::SimpleAtoi(entry->path().filename().native(), &id) && getsid(id) == session_id &&
+          killed_ids.insert(id).second) {
+        kill(id, SIGKILL);
+        has_new_process = true;
+      }
+    }
+  }
+}
+
+// One run of the service's program, in a session of its own. Kill is thread-safe.
 class HandlerProcess {
  public:
   Result<> Start(std::vector<std::string> arguments, std::vector<std::string> variables, int input,
                  int output) {
+    kill_event_ = ipc::Descriptor(eventfd(0, EFD_CLOEXEC));
+    if (!kill_event_.IsOpen()) return ipc::MakeSystemError(errno, "cannot create an eventfd");
     const auto list_pointers = [](std::vector<std::string>& strings) {
       std::vector<char*> pointers(strings.size() + 1);
       std::ranges::transform(strings, pointers.begin(),
@@ -45,7 +69,7 @@ class HandlerProcess {
     sigset_t no_signals;
     sigemptyset(&no_signals);
     posix_spawnattr_setsigmask(&attributes, &no_signals);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSID);
     const int error =
         posix_spawnp(&process_id_, arguments.front().c_str(), &actions, &attributes,
                      list_pointers(arguments).data(), list_pointers(variables).data());
@@ -55,8 +79,12 @@ class HandlerProcess {
 
   void Kill() {
     const std::lock_guard lock(mutex_);
-    if (!is_reaped_) kill(-process_id_, SIGKILL);
+    if (!is_reaped_) KillSession(process_id_);
+    ipc::SignalEvent(kill_event_.Get());
   }
+
+  // Readable after Kill. A descendant in another session can still hold the program's stdout then.
+  [[nodiscard]] int GetKillEvent() const { return kill_event_.Get(); }
 
   Result<> WaitForExit() {
     // The process is reaped only under the mutex, because its id can be reused from then on.
@@ -72,6 +100,7 @@ class HandlerProcess {
 
  private:
   pid_t process_id_ = 0;
+  ipc::Descriptor kill_event_;
   std::mutex mutex_;
   bool is_reaped_ = false;
 };
@@ -112,7 +141,8 @@ Result<Buffer> RunProgram(const std::vector<std::string>& command, const Request
   if (!started) return tl::unexpected(started.error());
   request.AddCancelCallback([process] { process->Kill(); });
 
-  Result<std::string> reply = ReadStream(reader.Get(), "the program's output", kMaxReplyBytes);
+  Result<std::string> reply =
+      ReadStream(reader.Get(), "the program's output", kMaxReplyBytes, process->GetKillEvent());
   if (!reply) process->Kill();
   const Result<> exited = process->WaitForExit();
   if (!reply) return tl::unexpected(reply.error());
@@ -124,11 +154,12 @@ class ServeCommand final : public Command {
   void AddOptions(CLI::App& app) override {
     app.add_option("SERVICE", service_, "The name that callers pass to `coflow gather`")
         ->required();
-    CLI::Option* program = app.add_option(
-        "PROGRAM", command_, "After --: a program to run for each request, and its arguments");
-    app.add_option("-f,--reply-file", reply_path_, "Reply with this file's bytes; - is stdin")
-        ->type_name("PATH")
-        ->excludes(program);
+    CLI::Option* program = AddArgumentList(
+        app, "PROGRAM", command_, "After --: a program to run for each request, and its arguments");
+    reply_option_ =
+        app.add_option("-f,--reply-file", reply_path_, "Reply with this file's bytes; - is stdin")
+            ->type_name("PATH")
+            ->excludes(program);
     app.add_option("--threads", options_.thread_count, "How many requests are handled at once")
         ->type_name("N")
         ->capture_default_str();
@@ -149,7 +180,7 @@ class ServeCommand final : public Command {
 
   Result<ExitCode> Run(const Output& output) override {
     std::optional<Buffer> fixed_reply;
-    if (!reply_path_.empty()) {
+    if (reply_option_->count() > 0) {
       Result<std::string> bytes = ReadInputFile(reply_path_, kMaxReplyBytes);
       if (!bytes) return tl::unexpected(bytes.error());
       fixed_reply = std::move(*bytes);
@@ -160,6 +191,8 @@ class ServeCommand final : public Command {
       reply ? request.Reply(*reply) : request.Fail(reply.error());
     };
 
+    // An ignored SIGCHLD is inherited, and makes the kernel discard the programs' exit statuses.
+    std::signal(SIGCHLD, SIG_DFL);
     // The client's threads inherit the mask, so that only sigwait takes these signals.
     sigset_t stop_signals;
     sigemptyset(&stop_signals);
@@ -189,6 +222,7 @@ class ServeCommand final : public Command {
   std::string service_;
   std::vector<std::string> command_;
   std::string reply_path_;
+  CLI::Option* reply_option_ = nullptr;
   ServeOptions options_;
   Duration drain_timeout_ = kDefaultDrainTimeout;
   std::string socket_path_;

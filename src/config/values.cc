@@ -4,8 +4,8 @@
 #include <sstream>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/str_replace.h"
 #include "absl/time/time.h"
+#include "base/duration_parser.h"
 
 namespace coflow::schema {
 namespace {
@@ -23,16 +23,14 @@ std::string FormatNode(const toml::node& node) {
   return stream.str();
 }
 
-// Lower case, without spaces; empty if `node` is not a string.
-std::string NormalizeQuantity(const toml::node& node) {
-  return absl::StrReplaceAll(absl::AsciiStrToLower(node.value_or(std::string())), {{" ", ""}});
-}
-
 std::optional<uint64_t> ParseByteSize(const toml::node& node) {
   if (node.is_number()) return node.value<uint64_t>();
-  const std::string text = NormalizeQuantity(node);
+  const std::string text =
+      absl::AsciiStrToLower(absl::StripAsciiWhitespace(node.value_or(std::string())));
   double number = 0;
-  const auto [unit, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  std::string unit = text.substr(end - text.data());
+  absl::StripLeadingAsciiWhitespace(&unit);
   for (const auto& [name, factor] : kByteUnits) {
     if (error == std::errc() && name == unit && number >= 0 && number * factor < 0x1p63) {
       return static_cast<uint64_t>(number * factor);
@@ -73,14 +71,13 @@ Result<> ReadValue(const toml::node& node, uint64_t& field, const ByteSize& rule
 }
 
 Result<> ReadValue(const toml::node& node, Duration& field, const Range<Duration>& rule) {
-  absl::Duration value;
-  if (!absl::ParseDuration(NormalizeQuantity(node), &value) ||
-      value < absl::FromChrono(rule.minimum) || value > absl::FromChrono(rule.maximum)) {
+  const std::optional<Duration> value = TryParseDuration(node.value_or(std::string()));
+  if (!value || *value < rule.minimum || *value > rule.maximum) {
     return MakeValueError(node,
                           fmt::format("a duration from {} to {}, in quotes and with a unit",
                                       FormatDuration(rule.minimum), FormatDuration(rule.maximum)));
   }
-  field = absl::ToChronoNanoseconds(value);
+  field = *value;
   return {};
 }
 

@@ -1,7 +1,6 @@
 #include <sys/stat.h>
 
-#include <CLI/CLI.hpp>
-
+#include "base/command_line.h"
 #include "base/descriptor_limit.h"
 #include "coflow/client.h"
 #include "daemon/heap.h"
@@ -41,7 +40,7 @@ int RunDaemon(int argc, char** argv) {
       "gathers, sync the log and exit; a second signal skips the current step.\n"
       "The exit status is 0 after a clean stop, 1 after an error and 2 for bad arguments.");
   try {
-    app.parse(argc, argv);
+    coflow::ParseCommandLine(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   }

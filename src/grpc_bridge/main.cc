@@ -2,9 +2,9 @@
 #include <poll.h>
 #include <sys/signalfd.h>
 
-#include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/command_line.h"
 #include "base/descriptor_limit.h"
 #include "daemon/heap.h"
 #include "grpc_bridge/aggregator_bridge.h"
@@ -130,7 +130,7 @@ int RunBridgeCommand(int argc, char** argv) {
   CLI::App app("Connects gRPC servers and clients to coflow's gathers.", "coflow-grpc");
   AddBridgeFlags(app, options);
   try {
-    app.parse(argc, argv);
+    ParseCommandLine(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kBridgeUsageExitCode;
   }

@@ -1,0 +1,70 @@
+// Argument parsing for the programs that link CLI11, without the conversions by which CLI11 changes
+// a value: "010" to 8, "" to 0 or absent, "-1" to 2^64 - 1, and "[a,b]" to two arguments.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <string>
+#include <vector>
+
+namespace coflow {
+
+// A CLI11 transformer. Removes leading zeros, or returns an error message.
+template <typename Integer>
+std::string NormalizeDecimalInteger(std::string& text) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    return std::string(std::is_signed_v<Integer> ? "expected a" : "expected a non-negative") +
+           " decimal integer of at most 64 bits, got \"" + text + '"';
+  }
+  text = std::to_string(value);
+  return {};
+}
+
+// An option is an integer if its type name is INT, UINT, N, UID or ID,ID.
+inline void RequireDecimalIntegers(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string description = option->get_type_name();
+    const std::string type = description.substr(0, description.find(':'));
+    if (type == "INT") {
+      option->transform(CLI::Validator(NormalizeDecimalInteger<int64_t>, ""));
+    } else if (type == "UINT" || type == "N" || type == "UID" || type == "ID,ID") {
+      option->transform(CLI::Validator(NormalizeDecimalInteger<uint64_t>, ""));
+    }
+  }
+  for (CLI::App* subcommand : app.get_subcommands({})) RequireDecimalIntegers(*subcommand);
+}
+
+// Adds a positional that takes all remaining arguments unchanged. CLI11 expands brackets unless
+// allow_extra_args is off, and it then fills a positional only up to its minimum count, which
+// TakeAll does not enforce.
+inline CLI::Option* AddArgumentList(CLI::App& app, const std::string& name,
+                                    std::vector<std::string>& values,
+                                    const std::string& description) {
+  constexpr int kMaxCount = CLI::detail::expected_max_vector_size;
+  return app.add_option(name, values, description)
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
+      ->expected(kMaxCount / 2, kMaxCount)
+      ->allow_extra_args(false);
+}
+
+// Replaces CLI::App::parse, and throws the same exceptions.
+inline void ParseCommandLine(CLI::App& app, int argc, const char* const* argv) {
+  RequireDecimalIntegers(app);
+  std::vector<std::string> arguments;
+  bool is_after_separator = false;
+  for (int index = 1; index < argc; ++index) {
+    std::string& argument = arguments.emplace_back(argv[index]);
+    is_after_separator |= argument == "--";
+    // For "--name=", CLI11 would take the next argument as the value.
+    if (!is_after_separator && argument.starts_with("--") &&
+        argument.find('=') == argument.size() - 1) {
+      argument.pop_back();
+      arguments.emplace_back();
+    }
+  }
+  app.parse(std::vector(arguments.rbegin(), arguments.rend()));
+}
+
+}  // namespace coflow
