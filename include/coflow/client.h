@@ -79,7 +79,7 @@ class FlowReader {
   [[nodiscard]] FlowId GetId() const { return flow_.id; }
   [[nodiscard]] uint64_t GetSize() const { return flow_.bytes.size(); }
   // Fills `destination` with the bytes from `offset`. Fails with kDataLoss if the node's disk has
-  // failed since the Read, and with kInvalidArgument if the range exceeds the flow.
+  // lost or damaged them since the Read, and with kInvalidArgument if the range exceeds the flow.
   Result<> ReadBytes(uint64_t offset, std::span<std::byte> destination) const;
 
  private:

@@ -313,7 +313,8 @@ coflow_error coflow_gather_with_extras(coflow_client* client, const coflow_gathe
 void coflow_free_gather_result(coflow_gather_result* result);
 /* Starts a gather, and reports each shard's result and each change of the status. If it returns
  * COFLOW_OK, `context` must stay valid until the last call of `on_update`, which has an error or
- * `is_final`. `handle` may be NULL; otherwise pass `*handle` to coflow_free_gather_handle. */
+ * `is_final`. `handle` may be NULL; otherwise pass `*handle` to coflow_free_gather_handle. It is
+ * set before the first callback, which can run before this function returns. */
 coflow_error coflow_start_gather(coflow_client* client, const coflow_gather_options* options,
                                  coflow_shard_result_callback on_result,
                                  coflow_gather_update_callback on_update, void* context,
@@ -356,7 +357,8 @@ coflow_error coflow_send_file(coflow_client* client, const char* spec, uint64_t 
 coflow_error coflow_send_file_range(coflow_client* client, const char* spec, uint64_t flow_id,
                                     uint16_t receiver, const char* path, uint64_t offset,
                                     uint64_t size, coflow_send** send);
-/* Waits for the flow's result and frees `send`. COFLOW_OK means that the coflow is complete. */
+/* Waits for the flow's result and frees `send`. COFLOW_OK means that the coflow is complete. In a
+ * callback it fails instead of waiting, and the flow goes on. */
 coflow_error coflow_finish_send(coflow_send* send);
 /* Discards the result; the flow keeps running. Accepts NULL. */
 void coflow_free_send(coflow_send* send);

@@ -62,5 +62,9 @@ def create_error(code: str, message: str) -> CoflowError:
 def encode_error(error: BaseException) -> tuple[str, bytes]:
     """Returns the code and the message from which `create_error` builds the caller's exception."""
     codes = (code for code, error_class in _CLASS_BY_CODE.items() if isinstance(error, error_class))
-    message = str(error) if isinstance(error, CoflowError) else f"{type(error).__name__}: {error}"
+    try:
+        text = str(error)
+    except BaseException:  # It must not end the handler's thread.
+        text = "<exception str() failed>"
+    message = text if isinstance(error, CoflowError) else f"{type(error).__name__}: {text}"
     return next(codes, "internal"), message.encode(errors="backslashreplace")

@@ -191,11 +191,18 @@ class LoopService(Service):
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._requests: dict[int, Request] = {}
         self._cancellations = _native.Notifier()
+        self._drain_deadline = self._loop.time()
+        self._is_closed = False
         self._loop.add_reader(self._queue, self._start_handlers)
         self._loop.add_reader(self._cancellations, self._cancel_tasks)
 
     def is_in_handler(self) -> bool:
         return asyncio.current_task() in self._tasks.values()
+
+    def start_drain(self, timeout: float) -> _native.Operation:
+        drained = super().start_drain(timeout)
+        self._drain_deadline = self._loop.time() + timeout
+        return drained
 
     async def wait_for_handlers(self) -> None:
         self._close()
@@ -215,7 +222,7 @@ class LoopService(Service):
         """Takes its request only now, so that its handler time includes no other task's step."""
         native_request = self._queue.take_request()
         if native_request is None:
-            del self._tasks[token]
+            self._remove_task(token)
             return
         request = self._requests[token] = Request(native_request)
         try:
@@ -230,7 +237,13 @@ class LoopService(Service):
         except BaseException as error:
             self._handle_exception(request, error)
         finally:
-            del self._tasks[token], self._requests[token]
+            del self._requests[token]
+            self._remove_task(token)
+
+    def _remove_task(self, token: int) -> None:
+        del self._tasks[token]
+        if self._is_closed and not self._tasks:
+            self._loop.remove_reader(self._cancellations)
 
     def _watch_suspended_task(self, token: int) -> None:
         """Runs after the first step of the task, at which many have already ended."""
@@ -245,7 +258,17 @@ class LoopService(Service):
                 task.cancel()
 
     def _close(self) -> None:
-        if self._loop.remove_reader(self._queue):
+        """A task that has answered its request may run until the timeout of the drain."""
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._loop.remove_reader(self._queue)
+        if self._tasks:
+            # A timer runs after the first step of each task, so that the task cleans up.
+            self._loop.call_at(self._drain_deadline, self._cancel_remaining_tasks)
+        else:
             self._loop.remove_reader(self._cancellations)
-            for task in self._tasks.values():
-                self._loop.call_soon(task.cancel)  # After its first step, so that it cleans up.
+
+    def _cancel_remaining_tasks(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()

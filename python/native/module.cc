@@ -47,15 +47,25 @@ struct BufferSend {
   std::atomic<int> remaining_step_count = 2;
 };
 
+// For a thread that has released the GIL. Only the main thread runs Python's signal handlers.
+void RunSignalHandlers() {
+  if (gettid() != getpid()) return;
+  const py::gil_scoped_acquire gil;
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
 class Connection {
  public:
-  explicit Connection(std::shared_ptr<Client> client) : client_(std::move(client)) {}
+  explicit Connection(std::shared_ptr<Client> client) : client_(std::move(client)) {
+    Client::Impl::Get(*client_).connection->SetInterruptCheck(RunSignalHandlers);
+  }
   Connection(Connection&&) = default;
 
   // The Python layer has drained the services, if it could wait for their handlers.
   void Close() {
     RunWithoutGil([client = std::move(client_)]() mutable {
-      if (client) Client::Impl::Get(*client).CancelServices();
+      // A thread that waits in a blocking method has another reference.
+      if (client) Client::Impl::Get(*client).CancelRequests();
       client.reset();
     });
     ReleaseReturnedBuffers();

@@ -42,12 +42,19 @@ void Operation::AddReply(OperationReply reply) {
 }
 
 std::shared_ptr<const OperationReply> Operation::FindReply(size_t reply_index) {
+  if (IsInherited()) {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (lock && reply_index < replies_.size()) return replies_[reply_index];
+    return std::make_shared<const OperationReply>(
+        Error{ErrorCode::kUnavailable, "a request cannot be awaited after fork; connect again"});
+  }
   const std::lock_guard lock(mutex_);
   return reply_index < replies_.size() ? replies_[reply_index] : nullptr;
 }
 
 bool Operation::Subscribe(size_t reply_index, const std::shared_ptr<Notifier>& notifier,
                           uint64_t token) {
+  if (IsInherited()) return false;
   const std::lock_guard lock(mutex_);
   if (reply_index < replies_.size()) return false;
   Subscription subscription{notifier, token};

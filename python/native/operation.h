@@ -2,6 +2,8 @@
 // I/O thread never waits for the GIL and is safe during interpreter shutdown.
 #pragma once
 
+#include <unistd.h>
+
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -62,6 +64,10 @@ class Operation {
     bool operator==(const Subscription&) const = default;
   };
 
+  // No reply arrives in a forked child, where `mutex_` may stay locked.
+  [[nodiscard]] bool IsInherited() const { return process_id_ != getpid(); }
+
+  const pid_t process_id_ = getpid();
   std::mutex mutex_;
   std::vector<std::shared_ptr<const OperationReply>> replies_;
   std::vector<Subscription> subscriptions_;

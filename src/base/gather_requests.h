@@ -57,6 +57,20 @@ struct ServeRequest {
   ServeOptions options;
 };
 
+// The request id of a ServeRequest can hold the time of the first registration, on the node's
+// clock. A renewal has the same id, so the order of registrations survives a restart of the node.
+inline constexpr uint64_t kServeTimeFlag = uint64_t{1} << 61;
+
+inline uint64_t MakeServeRequestId(Time time) {
+  return kServeTimeFlag | (static_cast<uint64_t>(time.time_since_epoch().count()) % kServeTimeFlag);
+}
+
+// Time::max() if `request_id` holds no time.
+inline Time GetServeTime(uint64_t request_id) {
+  return (request_id & kServeTimeFlag) != 0 ? Time(Duration(request_id % kServeTimeFlag))
+                                            : Time::max();
+}
+
 // Answers a ServiceCall, which frees its worker. The client answers every call exactly once, even a
 // cancelled one. The request id is 0.
 struct AnswerRequest {

@@ -4,6 +4,7 @@
 
 #include "base/spec.h"
 #include "capi/call.h"
+#include "client/event_loop.h"
 
 struct coflow_send {  // NOLINT(readability-identifier-naming)
   std::future<coflow::Result<>> result;
@@ -282,7 +283,14 @@ coflow_error coflow_send_file_range(coflow_client* client, const char* spec, uin
 
 coflow_error coflow_finish_send(coflow_send* send) {
   const std::unique_ptr<coflow_send> owned(send);
-  return RunCall({{"send", send}}, [&] { return owned->result.get(); });
+  return RunCall({{"send", send}}, [&]() -> Result<> {
+    if (coflow::EventDispatcher::IsInCallback() &&
+        owned->result.wait_for(coflow::Duration::zero()) != std::future_status::ready) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "a callback must not wait in coflow_finish_send; the send continues");
+    }
+    return owned->result.get();
+  });
 }
 
 void coflow_free_send(coflow_send* send) { delete send; }

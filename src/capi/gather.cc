@@ -1,10 +1,19 @@
 // The C API of gathers and services.
+#include <absl/cleanup/cleanup.h>
+
 #include <mutex>
 
 #include "capi/call.h"
 
 struct coflow_gather_handle {  // NOLINT(readability-identifier-naming)
-  coflow::GatherHandle handle;
+  // A callback can cancel or free the handle before coflow_start_gather has set `gather`.
+  struct State {
+    std::mutex mutex;
+    coflow::GatherHandle gather;
+    bool is_cancelled = false;
+  };
+
+  std::shared_ptr<State> state = std::make_shared<State>();
 };
 
 namespace coflow {
@@ -321,10 +330,20 @@ coflow_error coflow_start_gather_with_extras(coflow_client* client,
     on_update(context, COFLOW_OK, &view);
   };
   const auto start = [&](const coflow::GatherOptions& converted) {
-    // Allocated first, so that nothing can fail once the gather runs.
     auto owned = std::make_unique<coflow_gather_handle>();
-    owned->handle = client->client->GatherAsync(converted, report_result, report_update);
-    if (handle != nullptr) *handle = owned.release();
+    const auto state = owned->state;
+    // The last callback may free the memory of `*handle`, so it is set before the gather starts.
+    coflow_gather_handle* const previous_handle =
+        handle != nullptr ? std::exchange(*handle, owned.release()) : nullptr;
+    absl::Cleanup restorer = [&] {
+      if (handle != nullptr) delete std::exchange(*handle, previous_handle);
+    };
+    coflow::GatherHandle gather =
+        client->client->GatherAsync(converted, report_result, report_update);
+    std::move(restorer).Cancel();
+    const std::lock_guard lock(state->mutex);
+    state->gather = std::move(gather);
+    if (state->is_cancelled) state->gather.Cancel();
   };
   return RunCall({{"client", client},
                   {"options", options},
@@ -335,7 +354,10 @@ coflow_error coflow_start_gather_with_extras(coflow_client* client,
 
 coflow_error coflow_cancel_gather(const coflow_gather_handle* handle) {
   return RunCall({{"handle", handle}}, [&] {
-    handle->handle.Cancel();
+    const auto state = handle->state;
+    const std::lock_guard lock(state->mutex);
+    state->is_cancelled = true;
+    state->gather.Cancel();
     return Result<>();
   });
 }

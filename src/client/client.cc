@@ -6,7 +6,7 @@
 #include "client/admin_client.h"
 #include "client/client_impl.h"
 #include "client/flow_source.h"
-#include "ipc/parallel_checksum.h"
+#include "ipc/verified_mapping.h"
 
 namespace coflow {
 namespace {
@@ -234,9 +234,10 @@ Result<> FlowReader::ReadBytes(uint64_t offset, std::span<std::byte> destination
                      "offset {} and size {} exceed flow {}, which has {} bytes", offset,
                      destination.size(), GetId(), GetSize());
   }
-  return ipc::CopyFromMapping(flow_.bytes, offset, destination).map_error([&](const Error& error) {
-    return MakeError(error.code, "flow {}: {}", GetId(), error.message).value();
-  });
+  return ipc::CopyVerifiedBytes(flow_.bytes, flow_.owner, offset, destination)
+      .map_error([&](const Error& error) {
+        return MakeError(error.code, "flow {}: {}", GetId(), error.message).value();
+      });
 }
 
 Result<ReadResult> Client::Read(const CoflowSpec& spec, std::vector<FlowId> flow_ids,

@@ -133,8 +133,9 @@ GatherHandle Client::GatherAsync(const GatherOptions& options, ReplyCallback on_
 
 GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallback on_reply,
                                        Callback<GatherUpdate> on_update, bool needs_notice) const {
-  // A callback may destroy the client before this function returns.
+  // A callback may destroy the client, `options` or the parent before this function returns.
   const std::shared_ptr<DaemonConnection> connection = this->connection;
+  const auto parent = options.parent != nullptr ? std::optional(*options.parent) : std::nullopt;
   GatherRequest request = BuildGatherRequest(options, Clock::now());
   if (options.parent != nullptr) InheritPriority(ServiceRunner::GetCall(*options.parent), request);
   request.callback_delay = connection->GetCallbackDelay(
@@ -156,7 +157,7 @@ GatherHandle Client::Impl::StartGather(const GatherOptions& options, ReplyCallba
     if (is_cancelled->exchange(true)) return;
     if (const auto owner = weak_connection.lock()) owner->Continue(request_id, StopRequest{});
   };
-  if (options.parent != nullptr) options.parent->AddCancelCallback(cancel);
+  if (parent) parent->AddCancelCallback(cancel);
   return GatherHandle(cancel);
 }
 
@@ -213,9 +214,10 @@ std::vector<std::shared_ptr<ServiceRunner>> Client::Impl::ListServices(
   return runners;
 }
 
-void Client::Impl::CancelServices() {
+void Client::Impl::CancelRequests() {
   if (connection->GetDispatcher().IsInherited()) return;
   for (const auto& runner : ListServices(std::nullopt)) runner->Retire(Time());
+  connection->Close();
 }
 
 void Client::Impl::Close() {

@@ -46,8 +46,8 @@ struct Client::Impl {
                                               Callback<> on_result);
   // The registrations that are named `name`, or all of them.
   std::vector<std::shared_ptr<ServiceRunner>> ListServices(std::optional<std::string_view> name);
-  // Stops every service at once.
-  void CancelServices();
+  // Stops every service at once, and fails the unfinished and all later requests.
+  void CancelRequests();
   // Drains the services, ends the connection and stops an embedded node.
   void Close();
 

@@ -68,8 +68,11 @@ void VerifyResults(GatherProgress& progress) {
 Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
     const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
     const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
-  auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
-                                                       std::move(local_node));
+  // The job may change its working directory before a reconnection.
+  std::error_code error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(socket_path, error);
+  auto connection = std::make_shared<DaemonConnection>(
+      error ? socket_path : absolute_path, std::move(dispatcher), options, std::move(local_node));
   const auto exchange_hellos = [](ipc::Descriptor socket) {
     return BlockingChannel::Handshake(std::move(socket), kConnectTimeout);
   };
@@ -101,6 +104,7 @@ DaemonConnection::DaemonConnection(std::filesystem::path socket_path,
       session_({.reconnect_timeout = options.reconnect_timeout}, *this) {}
 
 void DaemonConnection::Close() {
+  if (is_close_requested_.exchange(true)) return;
   if (dispatcher_->IsCurrentThread()) return CloseOnLoop();
   auto closed = std::make_shared<std::promise<void>>();
   const auto future = closed->get_future();
@@ -134,14 +138,25 @@ Result<LeadIdentity> DaemonConnection::GetIdentity() const {
   return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
 }
 
+uint64_t DaemonConnection::AllocateRequestId(const ClientRequest& request) {
+  if (!std::holds_alternative<ServeRequest>(request)) return ++last_request_id_;
+  const uint64_t min_id = MakeServeRequestId(Clock::now() + node_clock_offset_.load());
+  uint64_t last_id = last_serve_request_id_;
+  while (!last_serve_request_id_.compare_exchange_weak(last_id, std::max(last_id + 1, min_id))) {
+  }
+  return std::max(last_id + 1, min_id);
+}
+
 uint64_t DaemonConnection::Submit(ClientRequest request, ReplyHandler handler, bool needs_notice) {
   if (dispatcher_->IsInherited()) {
     handler(MakeForkError());
     return 0;
   }
-  const uint64_t request_id = ++last_request_id_;
+  const uint64_t request_id = AllocateRequestId(request);
   auto accepted = ipc::ValidateRequest(request).and_then([&] { return ReserveCapacity(request); });
   if (accepted) {
+    auto* gather = std::get_if<GatherRequest>(&request);
+    if (gather != nullptr && !local_node_) ended_gather_bytes_.TrackGather(*gather, handler);
     Transmit(request_id, std::move(request), std::move(handler), needs_notice);
   } else {
     Reject(std::move(handler), std::move(accepted.error()));
@@ -180,6 +195,7 @@ void DaemonConnection::StartNoticeTimers(const StandbyNotifier::Timer& standby_t
 void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
                                 bool needs_notice) {
   if (dispatcher_->IsInherited()) return;
+  const auto self = shared_from_this();  // `handler` may destroy the client before this returns.
   const Time now = Clock::now();
   const auto standby_timer =
       PrepareNotice(now, request, needs_notice ? notice_mode_.load() : NoticeMode::kNone, handler);
@@ -211,12 +227,12 @@ void DaemonConnection::Transmit(uint64_t request_id, ClientRequest request, Repl
 
 void DaemonConnection::RunAt(Time time, std::function<void()> callback) {
   if (dispatcher_->IsInherited()) return;
-  dispatcher_->Dispatch(
-      [self = shared_from_this(), time, callback = std::move(callback)]() mutable {
-        if (self->is_closed_) return;
-        self->scheduled_callbacks_.emplace(time, std::move(callback));
-        self->UpdateTimer();
-      });
+  const auto self = shared_from_this();  // `callback` may destroy the client before this returns.
+  dispatcher_->Dispatch([self, time, callback = std::move(callback)]() mutable {
+    if (self->is_closed_) return;
+    self->scheduled_callbacks_.emplace(time, std::move(callback));
+    self->UpdateTimer();
+  });
 }
 
 void DaemonConnection::EnqueueDueCallbacks(Time now) {
@@ -229,6 +245,7 @@ void DaemonConnection::EnqueueDueCallbacks(Time now) {
 
 void DaemonConnection::Reject(ReplyHandler handler, Error error) {
   if (dispatcher_->IsInherited()) return handler(MakeForkError());
+  const auto self = shared_from_this();  // `handler` may destroy the client before this returns.
   submissions_.Push({.request = tl::unexpected(std::move(error)), .handler = std::move(handler)});
   ScheduleDelivery();
 }
@@ -236,7 +253,7 @@ void DaemonConnection::Reject(ReplyHandler handler, Error error) {
 Result<> DaemonConnection::ReserveCapacity(const ClientRequest& request) {
   // A watcher must not wait: it needs its at_risk most when the daemon has stopped reading.
   for (Time end = kNever; !IsWatch(request); std::this_thread::sleep_for(kCapacityPollInterval)) {
-    const uint64_t queued_bytes = backlog_bytes_ + buffered_bytes_;
+    const uint64_t queued_bytes = backlog_bytes_ + buffered_bytes_ + ended_gather_bytes_.GetCount();
     if (queued_bytes <= max_queued_bytes_) break;
     end = std::min(end, Clock::now() + reconnect_timeout_);
     if (EventDispatcher::IsInCallback() || IsGatherMessage(request) || Clock::now() >= end) {
@@ -244,6 +261,7 @@ Result<> DaemonConnection::ReserveCapacity(const ClientRequest& request) {
                        "coflowd has not read {} bytes of requests; max_queued_bytes is {}",
                        queued_bytes, max_queued_bytes_);
     }
+    if (const auto check = interrupt_check_.load()) check();
   }
   if (++request_count_ <= max_request_count_) return {};
   --request_count_;
@@ -315,7 +333,9 @@ void DaemonConnection::AcceptSubmissions() {
 }
 
 void DaemonConnection::SendRequest(uint64_t request_id, const ClientRequest& request) {
-  if (was_submission_sent_) return;
+  // A Read whose reply has arrived is not repeated: a later Release may have freed its flows.
+  if (was_submission_sent_ || reads_.contains(request_id) || verifying_ids_.contains(request_id))
+    return;
   const bool is_gather_message = IsGatherMessage(request);
   if (is_gather_message && local_node_) {
     local_node_->Enqueue(request_id, request);
@@ -335,7 +355,9 @@ void DaemonConnection::WriteBacklog() {
   if (!socket_ || !TryAcquireWriter()) return SetWriteInterest(false);
   is_write_needed_ = false;
   for (const auto& [request_id, request] : unwritten_requests_) {
-    WriteRequest(request_id, request ? *request : *session_.FindRequest(request_id));
+    // The session may have finished a request while another thread had the writer.
+    const ClientRequest* unfinished = request ? &*request : session_.FindRequest(request_id);
+    if (unfinished != nullptr) WriteRequest(request_id, *unfinished);
   }
   FlushWriter();
   SetWriteInterest(is_write_blocked_ && !writer_.IsAtDescriptorLimit());
@@ -397,7 +419,7 @@ void DaemonConnection::DetachSocket() {
   AcceptSubmissions();  // While connected, because the daemon may have read them.
   const Time now = Clock::now();
   session_.HandleDisconnect(now);
-  reads_.clear();  // They are repeated.
+  absl::erase_if(reads_, [&](const auto& entry) { return is_closed_ || !entry.second.reply; });
   ClearBacklog();
   ResetWriter();
   const Duration increment =
@@ -538,7 +560,7 @@ void DaemonConnection::FinishReads() {
       HandleReply(request_id, read.TakeReply({}));
       return true;
     }
-    if (verifier_count_ == kMaxVerifierCount) return false;
+    if (verifying_ids_.size() == kMaxVerifierCount) return false;
     AcceptSubmissions();
     const auto* request = std::get_if<ReadRequest>(session_.FindRequest(request_id));
     if (request != nullptr && request->map_files) read.assembler.KeepMappings();
@@ -555,12 +577,12 @@ void DaemonConnection::StartVerification(uint64_t request_id, IncomingRead read)
     dispatcher->Post([request_id, weak_self, reply = read.TakeReply(stop)]() mutable {
       const auto self = weak_self.lock();
       if (!self) return;
-      --self->verifier_count_;
+      self->verifying_ids_.erase(request_id);
       self->HandleReply(request_id, std::move(reply));
       self->DeliverReplies();
     });
   }).detach();
-  ++verifier_count_;
+  verifying_ids_.insert(request_id);
 } catch (const std::system_error& error) {
   HandleReply(request_id, MakeError(ErrorCode::kResourceExhausted,
                                     "cannot start a thread to verify the flows: {}", error.what())

@@ -9,9 +9,12 @@
 // With an embedded node, the messages of gathers bypass the socket; see local_node.h.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/admission_gate.h"
 #include "client/blocking_channel.h"
 #include "client/disposer.h"
+#include "client/ended_gather_bytes.h"
 #include "client/event_loop.h"
 #include "client/local_node.h"
 #include "client/session.h"
@@ -32,6 +35,8 @@ class DaemonConnection final : public EventHandler,
   // Fails the unfinished requests and runs their handlers before it returns.
   void Close();
   void AllowConcurrentNotices() { notice_mode_ = NoticeMode::kConcurrent; }
+  // A thread that is blocked in Submit calls `check` repeatedly. Its exception leaves Submit.
+  void SetInterruptCheck(void (*check)()) { interrupt_check_ = check; }
 
   // Returns the id of the request. `handler` takes a CallbackLock for the job's code. A blocking
   // call waits only for the final update, and so passes false for `needs_notice`.
@@ -79,6 +84,7 @@ class DaemonConnection final : public EventHandler,
 
   // These run on any thread.
   Result<ipc::Descriptor> ConnectSocket();
+  uint64_t AllocateRequestId(const ClientRequest& request);
   void Transmit(uint64_t request_id, ClientRequest request, ReplyHandler handler,
                 bool needs_notice = false);
   std::optional<StandbyNotifier::Timer> PrepareNotice(Time now, const ClientRequest& request,
@@ -133,12 +139,16 @@ class DaemonConnection final : public EventHandler,
   RequestDisposer disposer_;
   AdmissionGate admission_gate_;
   std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> is_close_requested_ = false;
+  std::atomic<void (*)()> interrupt_check_ = nullptr;
   std::atomic<BootId> boot_id_ = 0;
   std::atomic<uint32_t> owner_uid_ = 0;
   std::atomic<Duration> node_clock_offset_{};  // See ipc/time_namespace.h.
   std::atomic<Duration> callback_delay_{};
   std::atomic<Time> callback_delay_time_{};
   std::atomic<uint64_t> last_request_id_ = 0;
+  std::atomic<uint64_t> last_serve_request_id_ = 0;
+  EndedGatherBytes ended_gather_bytes_;
   std::atomic<uint64_t> request_count_ = 0;
   // The estimated size of the requests that the loop's thread must write. No later one may pass.
   std::atomic<uint64_t> backlog_bytes_ = 0;
@@ -159,7 +169,7 @@ class DaemonConnection final : public EventHandler,
   std::shared_ptr<ipc::Descriptor> socket_;  // Null while detached.
   ipc::FrameReader reader_;
   absl::flat_hash_map<uint64_t, IncomingRead> reads_;  // By request id.
-  size_t verifier_count_ = 0;
+  absl::flat_hash_set<uint64_t> verifying_ids_;        // Of the Reads that have a verifier thread.
   std::stop_source verifier_stop_;
   bool was_submission_sent_ = false;  // Set during ClientSession::Submit.
   std::vector<UnwrittenRequest> unwritten_requests_;

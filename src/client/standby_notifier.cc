@@ -266,7 +266,8 @@ void StandbyNotifier::HandleReply(const std::shared_ptr<Watcher>& watcher, NodeR
     if (is_first_deadline && watcher->notice_time.load() != kNever)
       StartTimer(UpdateNoticeTime(watcher, Clock::now()));
     const bool is_repetition = watcher->has_standby_notice && update->at_risk && !has_advanced &&
-                               !is_first_deadline && !IsTerminal(update->status);
+                               !is_first_deadline && !IsTerminal(update->status) &&
+                               update->unreachable_host == kUnknownHost;
     if (is_repetition) return;
   }
   watcher->handler(std::move(reply));

@@ -1,5 +1,7 @@
 #include "ipc/available_memory.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
@@ -24,6 +26,13 @@ uint64_t EstimateAvailableMemory() {
   constexpr std::string_view kCgroupV2Prefix = "0::/";
   const std::optional<uint64_t> kibibytes = ReadStatistic("/proc/meminfo", "MemAvailable:");
   uint64_t size = kibibytes ? *kibibytes << 10 : UINT64_MAX;
+  for (const auto& [resource, name] :
+       {std::pair(RLIMIT_DATA, "VmData:"), std::pair(RLIMIT_AS, "VmSize:")}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) continue;
+    const uint64_t used_size = ReadStatistic("/proc/self/status", name).value_or(0) << 10;
+    size = std::min(size, limit.rlim_cur - std::min(limit.rlim_cur, used_size));
+  }
   std::ifstream cgroups("/proc/self/cgroup");
   for (std::string line; std::getline(cgroups, line);) {
     if (!line.starts_with(kCgroupV2Prefix)) continue;

@@ -67,7 +67,11 @@ Result<sockaddr_un> MakeSocketAddress(const std::filesystem::path& socket_path) 
 }
 
 Result<Descriptor> ConnectSocket(const std::filesystem::path& socket_path, Duration timeout) {
-  const auto address = MakeSocketAddress(socket_path);
+  auto address = MakeSocketAddress(socket_path);
+  // The absolute form of a valid relative path can exceed sun_path.
+  const Descriptor socket_file(address ? -1 : open(socket_path.c_str(), O_PATH | O_CLOEXEC));
+  if (socket_file.IsOpen())
+    address = MakeSocketAddress(fmt::format("/proc/self/fd/{}", socket_file.Get()));
   if (!address) return tl::unexpected(address.error());
   Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!connection.IsOpen()) return MakeSystemError(errno, "cannot create a socket");

@@ -8,13 +8,15 @@
 #include "ipc/available_memory.h"
 #include "ipc/parallel_checksum.h"
 #include "ipc/payloads.h"
+#include "ipc/verified_mapping.h"
 
 namespace coflow::ipc {
 namespace {
 
 constexpr size_t kFrameTargetBytes = 192 << 10;
-// Below this size, a copy is too quick to be worth a look at the available memory.
-constexpr uint64_t kMinCheckedCopyBytes = 64 << 20;
+// The available memory is read once for this many bytes. A smaller copy is too quick to be worth
+// it.
+constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
 
 // Returns a read-only descriptor if the payload has a file to itself. A file that holds anything
 // else, such as a log segment, must never reach a client.
@@ -112,8 +114,26 @@ Result<> FlowAssembler::HandleFrame(Frame& frame) {
   return frame.type == FrameType::kFlowFile ? HandleFile(frame) : HandleChunks(frame);
 }
 
+// The total size is unknown until the last frame, so each check covers the next interval. It leaves
+// as much again for the frames that are still to be received and dropped.
+void FlowAssembler::ChargeChunkBytes(uint64_t size) {
+  const uint64_t previous_size = std::exchange(chunk_bytes_, chunk_bytes_ + size);
+  if (error_ ||
+      chunk_bytes_ / kMemoryCheckIntervalBytes == previous_size / kMemoryCheckIntervalBytes)
+    return;
+  memory_limit_ =
+      std::min(memory_limit_, chunk_bytes_ + std::min(EstimateAvailableMemory(), UINT64_MAX / 2));
+  if (chunk_bytes_ + 2 * kMemoryCheckIntervalBytes <= memory_limit_) return;
+  Fail(MakeError(ErrorCode::kResourceExhausted,
+                 "the flows of up to 1 MiB have at least {} bytes, and the job has {} bytes of "
+                 "memory available; pass flow_ids (--only) to read fewer",
+                 chunk_bytes_, memory_limit_)
+           .value());
+}
+
 Result<> FlowAssembler::HandleChunks(Frame& frame) {
-  if (!frame.owner) {
+  ChargeChunkBytes(frame.body.size());
+  if (!frame.owner && !error_) {
     auto copy = MemoryPayload::Copy(frame.body);
     frame.body = copy->GetResidentBytes();
     frame.owner = std::move(copy);
@@ -159,7 +179,7 @@ Result<> FlowAssembler::HandleFile(Frame& frame) {
   decoder(request_id, flow.id, Fixed64{flow.checksum}, size);
   decoder.Require(size > 0 && frame.descriptor.has_value());
   auto valid = FinishDecoding(frame, FrameType::kFlowFile, decoder);
-  if (!valid || !frame.descriptor) return valid;
+  if (!valid || !frame.descriptor || error_) return valid;
 
   const int file = frame.descriptor->Get();
   const auto payload = [&]() -> Result<PayloadRef> {
@@ -188,11 +208,15 @@ void FlowAssembler::AddFlow(StoredFlow flow, const Result<uint64_t>& actual_chec
   flows_.push_back(std::move(flow));
 }
 
-void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool should_copy,
+void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool is_file_mapping,
                                     const std::stop_token& stop) {
+  if (is_file_mapping && keeps_mappings_) {
+    const Result<uint64_t> checksum = AttachBlockChecksums(flow.payload, stop);
+    return AddFlow(std::move(flow), checksum);
+  }
   const PayloadRef mapping = flow.payload;
   MutableBytes copy;
-  if (should_copy) {
+  if (is_file_mapping) {
     const std::shared_ptr<void> memory = AllocatePages(mapping->GetSize());
     if (!memory)
       return RecordError(flow.id, MakeSystemError(ENOMEM, "cannot allocate its buffer").value());
@@ -203,22 +227,22 @@ void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool should_copy,
 }
 
 Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& stop) {
+  if (error_) return tl::unexpected(*error_);
   uint64_t copy_size = 0;
   for (const auto& [flow, is_file_mapping] : large_flows_) {
     if (is_file_mapping && !keeps_mappings_) copy_size += flow.payload->GetSize();
   }
   if (const uint64_t limit =
-          copy_size < kMinCheckedCopyBytes ? copy_size : EstimateAvailableMemory();
+          copy_size < kMemoryCheckIntervalBytes ? copy_size : EstimateAvailableMemory();
       copy_size > limit) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "the flows have {} bytes, and the job has {} bytes of memory available; pass "
                      "flow_ids to read fewer, or set use_readers",
                      copy_size, limit);
   }
-  for (auto& [flow, is_file_mapping] : large_flows_) {
-    if (!error_) VerifyLargeFlow(std::move(flow), is_file_mapping && !keeps_mappings_, stop);
+  for (auto& [flow, is_file_mapping] : std::exchange(large_flows_, {})) {
+    if (!error_) VerifyLargeFlow(std::move(flow), is_file_mapping, stop);
   }
-  large_flows_.clear();
   if (!unfilled_bytes_.empty()) {
     RecordError(
         partial_flow_.id,
@@ -230,7 +254,13 @@ Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& 
 }
 
 void FlowAssembler::RecordError(FlowId flow_id, const Error& error) {
-  if (!error_) error_ = MakeError(error.code, "flow {}: {}", flow_id, error.message).value();
+  Fail(MakeError(error.code, "flow {}: {}", flow_id, error.message).value());
+}
+
+void FlowAssembler::Fail(Error error) {
+  if (!error_) error_ = std::move(error);
+  flows_.clear();
+  large_flows_.clear();
 }
 
 }  // namespace coflow::ipc

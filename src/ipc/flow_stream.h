@@ -61,13 +61,18 @@ class FlowAssembler {
   Result<> HandleChunks(Frame& frame);
   Result<> HandleFile(Frame& frame);
   void AddFlow(StoredFlow flow, const Result<uint64_t>& actual_checksum);
-  void VerifyLargeFlow(StoredFlow flow, bool should_copy, const std::stop_token& stop);
+  void VerifyLargeFlow(StoredFlow flow, bool is_file_mapping, const std::stop_token& stop);
   void RecordError(FlowId flow_id, const Error& error);
+  // Keeps the first error, and frees the flows.
+  void Fail(Error error);
+  void ChargeChunkBytes(uint64_t size);
 
   std::vector<StoredFlow> flows_;
   std::vector<LargeFlow> large_flows_;  // Not yet verified.
   std::optional<Error> error_;
   bool keeps_mappings_ = false;
+  uint64_t chunk_bytes_ = 0;
+  uint64_t memory_limit_ = UINT64_MAX;  // Of `chunk_bytes_`.
   // The flow whose chunks are arriving.
   MutableBytes unfilled_bytes_;
   StoredFlow partial_flow_;

@@ -172,7 +172,7 @@ Result<> DecodeClientHello(const Frame& frame) {
 }
 
 void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity) {
-  static const Duration kOwnOffset = ReadTimeNamespaceOffset();
+  static const Duration kOwnOffset = ReadTimeNamespaceOffset().value_or(Duration::zero());
   auto offset_ns = static_cast<uint64_t>(kOwnOffset.count());
   writer.BeginFrame(FrameType::kHello)(kProtocolVersion, identity.host, identity.boot_id,
                                        identity.owner_uid, Fixed64{offset_ns});
@@ -189,8 +189,9 @@ Result<LeadIdentity> DecodeDaemonHello(const Frame& frame) {
   LeadIdentity identity;
   uint64_t offset_ns = 0;
   decoder(identity.host, identity.boot_id, identity.owner_uid, Fixed64{offset_ns});
-  identity.clock_offset =
-      Duration(static_cast<int64_t>(offset_ns - ReadTimeNamespaceOffset().count()));
+  const Result<Duration> own_offset = ReadTimeNamespaceOffset();
+  if (!own_offset) return tl::unexpected(own_offset.error());
+  identity.clock_offset = Duration(static_cast<int64_t>(offset_ns - own_offset->count()));
   return FinishDecoding(frame, FrameType::kHello, decoder).map([&] { return identity; });
 }
 

@@ -17,7 +17,6 @@
 namespace coflow::ipc {
 namespace {
 
-constexpr uint64_t kChecksumBlockBytes = 512 << 10;
 constexpr uint64_t kChecksumBytesPerThread = 32 << 20;
 constexpr uint64_t kMaxChecksumThreadCount = 4;
 
@@ -94,14 +93,18 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
 }
 
 Result<uint64_t> ComputeMappingChecksum(Bytes mapping, MutableBytes copy,
-                                        const std::stop_token& stop) {
+                                        const std::stop_token& stop,
+                                        const BlockVisitor& visit_block) {
   return ComputeChecksumInParallel(
       mapping.size(), [&](uint64_t offset, MutableBytes buffer) -> Result<Bytes> {
         if (stop.stop_requested()) {
           return MakeError(ErrorCode::kUnavailable, "the verification was stopped");
         }
         const MutableBytes block = copy.empty() ? buffer : copy.subspan(offset, buffer.size());
-        return CopyFromMapping(mapping, offset, block).map([&] { return Bytes(block); });
+        return CopyFromMapping(mapping, offset, block).map([&] {
+          if (visit_block) visit_block(offset, block);
+          return Bytes(block);
+        });
       });
 }
 

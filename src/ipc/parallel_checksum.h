@@ -2,11 +2,14 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <stop_token>
 
 #include "base/payload.h"
 
 namespace coflow::ipc {
+
+inline constexpr uint64_t kChecksumBlockBytes = 512 << 10;
 
 // Fills `destination` from `offset` of a mapping. A page that cannot be loaded gives kDataLoss
 // instead of SIGBUS.
@@ -21,10 +24,14 @@ using BlockLoader = absl::FunctionRef<Result<Bytes>(uint64_t offset, MutableByte
 // is in its cache.
 Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block);
 
-// The same for a mapping whose pages may be absent, which it also copies to `copy` unless that is
-// empty. A page that cannot be loaded gives kDataLoss instead of SIGBUS. Fails with kUnavailable
-// after a stop request.
+// Gets each block that is hashed. Several threads call it at once.
+using BlockVisitor = std::function<void(uint64_t offset, Bytes block)>;
+
+// ComputeChecksum of a mapping whose pages may be absent, which it also copies to `copy` unless
+// that is empty. A page that cannot be loaded gives kDataLoss instead of SIGBUS. Fails with
+// kUnavailable after a stop request.
 Result<uint64_t> ComputeMappingChecksum(Bytes mapping, MutableBytes copy,
-                                        const std::stop_token& stop);
+                                        const std::stop_token& stop,
+                                        const BlockVisitor& visit_block = nullptr);
 
 }  // namespace coflow::ipc

@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "ipc/descriptor.h"
+
 namespace coflow::ipc {
 namespace {
 
@@ -11,13 +13,15 @@ void ShiftDeadline(StatusUpdate& update, Duration offset) {
 
 }  // namespace
 
-Duration ReadTimeNamespaceOffset() {
+Result<Duration> ReadTimeNamespaceOffset() {
   std::ifstream file("/proc/self/timens_offsets");
+  if (!file && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
+    return MakeSystemError(errno, "cannot open /proc/self/timens_offsets");
   std::string clock_name;
   for (int64_t seconds = 0, nanoseconds = 0; file >> clock_name >> seconds >> nanoseconds;) {
     if (clock_name == "monotonic") return std::chrono::seconds(seconds) + Duration(nanoseconds);
   }
-  return {};
+  return Duration::zero();
 }
 
 void ShiftTimes(ClientRequest& request, Duration offset) {

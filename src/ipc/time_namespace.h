@@ -8,7 +8,8 @@
 namespace coflow::ipc {
 
 // How far this process's monotonic clock is ahead of the host's. Zero if /proc does not say.
-Duration ReadTimeNamespaceOffset();
+// Fails for lack of descriptors or memory.
+Result<Duration> ReadTimeNamespaceOffset();
 
 // These add `offset` to every time in the message. A spec is an identity, and stays unchanged.
 void ShiftTimes(ClientRequest& request, Duration offset);

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "client/connection.h"
+#include "ipc/payloads.h"
 #include "ipc/test_data.h"
 #include "runtime/client_server.h"
 #include "store/threaded_executor.h"
@@ -252,6 +253,39 @@ TEST_F(ClientTest, EachThreadsRequestsStayInOrderAcrossRestarts) {
     }
     return success_count == kThreadCount * kFlowCount;
   }));
+}
+
+TEST_F(ClientTest, AReadThatIsBeingVerifiedIsNotRepeatedAfterARestart) {
+  const auto client = Connect().value();
+  const PayloadRef payload = MemoryPayload::Copy(std::vector<std::byte>(128 << 20));
+  const CoflowSpec spec = MakeSpec(*client);
+  auto read = std::async(std::launch::async, [&] { return client->Read(spec); });
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  const auto file = ipc::CreateSharedMemory(payload->GetSize(), [](int) { return Result<>(); });
+  server_->SendReply(
+      requests_[0].first,
+      FlowData{Status::kComplete, {{0, ComputeChecksum(payload->GetResidentBytes()), *file}}});
+  server_->Flush();
+  server_.reset();
+  StartServer();
+  EXPECT_TRUE(IsOk(ServeUntilReady(std::move(read))));
+  client->GetStatusAsync(spec, nullptr);
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() >= 2; }));
+  EXPECT_TRUE(std::holds_alternative<StatusRequest>(requests_[1].second));
+}
+
+TEST_F(ClientTest, RenewsAServiceWithTheTimeOfItsFirstRegistration) {
+  const auto client = Connect().value();
+  const Time start_time = Clock::now();
+  client->ServeAsync(
+      "test", [](const Request& /*request*/) {}, {}, nullptr);
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  const Time restart_time = Clock::now();
+  server_.reset();
+  StartServer();
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
+  EXPECT_GE(GetServeTime(requests_[1].first.request_id), start_time);
+  EXPECT_LE(GetServeTime(requests_[1].first.request_id), restart_time);
 }
 
 TEST_F(ClientTest, VerifiesEveryLargeReadAndMayCloseMeanwhile) {

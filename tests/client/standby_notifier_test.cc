@@ -48,6 +48,13 @@ TEST_F(StandbyNotifierTest, RaisesAtRiskOnceWithoutTheIoThread) {
   EXPECT_THAT(updates_, ElementsAre("pending!", "admitted!", "complete"));
 }
 
+TEST_F(StandbyNotifierTest, DeliversAnUnreachableHostAfterItsOwnNotice) {
+  const ReplyHandler handler = StartWatch(20ms, Clock::now() + 20ms);
+  ASSERT_TRUE(WaitForUpdates(1));
+  Deliver(handler, {.at_risk = true, .unreachable_host = 2});
+  EXPECT_THAT(updates_, ElementsAre("pending!", "pending!"));
+}
+
 TEST_F(StandbyNotifierTest, WaitsForARunningCallbackAndRepeatsTheLastStatus) {
   ReplyHandler handler;
   {

@@ -74,6 +74,48 @@ TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
   EXPECT_EQ(calls.size(), 1);
 }
 
+TEST_F(SenderTranscriptTest, CancelledRunCannotAnswerTheRequeuedCall) {
+  SimulatedHost& host = transcript.GetHost();
+  transcript.Feed(kLead, MakeRequest());
+  ASSERT_EQ(calls.size(), 1);
+  // The second registration gets the second call, and stops without an answer.
+  const RequestHandle handle{1000, 1};
+  const auto submit = [&](uint64_t request_id, ClientRequest request) {
+    host.GetNode().HandleRequest(host.GetLocalTime(), {handle.client, request_id}, kSimulatedUid,
+                                 std::move(request));
+    host.GetNode().Poll(host.GetLocalTime());
+  };
+  submit(handle.request_id, ServeRequest{kTestService});
+  RequestFrame request = MakeRequest(2);
+  transcript.Feed(kLead, request);
+  submit(2, ServeRequest{kTestService});
+  submit(handle.request_id, RetireRequest{});
+  submit(handle.request_id, StopRequest{});
+  ASSERT_EQ(host.GetMetrics().calls_started, 3);
+  const PayloadRef reply = MakeTestPayload(0, 10);
+  request.is_retry = true;
+  for (const size_t run_index : {0, 1}) {
+    submit(0, AnswerRequest{calls[0].call_id + 1 + run_index, host.GetLocalTime(),
+                            ComputePayloadChecksum(reply), reply});
+    transcript.RunFor(1ms);
+    transcript.Feed(kLead, request);
+    EXPECT_EQ(ListSentSizes().size(), run_index);
+  }
+}
+
+TEST_F(SenderTranscriptTest, RenewalOfAnOlderRegistrationKeepsTheNewerAccessList) {
+  SimulatedHost& host = transcript.GetHost();
+  for (const Duration age : {Duration(2ms), Duration(0ms)}) {
+    const Time now = host.GetLocalTime();
+    host.GetNode().HandleRequest(now, {1000, MakeServeRequestId(now - age)}, kSimulatedUid,
+                                 ServeRequest{kTestService, {.allow_all_users = true}});
+    RequestFrame request = MakeRequest(1 + age.count());
+    request.body->caller_uid = kSimulatedUid + 1;
+    transcript.Feed(kLead, request);
+    EXPECT_EQ(host.GetMetrics().calls_started, age == 0ms ? 1 : 0);
+  }
+}
+
 TEST_F(SenderTranscriptTest, OnlyTheLeadsOwnFrameIsRelayed) {
   RequestFrame request = MakeRequest();
   request.targets = {{2, 5}, {2, 6}, {Transcript::kSelf, 0}, {3, 7}};
@@ -362,6 +404,18 @@ TEST_F(LeadTranscriptTest, CorruptRepliesFailOverAndAreNeverDelivered) {
   transcript.Feed(2, DataFrame{.key = key, .offset = 2, .payload = AsBytes("ply")});
   ASSERT_EQ(results.size(), 1);
   EXPECT_EQ(results.front().result.error().code, ErrorCode::kDataLoss);
+}
+
+TEST_F(LeadTranscriptTest, ReplyThatMixesTwoRunsIsRequestedAgain) {
+  transcript.Feed(1, CallProgressFrame{key, 0, CallProgress::kUnknown});
+  ReplyFrame first_run = MakeReply("first");
+  first_run.payload = AsBytes("fi");
+  transcript.Feed(1, first_run);
+  transcript.Feed(1, DataFrame{.key = key, .offset = 2, .payload = AsBytes("her")});
+  EXPECT_THAT(transcript.ListOutput(), ElementsAre("RequestFrame to 1"));
+  transcript.Feed(1, MakeReply("other"));
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_TRUE(results.front().result);
 }
 
 TEST_F(LeadTranscriptTest, ProposalDemotesOnceAndLaterGrantsSaySo) {

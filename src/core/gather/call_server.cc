@@ -37,7 +37,13 @@ Result<> CallServer::Serve(RequestHandle handle, uint32_t uid, ServeRequest requ
 }
 
 void CallServer::StopServing(ClientId client, std::optional<uint64_t> request_id) {
-  FailCalls(service_table_.Unregister(client, request_id), "the service stopped");
+  // The cancelled run of a requeued call can still answer, and must not match the next run.
+  const auto renew_call_id = [this](Call& call) {
+    unanswered_calls_.erase({call.deadline, call.call_id});
+    call.call_id = ++last_call_id_;
+    unanswered_calls_.emplace(call.deadline, call.call_id);
+  };
+  FailCalls(service_table_.Unregister(client, request_id, renew_call_id), "the service stopped");
 }
 
 void CallServer::Retire(RequestHandle handle) {

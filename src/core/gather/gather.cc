@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/check.h"
 #include "core/gather/gather_tuning.h"
 
 namespace coflow {
 namespace {
+
+constexpr uint8_t kMaxMixedReplyCount = 3;
 
 Duration GetCallTime(const ReplyFrame& frame) {
   return frame.queue_time_us * 1us + frame.handler_time_us * 1us;
@@ -216,6 +220,15 @@ void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
   }
   if (transfer.IsReceived()) {
     PayloadRef reply = shard.receiver->TakeVerifiedMessage();
+    // A repeated request runs an evicted call again, and a DataFrame does not name its run.
+    const bool may_mix_runs = shard.request_count > 1 + std::popcount(shard.failed_replicas);
+    if (!reply && may_mix_runs && shard.mixed_reply_count < kMaxMixedReplyCount) {
+      ++shard.mixed_reply_count;
+      shard.receiver.reset();
+      scheduler_.QueueRetry(shard);
+      UpdateDemand();
+      return RequestPoll();
+    }
     if (!reply) return DiscardCorruptReply(shard);
     AddResult(shard, shard.host, shard.receiver->GetChecksum(), std::move(reply));
   } else if (shard.state != ShardState::kReceiving) {

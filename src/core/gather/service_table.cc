@@ -48,7 +48,8 @@ std::vector<Call*> ServiceTable::Retire(ClientId client, std::optional<uint64_t>
   return calls;
 }
 
-std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint64_t> request_id) {
+std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint64_t> request_id,
+                                            absl::FunctionRef<void(Call&)> on_requeue) {
   std::vector<Call*> calls;
   const auto registrations = FindRegistrations(client, request_id);
   for (const auto& [handle, entry] : registrations) {
@@ -62,6 +63,7 @@ std::vector<Call*> ServiceTable::Unregister(ClientId client, std::optional<uint6
         continue;
       }
       SetState(call->state, CallState::kWaiting);
+      on_requeue(*call);
       service.queue.Insert(*call);
       service.RequestPoll();
     }

@@ -1,6 +1,8 @@
 // The services that local clients have registered, and who may call them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "core/gather/service_name.h"
@@ -36,7 +38,9 @@ class ServiceTable {
   // These apply to the registration of one request of `client`, or to all of its registrations.
   // They return the unanswered calls that no worker is left to answer.
   std::vector<Call*> Retire(ClientId client, std::optional<uint64_t> request_id);
-  std::vector<Call*> Unregister(ClientId client, std::optional<uint64_t> request_id);
+  // `on_requeue` gets each delivered call before it returns to the queue.
+  std::vector<Call*> Unregister(ClientId client, std::optional<uint64_t> request_id,
+                                absl::FunctionRef<void(Call&)> on_requeue);
   // Fails unless the service has workers and `caller_uid` may call it.
   Result<Service*> Authorize(ServiceNameView name, uint32_t caller_uid);
 

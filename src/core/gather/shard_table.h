@@ -46,11 +46,12 @@ struct Shard {
   bool needs_body = true;   // `host` is not known to have been sent the request's body.
   CallProgress last_progress = CallProgress::kUnknown;  // What `host` has last said.
   uint8_t request_count = 0;                            // Saturates.
-  uint8_t timeout_count = 0;  // Since `host` was chosen or last responded; saturates.
-  Time start_time;            // When `host` was sent the body.
-  Time silence_time;          // When `host` was sent the first retry that it has not answered.
-  Time wait_time;             // When the wait for a response, or for more bytes, began.
-  PortWork reservation;       // At the ingress port, for granted bytes that have not arrived.
+  uint8_t timeout_count = 0;      // Since `host` was chosen or last responded; saturates.
+  uint8_t mixed_reply_count = 0;  // Replies that were requested again after a checksum error.
+  Time start_time;                // When `host` was sent the body.
+  Time silence_time;              // When `host` was sent the first retry that it has not answered.
+  Time wait_time;                 // When the wait for a response, or for more bytes, began.
+  PortWork reservation;           // At the ingress port, for granted bytes that have not arrived.
   // From the request to its response, less the wait that the workers' plan chose.
   Duration response_delay{};
   std::unique_ptr<MessageReceiver> receiver;

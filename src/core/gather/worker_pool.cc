@@ -10,7 +10,9 @@ namespace coflow {
 void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   const uint32_t worker_count = request.GetWorkerCount();
   std::ranges::sort(request.options.allowed_uids);
-  registrations_.push_back({handle, std::move(request.options), worker_count});
+  const Time time = std::min(GetServeTime(handle.request_id), services_.now);
+  registrations_.insert(std::ranges::upper_bound(registrations_, time, {}, &Registration::time),
+                        {handle, time, std::move(request.options), worker_count});
   worker_count_ += worker_count;
 }
 

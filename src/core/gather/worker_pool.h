@@ -55,6 +55,7 @@ class WorkerPool {
  private:
   struct Registration {
     RequestHandle handle;
+    Time time;             // Of the first registration, which can precede this incarnation.
     ServeOptions options;  // With sorted `allowed_uids`.
     uint32_t worker_count = 0;
     uint32_t held_count = 0;  // The delivered calls that hold a worker or wait for one.

@@ -1,0 +1,212 @@
+"""Damaged files, memory limits, paused daemons, signals and fork, as a job meets them."""
+
+import asyncio
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import textwrap
+import threading
+
+import pytest
+from conftest import wait_until
+
+import coflow
+
+PRELUDE = """
+import os, re, resource, signal, sys, threading, coflow
+signal.signal(signal.SIGINT, signal.default_int_handler)
+client = coflow.Client(sys.argv[1])
+"""
+
+
+@pytest.fixture
+def start_job(cluster, start_process):
+    def start(script, *arguments):
+        source = PRELUDE + textwrap.dedent(script)
+        command = [sys.executable, "-uc", source, cluster.get_socket_path(0), *map(str, arguments)]
+        return start_process(command, stdin=subprocess.PIPE)
+
+    return start
+
+
+def store_flows(lead, sender, payloads):
+    spec = lead.create_spec(1, range(len(payloads)), timeout=300)
+    lead.open(spec, range(len(payloads)))
+    for handle in [sender.send(spec, *item) for item in enumerate(payloads)]:
+        handle.wait()
+    return spec
+
+
+def test_reader_detects_damage_after_the_read(cluster, lead, senders):
+    payload = os.urandom((3 << 20) + 5)
+    spec = store_flows(lead, senders[0], [payload])
+    reader = lead.read(spec, use_readers=True).readers[0]
+    paths = cluster.get_data_directory(0).rglob("*")
+    (blob_path,) = [path for path in paths if path.stat().st_size == len(payload)]
+    with open(blob_path, "r+b") as blob:
+        blob.seek(1 << 20)
+        blob.write(bytes(512))
+    reader.seek((2 << 20) + 7)
+    assert reader.read() == payload[(2 << 20) + 7 :]
+    for offset, size in ((0, len(payload)), ((1 << 20) + 3, 20)):
+        reader.seek(offset)
+        with pytest.raises(coflow.DataLossError):
+            reader.read(size)
+    assert lead.read(spec, use_readers=True).readers[0].read() == payload
+
+
+def test_read_of_small_flows_respects_the_memory_limit(lead, senders, start_job):
+    spec = store_flows(lead, senders[0], [bytes(1 << 20)] * 120)
+    job = start_job(
+        """
+        status = open("/proc/self/status").read()
+        limit = (int(re.search(r"VmData:\\s*(\\d+)", status)[1]) << 10) + (90 << 20)
+        resource.setrlimit(resource.RLIMIT_DATA, (limit, limit))
+        try:
+            client.read(coflow.Spec(sys.argv[2]))
+        except coflow.ResourceExhaustedError:
+            print(len(client.read(coflow.Spec(sys.argv[2]), range(10)).flows))
+        """,
+        spec,
+    )
+    assert job.communicate(timeout=60)[0] == "10\n"
+
+
+def test_ended_gathers_count_as_queued_bytes(cluster, lead):
+    lead.serve("echo", lambda request: b"reply")
+    cluster.get_process(0).send_signal(signal.SIGSTOP)
+    with pytest.raises(coflow.ResourceExhaustedError):
+        for _ in range(100):
+            lead.gather("echo", [0], bytes(1_000_000), timeout=0.002).wait()
+    cluster.get_process(0).send_signal(signal.SIGCONT)
+    lead.find_coflows()
+    assert [reply.payload for reply in lead.gather("echo", [0], timeout=60)] == [b"reply"]
+
+
+def test_relative_socket_path_reconnects_after_chdir(cluster, cluster_directory, monkeypatch):
+    directory = cluster_directory / ("d" * 120)
+    directory.mkdir()
+    monkeypatch.chdir(directory)
+    with coflow.Client("../host0.sock") as client:
+        monkeypatch.chdir("/")
+        cluster.restart_host(0)
+        assert client.find_coflows() == []
+        assert len(client.list_hosts()) == 3
+
+
+def test_handler_thread_survives_an_unprintable_exception(lead):
+    class UnprintableError(Exception):
+        def __str__(self):
+            raise RuntimeError
+
+    def handle_request(request):
+        raise UnprintableError
+
+    lead.serve("test", handle_request)
+    for _ in range(2):
+        (reply,) = lead.gather("test", [0], timeout=30)
+        assert "UnprintableError" in str(reply.error)
+
+
+def test_close_fails_requests_while_find_coflows_waits(cluster):
+    async def run_job():
+        client = await coflow.AsyncClient.connect(cluster.get_socket_path(0))
+        daemon = cluster.get_process(0)
+        daemon.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, daemon.pid, os.WSTOPPED)
+        listing = asyncio.create_task(client.find_coflows())
+        await asyncio.sleep(0)
+        client.close()
+        with pytest.raises(coflow.UnavailableError):
+            await asyncio.wait_for(listing, 30)
+
+    asyncio.run(run_job())
+
+
+def test_wait_for_an_inherited_request_fails(start_job):
+    job = start_job(
+        """
+        send = client.send(client.create_spec(1, [0], timeout=600), 0, b"flow")
+        if os.fork() == 0:
+            try:
+                send.wait(30)
+            except coflow.UnavailableError:
+                print("unavailable")
+            os._exit(0)
+        os.wait()
+        """
+    )
+    assert job.communicate(timeout=60)[0] == "unavailable\n"
+
+
+def test_blocked_send_runs_signal_handlers(cluster, start_job):
+    job = start_job(
+        """
+        client = coflow.Client(sys.argv[1], reconnect_timeout=600)
+        spec = client.create_spec(1, [0], timeout=600)
+        os.kill(int(sys.argv[2]), signal.SIGSTOP)
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        try:
+            while True:
+                signal.alarm(2)
+                client.send(spec, 0, bytes(2000))
+        except KeyboardInterrupt:
+            print("interrupted")
+        """,
+        cluster.get_process(0).pid,
+    )
+    assert job.communicate(timeout=60)[0] == "interrupted\n"
+    assert job.returncode == 0
+
+
+@pytest.mark.parametrize("work_seconds, timeout", [(0.5, 60), (600, 0.5)])
+def test_async_handler_may_work_after_its_reply_until_the_timeout(cluster, work_seconds, timeout):
+    finished = threading.Event()
+
+    async def handle_request(request):
+        request.reply(b"accepted")
+        await asyncio.sleep(work_seconds)
+        finished.set()
+
+    async def run_job():
+        async with await coflow.AsyncClient.connect(cluster.get_socket_path(0)) as client:
+            await client.serve("test", handle_request)
+            await client.gather("test", [0], timeout=60)
+            await client.stop_serving("test", timeout)
+
+    asyncio.run(run_job())
+    assert finished.is_set() == (work_seconds < timeout)
+
+
+@pytest.fixture
+def start_serve(cluster, start_process):
+    def start(script, prefix=()):
+        command = [cluster.cli_path, "serve", "test", "--socket", cluster.get_socket_path(0)]
+        assert start_process([*prefix, *command, "--", "sh", "-c", script]).stdout.readline()
+
+    return start
+
+
+def test_serve_with_ignored_sigchld(lead, start_serve):
+    start_serve("echo reply", prefix=["env", "--ignore-signal=CHLD"])
+    (reply,) = lead.gather("test", [0], timeout=60)
+    assert reply.error is None and reply.payload == b"reply\n"
+
+
+def test_serve_kills_a_child_in_another_process_group(lead, start_serve, cluster_directory):
+    id_path = cluster_directory / "child_id"
+    start_serve(f"read n; timeout 200 sh -c 'echo $$ > {id_path}; exec sleep $0' $n; echo done")
+
+    def has_child_ended():
+        try:
+            return ") Z " in pathlib.Path(f"/proc/{child_id}/stat").read_text()
+        except OSError:
+            return True
+
+    with lead.gather("test", [0], b"100\n", timeout=60):
+        wait_until(lambda: id_path.exists() and id_path.read_text())
+        child_id = int(id_path.read_text())
+    wait_until(has_child_ended, timeout=30)
+    assert [reply.payload for reply in lead.gather("test", [0], b"0\n", timeout=60)] == [b"done\n"]
