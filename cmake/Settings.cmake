@@ -43,6 +43,9 @@ endif()
 include(GNUInstallDirs)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
+# Debian's libspdlog exports an older fmt::vformat, which aborts on incomplete UTF-8 and would
+# take the place of libfmt's.
+add_compile_definitions(FMT_HEADER_ONLY)
 find_package(Threads REQUIRED)
 if(COFLOW_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -20,11 +20,21 @@ inline uint64_t RaiseDescriptorLimit() {
   return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
 }
 
+// Occupies each closed descriptor from 0 to 2, so that no file or socket gets its number and then
+// receives log lines. Reads and writes of it still fail with EBADF.
+inline void ReserveStandardDescriptors() {
+  int descriptor = 0;
+  while (descriptor >= 0 && descriptor <= STDERR_FILENO)
+    descriptor = open("/dev/null", O_PATH | O_CLOEXEC);
+  if (descriptor >= 0) close(descriptor);
+}
+
 // Grows the kernel's descriptor table now, to hold what a node can use of `descriptor_limit`. Once
 // a process has several threads, each growth waits for an RCU grace period, which takes
 // milliseconds.
 inline void ReserveDescriptorTable(uint64_t descriptor_limit) {
   constexpr uint64_t kMaxUsedDescriptorCount = 1 << 15;
+  ReserveStandardDescriptors();
   const int root = open("/", O_PATH | O_CLOEXEC);
   const int highest =
       fcntl(root, F_DUPFD_CLOEXEC, std::min(descriptor_limit, kMaxUsedDescriptorCount) - 1);

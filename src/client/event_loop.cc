@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include "base/descriptor_limit.h"
 #include "base/signal_mask.h"
 #include "coflow/client.h"
 
@@ -220,6 +221,7 @@ EventLoop::~EventLoop() {
 }
 
 Result<std::shared_ptr<EventLoop>> CreateEventLoop() try {
+  ReserveStandardDescriptors();
   auto dispatcher = EventDispatcher::Create();
   if (!dispatcher) return tl::unexpected(dispatcher.error());
   std::shared_ptr<EventLoop> loop(new EventLoop(std::move(*dispatcher)), [](EventLoop* released) {

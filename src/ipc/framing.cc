@@ -174,7 +174,12 @@ Result<> FrameReader::Receive(int socket, MutableBytes scratch, Handler handler)
   if (partial_body_) rest_of_body = partial_body_->GetMutableBytes().subspan(partial_size_);
   std::array vectors{iovec{rest_of_body.data(), rest_of_body.size()},
                      iovec{scratch.data(), scratch.size()}};
-  ControlBuffer control;
+  // Holds the kernel's SCM_MAX_FD. It would close the descriptors that do not fit on this thread,
+  // which can block.
+  constexpr size_t kMaxMessageDescriptorCount = 253;
+  struct alignas(cmsghdr) {
+    std::array<char, CMSG_SPACE(kMaxMessageDescriptorCount * sizeof(int))> bytes{};
+  } control;
   msghdr message{.msg_iov = vectors.data(),
                  .msg_iovlen = vectors.size(),
                  .msg_control = control.bytes.data(),

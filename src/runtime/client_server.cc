@@ -19,6 +19,14 @@ void LogClientWarning(std::string_view message) {
   LogEvent(spdlog::level::warn, "client", message);
 }
 
+bool HasLargeGatherReply(const NodeReply& reply) {
+  const auto* progress = std::get_if<GatherProgress>(&reply);
+  return progress != nullptr &&
+         std::ranges::any_of(progress->results, [](const ShardResult& shard) {
+           return shard.result && (*shard.result)->GetSize() >= ipc::kMinReferencedBytes;
+         });
+}
+
 }  // namespace
 
 ClientServer::ClientServer(const ClientServerOptions& options, std::unique_ptr<Listener> listener,
@@ -38,7 +46,9 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
     connection->output.is_blocked = false;
     MarkDirty(*connection);
   }
+  if (!connection->deferred_admin_requests.empty()) return HandleNextAdminRequest(*connection);
   if (epoll_events == EPOLLOUT) return;
+  connection->has_handled_admin_request = false;
   ReadPacer& pacer = connection->read_pacer;
   if (is_network_behind && pacer.ShouldSkipIteration()) return;
   pacer.StartIteration();
@@ -79,6 +89,8 @@ void ClientServer::AcceptConnections() {
 }
 
 void ClientServer::AddConnection(ipc::Descriptor socket) {
+  // Closing it also closes the descriptors that the client has queued in it, which can block.
+  socket.SetCloseInBackground();
   const auto refuse = [&](const Error& error) {
     ipc::FrameWriter writer;
     ipc::WriteReply(writer, 0, error);
@@ -122,8 +134,9 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
     return StartRequest(connection, message->request_id, RequestKind::kSingleReply)
         .map([&](bool is_accepted) {
           if (!is_accepted) return;
-          handler_.HandleAdminRequest({connection.id, message->request_id}, connection.uid,
-                                      message->command, message->json);
+          connection.deferred_admin_requests.push_back(*message);
+          if (!std::exchange(connection.has_handled_admin_request, true))
+            HandleNextAdminRequest(connection);
         });
   }
 
@@ -157,6 +170,14 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
       connection.read_pacer.RecordWork();
     }
   });
+}
+
+void ClientServer::HandleNextAdminRequest(Connection& connection) {
+  const ipc::AdminMessage message = std::move(connection.deferred_admin_requests.front());
+  connection.deferred_admin_requests.pop_front();
+  handler_.HandleAdminRequest({connection.id, message.request_id}, connection.uid, message.command,
+                              message.json);
+  MarkDirty(connection);
 }
 
 ClientServer::RequestKind ClientServer::GetRequestKind(const ClientRequest& request) {
@@ -210,13 +231,24 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
   if (auto* data = std::get_if<FlowData>(&reply)) {
     return StartStream(*connection, handle.request_id, std::move(*data));
   }
+  const ipc::FrameWriter& writer = connection->output.writer;
+  if (writer.GetQueuedBytes() > options_.disconnect_bytes && HasLargeGatherReply(reply)) {
+    reply = MakeError(ErrorCode::kResourceExhausted,
+                      "this client has {} bytes of unread replies, and the limit is {}; request "
+                      "fewer large replies at a time",
+                      writer.GetQueuedBytes(), options_.disconnect_bytes)
+                .value();
+  }
   const bool is_last_reply = IsLastReply(request->second, reply);
   if (auto* progress = std::get_if<GatherProgress>(&reply)) {
     ipc::WriteProgress(connection->output.writer, handle.request_id, std::move(*progress));
   } else {
     ipc::WriteReply(connection->output.writer, handle.request_id, reply);
   }
-  if (connection->output.writer.GetQueuedBytes() > options_.disconnect_bytes) {
+  // Only a service's calls can add further referenced payloads.
+  if ((request->second == RequestKind::kService
+           ? writer.GetQueuedBytes()
+           : writer.GetBufferedBytes()) > options_.disconnect_bytes) {
     LogClientWarning(fmt::format("closed a connection of uid {} with {} bytes of unread replies",
                                  connection->uid, connection->output.writer.GetQueuedBytes()));
     connection->has_failed = true;
@@ -300,7 +332,7 @@ void ClientServer::WriteOutput(Connection& connection) {
   const uint64_t queued_bytes = output.writer.GetQueuedBytes();
   uint32_t events = 0;
   if (queued_bytes <= options_.pause_bytes && connection.stream_flow_count <= kMaxFlowCount) {
-    events |= EPOLLIN;
+    events |= connection.deferred_admin_requests.empty() ? EPOLLIN : EPOLLOUT;
   }
   if (output.writer.IsAtDescriptorLimit()) {
     descriptor_limited_clients_.insert(connection.id);
@@ -357,6 +389,9 @@ void ClientServer::MarkDirty(Connection& connection) {
 void ClientServer::CloseConnection(ClientId client) {
   const auto node = connections_.extract(client);
   const Connection& connection = *node.mapped();
+  // The socket stays open until a background thread closes it.
+  ControlEpoll(EPOLL_CTL_DEL, connection.socket->Get(), 0, 0);
+  shutdown(connection.socket->Get(), SHUT_RDWR);
   connection.usage->request_count -= connection.requests.size();
   if (--connection.usage->connection_count == 0) usage_by_uid_.erase(connection.uid);
   handler_.HandleDisconnect(client);

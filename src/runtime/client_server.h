@@ -33,7 +33,8 @@ struct ClientServerOptions {
   size_t max_request_count = 2'000'000;  // Unanswered, for each user.
   // The daemon stops reading a connection while this many bytes of replies are unsent.
   uint64_t pause_bytes = 4 << 20;
-  // Replies to earlier requests can still add to them; past this many, it closes the connection.
+  // Replies to earlier requests can still add to them; past this many, a gather with a further
+  // large reply fails, and other replies close the connection.
   uint64_t disconnect_bytes = 256 << 20;
   // If set, it writes the flows of Reads while there are many, and those that must be read from
   // disk. Call Flush after its completions.
@@ -94,6 +95,10 @@ class ClientServer {
     // A job's completion can outlive the connection and the server.
     std::shared_ptr<const void> lifetime = std::make_shared<char>();
     size_t stream_flow_count = 0;
+    // An administrative request can take milliseconds, so an iteration handles only one. The others
+    // of its read wait here, and the socket is not read meanwhile.
+    std::list<ipc::AdminMessage> deferred_admin_requests;
+    bool has_handled_admin_request = false;               // In this iteration.
     absl::flat_hash_map<uint64_t, RequestKind> requests;  // The unfinished ones, by id.
     uint32_t epoll_events = 0;
     bool needs_executor = false;  // Until its streams have ended.
@@ -104,6 +109,7 @@ class ClientServer {
 
   void AcceptConnections();
   Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
+  void HandleNextAdminRequest(Connection& connection);
   // Returns false, after replying, if the user has too many requests.
   Result<bool> StartRequest(Connection& connection, uint64_t request_id, RequestKind kind);
   static void FinishRequest(Connection& connection, uint64_t request_id);
