@@ -6,6 +6,7 @@ import pathlib
 import signal
 import subprocess
 import sys
+import time
 
 import dask
 import dask.bag
@@ -474,6 +475,143 @@ def test_computation_that_is_cancelled_during_the_splits_frees_its_spools(
     future.cancel()
     wait_until(lambda: not list_spools(cluster_directory))
     assert sum_metric("running_lead_coflows") + sum_metric("stored_bytes") == 0
+
+
+def create_randomly_keyed_frame():
+    def assign_random_keys(partition):
+        return partition.assign(key=numpy.random.default_rng().permutation(len(partition)))
+
+    return create_dask_frame().map_partitions(assign_random_keys)
+
+
+def kill_holder(client, future):
+    """Kills the worker that has the result of `future`, and waits until the scheduler knows."""
+    address = client.who_has([future])[future.key][0]
+    os.kill(client.run(os.getpid)[address], signal.SIGKILL)
+    wait_until(lambda: address not in client.nthreads())
+
+
+@pytest.mark.parametrize("is_consumed", [False, True])
+def test_finished_outputs_are_not_combined_with_those_of_a_changed_input(dask_client, is_consumed):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    if is_consumed:
+        frame = frame.map_partitions(lambda partition: partition.copy())
+    frame = dask_client.persist(frame)
+    distributed.wait(frame, timeout=120)
+    kill_holder(dask_client, distributed.futures_of(frame)[0])
+    assert sorted(dask_client.compute(frame).result(timeout=120).row) == list(range(ROW_COUNT))
+
+
+def test_running_consumer_of_a_changed_input_runs_again(dask_client, cluster_directory):
+    def block_first_call(partition):
+        try:
+            (cluster_directory / "blocked").symlink_to(str(os.getpid()))
+        except FileExistsError:
+            return partition
+        wait_until((cluster_directory / "resume").exists)
+        return partition
+
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    outputs = distributed.futures_of(dask_client.persist(frame))
+    distributed.wait(outputs, timeout=120)
+    holders = dask_client.who_has(outputs)
+    address = holders[outputs[0].key][0]
+    consumer = dask_client.submit(block_first_call, outputs[0], workers=[address])
+    wait_until((cluster_directory / "blocked").is_symlink)
+    kill_holder(dask_client, next(item for item in outputs if address not in holders[item.key]))
+    time.sleep(5)  # A second run that did not wait for the consumer would end meanwhile.
+    (cluster_directory / "resume").touch()
+    result = dask_client.submit(pandas.concat, [consumer, *outputs[1:]]).result(timeout=120)
+    assert sorted(result.row) == list(range(ROW_COUNT))
+
+
+@pytest.mark.parametrize("is_deterministic", [False, True])
+def test_loss_after_the_client_dropped_an_output(dask_client, is_deterministic):
+    frame = create_dask_frame() if is_deterministic else create_randomly_keyed_frame()
+    frame = frame.shuffle("key", npartitions=12, shuffle_method="coflow")
+    outputs = distributed.futures_of(dask_client.persist(frame))
+    distributed.wait(outputs, timeout=120)
+    key, first_output = outputs[0].key, outputs.pop(0).result()
+    wait_until(
+        lambda: dask_client.run_on_scheduler(lambda dask_scheduler: key not in dask_scheduler.tasks)
+    )
+    kill_holder(dask_client, outputs[0])
+    future = dask_client.submit(pandas.concat, outputs)
+    if is_deterministic:
+        assert sorted([*first_output.row, *future.result(120).row]) == list(range(ROW_COUNT))
+        return
+    assert isinstance(future.exception(timeout=120), coflow.DataLossError)
+    dask_client.cancel([future, *outputs])
+    wait_until(
+        lambda: not dask_client.run_on_scheduler(lambda dask_scheduler: len(dask_scheduler.tasks))
+    )
+    assert sorted(dask_client.compute(frame).result(timeout=120).row) == list(range(ROW_COUNT))
+
+
+def test_adaptive_cluster_keeps_the_workers_of_a_run(dask_client, cluster_directory):
+    def list_retirable_workers(dask_scheduler):
+        return dask_scheduler.workers_to_close(target=0)
+
+    frame = block_last_partition(create_dask_frame(), cluster_directory)
+    future = dask_client.compute(frame.shuffle("key", shuffle_method="coflow"))
+    wait_until(lambda: count_splits(dask_client) == INPUT_COUNT - 1)
+    senders = {
+        address for address, keys in dask_client.has_what().items() if "coflow-split" in str(keys)
+    }
+    assert senders and senders.isdisjoint(dask_client.run_on_scheduler(list_retirable_workers))
+    (cluster_directory / "resume").touch()
+    future.result(timeout=120)
+    wait_until(lambda: senders <= set(dask_client.run_on_scheduler(list_retirable_workers)))
+
+
+def test_spilled_bucket_has_the_rows_and_the_order_of_p2p(dask_client):
+    def spill_every_bucket():
+        import coflow.dask._bucket_contents
+
+        coflow.dask._bucket_contents._MAX_RESIDENT_BYTES = 10_000
+
+    dask_client.run(spill_every_bucket)
+    actual, expected = (
+        compute_partitions(create_dask_frame().shuffle("row", npartitions=70, shuffle_method=name))
+        for name in ("coflow", "p2p")
+    )
+    assert_partitions_equal(actual, expected)
+
+
+def test_array_of_one_output_partition(dask_client):
+    with coflow.dask.configure_shuffles():
+        array = create_dask_frame()[["row", "key"]].set_index("row").loc[10:20].values
+        actual = dask_client.compute(array).result(timeout=60)
+    assert actual[:, 0].tolist() == create_frame().sort_values("row").key[10:21].tolist()
+
+
+def test_barrier_waits_for_a_daemon_that_restarts(dask_client, cluster):
+    dask_client.compute(create_dask_frame(2).shuffle("key", shuffle_method="coflow")).result(120)
+    cluster.kill_host(1)
+    future = dask_client.compute(create_dask_frame().shuffle("key", shuffle_method="coflow"))
+    time.sleep(11)  # Longer than the delays between the five attempts of a transfer.
+    cluster.start_host(1)
+    assert_eq(future.result(timeout=120), create_frame())
+
+
+def test_category_column_without_values_in_one_input(dask_client, tmp_path):
+    (tmp_path / "0.csv").write_text("id,coupon\n1,\n2,\n")
+    (tmp_path / "1.csv").write_text("id,coupon\n1,a\n2,b\n")
+    frame = dask.dataframe.read_csv(f"{tmp_path}/*.csv", dtype={"coupon": "category"})
+    (actual,) = compute_partitions(frame.shuffle("id", npartitions=1, shuffle_method="coflow"))
+    assert actual.coupon.cat.codes.tolist() == [-1, -1, 0, 1]
+    assert actual.coupon.cat.categories.tolist() == ["a", "b"]
+
+
+def test_empty_output_has_the_dtypes_of_an_input_with_rows(dask_client):
+    def create_partition(index):
+        return pandas.DataFrame({"key": [2**60 + 1] * (index == 10)})
+
+    frame = dask.dataframe.from_map(
+        create_partition, range(20), meta=create_partition(10)[:0], enforce_metadata=False
+    )
+    partitions = compute_partitions(frame.shuffle("key", shuffle_method="coflow"))
+    assert {str(partition.key.dtype) for partition in partitions} == {"int64"}
 
 
 def test_invalid_options_are_rejected():

@@ -2,7 +2,7 @@
 
 A run lives from its first split until Dask releases the shuffle's barrier task. If a worker of the
 run leaves, the shuffle restarts as a new run. Input partitions may differ when they are computed
-again, so the rows of two runs are never combined.
+again, so the rows of two runs are never combined; see _lineage.py.
 """
 
 import dataclasses
@@ -14,10 +14,13 @@ from typing import Any
 
 from distributed import SchedulerPlugin
 
+from coflow import DataLossError
+from coflow.dask._lineage import Lineage, release_descendants
 from coflow.dask._placement import assign_buckets, choose_bucket_count, interleave_buckets
 from coflow.dask._values import Routing, ShufflePlan, ShuffleRun
 
 DISCARD_OPERATION = "coflow-discard-run"
+MARKER_OPERATION = "coflow-stream-marker"
 
 _BARRIER_PREFIX = "coflow-barrier-"
 # The number of tasks from a barrier to the merge of its output with another shuffle's.
@@ -62,6 +65,9 @@ class _RunState:
     original_restrictions: dict[Any, dict[str, Any]] = dataclasses.field(default_factory=dict)
     """By the key of each task that the run has restricted to one worker."""
 
+    def list_participants(self) -> set[str]:
+        return self.joined_workers.union(self.routing.receivers if self.routing else ())
+
 
 class Coordinator(SchedulerPlugin):
     name = "coflow-shuffle"
@@ -69,8 +75,8 @@ class Coordinator(SchedulerPlugin):
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
         self._state_by_barrier: dict[str, _RunState] = {}
-        # An entry outlives its run, until Dask forgets the barrier, for the other side of a merge.
-        self._receivers_by_barrier: dict[str, tuple[str, ...]] = {}
+        # An entry outlives its run, until Dask forgets the barrier.
+        self._lineage_by_barrier: dict[str, Lineage] = {}
 
     def join_run(self, plan: ShufflePlan, worker: str, input_size: int | None) -> ShuffleRun | None:
         """Returns the current run, which the first caller starts, or None if Dask dropped it."""
@@ -84,14 +90,41 @@ class Coordinator(SchedulerPlugin):
                 len(self._list_eligible_workers(barrier, worker)),
                 None if any(_find_sibling_barriers(barrier)) else input_size,
             )
+            if lineage := self._lineage_by_barrier.get(plan.barrier_key):
+                bucket_count = len(lineage.receivers)  # The digest depends on the buckets.
             run = ShuffleRun(plan, secrets.randbits(63), bucket_count)
             self._state_by_barrier[plan.barrier_key] = _RunState(run)
         state = self._state_by_barrier[plan.barrier_key]
         state.joined_workers.add(worker)
         return state.run
 
+    def release_outdated_results(self, run: ShuffleRun, digest: bytes) -> list[Any]:
+        """Releases the tasks after the barrier if earlier runs had other rows; returns their keys.
+
+        Call it before `route_run`, which may follow once no worker has any of those tasks.
+        """
+        lineage = self._lineage_by_barrier.get(run.plan.barrier_key)
+        if self._find_state(run) is None or lineage is None or lineage.digest == digest:
+            return []
+        barrier = self._scheduler.tasks[run.plan.barrier_key]
+        if forgotten_keys := lineage.output_keys - {task.key for task in barrier.dependents}:
+            raise DataLossError(
+                f"shuffle {barrier.key} had to compute its input again and got other rows, after "
+                f"the client had dropped the futures of {len(forgotten_keys)} output partitions; "
+                "compute all partitions again, or make the input deterministic"
+            )
+        _logger.warning("the input of shuffle %s changed; releasing its results", barrier.key)
+        return release_descendants(self._scheduler, barrier)
+
+    def list_workers(self) -> list[str]:
+        return list(self._scheduler.workers)
+
+    def send_marker(self, worker: str, marker_id: int) -> None:
+        """The worker gets the marker after every earlier decision about its tasks."""
+        self._scheduler.worker_send(worker, {"op": MARKER_OPERATION, "marker_id": marker_id})
+
     def route_run(
-        self, run: ShuffleRun, senders: tuple[str, ...], bucket_sizes: list[int]
+        self, run: ShuffleRun, senders: tuple[str, ...], bucket_sizes: list[int], digest: bytes
     ) -> tuple[Routing, list[int]] | None:
         """Returns the routing and the order of the transfers, or None if `run` has ended."""
         state = self._find_state(run)
@@ -100,7 +133,9 @@ class Coordinator(SchedulerPlugin):
         barrier = self._scheduler.tasks[run.plan.barrier_key]
         if state.routing is None:
             receivers = self._choose_receivers(barrier, bucket_sizes, senders[0])
-            self._receivers_by_barrier[barrier.key] = receivers
+            lineage = self._lineage_by_barrier.setdefault(barrier.key, Lineage(digest))
+            lineage.digest, lineage.receivers = digest, receivers
+            lineage.output_keys.update(task.key for task in barrier.dependents)
             state.routing = Routing(run, senders, receivers)
         receivers = state.routing.receivers
         # A worker runs its receive tasks by priority, so its buckets should arrive in that order.
@@ -140,18 +175,23 @@ class Coordinator(SchedulerPlugin):
         if finish in ("released", "erred", "forgotten"):
             self._discard_run(key)
         if finish == "forgotten":
-            self._receivers_by_barrier.pop(key, None)
+            self._lineage_by_barrier.pop(key, None)
 
     def remove_worker(self, scheduler: Any, worker: str, **kwargs: Any) -> None:
         for barrier_key, state in list(self._state_by_barrier.items()):
-            receivers = state.routing.receivers if state.routing else ()
-            if worker in state.joined_workers or worker in receivers:
+            if worker in state.list_participants():
                 self.restart_shuffle(barrier_key, f"worker {worker} left")
+
+    def valid_workers_downscaling(self, scheduler: Any, workers: list[Any]) -> list[Any]:
+        """An adaptive cluster keeps the workers of a run, which look idle but hold its spools."""
+        states = self._state_by_barrier.values()
+        participants = {address for state in states for address in state.list_participants()}
+        return [worker for worker in workers if worker.address not in participants]
 
     def restart(self, scheduler: Any) -> None:
         for barrier_key in list(self._state_by_barrier):
             self._discard_run(barrier_key)
-        self._receivers_by_barrier.clear()
+        self._lineage_by_barrier.clear()
 
     def _find_state(self, run: ShuffleRun) -> _RunState | None:
         state = self._state_by_barrier.get(run.plan.barrier_key)
@@ -170,7 +210,8 @@ class Coordinator(SchedulerPlugin):
         workers = self._list_eligible_workers(barrier, default_worker)
         # With other receivers than its sibling, Dask would move one side of a merge a second time.
         for sibling_key in _find_sibling_barriers(barrier):
-            receivers = self._receivers_by_barrier.get(sibling_key, ())
+            sibling = self._lineage_by_barrier.get(sibling_key)
+            receivers = sibling.receivers if sibling else ()
             if len(receivers) == len(bucket_sizes) and set(receivers) <= set(workers):
                 return receivers
         # The rotation spreads shuffles that have fewer buckets than workers.

@@ -19,6 +19,16 @@ METHOD_KEY = "dataframe.shuffle.method"
 OPTIONS_KEY = "coflow.shuffle"
 
 
+class _BarrierTask(Task):
+    """The coordinator finds a barrier by its key, which fusion with another task would change."""
+
+    __slots__ = ()
+
+    @property
+    def block_fusion(self) -> bool:
+        return True
+
+
 class CoflowShuffle(SimpleShuffle):
     """Moves each row to the output partition that its `partitioning_index` column names."""
 
@@ -47,7 +57,9 @@ class CoflowShuffle(SimpleShuffle):
             )
             for index in range(self.frame.npartitions)
         ]
-        barrier = Task(plan.barrier_key, start_shuffle, plan, *(split.ref() for split in splits))
+        barrier = _BarrierTask(
+            plan.barrier_key, start_shuffle, plan, *(split.ref() for split in splits)
+        )
         receives = [
             Task((self._name, index), receive_partition, barrier.ref(), index_by_output[output])
             for index, output in enumerate(self._partitions)

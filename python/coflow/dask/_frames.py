@@ -131,12 +131,17 @@ def split_frame(
     return pickle.dumps(_Template(empty_frame, [values.dtype for values in columns])), segments
 
 
-def _concatenate_arrays(arrays: list[Array], dtype: Any) -> Array:
-    if isinstance(dtype, numpy.dtype):
+def _concatenate_segment_arrays(arrays: Sequence[Array]) -> Array:
+    if isinstance(arrays[0], numpy.ndarray):
         return numpy.concatenate(arrays)
-    if _is_arrow_string(dtype):
-        return dtype.__from_arrow__(pyarrow.concat_arrays(arrays))
+    if isinstance(arrays[0], pyarrow.Array):
+        return pyarrow.concat_arrays(arrays)
     return type(arrays[0])._concat_same_type(arrays)
+
+
+def _concatenate_arrays(arrays: list[Array], dtype: Any) -> Array:
+    array = _concatenate_segment_arrays(arrays)
+    return dtype.__from_arrow__(array) if _is_arrow_string(dtype) else array
 
 
 def _build_index(empty_index: Any, levels: list[Array]) -> Any:
@@ -181,18 +186,54 @@ def _build_frame(template: _Template, array_lists: list[list[Array]]) -> DataFra
     return empty_frame._constructor(frame).__finalize__(empty_frame)
 
 
-def join_segments(
-    segments: list[tuple[bytes, Segment]], index: int, default_template: bytes
-) -> DataFrame:
-    """Returns the rows of the range's output `index`. Each segment comes with its template."""
+def _adopt_category_dtypes(frames: list[DataFrame]) -> None:
+    """An empty list of categories has an arbitrary dtype, and pandas unites only equal ones."""
+    for column_index, dtypes in enumerate(zip(*(frame.dtypes for frame in frames))):
+        if not all(isinstance(dtype, pandas.CategoricalDtype) for dtype in dtypes):
+            continue
+        common_dtype = next((dtype for dtype in dtypes if len(dtype.categories)), dtypes[0])
+        for frame, dtype in zip(frames, dtypes):
+            if not len(dtype.categories):
+                codes = numpy.full(len(frame), -1)
+                frame.isetitem(
+                    column_index, pandas.Categorical.from_codes(codes, dtype=common_dtype)
+                )
+
+
+def _select_rows(
+    segments: list[tuple[bytes, Segment]], index: int
+) -> Iterator[tuple[bytes, list[list[Array]]]]:
+    """Yields the arrays of output `index`, for each series of segments with one template."""
     # An input without rows can have other dtypes than the rest, which would change the result's.
     parts = [
         (template, arrays if len(offsets) == 2 else [array[start:stop] for array in arrays])
         for template, (offsets, arrays) in segments
         if (start := offsets[index]) < (stop := offsets[index + 1])
     ]
+    for template, group in itertools.groupby(parts, key=operator.itemgetter(0)):
+        yield template, [arrays for _, arrays in group]
+
+
+def extract_output(
+    segments: list[tuple[bytes, Segment]], index: int
+) -> list[tuple[bytes, Segment]]:
+    """Copies the rows of the range's output `index` to segments of a range with only that one."""
+    output_segments = []
+    for template, array_lists in _select_rows(segments, index):
+        arrays = list(map(_concatenate_segment_arrays, zip(*array_lists)))
+        output_segments.append((template, Segment([0, len(arrays[0])], arrays)))
+    return output_segments
+
+
+def join_segments(
+    segments: list[tuple[bytes, Segment]], index: int, default_template: bytes
+) -> DataFrame:
+    """Returns the rows of the range's output `index`. Each segment comes with its template."""
     frames = [
-        _build_frame(pickle.loads(template), [arrays for _, arrays in group])
-        for template, group in itertools.groupby(parts, key=operator.itemgetter(0))
+        _build_frame(pickle.loads(template), array_lists)
+        for template, array_lists in _select_rows(segments, index)
     ] or [pickle.loads(default_template).empty_frame]
-    return frames[0] if len(frames) == 1 else concat(frames, uniform=True).__finalize__(frames[0])
+    if len(frames) == 1:
+        return frames[0]
+    _adopt_category_dtypes(frames)
+    return concat(frames, uniform=True).__finalize__(frames[0])

@@ -7,10 +7,10 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable
 
-from coflow import CoflowError, DataLossError, MissedError, MissReason, Spec
+from coflow import CoflowError, DataLossError, FlowReader, MissedError, MissReason, Spec
+from coflow.dask._bucket_contents import BucketContents, load_bucket
 from coflow.dask._connection import get_coflow_client
-from coflow.dask._frames import DataFrame, Segment, join_segments
-from coflow.dask._spool import decode_flows
+from coflow.dask._frames import DataFrame
 from coflow.dask._values import ShuffleRun
 
 # Frees the flows of a worker that has crashed.
@@ -27,8 +27,8 @@ class _Bucket:
     spec: Spec | None = None
     """The coflow, from its opening until it has been read."""
     send_error: Exception | None = None
-    contents: tuple[list[tuple[bytes, Segment]], bytes] | None = None
-    """The result of `decode_flows`, while `unread_outputs` is not empty."""
+    contents: BucketContents | None = None
+    """The rows, while `unread_outputs` is not empty."""
     unread_outputs: set[int] = dataclasses.field(default_factory=set)
 
 
@@ -45,8 +45,9 @@ def _discard_coflow(spec: Spec) -> None:
 class Inbox:
     """Thread-safe. Every method can block."""
 
-    def __init__(self, run: ShuffleRun) -> None:
+    def __init__(self, run: ShuffleRun, spill_directory: str) -> None:
         self._run = run
+        self._spill_directory = spill_directory
         # In the order of their transfers.
         self._buckets: defaultdict[int, _Bucket] = defaultdict(_Bucket)
         self._deferred_outputs: set[int] = set()
@@ -56,7 +57,8 @@ class Inbox:
     def open_coflows(self, buckets: list[int], flow_count: int) -> list[Spec]:
         """The ports serve `buckets` in this order, interleaved with those of other workers."""
         client, options = get_coflow_client(), self._run.plan.options
-        client.list_hosts()  # Waits for a daemon that is restarting, which create_spec would not.
+        # A request waits for a daemon that is restarting, which create_spec would not.
+        client.find_coflows(coflow_id=0)
         spread = min(options.timeout * _DEADLINE_SPREAD_FRACTION, _MAX_DEADLINE_SPREAD_SECONDS)
         specs = []
         with self._lock:
@@ -113,18 +115,19 @@ class Inbox:
                 try:
                     if state.spec is None:
                         start_transfer(bucket)
-                    state.contents = decode_flows(self._read_flows(state, flow_count))
+                    readers = self._read_flows(state, flow_count)
+                    state.contents = load_bucket(readers, len(outputs), self._spill_directory)
                 finally:
                     with self._lock:
                         spec, state.spec = state.spec, None
                     if spec is not None:
                         _discard_coflow(spec)
                 state.unread_outputs = set(outputs)
-            segments, default_template = state.contents
+            contents = state.contents
             state.unread_outputs.discard(output_index)
             if not state.unread_outputs:
                 state.contents = None
-        return join_segments(segments, output_index - outputs.start, default_template)
+        return contents.build_output(output_index - outputs.start)
 
     def close(self) -> None:
         """Frees the coflows, which ends any wait in `read_output`."""
@@ -134,12 +137,12 @@ class Inbox:
         for spec in specs:
             _discard_coflow(spec)
 
-    def _read_flows(self, state: _Bucket, flow_count: int) -> list[memoryview]:
+    def _read_flows(self, state: _Bucket, flow_count: int) -> list[FlowReader]:
         client, spec = get_coflow_client(), state.spec
         assert spec is not None
-        result = client.read(spec, range(flow_count))
-        if len(result.flows) == flow_count:
-            return list(result.flows.values())
+        result = client.read(spec, range(flow_count), use_readers=True)
+        if len(result.readers) == flow_count:
+            return list(result.readers.values())
         options, reason = self._run.plan.options, client.get_status(spec).miss_reason
         if reason == MissReason.DEADLINE and not options.finish_late:
             raise MissedError(f"the shuffle missed its timeout of {options.timeout} s")

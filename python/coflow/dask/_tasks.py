@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import functools
+import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
@@ -14,7 +15,13 @@ from coflow.dask._coordinator import Coordinator
 from coflow.dask._frames import DataFrame, split_frame
 from coflow.dask._transfer import start_transfers
 from coflow.dask._values import Routing, ShufflePlan, SplitResult
-from coflow.dask._worker import LocalRun, RunEndedError, RunTable, get_run_table
+from coflow.dask._worker import (
+    LocalRun,
+    RunEndedError,
+    RunTable,
+    get_run_table,
+    wait_for_release_on_workers,
+)
 
 Result = TypeVar("Result")
 
@@ -71,14 +78,14 @@ def split_partition(
     run = local_run.run
     output_ranges = [run.list_outputs(bucket) for bucket in range(run.bucket_count)]
     try:
-        split_id, bucket_sizes = local_run.spool.add_split(
+        split_id, bucket_sizes, digest = local_run.spool.add_split(
             input_index, *split_frame(frame, column, outputs, output_ranges)
         )
     except OSError:
         if local_run.ended.done():  # The spool was deleted.
             raise Reschedule from None
         raise
-    return SplitResult(run.id, local_run.worker.address, split_id, bucket_sizes)
+    return SplitResult(run.id, local_run.worker.address, split_id, bucket_sizes, digest)
 
 
 def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
@@ -92,8 +99,14 @@ def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
     for split in splits:
         split_ids_by_sender[split.worker].append(split.split_id)
     bucket_sizes = list(map(sum, zip(*(split.bucket_sizes for split in splits))))
+    digest = hashlib.sha256(b"".join(split.digest for split in splits)).digest()
+    if keys := _call_coordinator(Coordinator.release_outdated_results, local_run.run, digest):
+        try:
+            local_run.wait_for_coroutine(wait_for_release_on_workers(local_run.worker, keys))
+        except RunEndedError:
+            raise Reschedule from None
     result: tuple[Routing, list[int]] | None = _call_coordinator(
-        Coordinator.route_run, local_run.run, tuple(split_ids_by_sender), bucket_sizes
+        Coordinator.route_run, local_run.run, tuple(split_ids_by_sender), bucket_sizes, digest
     )
     if result is None:
         raise Reschedule

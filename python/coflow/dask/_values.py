@@ -59,6 +59,8 @@ class SplitResult:
     worker: str
     split_id: int
     bucket_sizes: list[int]
+    digest: bytes
+    """Equal for two executions only if they put the same rows in each output."""
 
 
 @dataclasses.dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import concurrent.futures
+import itertools
 import pickle
 import threading
 from collections.abc import Callable, Coroutine
@@ -10,7 +11,12 @@ from typing import Any
 
 from distributed.core import clean_exception
 
-from coflow.dask._coordinator import DISCARD_OPERATION, Coordinator, call_coordinator
+from coflow.dask._coordinator import (
+    DISCARD_OPERATION,
+    MARKER_OPERATION,
+    Coordinator,
+    call_coordinator,
+)
 from coflow.dask._inbox import Inbox
 from coflow.dask._spool import Spool
 from coflow.dask._values import ShufflePlan, ShuffleRun
@@ -18,6 +24,7 @@ from coflow.dask._values import ShufflePlan, ShuffleRun
 _EXTENSION_NAME = "coflow-shuffle"
 # A discard can overtake the reply to a join, so a worker remembers this many of the latest.
 _MAX_DISCARDED_RUN_COUNT = 1024
+_RELEASE_POLL_SECONDS = 0.1
 
 _extension_lock = threading.Lock()
 
@@ -43,7 +50,7 @@ class LocalRun:
         self.worker = worker
         self.run = run
         self.spool = Spool(worker.local_directory, run.bucket_count)
-        self.inbox = Inbox(run)
+        self.inbox = Inbox(run, worker.local_directory)
         self.ended: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._background_tasks: set[asyncio.Task[None]] = set()
 
@@ -80,6 +87,9 @@ class RunTable:
             maxlen=_MAX_DISCARDED_RUN_COUNT
         )
         worker.stream_handlers[DISCARD_OPERATION] = self._discard_run
+        self._marker_ids = itertools.count()
+        self._marker_events: dict[int, asyncio.Event] = {}
+        worker.stream_handlers[MARKER_OPERATION] = self._receive_marker
 
     async def call_coordinator(self, method: Callable[..., Any], *arguments: Any) -> Any:
         rpc = self._worker.scheduler.run_function
@@ -109,6 +119,24 @@ class RunTable:
             raise RunEndedError
         return local_run
 
+    async def wait_for_release(self, keys: list[Any]) -> None:
+        """Returns once this worker has dropped the tasks `keys`, which the scheduler has released.
+
+        A released task keeps running, and if Dask assigned its key to the worker again before it
+        ended, the worker would report the result of the old arguments.
+        """
+        marker_id = next(self._marker_ids)
+        event = self._marker_events[marker_id] = asyncio.Event()
+        await self.call_coordinator(Coordinator.send_marker, self._worker.address, marker_id)
+        await event.wait()
+        tasks = self._worker.state.tasks
+        for task in [tasks[key] for key in keys if key in tasks]:
+            while task.state == "cancelled":
+                await asyncio.sleep(_RELEASE_POLL_SECONDS)
+
+    def _receive_marker(self, marker_id: int) -> None:
+        self._marker_events.pop(marker_id).set()
+
     def _discard_run(self, run_id: int) -> None:
         self._discarded_run_ids.append(run_id)
         for barrier_key, local_run in list(self._run_by_barrier.items()):
@@ -122,3 +150,28 @@ def get_run_table(worker: Any) -> RunTable:
             worker.extensions[_EXTENSION_NAME] = RunTable(worker)
         table: RunTable = worker.extensions[_EXTENSION_NAME]
         return table
+
+
+async def _wait_for_local_release(keys: list[Any], dask_worker: Any) -> None:
+    await get_run_table(dask_worker).wait_for_release(keys)
+
+
+async def wait_for_release_on_workers(worker: Any, keys: list[Any]) -> None:
+    """Runs `RunTable.wait_for_release` on each worker, until it succeeds or that worker leaves."""
+    calls: dict[str, asyncio.Task[None]] = {}
+    try:
+        while True:
+            addresses = await get_run_table(worker).call_coordinator(Coordinator.list_workers)
+            for address in addresses:
+                call = calls.get(address)
+                if call is None or (call.done() and isinstance(call.exception(), OSError)):
+                    calls[address] = asyncio.create_task(
+                        call_remote_function(worker.rpc(address).run, _wait_for_local_release, keys)
+                    )
+            if all(calls[address].done() for address in addresses):
+                await asyncio.gather(*(calls[address] for address in addresses))
+                return
+            await asyncio.sleep(_RELEASE_POLL_SECONDS)
+    finally:
+        for call in calls.values():
+            call.cancel()
