@@ -20,13 +20,14 @@ bool IsForwardedKey(std::string_view key) {
 }
 
 Result<> ValidateGrpcMetadata(std::string_view key, std::string_view value) {
-  if (grpc_header_key_is_legal(grpc_slice_from_static_buffer(key.data(), key.size())) == 0) {
+  const grpc_slice key_slice = grpc_slice_from_static_buffer(key.data(), key.size());
+  if (grpc_header_key_is_legal(key_slice) == 0) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "metadata key must consist of a-z, 0-9, '-', '_' and '.', got {:?}", key);
   }
-  if (!key.ends_with("-bin") && !std::ranges::all_of(value, absl::ascii_isprint)) {
+  if (grpc_is_binary_header(key_slice) == 0 && !std::ranges::all_of(value, absl::ascii_isprint)) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "metadata {:?} must be printable ASCII unless its key ends in -bin, got {:?}",
+                     "metadata {:?} must be printable ASCII unless its key is NAME-bin, got {:?}",
                      key, value);
   }
   return {};

@@ -214,6 +214,8 @@ TEST(GrpcMetadataTest, RejectsWhatGrpcCannotSend) {
   EXPECT_TRUE(ValidateGrpcMetadata("key-bin", "\n"));
   EXPECT_FALSE(ValidateGrpcMetadata("key", "\n"));
   EXPECT_FALSE(ValidateGrpcMetadata("Key", "a"));
+  EXPECT_FALSE(ValidateGrpcMetadata("-bin", "\n"));
+  EXPECT_TRUE(ValidateGrpcMetadata("-bin", "a"));
   EXPECT_FALSE(ValidateGrpcMetadata("", "a"));
 }
 
