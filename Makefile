@@ -32,7 +32,8 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
-  build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean
+  build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
+  test-known-issues
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -55,6 +56,11 @@ test: build-tests
 test-dask: build-tests $(DASK_PYTHON)
 	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
 	  $(DASK_PYTHON) -B -m pytest -q tests/python/test_dask.py
+
+# Needs root.
+test-known-issues: build-tests $(DASK_PYTHON)
+	@$(INSTALL_PACKAGES) reproductions
+	tests/reproductions/run_all.py --known-issues --jobs $$((($(JOBS) + 1) / 2)) --timeout 330
 
 build-dask/bin/python:
 	micromamba create -y -q -p $(CURDIR)/build-dask -c conda-forge python=3.11 dask-core=2026.8 \

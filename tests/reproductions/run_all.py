@@ -9,6 +9,7 @@ import collections
 import concurrent.futures
 import fnmatch
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -59,7 +60,15 @@ def main() -> int:
     parser.add_argument("--timeout", type=int, default=600, help="seconds for each script")
     parser.add_argument("--old-build-directory", help="a build of 0.3.0 (deefd90)")
     parser.add_argument("--log-directory", type=Path)
+    parser.add_argument(
+        "--known-issues",
+        action="store_true",
+        help="run the scripts of the README's known issues, and expect them to fail",
+    )
     options = parser.parse_args()
+    if options.known_issues:
+        readme = (ROOT_DIRECTORY.parents[1] / "README.md").read_text()
+        options.patterns = re.findall(r"tests/reproductions/(\w+/\w+)\.py", readme)
     names = list_scripts(options.patterns)
     options.log_directory = options.log_directory or Path(tempfile.mkdtemp(prefix="reproductions-"))
     options.log_directory.mkdir(parents=True, exist_ok=True)
@@ -69,6 +78,8 @@ def main() -> int:
     print(
         f"of {len(names)} scripts: {counts['holds']} hold, {counts['BROKEN']} broken, {counts['NOT RUN']} not run"
     )
+    if options.known_issues:  # One that depends on timing can hold, or miss its trigger.
+        return int(bool(names) and counts["BROKEN"] == 0)
     return int(counts["holds"] != len(names))
 
 

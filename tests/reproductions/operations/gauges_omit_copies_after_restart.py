@@ -1,0 +1,45 @@
+#!/usr/bin/python3
+"""O5: for 1 to 2 s after a holder's restart, the gauges are 0 although it has the only copies.
+
+Host 0 of nine is lost with unreleased flows. After its witnesses have recovered, and before
+host_loss_timeout, the daemon of the holder, host 5, is killed and restarted. Once `coflow metrics`
+shows 0 on every host, host 5 gets an empty disk. With --control, host 5 is not restarted.
+"""
+
+import signal
+import time
+
+from support import require_condition, run_scenario, wait_until
+
+HOSTS = range(9)
+RECEIVER, HOLDER = 0, 5
+
+
+def check_gauges(cluster, options):
+    cluster.start_hosts(HOSTS)
+    stored = [cluster.store_coflow(index + 1, RECEIVER, HOLDER, RECEIVER) for index in range(3)]
+    time.sleep(3)
+    cluster.stop_host(RECEIVER, signal.SIGKILL)
+    cluster.erase_data_directory(RECEIVER)
+    time.sleep(14)
+    expected_gauges = {(HOLDER, "unrepaired_flows"): len(stored)}
+    require_condition(
+        wait_until(lambda: cluster.get_nonzero_gauges() == expected_gauges, 8),
+        f"the nonzero gauges are not {expected_gauges}",
+    )
+    if not options.control:
+        cluster.stop_host(HOLDER, signal.SIGKILL)
+        cluster.start_host(HOLDER)
+    require_condition(cluster.wait_for_repair(), "the gauges did not become 0")
+    print("the gauges are 0; copies:", cluster.get_nonzero_gauges(("held_copies",)))
+    cluster.stop_host(HOLDER, signal.SIGKILL)
+    cluster.erase_data_directory(HOLDER)
+    cluster.start_host(HOLDER)
+    cluster.start_host(RECEIVER)
+    errors = [error for flow in stored if (error := cluster.check_flow(RECEIVER, *flow))]
+    if errors:
+        return f"{len(errors)} of {len(stored)} acknowledged flows are lost: {errors[0]}"
+    return None
+
+
+run_scenario(check_gauges, __doc__)
