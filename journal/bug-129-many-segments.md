@@ -1,0 +1,14 @@
+# K129: Over 1,000 segments block a full disk
+
+Status: open
+
+**Found by** the independent, model-run test of the store
+(`tests/reproductions/store/many_segments_block_full_disk.py`).
+
+**Symptom** With over 1,000 segments, releases cannot free a full disk.
+
+**Cause** The list of segments in a segment's first frame exceeds the reserve.
+
+**Fix** None has been attempted.
+
+**Tests** Only the scripts above.
