@@ -1,6 +1,6 @@
 # Open problems
 
-Every known fault and missed target. An entry is deleted when it is solved.
+Missed targets and limits of the design; the README lists the [open bugs](../README.md#known-issues). An entry is deleted when it is solved.
 
 ## Copies and reads
 
