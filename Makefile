@@ -78,7 +78,9 @@ lint: build-tests
 	  $$(git grep -l '^namespace coflow {' -- '*.h') | \
 	  sort | uniq -d | sed 's/^/error: two headers define the type /' | grep .
 	shellcheck --external-sources $(SHELL_FILES)
-	run-clang-tidy -p build -j $(JOBS) -quiet -extra-arg=-fno-caret-diagnostics '(?<!\.pb\.cc)$$'
+	@# fmt is analysed as a compiled library, whose internal throws are not findings of this code.
+	run-clang-tidy -p build -j $(JOBS) -quiet -extra-arg=-fno-caret-diagnostics \
+	  -extra-arg=-UFMT_HEADER_ONLY '(?<!\.pb\.cc)$$'
 
 format:
 	@$(INSTALL_PACKAGES) lint
