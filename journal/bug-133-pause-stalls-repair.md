@@ -1,11 +1,17 @@
-# K133: After a pause of the holder, each lost datagram stalls a repair for three times that pause
+# K133: a pause of the holder stalls a repair at each lost datagram
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/retention`.
+**Found by** the independent, model-run test of retention.
 
-**Symptom.** S4: after a pause of the holder, each lost datagram stalls a repair for three times that pause. Four hosts with link_mbps = 100. Host 3 sends 1,000 flows of 10 kB to host 0. The network then drops 2% of the datagrams, and host 0 restarts with an empty disk. During the repair, host 3 is paused for 8 s. By S4, the repair ends at most 2 s + 10 MB at 10 Mbit/s = 10 s after that pause. With --control, host 3 is not paused.
+**Symptom.** After a pause of 8 s, each loss cost 24 s.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The receiver took the pause for queueing at the sender, and the limit of the resulting timeout was a share of
+the coflow's, which is 24 h for a repair.
 
-**Tests.** `tests/reproductions/retention/pause_stalls_repair.py`, expected to fail.
+**Fix.** That timeout is at most 500 ms, for every bulk transfer.
+
+**Cost.** A flow that waits longer at its sender is probed twice a second.
+
+**Tests.** `StalledTransferTest.RepairRecoversFromLossSoonAfterAPauseOfTheHolder`,
+`tests/reproductions/retention/pause_stalls_repair.py`.

@@ -36,7 +36,7 @@ bool CopyPass::FinishOffer(HostId destination, const CopyResultFrame& frame) {
 void CopyPass::CancelOffers(HostId destination) {
   absl::erase_if(offers_, [&](const auto& offer) {
     const auto [key, flow_id, host] = offer;
-    if (host == destination) copy_sender_.CancelCopy(host, key, flow_id);
+    if (host == destination) copy_sender_.CancelCopy(host, receiver_, key, flow_id);
     return host == destination;
   });
 }

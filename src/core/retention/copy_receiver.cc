@@ -47,20 +47,28 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   const Time now = ports_.GetServices().now;
   const Attempt& attempt = offer.attempt;
   const auto respond = [&](CopyResult result) {
-    ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result});
+    ports_.GetTransmitter().Post(peer, CopyResultFrame{key, attempt, result, offer.receiver});
   };
   if (offer.is_handover && is_draining) return respond(CopyResult::kRefused);
+  const CopyId id = MakeCopyId(key, offer.receiver, attempt);
+  const bool is_own = IsOwnFlow(offer);
   if (Sink* sink = FindSink(key, attempt.flow_id)) {
-    if (!sink->idle_timer.IsSet()) return;
-    if (sink->source == peer && sink->offer.attempt == attempt &&
-        sink->offer.time_left.has_value() == offer.time_left.has_value()) {
+    const bool is_repeated = sink->source == peer && sink->offer.receiver == offer.receiver &&
+                             sink->offer.attempt == attempt;
+    // Another host can take the copy, and its bytes would keep this disk full.
+    if (is_repeated && !is_own && log_.GetStore().GetWriteError() &&
+        copies_.GetState(id) != CopyState::kSynced) {
+      if (copies_.GetState(id) == CopyState::kUnsynced) copies_.EraseCopy(id);
+      return FinishCopy(*sink, CopyResult::kRefused);
+    }
+    if (sink->is_verified) return;
+    if (is_repeated && sink->offer.time_left.has_value() == offer.time_left.has_value()) {
       return sink->idle_timer.Set(now + kCopyIdleTimeout);
     }
     if (sink->source != peer && !ports_.GetPeers().IsUnreachable(sink->source)) return;
     FinishCopy(*sink, std::nullopt);
   }
-  const bool is_own = IsOwnFlow(offer);
-  const CopyState state = copies_.RenewCopy(MakeCopyId(key, offer.receiver, attempt));
+  const CopyState state = copies_.RenewCopy(id);
   if (is_own ? FindMissingFlow(key, attempt) == nullptr : state == CopyState::kSynced)
     return respond(CopyResult::kStored);
   if (log_.GetStore().GetWriteError()) return respond(CopyResult::kRefused);
@@ -100,13 +108,14 @@ void CopyReceiver::HandleWithdraw(HostId peer, const WithdrawFrame& frame) {
     FinishCopy(*sink, std::nullopt);
 }
 
-// A blob must not be written after its group was dropped, nor by the receiver at the same time.
+// A blob must not be written after its group was dropped, once it has proved intact, or by the
+// receiver at the same time.
 void CopyReceiver::HandleChange(const Holding& holding) {
-  if (holding.state == HoldingState::kSealed || holding.state == HoldingState::kRetained) return;
   auto entry = inbound_copies_.lower_bound({holding.key | 1, 0});
   while (entry != inbound_copies_.end() && entry->second.sink->key == holding.key) {
     Sink& sink = *(entry++)->second.sink;
-    if (IsOwnFlow(sink.offer)) FinishCopy(sink, CopyResult::kStored);
+    if (IsOwnFlow(sink.offer) && FindMissingFlow(holding.key, sink.offer.attempt) == nullptr)
+      FinishCopy(sink, CopyResult::kStored);
   }
 }
 
@@ -116,11 +125,13 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
   NodeMetrics& metrics = ports_.GetServices().metrics;
   if (!IsOwnFlow(sink.offer)) {
     const CopyRecord record{sink.offer.spec, sink.offer.receiver, attempt};
+    sink.is_verified = true;
     sink.idle_timer.Stop();
     metrics.copies_rebuilt += !sink.offer.time_left;
     copies_.AddCopy(key, record, sink.group, std::move(payload));
     if (!sink.offer.time_left) copies_.MarkIdle(key, record.receiver);
-    return log_.WaitUntilDurable(0s, [this, &sink] { FinishCopy(sink, CopyResult::kStored); });
+    const CopyId id = MakeCopyId(key, record.receiver, attempt);
+    return log_.WaitUntilDurable(0s, [this, id, group = sink.group] { HandleSync(id, group); });
   }
   if (const ManifestFlow* flow = FindMissingFlow(key, attempt)) {
     Holding& holding = *inventory_.FindHolding(key);
@@ -128,7 +139,8 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
         *flow, holding.storage.AddFlow(attempt, sink.source, std::move(payload)));
     holding.manifest->SetHolder(*flow, sink.source);
     holding.manifest->WriteParts(/*includes_last_part=*/false);
-    log_.WaitUntilDurable(kLazyDelay, [] {});
+    ++unsynced_flow_count_;
+    log_.WaitUntilDurable(kLazyDelay, [this] { --unsynced_flow_count_; });
     inventory_.NoteChange(key);
     ++metrics.flows_recovered;
     on_recovered_(key, attempt.flow_id);
@@ -136,13 +148,22 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
   FinishCopy(sink, CopyResult::kStored);
 }
 
+void CopyReceiver::HandleSync(const CopyId& id, Group group) {
+  Sink* sink = FindSink(id.key, id.flow_id);
+  if (sink == nullptr || sink->group != group) return;
+  // The copy can have been erased during the sync. The source then repeats its offer.
+  FinishCopy(*sink, copies_.GetState(id) == CopyState::kSynced ? std::optional(CopyResult::kStored)
+                                                               : std::nullopt);
+}
+
 void CopyReceiver::FinishCopy(Sink& sink, std::optional<CopyResult> result) {
   if (result)
-    ports_.GetTransmitter().Post(sink.source,
-                                 CopyResultFrame{sink.key, sink.offer.attempt, *result});
+    ports_.GetTransmitter().Post(
+        sink.source, CopyResultFrame{sink.key, sink.offer.attempt, *result, sink.offer.receiver});
   const Group store_group = sink.group;
-  const bool leaves_blob = result != CopyResult::kStored && !IsOwnFlow(sink.offer) &&
-                           sink.GetSize() > kMaxLoggedFlowBytes;
+  // A verified blob belongs to the copy store.
+  const bool leaves_blob =
+      !sink.is_verified && !IsOwnFlow(sink.offer) && sink.GetSize() > kMaxLoggedFlowBytes;
   const auto found = inbound_copies_.find({sink.key | 1, sink.GetFlowId()});
   const std::weak_ptr<InboundGroup> group = found->second.group;
   inbound_copies_.erase(found);

@@ -31,6 +31,8 @@ class CopyReceiver {
   void HandlePortEvents() { proposals_.clear(); }
 
   [[nodiscard]] size_t GetTransferCount() const { return inbound_copies_.size(); }
+  // The flows of this host that are stored again, and not yet durable.
+  [[nodiscard]] size_t GetUnsyncedFlowCount() const { return unsynced_flow_count_; }
 
  private:
   using Id = std::pair<CoflowKey, FlowId>;  // The key has its lowest bit set, as in CopySender.
@@ -44,6 +46,7 @@ class CopyReceiver {
     const CopyOfferFrame offer;
     const Group group;
     HostId source = kUnknownHost;
+    bool is_verified = false;
     Timer idle_timer;  // Set until the copy is verified.
 
    private:
@@ -67,6 +70,7 @@ class CopyReceiver {
   // The flow of the manifest, if it is `attempt` and this host lacks its bytes.
   [[nodiscard]] const ManifestFlow* FindMissingFlow(CoflowKey key, const Attempt& attempt) const;
   void StoreCopy(Sink& sink, PayloadRef payload);
+  void HandleSync(const CopyId& id, Group group);
   // Destroys the sink, and sends `result` if there is one.
   void FinishCopy(Sink& sink, std::optional<CopyResult> result);
 
@@ -79,6 +83,7 @@ class CopyReceiver {
   std::vector<Proposal> proposals_;
   std::map<CoflowKey, std::shared_ptr<InboundGroup>> groups_;  // By the transfer's key.
   std::map<Id, Copy> inbound_copies_;
+  size_t unsynced_flow_count_ = 0;
 };
 
 }  // namespace coflow

@@ -1,9 +1,13 @@
 #include "core/retention/copy_sender.h"
 
+#include "core/status/peer_monitor.h"
+
 namespace coflow {
 namespace {
 
 constexpr Duration kLivenessInterval = 20ms;
+// After this long without a copy, a destination that had stalled gets the whole timeout again.
+constexpr Duration kStallExpiry = 2s;
 
 }  // namespace
 
@@ -23,19 +27,35 @@ void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
 void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
                            PayloadRef payload, IfUnreachable if_unreachable) {
   const Id id = MakeId(key, offer.attempt.flow_id, destination);
-  const auto [entry, is_new] = copies_.try_emplace(id, *this, id);
-  if (!is_new) return;
-  Copy& copy = entry->second;
+  Request request{key, offer, std::move(payload), if_unreachable};
+  const auto found = copies_.find(id);
+  if (found == copies_.end()) return SendOffer(id, std::move(request), {});
+  const auto is_same = [&](const Request& other) {
+    return other.offer.receiver == offer.receiver && other.offer.attempt == offer.attempt;
+  };
+  Copy& copy = found->second;
+  if (!is_same(copy) && std::ranges::none_of(copy.successors, is_same))
+    copy.successors.push_back(std::move(request));
+}
+
+void CopySender::SendOffer(const Id& id, Request request, std::list<Request> successors) {
+  Copy& copy = copies_.try_emplace(id, *this, id, std::move(request)).first->second;
+  const HostId destination = std::get<HostId>(id);
   const Time now = ports_.GetServices().now;
-  copy.key = key;
-  copy.offer = offer;
+  copy.successors = std::move(successors);
   copy.start_time = now;
-  copy.payload = std::move(payload);
   copy.retry.AwaitAnswer(destination, ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
                          Urgency{now + kBulkTimeout / 4});
-  if (if_unreachable == IfUnreachable::kRefuse)
-    copy.liveness_timer.SetLazily(now + kLivenessInterval);
-  ports_.GetTransmitter().Post(destination, offer);
+  // A flow that returns to its receiver has no other destination.
+  if (destination != copy.offer.receiver) copy.liveness_timer.SetLazily(now + kLivenessInterval);
+  ports_.GetTransmitter().Post(destination, copy.offer);
+}
+
+CopySender::Progress& CopySender::UpdateProgress(HostId destination, const Copy& copy) {
+  const Time now = ports_.GetServices().now;
+  Progress& progress = progress_[{destination, copy.offer.time_left.has_value()}];
+  if (std::exchange(progress.check_time, now) < now - kStallExpiry) progress.progress_time = now;
+  return progress;
 }
 
 void CopySender::RepeatOffer(const Id& id) {
@@ -50,18 +70,43 @@ void CopySender::RepeatOffer(const Id& id) {
 void CopySender::CheckDestination(const Id& id) {
   Copy& copy = copies_.at(id);
   const HostId destination = std::get<HostId>(id);
-  if (ports_.GetPeers().IsUnreachable(destination)) {
+  const NodeServices& services = ports_.GetServices();
+  // A copy that follows stalled ones needs only the time for a response.
+  const bool is_stalled =
+      services.now >=
+      std::max(UpdateProgress(destination, copy).progress_time + 2 * GetRepairDelay(services),
+               copy.start_time + 4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
+  if (is_stalled || (copy.if_unreachable == IfUnreachable::kRefuse &&
+                     ports_.GetPeers().IsUnreachable(destination))) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
   }
   copy.liveness_timer.SetLazily(ports_.GetServices().now + kLivenessInterval);
 }
 
-void CopySender::CancelCopy(HostId destination, CoflowKey key, FlowId flow_id) {
-  const auto found = copies_.find(MakeId(key, flow_id, destination));
+void CopySender::CancelCopy(HostId destination, HostId receiver, CoflowKey key, FlowId flow_id) {
+  const Id id = MakeId(key, flow_id, destination);
+  const auto found = copies_.find(id);
   if (found == copies_.end()) return;
+  const auto is_cancelled = [&](const Request& copy) { return copy.offer.receiver == receiver; };
+  found->second.successors.remove_if(is_cancelled);
+  if (is_cancelled(found->second)) FinishCopy(id);
+}
+
+void CopySender::FinishCopy(const Id& id) {
+  const auto found = copies_.find(id);
   const std::weak_ptr<Group> group = found->second.group;
+  std::list<Request> successors = std::move(found->second.successors);
   copies_.erase(found);
   if (group.use_count() == 1) groups_.erase(group.lock()->GetKey());
+  if (successors.empty()) return;
+  Request next = std::move(successors.front());
+  successors.pop_front();
+  SendOffer(id, std::move(next), std::move(successors));
+}
+
+bool CopySender::IsTransferring(HostId destination, CoflowKey key, FlowId flow_id) const {
+  const auto found = copies_.find(MakeId(key, flow_id, destination));
+  return found != copies_.end() && found->second.transfer.has_value();
 }
 
 bool CopySender::HandleGrant(HostId peer, const GrantFrame& frame) {
@@ -76,15 +121,26 @@ bool CopySender::HandleGrant(HostId peer, const GrantFrame& frame) {
     copy.group = group;
     copy.transfer.emplace(*group, frame.flow_id, peer, std::move(copy.payload));
   }
-  if (frame.key == copy.group->GetKey()) copy.transfer->HandleGrant(frame);
+  if (frame.key != copy.group->GetKey()) return true;
+  // A repeated grant is no progress, unless it is this host that delays the bytes.
+  if (frame.range.end > copy.granted_size ||
+      copy.transfer->GetState() != OutboundTransferState::kIdle) {
+    UpdateProgress(peer, copy).progress_time = ports_.GetServices().now;
+  }
+  copy.granted_size = std::max(copy.granted_size, frame.range.end);
+  copy.transfer->HandleGrant(frame);
   return true;
 }
 
 void CopySender::HandleResult(HostId peer, const CopyResultFrame& frame) {
-  const auto found = copies_.find(MakeId(frame.key, frame.attempt.flow_id, peer));
+  const Id id = MakeId(frame.key, frame.attempt.flow_id, peer);
+  const auto found = copies_.find(id);
   if (found == copies_.end() || found->second.offer.attempt != frame.attempt) return;
   const HostId receiver = found->second.offer.receiver;
-  CancelCopy(peer, frame.key, frame.attempt.flow_id);
+  if (!frame.IsForReceiver(receiver)) return;
+  if (frame.result == CopyResult::kStored)
+    UpdateProgress(peer, found->second).progress_time = ports_.GetServices().now;
+  FinishCopy(id);
   on_result_(peer, receiver, frame);
 }
 

@@ -3,6 +3,7 @@
 // returns a flow that its receiver lost.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "core/transfer/outbound_transfer.h"
@@ -12,7 +13,8 @@ namespace coflow {
 // How the ports schedule the transfer of `offer`, at both ends.
 void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now);
 
-// What becomes of a copy whose destination does not respond.
+// What becomes of a copy whose destination does not respond. In either case, a copy that another
+// host could take is refused once its transfer has stalled.
 enum class IfUnreachable : uint8_t { kWait, kRefuse };
 
 class CopySender {
@@ -24,10 +26,13 @@ class CopySender {
   CopySender(Ports& ports, ResultCallback on_result)
       : ports_(ports), on_result_(std::move(on_result)) {}
 
-  // Does nothing if the same copy is under way.
+  // Does nothing if the same copy is under way. Grants name only the flow, so a copy of another
+  // attempt, or for another receiver, waits for the one before it.
   void StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer, PayloadRef payload,
                  IfUnreachable if_unreachable);
-  void CancelCopy(HostId destination, CoflowKey key, FlowId flow_id);
+  void CancelCopy(HostId destination, HostId receiver, CoflowKey key, FlowId flow_id);
+  // Whether `destination` lacks a copy of the flow, and has granted its bytes.
+  [[nodiscard]] bool IsTransferring(HostId destination, CoflowKey key, FlowId flow_id) const;
 
   // Returns false if the grant is not for a copy.
   bool HandleGrant(HostId peer, const GrantFrame& frame);
@@ -50,16 +55,22 @@ class CopySender {
       return {};
     }
   };
-  struct Copy {
-    Copy(CopySender& sender, const Id& id)
-        : retry(sender.ports_.GetPeers(), [&sender, id] { sender.RepeatOffer(id); }),
+  struct Request {
+    CoflowKey key = 0;
+    CopyOfferFrame offer;
+    PayloadRef payload;
+    IfUnreachable if_unreachable = IfUnreachable::kWait;
+  };
+  struct Copy : Request {
+    Copy(CopySender& sender, const Id& id, Request request)
+        : Request(std::move(request)),
+          retry(sender.ports_.GetPeers(), [&sender, id] { sender.RepeatOffer(id); }),
           liveness_timer(sender.ports_.GetServices().timers,
                          [&sender, id] { sender.CheckDestination(id); }) {}
 
-    CoflowKey key = 0;
-    CopyOfferFrame offer;
+    std::list<Request> successors;
     Time start_time;
-    PayloadRef payload;
+    uint64_t granted_size = 0;
     // These exist from the first grant, because the destination usually has the copy already.
     std::shared_ptr<Group> group;
     std::optional<OutboundTransfer> transfer;
@@ -67,6 +78,18 @@ class CopySender {
     Timer liveness_timer;  // `retry` does not fire while the destination is silent.
   };
 
+  // The copies to one host take turns, so they stall only together. Those with a deadline and those
+  // without are separate, because the former never end at a busy host.
+  struct Progress {
+    Time progress_time;
+    Time check_time = Time::min();  // When one of the copies was last known to be under way.
+  };
+
+  // Also notes that a copy is under way.
+  Progress& UpdateProgress(HostId destination, const Copy& copy);
+  void SendOffer(const Id& id, Request request, std::list<Request> successors);
+  // Ends the copy, and starts its successor.
+  void FinishCopy(const Id& id);
   void RepeatOffer(const Id& id);
   void CheckDestination(const Id& id);
 
@@ -75,6 +98,7 @@ class CopySender {
   OutboundEvents events_;
   std::map<CoflowKey, std::shared_ptr<Group>> groups_;  // By the transfer's key.
   std::map<Id, Copy> copies_;
+  std::map<std::pair<HostId, bool>, Progress> progress_;
 };
 
 }  // namespace coflow

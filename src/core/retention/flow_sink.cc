@@ -10,6 +10,7 @@ constexpr uint64_t kProgressIntervalBytes = 16 << 20;
 constexpr uint64_t kMaxBufferedBlobBytes = 32 << 20;
 constexpr uint64_t kMaxUnsyncedLogBytes = 64 << 20;
 constexpr int kMaxSinkChecksumFailures = 3;
+constexpr Duration kStalledBufferTimeout = 1s;
 
 }  // namespace
 
@@ -28,6 +29,16 @@ void SinkPool::Poll() {
   buffers_.drain.SetBacklog(services_, store_.GetUnsyncedBytes());
   buffers_.is_paused = store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes;
   buffers_.is_streaming_paused = buffered_blob_bytes_ >= kMaxBufferedBlobBytes;
+  if (buffers_.allocated_bytes >= buffers_.quota_bytes)
+    eviction_timer_.SetIfEarlier(services_.now + kStalledBufferTimeout / 2);
+}
+
+void SinkPool::FreeStalledBuffers() {
+  // Half of the quota leaves the other coflows room for their working sets.
+  for (FlowSink* sink : sinks_) {
+    if (buffers_.allocated_bytes < buffers_.quota_bytes / 2) return;
+    sink->FreeBuffersIfStalled(kStalledBufferTimeout);
+  }
 }
 
 void FlowSink::OpenBlob(uint64_t resume_offset) {

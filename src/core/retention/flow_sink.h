@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <list>
+
 #include "core/status/log_writer.h"
 #include "core/transfer/inbound_transfer.h"
 
@@ -17,7 +19,8 @@ class SinkPool {
   SinkPool(NodeServices& services, Store& store)
       : services_(services),
         store_(store),
-        buffers_{.quota_bytes = services.options.memory_quota_bytes} {}
+        buffers_{.quota_bytes = services.options.memory_quota_bytes},
+        eviction_timer_(services.timers, [this] { FreeStalledBuffers(); }) {}
 
   // Call before each Poll of the ingress port.
   void Poll();
@@ -27,6 +30,9 @@ class SinkPool {
  private:
   friend class FlowSink;
 
+  // The partial flows of a lost sender would otherwise hold the quota until their coflow ends.
+  void FreeStalledBuffers();
+
   NodeServices& services_;
   Store& store_;
   ReceiveBuffers buffers_;
@@ -34,6 +40,8 @@ class SinkPool {
   uint64_t blob_count_ = 0;
   std::optional<uint64_t> polled_blob_version_;
   uint64_t buffered_blob_bytes_ = 0;
+  std::list<FlowSink*> sinks_;
+  Timer eviction_timer_;
 };
 
 class FlowSink : public InboundTransfer {
@@ -45,8 +53,12 @@ class FlowSink : public InboundTransfer {
         pool_(pool),
         checksum_(attempt.checksum),
         blob_group_(blob_group),
-        needs_syncs_(needs_syncs) {}
-  virtual ~FlowSink() { CloseBlob(); }
+        needs_syncs_(needs_syncs),
+        pool_entry_(pool.sinks_.insert(pool.sinks_.end(), this)) {}
+  virtual ~FlowSink() {
+    CloseBlob();
+    pool_.sinks_.erase(pool_entry_);
+  }
 
   // Keeps the first `durable_size` bytes of the blob.
   void ResumeBlob(uint64_t durable_size);
@@ -73,6 +85,7 @@ class FlowSink : public InboundTransfer {
   const uint64_t checksum_;
   const Group blob_group_;
   const bool needs_syncs_;
+  const std::list<FlowSink*>::iterator pool_entry_;
   uint8_t checksum_failure_count_ = 0;
   std::unique_ptr<BlobWriter> blob_;
   uint64_t blob_number_ = 0;

@@ -21,6 +21,11 @@ struct RepairTuning {
   // How often a draining holder looks for copies to hand over, and a receiver that lacks flows
   // looks for silent hosts.
   static constexpr Duration kPollInterval = 200ms;
+  // A receiver offers all its flows to their holders again, in case it has missed an event. It
+  // pauses for this many times host_loss_timeout between two such sweeps.
+  static constexpr int kRoutineSweepPauseMultiple = 10;
+  // The flows that such a sweep visits in each kPollInterval.
+  static constexpr size_t kRoutineSweepSliceSize = 32;
 };
 
 }  // namespace coflow

@@ -5,6 +5,13 @@
 #include "core/retention/repair_tuning.h"
 
 namespace coflow {
+namespace {
+
+bool ShouldRepair(const Holding& holding) {
+  return holding.NeedsCopies() || holding.state == HoldingState::kRestored;
+}
+
+}  // namespace
 
 Repairer::Repairer(NodeServices& services, Transmitter& transmitter, Peers& peers, FactLog& facts,
                    const PeerMonitor& holder_monitor, Inventory& inventory, CopySender& copy_sender,
@@ -18,12 +25,27 @@ Repairer::Repairer(NodeServices& services, Transmitter& transmitter, Peers& peer
       copy_sender_(copy_sender),
       search_(search),
       timer_(services.timers, [this] { AdvanceWork(); }),
-      awaited_copy_timer_(services.timers, [this] { RequestOverdueCopies(); }) {}
+      awaited_copy_timer_(services.timers, [this] { RequestOverdueCopies(); }),
+      start_timer_(services.timers, [this] { CheckAllHolders(); }),
+      routine_timer_(services.timers, [this] { AdvanceRoutineSweep(); }) {
+  start_timer_.Set(services.now + GetRepairDelay(services));
+}
 
 void Repairer::Start() {
   is_started_ = true;
+  start_timer_.Stop();
   search_.Invalidate();
-  HandleMembership();
+  CheckAllHolders();
+}
+
+void Repairer::CheckAllHolders() {
+  can_sweep_ = true;
+  CheckHolder(services_.options.host);
+  for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
+    const auto holder = static_cast<HostId>(index);
+    if (holder_monitor_.GetReferenceCount(holder) == 0) continue;
+    holder_monitor_.IsSilent(holder) ? ReplaceHolder(holder) : CheckHolder(holder);
+  }
 }
 
 void Repairer::CheckHolder(HostId holder) {
@@ -43,24 +65,22 @@ void Repairer::HandleMembership() {
 }
 
 void Repairer::ReplaceHolder(HostId holder) {
-  services_.environment.LogWarning(
-      fmt::format("host {} was removed or has been silent for host_loss_timeout; its copies are "
-                  "rebuilt elsewhere",
-                  holder));
+  services_.environment.LogWarning(fmt::format(
+      "host {} is silent or not in the cluster file; its copies are rebuilt elsewhere", holder));
   CheckHolder(holder);
   next_sweep_.is_holder_lost[holder] = true;
 }
 
 std::pair<Holding*, const ManifestFlow*> Repairer::FindFlow(Id id) const {
   Holding* holding = inventory_.FindHolding(id.first);
-  if (holding == nullptr || !holding->NeedsCopies()) return {};
+  if (holding == nullptr || !ShouldRepair(*holding)) return {};
   const ManifestFlow* flow = holding->manifest->FindFlow(id.second);
   if (flow == nullptr || flow->state == FlowState::kReleased) return {};
   return {holding, flow};
 }
 
 void Repairer::AdvanceWork() {
-  if (sweep_.is_holder_lost.empty() && is_started_) sweep_ = std::exchange(next_sweep_, {});
+  if (sweep_.is_holder_lost.empty() && can_sweep_) sweep_ = std::exchange(next_sweep_, {});
   if (!sweep_.is_holder_lost.empty()) SweepSlice();
   for (size_t count = 0; count < kSliceSize / 8 && !ready_holders_.empty(); ++count) {
     const HostId holder = *ready_holders_.begin();
@@ -77,7 +97,7 @@ void Repairer::AdvanceWork() {
     StartTask(holder, flow);
   }
   if (!ready_holders_.empty() || !sweep_.is_holder_lost.empty() ||
-      (is_started_ && !next_sweep_.is_holder_lost.empty())) {
+      (can_sweep_ && !next_sweep_.is_holder_lost.empty())) {
     timer_.Set(services_.now + kSliceInterval);
   }
 }
@@ -90,23 +110,64 @@ void Repairer::SweepSlice() {
     if (work += 4; work > 4 * kSliceSize) return;
     Holding& holding = *entry->second;
     const std::vector<ManifestFlow>& flows = holding.manifest->GetFlows();
-    for (; holding.NeedsCopies() && sweep_.flow_index < flows.size(); ++sweep_.flow_index) {
+    for (; ShouldRepair(holding) && sweep_.flow_index < flows.size(); ++sweep_.flow_index) {
       if (++work > 4 * kSliceSize) return;
       const ManifestFlow& flow = flows[sweep_.flow_index];
       const auto is_lost = sweep_.is_holder_lost.find(flow.holder);
       if (is_lost == sweep_.is_holder_lost.end()) continue;
+      const Id id{holding.key, flow.attempt.flow_id};
+      // The holder's confirmation no longer counts, so the manifest must not be sealed.
+      if (holding.state == HoldingState::kOpen && flow.state == FlowState::kStored)
+        uncopied_flows_.emplace(id);
       if (!is_lost->second) {
-        EnqueueFlow(flow.holder, {{holding.key, flow.attempt.flow_id}});
+        EnqueueFlow(flow.holder, {id});
       } else if (flow.state == FlowState::kStored) {
         work += 16;
         AssignHolder(holding, flow, 0);
       } else if (flow.state == FlowState::kMissing) {
         work += 16;
-        MarkLost(holding, flow);
+        const bool has_holder =
+            flow.holder != services_.options.host && !holder_monitor_.IsLost(flow.holder);
+        has_holder ? EnqueueFlow(flow.holder, {id}) : MarkLost(holding, flow);
       }
     }
   }
   sweep_ = {};
+}
+
+void Repairer::AdvanceRoutineSweep() {
+  Sweep& sweep = routine_sweep_;
+  const auto& holdings = inventory_.GetHoldings();
+  routine_timer_.Set(services_.now + RepairTuning::kPollInterval);
+  size_t holding_count = 0;
+  size_t flow_count = 0;
+  for (auto entry = holdings.lower_bound(sweep.key); entry != holdings.end(); ++entry) {
+    if (std::exchange(sweep.key, entry->first) != entry->first) sweep.flow_index = 0;
+    if (++holding_count > kSliceSize) return;
+    const std::vector<ManifestFlow>& flows = entry->second->manifest->GetFlows();
+    for (; entry->second->NeedsCopies() && sweep.flow_index < flows.size(); ++sweep.flow_index) {
+      if (++flow_count > RepairTuning::kRoutineSweepSliceSize) return;
+      const ManifestFlow& flow = flows[sweep.flow_index];
+      const Id id{sweep.key, flow.attempt.flow_id};
+      const auto queue = queues_.find(flow.holder);
+      if (flow.state != FlowState::kStored || flow.holder == services_.options.host ||
+          tasks_.contains(id) || uncopied_flows_.contains(id) ||
+          (queue != queues_.end() && queue->second.task_count >= RepairTuning::kMaxTaskCount)) {
+        continue;
+      }
+      StartTask(flow.holder, {id});
+      tasks_.at(id).is_routine = true;
+    }
+  }
+  sweep = {};
+  routine_timer_.Stop();
+  if (inventory_.GetUnreleasedCount() > 0) ScheduleRoutineSweep();
+}
+
+void Repairer::ScheduleRoutineSweep() {
+  if (routine_timer_.IsSet()) return;
+  routine_timer_.Set(services_.now + RepairTuning::kRoutineSweepPauseMultiple *
+                                         services_.options.host_loss_timeout);
 }
 
 void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay) {
@@ -134,7 +195,7 @@ void Repairer::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
   const ManifestFlow* flow = FindFlow(id).second;
   if (flow == nullptr || flow->holder != peer || flow->attempt != attempt) return;
   uncopied_flows_.erase(id);
-  FinishTask(key, attempt.flow_id);
+  if (flow->state == FlowState::kStored) FinishTask(key, attempt.flow_id);
   if (!HasUncopiedFlows(key)) inventory_.NoteChange(key);
 }
 
@@ -178,21 +239,34 @@ std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
   return hosts.empty() ? std::nullopt : std::optional(hosts.front());
 }
 
+std::optional<HostId> Repairer::ChooseFirstHolder(const Holding& holding,
+                                                  const ManifestFlow& flow) const {
+  const HostId lead = holding.spec.lead;
+  if (lead != services_.options.host && lead != flow.holder) return lead;
+  if (IsBulk(holding.spec)) return std::nullopt;
+  // A query has no time to find out that a host has stopped. A witness announces its drain.
+  std::vector<HostId> witnesses;
+  for (const WitnessLink& link : facts_.GetWitnessGroup().GetLinks()) {
+    if (link.HasSession() && !link.is_draining && link.host != flow.holder &&
+        !peers_.IsUnreachable(link.host))
+      witnesses.push_back(link.host);
+  }
+  if (witnesses.empty()) return std::nullopt;
+  return witnesses[ComputeFingerprint(flow.attempt.flow_id, holding.key) % witnesses.size()];
+}
+
 void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count) {
   const Id id{holding.key, flow.attempt.flow_id};
   FinishTask(id.first, id.second);
-  std::optional<HostId> holder = ChooseHolder(id, flow.holder, refusal_count);
-  // A running coflow depends on its lead anyway, so that choice adds no host that could slow it.
-  const HostId lead = holding.spec.lead;
-  if (uncopied_flows_.contains(id) && refusal_count == 0 && lead != services_.options.host &&
-      lead != flow.holder) {
-    holder = lead;
-  }
+  std::optional<HostId> holder;
+  if (uncopied_flows_.contains(id) && refusal_count == 0) holder = ChooseFirstHolder(holding, flow);
+  if (!holder) holder = ChooseHolder(id, flow.holder, refusal_count);
   // Each new holder is a change of a fact. A host that is cut off would queue them without end.
   if (refusal_count > 0 && holder && peers_.IsUnreachable(*holder))
     return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
   holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
-  holding.manifest->WriteParts(/*includes_last_part=*/false);
+  if (holding.state != HoldingState::kRestored)
+    holding.manifest->WriteParts(/*includes_last_part=*/false);
   if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
   // A cluster of one host keeps one copy.
   if (uncopied_flows_.erase(id) > 0) inventory_.NoteChange(id.first);
@@ -216,13 +290,13 @@ Repairer::Task& Repairer::CreateTask(Id id, HostId holder, uint32_t refusal_coun
 
 void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   const auto [holding, flow] = FindFlow(queued.id);
-  if (flow == nullptr || flow->holder != holder) return;
+  if (flow == nullptr || flow->holder != holder || holder == services_.options.host) return;
   Task& task = CreateTask(queued.id, holder, queued.refusal_count);
   if (flow->state != FlowState::kStored) return task.retry.Start(holder, 0s, Urgency::kBackground);
   CopyOfferFrame offer{holding->spec, services_.options.host, flow->attempt};
   if (uncopied_flows_.contains(queued.id)) offer.time_left = holding->deadline - services_.now;
   offer.has_alternative = task.refusal_count < RepairTuning::kMaxAlternativeHolderCount;
-  // A holder that may have the copy is awaited for host_loss_timeout, unless a deadline is running.
+  // A holder that may have the copy is awaited until it stalls, unless a deadline is running.
   const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
   PayloadSlicer slicer(1);
   copy_sender_.StartCopy(holder, holding->key, offer, holding->storage.GetPayload(*flow, slicer),
@@ -230,6 +304,7 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
 }
 
 void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
+  if (!inventory_.IsKnown(frame.key)) return;
   const Id id{frame.key, frame.attempt.flow_id};
   const Handover handover{source, frame};
   const auto [holding, flow] = FindFlow(id);
@@ -282,6 +357,8 @@ void Repairer::HandleTimeout(Id id) {
     if (!holder || flow->state != FlowState::kStored) return FinishTask(id.first, id.second);
     return OfferHandover(*holding, *flow, *task.handover, *holder, refusal_count);
   }
+  // The facts can name another holder than the log did.
+  if (flow->holder != task.holder) return FinishTask(id.first, id.second);
   if (flow->state == FlowState::kStored) return AssignHolder(*holding, *flow, refusal_count);
   transmitter_.Post(task.holder, CopyRequestFrame{holding->spec, flow->attempt});
 }
@@ -291,6 +368,7 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
   const auto found = tasks_.find(id);
   if (found == tasks_.end() || found->second.holder != peer) return;
   Task& task = found->second;
+  task.is_routine = false;
   const auto [holding, flow] = FindFlow(id);
   if (frame.result == CopyResult::kAbsent) {
     if (flow == nullptr || flow->state == FlowState::kStored) return;
@@ -319,14 +397,14 @@ void Repairer::FinishTask(CoflowKey key, FlowId flow_id) {
   if (found == tasks_.end()) return;
   const HostId holder = found->second.holder;
   tasks_.erase(found);
-  copy_sender_.CancelCopy(holder, key, flow_id);
+  copy_sender_.CancelCopy(holder, services_.options.host, key, flow_id);
   --queues_[holder].task_count;
   ready_holders_.insert(holder);
   if (!timer_.IsSet()) timer_.Set(services_.now);
 }
 
 void Repairer::HandleChange(const Holding& holding) {
-  if (holding.NeedsCopies()) return;
+  if (ShouldRepair(holding)) return ScheduleRoutineSweep();
   const Id first{holding.key, 0};
   const Id last{holding.key, UINT64_MAX};
   uncopied_flows_.erase(uncopied_flows_.lower_bound(first), uncopied_flows_.upper_bound(last));
@@ -338,9 +416,12 @@ void Repairer::HandleChange(const Holding& holding) {
 size_t Repairer::CountUnrepairedFlows() const {
   // A flow that waits for its first copy has not been acknowledged.
   const auto is_repair = [&](const Id& id) { return !uncopied_flows_.contains(id); };
-  size_t count = search_.CountSoughtFlows() + std::ranges::count_if(tasks_, [&](const auto& task) {
-                   return is_repair(task.first) && !task.second.handover;
-                 });
+  size_t count =
+      search_.CountSoughtFlows() + std::ranges::count_if(tasks_, [&](const auto& entry) {
+        const auto& [id, task] = entry;
+        return is_repair(id) && !task.handover &&
+               (!task.is_routine || copy_sender_.IsTransferring(task.holder, id.first, id.second));
+      });
   if (!is_started_) count += inventory_.GetUnreleasedCount();
   for (size_t index = 0; index < holder_monitor_.GetHostIdLimit(); ++index) {
     const auto holder = static_cast<HostId>(index);

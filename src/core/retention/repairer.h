@@ -3,11 +3,14 @@
 // The holder is normally the flow's sender, which confirms its copy before the manifest is sealed.
 // If it does not, or if this host is the sender, the flow is offered to a host that takes it.
 //
-// Afterwards nothing is checked while no host fails. When a holder restarts or reports a damaged
-// copy, or this host restarts, each flow that they share is offered to the holder, which takes it
-// if it lacks it, or is requested from the holder if this host lacks it. A holder that is silent
-// for host_loss_timeout is replaced. A draining holder is replaced only once its successor has the
+// When a holder restarts or reports a damaged copy, or this host restarts, each flow that they
+// share is offered to the holder, which takes it if it lacks it, or is requested from the holder if
+// this host lacks it. A slow routine sweep does the same without an event. A holder that is silent
+// for GetRepairDelay is replaced. A draining holder is replaced only once its successor has the
 // copy.
+//
+// A host that cannot catch up does not know its manifests. It then keeps second copies of all the
+// flows in its log, and records nothing; a CopySearch finds those copies.
 #pragma once
 
 #include "core/retention/copy_search.h"
@@ -39,10 +42,10 @@ class Repairer {
   void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
   // Marks a stored flow whose bytes are damaged as missing, and requests it from its holder.
   void RecoverFlow(CoflowKey key, FlowId flow_id);
+  void FinishTask(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
   // Of a copy that this host sent or requested as the flow's receiver.
   void HandleResult(HostId peer, const CopyResultFrame& frame);
-  void FinishTask(CoflowKey key, FlowId flow_id);
   // Call after any change of the holding.
   void HandleChange(const Holding& holding);
 
@@ -71,6 +74,7 @@ class Repairer {
 
     HostId holder = kUnknownHost;
     uint32_t refusal_count = 0;
+    bool is_routine = false;           // Nothing suggests that the holder lacks its copy.
     std::optional<Handover> handover;  // `holder` is then not yet in the manifest.
     Retry retry;  // Repeats a request, or delays the next offer after a refusal.
   };
@@ -85,10 +89,17 @@ class Repairer {
   void AdvanceWork();
   void RequestOverdueCopies();
   void SweepSlice();
+  void ScheduleRoutineSweep();
+  void AdvanceRoutineSweep();
+  // Starts a sweep of all holders.
+  void CheckAllHolders();
   void MarkLost(Holding& holding, const ManifestFlow& flow);
   // Returns nothing in a cluster of one host, and `previous_host` only if there is no other.
   [[nodiscard]] std::optional<HostId> ChooseHolder(Id id, HostId previous_host,
                                                    uint32_t refusal_count) const;
+  // A holder for a flow of a running coflow that adds no host to those that could delay it.
+  [[nodiscard]] std::optional<HostId> ChooseFirstHolder(const Holding& holding,
+                                                        const ManifestFlow& flow) const;
   void AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t refusal_count);
   void EnqueueFlow(HostId holder, QueuedFlow flow);
   // Replaces the flow's task, if it has one.
@@ -108,6 +119,8 @@ class Repairer {
   CopySender& copy_sender_;
   CopySearch& search_;
   bool is_started_ = false;
+  bool can_sweep_ = false;  // From Start on, or once that is overdue.
+  Sweep routine_sweep_;
   Sweep sweep_;
   Sweep next_sweep_;
   std::map<HostId, HolderQueue> queues_;
@@ -117,6 +130,8 @@ class Repairer {
   std::deque<std::pair<Time, Id>> awaited_copies_;  // Until their holders are asked.
   Timer timer_;
   Timer awaited_copy_timer_;
+  Timer start_timer_;
+  Timer routine_timer_;
 };
 
 }  // namespace coflow

@@ -15,6 +15,7 @@ PeerMonitor::PeerMonitor(NodeServices& services, Peers& peers, Duration timeout,
       peers_(peers),
       timeout_(timeout),
       on_silence_(std::move(on_silence)),
+      interval_(ComputeHeartbeatInterval(1, timeout)),
       timer_(services.timers, [this] { CheckHosts(); }),
       probe_timer_(services.timers, [this] { SendProbes(); }) {}
 
@@ -22,9 +23,9 @@ void PeerMonitor::AddHost(HostId host) {
   if (host == services_.options.host) return;
   if (host >= hosts_.size()) hosts_.resize(host + 1);
   if (hosts_[host].reference_count++ > 0) return;
-  hosts_[host].silence = {};
+  hosts_[host] = {.reference_count = 1, .probe_time = hosts_[host].probe_time};
   ++host_count_;
-  if (!timer_.IsSet()) ScheduleHeartbeats();
+  if (!timer_.IsSet()) timer_.Set(services_.now + interval_);
 }
 
 void PeerMonitor::RemoveHost(HostId host) {
@@ -55,36 +56,52 @@ bool PeerMonitor::HasOverdueHost() const {
   return false;
 }
 
-void PeerMonitor::ScheduleHeartbeats() {
-  interval_ = ComputeHeartbeatInterval(host_count_, timeout_);
-  for (const Host& host : hosts_) {
-    if (host.reference_count > 0) interval_ = std::min(interval_, timeout_ - host.silence);
+bool PeerMonitor::IsSilent(HostId host) const {
+  return GetReferenceCount(host) > 0 &&
+         (!services_.options.membership->Contains(host) ||
+          (hosts_[host].is_silent && peers_.GetLastHeardTime(host) < hosts_[host].probe_time));
+}
+
+bool PeerMonitor::IsLost(HostId host) const {
+  const Membership& membership = *services_.options.membership;
+  return membership.Contains(host) ? IsSilent(host) && hosts_[host].is_lost
+                                   : membership.IsRemoved(host);
+}
+
+void PeerMonitor::CheckHost(HostId id) {
+  Host& host = hosts_[id];
+  const bool is_member = services_.options.membership->Contains(id);
+  const Time heard_time = peers_.GetLastHeardTime(id);
+  host.silence = std::min(host.silence + interval_, services_.now - heard_time);
+  if (is_member && host.probe_time <= heard_time) {
+    host.unanswered_duration = {};
+    host.is_silent = host.is_lost = false;
+    if (heard_time != Time() &&
+        host.silence < ComputeHeartbeatInterval(host_count_, timeout_) * 7 / 8) {
+      return;
+    }
+    host.probe_time = services_.now;
+  } else {
+    host.unanswered_duration += interval_;
   }
-  interval_ = std::max(interval_, timeout_ / 64);
-  timer_.Set(services_.now + interval_);
+  if (is_member) unprobed_hosts_.push_back(id);
+  // A host that this incarnation has never heard may have been silent for long before its start.
+  const Duration delay = GetRepairDelay(services_) / (heard_time == Time() ? 4 : 1);
+  const bool has_timed_out = host.silence >= timeout_;
+  if (!has_timed_out && (host.is_silent || (is_member && host.unanswered_duration < delay))) return;
+  host.is_silent = true;
+  host.is_lost |= has_timed_out;
+  if (has_timed_out) host.silence = {};
+  on_silence_(id);
 }
 
 void PeerMonitor::CheckHosts() {
-  const Duration heartbeat_interval = ComputeHeartbeatInterval(host_count_, timeout_);
   unprobed_hosts_.clear();
   for (size_t index = 0; index < hosts_.size(); ++index) {
-    const auto id = static_cast<HostId>(index);
-    Host& host = hosts_[id];
-    if (host.reference_count == 0) continue;
-    host.silence =
-        services_.options.membership->Contains(id)
-            ? std::min(host.silence + interval_, services_.now - peers_.GetLastHeardTime(id))
-            : timeout_;
-    if (host.silence >= timeout_) {
-      host.silence = {};
-      on_silence_(id);
-    } else if (host.silence >= heartbeat_interval * 7 / 8) {
-      unprobed_hosts_.push_back(id);
-      if (host.probe_time <= peers_.GetLastHeardTime(id)) host.probe_time = services_.now;
-    }
+    if (hosts_[index].reference_count > 0) CheckHost(static_cast<HostId>(index));
   }
   SendProbes();
-  if (host_count_ > 0) ScheduleHeartbeats();
+  if (host_count_ > 0) timer_.Set(services_.now + interval_);
 }
 
 // In batches, so that the responses of many hosts do not arrive together.

@@ -26,6 +26,8 @@ constexpr double kMaxLagFactor = 3;
 constexpr int kSenderTimeoutMultiple = 3;
 constexpr int kSenderTimeoutLifetimeMultiple = 8;
 constexpr double kMaxSenderTimeoutShare = 1.0 / 32;
+// A longer delay is a pause of the sender, and says nothing about its queue.
+constexpr Duration kMaxSenderTimeout = 500ms;
 
 }  // namespace
 
@@ -65,7 +67,8 @@ void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
 
 void InboundGroup::RecordSenderDelay(Duration delay) {
   const Duration timeout =
-      std::min(kSenderTimeoutMultiple * delay, Scale(GetSpec().timeout, kMaxSenderTimeoutShare));
+      std::min({kSenderTimeoutMultiple * delay, Scale(GetSpec().timeout, kMaxSenderTimeoutShare),
+                kMaxSenderTimeout});
   if (timeout < GetSenderTimeout()) return;
   sender_timeout_ = timeout;
   sender_timeout_expiry_ = ports_.GetServices().now + kSenderTimeoutLifetimeMultiple * timeout;

@@ -78,6 +78,18 @@ void InboundTransfer::Reset(uint64_t prefix_size) {
   UpdateRemainingWork();
 }
 
+void InboundTransfer::FreeBuffersIfStalled(Duration timeout) {
+  const bool awaits_turn = state_ == InboundTransferState::kReceiving &&
+                           !group_.ports_.GetPeers().IsUnreachable(sender_);
+  if (IsReceived() || awaits_turn || !reassembly_.HasBuffers() ||
+      GetServices().now < data_time_ + timeout) {
+    return;
+  }
+  const bool has_sender = state_ != InboundTransferState::kDetached;
+  Reset(reassembly_.GetTakenSize());
+  if (has_sender) Start(sender_, 0);
+}
+
 void InboundTransfer::Start(HostId sender, uint64_t granted_size) {
   if (IsReceived()) return;
   Detach();

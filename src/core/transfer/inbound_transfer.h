@@ -36,6 +36,9 @@ class InboundTransfer {
   void Detach();
   // Detaches and discards all bytes. The first `prefix_size` then count as received and taken.
   void Reset(uint64_t prefix_size = 0);
+  // If the sender has failed to deliver any bytes for `timeout`, frees the bytes that were not yet
+  // taken. They are requested again.
+  void FreeBuffersIfStalled(Duration timeout);
 
   // Takes the payload of an announcement or a DataFrame from the sender. Returns how many bytes
   // were new; bytes that were not granted are ignored. No `bytes` at a positive `offset` mean that

@@ -27,6 +27,7 @@ class Reassembly {
 
   [[nodiscard]] const RangeSet& GetRanges() const { return ranges_; }
   [[nodiscard]] uint64_t GetReceivedSize() const { return received_size_; }
+  [[nodiscard]] uint64_t GetTakenSize() const { return taken_size_; }
   [[nodiscard]] bool HasBuffers() const { return !chunks_.empty(); }
 
  private:
