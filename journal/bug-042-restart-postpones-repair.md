@@ -1,11 +1,18 @@
-# K42: Each restart of the host with the last copy restarts host_loss_timeout
+# K42: each restart postpones a repair
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/retention`.
+**Found by** the independent, model-run test of retention.
 
-**Symptom.** S3, S4, B4: each restart of the host with the last copy restarts host_loss_timeout. Five hosts with default settings. Host 4 sends three small flows to host 0. At 0 s, one of the two is lost (--lost-role). At 24 s and 48 s, the other is restarted with SIGTERM and its disk intact. At 70 s it loses its disk. Both hosts then run with new disks, and host 0 reads the flows. By S4, the rebuild ends at most 32 s after the first loss. With --control, the restarts are left out.
+**Symptom.** A host with the last copy that restarted every 24 s never rebuilt the other.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Silence is counted in memory, from the start of the daemon.
 
-**Tests.** `tests/reproductions/retention/restart_postpones_repair.py`, expected to fail.
+**Fix.** With K5 the wait is 5 s. A host that this incarnation has never heard gets a quarter of the delay, so the
+copying starts 2 to 4 s after the start. The sweep no longer waits for the catch-up either (K223). A daemon that never
+runs for that long still repairs nothing.
+
+**Cost.** When a whole cluster starts, hosts that are over 2 s late get their copies rebuilt needlessly.
+
+**Tests.** `RebuildTest.RestartsOfTheSurvivorDoNotPostponeTheRepair`,
+`tests/reproductions/retention/restart_postpones_repair.py`.

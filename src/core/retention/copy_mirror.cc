@@ -5,13 +5,12 @@
 namespace coflow {
 
 CopyMirror::LostReceiver::LostReceiver(CopyMirror& mirror, HostId receiver)
-    : loss_time(mirror.services_.now),
-      pass(mirror.copies_, mirror.copy_sender_, receiver),
+    : pass(mirror.copies_, mirror.copy_sender_, receiver),
       timer(mirror.services_.timers, [&mirror, receiver] { mirror.AdvancePass(receiver); }) {}
 
 void CopyMirror::StartPass(LostReceiver& lost, Duration delay) {
   lost.pass.Restart();
-  lost.handed_over_count = 0;
+  lost.is_handed_over = true;
   lost.timer.Set(services_.now + delay);
 }
 
@@ -21,7 +20,12 @@ void CopyMirror::HandleSilence(HostId host) {
     RemovePartner(lost, host);
     StartPass(lost);
   }
-  if (const auto [entry, is_new] = lost_receivers_.try_emplace(host, *this, host); is_new)
+  CheckReceiver(host);
+}
+
+void CopyMirror::CheckReceiver(HostId receiver) {
+  if (!NeedsMirror(receiver)) return;
+  if (const auto [entry, is_new] = lost_receivers_.try_emplace(receiver, *this, receiver); is_new)
     StartPass(entry->second);
 }
 
@@ -36,13 +40,11 @@ void CopyMirror::SetDraining(bool is_draining) {
   for (auto& [receiver, lost] : lost_receivers_) StartPass(lost);
 }
 
-void CopyMirror::HandleOffer(HostId partner, HostId receiver, CoflowKey key) {
-  const auto [entry, is_new] = lost_receivers_.try_emplace(receiver, *this, receiver);
-  LostReceiver& lost = entry->second;
-  // The coflow may have another partner, which gets this copy too if `partner` fails.
-  if (Partners& partners = lost.partners[key]; partners.empty()) partners.push_back(partner);
-  MonitorPartner(lost, partner);
-  if (is_new) StartPass(lost);
+void CopyMirror::ConfirmReceivers() {
+  monitor_.ConfirmHosts();
+  // A receiver is monitored only once a copy is idle.
+  for (const auto& [receiver, copy_count] : copies_.GetCopyCounts())
+    peers_.RequestConfirmation(receiver);
 }
 
 void CopyMirror::MonitorPartner(LostReceiver& lost, HostId partner) {
@@ -51,8 +53,7 @@ void CopyMirror::MonitorPartner(LostReceiver& lost, HostId partner) {
 
 void CopyMirror::RemovePartner(LostReceiver& lost, HostId partner) {
   lost.pass.CancelOffers(partner);
-  for (auto& [key, partners] : lost.partners)
-    partners.erase(std::remove(partners.begin(), partners.end(), partner), partners.end());
+  lost.refusing_hosts.insert(partner);
   if (lost.monitored_partners.erase(partner) > 0) monitor_.RemoveHost(partner);
 }
 
@@ -61,39 +62,29 @@ void CopyMirror::HandleResult(HostId partner, HostId receiver, const CopyResultF
   if (found == lost_receivers_.end()) return;
   LostReceiver& lost = found->second;
   lost.pass.FinishOffer(partner, frame);
-  if (frame.result != CopyResult::kRefused)
+  if (frame.result == CopyResult::kStored)
     return lost.timer.SetIfEarlier(services_.now + kSliceInterval);
   RemovePartner(lost, partner);
-  lost.refusing_hosts.insert(partner);
   StartPass(lost, kSliceInterval);
 }
 
-std::span<const HostId> CopyMirror::GetPartners(HostId receiver, CoflowKey key) const {
-  const auto lost = lost_receivers_.find(receiver);
-  if (lost == lost_receivers_.end()) return {};
-  const auto partners = lost->second.partners.find(key);
-  if (partners == lost->second.partners.end()) return {};
-  return partners->second;
-}
-
 bool CopyMirror::IsMirrored(const LostReceiver& lost) const {
-  return lost.pass.IsFinished() && std::ranges::none_of(lost.monitored_partners, [&](HostId host) {
-           return monitor_.IsUnconfirmed(host);
-         });
+  return lost.pass.IsFinished() && !lost.pass.IsOutdated() && !lost.pass.HasSuspects() &&
+         std::ranges::none_of(lost.monitored_partners,
+                              [&](HostId host) { return monitor_.IsUnconfirmed(host); });
 }
 
 bool CopyMirror::IsHandedOver(HostId receiver) const {
-  const auto count = copies_.GetCopyCounts().find(receiver);
   const auto lost = lost_receivers_.find(receiver);
-  return count == copies_.GetCopyCounts().end() ||
-         (lost != lost_receivers_.end() && IsMirrored(lost->second) &&
-          lost->second.handed_over_count == count->second);
+  return is_draining_ && lost != lost_receivers_.end() && IsMirrored(lost->second) &&
+         lost->second.is_handed_over;
 }
 
 size_t CopyMirror::CountUnmirroredCopies() const {
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (!monitor_.IsUnconfirmed(receiver)) continue;
+    if (!monitor_.IsOverdue(receiver) && peers_.IsConfirmed(receiver) && !NeedsMirror(receiver))
+      continue;
     const auto lost = lost_receivers_.find(receiver);
     if (lost == lost_receivers_.end() || !IsMirrored(lost->second)) total_count += copy_count;
   }
@@ -103,16 +94,20 @@ size_t CopyMirror::CountUnmirroredCopies() const {
 size_t CopyMirror::CountRequiredCopies() const {
   size_t total_count = 0;
   for (const auto& [receiver, copy_count] : copies_.GetCopyCounts()) {
-    if (services_.options.membership->Contains(receiver) && !IsHandedOver(receiver))
+    if (!services_.options.membership->IsRemoved(receiver) && !IsHandedOver(receiver))
       total_count += copy_count;
   }
   return total_count;
 }
 
-std::vector<HostId> CopyMirror::ListCandidates(const LostReceiver& lost) const {
-  const auto is_excluded = [&](HostId host) {
-    return lost_receivers_.contains(host) || lost.refusing_hosts.contains(host);
-  };
+bool CopyMirror::IsExcluded(HostId receiver, HostId partner) const {
+  return partner == receiver || monitor_.IsSilent(partner) ||
+         !services_.options.membership->Contains(partner) ||
+         lost_receivers_.at(receiver).refusing_hosts.contains(partner);
+}
+
+std::vector<HostId> CopyMirror::ListCandidates(HostId receiver) const {
+  const auto is_excluded = std::bind_front(&CopyMirror::IsExcluded, this, receiver);
   // The voters are known to have a store. A host that has never had a fact does not replace its
   // witnesses, so all three may be dead.
   std::vector<HostId> candidates;
@@ -130,15 +125,13 @@ std::vector<HostId> CopyMirror::ListCandidates(const LostReceiver& lost) const {
 
 void CopyMirror::AdvancePass(HostId receiver) {
   LostReceiver& lost = lost_receivers_.at(receiver);
-  const Time now = services_.now;
-  const Duration loss_timeout = services_.options.host_loss_timeout;
-  if (peers_.GetLastHeardTime(receiver) > lost.loss_time ||
-      (now >= lost.loss_time + loss_timeout && !copies_.GetCopyCounts().contains(receiver))) {
+  if (!NeedsMirror(receiver)) {
     while (!lost.monitored_partners.empty()) RemovePartner(lost, *lost.monitored_partners.begin());
     lost_receivers_.erase(receiver);
     return;
   }
-  const std::vector<HostId> candidates = ListCandidates(lost);
+  if (lost.pass.IsFinished() && lost.pass.IsOutdated()) StartPass(lost);
+  const std::vector<HostId> candidates = ListCandidates(receiver);
   if (candidates.empty() && !lost.pass.IsFinished()) {
     lost.has_alternative = false;
     lost.refusing_hosts.clear();
@@ -146,7 +139,10 @@ void CopyMirror::AdvancePass(HostId receiver) {
   }
   const bool is_handover = is_draining_ && lost.has_alternative;
   while (auto copy = lost.pass.TakeNextCopy()) {
-    Partners& partners = lost.partners[copy->key];
+    const CopyId id = MakeCopyId(copy->key, receiver, copy->offer.attempt);
+    CopyPartners partners;
+    std::ranges::copy_if(copies_.GetPartners(id), std::back_inserter(partners),
+                         [&](HostId host) { return !IsExcluded(receiver, host); });
     const size_t first_index = services_.random() % candidates.size();
     for (size_t count = 0; count < candidates.size() && partners.size() < (is_handover ? 2 : 1);
          ++count) {
@@ -155,14 +151,14 @@ void CopyMirror::AdvancePass(HostId receiver) {
     }
     copy->offer.has_alternative = lost.has_alternative;
     copy->offer.is_handover = is_handover;
-    lost.handed_over_count += is_handover && partners.size() == 2;
+    copies_.SetPartners(id, partners);
+    lost.is_handed_over &= is_handover && partners.size() == 2;
     for (const HostId partner : partners) {
       MonitorPartner(lost, partner);
       lost.pass.OfferCopy(partner, *copy, IfUnreachable::kRefuse);
     }
   }
-  lost.timer.Set(now + (lost.pass.IsFinished() && !is_draining_ ? loss_timeout / 2
-                                                                : RepairTuning::kPassBackoff));
+  lost.timer.Set(services_.now + RepairTuning::kPassBackoff);
   if (!lost.pass.IsFinished()) return;
   lost.has_alternative = true;
   lost.refusing_hosts.clear();

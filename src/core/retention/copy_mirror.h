@@ -1,11 +1,10 @@
-// While a receiver is lost, the copies that this host holds for it are the only ones, and the
-// receiver cannot repair that. So this host copies them to a partner, and again whenever the
-// partner restarts or is lost. The partner does the same in return. Both hold the copies for the
-// receiver, which searches for them if it returns. A draining host takes two partners that do not
-// drain, so that two copies remain without it.
+// While a receiver is silent, or reports that it cannot store or repair its flows, the copies that
+// this host holds for it may be the only ones. So this host copies each to a partner, and again
+// whenever the partner restarts or is silent. The partner does the same in return, if it sees the
+// receiver in the same state. Both hold the copies for the receiver, which searches for them if it
+// returns. A draining host takes two partners that do not drain, so that two copies remain without
+// it.
 #pragma once
-
-#include <absl/container/inlined_vector.h>
 
 #include "core/retention/copy_pass.h"
 #include "core/status/witness_group.h"
@@ -27,40 +26,42 @@ class CopyMirror {
   void HandleSilence(HostId host);
   // `host` has restarted, or has lost a copy.
   void CheckPartner(HostId host);
-  // `partner` has offered a copy that it holds for `receiver`.
-  void HandleOffer(HostId partner, HostId receiver, CoflowKey key);
+  // Starts to mirror the copies for `receiver`, if they need it.
+  void CheckReceiver(HostId receiver);
   void HandleResult(HostId partner, HostId receiver, const CopyResultFrame& frame);
 
   void SetDraining(bool is_draining);
+  // Until a receiver is heard again, its copies count as unmirrored.
+  void ConfirmReceivers();
 
-  [[nodiscard]] std::span<const HostId> GetPartners(HostId receiver, CoflowKey key) const;
   // The copies for receivers that do not respond, unless a responding partner has them too.
   [[nodiscard]] size_t CountUnmirroredCopies() const;
-  // The copies for hosts of the cluster, unless this host drains and two partners have them.
+  // The copies for hosts that are not removed, unless this host drains and two partners have them.
   [[nodiscard]] size_t CountRequiredCopies() const;
 
  private:
-  using Partners = absl::InlinedVector<HostId, 2>;
   struct LostReceiver {
     LostReceiver(CopyMirror& mirror, HostId receiver);
 
-    Time loss_time;
-    absl::btree_map<CoflowKey, Partners> partners;
     absl::btree_set<HostId> monitored_partners;
     absl::btree_set<HostId> refusing_hosts;
     bool has_alternative = true;  // False for one pass after every candidate has refused.
     CopyPass pass;
-    uint64_t handed_over_count = 0;  // The copies that the pass has offered to two partners.
+    bool is_handed_over = false;  // The pass has offered each copy to two partners.
     Timer timer;
   };
 
+  [[nodiscard]] bool NeedsMirror(HostId receiver) const {
+    return monitor_.IsSilent(receiver) || copies_.IsMirrorRequested(receiver);
+  }
   void StartPass(LostReceiver& lost, Duration delay = 0s);
   void AdvancePass(HostId receiver);
-  [[nodiscard]] std::vector<HostId> ListCandidates(const LostReceiver& lost) const;
+  [[nodiscard]] bool IsExcluded(HostId receiver, HostId partner) const;
+  [[nodiscard]] std::vector<HostId> ListCandidates(HostId receiver) const;
   void MonitorPartner(LostReceiver& lost, HostId partner);
   // Cancels the offers to `partner`, and makes the next pass choose another.
   void RemovePartner(LostReceiver& lost, HostId partner);
-  // Whether the partners have confirmed every offer, and still respond.
+  // Whether the partners have confirmed every copy, and still respond.
   [[nodiscard]] bool IsMirrored(const LostReceiver& lost) const;
   [[nodiscard]] bool IsHandedOver(HostId receiver) const;
 

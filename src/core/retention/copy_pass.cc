@@ -7,7 +7,11 @@ namespace coflow {
 std::optional<CopyPass::Copy> CopyPass::TakeNextCopy() {
   if (!position_ || offers_.size() >= RepairTuning::kMaxTaskCount) return std::nullopt;
   CopyStore::Position next_position = *position_;
-  const std::optional<CopyRecord> record = copies_.TakeNextCopy(receiver_, next_position);
+  std::optional<CopyRecord> record;
+  do {
+    record = copies_.TakeNextCopy(receiver_, next_position);
+  } while (record && copies_.FindIntegrity(MakeCopyId(next_position.key, receiver_,
+                                                      record->attempt)) != Integrity::kIntact);
   if (!record) {
     position_.reset();
     return std::nullopt;
@@ -31,6 +35,10 @@ void CopyPass::OfferCopy(HostId destination, const Copy& copy, IfUnreachable if_
 
 bool CopyPass::FinishOffer(HostId destination, const CopyResultFrame& frame) {
   return offers_.erase({frame.key, frame.attempt.flow_id, destination}) > 0;
+}
+
+bool CopyPass::HasSuspects() const {
+  return std::ranges::count(copies_.GetSuspects(), receiver_, &CopyId::receiver) > 0;
 }
 
 void CopyPass::CancelOffers(HostId destination) {

@@ -69,6 +69,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
     FinishCopy(*sink, std::nullopt);
   }
   const CopyState state = copies_.RenewCopy(id);
+  copies_.NoteSource(id, peer);
   if (is_own ? FindMissingFlow(key, attempt) == nullptr : state == CopyState::kSynced)
     return respond(CopyResult::kStored);
   if (log_.GetStore().GetWriteError()) return respond(CopyResult::kRefused);
@@ -131,6 +132,7 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
     copies_.AddCopy(key, record, sink.group, std::move(payload));
     if (!sink.offer.time_left) copies_.MarkIdle(key, record.receiver);
     const CopyId id = MakeCopyId(key, record.receiver, attempt);
+    copies_.NoteSource(id, sink.source);
     return log_.WaitUntilDurable(0s, [this, id, group = sink.group] { HandleSync(id, group); });
   }
   if (const ManifestFlow* flow = FindMissingFlow(key, attempt)) {

@@ -22,6 +22,13 @@ void CopyReturner::HandleResult(HostId receiver, const CopyResultFrame& frame) {
   }
 }
 
+void CopyReturner::RepeatSearch(HostId receiver) {
+  const auto found = searches_.find(receiver);
+  if (found == searches_.end()) return;
+  found->second.pass.Restart();
+  found->second.timer.SetIfEarlier(services_.now);
+}
+
 void CopyReturner::AdvancePass(HostId receiver) {
   Search& search = searches_.at(receiver);
   if (!services_.options.membership->Contains(receiver)) {
@@ -31,7 +38,7 @@ void CopyReturner::AdvancePass(HostId receiver) {
   }
   while (const auto copy = search.pass.TakeNextCopy())
     search.pass.OfferCopy(receiver, *copy, IfUnreachable::kWait);
-  if (search.pass.IsFinished())
+  if (search.pass.IsFinished() && !search.pass.HasSuspects())
     transmitter_.Post(receiver, CopySearchFrame{search.id, /*is_ack=*/true});
 }
 

@@ -17,6 +17,8 @@ class CopyReturner {
 
   void HandleSearch(HostId receiver, const CopySearchFrame& frame);
   void HandleResult(HostId receiver, const CopyResultFrame& frame);
+  // A copy for `receiver` that the last search skipped is intact after all.
+  void RepeatSearch(HostId receiver);
 
  private:
   struct Search {

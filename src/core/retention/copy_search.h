@@ -24,6 +24,7 @@ class CopySearch {
   void HandleIncarnation(HostId peer);
   void HandleMembership();
 
+  [[nodiscard]] bool HasAbsentFlows() const { return !reported_loss_counts_.empty(); }
   // Whether every host has offered its copies, or has been silent for outcome_timeout.
   [[nodiscard]] bool IsSettled() const;
   // A host that has not offered all its copies.

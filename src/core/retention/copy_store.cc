@@ -1,5 +1,6 @@
 #include "core/retention/copy_store.h"
 
+#include "core/retention/payload_verifier.h"
 #include "core/status/timing.h"
 
 namespace coflow {
@@ -24,8 +25,8 @@ CopyStore::CopySet* CopyStore::FindSet(CoflowKey key, HostId receiver) {
   return set == coflow->second.end() ? nullptr : &set->second;
 }
 
-const CopyStore::Copy* CopyStore::FindCopy(const CopyId& id) {
-  const CopySet* set = FindSet(id.key, id.receiver);
+CopyStore::Copy* CopyStore::FindCopy(const CopyId& id) {
+  CopySet* set = FindSet(id.key, id.receiver);
   if (set == nullptr) return nullptr;
   const auto found = set->copies.find({id.flow_id, id.checksum});
   return found == set->copies.end() ? nullptr : &found->second;
@@ -38,20 +39,38 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
   if (set.copies.empty()) keys_by_receiver_.emplace(record.receiver, key);
   set.change_time = services_.now;
   set.idle_timer.SetIfEarlier(RoundUpToSecond(services_.now + kIdleCopyAge));
-  set.total_size += copy.size;
-  total_size_ += copy.size;
-  ++copy_counts_[record.receiver];
-  ++services_.metrics.held_copies;
-  if (!copy.payload) blobs_.insert(MakeCopyId(key, record.receiver, record.attempt));
-  set.copies.emplace(std::pair(record.attempt.flow_id, record.attempt.checksum), std::move(copy));
+  const CopyId id = MakeCopyId(key, record.receiver, record.attempt);
+  ++addition_counts_[id.receiver];
+  const auto [entry, is_new] = set.copies.try_emplace({id.flow_id, id.checksum});
+  if (is_new) {
+    set.total_size += copy.size;
+    total_size_ += copy.size;
+    ++copy_counts_[id.receiver];
+    ++services_.metrics.held_copies;
+  } else {
+    suspects_.erase(id);
+    blobs_.erase(id);
+    copy.partners = entry->second.partners;
+    log_.WaitUntilDurable(kLazySync,
+                          [this, group_key = entry->second.group_key] { ReleaseGroup(group_key); });
+  }
+  if (!copy.payload) blobs_.insert(id);
+  entry->second = std::move(copy);
+}
+
+bool CopyStore::ShouldRestore(const CopyId& id, const Payload& payload) {
+  return FindCopy(id) == nullptr ||
+         (!HasChecksum(*FindPayload(id), id.checksum) && HasChecksum(payload, id.checksum));
 }
 
 void CopyStore::RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload) {
-  const CoflowKey key = ComputeKey(record.spec);
-  const Copy* existing = FindCopy(MakeCopyId(key, record.receiver, record.attempt));
-  if (existing == nullptr) {
-    InsertCopy(key, record, {record.attempt.size, std::move(payload), group.key});
-  } else if (existing->group_key != group.key) {
+  const CopyId id = MakeCopyId(ComputeKey(record.spec), record.receiver, record.attempt);
+  const uint64_t size = record.attempt.size;
+  if (const Copy* existing = FindCopy(id); existing != nullptr && existing->group_key == group.key)
+    return;
+  if (ShouldRestore(id, payload ? *payload : *log_.GetStore().GetBlob(group, id.flow_id, size))) {
+    InsertCopy(id.key, record, {size, std::move(payload), group.key});
+  } else {
     duplicate_groups_.push_back(group);
   }
 }
@@ -61,9 +80,11 @@ bool CopyStore::InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group 
   PayloadSlicer slicer(record.attempts.size());
   uint64_t offset = 0;
   for (const Attempt& attempt : record.attempts) {
-    if (RenewCopy(MakeCopyId(key, record.receiver, attempt)) == CopyState::kAbsent) {
+    const CopyId id = MakeCopyId(key, record.receiver, attempt);
+    PayloadRef slice = slicer.Slice(payload, offset, attempt.size);
+    if (sequence == 0 ? ShouldRestore(id, *slice) : RenewCopy(id) == CopyState::kAbsent) {
       InsertCopy(key, {record.spec, record.receiver, attempt},
-                 {attempt.size, slicer.Slice(payload, offset, attempt.size), group.key, sequence});
+                 {attempt.size, std::move(slice), group.key, sequence});
       ++batch_copy_counts_[group.key];
     }
     offset += attempt.size;
@@ -85,6 +106,7 @@ void CopyStore::AddBatch(CoflowKey key, const CopyBatchRecord& record, PayloadRe
 }
 
 void CopyStore::FinishReplay() {
+  for (const auto& [receiver, key] : keys_by_receiver_) MarkIdle(key, receiver);
   for (const Group group : std::exchange(duplicate_groups_, {})) log_.GetStore().Drop(group);
 }
 
@@ -105,9 +127,45 @@ void CopyStore::AddCopy(CoflowKey key, const CopyRecord& record, Group group, Pa
 
 CopyState CopyStore::GetState(const CopyId& id) {
   const Copy* copy = FindCopy(id);
-  if (copy == nullptr) return CopyState::kAbsent;
+  if (copy == nullptr || copy->integrity != Integrity::kIntact) return CopyState::kAbsent;
   return copy->sequence <= log_.GetStore().GetDurableSequence() ? CopyState::kSynced
                                                                 : CopyState::kUnsynced;
+}
+
+std::optional<Integrity> CopyStore::FindIntegrity(const CopyId& id) {
+  const Copy* copy = FindCopy(id);
+  return copy == nullptr ? std::nullopt : std::optional(copy->integrity);
+}
+
+void CopyStore::SetIntegrity(const CopyId& id, Integrity integrity) {
+  FindCopy(id)->integrity = integrity;
+  suspects_.erase(id);
+  if (integrity == Integrity::kSuspect) suspects_.insert(id);
+  if (integrity == Integrity::kIntact) ++addition_counts_[id.receiver];
+}
+
+uint64_t CopyStore::CountAdditions(HostId receiver) const {
+  const auto found = addition_counts_.find(receiver);
+  return found == addition_counts_.end() ? 0 : found->second;
+}
+
+CopyPartners CopyStore::GetPartners(const CopyId& id) {
+  CopyPartners partners;
+  if (const Copy* copy = FindCopy(id))
+    std::ranges::remove_copy(copy->partners, std::back_inserter(partners), kUnknownHost);
+  return partners;
+}
+
+void CopyStore::SetPartners(const CopyId& id, const CopyPartners& partners) {
+  std::array<HostId, 2>& hosts = FindCopy(id)->partners;
+  COFLOW_CHECK(partners.size() <= hosts.size());
+  hosts.fill(kUnknownHost);
+  std::ranges::copy(partners, hosts.begin());
+}
+
+void CopyStore::NoteSource(const CopyId& id, HostId source) {
+  Copy* copy = source == id.receiver ? nullptr : FindCopy(id);
+  if (copy != nullptr && copy->partners[0] == kUnknownHost) copy->partners[0] = source;
 }
 
 CopyState CopyStore::RenewCopy(const CopyId& id) {
@@ -161,6 +219,13 @@ std::optional<CopyRecord> CopyStore::TakeNextCopy(HostId receiver, Position& pos
   return std::nullopt;
 }
 
+void CopyStore::ReleaseGroup(uint64_t group_key) {
+  const auto batch = batch_copy_counts_.find(group_key);
+  if (batch != batch_copy_counts_.end() && --batch->second > 0) return;
+  batch_copy_counts_.erase(group_key);
+  log_.GetStore().Drop(MakeGroup(group_key, GroupKind::kCopy));
+}
+
 void CopyStore::EraseCopy(const CopyId& id) {
   const auto [key, receiver, flow_id, checksum] = id;
   CopySet* set = FindSet(key, receiver);
@@ -168,11 +233,8 @@ void CopyStore::EraseCopy(const CopyId& id) {
   const auto entry = set->copies.extract({flow_id, checksum});
   if (entry.empty()) return;
   const Copy& copy = entry.mapped();
-  const auto batch = batch_copy_counts_.find(copy.group_key);
-  if (batch == batch_copy_counts_.end() || --batch->second == 0) {
-    batch_copy_counts_.erase(copy.group_key);
-    log_.GetStore().Drop(MakeGroup(copy.group_key, GroupKind::kCopy));
-  }
+  ReleaseGroup(copy.group_key);
+  if (copy.integrity == Integrity::kSuspect) suspects_.erase(id);
   if (!copy.payload) blobs_.erase(id);
   if (--copy_counts_[receiver] == 0) copy_counts_.erase(receiver);
   --services_.metrics.held_copies;
@@ -215,8 +277,11 @@ void CopyStore::SendHeartbeat() {
 
 void CopyStore::SendHeldCopies(HostId receiver) {
   IdleSets& idle = idle_sets_.at(receiver);
+  const Membership& membership = *services_.options.membership;
   idle.heartbeat_time = services_.now;
-  HeldCopiesFrame frame{services_.now};
+  idle.removal_time =
+      membership.IsRemoved(receiver) ? std::min(idle.removal_time, services_.now) : kNever;
+  HeldCopiesFrame frame{.time = services_.now, .needs_mirror = idle.needs_mirror};
   auto key = idle.keys.lower_bound(idle.next_key);
   while (frame.keys.size() < std::min(idle.keys.size(), kKeysPerHeartbeat)) {
     if (key == idle.keys.end()) key = idle.keys.begin();
@@ -226,17 +291,24 @@ void CopyStore::SendHeldCopies(HostId receiver) {
   // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
   std::erase_if(frame.keys, is_sending_);
   if (frame.keys.empty()) return;
-  if (services_.options.membership->Contains(receiver)) return transmitter_.Post(receiver, frame);
-  // The cluster file may be wrong, so the copies of a removed receiver are not freed at once.
-  EraseSets(receiver, frame.keys, services_.now - services_.options.copy_retention);
+  if (membership.Contains(receiver)) return transmitter_.Post(receiver, frame);
+  // The declaration may be a mistake, so the copies of a removed receiver are not freed at once.
+  if (idle.removal_time <= services_.now - services_.options.copy_retention)
+    EraseSets(receiver, frame.keys, services_.now);
 }
 
 void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame) {
   const auto idle = idle_sets_.find(receiver);
   if (idle == idle_sets_.end() || frame.time != idle->second.heartbeat_time) return;
+  idle->second.needs_mirror = frame.needs_mirror;
   // After an outage, more are likely to be obsolete.
   if (EraseSets(receiver, frame.keys, frame.time) && idle_sets_.contains(receiver))
     SendHeldCopies(receiver);
+}
+
+bool CopyStore::IsMirrorRequested(HostId receiver) const {
+  const auto idle = idle_sets_.find(receiver);
+  return idle != idle_sets_.end() && idle->second.needs_mirror;
 }
 
 bool CopyStore::EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time max_change_time) {

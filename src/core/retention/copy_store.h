@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include "core/peer/transmitter.h"
 #include "core/status/coflow_listing.h"
@@ -29,6 +30,17 @@ inline CopyId MakeCopyId(CoflowKey key, HostId receiver, const Attempt& attempt)
 }
 
 enum class CopyState : uint8_t { kAbsent, kUnsynced, kSynced };
+
+// Bytes that are not intact count as absent. They stay on the disk until they are replaced or
+// released, because a read can fail once, and they may be the last copy.
+enum class Integrity : uint8_t {
+  kIntact,
+  kSuspect,  // A read or a transfer has failed, and the scrubber is yet to confirm that.
+  kDamaged,
+};
+
+// The other hosts that hold the same copy; see CopyMirror.
+using CopyPartners = absl::InlinedVector<HostId, 2>;
 
 class CopyStore {
  public:
@@ -71,8 +83,20 @@ class CopyStore {
   void EraseCopyIfOlder(const CopyId& id, Time time);
   void HandleReceipt(HostId receiver, const ReceiptFrame& frame);
   void HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame& frame);
+  // The copy must exist.
+  void SetIntegrity(const CopyId& id, Integrity integrity);
+  void SetPartners(const CopyId& id, const CopyPartners& partners);
+  // `source` has offered the copy. Unless it is the receiver, it becomes the copy's first partner.
+  void NoteSource(const CopyId& id, HostId source);
 
   [[nodiscard]] CopyState GetState(const CopyId& id);
+  [[nodiscard]] std::optional<Integrity> FindIntegrity(const CopyId& id);
+  [[nodiscard]] CopyPartners GetPartners(const CopyId& id);
+  // Changes when the copy, which must exist, is replaced.
+  [[nodiscard]] uint64_t GetVersion(const CopyId& id) { return FindCopy(id)->group_key; }
+  // Rises whenever this host gains an intact copy for `receiver`.
+  [[nodiscard]] uint64_t CountAdditions(HostId receiver) const;
+  [[nodiscard]] const absl::btree_set<CopyId>& GetSuspects() const { return suspects_; }
   // A blob's payload can hold a descriptor, so it should not be kept.
   [[nodiscard]] PayloadRef FindPayload(const CopyId& id);
   // Advances `position` to the next copy for `receiver`, and returns that copy.
@@ -84,6 +108,8 @@ class CopyStore {
   [[nodiscard]] const std::map<HostId, uint64_t>& GetCopyCounts() const { return copy_counts_; }
 
   [[nodiscard]] bool IsSending(CoflowKey key) const { return is_sending_(key); }
+  // See HeldCopiesFrame::needs_mirror.
+  [[nodiscard]] bool IsMirrorRequested(HostId receiver) const;
   [[nodiscard]] bool IsFull() const;
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
@@ -95,6 +121,8 @@ class CopyStore {
     PayloadRef payload;  // Null for a blob.
     uint64_t group_key = 0;
     LogSequence sequence = 0;  // Of the record; 0 if it was replayed.
+    Integrity integrity = Integrity::kIntact;
+    std::array<HostId, 2> partners{kUnknownHost, kUnknownHost};
   };
   // The copies of one coflow for one receiver.
   struct CopySet {
@@ -109,7 +137,13 @@ class CopyStore {
   };
 
   [[nodiscard]] CopySet* FindSet(CoflowKey key, HostId receiver);
-  [[nodiscard]] const Copy* FindCopy(const CopyId& id);
+  [[nodiscard]] Copy* FindCopy(const CopyId& id);
+  // Whether a replayed record with `payload` is needed. The log can still have a damaged copy
+  // beside its replacement, so this reads the disk if it has both.
+  bool ShouldRestore(const CopyId& id, const Payload& payload);
+  // Drops the group of an erased or replaced copy, unless other copies share it.
+  void ReleaseGroup(uint64_t group_key);
+  // Replaces the copy, if there is one.
   void InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy);
   // Inserts the copies that are absent. Returns false if that leaves `group` unused.
   bool InsertBatch(CoflowKey key, const CopyBatchRecord& record, Group group,
@@ -125,6 +159,8 @@ class CopyStore {
     absl::btree_set<CoflowKey> keys;
     CoflowKey next_key = 0;  // To be named in a heartbeat.
     Time heartbeat_time;
+    bool needs_mirror = false;   // Of the last response.
+    Time removal_time = kNever;  // Since when the receiver has been declared removed.
   };
 
   NodeServices& services_;
@@ -135,7 +171,9 @@ class CopyStore {
   std::map<CoflowKey, std::map<HostId, CopySet>> sets_;
   absl::btree_set<std::pair<HostId, CoflowKey>> keys_by_receiver_;  // Of `sets_`.
   absl::btree_set<CopyId> blobs_;
+  absl::btree_set<CopyId> suspects_;
   std::map<HostId, uint64_t> copy_counts_;
+  absl::flat_hash_map<HostId, uint64_t> addition_counts_;
   absl::flat_hash_map<uint64_t, uint32_t> batch_copy_counts_;  // By the key of the group.
   uint64_t total_size_ = 0;
   uint64_t group_count_ = 0;

@@ -33,6 +33,15 @@ PayloadRef FlowStorage::AppendRecord(const Message& record, PayloadRef payload) 
   return payload;
 }
 
+uint64_t FlowStorage::GetVersion(FlowId flow_id) const {
+  const auto found = versions_.find(flow_id);
+  return found == versions_.end() ? 0 : found->second;
+}
+
+void FlowStorage::AdvanceVersion(FlowId flow_id) {
+  if (const auto found = versions_.find(flow_id); found != versions_.end()) ++found->second;
+}
+
 bool FlowStorage::CanBatch(const Attempt& attempt) { return attempt.size <= kMaxBatchedFlowBytes; }
 
 bool FlowStorage::IsBatchFull(size_t flow_count, uint64_t size) {
@@ -41,6 +50,7 @@ bool FlowStorage::IsBatchFull(size_t flow_count, uint64_t size) {
 
 FlowLocation FlowStorage::AddToBatch(const Attempt& attempt, HostId sender, Bytes bytes,
                                      size_t flow_count) {
+  AdvanceVersion(attempt.flow_id);
   if (batch_ && (batch_->size + bytes.size() > batch_->buffer->GetSize() ||
                  batch_->record.flows.size() == kMaxBatchFlowCount)) {
     FlushBatch();
@@ -72,6 +82,7 @@ void FlowStorage::FlushBatch() {
 }
 
 FlowLocation FlowStorage::AddFlow(const Attempt& attempt, HostId sender, PayloadRef payload) {
+  AdvanceVersion(attempt.flow_id);
   const bool is_blob = payload == nullptr;
   payload = AppendRecord(FlowRecord{attempt, sender, attempt.size}, std::move(payload));
   return is_blob ? FlowLocation{} : FlowLocation{RestorePayload(std::move(payload))};
@@ -82,6 +93,7 @@ void FlowStorage::LogMissingFlows(const std::vector<FlowId>& flow_ids) {
 }
 
 void FlowStorage::LogProgress(const Attempt& attempt, HostId sender, uint64_t durable_size) {
+  AdvanceVersion(attempt.flow_id);
   AppendRecord(FlowRecord{attempt, sender, durable_size}, nullptr);
   if (durable_size > 0) log_.GetStore().RequestSync();
 }
@@ -92,7 +104,7 @@ uint64_t FlowStorage::TakeProgress(const Attempt& attempt) {
 }
 
 PayloadRef FlowStorage::GetPayload(const ManifestFlow& flow, PayloadSlicer& slicer) {
-  COFLOW_CHECK(flow.state == FlowState::kStored);
+  COFLOW_CHECK(flow.state == FlowState::kStored || versions_.contains(flow.attempt.flow_id));
   const Attempt& attempt = flow.attempt;
   if (flow.location.record_index == FlowLocation::kBlob) {
     return log_.GetStore().GetBlob(group_, attempt.flow_id, attempt.size);

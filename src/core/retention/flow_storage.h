@@ -36,8 +36,12 @@ class FlowStorage {
   // flow can find one.
   uint64_t TakeProgress(const Attempt& attempt);
 
-  // A blob's payload can hold a descriptor, so it should not be kept.
+  // A blob's payload can hold a descriptor, so it should not be kept. `flow` must be stored, or
+  // have been stored at its current version.
   PayloadRef GetPayload(const ManifestFlow& flow, PayloadSlicer& slicer);
+  // From this call on, GetVersion changes whenever the flow's bytes are written again.
+  void TrackVersion(FlowId flow_id) { versions_.try_emplace(flow_id); }
+  [[nodiscard]] uint64_t GetVersion(FlowId flow_id) const;
   [[nodiscard]] Group GetGroup() const { return group_; }
   void DropFlows();
 
@@ -55,6 +59,7 @@ class FlowStorage {
 
   template <typename Message>
   PayloadRef AppendRecord(const Message& record, PayloadRef payload);
+  void AdvanceVersion(FlowId flow_id);
 
   NodeServices& services_;
   LogWriter& log_;
@@ -64,6 +69,7 @@ class FlowStorage {
   std::vector<PayloadRef> payloads_;  // Of the records, by FlowLocation::record_index.
   std::unique_ptr<Batch> batch_;
   absl::btree_map<FlowId, FlowRecord> restored_progress_;
+  absl::btree_map<FlowId, uint64_t> versions_;
 };
 
 }  // namespace coflow

@@ -199,16 +199,33 @@ void Repairer::ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt) {
   if (!HasUncopiedFlows(key)) inventory_.NoteChange(key);
 }
 
-void Repairer::RecoverFlow(CoflowKey key, FlowId flow_id) {
+void Repairer::HandleVerdict(CoflowKey key, FlowId flow_id, Integrity integrity) {
   const auto [holding, flow] = FindFlow({key, flow_id});
-  if (flow == nullptr || flow->holder == services_.options.host) return;
-  services_.environment.LogWarning(fmt::format(
-      "stored flow {} of coflow {} is missing or damaged; requesting the copy on host {}", flow_id,
-      holding->spec.id, flow->holder));
-  holding->manifest->SetFlowState(*flow, FlowState::kMissing);
-  inventory_.NoteChange(key);
-  search_.Invalidate();
-  EnqueueFlow(flow->holder, {{key, flow_id}});
+  if (flow == nullptr) return;
+  const bool has_holder = flow->holder != services_.options.host;
+  const bool is_intact = integrity == Integrity::kIntact;
+  if (is_intact != (flow->state == FlowState::kStored)) {
+    services_.environment.LogWarning(fmt::format(
+        "stored flow {} of coflow {} is {}", flow_id, holding->spec.id,
+        is_intact ? "readable again"
+        : has_holder
+            ? fmt::format("missing or damaged; requesting the copy on host {}", flow->holder)
+            : "missing or damaged, and has no second copy"));
+    FinishTask(key, flow_id);
+    holding->manifest->SetFlowState(*flow, is_intact ? FlowState::kStored : FlowState::kMissing);
+    inventory_.NoteChange(key);
+    if (!is_intact) search_.Invalidate();
+    if (is_intact && (!has_holder || holder_monitor_.IsSilent(flow->holder)))
+      return AssignHolder(*holding, *flow, 0);
+    if (has_holder) EnqueueFlow(flow->holder, {{key, flow_id}});
+  }
+  if (integrity == Integrity::kDamaged && !has_holder) MarkLost(*holding, *flow);
+}
+
+void Repairer::HandleRecovery(CoflowKey key, FlowId flow_id) {
+  FinishTask(key, flow_id);
+  const Id id{key, flow_id};
+  if (uncopied_flows_.contains(id)) EnqueueFlow(FindFlow(id).second->holder, {id});
 }
 
 // The flow then has no holder, so no host is monitored for it.

@@ -15,6 +15,7 @@
 
 #include "core/retention/copy_search.h"
 #include "core/retention/copy_sender.h"
+#include "core/retention/copy_store.h"
 #include "core/retention/inventory.h"
 
 namespace coflow {
@@ -40,9 +41,11 @@ class Repairer {
   void RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay);
   // `peer` has synced a copy of the attempt.
   void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
-  // Marks a stored flow whose bytes are damaged as missing, and requests it from its holder.
-  void RecoverFlow(CoflowKey key, FlowId flow_id);
-  void FinishTask(CoflowKey key, FlowId flow_id);
+  // Marks a flow whose bytes are not intact as missing, and requests it from its holder. Undoes
+  // that if they are intact after all.
+  void HandleVerdict(CoflowKey key, FlowId flow_id, Integrity integrity);
+  // A missing flow is stored again.
+  void HandleRecovery(CoflowKey key, FlowId flow_id);
   [[nodiscard]] bool HasUncopiedFlows(CoflowKey key) const;
   // Of a copy that this host sent or requested as the flow's receiver.
   void HandleResult(HostId peer, const CopyResultFrame& frame);
@@ -93,6 +96,7 @@ class Repairer {
   void AdvanceRoutineSweep();
   // Starts a sweep of all holders.
   void CheckAllHolders();
+  void FinishTask(CoflowKey key, FlowId flow_id);
   void MarkLost(Holding& holding, const ManifestFlow& flow);
   // Returns nothing in a cluster of one host, and `previous_host` only if there is no other.
   [[nodiscard]] std::optional<HostId> ChooseHolder(Id id, HostId previous_host,

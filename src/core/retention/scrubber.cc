@@ -1,6 +1,9 @@
 #include "core/retention/scrubber.h"
 
-#include "base/xxh3.h"
+#include <atomic>
+
+#include "base/error.h"
+#include "core/retention/payload_verifier.h"
 #include "core/transfer/reassembly.h"
 
 namespace coflow {
@@ -14,93 +17,112 @@ constexpr size_t kScrubBudget = 16 * kSliceSize;
 constexpr size_t kBlobCheckCost = kScrubBudget / 256;
 constexpr size_t kChecksumCost = kScrubBudget / 1024;
 constexpr uint64_t kScrubTickBytes = 8 << 20;
-constexpr uint64_t kScrubBlockBytes = 256 << 10;
-
-bool ShouldScrub(const Holding& holding) {
-  return holding.NeedsCopies() && holding.state >= HoldingState::kSealed;
-}
+// Unreadable bytes count as damaged after this many checks. The delay doubles after each.
+constexpr int kDamageFailureCount = 3;
+constexpr Duration kMaxUnreadableDelay = 16s;
+constexpr Duration kMaxMismatchDelay = 1h;
+constexpr int kMaxStalledTickCount = 10;
+// Each stalled read occupies a thread. With this many, the whole disk has failed.
+constexpr size_t kMaxStalledReadCount = 4;
 
 bool SpendBudget(size_t& budget, size_t cost) {
   budget -= std::min(budget, cost);
   return budget > 0;
 }
 
-std::shared_ptr<XXH3_state_t> CreateHash() {
-  auto hash = std::make_shared<XXH3_state_t>();
-  XXH3_64bits_reset(hash.get());
-  return hash;
-}
-
 }  // namespace
 
 // Bytes of one flow to be read.
 struct Scrubber::Range {
-  // The last byte of `source`.
-  static Range MakeLastByte(const CopyId& id, PayloadRef source) {
-    const uint64_t size = source->GetSize();
-    return {id, std::move(source), size - 1, size, false};
-  }
-
-  // Returns false if the flow is damaged. It can block.
-  bool Verify(std::vector<std::byte>& block) {
-    if (has_checksum && !hash) hash = CreateHash();
-    for (; begin < end; begin += block.size()) {
-      block.resize(std::min(kScrubBlockBytes, end - begin));
-      const Result<> read =
-          has_checksum ? payload->ReadFromDevice(begin, block) : payload->Read(begin, block);
-      if (!read) {
-        has_checksum = false;
-        // Another error, such as a lack of descriptors, says nothing about the flow.
-        return read.error().code != ErrorCode::kDataLoss;
-      }
-      if (has_checksum) XXH3_64bits_update(hash.get(), block.data(), block.size());
+  // It can block.
+  CheckResult Verify(std::vector<std::byte>& buffer, std::atomic<uint64_t>& block_count) {
+    // Another error, such as a lack of descriptors, says nothing about the flow.
+    const auto classify = [](const Result<>& read) {
+      return !read && read.error().code == ErrorCode::kDataLoss ? CheckResult::kUnreadable
+                                                                : CheckResult::kInconclusive;
+    };
+    if (is_last_byte) {
+      buffer.resize(1);
+      return classify(payload->Read(end - 1, buffer));
     }
-    if (!has_checksum || end < payload->GetSize()) return true;
-    has_checksum = false;
-    return XXH3_64bits_digest(std::exchange(hash, nullptr).get()) == id.checksum;
+    std::shared_ptr<PayloadVerifier> verifier =
+        prefix ? std::exchange(prefix, nullptr) : std::make_shared<PayloadVerifier>();
+    for (; verifier->GetOffset() < end; ++block_count) {
+      if (const Result<> read = verifier->ReadBlock(*payload, end, buffer); !read)
+        return classify(read);
+    }
+    if (end == payload->GetSize())
+      return verifier->GetChecksum() == id.checksum ? CheckResult::kIntact : CheckResult::kMismatch;
+    prefix = std::move(verifier);
+    return CheckResult::kInconclusive;
   }
 
   CopyId id;
+  uint64_t version = 0;
   PayloadRef payload;
-  uint64_t begin = 0;
   uint64_t end = 0;
-  bool has_checksum = true;            // The checksum is yet to be compared.
-  std::shared_ptr<XXH3_state_t> hash;  // Of the bytes before `begin`.
+  bool is_last_byte = false;
+  std::shared_ptr<PayloadVerifier> prefix;  // Between the parts of a flow that takes several ticks.
 };
 
-// A payload with one byte for each range, which is 1 if that flow is damaged. Reading it performs
-// the checks, so they run wherever the driver reads payloads.
+// A payload with one byte for each range, which is its CheckResult. Reading it performs the checks,
+// so they run wherever the driver reads payloads.
 class Scrubber::Check final : public Payload {
  public:
   [[nodiscard]] uint64_t GetSize() const override { return ranges.size(); }
   [[nodiscard]] bool IsOnDisk() const override { return true; }
+  [[nodiscard]] uint64_t GetSourceDevice() const override { return device; }
   Result<> Read(uint64_t offset, MutableBytes destination) const override {
-    std::vector<std::byte> block;
-    for (std::byte& is_damaged : destination) {
-      is_damaged = static_cast<std::byte>(!ranges.at(offset++).Verify(block));
+    std::vector<std::byte> buffer;
+    for (std::byte& result : destination) {
+      range_index = offset;
+      ++block_count;
+      result = static_cast<std::byte>(ranges.at(offset++).Verify(buffer, block_count));
     }
     return {};
   }
 
-  mutable std::vector<Range> ranges;  // Belongs to the reading thread until the read is complete.
+  // Until the read is complete, other threads may only read the ids and versions.
+  mutable std::vector<Range> ranges;
+  mutable std::atomic<size_t> range_index = 0;
+  mutable std::atomic<uint64_t> block_count = 0;
+  uint64_t device = 0;
 };
 
 Scrubber::Scrubber(NodeServices& services, Inventory& inventory, CopyStore& copies,
-                   DamageHandler on_damage)
+                   std::function<void(const CopyId&)> on_damage, VerdictHandler on_verdict)
     : services_(services),
       inventory_(inventory),
       copies_(copies),
       on_damage_(std::move(on_damage)),
+      on_verdict_(std::move(on_verdict)),
       finish_timer_(services.timers, [this] { FinishChecks(); }),
       tick_timer_(services.timers, [this] { HandleTick(); }) {}
 
-void Scrubber::VerifyFlows(CoflowKey key, std::vector<StoredFlow> flows,
+Scrubber::~Scrubber() {
+  for (const RunningCheck& running : checks_) running.read->on_completion = nullptr;
+}
+
+Scrubber::Suspect& Scrubber::GetSuspect(const CopyId& id, uint64_t version) {
+  const auto [entry, is_new] = suspects_.try_emplace(id);
+  if (is_new || entry->second.version != version)
+    entry->second = {.version = version, .check_time = services_.now};
+  if (id.receiver == services_.options.host)
+    inventory_.FindHolding(id.key)->storage.TrackVersion(id.flow_id);
+  return entry->second;
+}
+
+void Scrubber::AddSuspect(const CopyId& id) {
+  if (const std::optional<uint64_t> version = FindVersion(id)) GetSuspect(id, *version);
+}
+
+void Scrubber::VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
                            std::function<void()> on_finished) {
   std::vector<Range> ranges;
-  for (StoredFlow& flow : flows) {
-    const uint64_t size = flow.payload->GetSize();
-    ranges.push_back(
-        {{key, services_.options.host, flow.id, flow.checksum}, std::move(flow.payload), 0, size});
+  for (const StoredFlow& flow : flows) {
+    // The flow can have been written again since its payload was collected.
+    const CopyId id{key, services_.options.host, flow.id, flow.checksum};
+    if (FindVersion(id)) ranges.push_back(MakeRange(id));
   }
   StartCheck(std::move(ranges), std::move(on_finished));
 }
@@ -115,7 +137,8 @@ void Scrubber::CheckBlobs(CoflowKey key, std::function<void()> on_finished, size
 }
 
 void Scrubber::HandleChange(const Holding& holding) {
-  if (ShouldScrub(holding) && holding.manifest->GetTotalSize() > kMaxLoggedFlowBytes) {
+  if (holding.NeedsCopies() && (holding.state == HoldingState::kOpen ||
+                                holding.manifest->GetTotalSize() > kMaxLoggedFlowBytes)) {
     keys_with_blobs_.insert(holding.key);
   } else {
     keys_with_blobs_.erase(holding.key);
@@ -129,20 +152,42 @@ void Scrubber::Poll() {
   tick_timer_.Set(RoundUpToSecond(services_.now + kScrubTickInterval / 2));
 }
 
-PayloadRef Scrubber::FindPayload(const CopyId& id) {
-  if (id.receiver != services_.options.host) return copies_.FindPayload(id);
-  Holding* holding = inventory_.FindHolding(id.key);
-  if (holding == nullptr || !ShouldScrub(*holding)) return nullptr;
+std::optional<uint64_t> Scrubber::FindVersion(const CopyId& id) {
+  if (id.receiver != services_.options.host)
+    return copies_.FindIntegrity(id) ? std::optional(copies_.GetVersion(id)) : std::nullopt;
+  const Holding* holding = inventory_.FindHolding(id.key);
+  if (holding == nullptr || !holding->NeedsCopies()) return std::nullopt;
   const ManifestFlow* flow = holding->manifest->FindFlow(id.flow_id);
-  if (flow == nullptr || flow->state != FlowState::kStored || flow->attempt.checksum != id.checksum)
-    return nullptr;
-  PayloadSlicer slicer(1);
-  return holding->storage.GetPayload(*flow, slicer);
+  if (flow == nullptr || flow->state == FlowState::kReleased ||
+      flow->attempt.checksum != id.checksum)
+    return std::nullopt;
+  const uint64_t version = holding->storage.GetVersion(id.flow_id);
+  const auto suspect = suspects_.find(id);
+  const bool has_bytes = flow->state == FlowState::kStored ||
+                         (suspect != suspects_.end() && suspect->second.version == version);
+  return has_bytes ? std::optional(version) : std::nullopt;
+}
+
+Scrubber::Range Scrubber::MakeRange(const CopyId& id) {
+  Range range{id};
+  if (id.receiver == services_.options.host) {
+    Holding& holding = *inventory_.FindHolding(id.key);
+    PayloadSlicer slicer(1);
+    range.version = holding.storage.GetVersion(id.flow_id);
+    range.payload = holding.storage.GetPayload(*holding.manifest->FindFlow(id.flow_id), slicer);
+  } else {
+    range.version = copies_.GetVersion(id);
+    range.payload = copies_.FindPayload(id);
+  }
+  range.end = range.payload->GetSize();
+  return range;
 }
 
 void Scrubber::StartCheck(std::vector<Range> ranges, std::function<void()> on_finished) {
   const auto check = std::make_shared<Check>();
   check->ranges = std::move(ranges);
+  // The driver has threads for each device, so this check does not wait behind a stalled one.
+  check->device = -stall_count_;
   const auto read = std::make_shared<PayloadRead>();
   read->payload = check;
   read->size = check->GetSize();
@@ -161,29 +206,96 @@ void Scrubber::FinishChecks() {
     for (size_t index = 0; index < results.size(); ++index) {
       Range& range = running.check->ranges[index];
       range.payload.reset();
-      if (range.has_checksum) unfinished_range_ = std::make_shared<Range>(range);
-      if (results[index] != std::byte{0} && FindPayload(range.id)) on_damage_(range.id);
+      if (range.prefix) unfinished_range_ = std::make_shared<Range>(range);
+      HandleResult(range.id, range.version, static_cast<CheckResult>(results[index]));
     }
     if (running.on_finished) running.on_finished();
   }
 }
 
+void Scrubber::HandleResult(const CopyId& id, uint64_t version, CheckResult result) {
+  if (result == CheckResult::kInconclusive || FindVersion(id) != version) return;
+  if (result == CheckResult::kIntact) {
+    const auto suspect = suspects_.extract(id);
+    if (suspect && suspect.mapped().version == version) on_verdict_(id, Integrity::kIntact);
+    return;
+  }
+  const bool is_mismatch = result == CheckResult::kMismatch;
+  Suspect& suspect = GetSuspect(id, version);
+  const int previous_count = suspect.failure_count;
+  const int count = std::clamp(previous_count + 1, is_mismatch ? kDamageFailureCount : 1, 16);
+  suspect.failure_count = count;
+  suspect.check_time =
+      services_.now + std::min(kScrubTickInterval * (1 << count) / 4,
+                               is_mismatch ? kMaxMismatchDelay : kMaxUnreadableDelay);
+  if (previous_count == 0) on_damage_(id);
+  if (previous_count < kDamageFailureCount)
+    on_verdict_(id, count < kDamageFailureCount ? Integrity::kSuspect : Integrity::kDamaged);
+}
+
+void Scrubber::AbandonStalledChecks() {
+  std::erase_if(stalled_reads_, [](const auto& read) { return read->is_complete; });
+  for (RunningCheck& running : std::exchange(checks_, {})) {
+    const uint64_t block_count = running.check->block_count;
+    // A check without a block is still waiting for a thread.
+    if (std::exchange(running.block_count, block_count) != block_count || block_count == 0)
+      running.stalled_tick_count = 0;
+    if (running.read->is_complete || ++running.stalled_tick_count < kMaxStalledTickCount ||
+        stalled_reads_.size() == kMaxStalledReadCount) {
+      checks_.push_back(std::move(running));
+      continue;
+    }
+    running.read->on_completion = nullptr;
+    stalled_reads_.push_back(running.read);
+    ++stall_count_;
+    const Range& range = running.check->ranges.at(running.check->range_index);
+    if (FindVersion(range.id) == range.version) {
+      GetSuspect(range.id, range.version).stalled_read = running.read;
+      HandleResult(range.id, range.version, CheckResult::kUnreadable);
+    }
+    if (running.on_finished) running.on_finished();
+    if (stalled_reads_.size() < kMaxStalledReadCount) continue;
+    services_.environment.ReportDiskFailure(MakeError(ErrorCode::kUnavailable,
+                                                      "{} reads of stored flows have not returned",
+                                                      kMaxStalledReadCount)
+                                                .value());
+  }
+}
+
+void Scrubber::AddDueSuspects(std::vector<Range>& ranges) {
+  size_t budget = kScrubBudget;
+  for (auto entry = suspects_.upper_bound(last_suspect_); entry != suspects_.end();
+       entry = suspects_.upper_bound(last_suspect_)) {
+    const Suspect& suspect = entry->second;
+    const bool is_due = suspect.check_time <= services_.now;
+    if (!SpendBudget(budget, is_due ? kBlobCheckCost : 1)) return;
+    const CopyId id = last_suspect_ = entry->first;
+    if (FindVersion(id) != suspect.version) {
+      suspects_.erase(entry);
+    } else if (is_due && suspect.stalled_read && !suspect.stalled_read->is_complete) {
+      HandleResult(id, suspect.version, CheckResult::kUnreadable);
+    } else if (is_due) {
+      ranges.push_back(MakeRange(id));
+    }
+  }
+  last_suspect_ = {};
+}
+
 bool Scrubber::AddLastBytes(CoflowKey key, size_t& index, size_t& budget,
                             std::vector<Range>& ranges) {
   Holding* holding = inventory_.FindHolding(key);
-  if (holding == nullptr || !ShouldScrub(*holding) ||
+  if (holding == nullptr || !holding->NeedsCopies() ||
       holding->manifest->GetTotalSize() <= kMaxLoggedFlowBytes)
     return true;
   const std::vector<ManifestFlow>& flows = holding->manifest->GetFlows();
-  PayloadSlicer slicer(1);
   for (; index < flows.size(); ++index) {
     const ManifestFlow& flow = flows[index];
     const bool is_blob =
         flow.state == FlowState::kStored && flow.location.record_index == FlowLocation::kBlob;
     if (!SpendBudget(budget, is_blob ? kBlobCheckCost : 1)) return false;
     if (!is_blob) continue;
-    ranges.push_back(Range::MakeLastByte(MakeCopyId(key, services_.options.host, flow.attempt),
-                                         holding->storage.GetPayload(flow, slicer)));
+    ranges.emplace_back(MakeRange(MakeCopyId(key, services_.options.host, flow.attempt)))
+        .is_last_byte = true;
   }
   return true;
 }
@@ -194,7 +306,7 @@ void Scrubber::AddNextBlobs(std::vector<Range>& ranges) {
   auto copy = blobs.upper_bound(last_blob_copy_);
   for (; copy != blobs.end() && SpendBudget(budget, kBlobCheckCost); ++copy) {
     last_blob_copy_ = *copy;
-    ranges.push_back(Range::MakeLastByte(*copy, copies_.FindPayload(*copy)));
+    if (!suspects_.contains(*copy)) ranges.emplace_back(MakeRange(*copy)).is_last_byte = true;
   }
   if (copy == blobs.end()) last_blob_copy_ = {};
 
@@ -213,7 +325,7 @@ std::optional<CopyId> Scrubber::TakeNextId(size_t& budget) {
     for (auto entry = holdings.lower_bound(flow_cursor_->key); entry != holdings.end(); ++entry) {
       if (flow_cursor_->key != entry->first) flow_cursor_ = {entry->first};
       const std::vector<ManifestFlow>& flows = entry->second->manifest->GetFlows();
-      if (ShouldScrub(*entry->second) && flow_cursor_->index < flows.size()) {
+      if (entry->second->NeedsCopies() && flow_cursor_->index < flows.size()) {
         return MakeCopyId(entry->first, services_.options.host,
                           flows[flow_cursor_->index++].attempt);
       }
@@ -232,26 +344,31 @@ std::optional<CopyId> Scrubber::TakeNextId(size_t& budget) {
 
 void Scrubber::AddNextChecksums(std::vector<Range>& ranges) {
   uint64_t byte_budget = kScrubTickBytes;
-  const auto add_range = [&](Range range) {
-    range.payload = FindPayload(range.id);
-    if (!range.payload) return;
-    range.end = std::min(range.payload->GetSize(), range.begin + byte_budget);
-    byte_budget -= range.end - range.begin;
-    ranges.push_back(std::move(range));
+  const auto add_range = [&](const CopyId& id, std::shared_ptr<PayloadVerifier> prefix) {
+    const uint64_t begin = prefix ? prefix->GetOffset() : 0;
+    Range& range = ranges.emplace_back(MakeRange(id));
+    range.end = std::min(range.end, begin + byte_budget);
+    range.prefix = std::move(prefix);
+    byte_budget -= range.end - begin;
   };
-  if (unfinished_range_) add_range(*std::exchange(unfinished_range_, nullptr));
+  if (const std::shared_ptr<Range> range = std::exchange(unfinished_range_, nullptr);
+      range && FindVersion(range->id) == range->version && !suspects_.contains(range->id)) {
+    add_range(range->id, range->prefix);
+  }
   for (size_t budget = kScrubBudget; byte_budget > 0 && SpendBudget(budget, kChecksumCost);) {
     const std::optional<CopyId> id = TakeNextId(budget);
     if (!id) return;
-    add_range({*id});
+    if (FindVersion(*id) && !suspects_.contains(*id)) add_range(*id, nullptr);
   }
 }
 
 void Scrubber::HandleTick() {
   if (inventory_.GetUnreleasedCount() + copies_.GetCoflowCount() == 0) return;
   tick_timer_.Set(RoundUpToSecond(services_.now + kScrubTickInterval / 2));
+  AbandonStalledChecks();
   if (!checks_.empty()) return;  // The disk is busy.
   std::vector<Range> ranges;
+  AddDueSuspects(ranges);
   AddNextBlobs(ranges);
   if (services_.now >= pass_start_time_) AddNextChecksums(ranges);
   if (!ranges.empty()) StartCheck(std::move(ranges), nullptr);

@@ -4,6 +4,8 @@
 // A blob is a file that anything can delete or truncate, so each second some are checked for their
 // last byte. A slower pass compares everything with its checksum. The reads run outside the event
 // loop, as payload reads.
+//
+// A read can fail once, so bytes that have failed are verified again until they are replaced.
 #pragma once
 
 #include "core/retention/copy_store.h"
@@ -14,13 +16,23 @@ namespace coflow {
 class Scrubber {
  public:
   // A flow that this host received has this host as its `receiver`.
-  using DamageHandler = std::function<void(const CopyId&)>;
+  using VerdictHandler = std::function<void(const CopyId&, Integrity)>;
 
+  // `on_verdict` runs when a check changes what is known of the bytes. `on_damage` precedes it if
+  // that check is the first to fail.
   Scrubber(NodeServices& services, Inventory& inventory, CopyStore& copies,
-           DamageHandler on_damage);
+           std::function<void(const CopyId&)> on_damage, VerdictHandler on_verdict);
+  Scrubber(const Scrubber&) = delete;
+  Scrubber& operator=(const Scrubber&) = delete;
+  ~Scrubber();
+
+  // A transfer of the flow or copy has failed. Verifies it within a second, and reports the
+  // verdict.
+  void AddSuspect(const CopyId& id);
 
   // Compares `flows` of coflow `key` with their checksums. `on_finished` runs later, from a timer.
-  void VerifyFlows(CoflowKey key, std::vector<StoredFlow> flows, std::function<void()> on_finished);
+  void VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
+                   std::function<void()> on_finished);
   // Checks that the holding's blobs exist. `on_finished` runs at once if it has none.
   void CheckBlobs(CoflowKey key, std::function<void()> on_finished, size_t first_index = 0);
   // Call after any change of the holding.
@@ -35,6 +47,16 @@ class Scrubber {
     std::shared_ptr<Check> check;
     std::shared_ptr<PayloadRead> read;
     std::function<void()> on_finished;
+    uint64_t block_count = 0;  // As of the last tick.
+    int stalled_tick_count = 0;
+  };
+  enum class CheckResult : uint8_t { kInconclusive, kIntact, kUnreadable, kMismatch };
+  // Bytes that are not known to be intact.
+  struct Suspect {
+    uint64_t version = 0;
+    int failure_count = 0;
+    Time check_time;
+    std::shared_ptr<PayloadRead> stalled_read;
   };
   // A position among the received flows.
   struct FlowCursor {
@@ -42,8 +64,15 @@ class Scrubber {
     size_t index = 0;
   };
 
-  // Null if the flow or copy is gone.
-  PayloadRef FindPayload(const CopyId& id);
+  // Changes when the bytes are written again. Returns nothing if they are gone.
+  std::optional<uint64_t> FindVersion(const CopyId& id);
+  // All bytes of a flow or copy for which FindVersion has a value.
+  Range MakeRange(const CopyId& id);
+  Suspect& GetSuspect(const CopyId& id, uint64_t version);
+  void HandleResult(const CopyId& id, uint64_t version, CheckResult result);
+  // Counts the bytes at which a check hangs as unreadable, so that the others are still scrubbed.
+  void AbandonStalledChecks();
+  void AddDueSuspects(std::vector<Range>& ranges);
   void StartCheck(std::vector<Range> ranges, std::function<void()> on_finished);
   void FinishChecks();
   // Adds the last bytes of the holding's blobs from `index` on. Returns false if `budget` ends
@@ -59,13 +88,18 @@ class Scrubber {
   NodeServices& services_;
   Inventory& inventory_;
   CopyStore& copies_;
-  DamageHandler on_damage_;
+  std::function<void(const CopyId&)> on_damage_;
+  VerdictHandler on_verdict_;
+  std::map<CopyId, Suspect> suspects_;
+  CopyId last_suspect_;
+  std::vector<std::shared_ptr<PayloadRead>> stalled_reads_;
+  uint64_t stall_count_ = 0;
   std::vector<RunningCheck> checks_;
   Timer finish_timer_;
   Timer tick_timer_;
 
   // The pass over the blobs.
-  absl::btree_set<CoflowKey> keys_with_blobs_;  // The holdings that are large enough to have one.
+  absl::btree_set<CoflowKey> keys_with_blobs_;  // The holdings that can have one.
   FlowCursor blob_cursor_;
   CopyId last_blob_copy_;
 

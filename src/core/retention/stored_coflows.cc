@@ -35,15 +35,16 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       copies_(services_, transmitter_, log_, receiver_monitor_,
               [this](CoflowKey key) { return sender_.HasCoflow(key); }),
       loss_reporter_(services_, transmitter_, peers_),
-      scrubber_(services_, inventory_, copies_,
-                std::bind_front(&StoredCoflows::HandleDamage, this)),
+      scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
+                std::bind_front(&StoredCoflows::HandleVerdict, this)),
       search_(services_, transmitter_, peers_, holder_monitor_, inventory_),
       readers_(services_, facts_, lead_, inventory_, scrubber_, search_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
       copy_sender_(ports, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
-      copy_receiver_(ports, log_, sinks_, copies_, inventory_,
-                     [this](CoflowKey key, FlowId flow_id) { repairer_.FinishTask(key, flow_id); }),
+      copy_receiver_(
+          ports, log_, sinks_, copies_, inventory_,
+          [this](CoflowKey key, FlowId flow_id) { repairer_.HandleRecovery(key, flow_id); }),
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
               copy_sender_),
       returner_(services_, transmitter_, copies_, copy_sender_),
@@ -175,8 +176,6 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
-  if (frame.receiver != peer && frame.receiver != services_.options.host)
-    mirror_.HandleOffer(peer, frame.receiver, key);
   copy_receiver_.HandleOffer(peer, key, frame,
                              sender_.FinishCopy(MakeCopyId(key, frame.receiver, frame.attempt)),
                              receiver_.GetLimits().IsDraining());
@@ -184,17 +183,20 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
-  if (PayloadRef payload = copies_.FindPayload(MakeCopyId(key, peer, frame.attempt))) {
-    copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, std::move(payload),
+  const CopyId id = MakeCopyId(key, peer, frame.attempt);
+  const std::optional<Integrity> integrity = copies_.FindIntegrity(id);
+  if (integrity == Integrity::kIntact) {
+    copy_sender_.StartCopy(peer, key, {frame.spec, peer, frame.attempt}, copies_.FindPayload(id),
                            IfUnreachable::kWait);
-  } else {
+  } else if (integrity != Integrity::kSuspect) {
     transmitter_.Post(peer, CopyResultFrame{key, frame.attempt, CopyResult::kAbsent});
   }
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyResultFrame& frame) {
   if (frame.result == CopyResult::kAbsent) return repairer_.HandleResult(peer, frame);
-  if (frame.result == CopyResult::kStored) receiver_.ConfirmCopy(peer, frame.key, frame.attempt);
+  if (frame.result == CopyResult::kStored && frame.IsForReceiver(services_.options.host))
+    receiver_.ConfirmCopy(peer, frame.key, frame.attempt);
   copy_sender_.HandleResult(peer, frame);
 }
 
@@ -208,23 +210,43 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyLossFrame& frame) {
 
 void StoredCoflows::HandleCopyResult(HostId destination, HostId receiver,
                                      const CopyResultFrame& frame) {
+  if (frame.result == CopyResult::kCorrupt) {
+    // The destination may be at fault, so only this host's own check counts.
+    const CopyId id = MakeCopyId(frame.key, receiver, frame.attempt);
+    if (copies_.FindIntegrity(id) == Integrity::kIntact)
+      copies_.SetIntegrity(id, Integrity::kSuspect);
+    scrubber_.AddSuspect(id);
+  }
   if (receiver == services_.options.host) return repairer_.HandleResult(destination, frame);
   destination == receiver ? returner_.HandleResult(receiver, frame)
                           : mirror_.HandleResult(destination, receiver, frame);
-  if (frame.result == CopyResult::kCorrupt)
-    HandleDamage(MakeCopyId(frame.key, receiver, frame.attempt));
 }
 
 void StoredCoflows::HandleDamage(const CopyId& id) {
-  if (id.receiver == services_.options.host) return repairer_.RecoverFlow(id.key, id.flow_id);
+  if (id.receiver == services_.options.host) return;
   services_.environment.LogWarning(
       fmt::format("the copy of flow {} for host {} is missing or damaged; requesting a new one",
                   id.flow_id, id.receiver));
   ++services_.metrics.copies_damaged;
-  copies_.EraseCopy(id);
   loss_reporter_.ReportLoss(id.receiver);
-  for (const HostId partner : mirror_.GetPartners(id.receiver, id.key))
-    loss_reporter_.ReportLoss(partner);
+  for (const HostId partner : copies_.GetPartners(id)) loss_reporter_.ReportLoss(partner);
+}
+
+void StoredCoflows::HandleVerdict(const CopyId& id, Integrity integrity) {
+  if (id.receiver == services_.options.host)
+    return repairer_.HandleVerdict(id.key, id.flow_id, integrity);
+  copies_.SetIntegrity(id, integrity);
+  if (integrity == Integrity::kIntact) returner_.RepeatSearch(id.receiver);
+}
+
+bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
+  if (!inventory_.IsRecovered()) {
+    return services_.now >= start_time_ + GetRepairDelay(services_) &&
+           std::ranges::any_of(
+               keys, [&](CoflowKey key) { return inventory_.FindHolding(key) == nullptr; });
+  }
+  return (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
+         log_.GetStore().GetWriteError();
 }
 
 bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
@@ -243,7 +265,9 @@ void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   ObsoleteCopiesFrame response{{frame.time}};
   std::ranges::copy_if(frame.keys, std::back_inserter(response.keys),
                        [&](CoflowKey key) { return AreCopiesObsolete(key); });
-  if (!response.keys.empty()) transmitter_.Post(peer, response);
+  response.needs_mirror = NeedsMirror(frame.keys);
+  if (!response.keys.empty() || response.needs_mirror || frame.needs_mirror)
+    transmitter_.Post(peer, response);
 }
 
 Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
@@ -429,7 +453,7 @@ void StoredCoflows::SetDraining(bool is_draining) {
 
 void StoredCoflows::ConfirmPeers() {
   holder_monitor_.ConfirmHosts();
-  receiver_monitor_.ConfirmHosts();
+  mirror_.ConfirmReceivers();
   facts_.GetWitnessGroup().ConfirmWitnesses();
   witness_.ConfirmCoordinators();
 }
@@ -447,7 +471,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.unrecorded_outcomes =
       lead_.CountUncommittedCoflows() + announcer_.CountUnacknowledgedSuccesses();
   metrics.unrepaired_flows = repairer_.CountUnrepairedFlows() + mirror_.CountUnmirroredCopies() +
-                             loss_reporter_.GetReportCount();
+                             loss_reporter_.GetReportCount() + copies_.GetSuspects().size() +
+                             copy_receiver_.GetUnsyncedFlowCount();
   metrics.sync_latency_ns = log_.GetSyncLatency().count();
   witness_.AddGauges(metrics);
   facts_.AddGauges(metrics);

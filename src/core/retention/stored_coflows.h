@@ -44,6 +44,7 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
     copies_.HandleObsoleteCopies(peer, frame);
+    mirror_.CheckReceiver(peer);
   }
   void HandleFrame(HostId peer, const WitnessRequest auto& frame) {
     witness_.HandleFrame(peer, frame);
@@ -78,8 +79,11 @@ class StoredCoflows {
   void ReplayLog();
   void HandleCaughtUp();
   void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
-  // The disk no longer has a received flow or a copy intact.
+  // A check of a received flow or a copy has failed for the first time.
   void HandleDamage(const CopyId& id);
+  void HandleVerdict(const CopyId& id, Integrity integrity);
+  // Whether this host may lack flows of these coflows, and cannot fetch or store them.
+  [[nodiscard]] bool NeedsMirror(std::span<const CoflowKey> keys) const;
   // Whether this host, as a receiver, needs no copy of any flow of the coflow.
   [[nodiscard]] bool AreCopiesObsolete(CoflowKey key) const;
 
@@ -91,6 +95,7 @@ class StoredCoflows {
 
   // Each class depends only on those above it.
   NodeServices& services_;
+  const Time start_time_ = services_.now;
   QueryMonitor& queries_;
   Transmitter& transmitter_;
   Peers& peers_;

@@ -1,0 +1,134 @@
+// Damage is found and repaired, and a wrong verdict of damage destroys nothing.
+#include "promises/rebuild_fixture.h"
+
+namespace coflow {
+namespace {
+
+using DamagedCopyTest = RebuildFixture;
+
+TEST_F(DamagedCopyTest, HoldersLastCopySurvivesTransientReadErrors) {
+  for (const Duration duration : {1s, 60s}) {
+    Start({.host_count = 8});
+    StoreFlows(1, kBlobBytes);
+    MemoryFileSystem& disk = GetHost(kHolderHost).GetFileSystem();
+    const std::string name = FindBlobName(kHolderHost);
+    Restart(kReceiverHost, /*wipe_disk=*/true);
+    ASSERT_TRUE(disk.Rename(name, "unreadable"));
+    const Log read = GetHost(kReceiverHost).Submit(ReadRequest{stored.spec});
+    cluster->RunFor(duration);
+    ASSERT_TRUE(disk.Rename("unreadable", name));
+    EXPECT_EQ(GetError(read).has_value(), duration > 1s);
+    cluster->RunFor(20s);
+    EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 1);
+  }
+}
+
+TEST_F(DamagedCopyTest, ReceiversLastCopySurvivesTransientReadErrors) {
+  StoreFlows(1, kBlobBytes);
+  MemoryFileSystem& disk = GetHost(kReceiverHost).GetFileSystem();
+  const std::string name = FindBlobName(kReceiverHost);
+  ASSERT_TRUE(disk.Rename(name, "unreadable"));
+  Restart(kHolderHost, /*wipe_disk=*/true);
+  cluster->RunFor(10s);
+  ASSERT_TRUE(disk.Rename("unreadable", name));
+  cluster->RunFor(20s);
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
+}
+
+TEST_F(DamagedCopyTest, CorruptionAtTheDestinationDoesNotEraseTheSource) {
+  for (const bool is_receiver_running : {false, true}) {
+    Start({.host_count = 8});
+    StoreFlows(1, 200'000);
+    LoseDisk(kReceiverHost);
+    ASSERT_TRUE(!is_receiver_running || GetHost(kReceiverHost).Start());
+    std::optional<HostId> destination;
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      if (destination || !HasFrame<CopyOfferFrame>(datagram)) return true;
+      destination = datagram.destination;
+      return false;
+    });
+    ASSERT_TRUE(cluster->RunUntil([&] { return destination.has_value(); }));
+    const Attempt attempt{0, flow_size, MakeContent(0, flow_size).ComputeChecksum()};
+    std::vector<std::byte> plaintext;
+    EncodeFrame(plaintext, CopyResultFrame{ComputeKey(stored.spec), attempt, CopyResult::kCorrupt});
+    SimulatedHost& holder = GetHost(kHolderHost);
+    SimulatedHost& peer = GetHost(*destination);
+    holder.GetNode().HandleDatagram(
+        holder.GetLocalTime(), {*destination, peer.GetBootId(), peer.TakeSequence(kHolderHost)},
+        plaintext);
+    holder.Wake();
+    cluster->RunFor(5s);
+    ExpectFlowsAfterDiskLoss(kHolderHost);
+  }
+}
+
+TEST_F(DamagedCopyTest, FlowOfARunningCoflowIsScrubbed) {
+  CreateFlows(2, kBlobBytes);
+  Send(stored, stored.flows[0], flow_size);
+  cluster->RunFor(2s);
+  InvertFlowByte(kReceiverHost, 0);
+  cluster->RunFor(40s);
+  GetHost(kHolderHost).StopClient();
+  Restart(kHolderHost, /*wipe_disk=*/true);
+  Send(stored, {1, kReceiverHost, 3}, flow_size);
+  ASSERT_EQ(GetStatuses(stored.watch).back(), Status::kComplete);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), 2);
+}
+
+TEST_F(DamagedCopyTest, CoflowDoesNotCompleteWithoutAnIntactCopyOfAFlow) {
+  CreateFlows(2, kBlobBytes);
+  Send(stored, stored.flows[0], flow_size);
+  cluster->RunFor(2s);
+  InvertFlowByte(kReceiverHost, 0);
+  GetHost(kHolderHost).StopClient();
+  Restart(kHolderHost, /*wipe_disk=*/true);
+  cluster->RunFor(100ms);
+  Send(stored, {1, kReceiverHost, 3}, 100);
+  EXPECT_EQ(GetStatuses(stored.watch).back(), Status::kMissed);
+}
+
+TEST_F(DamagedCopyTest, SingleHostCompletesACoflowOnlyWithAllItsBlobs) {
+  for (const bool is_restored : {false, true}) {
+    Start({.host_count = 1});
+    stored = Create(0, {.timeout = 40s, .flows = {{0, 0, 0}, {1, 0, 0}}});
+    Open(stored);
+    Send(stored, stored.flows[0], kBlobBytes);
+    cluster->RunFor(2s);
+    const std::string name = FindBlobName(0);
+    ASSERT_TRUE(GetHost(0).GetFileSystem().Rename(name, "unreadable"));
+    Send(stored, stored.flows[1], kBlobBytes);
+    cluster->RunFor(10s);
+    ASSERT_FALSE(stored.watch->is_finished);
+    ASSERT_TRUE(!is_restored || GetHost(0).GetFileSystem().Rename("unreadable", name));
+    EXPECT_EQ(GetStatuses(stored.watch).back(), is_restored ? Status::kComplete : Status::kMissed);
+  }
+}
+
+TEST_F(DamagedCopyTest, VerdictOnReplacedBytesIsIgnored) {
+  Start({.host_count = 4, .fabric = {.link_mbps = 10'000}});
+  StoreFlows(1, 30'000'000);
+  InvertFlowByte(kReceiverHost, 0);
+  // The checksum pass takes four ticks. It has read the damaged byte when the Read repairs the
+  // flow.
+  cluster->RunFor(Time(33s) - cluster->GetTime());
+  const Log read =
+      GetHost(kReceiverHost).Submit(ReadRequest{.spec = stored.spec, .verify_storage = true});
+  EXPECT_EQ(GetError(read), std::nullopt);
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().flows_recovered, 1);
+}
+
+TEST_F(DamagedCopyTest, RestartPrefersTheReplacementOfADamagedBatchedCopy) {
+  Start({.host_count = 8, .store = {.cache_bytes = 0}});
+  StoreFlows(12, 10'000);
+  cluster->RunFor(5s);
+  InvertFlowByte(kHolderHost, 0);
+  cluster->RunFor(40s);
+  ASSERT_GT(GetHost(kHolderHost).GetMetrics().copies_damaged, 0);
+  LoseDisk(kReceiverHost);
+  Restart(kHolderHost);
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
+}
+
+}  // namespace
+}  // namespace coflow
