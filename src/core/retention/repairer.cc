@@ -35,7 +35,8 @@ void Repairer::Start() {
   is_started_ = true;
   start_timer_.Stop();
   search_.Invalidate();
-  CheckAllHolders();
+  // Sweeps before the catch-up have consumed the holders' events without knowing the manifests.
+  std::exchange(can_sweep_, true) ? CheckAllHolders() : HandleMembership();
 }
 
 void Repairer::CheckAllHolders() {
