@@ -1,11 +1,18 @@
-# K301: After a rolled-back upgrade, the next upgrade discards other hosts' flows of 0.3.0
+# K301: An upgrade after a partial rollback discards flows
 
 Status: open
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
+**Found by** the independent, model-run test of operations.
 
-**Symptom.** O12, B4: after a rolled-back upgrade, the next upgrade discards other hosts' flows of 0.3.0. Five hosts run 0.3.0 (--old-build-directory). They are stopped, backed up and upgraded, and one coflow tests the new release. The upgrade is rolled back from the backups, except on host 1, which is down at that time. Host 0 then receives flows on 0.3.0, and all hosts are upgraded again. No disk fails, and host 1 has no role in those coflows. With --control, host 1's directory is rolled back too.
+**Symptom.** After an upgrade from 0.3.0 is rolled back on all hosts but one, the next upgrade discards the
+flows that were received in between.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The remaining replica has a real watermark, so the owner's records of 0.3.0 count as an old disk
+and are not converted.
 
-**Tests.** `tests/reproductions/operations/second_upgrade_discards_flows.py`, expected to fail.
+**Fix.** None was attempted. Converting them anyway would undo releases after the restore of a backup of
+0.3.0, which leaves the same state. A fix needs a lasting record of the converted keys.
+
+**Cost.** None.
+
+**Tests.** `tests/reproductions/operations/second_upgrade_discards_flows.py`.

@@ -1,11 +1,18 @@
-# K302: A new host with the id of a removed one loses its flows at a plain restart
+# K302: A new host with the id of a removed one lost its flows
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
+**Found by** the independent, model-run test of operations.
 
-**Symptom.** B4, S3, O6: a new host with the id of a removed one loses its flows at a plain restart. Host 5 is drained and removed. Host 0 is stopped while the others free host 5's facts, after copy_retention (3 s here, to avoid a wait of 1 h). A new host 5 is added with an empty directory, and receives flows. Host 0 starts again, and then host 5 restarts. No disk fails. With --restore, host 0 keeps running, and is instead restored from a backup that precedes the removal. With --control, the new host has id 6.
+**Symptom.** A restart erased its flows, after a voter of the removed host had returned.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Voters dropped a removed owner's ballot, so the new host started at epoch 1, below the stale
+voter's `erased_version`.
 
-**Tests.** `tests/reproductions/operations/reused_host_id_loses_flows.py`, expected to fail.
+**Fix.** They keep the ballot, so the new host starts at a higher epoch. Ballots that 0.5.0 has already
+dropped are not restored.
+
+**Cost.** One small record for each removed host at each of its voters.
+
+**Tests.** `QuorumTest.NewHostWithTheIdOfARemovedOneKeepsItsFlows`,
+`tests/reproductions/operations/reused_host_id_loses_flows.py`.

@@ -124,6 +124,64 @@ TEST_F(QuorumTest, OutdatedClusterFileErasesNothing) {
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+TEST_F(QuorumTest, EmptyHostThatTookItselfForNewErasesNothing) {
+  for (const bool is_reloaded : {true, false}) {
+    SCOPED_TRACE(is_reloaded);
+    StartCluster(3);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(2s);
+    LoseHost(0);
+    cluster->OmitMembersAt(0, {1, 2});
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      Restart(0);
+      cluster->RunFor(8s);
+    }
+    if (!is_reloaded) GetHost(0).Kill();
+    cluster->OmitMembersAt(0, {});
+    cluster->RunFor(40s);
+    if (is_reloaded) ExpectUnavailableRead(coflow, "restart this daemon");
+    Restart(0);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+TEST_F(QuorumTest, WrongLastInitialHostIdErasesNothing) {
+  StartCluster(6, {1, 2, 3, 4});
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(2s);
+  LoseHost(0);
+  GetHost(sender).Kill();
+  AddHosts({0, 1, 2, 3, 4});
+  auto membership = std::make_shared<Membership>(*cluster->GetOptions().node.membership);
+  membership->may_have_grown = false;
+  GetHost(0).GetNode().SetMembership(GetHost(0).GetLocalTime(), membership);
+  cluster->RunFor(5s);
+  ASSERT_EQ(GetHost(0).GetMetrics().catching_up, 0U);
+  StartHosts({sender});
+  cluster->RunFor(40s);
+  Restart(0);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(QuorumTest, NewHostWithTheIdOfARemovedOneKeepsItsFlows) {
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    Restart(0);
+    cluster->RunFor(1s);
+  }
+  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  cluster->RunFor(70s);
+  GetHost(4).Kill();
+  RemoveHosts({0});
+  cluster->RunFor(cluster->GetOptions().node.copy_retention + 10s);
+  AddHosts({0});
+  cluster->RunFor(1s);
+  const Coflow coflow = StoreCoflow();
+  StartHosts({4});
+  cluster->RunFor(10s);
+  Restart(0);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
 TEST_F(QuorumTest, BackupWhoseWitnessesWereRemovedWaitsForTheirSuccessors) {
   for (const std::vector<HostId>& witnesses : {std::vector<HostId>{}, {1}, {1, 2, 3}}) {
     SCOPED_TRACE(witnesses.size());
@@ -207,6 +265,66 @@ TEST_F(QuorumTest, ReleaseIsNotErasedBeforeTheCatchUp) {
   EXPECT_EQ(GetHost(0).GetMetrics().inbound_coflows, 0U);
   cluster->RunFor(70s);
   EXPECT_EQ(cluster->SumMetrics().witness_facts, 0U);
+}
+
+TEST_F(QuorumTest, UnreadableFactIsFetchedAgain) {
+  for (const HostId host : {0, 1}) {
+    SCOPED_TRACE(host);
+    StartCluster(5);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(10s);
+    StoreCoflow();
+    cluster->RunFor(10s);
+    GetHost(host).Kill();
+    // The last two occurrences of the spec are in the final facts of the lead and the receiver.
+    MemoryFileSystem& file_system = GetHost(host).GetFileSystem();
+    const auto encoded_spec = Encode(coflow.spec);
+    int damaged_count = 0;
+    const std::vector<FileInfo> files = file_system.ListFiles().value();
+    for (const FileInfo& file : files) {
+      std::vector<std::byte> bytes(file.size);
+      ASSERT_TRUE(file_system.Open(file.name, OpenMode::kRead).value()->Read(0, bytes));
+      for (; damaged_count < 2; ++damaged_count) {
+        const auto match = std::ranges::find_end(bytes, encoded_spec);
+        if (match.empty()) break;
+        bytes.resize(match.begin() - bytes.begin());
+        ASSERT_TRUE(file_system.CorruptByte(file.name, bytes.size()));
+      }
+    }
+    ASSERT_EQ(damaged_count, 2);
+    StartHosts({host});
+    EXPECT_TRUE(IsReadable(coflow));
+    cluster->RunFor(2s);
+    GetHost(3).Kill();
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+// The other hosts get the disks of an identical run in which host 0 was replaced.
+TEST_F(QuorumTest, ReplacedDaemonThatResumesErasesNothing) {
+  StoreCoflow();
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(1s);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(10s);
+  std::map<HostId, MemoryFileSystem::Snapshot> snapshots;
+  for (HostId host = 1; host <= sender; ++host)
+    snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+
+  StartCluster(6);
+  StoreCoflow();
+  for (const auto& [host, snapshot] : snapshots) {
+    GetHost(host).Kill();
+    GetHost(host).GetFileSystem().Restore(snapshot);
+    StartHosts({host});
+  }
+  cluster->RunFor(40s);
+  const Coflow refused = LaunchCoflow();
+  ASSERT_EQ(GetError(refused.watch), ErrorCode::kUnavailable);
+  EXPECT_THAT(refused.watch->GetLast<Error>()->message, testing::HasSubstr("another daemon"));
+  Restart(0);
+  EXPECT_TRUE(IsReadable(coflow));
 }
 
 TEST_F(QuorumTest, DrainsDoNotShrinkTheWitnessSets) {

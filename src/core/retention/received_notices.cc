@@ -22,7 +22,16 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
       view_->GetOutcome()};
   if (view_->IsMoved(services_.options.host)) receipt.result = AttemptResult::kMoved;
   if (holding != nullptr) receipt = layers_.inventory.MakeReceipt(*holding, attempt);
-  layers_.transmitter.Post(peer, receipt, kPacedDelay);
+  if (holding != nullptr || receipt.result != AttemptResult::kPending ||
+      receipt.outcome.IsFailure(view_->spec) || view_->spec.recomputable) {
+    return layers_.transmitter.Post(peer, receipt, kPacedDelay);
+  }
+  // The sender erases its copy, and only the absence of a holding says that it may.
+  layers_.facts.ConfirmCurrent(
+      [&transmitter = layers_.transmitter, &inventory = layers_.inventory, peer, receipt] {
+        if (inventory.FindHolding(receipt.key) == nullptr)
+          transmitter.Post(peer, receipt, kPacedDelay);
+      });
 }
 
 // An acknowledgement that is not urgent waits here, where a Grant or the outcome can replace it. It

@@ -258,7 +258,12 @@ bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
 void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
   if (frame.is_ack) return handover_.HandleAck(peer, frame);
   if (!AreCopiesObsolete(frame.key)) return repairer_.HandOverCopy(peer, frame);
-  transmitter_.Post(peer, CopyHandoverFrame{frame.key, frame.attempt, frame.time, /*is_ack=*/true});
+  const auto acknowledge = [this, peer, frame] {
+    if (!AreCopiesObsolete(frame.key)) return;
+    transmitter_.Post(peer,
+                      CopyHandoverFrame{frame.key, frame.attempt, frame.time, /*is_ack=*/true});
+  };
+  facts_.ConfirmCurrent(acknowledge);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
@@ -266,8 +271,17 @@ void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   std::ranges::copy_if(frame.keys, std::back_inserter(response.keys),
                        [&](CoflowKey key) { return AreCopiesObsolete(key); });
   response.needs_mirror = NeedsMirror(frame.keys);
-  if (!response.keys.empty() || response.needs_mirror || frame.needs_mirror)
-    transmitter_.Post(peer, response);
+  // A receiver that cannot commit must still get its copies mirrored.
+  if (response.needs_mirror || frame.needs_mirror) {
+    ObsoleteCopiesFrame mirror_response = response;
+    mirror_response.keys.clear();
+    transmitter_.Post(peer, mirror_response);
+  }
+  if (response.keys.empty()) return;
+  facts_.ConfirmCurrent([this, peer, response]() mutable {
+    std::erase_if(response.keys, [&](CoflowKey key) { return !AreCopiesObsolete(key); });
+    if (!response.keys.empty()) transmitter_.Post(peer, response);
+  });
 }
 
 Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
@@ -275,6 +289,7 @@ Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
     return MakeError(ErrorCode::kPermissionDenied, "coflow {} belongs to uid {}, not to uid {}",
                      spec.id, spec.owner_uid, uid);
   }
+  if (auto error = facts_.GetFencingError()) return tl::unexpected(std::move(*error));
   // Flows stay readable after their lead is removed from the cluster.
   if (!services_.options.membership->Contains(spec.lead) && inventory_.IsKnown(ComputeKey(spec)) &&
       inventory_.FindHolding(ComputeKey(spec)) == nullptr) {

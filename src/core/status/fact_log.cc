@@ -32,7 +32,8 @@ void FactLog::ClaimFacts(CoflowKey key, FactKind kind) {
 }
 
 FactVersion FactLog::GetCompleteVersion() const {
-  return IsCaughtUp() ? FactVersion{group_.GetEpoch(), last_sequence_} : FactVersion{};
+  if (!IsCaughtUp() || group_.GetState() == CoordinatorState::kResigned) return {};
+  return {group_.GetEpoch(), last_sequence_};
 }
 
 void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
@@ -280,8 +281,8 @@ bool FactLog::IsBacklogged() const {
 std::optional<Error> FactLog::GetFencingError() const {
   if (group_.GetState() != CoordinatorState::kResigned) return std::nullopt;
   return MakeError(ErrorCode::kUnavailable,
-                   "another daemon has run as host {} since this one started; stop one of them, "
-                   "and restart this one if it is to stay",
+                   "another daemon has run as host {}, and this one lacks its coflows; restart "
+                   "this daemon, or stop it if the other still runs",
                    services_.options.host)
       .value();
 }

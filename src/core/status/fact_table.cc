@@ -171,11 +171,8 @@ void FactTable::ResetWatermark() {
   AppendReplicaRecord();
 }
 
-void FactTable::DropRecords() {
-  for (const GroupKind kind : {GroupKind::kReplica, GroupKind::kAlternateReplica}) {
-    log_.GetStore().Drop(MakeGroup(record_.owner, kind));
-  }
-  record_ = {.owner = record_.owner, .number = record_.number};
+void FactTable::ForgetWitnesses() {
+  if (std::exchange(record_.witnesses, {}).version != FactVersion{}) AppendReplicaRecord();
 }
 
 // The records alternate between two groups, so that the last one is never dropped.

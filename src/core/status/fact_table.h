@@ -64,8 +64,8 @@ class FactTable {
   void StoreVote(const Ballot& ballot, const WitnessSet& witnesses);
   // Once this is durable, facts may be erased although their owner has not erased them.
   void ResetWatermark();
-  // Drops the last records of a table without facts.
-  void DropRecords();
+  // For a removed owner. The ballot stays, so that a new host with its id starts at a higher epoch.
+  void ForgetWitnesses();
 
  private:
   [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;

@@ -280,7 +280,7 @@ void Witness::DiscardSlice(Replica& replica) {
   }
   if (!facts.empty()) return replica.discard_timer.Set(services_.now + kSliceInterval);
   if (services_.options.membership->IsRemoved(replica.owner) && !replica.removal_timer.IsSet())
-    replica.table.DropRecords();
+    replica.table.ForgetWitnesses();
 }
 
 void Witness::HandleIncarnation(HostId peer, bool has_restarted) {

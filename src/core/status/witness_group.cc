@@ -35,6 +35,11 @@ WitnessGroup::WitnessGroup(NodeServices& services, Transmitter& transmitter, Pee
 
 void WitnessGroup::Start() {
   table_.DiscardUnreadableFacts();
+  // This host may have mistaken itself for new, so its watermark must not cover any fact.
+  if (IsOwner() && table_.GetWitnesses().current.witnesses.empty() &&
+      !NeedsHeartbeats(table_, table_.GetWitnesses())) {
+    table_.ResetWatermark();
+  }
   coordination_.ballot = {table_.GetBallot().epoch, services_.random()};
   search_.emplace(services_, coordination_.transmitter, coordination_.owner,
                   [this] { ScheduleUpdate(); });
@@ -314,6 +319,7 @@ bool WitnessGroup::CreateFirstSet() {
     target_.spares.clear();
   }
   coordination_.witnesses = {{coordination_.ballot.epoch + 1, 0}, target_};
+  has_created_set_ = true;
   return true;
 }
 
@@ -387,6 +393,20 @@ bool WitnessGroup::ResignIfSuperseded(FactVersion version) {
       own_epochs_.contains(version.epoch)) {
     return false;
   }
+  Resign();
+  return true;
+}
+
+// The host with `other` was omitted, silent or without its store when this one found no set.
+bool WitnessGroup::ResignIfNotNew(const WitnessSet& other) {
+  if (own_epochs_.empty() || !(has_created_set_ || GetWitnesses().empty()) ||
+      NeedsHeartbeats(table_, GetWitnessSet()) || other.erased_version == FactVersion{} ||
+      other.version <= GetWitnessSet().version) {
+    return false;
+  }
+  table_.ResetWatermark();
+  table_.StoreVote(GetBallot(), other);
+  coordination_.log.GetStore().RequestSync();
   Resign();
   return true;
 }
@@ -567,7 +587,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     storeless_hosts_.insert(peer);
     return;
   }
-  if (ResignIfSuperseded(frame.watermark)) return;
+  if (ResignIfNotNew(frame.witnesses) || ResignIfSuperseded(frame.watermark)) return;
   AdoptSet(frame.witnesses);
   if (frame.has_other_coordinator && !IsOwner()) return Resign();
   if (is_search) return HandleSearchResponse(peer, frame);

@@ -125,6 +125,8 @@ class WitnessGroup {
   void Resign();
   // See StartFencing. Returns true if it has resigned.
   bool ResignIfSuperseded(FactVersion version);
+  // The same for an owner that has never had a fact, if `other` shows that it had some before.
+  bool ResignIfNotNew(const WitnessSet& other);
 
   WitnessLink& AddLink(HostId host);
   void UpdateLinks();
@@ -152,6 +154,7 @@ class WitnessGroup {
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.
   bool can_abandon_change_ = false;
+  bool has_created_set_ = false;
   bool has_warned_ = false;     // That the search waits for silent hosts.
   uint64_t durable_epoch_ = 0;  // On the owner's disk.
   uint64_t epoch_ = 0;
