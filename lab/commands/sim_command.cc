@@ -188,7 +188,7 @@ class SimCommand final : public Command {
     const uint64_t first_seed = range->first;
     const uint64_t seed_count = range->second;
     const FaultMix fault_mix = fault_mixes_.at(fault_mix_name_);
-    if (is_verbose_) RunScenario(GenerateScenario(first_seed, fault_mix), &std::cerr);
+    if (is_verbose_) RunSeed(first_seed, fault_mix, &std::cerr);
 
     SeedReport total;
     std::vector<uint64_t> failed_seeds;
@@ -235,11 +235,10 @@ class SimCommand final : public Command {
   std::string performance_seeds_;
   PerformanceCampaignOptions performance_;
   std::string campaign_seeds_;
-  std::map<std::string, FaultMix> fault_mixes_{{"standard", FaultMix::kStandard},
-                                               {"power-loss", FaultMix::kPowerLoss},
-                                               {"long-outages", FaultMix::kLongOutages},
-                                               {"membership", FaultMix::kMembership},
-                                               {"many-disks", FaultMix::kManyDisks}};
+  std::map<std::string, FaultMix> fault_mixes_{
+      {"standard", FaultMix::kStandard},        {"power-loss", FaultMix::kPowerLoss},
+      {"long-outages", FaultMix::kLongOutages}, {"membership", FaultMix::kMembership},
+      {"durability", FaultMix::kDurability},    {"many-disks", FaultMix::kManyDisks}};
   std::string fault_mix_name_ = "standard";
   std::optional<unsigned> thread_count_;
   unsigned core_count_ = std::max(1U, std::thread::hardware_concurrency());

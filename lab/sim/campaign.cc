@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/durability_run.h"
 #include "sim/frame_format.h"
 #include "sim/membership_operator.h"
 #include "sim/scripted_gather_job.h"
@@ -291,12 +292,17 @@ SeedReport RunScenario(Scenario scenario, std::ostream* log) {
   return std::make_unique<SeedRun>(std::move(scenario), log)->Run();
 }
 
+SeedReport RunSeed(uint64_t seed, FaultMix fault_mix, std::ostream* log) {
+  return fault_mix == FaultMix::kDurability ? RunDurabilitySeed(seed, log)
+                                            : RunScenario(GenerateScenario(seed, fault_mix), log);
+}
+
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,
                  const std::function<void(const SeedReport&)>& handle_report, FaultMix fault_mix) {
   std::signal(SIGABRT, WriteAbortMessage);
   const auto run_seed = [fault_mix](uint64_t seed) {
     abort_message = fmt::format("seed {}: aborted\n", seed);
-    return RunScenario(GenerateScenario(seed, fault_mix));
+    return RunSeed(seed, fault_mix);
   };
   RunSeedsInOrder(first_seed, seed_count, thread_count, run_seed, handle_report);
 }

@@ -24,6 +24,7 @@ struct SeedReport {
 
 // `log`, if not null, gets the faults, requests, replies and frames.
 SeedReport RunScenario(Scenario scenario, std::ostream* log = nullptr);
+SeedReport RunSeed(uint64_t seed, FaultMix fault_mix, std::ostream* log = nullptr);
 
 // Runs the seeds on `thread_count` threads. `handle_report` is called for each, in seed order.
 void RunCampaign(uint64_t first_seed, uint64_t seed_count, unsigned thread_count,

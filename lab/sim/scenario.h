@@ -79,6 +79,8 @@ enum class FaultMix : uint8_t {
   kLongOutages,
   // The standard faults, and then those of membership_phase.h.
   kMembership,
+  // See durability_run.h. It has no Scenario.
+  kDurability,
 };
 
 // A scenario has three phases. First, coflows arrive while faults overlap. Then, in some scenarios,
