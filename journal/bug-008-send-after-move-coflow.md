@@ -1,9 +1,16 @@
-# K8: A `Send` after the move of a coflow that just missed gets `invalid_argument`
+# K8: A `Send` after the move of a coflow that just missed got `invalid_argument`
 
-Status: open
+Status: fixed
 
 **Found by** the checks of release 0.5.0.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Symptom**: `MoveReceiver` succeeded because the coflow had ended, and a `Send` of a moved flow to the new receiver
+failed as unlisted.
 
-**Tests.** None yet.
+**Cause**: The new receiver had heard of neither the move nor the miss, and judged the Offer by its old list.
+
+**Fix**: A receiver of a bulk coflow holds the Offer of an unlisted flow until the lead has answered a later query.
+
+**Cost**: A `Send` of a flow that is really unlisted fails one round trip later, and waits while the lead is silent.
+
+**Tests**: `OutcomeTest.SendAfterAMoveAndAMissFailsAsMissed`.

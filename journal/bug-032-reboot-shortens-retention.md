@@ -1,11 +1,20 @@
-# K32: A receiver that reboots during an outage deletes flows before their retention ends
+# K32: A receiver that rebooted during an outage deleted flows before their retention ended
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/retention`.
 
-**Symptom.** S3, B4: a receiver that reboots during an outage deletes flows before their retention ends. Five hosts with default settings, and no disk is lost. Host 4 sends flows to host 0 in a coflow with a retention of 80 s. Host 0 reboots at the start of an outage of 40 s. (A time namespace gives its daemon a new monotonic clock, as a reboot does.) About 45 s after the completion, host 0 reads. --fault witnesses The daemons of hosts 1 and 2 are stopped during the outage (the default). --fault network All datagrams are dropped. This fails only if no deputy is elected first. With --control, there is no outage. With --same-clock, only the daemon of host 0 restarts.
+**Symptom**: With a retention of 80 s, the flows were gone after 45 s. No disk failed.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: After a reboot the receiver converted the end time through its witnesses' clocks, with the conversion made
+for deadlines, which errs on the early side.
 
-**Tests.** `tests/reproductions/retention/reboot_shortens_retention.py`, expected to fail.
+**Fix**: The end time counts only on the clock that recorded it. After a reboot the retention starts again, and the new
+time is written, so that a later restart of the daemon does not prolong it.
+
+**Cost**: A reboot of the receiver prolongs a retention by up to its length, and resets the age that `prune
+--older-than` compares.
+
+**Tests**: `OutcomeTest.RebootDuringAnOutageDoesNotShortenRetention`,
+`OutcomeTest.RestartsAfterARebootDoNotProlongRetention`. Scripts:
+`tests/reproductions/retention/reboot_shortens_retention.py`.

@@ -1,11 +1,20 @@
-# K33: Complete flows stay until their release, or `retention` after the end
+# K33: A partial release while the lead was silent expired the other flows, or stopped a `finish_late` coflow
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promises A3, S3 and B4: complete flows stay until their release, or `retention` after the end. Host 2 receives flows 0 and 1 at the start of a coflow with a retention of 30 s. The last flow, to host 3, completes the coflow 30 s later. For about 6 s, datagrams from the lead to host 2 are lost. The job on host 2 reads flow 0 with allow_unknown_status and releases only that flow. Flow 1 must still be readable. --control omits the release of flow 0.
+**Symptom**: A job released one flow during a partition of 6 s. The receiver deleted the others before the coflow had
+ended, although their `Send`s later succeeded.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The release recorded the timeout of the lead as the outcome. That closed the holding and started its
+retention.
 
-**Tests.** `tests/reproductions/history/partial_release_expires_other_flows.py`, `tests/reproductions/retention/retention_before_end.py`, `tests/reproductions/clients/partial_recv_stops_late_coflow.py`, expected to fail.
+**Fix**: A partial release records only an outcome that the lead has announced, and the retention counts from that
+record. A released flow no longer waits for its second copy.
+
+**Tests**: `OutcomeTest.PartialReleaseDoesNotStartRetention`,
+`OutcomeTest.FlowThatIsReleasedBeforeItsSecondCopyDoesNotBlockTheCoflow`. Scripts:
+`tests/reproductions/history/partial_release_expires_other_flows.py`,
+`tests/reproductions/retention/retention_before_end.py`,
+`tests/reproductions/clients/partial_recv_stops_late_coflow.py`.

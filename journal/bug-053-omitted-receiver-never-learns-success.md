@@ -1,11 +1,17 @@
-# K53: A reload that omits a stopped receiver for 6 s makes the lead forget a success
+# K53: A reload that omitted a stopped receiver for 6 s made the lead forget a success
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
 
-**Symptom.** S15, B4: a reload that omits a stopped receiver for 6 s makes the lead forget a success. Host 1 syncs its flow and is stopped. The coflow then completes, and the last Send succeeds. The lead reloads a cluster file without host 1, and the correct file 6 s later. Host 1 starts again after retry_period, with its disk intact. With --control, both reloads have the correct file.
+**Symptom**: The receiver returned with an intact disk, and its `Read` failed with `outcome_unknown`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The lead dropped every announcement to a host that its cluster file lacked, and took that for an
+acknowledgement.
 
-**Tests.** `tests/reproductions/operations/omitted_receiver_never_learns_success.py`, expected to fail.
+**Fix**: Only an entry in `removed_host_ids` ends an announcement early.
+
+**Cost**: A lead with a success for a lost receiver cannot finish a drain until `removed_host_ids` lists that host.
+
+**Tests**: `OutcomeTest.OmittedReceiverStillLearnsOfTheSuccess`. Scripts:
+`tests/reproductions/operations/omitted_receiver_never_learns_success.py`.

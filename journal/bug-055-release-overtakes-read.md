@@ -1,11 +1,15 @@
-# K55: A Release overtakes the same client's earlier Read, so the flows are never delivered
+# K55: A `Release` overtook the same client's earlier `Read`
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
 
-**Symptom.** A2, A17: a Release overtakes the same client's earlier Read, so the flows are never delivered. The job issues read and then release without a wait between them. That works up to 4,096 flows, which the control uses. With 30,000 flows the read fails with not_found.
+**Symptom**: A job issued `Read` and `Release` without waiting between them. With 30,000 flows the `Read` failed with
+`not_found`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A large or verifying `Read` takes several slices, and the release ran between two of them.
 
-**Tests.** `tests/reproductions/clients/release_overtakes_read.py`, expected to fail.
+**Fix**: A release waits for the earlier reads of its client.
+
+**Tests**: `OutcomeTest.ReleaseWaitsForAnEarlierReadOfItsClient`. Scripts:
+`tests/reproductions/clients/release_overtakes_read.py`.

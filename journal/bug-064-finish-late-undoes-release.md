@@ -1,11 +1,18 @@
-# K64: A flow is not delivered again after its Release has returned
+# K64: With `finish_late`, a release was undone 62 s after a short partition
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promises B3 and S9: a flow is not delivered again after its Release has returned. A coflow with finish_late has delivered flow 0 to host 2 and waits for flow 1. Datagrams from the lead to host 2 are lost for about 6 s. The job on host 2 reads flow 0 with allow_unknown_status and releases the coflow. The senders repeat each Send that ends in outcome_unknown, as documented. No process restarts and no disk fails. --control omits the loss of datagrams.
+**Symptom**: The job released a coflow that was still running. The senders repeated their `Send`s, and the flows were
+delivered again.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The record of the release expired after `retry_period`, while the lead still sent the flow list.
 
-**Tests.** `tests/reproductions/history/finish_late_undoes_release.py`, expected to fail.
+**Fix**: Without a final outcome the record lasts as long as the coflow can run. The receiver answers a list or an Offer
+by refusing the coflow, which ends it at the lead.
+
+**Cost**: Such a record can take a table entry for `copy_retention`.
+
+**Tests**: `OutcomeTest.ReleaseLastsWhileTheCoflowCanFinishLate`. Scripts:
+`tests/reproductions/history/finish_late_undoes_release.py`.

@@ -1,11 +1,15 @@
-# K67: A Read of a missed coflow names the missing flows, or fails with missed
+# K67: With `allow_unknown_status`, a missed coflow listed no missing flow
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promises A2 and S19: a Read of a missed coflow names the missing flows, or fails with missed. Receiver 2 is down while a coflow misses. allow_unknown_status is documented to matter only if the status cannot be established. Here the status is known. --control reads without that option.
+**Symptom**: A receiver that was down during the miss returned no flows and no missing ids.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The option also skipped the error for a receiver without the flow list, although the status was known.
 
-**Tests.** `tests/reproductions/history/missed_read_names_no_missing_flow.py`, expected to fail.
+**Fix**: That `Read` fails with `missed` with either option. So does one whose logged list of missing flows is
+unreadable.
+
+**Tests**: `OutcomeTest.ReadOfAMissWithoutTheListFailsWithEitherOption`. Scripts:
+`tests/reproductions/history/missed_read_names_no_missing_flow.py`.

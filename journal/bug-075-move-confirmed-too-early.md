@@ -1,11 +1,17 @@
-# K75: MoveReceiver succeeds only once the new receiver knows of the move
+# K75: `MoveReceiver` succeeded before the new receiver knew of the move
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
 
-**Symptom.** A13, S21: MoveReceiver succeeds only once the new receiver knows of the move. The lead is partitioned from the new receiver, so MoveReceiver fails with `unavailable`. The lead restarts with SIGTERM, and the job repeats the call until it succeeds and then sends the moved flow. The partition heals after 3 s. With --control, the lead does not restart.
+**Symptom**: After a restart of the lead, a repeated call succeeded across a partition, and the next `Send` failed with
+`invalid_argument`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The lead took the absence of a running announcement for its acknowledgement, and a restarted lead announced
+no move.
 
-**Tests.** `tests/reproductions/status/move_confirmed_too_early.py`, `tests/reproductions/history/repeated_move_succeeds_too_early.py`, expected to fail.
+**Fix**: A lead that resumes a coflow announces its moves again, and the call waits for that acknowledgement.
+
+**Tests**: `OutcomeTest.MoveRepeatedAfterARestartWaitsForTheNewReceiver`. Scripts:
+`tests/reproductions/status/move_confirmed_too_early.py`,
+`tests/reproductions/history/repeated_move_succeeds_too_early.py`.

@@ -1,11 +1,19 @@
-# K76: A Read on a moved receiver fails with not_found, also after completion
+# K76: A moved receiver that returned late kept its flows, and could deliver them again
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promises S21, A13 and R3: a Read on a moved receiver fails with not_found, also after completion. Receiver 2 stores its flow and dies. The job moves the flow to host 3, where it is read and released. Host 2 returns with its disk intact after the lead's retry_period, as after an ordinary repair. --control lets it return at once.
+**Symptom**: The host returned after `retry_period`, and a `Read` with `allow_unknown_status` returned the moved flow.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The announcement of the move expired, and the lead forgot the coflow.
 
-**Tests.** `tests/reproductions/history/moved_receiver_returns_late.py`, expected to fail.
+**Fix**: The lead repeats the final outcome to each moved receiver without a time limit, also after a restart. The
+receiver acknowledges it only once it has committed the release.
+
+**Cost**: The lead keeps the coflow, and cannot finish a drain, until the moved host returns or `removed_host_ids` lists
+it.
+
+**Tests**: `OutcomeTest.MovedReceiverLearnsOfTheMoveHoweverLateItReturns`,
+`OutcomeTest.MovedReceiverAcknowledgesAMissOnlyOnceItHasRecordedTheMove`. Scripts:
+`tests/reproductions/history/moved_receiver_returns_late.py`.

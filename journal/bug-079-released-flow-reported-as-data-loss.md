@@ -1,11 +1,14 @@
-# K79: A Read of a released flow gives not_found, or outcome_unknown without a record
+# K79: After an old disk, a released flow was reported as `data_loss`
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promises S8, S6 and O15: a Read of a released flow gives not_found, or outcome_unknown without a record. Receiver 2 restarts and releases its flow of a complete coflow with a timeout of 10 min. It returns to an older disk 68 s later. Nothing is lost, so a Read must not report data_loss. --control omits the restart before the release.
+**Symptom**: Nothing was lost: the flow had been released, and the record of the release had expired.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The old disk's flows made a holding without a manifest, which `Read` took for a lost manifest.
 
-**Tests.** `tests/reproductions/history/released_flow_reported_as_data_loss.py`, expected to fail.
+**Fix**: A holding that was never sealed is no record, so the `Read` fails with `outcome_unknown`, as without a holding.
+
+**Tests**: `OutcomeTest.ReleasedFlowOnAnOldDiskIsNotReportedAsLost`. Scripts:
+`tests/reproductions/history/released_flow_reported_as_data_loss.py`.

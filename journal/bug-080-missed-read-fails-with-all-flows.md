@@ -1,11 +1,14 @@
-# K80: Read of a missed coflow fails at a receiver that has the flow list and every flow
+# K80: `Read` of a missed coflow failed although every flow had arrived
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/retention`.
 
-**Symptom.** S19: Read of a missed coflow fails at a receiver that has the flow list and every flow. Five hosts with default settings and no fault. Host 0 leads coflows with a timeout of 18 ms and two flows to host 1. The second flow is sent shortly before the deadline, so it can arrive in time while its second copy does not. docs/api.md lets a Read of all flows fail with `missed` only at a receiver that was down or never got its list. With --control, the second flow is never sent.
+**Symptom**: The coflow missed while it waited for a second copy. `Read` said that the receiver lacked the flow list.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: An empty list of missing flows also meant that the list was unknown.
 
-**Tests.** `tests/reproductions/retention/missed_read_fails_with_all_flows.py`, expected to fail.
+**Fix**: The two are distinct, in memory and in the log.
+
+**Tests**: `OutcomeTest.MissWithEveryFlowButNoSecondCopyIsReadable`. Scripts:
+`tests/reproductions/retention/missed_read_fails_with_all_flows.py`.

@@ -1,11 +1,21 @@
-# K126: `retention` or `coflow prune` frees the flows of a crashed job
+# K126: If a lead was lost for good, neither retention nor `prune` freed its flows
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promises A3, O19, O1 and O4: `retention` or `coflow prune` frees the flows of a crashed job. Host 2 has all of its flows of two coflows, one of which has a retention of 2 s, when their lead is lost for good with its job. The operator deletes the lead from the cluster file. More than retry_period after the deadline, the retention must have ended, and `coflow prune` must free the other coflow, so that `coflow drain` can finish. --control lets the lead run past the deadline.
+**Symptom**: The flows stayed, a drain of the receiver never ended, and after an old disk `unrepaired_flows` stayed
+above 0.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A sealed holding waited for its lead without end. A suspended one went on monitoring its holders.
 
-**Tests.** `tests/reproductions/history/lost_lead_leaks_flows.py`, `tests/reproductions/history/old_disk_keeps_repair_gauge_nonzero.py`, `tests/reproductions/retention/lost_lead_disables_retention.py`, expected to fail.
+**Fix**: Once `removed_host_ids` lists the lead and it is silent, the outcome is recorded as unknown. That starts the
+retention, and lets `prune` release the flows. A suspended holding monitors no host.
+
+**Cost**: The operator must declare the removal, since a cluster file that merely lacks the lead may be outdated. The
+two `lost_lead` scripts now do so.
+
+**Tests**: `OutcomeTest.RetentionStartsAtTheDeclaredRemovalOfTheLead`. Scripts:
+`tests/reproductions/history/lost_lead_leaks_flows.py`,
+`tests/reproductions/history/old_disk_keeps_repair_gauge_nonzero.py`,
+`tests/reproductions/retention/lost_lead_disables_retention.py`.

@@ -77,11 +77,9 @@ void Inventory::SetCharge(Holding& holding, uint64_t size) {
   usage_[holding.spec.owner_uid].byte_count += change;
 }
 
-HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count) {
-  if (!IsKnown(key)) {
-    const auto fact = facts_.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0});
-    if (fact && (fact->is_released || fact->outcome.IsFinal(spec))) return nullptr;
-  }
+HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count,
+                                  bool is_first_list) {
+  if (!IsKnown(key) && facts_.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0})) return nullptr;
   const HoldingRef& holding = GetHolding(spec, key);
   if (holding->state > HoldingState::kSealed || holding->outcome.is_unknown) return nullptr;
   Manifest& manifest = *holding->manifest;
@@ -91,11 +89,15 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   SetState(holding->state, HoldingState::kOpen);
   holding->was_sealed = false;
   holding->expiry_timer.Stop();
-  manifest.ForgetParts();
-  for (size_t index = manifest.GetFlows().size();
-       manifest.CountFlows(FlowState::kStored) < manifest.GetFlows().size();) {
-    const ManifestFlow& flow = manifest.GetFlows()[--index];
-    if (flow.state != FlowState::kStored) manifest.RemoveFlow(flow.attempt.flow_id);
+  manifest.StartMonitoring();
+  // After a restart, any attempt may replace an absent one. But a removal invalidates the recorded
+  // digest, on which the record of a released flow depends.
+  if (is_first_list && manifest.CountFlows(FlowState::kReleased) == 0) {
+    manifest.ForgetParts();
+    for (size_t index = manifest.GetFlows().size(); manifest.CountAbsentFlows() > 0;) {
+      const ManifestFlow& flow = manifest.GetFlows()[--index];
+      if (flow.state != FlowState::kStored) manifest.RemoveFlow(flow.attempt.flow_id);
+    }
   }
   SetCharge(*holding, manifest.GetTotalSize());
   NoteChange(key);
@@ -119,12 +121,14 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   if (holding.outcome.IsFinal(holding.spec) || holding.outcome == outcome) return;
   holding.outcome = outcome;
   NoteChange(holding.key);
+  if (holding.state <= HoldingState::kSealed) holding.end_time = services_.now;
   // The flows of a sealed manifest may have been acknowledged, so only their job frees them.
   if (holding.state == HoldingState::kSealed && outcome.is_unknown) return ScheduleExpiry(holding);
   if (holding.state < HoldingState::kSealed) {
     // Nothing shows that the flows of an earlier incarnation were not released.
     if (holding.state == HoldingState::kSuspended || outcome.IsSuccess()) {
       holding.manifest = CreateManifest(holding);
+      holding.missing_flows.reset();
     }
     holding.storage.FlushBatch();
     while (!holding.manifest->WriteParts(/*includes_last_part=*/true)) {
@@ -132,9 +136,11 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
     holding.digest = holding.manifest->GetDigest();
   }
   if (holding.state <= HoldingState::kSealed) {
-    holding.end_time = services_.now;
     EnterState(holding, holding.was_sealed && outcome.IsSuccess() ? HoldingState::kRetained
                                                                   : HoldingState::kExpiring);
+  } else if (holding.state == HoldingState::kReleased) {
+    holding.end_time = std::max(holding.end_time, services_.now);
+    ScheduleExpiry(holding);
   }
   WriteFact(holding);
 }
@@ -152,6 +158,12 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
   while (!manifest.WriteParts(/*includes_last_part=*/true)) {
+  }
+  // Parts count only with a fact that has their digest.
+  if (holding.state < HoldingState::kSealed && manifest.CountFlows(FlowState::kReleased) > 0) {
+    holding.storage.FlushBatch();
+    holding.digest = manifest.GetDigest();
+    WriteFact(holding);
   }
   NoteChange(holding.key);
 }
@@ -179,7 +191,7 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
   if (state == HoldingState::kReleased) {
     holding.storage.DropFlows();
-    holding.missing_flows = std::vector<FlowId>();
+    holding.missing_flows.reset();
     SetCharge(holding, 0);
     --unreleased_count_;
   }
@@ -189,9 +201,7 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
 
 void Inventory::WriteFact(const Holding& holding) {
   if (holding.spec.recomputable) return;
-  // A short period may as well start again after a reboot.
-  std::vector<ClockTime> end_time = facts_.ExportTime(holding.end_time);
-  if (holding.state != HoldingState::kRetained) end_time.resize(1);
+  std::vector<ClockTime> end_time{{services_.options.clock_id, holding.end_time}};
   facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
                    ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
                                 holding.state == HoldingState::kReleased, std::move(end_time),
@@ -203,6 +213,12 @@ void Inventory::ScheduleExpiry(Holding& holding) {
   Duration retention = holding.spec.retention;
   if (holding.state == HoldingState::kReleased) {
     retention = options.retry_period;
+    // While the coflow can run on the lead's clock, its list would open a new holding.
+    if (const CoflowSpec& spec = holding.spec;
+        !holding.outcome.IsFinal(spec) && !holding.outcome.is_lead_lost && !holding.is_moved) {
+      retention += Scale(spec.timeout, 2 * kClockRateTolerance);
+      if (spec.finish_late) retention += Scale(options.copy_retention, 1 + 2 * kClockRateTolerance);
+    }
   } else if (holding.state == HoldingState::kExpiring && retention == 0s) {
     // A job that has waited long for its flows may need as long to use those that arrived.
     retention =
@@ -273,7 +289,7 @@ void Inventory::DescribeHolding(const Holding& holding, CoflowReport& report) co
   const Manifest& manifest = *holding.manifest;
   report.update = holding.outcome.ToUpdate();
   report.outcome_unknown = holding.outcome.is_unknown;
-  report.inbound_flow_count = manifest.GetFlows().size() + holding.missing_flows.size();
+  report.inbound_flow_count = holding.CountListedFlows();
   report.verified_flow_count =
       manifest.CountFlows(FlowState::kStored) + manifest.CountFlows(FlowState::kReleased);
   report.announced_bytes = holding.charged_bytes;

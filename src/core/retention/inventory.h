@@ -38,6 +38,9 @@ struct Holding {
   [[nodiscard]] bool NeedsCopies() const {
     return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;
   }
+  [[nodiscard]] size_t CountListedFlows() const {
+    return manifest->GetFlows().size() + (missing_flows ? missing_flows->size() : 0);
+  }
 
   const CoflowKey key;
   const CoflowSpec spec;
@@ -50,8 +53,9 @@ struct Holding {
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
   FlowStorage storage;
-  // Listed, and not stored when the coflow ended. Empty unless this incarnation had the whole list.
-  std::vector<FlowId> missing_flows;
+  // Listed, and not stored when the coflow ended. Absent if the manifest was sealed, or this host
+  // lacked a part of the list.
+  std::optional<std::vector<FlowId>> missing_flows;
   uint64_t charged_bytes = 0;
   Time deadline;
   Time end_time;       // See ReceiverFact.
@@ -81,8 +85,10 @@ class Inventory {
   }
 
   // Call only with a flow list that the lead addressed to this incarnation. Returns null if this
-  // host has already recorded the end of the coflow.
-  HoldingRef OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count);
+  // host has already recorded the end of the coflow, or has yet to load its facts about it.
+  // `is_first_list` is false if a list of this incarnation has grown.
+  HoldingRef OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t flow_count,
+                         bool is_first_list);
   // Writes a slice of the facts that seal the manifest. Returns true after the last.
   bool SealHolding(Holding& holding);
   // `outcome` is final, or the lead does not know it.

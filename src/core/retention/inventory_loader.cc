@@ -71,6 +71,13 @@ void InventoryLoader::LoadSlice() {
   on_recovered_();
 }
 
+void InventoryLoader::SuspendHolding(Holding& holding) {
+  SetState(holding.state, HoldingState::kSuspended);
+  holding.manifest->StopMonitoring();
+  holding.missing_flows.reset();
+  inventory_.NoteChange(holding.key);
+}
+
 bool InventoryLoader::LoadHolding(CoflowKey key) {
   FactLog& facts = inventory_.facts_;
   Holding* holding = inventory_.FindHolding(key);
@@ -90,16 +97,26 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
   if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec))) {
     facts.EraseFacts(key, FactKind::kReceiver);
-    SetState(holding->state, HoldingState::kSuspended);
-    inventory_.NoteChange(key);
+    SuspendHolding(*holding);
     return true;
   }
   holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(*holding);
+  if (!has_manifest) holding->missing_flows.reset();
+  // The job released some flows of a coflow that was still receiving.
+  if (!fact->is_sealed && !fact->is_released && fact->outcome == Outcome{}) {
+    SuspendHolding(*holding);
+    return true;
+  }
   holding->outcome = fact->outcome;
   holding->digest = fact->digest;
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;
-  holding->end_time = facts.ImportTime(fact->end_time).value_or(inventory_.services_.now);
+  // A reboot starts the retention again, since a conversion through other clocks can be early.
+  const NodeServices& services = inventory_.services_;
+  const auto end_time =
+      std::ranges::find(fact->end_time, services.options.clock_id, &ClockTime::clock_id);
+  const bool has_rebooted = end_time == fact->end_time.end();
+  holding->end_time = has_rebooted ? services.now : end_time->time;
   if (has_manifest) inventory_.SetCharge(*holding, holding->manifest->GetTotalSize());
   HoldingState state = HoldingState::kExpiring;
   if (fact->is_released) {
@@ -109,6 +126,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   }
   holding->reported_state = state;
   inventory_.EnterState(*holding, state);
+  if (has_rebooted && holding->expiry_timer.IsSet()) inventory_.WriteFact(*holding);
   return true;
 }
 

@@ -28,6 +28,7 @@ class InventoryLoader {
   void LoadSlice();
   // Returns false if the holding needs another slice.
   bool LoadHolding(CoflowKey key);
+  void SuspendHolding(Holding& holding);
 
   Inventory& inventory_;
   std::vector<CoflowKey> unsynced_keys_;

@@ -25,6 +25,14 @@ void Manifest::StopMonitoring() {
   is_monitoring_ = false;
 }
 
+void Manifest::StartMonitoring() {
+  if (is_monitoring_ || is_recomputable_) return;
+  is_monitoring_ = true;
+  for (const ManifestFlow& flow : flows_) {
+    if (IsMonitored(flow)) holder_monitor_.AddHost(flow.holder);
+  }
+}
+
 void Manifest::Reserve(size_t flow_count) {
   flows_.reserve(flow_count);
   if (flow_count > kUnindexedFlowCount) positions_.reserve(flow_count);

@@ -54,6 +54,7 @@ class Manifest {
 
   // The flows no longer need second copies.
   void StopMonitoring();
+  void StartMonitoring();
 
   void Reserve(size_t flow_count);
   // The flow's id must be new.

@@ -44,8 +44,10 @@ void Readers::HandleRelease(RequestHandle handle, ReleaseRequest request, const 
 
 // A release takes effect even if its client has gone.
 void Readers::HandleDisconnect(ClientId client) {
-  operations_.EraseClient(
-      client, [](const Operation& operation) { return operation.kind < Kind::kRelease; });
+  operations_.EraseClient(client, [this](const Operation& operation) {
+    NoteChange(operation.view->key);
+    return operation.kind < Kind::kRelease;
+  });
 }
 
 void Readers::HandleRecovery() {
@@ -55,19 +57,29 @@ void Readers::HandleRecovery() {
 bool Readers::AnswerRequests() {
   if (changed_keys_.empty()) return false;
   for (const CoflowKey key : std::exchange(changed_keys_, {})) {
+    // A release waits for the earlier reads of its client.
+    std::optional<ClientId> reading_client;
     operations_.EraseIf(key, [&](RequestHandle handle, Operation& operation) {
-      if (operation.verification == Verification::kRunning) return false;
-      std::optional<NodeReply> reply = AdvanceOperation(handle, operation);
-      FlowData* data = reply ? std::get_if<FlowData>(&*reply) : nullptr;
-      if (data != nullptr && operation.verification == Verification::kRequested) {
-        StartVerification(handle, operation, std::move(*data));
-        return false;
-      }
-      if (reply) services_.environment.SendReply(handle, std::move(*reply));
-      return reply.has_value();
+      const bool is_read = operation.kind < Kind::kRelease;
+      if (!is_read && reading_client == handle.client) return false;
+      const bool is_answered = AnswerRequest(handle, operation);
+      if (is_read && !is_answered) reading_client = handle.client;
+      return is_answered;
     });
   }
   return true;
+}
+
+bool Readers::AnswerRequest(RequestHandle handle, Operation& operation) {
+  if (operation.verification == Verification::kRunning) return false;
+  std::optional<NodeReply> reply = AdvanceOperation(handle, operation);
+  FlowData* data = reply ? std::get_if<FlowData>(&*reply) : nullptr;
+  if (data != nullptr && operation.verification == Verification::kRequested) {
+    StartVerification(handle, operation, std::move(*data));
+    return false;
+  }
+  if (reply) services_.environment.SendReply(handle, std::move(*reply));
+  return reply.has_value();
 }
 
 void Readers::StartVerification(RequestHandle handle, Operation& operation, FlowData data) {
@@ -121,9 +133,8 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
       inventory_.ReleaseHolding(view.spec, view.key, view.GetOutcome());
     } else if (holding != nullptr && holding->state != HoldingState::kReleased) {
       const auto ids = std::span(operation.flow_ids).subspan(operation.next_index);
-      inventory_.RecordOutcome(*holding, view.GetState() >= ViewState::kLeadSilent
-                                             ? view.GetOutcome()
-                                             : holding->outcome);
+      if (view.GetState() == ViewState::kFinished)
+        inventory_.RecordOutcome(*holding, view.GetOutcome());
       inventory_.ReleaseFlows(*holding, ids.first(std::min(ids.size(), kSliceSize)));
       if (ids.size() > kSliceSize) {
         operation.next_index += kSliceSize;
@@ -160,10 +171,17 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                      host)
         .value();
   }
-  if (outcome.IsSuccess() && view.GetFlowCount() == 0U && operation.flow_ids.empty()) {
+  // A lead that has lost facts can deny that this host is a receiver, but only a receiver has a
+  // holding, unless a Release has created it.
+  const bool is_receiver = holding != nullptr && (holding->state != HoldingState::kReleased ||
+                                                  holding->digest.flow_count > 0);
+  if (outcome.IsSuccess() && view.GetFlowCount() == 0U && operation.flow_ids.empty() &&
+      !is_receiver) {
     return FlowData{outcome.ending};
   }
-  if (holding == nullptr && outcome.IsSuccess() && spec.recomputable) {
+  const bool has_record =
+      holding != nullptr && (holding->was_sealed || holding->state == HoldingState::kReleased);
+  if (outcome.IsSuccess() && !has_record && spec.recomputable) {
     return MakeError(ErrorCode::kDataLoss,
                      "host {} no longer has the flows of coflow {}, which is recomputable and so "
                      "does not survive a restart",
@@ -171,7 +189,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
         .value();
   }
   // A release is recorded only for retry_period, so no record is no proof of a release or a loss.
-  if (holding == nullptr && outcome.IsSuccess()) {
+  if (outcome.IsSuccess() && !has_record) {
     return MakeError(ErrorCode::kOutcomeUnknown,
                      "coflow {} has succeeded, but neither host {} nor its witnesses have a record "
                      "of flows that it received",
@@ -188,14 +206,14 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   } else if (operation.kind != Kind::kReadAnyStatus) {
     return facts_.ExplainError(MakeUnknownOutcomeError(spec));
   }
-  const bool has_whole_list =
-      holding != nullptr && (holding->was_sealed || !holding->missing_flows.empty()) &&
-      !(view.GetFlowCount() > holding->manifest->GetFlows().size() + holding->missing_flows.size());
+  const bool has_whole_list = holding != nullptr &&
+                              (holding->was_sealed || holding->missing_flows) &&
+                              !(view.GetFlowCount() > holding->CountListedFlows());
   if (outcome.IsFailure(spec) && operation.flow_ids.empty() && !has_whole_list) {
     for (const ExpectedFlow& flow : lead_.ListLateFlows(view.key)) {
       if (flow.receiver == spec.lead) operation.flow_ids.push_back(flow.id);
     }
-    if (operation.flow_ids.empty() && operation.kind == Kind::kRead) {
+    if (operation.flow_ids.empty()) {
       return MakeError(ErrorCode::kMissed,
                        "coflow {} is missed ({}), and this host cannot name the missing flows "
                        "because it lacks the flow list; pass flow_ids to read any that arrived",
@@ -207,8 +225,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
     return FlowData{.status = operation.data.status,
                     .missing_flows = std::move(operation.flow_ids)};
   }
-  if (outcome.IsSuccess() &&
-      (!holding->was_sealed || holding->manifest->GetDigest() != holding->digest)) {
+  if (outcome.IsSuccess() && holding->manifest->GetDigest() != holding->digest) {
     return MakeError(ErrorCode::kDataLoss,
                      "neither this host nor its witnesses have the manifest of coflow {}", spec.id)
         .value();
@@ -273,9 +290,9 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
     operation.timer.Set(services_.now + kSliceInterval);
     return std::nullopt;
   }
-  if (reads_all) {
-    data.missing_flows.insert(data.missing_flows.end(), holding.missing_flows.begin(),
-                              holding.missing_flows.end());
+  if (reads_all && holding.missing_flows) {
+    data.missing_flows.insert(data.missing_flows.end(), holding.missing_flows->begin(),
+                              holding.missing_flows->end());
   }
   return std::move(data);
 }

@@ -48,6 +48,8 @@ class Readers {
   };
 
   Operation& AddOperation(RequestHandle handle, Kind kind, const ViewRef& view);
+  // Returns false if the request goes on.
+  bool AnswerRequest(RequestHandle handle, Operation& operation);
   // These return the reply, or nothing if the request goes on.
   std::optional<NodeReply> AdvanceOperation(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);

@@ -55,11 +55,33 @@ void ReceivedCoflow::TakeWaitingOffers() {
   }
 }
 
+// The list of a bulk coflow may have grown by a move of which this host has not heard.
+void ReceivedCoflow::HandleUnlistedOffer(HostId peer, const OfferFrame& frame) {
+  const Attempt& attempt = frame.attempt;
+  if (!IsBulk(view_->spec))
+    return SendReceipt(peer, attempt.flow_id, attempt.checksum, AttemptResult::kUnlisted);
+  const size_t offer_count = waiting_offers_.GetOffers().size();
+  HoldOffer(peer, frame);
+  if (waiting_offers_.GetOffers().size() == offer_count) return;
+  list_check_time_ = services_.now;
+  view_->QueryLead();
+}
+
+void ReceivedCoflow::RejectUnlistedOffers() {
+  list_check_time_ = kNever;
+  std::vector<WaitingOffers::Key> keys;
+  for (const auto& [key, offer] : waiting_offers_.GetOffers()) {
+    if (FindFlow(key.first) != nullptr) continue;
+    keys.push_back(key);
+    SendReceipt(offer.sender, key.first, offer.attempt.checksum, AttemptResult::kUnlisted);
+  }
+  for (const WaitingOffers::Key& key : keys) waiting_offers_.TakeOffer(key);
+}
+
 void ReceivedCoflow::AcceptOffer(HostId peer, const OfferFrame& frame) {
   const Attempt& attempt = frame.attempt;
   Flow* flow = FindFlow(attempt.flow_id);
-  if (flow == nullptr)
-    return SendReceipt(peer, attempt.flow_id, attempt.checksum, AttemptResult::kUnlisted);
+  if (flow == nullptr) return HandleUnlistedOffer(peer, frame);
   if (flow->state != InboundFlowState::kStored && !IsStoring()) return;
   if (!ChooseSender(*flow, peer, frame)) {
     HoldOffer(peer, frame);

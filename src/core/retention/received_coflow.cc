@@ -70,7 +70,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   Inventory& inventory = layers_.inventory;
   if (frame.incarnation != static_cast<uint32_t>(services_.options.boot_id) ||
       frame.first_index > flows_.size() ||
-      (frame.outcome.HasEnded() && !inventory.IsKnown(GetKey()))) {
+      ((frame.outcome.HasEnded() || frame.time_left <= 0s) && !inventory.IsKnown(GetKey()))) {
     return RequestList(frame.spec);
   }
   if (frame.flow_count > listed_count_) {
@@ -78,7 +78,8 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
         refusal && inventory.FindHolding(GetKey()) == nullptr) {
       return Refuse(*refusal);
     }
-    HoldingRef holding = inventory.OpenHolding(frame.spec, GetKey(), frame.flow_count);
+    HoldingRef holding =
+        inventory.OpenHolding(frame.spec, GetKey(), frame.flow_count, /*is_first_list=*/!holding_);
     if (!holding) return;
     holding_ = std::move(holding);
     holding_->deadline = view_->GetDeadline();
@@ -118,7 +119,8 @@ void ReceivedCoflow::AddListedFlow(const ListedFlow& listed) {
   SetState(flow.state, InboundFlowState::kStored);
   flow.sender = restored->holder;
   flow.checksum = restored->attempt.checksum;
-  layers_.repairer.RequireCopy(*holding_, *restored, 0s);
+  if (restored->state == FlowState::kStored) layers_.repairer.RequireCopy(*holding_, *restored, 0s);
+  if (restored->state == FlowState::kMissing) layers_.repairer.RecoverFlow(*holding_, *restored);
 }
 
 void ReceivedCoflow::Refuse(const Error& cause) {
@@ -183,6 +185,8 @@ void ReceivedCoflow::HandleChange() {
     SetState(state_, ReceiveState::kAwaitingList);
     return RequestList(spec);
   }
+  if (view_->GetResponseTime() >= list_check_time_ && state_ > ReceiveState::kAwaitingList)
+    RejectUnlistedOffers();
   if (view_->GetOutcome().HasLowPriority() && !demotion_time_) {
     demotion_time_ = services_.now;
     SetTimeout(relay_time_, services_.now);

@@ -124,6 +124,8 @@ class ReceivedCoflow final : public InboundGroup {
   void HoldOffer(HostId peer, const OfferFrame& frame);
   void TakeWaitingOffers();
   void AcceptOffer(HostId peer, const OfferFrame& frame);
+  void HandleUnlistedOffer(HostId peer, const OfferFrame& frame);
+  void RejectUnlistedOffers();
   // Returns true if `peer` is now the flow's sender.
   bool ChooseSender(Flow& flow, HostId peer, const OfferFrame& frame);
   void StartAttempt(Flow& flow, const OfferFrame& frame);
@@ -173,6 +175,8 @@ class ReceivedCoflow final : public InboundGroup {
   FlowStage late_stage_ = FlowStage::kSyncing;  // The least advanced flow that CloseSlice has seen.
 
   Time offer_time_;  // Of the last new flow.
+  // Offers of unlisted flows wait until the lead has answered a query from this time on.
+  Time list_check_time_ = kNever;
   int offer_request_count_ = 0;
   // The timer fires at the earliest of these.
   Time ack_time_ = kNever;

@@ -193,15 +193,12 @@ void ReceivedCoflow::CloseSlice() {
     // Flows were moved to this host, which cannot name them.
     if (outcome.IsFailure(spec) && view_->GetFlowCount() > listed_count_) {
       holding->was_sealed = false;
-      missing_flows_.clear();
-    }
-    if (!missing_flows_.empty()) {
+    } else if (holding->state == HoldingState::kOpen && flows_.size() == listed_count_) {
+      if (!missing_flows_.empty()) ReportLateFlows();
+      if (missing_flows_.size() < flows_.size()) holding->storage.LogMissingFlows(missing_flows_);
+      holding->missing_flows = std::exchange(missing_flows_, {});
+    } else if (!missing_flows_.empty()) {
       ReportLateFlows();
-      const size_t missing_count = missing_flows_.size();
-      if (flows_.size() == listed_count_) holding->missing_flows = std::move(missing_flows_);
-      if (holding->state == HoldingState::kOpen && missing_count < flows_.size()) {
-        holding->storage.LogMissingFlows(holding->missing_flows);
-      }
       missing_flows_.clear();
     }
     if (view_->GetState() == ViewState::kFinished || holding->state < HoldingState::kSealed) {

@@ -35,17 +35,39 @@ const Holding* Receiver::FindClosedHolding(CoflowKey key) const {
   return holding != nullptr && holding->HasOutcome() ? holding : nullptr;
 }
 
+// The job has released a coflow that still runs, so the lead would wait for copy_retention.
+void Receiver::RefuseReleasedCoflow(const Holding& holding) {
+  const CoflowSpec& spec = holding.spec;
+  if (holding.state == HoldingState::kReleased && spec.finish_late && !holding.is_moved &&
+      !holding.outcome.IsFinal(spec)) {
+    layers_.transmitter.Post(
+        spec.lead,
+        ReportFrame{holding.key, {.failure = MissReason::kRefused}, {{spec, services_.now}}});
+  }
+}
+
+// A closed holding has no view, but can still lack the final outcome.
+void Receiver::HandleStatus(HostId peer, const StatusFrame& frame) {
+  const Holding* holding = FindClosedHolding(frame.key);
+  if (holding != nullptr && peer == holding->spec.lead &&
+      holding->state == HoldingState::kReleased && frame.outcome.IsFinal(holding->spec)) {
+    Inventory& inventory = layers_.inventory;
+    inventory.RecordOutcome(*inventory.FindHolding(frame.key), frame.outcome.GetStatuses());
+  }
+}
+
 void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
-  if (peer != frame.spec.lead || FindClosedHolding(key) != nullptr ||
-      !CreateCoflow(key, &frame.spec))
-    return;
+  if (peer != frame.spec.lead) return;
+  if (const Holding* holding = FindClosedHolding(key)) return RefuseReleasedCoflow(*holding);
+  if (!CreateCoflow(key, &frame.spec)) return;
   UpdateCoflow(key, [&](ReceivedCoflow& coflow) { coflow.HandleList(frame); });
 }
 
 void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   if (!coflows_.contains(frame.key)) {
     if (const Holding* holding = FindClosedHolding(frame.key)) {
+      if (!holding->was_sealed) RefuseReleasedCoflow(*holding);
       return layers_.transmitter.Post(peer, layers_.inventory.MakeReceipt(*holding, frame.attempt),
                                       kPacedDelay);
     }

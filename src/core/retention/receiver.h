@@ -14,6 +14,7 @@ class Receiver {
         limits_(services_.options, layers.inventory) {}
 
   void HandleList(HostId peer, const FlowListFrame& frame);
+  void HandleStatus(HostId peer, const StatusFrame& frame);
   void HandleOffer(HostId peer, const OfferFrame& frame);
   // Returns false if the key is not that of a running coflow.
   bool HandleData(HostId peer, const DataFrame& frame);
@@ -42,6 +43,7 @@ class Receiver {
   void HandleTimeout(CoflowKey key);
   // The holding, if it takes no more flows.
   [[nodiscard]] const Holding* FindClosedHolding(CoflowKey key) const;
+  void RefuseReleasedCoflow(const Holding& holding);
 
   NodeServices& services_;
   const ReceiverLayers layers_;

@@ -127,9 +127,7 @@ void Repairer::SweepSlice() {
         AssignHolder(holding, flow, 0);
       } else if (flow.state == FlowState::kMissing) {
         work += 16;
-        const bool has_holder =
-            flow.holder != services_.options.host && !holder_monitor_.IsLost(flow.holder);
-        has_holder ? EnqueueFlow(flow.holder, {id}) : MarkLost(holding, flow);
+        RecoverFlow(holding, flow);
       }
     }
   }
@@ -178,6 +176,12 @@ void Repairer::RequireCopy(Holding& holding, const ManifestFlow& flow, Duration 
   if (delay == 0s) return EnqueueFlow(flow.holder, {id});
   awaited_copies_.emplace_back(services_.now + delay, id);
   awaited_copy_timer_.SetIfEarlier(awaited_copies_.front().first);
+}
+
+void Repairer::RecoverFlow(Holding& holding, const ManifestFlow& flow) {
+  if (flow.holder == services_.options.host || holder_monitor_.IsLost(flow.holder))
+    return MarkLost(holding, flow);
+  EnqueueFlow(flow.holder, {{holding.key, flow.attempt.flow_id}});
 }
 
 void Repairer::RequestOverdueCopies() {
@@ -422,9 +426,24 @@ void Repairer::FinishTask(CoflowKey key, FlowId flow_id) {
 }
 
 void Repairer::HandleChange(const Holding& holding) {
-  if (ShouldRepair(holding)) return ScheduleRoutineSweep();
   const Id first{holding.key, 0};
   const Id last{holding.key, UINT64_MAX};
+  if (ShouldRepair(holding)) {
+    ScheduleRoutineSweep();
+    if (holding.manifest->CountFlows(FlowState::kReleased) == 0) return;
+    // A released flow needs no second copy, so the coflow must not wait for one.
+    for (auto next = uncopied_flows_.lower_bound(first);
+         next != uncopied_flows_.end() && *next <= last;) {
+      if (FindFlow(*next).second != nullptr) {
+        ++next;
+        continue;
+      }
+      FinishTask(holding.key, next->second);
+      next = uncopied_flows_.erase(next);
+      inventory_.NoteChange(holding.key);
+    }
+    return;
+  }
   uncopied_flows_.erase(uncopied_flows_.lower_bound(first), uncopied_flows_.upper_bound(last));
   for (auto task = tasks_.lower_bound(first); task != tasks_.end() && task->first <= last;) {
     FinishTask(holding.key, (task++)->first.second);

@@ -39,6 +39,8 @@ class Repairer {
   // The flow of a running coflow has no confirmed second copy. Its holder is asked for one after
   // `delay`, with the coflow's deadline, unless it has confirmed one by then.
   void RequireCopy(Holding& holding, const ManifestFlow& flow, Duration delay);
+  // Fetches a missing flow from its holder, or searches for it if that is lost.
+  void RecoverFlow(Holding& holding, const ManifestFlow& flow);
   // `peer` has synced a copy of the attempt.
   void ConfirmCopy(HostId peer, CoflowKey key, const Attempt& attempt);
   // Marks a flow whose bytes are not intact as missing, and requests it from its holder. Undoes

@@ -151,18 +151,22 @@ void StoredCoflows::HandleFrame(HostId peer, const WithdrawFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   follower_.HandleStatus(peer, frame);
+  receiver_.HandleStatus(peer, frame);
   sender_.MergeOutcome(frame.key, frame.outcome);
   Holding* holding = inventory_.FindHolding(frame.key);
-  if (frame.outcome.IsMoved(services_.options.host)) inventory_.MarkMoved(frame.key);
+  const bool is_moved = frame.outcome.IsMoved(services_.options.host);
+  if (is_moved) inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;
   const auto acknowledge = [this, peer,
                             ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {
     transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
   };
-  if (!frame.outcome.IsSuccess()) return acknowledge();
-  // The lead forgets a success that its receivers have acknowledged, so they commit it first.
+  if (!frame.outcome.IsSuccess() && !(is_moved && frame.outcome.HasEnded())) return acknowledge();
+  // The lead forgets a success or a move that the receivers have acknowledged, so they commit it
+  // first.
   if (!inventory_.IsKnown(frame.key)) return;
-  if (holding == nullptr || peer != holding->spec.lead) return acknowledge();
+  if (holding == nullptr || peer != holding->spec.lead || !frame.outcome.IsFinal(holding->spec))
+    return acknowledge();
   const bool was_recorded = holding->outcome.IsSuccess();
   receiver_.HandleChange(frame.key);
   if (!receiver_.HasCoflow(frame.key))
@@ -405,6 +409,7 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
 void StoredCoflows::HandleMembership() {
   facts_.GetWitnessGroup().HandleMembership();
   witness_.HandleMembership();
+  follower_.HandleMembership();
   repairer_.HandleMembership();
   search_.HandleMembership();
 }

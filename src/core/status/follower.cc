@@ -128,7 +128,8 @@ void CoflowView::MergeRelayedOutcome(const Outcome& outcome) {
 void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   follower_.changed_keys_.push_back(key);
   // The count only grows, until the flows are moved away.
-  if (frame.flow_count == 0U || (flow_count_ != 0U && frame.flow_count > flow_count_))
+  if ((frame.flow_count == 0U && frame.outcome.IsMoved(follower_.services_.options.host)) ||
+      (flow_count_ != 0U && frame.flow_count > flow_count_))
     flow_count_ = frame.flow_count;
   if (frame.unreachable_receiver) unreachable_receiver_ = frame.unreachable_receiver;
   // A lead that cannot decide, because it is catching up or cannot commit, sends no time_left.
@@ -168,12 +169,16 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
 
 void CoflowView::CheckSilence() {
   NodeServices& services = follower_.services_;
-  const Time time = std::max(deadline_, heard_time_) + 2 * services.options.outcome_timeout;
+  const bool is_removed = services.options.membership->IsRemoved(spec.lead);
+  const Time time = (is_removed ? heard_time_ : std::max(deadline_, heard_time_)) +
+                    2 * services.options.outcome_timeout;
   if (time > services.now) return silence_timer_.SetIfEarlier(time);
-  if (state_ == ViewState::kLeadSilent) return;
-  SetState(state_, ViewState::kLeadSilent);
-  ++services.metrics.outcomes_unknown;
-  follower_.changed_keys_.push_back(key);
+  if (state_ != ViewState::kLeadSilent) {
+    SetState(state_, ViewState::kLeadSilent);
+    ++services.metrics.outcomes_unknown;
+    follower_.changed_keys_.push_back(key);
+  }
+  if (is_removed) MergeOutcome({.is_lead_lost = true, .is_unknown = true});
 }
 
 ViewRef Follower::GetView(const CoflowSpec& spec, CoflowKey key, const Outcome& known_outcome) {
@@ -210,6 +215,12 @@ void Follower::HandleStatus(HostId peer, const StatusFrame& frame) {
   if (view == nullptr) return;
   if (peer == view->spec.lead) return view->HandleLeadStatus(frame);
   view->MergeRelayedOutcome(frame.outcome);
+}
+
+void Follower::HandleMembership() {
+  for (const auto& [key, view] : views_) {
+    if (view->state_ != ViewState::kFinished) view->CheckSilence();
+  }
 }
 
 void Follower::HandleRestart(HostId lead) {

@@ -16,7 +16,7 @@ enum class ViewState : uint8_t {
   kQuerying,  // The state is repeated until the lead responds.
   // The lead has been silent for too long after the deadline. Requests fail, and queries go on.
   kLeadSilent,
-  kFinished,  // The outcome is final, or the lead has said that it does not know it.
+  kFinished,  // The outcome is final, or the lead does not know it or is declared removed.
 };
 
 constexpr bool IsValidTransition(ViewState from, ViewState to) {
@@ -104,6 +104,7 @@ class Follower {
   void HandleStatus(HostId peer, const StatusFrame& frame);
   // The lead has lost what this host reported.
   void HandleRestart(HostId lead);
+  void HandleMembership();
 
   // The coflows whose view has changed since the last call.
   std::vector<CoflowKey> TakeChangedKeys() { return std::exchange(changed_keys_, {}); }

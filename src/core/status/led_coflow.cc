@@ -68,6 +68,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   Finish();
   if (is_acknowledged_) return;
   for (const auto& [receiver, flows] : list_.receivers) AnnounceTo(receiver);
+  AnnounceMoves();
 }
 
 NodeServices& LedCoflow::GetServices() const { return lead_.services_; }
@@ -151,6 +152,7 @@ void LedCoflow::StartRunning() {
   SetMonitoring(true);
   CountReceivers();
   list_cursor_ = {0, 0};
+  AnnounceMoves();
   DistributeList();
 }
 
@@ -166,7 +168,9 @@ void LedCoflow::SetMonitoring(bool is_monitoring) {
 Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
   if (HasMove(move)) {
     return uncommitted_move_count_ == 0 &&
-           (state_ > LeadState::kRunning || !lead_.announcer_.IsAnnouncing(key_, move.to));
+           (state_ == LeadState::kFinished ||
+            (state_ >= LeadState::kRunning && participants_.contains(move.to) &&
+             !lead_.announcer_.IsAnnouncing(key_, move.to)));
   }
   if (state_ < LeadState::kRunning || (state_ == LeadState::kRunning && list_cursor_)) return false;
   if (state_ > LeadState::kRunning) {
@@ -199,13 +203,19 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
   AwaitCommit([moves = DescribeMoves(moves_)](LedCoflow& coflow) {
     coflow.announced_.Merge(moves);
     if (--coflow.uncommitted_move_count_ > 0) return;
-    for (const ReceiverMove committed : coflow.moves_) {
-      coflow.participants_.try_emplace(committed.to);
-      coflow.AnnounceTo(committed.from);
-      coflow.AnnounceTo(committed.to);
-    }
+    for (const ReceiverMove committed : coflow.moves_) coflow.ContactReceiver(committed.to);
+    coflow.AnnounceMoves();
   });
   return false;
+}
+
+void LedCoflow::AnnounceMoves() {
+  for (const ReceiverMove move : moves_) {
+    for (const HostId host : {move.from, move.to}) {
+      participants_.try_emplace(host);
+      AnnounceTo(host);
+    }
+  }
 }
 
 void LedCoflow::DistributeList() {
@@ -308,7 +318,9 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   if (state.late_stage && list_.receivers.contains(peer))
     participants_[peer].late_stage = state.late_stage;
   if (state_ == LeadState::kUnopened || state_ == LeadState::kRunning) {
-    if (state.failure != MissReason::kNone) DecideMissed(state.failure);
+    const bool is_obsolete = state.failure == MissReason::kRefused &&
+                             std::ranges::count(moves_, peer, &ReceiverMove::from) > 0;
+    if (state.failure != MissReason::kNone && !is_obsolete) DecideMissed(state.failure);
     if (state.proposal && decided_.decision == Status::kPending) {
       demotion_cause_ = state.proposal;
       ApplyDecision({.decision = Status::kDemoted});
@@ -471,6 +483,7 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
     }
   }
   participants_.try_emplace(spec_.lead);
+  for (const HostId receiver : announced_.moved_receivers) participants_.try_emplace(receiver);
   for (const auto& [host, participant] : participants_) {
     // A change of priority alone is not sent to a receiver that has synced its flows. Nor is an
     // admission sent to the receivers of a short fan-out, which do not propose it.
@@ -485,8 +498,10 @@ void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
 
 void LedCoflow::AnnounceTo(HostId host) {
   const NodeServices& services = GetServices();
-  // Without the outcome, a receiver could not deliver its flows. So it is told however late.
-  const bool is_essential = announced_.IsSuccess() && list_.receivers.contains(host);
+  // Without the outcome, a receiver could not deliver its flows, and a moved one would keep them.
+  // So they are told however late.
+  const bool is_essential = (announced_.IsSuccess() && list_.receivers.contains(host)) ||
+                            (announced_.IsFinal(spec_) && announced_.IsMoved(host));
   if (host == spec_.lead && !is_essential) {
     return lead_.transmitter_.Post(host, MakeStatusFrame(host));
   }
@@ -572,14 +587,14 @@ void LedCoflow::HandleTimeout() {
     return Decide();
   }
   const NodeServices& services = GetServices();
-  const bool needs_acks = announced_.IsSuccess() && !is_acknowledged_;
+  const bool needs_acks = (announced_.IsSuccess() || !moves_.empty()) && !is_acknowledged_;
   if (needs_acks && lead_.announcer_.IsAnnouncing(key_)) {
     return timer_.Set(RoundUpToSecond(services.now + services.options.retry_period / 4));
   }
   if (services.now >= expiry_) return lead_.ForgetCoflow(key_);
   if (needs_acks) {
     is_acknowledged_ = true;
-    if (list_.receivers.size() > list_.receivers.count(spec_.lead)) WriteFact();
+    if (list_.receivers.size() > list_.receivers.count(spec_.lead) || !moves_.empty()) WriteFact();
   }
   timer_.Set(expiry_);
 }

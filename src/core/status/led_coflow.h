@@ -101,6 +101,7 @@ class LedCoflow {
   void AwaitCommit(std::function<void(LedCoflow&)> action);
 
   void AnnounceOutcome(const Outcome& outcome);
+  void AnnounceMoves();
   void AnnounceTo(HostId host);
   [[nodiscard]] StatusFrame MakeStatusFrame(HostId host) const;
   // After this time no later incarnation can decide on a success, so a miss needs no commit.

@@ -36,7 +36,7 @@ void StatusAnnouncer::HandleTimeout(Id id) {
 }
 
 bool StatusAnnouncer::IsObsolete(HostId host, const Announcement& announcement) const {
-  return services_.now >= announcement.expiry || !services_.options.membership->Contains(host);
+  return services_.now >= announcement.expiry || services_.options.membership->IsRemoved(host);
 }
 
 // A retry waits for as long as its host is unreachable, so it cannot notice its own expiry.

@@ -30,7 +30,8 @@ class StatusAnnouncer {
   [[nodiscard]] bool IsAnnouncing(CoflowKey key, HostId host) const {
     return announcements_.contains({key, host});
   }
-  // The announcements that never expire: those of a success to its receivers.
+  // The announcements that never expire: a success to its receivers, and any final outcome to
+  // the receivers that were moved.
   [[nodiscard]] size_t CountUnacknowledgedSuccesses() const;
   [[nodiscard]] bool IsAnnouncing(CoflowKey key) const;
 

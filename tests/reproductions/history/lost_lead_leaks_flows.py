@@ -2,7 +2,7 @@
 """Promises A3, O19, O1 and O4: `retention` or `coflow prune` frees the flows of a crashed job.
 
 Host 2 has all of its flows of two coflows, one of which has a retention of 2 s, when their lead is
-lost for good with its job. The operator deletes the lead from the cluster file. More than
+lost for good with its job. The operator moves the lead to removed_host_ids. More than
 retry_period after the deadline, the retention must have ended, and `coflow prune` must free the
 other coflow, so that `coflow drain` can finish. --control lets the lead run past the deadline.
 """
@@ -32,6 +32,7 @@ async def run_scenario(cluster, options):
     await cluster.stop_node(0)
     await cluster.jobs[0, 0].kill_process()
     cluster.hosts.remove(0)
+    cluster.settings["removed_host_ids"] = [0]
     cluster.write_cluster_file()
     for host in cluster.hosts:
         support.require((await cluster.run_command("reload", host=host))[0] == 0, "reload failed")

@@ -3,7 +3,7 @@
 
 Five hosts with default settings. Host 0 leads a coflow with a timeout of 0.9 s and a retention of
 2 s. Its flow to host 1 arrives, and its flow to host 2 is never sent. Host 0 is killed before the
-deadline, and is deleted from the cluster file. After 60 s, `coflow prune` runs on host 1.
+deadline, and is moved to removed_host_ids. After 60 s, `coflow prune` runs on host 1.
 
 With --control, host 0 is killed only after the deadline.
 """
@@ -35,6 +35,7 @@ def check_promise():
         if arguments.control:
             time.sleep(1)
             cluster.kill_host(LEAD)
+        cluster.settings = [f"removed_host_ids = [{LEAD}]", *cluster.settings]
         cluster.write_cluster_file(omitted_host_ids=[LEAD])
         for host_id in cluster.daemons:
             cluster.run_cli(host_id, "reload")
