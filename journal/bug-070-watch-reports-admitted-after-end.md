@@ -1,11 +1,17 @@
-# K70: A job that has seen a coflow's ending never sees an earlier status (check P2/conflict)
+# K70: A watch reported `admitted` after the job had seen `complete`
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B5: a job that has seen a coflow's ending never sees an earlier status (check P2/conflict). A coflow completes, and the job on another host sees that. After the deadline, the lead's daemon restarts with SIGTERM, and the job starts a new watch while it is down. With --control, the watch starts after the restart.
+**Symptom**: A watch that started while the lead was down, seconds after the completion, got `admitted` and then
+`complete`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A restarted lead reported the time of its recovery as the end of a restored coflow. The watch had started
+before that, so it counted as early and got both steps.
 
-**Tests.** `tests/reproductions/status/watch_reports_admitted_after_end.py`, expected to fail.
+**Fix**: The lead reports an ending of an earlier incarnation as older than any watch. Only a watch that has seen the
+coflow run gets the decision.
+
+**Tests**: `LeadRecoveryTest.WatchThatStartsDuringARestartGetsOnlyTheEnding`;
+`tests/reproductions/status/watch_reports_admitted_after_end.py`.

@@ -1,11 +1,19 @@
-# K73: A bulk coflow resumes after a reboot of its lead unless all witnesses rebooted too
+# K73: After hosts were added, a reboot of the lead missed a 1 h coflow at once
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** S13, S14: a bulk coflow resumes after a reboot of its lead unless all witnesses rebooted too. Three hosts are added while a coflow with a 1 h timeout runs on the host with the highest id, so they become its witnesses. Only the lead then reboots: it gets another kernel boot id and monotonic clock. With --control, no host is added.
+**Symptom**: The coflow was `missed` 14 s into its timeout. Reboots of all hosts in turn had the same effect.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The deadline was recorded on the clocks of the witnesses at the time of a status change. After those were
+replaced or had rebooted, no present clock had it.
 
-**Tests.** `tests/reproductions/status/lead_reboot_after_cluster_growth.py`, expected to fail.
+**Fix**: The fact log reports each change of its witnesses' clocks, and the lead then records the deadlines of its
+running bulk coflows again.
+
+**Cost**: Two commits for each such coflow at a change, repeated at doubling intervals until the new clock's rate is
+known.
+
+**Tests**: `LeadRecoveryTest.DeadlineSurvivesARebootAfterTheWitnessesWereReplaced`,
+`LeadRecoveryTest.RollingRebootsKeepTheDeadline`; `tests/reproductions/status/lead_reboot_after_cluster_growth.py`.

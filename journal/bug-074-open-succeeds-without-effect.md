@@ -1,11 +1,21 @@
-# K74: A bulk coflow whose Open has succeeded runs, also across a restart of its lead
+# K74: After a restart of the lead, `Open` succeeded and opened nothing
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B4, S13: a bulk coflow whose Open has succeeded runs, also across a restart of its lead. The lead's daemon restarts with SIGTERM between CreateSpec and Open. Open must then either fail or open the coflow. With --control, the daemon restarts after Open.
+**Symptom**: With a spec from before the restart, `Open` succeeded, and every `Send` got `outcome_unknown`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The lead took an unknown coflow of an earlier incarnation for one that it had opened and forgotten, or had
+yet to restore.
 
-**Tests.** `tests/reproductions/status/open_succeeds_without_effect.py`, `tests/reproductions/history/open_succeeds_without_effect.py`, expected to fail.
+**Fix**: Such an `Open` waits for the recovery. It then fails with `outcome_unknown`, unless the lead has restored the
+coflow or has recorded its outcome as a receiver. The lead cannot open it, because an earlier incarnation may have
+announced its miss.
+
+**Cost**: A repeated `Open` of a coflow that a restarted lead has forgotten now fails, unless the lead holds its flows.
+
+**Tests**: `LeadRecoveryTest.OpenFailsIfTheLeadHasRestartedSinceCreateSpec`,
+`LeadRecoveryTest.RepeatedOpenOfAForgottenCoflowSucceedsWhereItsFlowsAre`;
+`tests/reproductions/status/open_succeeds_without_effect.py`.
+`tests/reproductions/history/open_succeeds_without_effect.py`.

@@ -1,11 +1,16 @@
-# K81: A receiver that is silent for outcome_timeout causes at_risk with unreachable_host
+# K81: A receiver that had recovered stayed `unreachable_host`, and its real loss was never announced
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** A12: a receiver that is silent for outcome_timeout causes at_risk with unreachable_host. The receiver is paused for 3.5 s and recovers. Later it is killed for good. The watcher must be told of that second outage, and GetStatus must not name the receiver while it is healthy. With --control, there is no first outage.
+**Symptom**: `GetStatus` named a healthy host, and the watcher got no update when that host died later.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: Neither the lead nor a view ever cleared the unreachable receiver, so both took the second outage for the
+first.
 
-**Tests.** `tests/reproductions/status/second_receiver_outage.py`, `tests/reproductions/history/second_silence_not_reported.py`, expected to fail.
+**Fix**: `PeerMonitor` reports a recovery, and the lead announces it. A view takes the value of each deciding frame. The
+lead repeats the notice after each `outcome_timeout` of silence, in case a delayed frame has cleared it.
+
+**Tests**: `SilenceTest.EachOutageOfAReceiverIsAnnounced`; `tests/reproductions/status/second_receiver_outage.py`.
+`tests/reproductions/history/second_silence_not_reported.py`.

@@ -1,11 +1,17 @@
-# K82: When many running coflows miss together, their lead reports outcome_unknown, with no fault
+# K82: When 140,000 coflows missed together, their own lead reported `outcome_unknown`
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
+**Found by** the independent, model-run stress test.
 
-**Symptom.** When many running coflows miss together, their lead reports outcome_unknown, with no fault. A job opens 140,000 coflows with a 30 s timeout, which is within max_coflow_count and the user's share of it. Each lacks one of its two flows, so each must end as missed. The control has 5,000.
+**Symptom**: Every watch on the lead failed, with no fault. A pause of the lead across a deadline had the same effect on
+one coflow, also with `finish_late`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A view called the lead silent 4 s after the deadline, by the clock. That included the time in which its own
+host was paused or busy, and in which the misses waited behind other commits.
 
-**Tests.** `tests/reproductions/stress/many_misses_become_unknown.py`, expected to fail.
+**Fix**: A view adds up its silence in steps of 1 s, each of which needs a turn of the event loop. A lead whose commits
+are progressing keeps responding as the deciding one.
+
+**Tests**: `SilenceTest.MissAfterAStallOfTheLeadIsNotUnknown`, `SilenceTest.PausedLeadDoesNotCallItselfSilent`;
+`tests/reproductions/stress/many_misses_become_unknown.py`.

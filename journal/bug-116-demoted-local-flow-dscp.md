@@ -1,11 +1,14 @@
-# K116: All payload of a demoted coflow has DSCP 8. No fault is injected
+# K116: A demoted coflow sent the second copies of its local flows undemoted
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** S26, B8: all payload of a demoted coflow has DSCP 8. No fault is injected. An all-to-all shuffle of three hosts is too large for its timeout, so it is demoted at once. It has finish_late. The script captures the DSCP of payload from 200 ms after the demotion. With --control, the shuffle omits the flows whose sender is their receiver.
+**Symptom**: A third of an all-to-all's packets kept DSCP 16 or 24.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A copy for which the completion waits was scheduled with its coflow's deadline, but without its status.
 
-**Tests.** `tests/reproductions/status/demoted_local_flow_dscp.py`, expected to fail.
+**Fix**: The source demotes that transfer with the coflow, and the destination learns of it from the data.
+
+**Tests**: `CopyPriorityTest.CopyOfALocalFlowIsDemotedWithItsCoflow`;
+`tests/reproductions/status/demoted_local_flow_dscp.py`.

@@ -1,11 +1,19 @@
-# K117: All live senders use one DSCP within 200 ms of a restart of the lead
+# K117: A restart of a lead among 300 hosts split the priority of its query for 410 ms
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B8, S16: all live senders use one DSCP within 200 ms of a restart of the lead. In a cluster of 300, the lead of a query with a 1 s timeout is killed and restarts at once. There is no other fault. One sender is the next host by id; the other sender and the two receivers are among the last. With --control, all are among the first hosts. The daemons need about 2.5 GB of memory.
+**Symptom**: The split grew with the cluster.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: Each host demotes a coflow that cannot resume when the restarted lead greets it, and the lead greets 500
+hosts a second after the first 64.
 
-**Tests.** `tests/reproductions/status/large_cluster_priority_split.py`, expected to fail.
+**Fix**: In a larger cluster, a receiver of such a coflow pings a lead that has been silent for 100 ms. It then relays
+the demotion to its senders.
+
+**Cost**: Ten Pings a second from each receiver to the lead, while such a coflow waits for flows from other hosts than
+the lead.
+
+**Tests**: `LeadPriorityTest.RestartInALargeClusterDemotesEverySenderOfAQuery`;
+`tests/reproductions/status/large_cluster_priority_split.py`.

@@ -1,11 +1,18 @@
-# K118: All live senders use one DSCP within 200 ms of the last heal, at a round trip of 5 ms
+# K118: A restarted lead's catch-up prolonged a priority split to 1.8 s
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B8, S16: all live senders use one DSCP within 200 ms of the last heal, at a round trip of 5 ms. The lead holds 5,000 complete, unreleased coflows. A bulk coflow is demoted while the lead is partitioned from one receiver. The lead is killed, the partition heals, and the lead restarts. Every other host is running. With --control, the lead holds no earlier coflows.
+**Symptom**: A receiver that had missed a demotion learned of it only after the lead had compared 5,000 coflows with its
+witnesses.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A recovering lead announced nothing, because its own disk may be old.
 
-**Tests.** `tests/reproductions/status/lead_catch_up_priority_split.py`, expected to fail.
+**Fix**: Each query names the status that its host has. An announced status holds in every incarnation, so the
+recovering lead relays a low priority at once, to the receivers in its own list and to every host that queries.
+
+**Cost**: One trailing field in each query.
+
+**Tests**: `LeadPriorityTest.RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows`;
+`tests/reproductions/status/lead_catch_up_priority_split.py`.

@@ -1,11 +1,17 @@
-# K119: All live senders use one DSCP within 200 ms of a heal, after an outage of any length
+# K119: A partition that outlasted the deadline by `retry_period` split a priority for 900 ms
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B8, S16: all live senders use one DSCP within 200 ms of a heal, after an outage of any length. An admitted bulk coflow with finish_late misses its deadline while its lead is partitioned from four of its five receivers. The partition heals 70 s after the deadline, which exceeds retry_period. The script captures the DSCP of payload datagrams. With --control, it heals 20 s after the deadline.
+**Symptom**: After the heal, some senders of a `finish_late` coflow kept the normal priority.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The announcement of the miss expired while the coflow still ran, and the receiver's own query backs off for
+up to 1 s.
 
-**Tests.** `tests/reproductions/status/long_partition_priority_split.py`, expected to fail.
+**Fix**: That announcement lasts for as long as the coflow can run.
+
+**Cost**: A lead can remember such a coflow for `copy_retention` if a participant never returns.
+
+**Tests**: `LeadPriorityTest.MissReachesAReceiverAfterAPartitionThatOutlastsTheRetryPeriod`;
+`tests/reproductions/status/long_partition_priority_split.py`.

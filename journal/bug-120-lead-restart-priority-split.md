@@ -1,11 +1,15 @@
-# K120: All live senders use one DSCP within 200 ms of the last heal
+# K120: A lead that restarted during a partition split a priority for 305 ms
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B8, B12, S16: all live senders use one DSCP within 200 ms of the last heal. A pending bulk coflow has three receivers, of which one has not been sent anything yet. Its lead restarts while it is partitioned from one receiver, and resumes the coflow as demoted. The script captures the DSCP of payload datagrams after the partition heals. With --control, the lead restarts after the heal.
+**Symptom**: A receiver learned of the resumed coflow's demotion only after the next heartbeat.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The lead announced the demotion before it had any participants, and sent each list only once.
 
-**Tests.** `tests/reproductions/status/lead_restart_priority_split.py`, expected to fail.
+**Fix**: A restarted lead announces a low priority or a miss to every receiver of its list, and repeats that until it is
+acknowledged.
+
+**Tests**: `LeadPriorityTest.ResumedDemotionReachesAReceiverAfterAPartition`;
+`tests/reproductions/status/lead_restart_priority_split.py`.

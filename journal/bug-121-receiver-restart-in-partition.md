@@ -1,11 +1,18 @@
-# K121: An unfinished flow resumes after its receiver restarts
+# K121: A flow neither resumed nor failed if its receiver restarted during a partition
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** B9, S17: an unfinished flow resumes after its receiver restarts. The receiver's daemon restarts while its network is down for 3 s, as after a reboot in which the switch port comes up after the daemon. The flow needs about 2 s, and 26 s remain after the heal. The trials end at the first stall. With --control, the daemon restarts after the network has returned.
+**Symptom**: The `Send` waited until the deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A starting node greets its peers for only 1 s. An acknowledged sender sent nothing more, so it never saw the
+new incarnation.
 
-**Tests.** `tests/reproductions/status/receiver_restart_in_partition.py`, expected to fail.
+**Fix**: A sender monitors the receivers of its bulk and `finish_late` flows. The heartbeat reveals the restart, and the
+flows are offered again.
+
+**Cost**: One Ping every 1 to 4 s to each such receiver that sends nothing else.
+
+**Tests**: `WaitingSendTest.FlowResumesAfterItsReceiverRestartsInAPartition`;
+`tests/reproductions/status/receiver_restart_in_partition.py`.

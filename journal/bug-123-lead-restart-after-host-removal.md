@@ -1,11 +1,18 @@
-# K123: A restarted lead resumes a bulk coflow
+# K123: A restarted lead did not resume a coflow whose list named a removed host
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** S13, B9, A4: a restarted lead resumes a bulk coflow. A receiver is lost, the job moves its flows with MoveReceiver, and the operator removes the lost host from the cluster file. The lead's daemon then restarts with SIGTERM. With --control, the lost host stays in the cluster file.
+**Symptom**: After a move and the removal of the lost receiver, the coflow stalled at the lead's next restart. After the
+removal of a sender, a watch got `missed` and then `invalid_argument`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The recovery and a repeated `Open` checked the original list against the present cluster.
 
-**Tests.** `tests/reproductions/status/lead_restart_after_host_removal.py`, `tests/reproductions/history/moved_coflow_stalls_after_host_removal.py`, expected to fail.
+**Fix**: Only the first `Open` checks the hosts. A request for a coflow whose lead is declared removed had the same
+mistake, and now fails with `outcome_unknown`.
+
+**Tests**: `LeadRecoveryTest.MovedCoflowResumesAfterItsLostReceiverIsRemoved`,
+`LeadRecoveryTest.WatchOfAMissedCoflowOutlivesTheRemovalOfASender`;
+`tests/reproductions/status/lead_restart_after_host_removal.py`.
+`tests/reproductions/history/moved_coflow_stalls_after_host_removal.py`.

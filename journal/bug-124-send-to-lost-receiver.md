@@ -1,11 +1,19 @@
-# K124: A Send to a lost receiver fails once its coflow is cancelled or moved
+# K124: A `Send` to a dead receiver outlived `Cancel` and `MoveReceiver`
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** S21, A13, A5, B9: a Send to a lost receiver fails once its coflow is cancelled or moved. The receiver is killed. The job cancels one coflow. In a second coflow it moves the receiver's flows, sends them from another host, and the coflow completes. The first Sends must fail with `missed` and `conflict`. With --control, the receiver keeps running.
+**Symptom**: The `Send` waited until the deadline, and blocked a drain of its host.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: Only receivers relayed outcomes to senders.
 
-**Tests.** `tests/reproductions/status/send_to_lost_receiver.py`, `tests/reproductions/history/send_to_lost_receiver_ignores_move.py`, expected to fail.
+**Fix**: Once a receiver is silent, about 5 s after its loss, its senders watch the lead. The lead announces moves to
+its watchers.
+
+**Cost**: One query and the announcements for each of those senders. A lead of 0.5.0 tells them of a move only with the
+outcome.
+
+**Tests**: `WaitingSendTest.SendToALostReceiverFailsAfterACancellation`,
+`WaitingSendTest.SendToALostReceiverFailsAfterAMove`; `tests/reproductions/status/send_to_lost_receiver.py`.
+`tests/reproductions/history/send_to_lost_receiver_ignores_move.py`.

@@ -1,11 +1,15 @@
-# K135: A path MTU of at least 576 bytes does not stop transfers
+# K135: A path MTU of 1,000 bytes stopped a coflow with a long flow list
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** S25: a path MTU of at least 576 bytes does not stop transfers. The network silently drops IP packets above --path-mtu. A coflow has 400 small flows to a receiver other than its lead. With --control, the path MTU is 1280.
+**Symptom**: No byte of 400 small flows was transferred.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The list travels in datagrams of up to 1,280 bytes, and its loss started no probe of the path. One frame with
+large flow ids could also exceed the smallest MTU.
 
-**Tests.** `tests/reproductions/status/small_path_mtu_flow_list.py`, expected to fail.
+**Fix**: A repeated request for the same part of a list starts the probe, and a frame has only as many flows as fit the
+path.
+
+**Tests**: `FlowListMtuTest.LongListPassesASmallPathMtu`; `tests/reproductions/status/small_path_mtu_flow_list.py`.

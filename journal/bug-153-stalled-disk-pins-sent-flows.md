@@ -1,11 +1,16 @@
-# K153: While its disk is stalled, a sender keeps the memory of ended Sends, with no limit
+# K153: With a stalled disk, a sender kept the memory of ended `Send`s
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/field`.
+**Found by** the independent, model-run test of field failures.
 
-**Symptom.** R4: while its disk is stalled, a sender keeps the memory of ended Sends, with no limit. The file system of host 3 is frozen for 25 s. A job there sends one coflow at a time, and each misses because one of its flows is never sent. A sender must refuse Send above 16 times memory_quota_bytes, so its resident memory must stay near that. The control does not freeze the file system.
+**Symptom**: 4,818 MiB were resident after 15 coflows, with no unfinished `Send`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A queued write of a second copy keeps its whole source in memory. The copy writer counted only the buffers of
+open copies, so each new flow queued more.
 
-**Tests.** `tests/reproductions/field/stalled_disk_pins_sent_flows.py`, expected to fail.
+**Fix**: It tracks the sources of cancelled copies until the store drops them, and writes no large copy while they
+exceed `memory_quota_bytes`.
+
+**Tests**: `SenderMemoryTest.StalledDiskDoesNotKeepTheSourcesOfEndedSends`;
+`tests/reproductions/field/stalled_disk_pins_sent_flows.py`.

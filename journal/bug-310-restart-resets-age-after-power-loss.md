@@ -1,11 +1,18 @@
-# K310: After one power loss of the cluster, every plain daemon restart resets the age of a coflow
+# K310: After a reboot, every restart of the daemon reset the age of a coflow
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
+**Found by** the independent, model-run test of operations.
 
-**Symptom.** O19: after one power loss of the cluster, every plain daemon restart resets the age of a coflow. A coflow with a retention of 8 s completes. All daemons are killed and start in another time namespace, which changes their clock id as a reboot does. The receiver's daemon then restarts every 5 s, on the same clock. After 20 s, the retention must have ended. With --control, the clocks stay.
+**Symptom**: A retention never ended, and `prune --older-than` never matched, while the daemon kept restarting.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The receiver's fact had the end of the coflow only on the clock from before the reboot. Each start took the
+present time instead.
 
-**Tests.** `tests/reproductions/operations/restart_resets_age_after_power_loss.py`, expected to fail.
+**Fix**: The first start after a reboot writes the fact again, with the new clock. The reboot itself still restarts the
+age, which errs late.
+
+**Cost**: One fact for each unreleased coflow after a reboot.
+
+**Tests**: `HolderListingTest.RestartAfterARebootKeepsTheAge`;
+`tests/reproductions/operations/restart_resets_age_after_power_loss.py`.

@@ -1,11 +1,19 @@
-# K313: Flows may have 16 TiB, and a sender sends from disk above 8 times memory_quota_bytes
+# K313: Local or recomputable flows in memory blocked every `Send` of their host
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
+**Found by** the independent, model-run check of clients' histories.
 
-**Symptom.** Promises R1 and R4: flows may have 16 TiB, and a sender sends from disk above 8 times memory_quota_bytes. All settings are the defaults, and there is no fault. A job on host 1 sends one flow of 4,100 MiB from memory to its own host. Once both of its copies are on disk, it sends the coflow's other flow, of 1,000 bytes, and repeats that for 15 s. Another user sends 1,000 bytes too. --control sends the large flow to host 0. --recomputable sends it to host 0 in a recomputable coflow. Needs 18 GB of memory; --scale 16 divides the size and the quota by 16.
+**Symptom**: After 4 GiB of such flows, all users got `resource_exhausted`, so the coflow could never complete.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A source left memory only at the moment when its sender finished its second copy. These flows have no such
+copy.
 
-**Tests.** `tests/reproductions/history/local_flows_block_all_sends.py`, expected to fail.
+**Fix**: While memory is short, the sender visits its flows every 50 ms. A local flow takes the bytes that this host has
+stored as its receiver. A recomputable flow gets a copy that lasts as long as its `Send`.
+
+**Cost**: Above 8 times `memory_quota_bytes`, recomputable flows are written to the sender's disk.
+
+**Tests**: `SenderMemoryTest.LocalFlowsDoNotBlockLaterSends`,
+`SenderMemoryTest.RecomputableFlowsAreSentAgainFromTheDisk`;
+`tests/reproductions/history/local_flows_block_all_sends.py`.

@@ -1,11 +1,16 @@
-# K314: A sender sends from disk above 8 times memory_quota_bytes, also after a restart
+# K314: A restarted sender refused the rest of a large shuffle
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
+**Found by** the independent, model-run check of clients' histories.
 
-**Symptom.** Promises R4, S17 and O10: a sender sends from disk above 8 times memory_quota_bytes, also after a restart. All settings are the defaults. A job on host 1 sends 17 flows of 256 MiB from memory to host 0, one after the other. Host 1 gets a planned restart, and the library repeats the Sends. The job then sends the last flow, of 1,000 bytes, and repeats that for 15 s. Another user sends 1,000 bytes too. --control omits the restart. Needs 14 GB of memory; --scale 16 divides the sizes and the quota by 16.
+**Symptom**: After the library had repeated 4 GiB of `Send`s, all users got `resource_exhausted`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: That of K313: a repeated `Send` finds its copy and writes none, so its source never left memory. A `Send`
+that a job repeated while the first was running waited with its own source, too.
 
-**Tests.** `tests/reproductions/history/restarted_sender_refuses_large_shuffle.py`, expected to fail.
+**Fix**: A repeated `Send` uses the existing copy at once if memory is short, and shares a source that is in the store.
+
+**Tests**: `SenderMemoryTest.SendsThatAreRepeatedAfterARestartUseTheirCopies`,
+`SenderMemoryTest.SendsThatAJobRepeatsUseTheirCopies`;
+`tests/reproductions/history/restarted_sender_refuses_large_shuffle.py`.

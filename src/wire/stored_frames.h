@@ -144,10 +144,12 @@ struct ReportFrame {
   CoflowKey key = 0;
   HostState state;
   std::optional<Query> query;
+  Outcome outcome;  // With a query: what the lead has announced, for a later incarnation to relay.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, state, query);
+    if (query) SerializeTrailingFields(codec, outcome);
     codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
   }
 };
@@ -195,8 +197,11 @@ struct CopyOfferFrame {
   // The copy replaces one on a draining host, so a draining destination refuses even if it has it.
   bool is_handover = false;
 
+  static CoflowKey GetTransferKey(CoflowKey key, bool has_deadline) {
+    return ~key ^ static_cast<CoflowKey>(has_deadline);
+  }
   [[nodiscard]] CoflowKey GetTransferKey() const {
-    return ~ComputeKey(spec) ^ CoflowKey { time_left.has_value() };
+    return GetTransferKey(ComputeKey(spec), time_left.has_value());
   }
 
   template <typename Codec>
@@ -281,6 +286,16 @@ struct CopySearchFrame {
   }
 };
 
+struct KeyedOutcome {
+  CoflowKey key = 0;
+  Outcome outcome;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(Fixed64{key}, outcome);
+  }
+};
+
 // Holder to receiver: a heartbeat, with some of the coflows of which the holder has idle copies.
 struct HeldCopiesFrame {
   Time time;
@@ -288,11 +303,15 @@ struct HeldCopiesFrame {
   // In a response: the receiver cannot store or repair its flows, so the holder must mirror them.
   // A heartbeat repeats the value of the last response, and then always gets one.
   bool needs_mirror = false;
+  // In a heartbeat: a bit for each of `keys` whose final outcome the holder lacks for its listings.
+  uint64_t unknown_outcome_mask = 0;
+  std::vector<KeyedOutcome> outcomes;  // In a response: some of those outcomes.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(time, keys);
     SerializeTrailingFields(codec, needs_mirror);
+    SerializeTrailingFields(codec, unknown_outcome_mask, outcomes);
   }
 };
 

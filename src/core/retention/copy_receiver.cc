@@ -100,6 +100,8 @@ void CopyReceiver::HandleData(HostId peer, const DataFrame& frame) {
   if (Holding* holding = IsOwnFlow(sink->offer) ? inventory_.FindHolding(sink->key) : nullptr) {
     holding->recovery_time = ports_.GetServices().now;
   }
+  if (frame.status == Status::kDemoted)
+    groups_.at(sink->offer.GetTransferKey())->MergeStatus(frame.status);
   sink->AcceptBytes(frame.offset, frame.payload);
 }
 

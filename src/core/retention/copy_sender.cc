@@ -118,6 +118,7 @@ bool CopySender::HandleGrant(HostId peer, const GrantFrame& frame) {
     std::shared_ptr<Group>& group = groups_[key];
     if (!group) group = std::make_shared<Group>(ports_, key, events_);
     ScheduleCopy(*group, copy.offer, copy.start_time);
+    UpdatePriority(copy.key);
     copy.group = group;
     copy.transfer.emplace(*group, frame.flow_id, peer, std::move(copy.payload));
   }
@@ -130,6 +131,13 @@ bool CopySender::HandleGrant(HostId peer, const GrantFrame& frame) {
   copy.granted_size = std::max(copy.granted_size, frame.range.end);
   copy.transfer->HandleGrant(frame);
   return true;
+}
+
+void CopySender::UpdatePriority(CoflowKey key) {
+  const auto group = groups_.find(CopyOfferFrame::GetTransferKey(key, /*has_deadline=*/true));
+  const CoflowView* view = group == groups_.end() ? nullptr : follower_.FindView(key);
+  if (view != nullptr && view->GetOutcome().HasLowPriority())
+    group->second->MergeStatus(Status::kDemoted);
 }
 
 void CopySender::HandleResult(HostId peer, const CopyResultFrame& frame) {

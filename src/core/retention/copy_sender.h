@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "core/status/follower.h"
 #include "core/transfer/outbound_transfer.h"
 
 namespace coflow {
@@ -23,8 +24,8 @@ class CopySender {
   using ResultCallback =
       std::function<void(HostId destination, HostId receiver, const CopyResultFrame&)>;
 
-  CopySender(Ports& ports, ResultCallback on_result)
-      : ports_(ports), on_result_(std::move(on_result)) {}
+  CopySender(Ports& ports, Follower& follower, ResultCallback on_result)
+      : ports_(ports), follower_(follower), on_result_(std::move(on_result)) {}
 
   // Does nothing if the same copy is under way. Grants name only the flow, so a copy of another
   // attempt, or for another receiver, waits for the one before it.
@@ -37,6 +38,8 @@ class CopySender {
   // Returns false if the grant is not for a copy.
   bool HandleGrant(HostId peer, const GrantFrame& frame);
   void HandleResult(HostId peer, const CopyResultFrame& frame);
+  // Gives the copies for which a coflow's completion waits the priority of that coflow.
+  void UpdatePriority(CoflowKey key);
   // Call after each Poll of the egress port.
   void HandlePortEvents();
 
@@ -94,6 +97,7 @@ class CopySender {
   void CheckDestination(const Id& id);
 
   Ports& ports_;
+  Follower& follower_;
   ResultCallback on_result_;
   OutboundEvents events_;
   std::map<CoflowKey, std::shared_ptr<Group>> groups_;  // By the transfer's key.

@@ -291,6 +291,10 @@ void CopyStore::SendHeldCopies(HostId receiver) {
   // A receiver calls the copies of an unknown coflow obsolete, and an Offer may yet rely on them.
   std::erase_if(frame.keys, is_sending_);
   if (frame.keys.empty()) return;
+  for (size_t index = 0; index < frame.keys.size(); ++index) {
+    const CopySet& set = *FindSet(frame.keys[index], receiver);
+    frame.unknown_outcome_mask |= uint64_t{!set.outcome.IsFinal(set.spec)} << index;
+  }
   if (membership.Contains(receiver)) return transmitter_.Post(receiver, frame);
   // The declaration may be a mistake, so the copies of a removed receiver are not freed at once.
   if (idle.removal_time <= services_.now - services_.options.copy_retention)
@@ -301,6 +305,9 @@ void CopyStore::HandleObsoleteCopies(HostId receiver, const ObsoleteCopiesFrame&
   const auto idle = idle_sets_.find(receiver);
   if (idle == idle_sets_.end() || frame.time != idle->second.heartbeat_time) return;
   idle->second.needs_mirror = frame.needs_mirror;
+  for (const auto& [key, outcome] : frame.outcomes) {
+    if (CopySet* set = FindSet(key, receiver)) set->outcome.Merge(outcome);
+  }
   // After an outage, more are likely to be obsolete.
   if (EraseSets(receiver, frame.keys, frame.time) && idle_sets_.contains(receiver))
     SendHeldCopies(receiver);
@@ -341,6 +348,8 @@ void CopyStore::Describe(CoflowListing& listing) const {
       report->outbound_bytes += set.total_size;
       report->sent_bytes += set.total_size;
     }
+    // A restart forgets the outcome, until the receiver responds to a heartbeat.
+    report->outcome_unknown = !IsTerminal(report->update.status);
   });
 }
 

@@ -38,7 +38,9 @@ void CopyWriter::ExtendCopy(CoflowKey key, const CopyRecord& record, const Paylo
   Job& job = entry->second;
   if (is_new) {
     job.record = record;
-    job.source = source;
+    // With a reference count of its own, it expires with the last chunk, whoever else has `source`.
+    job.source =
+        job.IsBlob() ? PayloadRef(std::make_shared<PayloadRef>(source), source.get()) : source;
     job.deadline = deadline;
     job.group = copies_.CreateGroup();
   }
@@ -63,6 +65,10 @@ void CopyWriter::CancelCopy(const CopyId& id) {
   queues_[GetQueueKey(job)].jobs.erase({job.deadline, id});
   if (open_blobs_.erase(id) == 0) return;
   job.blob.reset();
+  if (!job.source->IsOnDisk()) {
+    pinned_sources_.emplace_back(job.source, job.record.attempt.size);
+    pinned_source_bytes_ += job.record.attempt.size;
+  }
   log_.GetStore().Drop(job.group);
   polled_blob_version_.reset();
 }
@@ -72,7 +78,16 @@ void CopyWriter::FailCopy(const CopyId& id) {
   on_finished_(id);
 }
 
+void CopyWriter::ForgetReleasedSources() {
+  std::erase_if(pinned_sources_, [&](const auto& entry) {
+    const bool is_released = entry.first.expired();
+    if (is_released) pinned_source_bytes_ -= entry.second;
+    return is_released;
+  });
+}
+
 void CopyWriter::Poll() {
+  ForgetReleasedSources();
   PollBlobs();
   FinishReads();
   if (!StartChunks()) poll_timer_.SetIfEarlier(services_.now + kSliceInterval);
@@ -125,7 +140,10 @@ void CopyWriter::FinishReads() {
 }
 
 bool CopyWriter::HasDiskRoom(const Job& job) const {
-  if (job.IsBlob()) return buffered_blob_bytes_ < kMaxBufferedCopyBytes;
+  if (job.IsBlob()) {
+    return buffered_blob_bytes_ < kMaxBufferedCopyBytes &&
+           pinned_source_bytes_ <= services_.options.memory_quota_bytes;
+  }
   return unsynced_log_bytes_ < GetUnsyncedLimit(job.record.spec);
 }
 

@@ -73,6 +73,7 @@ class CopyWriter {
   }
   void EnqueueIfDue(const CopyId& id, const Job& job);
   [[nodiscard]] bool HasDiskRoom(const Job& job) const;
+  void ForgetReleasedSources();
   [[nodiscard]] uint64_t GetUnsyncedLimit(const CoflowSpec& spec) const;
   void PollBlobs();
   void FinishReads();
@@ -95,6 +96,10 @@ class CopyWriter {
   absl::btree_set<CopyId> open_blobs_;
   std::optional<uint64_t> polled_blob_version_;
   uint64_t buffered_blob_bytes_ = 0;
+  // The sources of cancelled blobs, with their sizes. A chunk whose write has not returned keeps
+  // its whole source in memory.
+  std::vector<std::pair<std::weak_ptr<const Payload>, uint64_t>> pinned_sources_;
+  uint64_t pinned_source_bytes_ = 0;
   uint64_t unsynced_log_bytes_ = 0;
   SharedRecord shared_;
   Batch batch_;

@@ -126,7 +126,9 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   }
   holding->reported_state = state;
   inventory_.EnterState(*holding, state);
-  if (has_rebooted && holding->expiry_timer.IsSet()) inventory_.WriteFact(*holding);
+  // The age serves the retention, and the filters of `list` and `prune`.
+  if (has_rebooted && (holding->expiry_timer.IsSet() || state == HoldingState::kRetained))
+    inventory_.WriteFact(*holding);
   return true;
 }
 

@@ -134,6 +134,7 @@ void ReceivedCoflow::Refuse(const Error& cause) {
 }
 
 void ReceivedCoflow::UpdateDemand() {
+  if (view_) view_->SetProbing(state_ == ReceiveState::kReceiving && !is_sent_by_lead_);
   if (state_ >= ReceiveState::kSyncing) return Unschedule();
   if (state_ < ReceiveState::kReceiving) return;
   const Timing& timing = layers_.timing;

@@ -7,6 +7,9 @@ namespace {
 
 // A Send is refused above this multiple of the memory quota.
 constexpr uint64_t kRefusalQuotaMultiple = 16;
+// Above this multiple, a flow is copied at once, and sent from the disk.
+constexpr uint64_t kSpillQuotaMultiple = 8;
+constexpr Duration kSpillInterval = 50ms;
 constexpr size_t kRecentOutcomeCount = 4096;
 
 }  // namespace
@@ -64,7 +67,31 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     }
     coflow.AddFlow(handle, request);
   });
+  if (IsShortOfMemory()) spill_timer_.SetIfEarlier(services_.now + kSpillInterval);
   return {};
+}
+
+bool Sender::IsShortOfMemory() const {
+  return services_.metrics.copy_memory_bytes >
+         kSpillQuotaMultiple * services_.options.memory_quota_bytes;
+}
+
+void Sender::SpillSlice() {
+  if (!IsShortOfMemory()) return;
+  size_t remaining_count = kSliceSize;
+  for (auto entry = coflows_.lower_bound(spill_key_); entry != coflows_.end(); ++entry) {
+    spill_key_ = entry->first;
+    if (!entry->second.SpillFlows(remaining_count))
+      return spill_timer_.Set(services_.now + kSliceInterval);
+  }
+  spill_key_ = 0;
+  spill_timer_.Set(services_.now + kSpillInterval);
+}
+
+void Sender::HandleSilentReceiver(HostId receiver) {
+  for (auto& [key, coflow] : coflows_) {
+    if (coflow.HasFlowTo(receiver)) coflow.WatchLead();
+  }
 }
 
 bool Sender::HandleGrant(HostId peer, const GrantFrame& frame) {

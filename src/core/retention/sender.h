@@ -14,8 +14,11 @@ namespace coflow {
 
 class Sender {
  public:
+  // Returns the bytes that this host has stored as the receiver of an attempt, or null.
+  using PayloadFinder = std::function<PayloadRef(CoflowKey, const Attempt&)>;
+
   Sender(Ports& ports, LogWriter& log, const Timing& timing, Follower& follower, Lead& lead,
-         CopyStore& copies)
+         CopyStore& copies, PayloadFinder find_received_payload)
       : services_(ports.GetServices()),
         ports_(ports),
         log_(log),
@@ -23,7 +26,10 @@ class Sender {
         follower_(follower),
         lead_(lead),
         copies_(copies),
-        copy_writer_(services_, log, copies, [this](const CopyId& id) { HandleCopyEnd(id); }) {}
+        find_received_payload_(std::move(find_received_payload)),
+        copy_writer_(services_, log, copies, [this](const CopyId& id) { HandleCopyEnd(id); }),
+        receiver_monitor_(services_, ports.GetPeers(), GetSilenceLimit(services_),
+                          [this](HostId receiver) { HandleSilentReceiver(receiver); }) {}
 
   Result<> HandleSend(RequestHandle handle, CoflowKey key, const SendRequest& request);
   // Returns false if this host does not send the flow.
@@ -57,6 +63,10 @@ class Sender {
   SentFlow* FindFlow(const CopyId& id);
   void HandleCopyEnd(const CopyId& id);
   void RememberOutcome(CoflowKey key, const Outcome& outcome);
+  void HandleSilentReceiver(HostId receiver);
+  [[nodiscard]] bool IsShortOfMemory() const;
+  // Visits the flows in turn, for as long as memory is short.
+  void SpillSlice();
 
   NodeServices& services_;
   Ports& ports_;
@@ -65,10 +75,16 @@ class Sender {
   Follower& follower_;
   Lead& lead_;
   CopyStore& copies_;
+  PayloadFinder find_received_payload_;
   CopyWriter copy_writer_;
+  // For the receivers of flows that can wait for long. Only a heartbeat reveals that such a
+  // receiver has restarted or is lost.
+  PeerMonitor receiver_monitor_;
   OutboundEvents events_;
   std::map<CoflowKey, SentCoflow> coflows_;
   size_t flow_count_ = 0;
+  CoflowKey spill_key_ = 0;
+  Timer spill_timer_{services_.timers, [this] { SpillSlice(); }};
   // Of recent coflows with the demoted priority, so that a later Send does not raise it again. The
   // first table replaces the second when it is full.
   std::array<absl::flat_hash_map<CoflowKey, Outcome>, 2> recent_outcomes_;

@@ -10,8 +10,6 @@ namespace {
 
 // Spreads the Offers of all the senders of a coflow whose result is overdue.
 constexpr Duration kPollJitter = 40ms;
-// Above this multiple of the memory quota, a flow is copied at once, and sent from its copy.
-constexpr uint64_t kSpillQuotaMultiple = 8;
 // An Offer waits for the sync of its copy for at most this long, and a quarter of the timeout. A
 // separate confirmation costs the receiver's port more than that wait (journal/second-copies.md).
 constexpr Duration kMaxCopyWait = 40ms;
@@ -39,7 +37,8 @@ bool SentFlow::HasSameAttempt(const SendRequest& request) const {
 }
 
 bool SentFlow::CanShareSource(const SendRequest& request) const {
-  return HasSameAttempt(request) && GetPayload()->GetResidentBytes().size() == GetSize();
+  return HasSameAttempt(request) &&
+         (is_spilled || GetPayload()->GetResidentBytes().size() == GetSize());
 }
 
 void SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
@@ -89,6 +88,11 @@ SentFlow* SentCoflow::FindFlow(HostId receiver, FlowId flow_id) {
   return found == flows_.end() ? nullptr : found->second.get();
 }
 
+bool SentCoflow::HasFlowTo(HostId receiver) const {
+  const auto flow = flows_.lower_bound({receiver, 0});
+  return flow != flows_.end() && flow->first.first == receiver;
+}
+
 Time SentCoflow::GetExpiry() const {
   if (spec.finish_late) return deadline_ + services_.options.copy_retention;
   return std::min(latest_deadline_, deadline_ + Scale(spec.timeout, kClockRateTolerance));
@@ -113,11 +117,13 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   // The second copy of a flow within this host is on another one, to which the receiver sends it.
   flow.is_copy_pending =
       !spec.recomputable && request.receiver != services_.options.host && !flow.is_copy_shared;
+  if (MonitorsReceivers()) sender_.receiver_monitor_.AddHost(request.receiver);
+  if (sender_.receiver_monitor_.IsSilent(request.receiver)) WatchLead();
   UpdateDemand();
-  if (IsOver()) return CheckFlow(flow);
+  if (IsOver() || outcome_.IsMoved(request.receiver)) return CheckFlow(flow);
   InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
-  if (flow.is_in_memory && IsShortOfMemory()) {
-    ExtendCopy(flow, flow.GetSize());
+  if (flow.is_in_memory && sender_.IsShortOfMemory()) {
+    SpillFlow(flow);
   } else if (!IsBulk(spec) || grant.size == flow.GetSize()) {
     ExtendCopy(flow, grant.size);
     const bool may_wait = grant.size == flow.GetSize() || spec.timeout >= kMinCopyWaitTimeout;
@@ -127,9 +133,34 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   flow.Announce(grant);
 }
 
-bool SentCoflow::IsShortOfMemory() const {
-  return services_.metrics.copy_memory_bytes >
-         kSpillQuotaMultiple * services_.options.memory_quota_bytes;
+bool SentCoflow::SpillFlows(size_t& remaining_count) {
+  for (auto entry = flows_.lower_bound(spill_cursor_); entry != flows_.end(); ++entry) {
+    spill_cursor_ = entry->first;
+    if (remaining_count == 0) return false;
+    --remaining_count;
+    SpillFlow(*entry->second);
+  }
+  spill_cursor_ = {};
+  return true;
+}
+
+void SentCoflow::SpillFlow(SentFlow& flow) {
+  if (!flow.is_in_memory || !sender_.IsShortOfMemory()) return;
+  PayloadRef payload;
+  if (flow.GetReceiver() == services_.options.host) {
+    payload = sender_.find_received_payload_(GetKey(), flow.GetAttempt());
+  } else if (IsCopied(flow)) {
+    payload = sender_.copies_.FindPayload(flow.GetCopyId());
+  } else if (!flow.has_copy_ended && !IsOver()) {
+    // The copy of a recomputable flow lasts only as long as its Send.
+    flow.is_copy_pending |= spec.recomputable && !sender_.copies_.IsFull();
+    ExtendCopy(flow, flow.GetSize());
+  }
+  if (!payload) return;
+  flow.is_in_memory = false;
+  flow.is_spilled = true;
+  services_.metrics.copy_memory_bytes -= flow.GetSize();
+  flow.SetPayload(std::move(payload));
 }
 
 bool SentCoflow::IsCopied(const SentFlow& flow) const {
@@ -148,12 +179,8 @@ void SentCoflow::ExtendCopy(SentFlow& flow, uint64_t granted_size) {
 // If the copy has failed, the receiver makes one from the bytes that it has verified.
 void SentCoflow::HandleCopyEnd(SentFlow& flow) {
   flow.is_copy_pending = false;
-  const bool is_copied = IsCopied(flow);
-  if (is_copied && flow.is_in_memory && IsShortOfMemory()) {
-    flow.is_in_memory = false;
-    services_.metrics.copy_memory_bytes -= flow.GetSize();
-    flow.SetPayload(sender_.copies_.FindPayload(flow.GetCopyId()));
-  }
+  flow.has_copy_ended = true;
+  SpillFlow(flow);
   if (flow.state == SendState::kQueued && flow.GetState() == OutboundTransferState::kDelayed &&
       !IsOver()) {
     InitialGrant grant = ComputeUnscheduledGrant(sender_.ports_, *this, flow);
@@ -367,7 +394,14 @@ void SentCoflow::HandleGrant(SentFlow& flow, const GrantFrame& frame) {
   // Offer when the bytes arrive.
   Acknowledge(flow);
   if (IsOver()) return;
-  flow.HandleGrant(frame);
+  // A repeated grant can cross the flow's last bytes, and a receiver relays no demotion to the
+  // sender of a stored flow. So that grant expires, unless the receiver then asks again.
+  flow.has_expired_resend =
+      flow.HasGrantedBytes() &&
+      (flow.has_expired_resend || flow.GetState() == OutboundTransferState::kIdle);
+  const bool can_be_stored = flow.GetSentSize() == flow.GetSize() && !flow.has_expired_resend &&
+                             !outcome_.HasLowPriority();
+  flow.HandleGrant(frame, can_be_stored ? services_.now + kMaxUrgentBackoff : kNever);
   ExtendCopy(flow, frame.range.end);
 }
 
@@ -423,8 +457,14 @@ void SentCoflow::HandleIncarnation(HostId peer) {
                  latest_deadline_);
     UpdateDemand();
   }
-  const auto flow = flows_.lower_bound({peer, 0});
-  if (flow != flows_.end() && flow->first.first == peer) StartSweep();
+  if (HasFlowTo(peer)) StartSweep();
+}
+
+void SentCoflow::WatchLead() {
+  if (!MonitorsReceivers() || outcome_.IsFinal(spec)) return;
+  if (!view_) view_ = sender_.follower_.GetView(spec, GetKey());
+  if (!std::exchange(view_->host_state.is_watching, true)) view_->QueryLead();
+  MergeOutcome(view_->GetOutcome());
 }
 
 void SentCoflow::HandleProposal(Proposal proposal) {
@@ -470,7 +510,8 @@ void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_c
   AnswerRequests(flow, reply);
   if (flow.is_in_memory) services_.metrics.copy_memory_bytes -= flow.GetSize();
   sender_.copy_writer_.CancelCopy(flow.GetCopyId());
-  if (!keeps_copy) sender_.copies_.EraseCopy(flow.GetCopyId());
+  if (!keeps_copy || spec.recomputable) sender_.copies_.EraseCopy(flow.GetCopyId());
+  if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());
   --sender_.flow_count_;
   total_size_ -= flow.GetSize();
   flows_.erase(FlowKey(flow.GetReceiver(), flow.GetFlowId()));

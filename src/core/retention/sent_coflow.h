@@ -31,7 +31,8 @@ struct SentFlow : OutboundTransfer {
   SentFlow(SentCoflow& sent_coflow, const SendRequest& request);
 
   [[nodiscard]] bool HasSameAttempt(const SendRequest& request) const;
-  // True if the source has the attempt of `request` in memory. A file can change or fail.
+  // True if the source has the attempt of `request` in memory or in this host's store. A job's file
+  // can change or fail.
   [[nodiscard]] bool CanShareSource(const SendRequest& request) const;
   // Adds a later Send of the flow. It is queued unless it can share the source.
   void AddRequest(RequestHandle handle, const SendRequest& request);
@@ -45,12 +46,15 @@ struct SentFlow : OutboundTransfer {
   const Time send_time;
   SendState state = SendState::kQueued;
   bool is_in_memory;
+  bool is_spilled = false;          // The source is now in this host's store.
+  bool has_copy_ended = false;      // This Send's copy is synced, or has failed.
   bool is_copy_pending = false;     // This Send has yet to produce the second copy.
   bool needs_confirmation = false;  // The first Offer preceded the sync of that copy.
   bool is_unscheduled = false;      // That Offer let the whole flow leave without a grant.
   // An earlier Send made the copy, or an earlier incarnation of the receiver may have stored the
   // flow.
   bool is_copy_shared = false;
+  bool has_expired_resend = false;  // The bytes that wait now have outlived an earlier grant.
   uint8_t offer_loss_count = 0;
   uint8_t poll_count = 0;
   BootId receiver_boot_id = 0;  // As of the last Offer.
@@ -66,12 +70,15 @@ class SentCoflow final : public OutboundGroup {
   void AddFlow(RequestHandle handle, const SendRequest& request);
   [[nodiscard]] SentFlow* FindFlow(HostId receiver, FlowId flow_id);
   [[nodiscard]] bool HasFlows() const { return !flows_.empty(); }
+  [[nodiscard]] bool HasFlowTo(HostId receiver) const;
   [[nodiscard]] const Outcome& GetOutcome() const { return outcome_; }
 
   void MergeOutcome(Outcome outcome, Time deadline = kNever);
   void HandleGrant(SentFlow& flow, const GrantFrame& frame);
   void HandleReceipt(SentFlow& flow, const ReceiptFrame& frame);
   void HandleIncarnation(HostId peer);
+  // Has the lead announce the outcome to this host, because a silent receiver does not relay it.
+  void WatchLead();
   void HandleProposal(Proposal proposal);
   void HandleSourceFailure(const SourceFailure& failure);
   void HandleTimeout();
@@ -81,6 +88,9 @@ class SentCoflow final : public OutboundGroup {
   // Makes the copy cover at least `granted_size` bytes.
   void ExtendCopy(SentFlow& flow, uint64_t granted_size);
   void HandleCopyEnd(SentFlow& flow);
+  // Calls SpillFlow for the next `remaining_count` flows at most, and subtracts their number.
+  // Returns true after the last flow.
+  bool SpillFlows(size_t& remaining_count);
 
   void Describe(CoflowReport& report) const;
 
@@ -105,7 +115,11 @@ class SentCoflow final : public OutboundGroup {
   void Acknowledge(SentFlow& flow, bool is_standby = false);
   void ConfirmCopy(SentFlow& flow);
   [[nodiscard]] bool IsCopied(const SentFlow& flow) const;
-  [[nodiscard]] bool IsShortOfMemory() const;
+  // If memory is short, replaces a source in memory with the same bytes on this host's disk, or
+  // starts to write them.
+  void SpillFlow(SentFlow& flow);
+  // The flows of another coflow ask for their results soon enough.
+  [[nodiscard]] bool MonitorsReceivers() const { return IsBulk(spec) || spec.finish_late; }
   // Fails the Sends that use the present source, and starts the queued ones.
   void FailSource(SentFlow& flow, ErrorCode code, std::string_view cause);
   void AnswerRequests(SentFlow& flow, const NodeReply& reply);
@@ -118,11 +132,12 @@ class SentCoflow final : public OutboundGroup {
   Time deadline_;  // The best estimate, for scheduling.
   Time latest_deadline_;
   Time progress_time_;  // Of the last Send or response.
-  ViewRef view_;        // Only on the lead, or after a proposal.
+  ViewRef view_;        // Only on the lead, or after a proposal or WatchLead.
   // A flow has one receiver; the key includes it so that a wrong one gets the receiver's error.
   absl::btree_map<FlowKey, std::unique_ptr<SentFlow>> flows_;
   uint64_t total_size_ = 0;
   std::optional<FlowKey> sweep_cursor_;
+  FlowKey spill_cursor_;
   Timer timer_;
 };
 

@@ -12,13 +12,13 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       peers_(ports.GetPeers()),
       log_(services_, store),
       witness_(services_, transmitter_, peers_, log_),
-      facts_(services_, transmitter_, peers_, log_,
-             {.on_first_merge = [this] { migration_.WriteFacts(); },
-              .on_caught_up = [this] { HandleCaughtUp(); },
-              .has_no_flows =
-                  [this] {
-                    return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0;
-                  }}),
+      facts_(
+          services_, transmitter_, peers_, log_,
+          {.on_first_merge = [this] { migration_.WriteFacts(); },
+           .on_caught_up = [this] { HandleCaughtUp(); },
+           .has_no_flows =
+               [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
+           .on_clock_change = [this] { lead_.HandleClockChange(); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
@@ -41,7 +41,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       readers_(services_, facts_, lead_, inventory_, scrubber_, search_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
-      copy_sender_(ports, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
+      copy_sender_(ports, follower_, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
       copy_receiver_(
           ports, log_, sinks_, copies_, inventory_,
           [this](CoflowKey key, FlowId flow_id) { repairer_.HandleRecovery(key, flow_id); }),
@@ -51,7 +51,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       handover_(services_, transmitter_, peers_, copies_),
       repairer_(services_, transmitter_, peers_, facts_, holder_monitor_, inventory_, copy_sender_,
                 search_),
-      sender_(ports, log_, timing_, follower_, lead_, copies_),
+      sender_(ports, log_, timing_, follower_, lead_, copies_,
+              std::bind_front(&StoredCoflows::FindReceivedPayload, this)),
       receiver_({ports, transmitter_, peers_, log_, facts_, timing_, announcer_, follower_, sinks_,
                  inventory_, receipts_, repairer_, scrubber_}) {
   ReplayLog();
@@ -270,17 +271,30 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
   facts_.ConfirmCurrent(acknowledge);
 }
 
+std::vector<KeyedOutcome> StoredCoflows::ListOutcomes(const HeldCopiesFrame& frame) const {
+  constexpr size_t kMaxOutcomeCount = 32;  // They fit the smallest path MTU.
+  std::vector<KeyedOutcome> outcomes;
+  uint64_t mask = frame.unknown_outcome_mask;
+  for (size_t index = 0; index < frame.keys.size() && outcomes.size() < kMaxOutcomeCount;
+       ++index, mask >>= 1) {
+    const Holding* holding = (mask & 1) != 0 ? inventory_.FindHolding(frame.keys[index]) : nullptr;
+    if (holding == nullptr || !holding->outcome.IsFinal(holding->spec)) continue;
+    outcomes.push_back({holding->key, holding->outcome.GetStatuses()});
+    outcomes.back().outcome.moved_receivers.clear();
+  }
+  return outcomes;
+}
+
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
   ObsoleteCopiesFrame response{{frame.time}};
   std::ranges::copy_if(frame.keys, std::back_inserter(response.keys),
                        [&](CoflowKey key) { return AreCopiesObsolete(key); });
   response.needs_mirror = NeedsMirror(frame.keys);
+  ObsoleteCopiesFrame first_response{
+      {.time = frame.time, .needs_mirror = response.needs_mirror, .outcomes = ListOutcomes(frame)}};
   // A receiver that cannot commit must still get its copies mirrored.
-  if (response.needs_mirror || frame.needs_mirror) {
-    ObsoleteCopiesFrame mirror_response = response;
-    mirror_response.keys.clear();
-    transmitter_.Post(peer, mirror_response);
-  }
+  if (response.needs_mirror || frame.needs_mirror || !first_response.outcomes.empty())
+    transmitter_.Post(peer, first_response);
   if (response.keys.empty()) return;
   facts_.ConfirmCurrent([this, peer, response]() mutable {
     std::erase_if(response.keys, [&](CoflowKey key) { return !AreCopiesObsolete(key); });
@@ -297,8 +311,10 @@ Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
   // Flows stay readable after their lead is removed from the cluster.
   if (!services_.options.membership->Contains(spec.lead) && inventory_.IsKnown(ComputeKey(spec)) &&
       inventory_.FindHolding(ComputeKey(spec)) == nullptr) {
-    return MakeError(ErrorCode::kInvalidArgument, "lead {} of coflow {} is not in the cluster",
-                     spec.lead, spec.id);
+    // The spec of a removed lead was valid, and its coflow may have ended in any way.
+    const bool is_removed = services_.options.membership->IsRemoved(spec.lead);
+    return MakeError(is_removed ? ErrorCode::kOutcomeUnknown : ErrorCode::kInvalidArgument,
+                     "lead {} of coflow {} is not in the cluster", spec.lead, spec.id);
   }
   if (IsCurrentLead(services_, spec) &&
       Time(Duration(spec.rank)) > services_.now + spec.timeout + 1s) {
@@ -354,13 +370,27 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
 }
 
 void StoredCoflows::HandleOpen(RequestHandle handle, OpenRequest request) {
-  lead_.Open(request.spec, std::move(request.flows),
-             receiver_.GetLimits().GetRefusal(request.spec, 0),
-             [this, handle, spec = request.spec, watch = request.watch](Result<> opened) {
-               if (opened && watch)
-                 return watchers_.AddRequest(handle, Watchers::Kind::kWatch, GetView(spec));
-               services_.environment.SendReply(
-                   handle, opened ? NodeReply(Done{}) : std::move(opened.error()));
+  const CoflowSpec spec = request.spec;
+  const bool watch = request.watch;
+  // The watch can learn the outcome from this host's holding, or give up, during the recovery.
+  const bool is_watching = watch && lead_.AwaitsRecovery(spec);
+  if (is_watching) watchers_.AddRequest(handle, Watchers::Kind::kWatch, GetView(spec));
+  lead_.Open(std::move(request), receiver_.GetLimits().GetRefusal(spec, 0),
+             [this, handle, spec, watch, is_watching](Result<> opened) {
+               // The lead forgets a coflow that has ended, and an Open of it has nothing to do.
+               if (!opened && opened.error().code == ErrorCode::kOutcomeUnknown) {
+                 const auto fact =
+                     facts_.ReadFact<ReceiverFact>({ComputeKey(spec), FactKind::kReceiver, 0});
+                 if (watch || (fact && fact->outcome.IsFinal(spec))) opened = {};
+               }
+               if (is_watching) {
+                 if (!opened) watchers_.FailRequest(ComputeKey(spec), handle, opened.error());
+               } else if (opened && watch) {
+                 watchers_.AddRequest(handle, Watchers::Kind::kWatch, GetView(spec));
+               } else {
+                 services_.environment.SendReply(
+                     handle, opened ? NodeReply(Done{}) : std::move(opened.error()));
+               }
              });
 }
 
@@ -375,6 +405,16 @@ Result<> StoredCoflows::HandleSend(RequestHandle handle, SendRequest request) {
                      request.flow_id, request.payload->GetSize(), kMaxFlowBytes);
   }
   return sender_.HandleSend(handle, ComputeKey(request.spec), request);
+}
+
+PayloadRef StoredCoflows::FindReceivedPayload(CoflowKey key, const Attempt& attempt) {
+  Holding* holding = inventory_.FindHolding(key);
+  if (holding == nullptr || holding->state == HoldingState::kReleased) return nullptr;
+  const ManifestFlow* flow = holding->manifest->FindFlow(attempt.flow_id);
+  if (flow == nullptr || flow->attempt != attempt || flow->state != FlowState::kStored)
+    return nullptr;
+  PayloadSlicer slicer(1);
+  return holding->storage.GetPayload(*flow, slicer);
 }
 
 ReportList StoredCoflows::ListCoflows(const ListRequest& request, uint32_t uid) const {
@@ -432,6 +472,7 @@ bool StoredCoflows::PropagateChanges() {
   const std::vector<CoflowKey> view_keys = follower_.TakeChangedKeys();
   for (const CoflowKey key : view_keys) {
     if (const CoflowView* view = follower_.FindView(key)) sender_.HandleViewChange(*view);
+    copy_sender_.UpdatePriority(key);
     receiver_.HandleChange(key);
     readers_.NoteChange(key);
     watchers_.NoteChange(key);

@@ -91,6 +91,8 @@ class StoredCoflows {
   ViewRef GetView(const CoflowSpec& spec);
   void HandleOpen(RequestHandle handle, OpenRequest request);
   Result<> HandleSend(RequestHandle handle, SendRequest request);
+  [[nodiscard]] std::vector<KeyedOutcome> ListOutcomes(const HeldCopiesFrame& frame) const;
+  PayloadRef FindReceivedPayload(CoflowKey key, const Attempt& attempt);
   [[nodiscard]] ReportList ListCoflows(const ListRequest& request, uint32_t uid) const;
 
   // Each class depends only on those above it.

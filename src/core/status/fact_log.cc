@@ -24,6 +24,7 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
                       [this] {
                         AdvanceCommit();
                         AdvanceCatchUp();
+                        CheckClocks();
                       }),
       hedge_timer_(services.timers, [this] { HedgeCommit(); }) {}
 
@@ -336,6 +337,12 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
     }
   }
   return times;
+}
+
+void FactLog::CheckClocks() {
+  uint64_t sum = 0;
+  for (const ClockTime& time : ExportTime(services_.now)) sum += time.clock_id;
+  if (std::exchange(clock_id_sum_, sum) != sum) callbacks_.on_clock_change();
 }
 
 double FactLog::GetExportErrorRate() const {

@@ -25,8 +25,9 @@ class FactLog final : private WitnessGroup::Delegate {
     // Runs only if no incarnation has caught up before. What it writes is committed before this
     // one has.
     std::function<void()> on_first_merge;
-    std::function<void()> on_caught_up;  // Runs once, from a timer.
-    std::function<bool()> has_no_flows;  // Whether this host is known to hold no flows.
+    std::function<void()> on_caught_up;     // Runs once, from a timer.
+    std::function<bool()> has_no_flows;     // Whether this host is known to hold no flows.
+    std::function<void()> on_clock_change;  // ExportTime now returns other clocks.
   };
 
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -109,6 +110,7 @@ class FactLog final : private WitnessGroup::Delegate {
   void AdvanceCommit();
   void EraseObsoleteFacts(FactVersion erased_version);
   void AdvanceCatchUp();
+  void CheckClocks();
 
   NodeServices& services_;
   LogWriter& log_;
@@ -138,6 +140,7 @@ class FactLog final : private WitnessGroup::Delegate {
   absl::btree_set<std::pair<Time, uint64_t>> hedge_times_;
   HostId deferred_witness_ = kUnknownHost;
   Duration commit_latency_;
+  uint64_t clock_id_sum_ = 0;
   Timer progress_timer_;
   Timer hedge_timer_;
 };

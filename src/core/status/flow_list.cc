@@ -33,11 +33,12 @@ Result<bool> FlowListBuilder::AddSlice(const Membership& membership) {
 
 Result<> FlowListBuilder::AddFlow(const Membership& membership, ExpectedFlow flow) {
   if (flow.receiver == kUnknownHost) flow.receiver = spec_.lead;
-  if (!membership.Contains(flow.receiver) ||
-      (flow.sender != kUnknownHost && !membership.Contains(flow.sender))) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "flow {} names a host that is not in the cluster: sender {}, receiver {}",
-                     flow.id, flow.sender, flow.receiver);
+  if (host_check_ && (!membership.Contains(flow.receiver) ||
+                      (flow.sender != kUnknownHost && !membership.Contains(flow.sender)))) {
+    host_check_ =
+        MakeError(ErrorCode::kInvalidArgument,
+                  "flow {} names a host that is not in the cluster: sender {}, receiver {}",
+                  flow.id, flow.sender, flow.receiver);
   }
   const bool is_low = flow.id < has_low_id_.size();
   if (!is_low) high_ids_.reserve(flows_.size());

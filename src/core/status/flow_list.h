@@ -28,7 +28,11 @@ class FlowListBuilder {
   // Returns true once the list is finished.
   Result<bool> AddSlice(const Membership& membership);
   FlowList TakeList() { return std::move(list_); }
+  std::vector<ExpectedFlow> TakeFlows() { return std::move(flows_); }
   [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
+  // Fails if a flow names a host that is not in the cluster. That invalidates only a first Open,
+  // because hosts can be removed while a coflow runs.
+  [[nodiscard]] const Result<>& CheckHosts() const { return host_check_; }
 
  private:
   Result<> AddFlow(const Membership& membership, ExpectedFlow flow);
@@ -40,6 +44,7 @@ class FlowListBuilder {
   std::vector<bool> has_low_id_ = std::vector<bool>(flows_.size());
   absl::flat_hash_set<FlowId> high_ids_;
   FlowList list_{.digest = 1};
+  Result<> host_check_;
 };
 
 }  // namespace coflow

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMaxLazyReportTimeout = 100ms;
 constexpr Duration kOverdueQueryInterval = 500ms;
+constexpr Duration kLeadProbeInterval = kMaxUrgentBackoff;
 
 }  // namespace
 
@@ -25,7 +26,12 @@ CoflowView::CoflowView(Follower& follower, const CoflowSpec& coflow_spec, Coflow
       deadline_(follower.services_.now + spec.timeout),
       heard_time_(follower.services_.now),
       retry_(follower.peers_, [this] { SendQuery(); }),
-      silence_timer_(follower.services_.timers, [this] { CheckSilence(); }) {
+      silence_timer_(follower.services_.timers,
+                     [this] {
+                       silence_ += silence_step_;
+                       CheckSilence();
+                     }),
+      probe_timer_(follower.services_.timers, [this] { ProbeLead(); }) {
   follower.views_.emplace(key, this);
   if (IsCurrentLead(follower.services_, spec))
     safe_deadline_ = deadline_ = Time(Duration(spec.rank));
@@ -72,7 +78,11 @@ void CoflowView::QueryLeadAfter(Duration delay) {
 void CoflowView::SendQuery() {
   last_query_time_ = std::max(follower_.services_.now, change_time_);
   first_query_time_ = std::min(first_query_time_, last_query_time_);
-  follower_.transmitter_.Post(spec.lead, ReportFrame{key, host_state, {{spec, last_query_time_}}});
+  follower_.transmitter_.Post(
+      spec.lead, ReportFrame{key,
+                             host_state,
+                             {{spec, last_query_time_}},
+                             {outcome_.decision, outcome_.ending, outcome_.miss_reason}});
 }
 
 void CoflowView::ScheduleNextQuery() {
@@ -131,7 +141,6 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   if ((frame.flow_count == 0U && frame.outcome.IsMoved(follower_.services_.options.host)) ||
       (flow_count_ != 0U && frame.flow_count > flow_count_))
     flow_count_ = frame.flow_count;
-  if (frame.unreachable_receiver) unreachable_receiver_ = frame.unreachable_receiver;
   // A lead that cannot decide, because it is catching up or cannot commit, sends no time_left.
   const bool is_decisive =
       frame.time_left || frame.outcome.is_unknown || frame.outcome.IsFinal(spec);
@@ -140,6 +149,7 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   const bool is_response =
       is_decisive && query_time >= first_query_time_ && query_time <= last_query_time_;
   if (is_decisive) {
+    unreachable_receiver_ = frame.unreachable_receiver;
     heard_time_ = follower_.services_.now;
     if (state_ == ViewState::kLeadSilent) SetState(state_, ViewState::kQuerying);
   }
@@ -155,7 +165,12 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
     const bool is_resumed = follower_.peers_.GetBootId(spec.lead) != spec.lead_boot_id;
     const Duration span = std::chrono::abs(*frame.time_left) + (is_resumed ? spec.timeout : 0s);
     Time deadline = query_time + *frame.time_left;
-    if (spec.lead != follower_.services_.options.host) deadline -= Scale(span, kClockRateTolerance);
+    if (spec.lead != follower_.services_.options.host) {
+      deadline -= Scale(span, kClockRateTolerance);
+    } else if (follower_.services_.now + *frame.time_left != Time(Duration(spec.rank))) {
+      // This host has rebooted, and its clock may be slower than before.
+      deadline -= Scale(std::chrono::abs(*frame.time_left), kClockRateTolerance);
+    }
     safe_deadline_ = std::max(safe_deadline_.value_or(deadline), deadline);
   }
   MergeOutcome(frame.outcome, frame.time_left);
@@ -167,12 +182,37 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   CheckSilence();
 }
 
+void CoflowView::SetProbing(bool is_probing) {
+  const NodeServices& services = follower_.services_;
+  // In a smaller cluster, a restarted lead greets every host at once.
+  if (!is_probing || CanResume(spec) || spec.lead == services.options.host ||
+      services.options.membership->link_mbps.size() <= services.options.handshake.burst_size) {
+    return probe_timer_.Stop();
+  }
+  probe_timer_.SetIfEarlier(services.now + kLeadProbeInterval);
+}
+
+void CoflowView::ProbeLead() {
+  if (outcome_.HasLowPriority() || state_ >= ViewState::kLeadSilent) return;
+  const Time now = follower_.services_.now;
+  const Time due_time = follower_.peers_.GetLastDatagramTime(spec.lead) + kLeadProbeInterval;
+  if (now >= due_time) follower_.peers_.ProbePeer(spec.lead, kLeadProbeInterval / 2);
+  probe_timer_.Set(now >= due_time ? now + kLeadProbeInterval : due_time);
+}
+
 void CoflowView::CheckSilence() {
   NodeServices& services = follower_.services_;
   const bool is_removed = services.options.membership->IsRemoved(spec.lead);
-  const Time time = (is_removed ? heard_time_ : std::max(deadline_, heard_time_)) +
-                    2 * services.options.outcome_timeout;
-  if (time > services.now) return silence_timer_.SetIfEarlier(time);
+  const Time start_time = is_removed ? heard_time_ : std::max(deadline_, heard_time_);
+  const Duration limit = 2 * services.options.outcome_timeout;
+  silence_ = std::clamp(services.now - start_time, Duration::zero(), silence_);
+  if (silence_ < limit) {
+    const Duration step = std::min(limit / 4, limit - silence_);
+    const Time time = std::max(start_time, services.now) + step;
+    if (time >= silence_timer_.GetTime()) return;
+    silence_step_ = step;
+    return silence_timer_.Set(time);
+  }
   if (state_ != ViewState::kLeadSilent) {
     SetState(state_, ViewState::kLeadSilent);
     ++services.metrics.outcomes_unknown;

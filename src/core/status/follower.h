@@ -56,6 +56,9 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void QueryLeadAfter(Duration delay);
   // Cancels the effect of QueryLeadAfter.
   void ScheduleNextQuery();
+  // For a receiver that awaits bytes from other hosts than the lead. A restart of the lead demotes
+  // a coflow that cannot resume, and only a Ping reveals it in time for all senders to agree.
+  void SetProbing(bool is_probing);
   // Adds what the lead announced to this host.
   void MergeOutcome(const Outcome& outcome, std::optional<Duration> time_left = std::nullopt);
   // Adds what the lead announced to another host.
@@ -72,6 +75,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void AwaitResponse(Duration timeout);
   void SendQuery();
   void CheckSilence();
+  void ProbeLead();
 
   Follower& follower_;
   ViewState state_ = ViewState::kIdle;
@@ -86,8 +90,12 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   Time response_time_ = Time::min();
   Time heard_time_;
   Time latest_end_time_ = kNever;
+  // A sum of steps, so that a pause or a backlog of this host does not count as the lead's silence.
+  Duration silence_{};
+  Duration silence_step_{};  // The one that `silence_timer_` awaits.
   Retry retry_;
   Timer silence_timer_;
+  Timer probe_timer_;
 };
 
 using ViewRef = std::shared_ptr<CoflowView>;

@@ -27,7 +27,8 @@ Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWr
       announcer_(announcer),
       shedder_(shedder),
       receiver_monitor_(services, peers, services.options.outcome_timeout,
-                        [this](HostId receiver) { HandleSilentReceiver(receiver); }),
+                        std::bind_front(&Lead::UpdateReachability, this),
+                        std::bind_front(&Lead::UpdateReachability, this)),
       operation_timer_(services.timers,
                        [this] {
                          Operation operation = std::move(operations_.front());
@@ -46,17 +47,20 @@ bool Lead::IsFull() const {
   return coflows_.size() >= kIdleCoflowMultiple * services_.options.max_coflow_count;
 }
 
+// Within the retry period, the absence of a coflow proves that this incarnation never opened it.
+bool Lead::CanCreateCoflow(const CoflowSpec& spec) const {
+  return IsCurrentLead(services_, spec) &&
+         services_.now < Time(Duration(spec.rank)) + services_.options.retry_period;
+}
+
 LedCoflow* Lead::FindOrCreateCoflow(const CoflowSpec& spec, CoflowKey key) {
   if (LedCoflow* coflow = FindCoflow(key)) return coflow;
-  // Within the retry period, the absence of a coflow proves that this incarnation never opened it.
-  if (!IsCurrentLead(services_, spec) || IsFull() ||
-      services_.now >= Time(Duration(spec.rank)) + services_.options.retry_period) {
-    return nullptr;
-  }
+  if (!CanCreateCoflow(spec) || IsFull()) return nullptr;
   return &coflows_.try_emplace(key, *this, spec, key).first->second;
 }
 
 void Lead::ForgetCoflow(CoflowKey key) {
+  if (CanResume(coflows_.at(key).GetSpec())) EraseFlowList(facts_, key);
   facts_.ClaimFacts(key, FactKind::kLead);
   facts_.EraseFacts(key, FactKind::kLead);
   coflows_.erase(key);
@@ -72,18 +76,82 @@ void Lead::AdvanceOperation(Operation operation) {
   if (!operations_.empty()) operation_timer_.SetIfEarlier(services_.now + kSliceInterval);
 }
 
-void Lead::Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows,
-                std::optional<Error> refusal, ResultCallback on_result) {
+bool Lead::AwaitsRecovery(const CoflowSpec& spec) const {
+  return recovery_cursor_ && spec.lead == services_.options.host && !spec.recomputable &&
+         !IsCurrentLead(services_, spec) && !coflows_.contains(ComputeKey(spec));
+}
+
+void Lead::Open(OpenRequest request, std::optional<Error> refusal, ResultCallback on_result) {
+  const CoflowSpec spec = request.spec;
   if (auto valid = CheckIsLead(services_, spec, "opened"); !valid) return on_result(valid);
-  // A client repeats its Open after a restart, which restores a list that was lost with the disk.
-  if (recovery_cursor_ && CanResume(spec) && !IsCurrentLead(services_, spec) &&
-      !coflows_.contains(ComputeKey(spec))) {
-    std::vector<ExpectedFlow>& restored = restored_lists_[ComputeKey(spec)];
-    if (restored.size() != spec.flow_count) restored = flows;
+  if (AwaitsRecovery(spec))
+    return AddWaitingOpen(ComputeKey(spec),
+                          {spec.id, std::move(request), services_.now, std::move(on_result)});
+  if (!request.watch && CanResume(spec)) {
+    on_result = [this, id = spec.id, key = ComputeKey(spec),
+                 reply = std::move(on_result)](Result<> opened) {
+      const LedCoflow* coflow = FindCoflow(key);
+      if (!opened || coflow == nullptr || !coflow->GetUncommittedListTime())
+        return reply(std::move(opened));
+      AddWaitingOpen(key, {id, std::nullopt, services_.now, reply});
+    };
   }
+  StartOpen({spec, std::move(request.flows)}, ListSource::kRequest, std::move(refusal),
+            std::move(on_result));
+}
+
+void Lead::AddWaitingOpen(CoflowKey key, WaitingOpen open) {
+  if (waiting_opens_.size() >= kIdleCoflowMultiple * services_.options.max_coflow_count) {
+    return open.on_result(MakeError(
+        ErrorCode::kResourceExhausted,
+        "{} calls of Open wait for the witnesses of host {}, which is {} times max_coflow_count",
+        waiting_opens_.size(), services_.options.host, kIdleCoflowMultiple));
+  }
+  waiting_opens_.emplace(key, std::move(open));
+  open_timer_.SetIfEarlier(services_.now + services_.options.outcome_timeout);
+}
+
+void Lead::ResumeOpens(CoflowKey key) {
+  std::vector<WaitingOpen> opens;
+  const auto [begin, end] = waiting_opens_.equal_range(key);
+  for (auto entry = begin; entry != end; ++entry) opens.push_back(std::move(entry->second));
+  waiting_opens_.erase(begin, end);
+  for (WaitingOpen& open : opens) {
+    if (open.request) {
+      Open(std::move(*open.request), std::nullopt, std::move(open.on_result));
+    } else {
+      open.on_result({});
+    }
+  }
+}
+
+void Lead::ExpireOpens() {
+  const Duration timeout = 2 * services_.options.outcome_timeout;
+  std::erase_if(waiting_opens_, [&](const auto& entry) {
+    const auto& [key, open] = entry;
+    const LedCoflow* coflow = FindCoflow(key);
+    const auto list_time = coflow != nullptr ? coflow->GetUncommittedListTime() : std::nullopt;
+    if ((open.request && open.request->watch) ||
+        services_.now < std::max(open.start_time, list_time.value_or(Time::min())) + timeout) {
+      return false;
+    }
+    open.on_result(tl::unexpected(facts_.ExplainError(
+        MakeError(ErrorCode::kUnavailable,
+                  "the Open of coflow {} is not committed on host {}; repeat the call", open.id,
+                  services_.options.host)
+            .value())));
+    return true;
+  });
+  if (!waiting_opens_.empty()) open_timer_.Set(services_.now + timeout / 8);
+}
+
+void Lead::StartOpen(FlowListBuilder builder, ListSource source, std::optional<Error> refusal,
+                     ResultCallback on_result) {
+  const CoflowSpec spec = builder.GetSpec();
   Operation operation{
-      [this, builder = FlowListBuilder(spec, std::move(flows)),
-       refusal = std::move(refusal)]() mutable { return AdvanceOpen(builder, refusal); },
+      [this, builder = std::move(builder), source, refusal = std::move(refusal)]() mutable {
+        return AdvanceOpen(builder, source, refusal);
+      },
       std::move(on_result)};
   // A bulk Open commits a fact, so a burst of them would delay the commits of short coflows.
   if (!CanResume(spec) || !IsCurrentLead(services_, spec) || !facts_.IsBacklogged()) {
@@ -102,14 +170,30 @@ void Lead::StartDeferredOpens() {
   if (!deferred_opens_.empty()) deferral_timer_.Set(services_.now + kSliceInterval);
 }
 
-Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, const std::optional<Error>& refusal) {
+Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, ListSource source,
+                               const std::optional<Error>& refusal) {
   Result<bool> is_built = builder.AddSlice(*services_.options.membership);
   if (!is_built || !*is_built) return is_built;
   const CoflowSpec& spec = builder.GetSpec();
-  if (LedCoflow* coflow = FindOrCreateCoflow(spec, ComputeKey(spec))) {
-    return coflow->Open(builder.TakeList(), refusal).map([] { return true; });
+  const CoflowKey key = ComputeKey(spec);
+  LedCoflow* coflow = FindCoflow(key);
+  if (coflow == nullptr && !CanCreateCoflow(spec)) {
+    // Without finish_late, a coflow of this incarnation has certainly ended by now.
+    if (IsCurrentLead(services_, spec) && !spec.finish_late) return true;
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "lead {} has no record of coflow {}, and cannot open it because it has "
+                     "restarted since CreateSpec or the deadline has passed; create a new spec",
+                     spec.lead, spec.id);
   }
-  if (!IsFull() || !IsCurrentLead(services_, spec)) return true;
+  if ((coflow == nullptr || !coflow->WasOpened()) && !builder.CheckHosts())
+    return tl::unexpected(builder.CheckHosts().error());
+  if (coflow = FindOrCreateCoflow(spec, key); coflow != nullptr) {
+    return coflow
+        ->Open(builder.TakeList(),
+               source == ListSource::kFacts ? std::vector<ExpectedFlow>() : builder.TakeFlows(),
+               refusal)
+        .map([] { return true; });
+  }
   ++services_.metrics.coflows_refused;
   refusal_watermark_ = std::max(refusal_watermark_, GetCreationTime(spec));
   return MakeError(ErrorCode::kResourceExhausted,
@@ -162,18 +246,56 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
   if (coflow != nullptr) return coflow->HandleReport(peer, frame);
   // While this host recovers, a short coflow may yet prove to have ended, and a bulk one resume.
   const bool is_recovering = recovery_cursor_ && !IsCurrentLead(services_, spec);
-  const Outcome outcome{.is_lead_lost = !is_recovering || !CanResume(spec),
-                        .is_unknown = !is_recovering};
+  Outcome outcome{.is_lead_lost = !is_recovering || !CanResume(spec), .is_unknown = !is_recovering};
+  if (is_recovering && CanResume(spec)) RelayReportedOutcome(spec, frame, outcome);
   transmitter_.Post(
       peer, StatusFrame{.key = frame.key, .outcome = outcome, .query_time = frame.query->time});
+}
+
+// A recovery can take seconds, and an announcement of an earlier incarnation needs none.
+void Lead::RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& report,
+                                Outcome& outcome) {
+  const Outcome& known = report.outcome;
+  if (known.HasLowPriority() && !known.IsFinal(spec) &&
+      reported_outcomes_.size() < services_.options.max_coflow_count &&
+      reported_outcomes_.try_emplace(report.key, known.GetStatuses()).second) {
+    // The list on this disk can be old or absent, but each receiver also sends a Report.
+    absl::btree_set<HostId> receivers;
+    const auto flows = ReadFlowList(facts_, report.key, spec.flow_count);
+    for (size_t index = 0; flows && index < flows->size(); ++index)
+      receivers.insert((*flows)[index].receiver);
+    receivers.erase(kUnknownHost);
+    for (const HostId receiver : receivers) {
+      announcer_.AnnounceStatus(receiver, {report.key, known.GetStatuses()},
+                                {.expiry = services_.now + services_.options.retry_period});
+    }
+  }
+  if (const auto found = reported_outcomes_.find(report.key); found != reported_outcomes_.end())
+    outcome.Merge(found->second);
 }
 
 void Lead::HandleRestart(HostId peer) {
   for (const CoflowKey key : running_keys_) coflows_.at(key).HandleRestart(peer);
 }
 
-void Lead::HandleSilentReceiver(HostId receiver) {
-  for (const CoflowKey key : running_keys_) coflows_.at(key).HandleSilentReceiver(receiver);
+void Lead::UpdateReachability(HostId receiver) {
+  for (const CoflowKey key : running_keys_) coflows_.at(key).UpdateReachability(receiver);
+}
+
+void Lead::HandleClockChange() {
+  clock_cursor_ = 0;
+  clock_timer_.Set(services_.now);
+}
+
+void Lead::UpdateClocksSlice() {
+  auto key = running_keys_.lower_bound(clock_cursor_);
+  for (size_t count = 0;
+       count < kSliceSize / 16 && key != running_keys_.end() && !facts_.IsBacklogged();
+       ++count, ++key)
+    coflows_.at(*key).HandleClockChange();
+  if (key == running_keys_.end()) return;
+  clock_cursor_ = *key;
+  clock_timer_.Set(services_.now + kSliceInterval);
 }
 
 void Lead::PrepareOffer(CoflowKey key, HostId receiver) {
@@ -212,20 +334,41 @@ void Lead::RecoverSlice() {
     const std::optional<CoflowKey> key = facts_.TakeNextKey(recovery_cursor_);
     if (!key || coflows_.contains(*key)) continue;
     const auto fact = facts_.ReadFact<LeadFact>({*key, FactKind::kLead, 0});
-    if (!fact) {
+    const CoflowKey list_owner = GetFlowListKey(*key);
+    if (fact) {
+      RestoreCoflow(*fact, *key);
+    } else if (!coflows_.contains(list_owner) &&
+               !facts_.ReadFact<LeadFact>({list_owner, FactKind::kLead, 0})) {
       facts_.EraseFacts(*key, FactKind::kLead);
-      continue;
-    }
-    coflows_.try_emplace(*key, *this, *fact, *key);
-    if (const auto list = restored_lists_.extract(*key)) {
-      Open(fact->spec, std::move(list.mapped()), std::nullopt, [](const Result<>& /*result*/) {});
     }
   }
   if (recovery_cursor_) return recovery_timer_.Set(services_.now + kSliceInterval);
   for (const auto& [key, flows] : std::exchange(restored_lists_, {})) {
     log_.GetStore().Drop(MakeGroup(key, GroupKind::kFlowList));
   }
+  reported_outcomes_.clear();
+  absl::btree_set<CoflowKey> unknown_keys;
+  for (const auto& [key, open] : waiting_opens_) {
+    if (open.request) unknown_keys.insert(key);
+  }
+  for (const CoflowKey key : unknown_keys) ResumeOpens(key);
   on_recovered_();
+}
+
+void Lead::RestoreCoflow(const LeadFact& fact, CoflowKey key) {
+  coflows_.try_emplace(key, *this, fact, key);
+  const auto logged_list = restored_lists_.extract(key);
+  if (CanResume(fact.spec) && fact.flow_list_digest != 0 && !fact.outcome.IsSuccess()) {
+    const auto ignore_result = [](const Result<>& /*result*/) {};
+    // An incomplete list belongs to an Open that had not succeeded, which its client repeats.
+    if (auto flows = ReadFlowList(facts_, key, fact.spec.flow_count)) {
+      StartOpen({fact.spec, std::move(*flows)}, ListSource::kFacts, std::nullopt, ignore_result);
+    } else if (logged_list) {
+      StartOpen({fact.spec, std::move(logged_list.mapped())}, ListSource::kRequest, std::nullopt,
+                ignore_result);
+    }
+  }
+  ResumeOpens(key);
 }
 
 std::vector<ExpectedFlow> Lead::ListLateFlows(CoflowKey key) const {

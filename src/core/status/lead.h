@@ -20,13 +20,17 @@ class Lead {
   // Restores the coflows of earlier incarnations from the facts, which must have caught up.
   void StartRecovery(std::function<void()> on_recovered);
 
-  // Calls `on_result`, at once unless the list is long. `refusal`: why this host cannot take a new
-  // coflow.
-  void Open(const CoflowSpec& spec, std::vector<ExpectedFlow> flows, std::optional<Error> refusal,
-            ResultCallback on_result);
+  // `refusal`: why this host cannot take a new coflow. A bulk coflow's Open succeeds once its list
+  // is committed, unless it is also a watch, whose client repeats it. Only such an Open waits for
+  // the recovery without a timeout.
+  void Open(OpenRequest request, std::optional<Error> refusal, ResultCallback on_result);
+  // Whether the coflow may be among those that this host has yet to restore.
+  [[nodiscard]] bool AwaitsRecovery(const CoflowSpec& spec) const;
   void MoveReceiver(const CoflowSpec& spec, ReceiverMove move, ResultCallback on_result);
   void HandleReport(HostId peer, const ReportFrame& frame);
   void HandleRestart(HostId peer);
+  // The witnesses, or their clocks, have changed.
+  void HandleClockChange();
   // Lets the receiver's flow list share a datagram with this host's first Offer to it.
   void PrepareOffer(CoflowKey key, HostId receiver);
   // Reports the coflows that have ended. Call once this host's receiver has named its late flows.
@@ -47,16 +51,36 @@ class Lead {
     ResultCallback on_result;
   };
 
+  // An Open that waits for the recovery, or, without a `request`, for the commit of its list.
+  struct WaitingOpen {
+    CoflowId id = 0;
+    std::optional<OpenRequest> request;
+    Time start_time;
+    ResultCallback on_result;
+  };
+  enum class ListSource : uint8_t { kRequest, kFacts };
+
   LedCoflow* FindCoflow(CoflowKey key);
   // Null if this incarnation cannot decide about the coflow, or the table is full.
   LedCoflow* FindOrCreateCoflow(const CoflowSpec& spec, CoflowKey key);
+  [[nodiscard]] bool CanCreateCoflow(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsFull() const;
-  Result<bool> AdvanceOpen(FlowListBuilder& builder, const std::optional<Error>& refusal);
+  void StartOpen(FlowListBuilder builder, ListSource source, std::optional<Error> refusal,
+                 ResultCallback on_result);
+  Result<bool> AdvanceOpen(FlowListBuilder& builder, ListSource source,
+                           const std::optional<Error>& refusal);
+  void AddWaitingOpen(CoflowKey key, WaitingOpen open);
+  void ResumeOpens(CoflowKey key);
+  void ExpireOpens();
   Result<bool> AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time expiry);
   void AdvanceOperation(Operation operation);
   void StartDeferredOpens();
   void RecoverSlice();
-  void HandleSilentReceiver(HostId receiver);
+  void RestoreCoflow(const LeadFact& fact, CoflowKey key);
+  // Adds to `outcome` a low priority that any host has reported, and tells the receivers of it.
+  void RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& report, Outcome& outcome);
+  void UpdateClocksSlice();
+  void UpdateReachability(HostId receiver);
   void ForgetCoflow(CoflowKey key);
 
   NodeServices& services_;
@@ -77,9 +101,15 @@ class Lead {
   Timer operation_timer_;
   std::deque<Operation> deferred_opens_;
   Timer deferral_timer_;
+  std::multimap<CoflowKey, WaitingOpen> waiting_opens_;
+  Timer open_timer_{services_.timers, [this] { ExpireOpens(); }};
+  CoflowKey clock_cursor_ = 0;
+  Timer clock_timer_{services_.timers, [this] { UpdateClocksSlice(); }};
 
   std::optional<CoflowKey> recovery_cursor_ = 0;  // Absent once the recovery is over.
   std::map<CoflowKey, std::vector<ExpectedFlow>> restored_lists_;
+  // What earlier incarnations announced, by the Reports during the recovery.
+  std::map<CoflowKey, Outcome> reported_outcomes_;
   std::function<void()> on_recovered_;
   Timer recovery_timer_;
 };

@@ -11,9 +11,8 @@ namespace {
 constexpr size_t kReceiversPerFact = 128;
 // A receiver commits a success lazily before it acknowledges it.
 constexpr Duration kSuccessAckDelay = 2500ms;
+constexpr size_t kMaxFlowListFrameBytes = 700;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
-// A deadline is recorded again while it can be early by more than this share of the time left.
-constexpr double kMaxExportErrorRate = 0.002;
 
 Outcome DescribeMoves(std::span<const ReceiverMove> moves) {
   Outcome outcome;
@@ -29,6 +28,7 @@ LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)
       key_(key),
       deadline_(Duration(spec.rank)),
       timer_(GetServices().timers, [this] { HandleTimeout(); }),
+      deadline_record_(GetServices(), lead.facts_),
       clock_timer_(GetServices().timers, [this] { CorrectDeadline(); }) {
   lead_.running_keys_.insert(key);
 }
@@ -36,9 +36,10 @@ LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)
 LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
     : LedCoflow(lead, fact.spec, key) {
   // If every clock that knew the deadline is gone, the coflow cannot be shown to be on time.
-  deadline_ = lead_.facts_.ImportTime(fact.deadline).value_or(GetServices().now);
+  const std::optional<Time> deadline = deadline_record_.RestoreDeadline(spec_, fact.deadline);
+  deadline_ = deadline.value_or(GetServices().now);
+  is_deadline_lost_ = !deadline;
   decided_ = announced_ = fact.outcome;
-  end_time_ = GetServices().now;
   is_acknowledged_ = fact.is_acknowledged;
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
@@ -46,12 +47,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     // The new version supersedes any decision that the earlier incarnation left uncommitted.
     state_ = LeadState::kResuming;
-    witnessed_deadline_ = fact.deadline;
-    if (std::ranges::count(fact.deadline, GetServices().options.clock_id, &ClockTime::clock_id) ==
-        0) {
-      clock_reading_time_ = GetServices().now;
-      ScheduleDeadlineCorrection();
-    }
+    ScheduleDeadlineCorrection();
     decided_.Merge({.decision = Status::kDemoted});
     WriteFact();
     AwaitCommit([](LedCoflow& coflow) {
@@ -73,47 +69,40 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
 
 NodeServices& LedCoflow::GetServices() const { return lead_.services_; }
 
-Time LedCoflow::GetEarliestDeadline() const {
-  return deadline_ -
-         Scale(deadline_ - std::min(clock_reading_time_, deadline_), kClockRateTolerance);
-}
-
 void LedCoflow::ScheduleDeadlineCorrection() {
-  const Time now = GetServices().now;
-  if (deadline_ <= now + kLazyDelay) return;
-  if (!IsCurrentLead(GetServices(), spec_))
-    return clock_timer_.Set(now + (deadline_ - now) * 3 / 4);
-  // The bound on a witness's clock rate improves with the age of its session.
-  if (lead_.facts_.GetExportErrorRate() > kMaxExportErrorRate)
-    clock_timer_.Set(now + std::max(now - (deadline_ - spec_.timeout), kLazyDelay));
+  const Time time = deadline_record_.GetCorrectionTime(deadline_);
+  if (time != kNever) clock_timer_.Set(time);
 }
 
-// This host's clock may be slower than the witnesses'. A commit yields fresh readings of theirs.
+void LedCoflow::HandleClockChange() {
+  if (!IsResumable() || decided_.HasEnded() || !deadline_record_.LacksClock()) return;
+  deadline_record_.RestartMeasurement();
+  CorrectDeadline();
+}
+
+// A commit yields fresh readings of the witnesses' clocks.
 void LedCoflow::CorrectDeadline() {
   if (decided_.HasEnded()) return;
   WriteFact();
   AwaitCommit([](LedCoflow& coflow) {
-    const auto imported = coflow.lead_.facts_.ImportTime(coflow.witnessed_deadline_);
-    const Time deadline = imported.value_or(coflow.GetEarliestDeadline());
-    coflow.clock_reading_time_ = imported ? coflow.GetServices().now : kNever;
-    if (!coflow.decided_.HasEnded()) {
-      coflow.deadline_ = std::min(coflow.deadline_, deadline);
-      coflow.WriteFact();
-      coflow.AwaitCommit([](LedCoflow& /*coflow*/) {});
-    }
+    if (coflow.decided_.HasEnded()) return;
+    coflow.deadline_ = coflow.deadline_record_.CorrectDeadline(coflow.deadline_);
+    coflow.WriteFact();
+    coflow.AwaitCommit([](LedCoflow& /*coflow*/) {});
     coflow.ScheduleDeadlineCorrection();
     coflow.Decide();
   });
 }
 
-Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
+Result<> LedCoflow::Open(FlowList list, std::vector<ExpectedFlow> unwritten_flows,
+                         const std::optional<Error>& refusal) {
   NodeServices& services = GetServices();
-  const bool is_new = list_.digest == 0;
+  const bool is_new = !WasOpened();
   if (!is_new && list_.digest != list.digest) {
     return MakeError(ErrorCode::kConflict, "coflow {} is open with another list of flows",
                      spec_.id);
   }
-  if (!is_new && (state_ > LeadState::kUnopened || !list_.receivers.empty())) return {};
+  if (!is_new && (decided_.IsSuccess() || !list_.receivers.empty())) return {};
   const bool is_refused = is_new && refusal && !decided_.HasEnded();
   if (is_new && IsCurrentLead(services, spec_)) {
     ++services.metrics.coflows_opened;
@@ -130,20 +119,31 @@ Result<> LedCoflow::Open(FlowList list, const std::optional<Error>& refusal) {
   list_ = std::move(list);
   for (const ReceiverMove move : moves_) list_.MoveFlows(move);
   if (is_refused) return tl::unexpected(*refusal);
-  if (state_ != LeadState::kUnopened) return {};
-  StartRunning();
-  if (is_new && IsResumable()) {
-    // The first commit yields fresh readings of the witnesses' clocks, for the deadline.
-    WriteFact();
-    AwaitCommit([](LedCoflow& coflow) {
-      if (coflow.state_ != LeadState::kRunning) return;
-      coflow.ScheduleDeadlineCorrection();
-      coflow.WriteFact();
-      coflow.AwaitCommit([](LedCoflow& /*coflow*/) {});
-    });
+  if (state_ == LeadState::kUnopened) StartRunning();
+  // An earlier incarnation may not have told every receiver of the miss.
+  if (!is_new && state_ == LeadState::kFinished) {
+    for (const auto& [receiver, flows] : list_.receivers) AnnounceTo(receiver);
+  }
+  if (IsResumable() && state_ <= LeadState::kRunning) {
+    if (is_new) decided_.HasEnded() ? WriteFact() : CorrectDeadline();
+    if (!unwritten_flows.empty()) {
+      list_writer_ = std::make_unique<FlowListWriter>(key_, std::move(unwritten_flows));
+      WriteList();
+    }
   }
   Decide();
   return {};
+}
+
+void LedCoflow::WriteList() {
+  list_writer_->WriteSlice(lead_.facts_);
+  list_write_time_ = GetServices().now;
+  AwaitCommit([](LedCoflow& coflow) {
+    if (!coflow.list_writer_) return;
+    if (!coflow.list_writer_->IsDone()) return coflow.WriteList();
+    coflow.list_writer_.reset();
+    coflow.lead_.ResumeOpens(coflow.key_);
+  });
 }
 
 void LedCoflow::StartRunning() {
@@ -151,7 +151,7 @@ void LedCoflow::StartRunning() {
   ++GetServices().metrics.running_lead_coflows;
   SetMonitoring(true);
   CountReceivers();
-  list_cursor_ = {0, 0};
+  list_cursor_ = 0;
   AnnounceMoves();
   DistributeList();
 }
@@ -196,7 +196,7 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
   list_.MoveFlows(move);
   SetMonitoring(true);
   CountReceivers();
-  if (unreachable_receiver_ == move.from) unreachable_receiver_.reset();
+  unreachable_receiver_.reset();  // The monitor names any other silent receiver again.
   WriteFact();
   // No host may learn of a move that a later incarnation might not know.
   ++uncommitted_move_count_;
@@ -205,6 +205,8 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
     if (--coflow.uncommitted_move_count_ > 0) return;
     for (const ReceiverMove committed : coflow.moves_) coflow.ContactReceiver(committed.to);
     coflow.AnnounceMoves();
+    // Among them are the senders that the old receiver cannot tell.
+    coflow.AnnounceToWatchers();
   });
   return false;
 }
@@ -219,32 +221,20 @@ void LedCoflow::AnnounceMoves() {
 }
 
 void LedCoflow::DistributeList() {
-  const bool is_logged = IsResumable() && IsCurrentLead(GetServices(), spec_);
-  std::vector<ExpectedFlow> logged_flows;
-  for (size_t count = 0; count < kSliceSize && list_cursor_;) {
-    const auto entry = list_.receivers.lower_bound(list_cursor_->first);
-    if (entry == list_.receivers.end()) {
-      list_cursor_.reset();
-      break;
-    }
+  // An earlier incarnation may have told only some receivers of the demotion.
+  const bool repeats_status = !IsCurrentLead(GetServices(), spec_) && announced_.HasLowPriority();
+  auto entry = list_.receivers.lower_bound(list_cursor_.value_or(0));
+  for (size_t count = 0; count < kSliceSize && entry != list_.receivers.end(); ++entry) {
     const auto& [receiver, flows] = *entry;
-    const size_t begin = list_cursor_->second;
-    const size_t end = std::min(flows.size(), begin + kSliceSize);
     // The list of a short fan-out shares a datagram with its Offer; see ContactReceiver.
-    if (begin == 0 && (!list_.is_sent_by_lead || IsBulk(spec_) || receiver == spec_.lead ||
-                       participants_.contains(receiver))) {
+    if (!list_.is_sent_by_lead || IsBulk(spec_) || receiver == spec_.lead ||
+        participants_.contains(receiver)) {
       SendList(receiver, 0);
     }
-    for (size_t index = begin; is_logged && index < end; ++index) {
-      logged_flows.push_back({flows[index].id, receiver, flows[index].sender});
-    }
-    count += end - begin;
-    list_cursor_ = {receiver + 1, 0};
-    if (is_logged && end < flows.size()) list_cursor_ = {receiver, end};
+    if (repeats_status) AnnounceTo(receiver);
+    count += std::min(flows.size(), kSliceSize);
   }
-  if (logged_flows.empty()) return;
-  lead_.log_.AppendRecord(MakeGroup(key_, GroupKind::kFlowList), FlowListRecord{},
-                          MemoryPayload::Copy(Encode(logged_flows)));
+  list_cursor_ = entry == list_.receivers.end() ? std::nullopt : std::optional(entry->first);
 }
 
 // One slice is sent, once. The receiver requests the next one, or one that was lost.
@@ -261,12 +251,17 @@ void LedCoflow::SendList(HostId receiver, size_t first_index) {
                       .time_left = deadline_ - services.now,
                       .flow_count = static_cast<uint32_t>(flows.size()),
                       .is_sent_by_lead = list_.is_sent_by_lead};
+  const size_t max_size = is_local ? SIZE_MAX : lead_.transmitter_.GetMaxPlaintextSize(receiver);
   const size_t end = std::min(flows.size(), (first_index / kSliceSize + 1) * kSliceSize);
   for (size_t index = first_index; index < end; index += frame.flows.size()) {
     const auto part =
         flows.subspan(index, std::min(end - index, is_local ? kSliceSize : kMaxFlowsPerFrame));
     frame.first_index = index;
     frame.flows.assign(part.begin(), part.end());
+    while (max_size < kMaxFlowListFrameBytes && frame.flows.size() > 1 &&
+           lead_.transmitter_.EncodeFrame(frame).size() > max_size) {
+      frame.flows.resize(frame.flows.size() / 2);
+    }
     lead_.transmitter_.Post(receiver, frame);
   }
 }
@@ -302,6 +297,12 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
     const bool was_synced = IsSynced(peer);
     Participant& participant = participants_[peer];
     if (frame.query) participant.query_time = frame.query->time;
+    // The same part of the list was lost again.
+    if (state.list_index &&
+        std::exchange(participant.list_index, state.list_index) == state.list_index &&
+        list_.GetFlows(peer).size() > kMaxFlowsPerFrame / 2) {
+      lead_.peers_.CheckPathMtu(peer);
+    }
     participant.is_watching |= state.is_watching;
     participant.is_ready |= state.is_ingress_ready || state.synced_flow_count > 0;
     std::tie(participant.revocation_count, participant.synced_flow_count) =
@@ -344,14 +345,21 @@ void LedCoflow::HandleRestart(HostId peer) {
   SendList(peer, 0);
 }
 
-void LedCoflow::HandleSilentReceiver(HostId receiver) {
-  if (state_ != LeadState::kRunning || MakeStatusFrame(receiver).unreachable_receiver ||
-      !list_.receivers.contains(receiver)) {
+void LedCoflow::UpdateReachability(HostId receiver) {
+  if (state_ != LeadState::kRunning || !list_.receivers.contains(receiver) ||
+      unreachable_receiver_.value_or(receiver) != receiver) {
     return;
   }
-  unreachable_receiver_ = receiver;
-  GetServices().environment.LogWarning(fmt::format(
-      "coflow {} is at risk: its receiver, host {}, does not respond", spec_.id, receiver));
+  if (!lead_.receiver_monitor_.IsSilent(receiver)) {
+    if (!std::exchange(unreachable_receiver_, std::nullopt)) return;
+  } else if (!std::exchange(unreachable_receiver_, receiver)) {
+    GetServices().environment.LogWarning(fmt::format(
+        "coflow {} is at risk: its receiver, host {}, does not respond", spec_.id, receiver));
+  }
+  AnnounceToWatchers();
+}
+
+void LedCoflow::AnnounceToWatchers() {
   for (const auto& [host, participant] : participants_) {
     if (participant.is_watching || host == spec_.lead) AnnounceTo(host);
   }
@@ -424,13 +432,7 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
 void LedCoflow::WriteFact() {
   if (spec_.recomputable) return;
   FactLog& facts = lead_.facts_;
-  // The next incarnation would not correct deadline_.
-  std::vector<ClockTime> deadline = facts.ExportTime(GetEarliestDeadline());
-  // Each conversion errs on the early side, so the result of an earlier one is kept.
-  for (const ClockTime& earlier : witnessed_deadline_) {
-    const auto time = std::ranges::find(deadline, earlier.clock_id, &ClockTime::clock_id);
-    if (time != deadline.end()) time->time = earlier.time;
-  }
+  std::vector<ClockTime> deadline = deadline_record_.ExportDeadline(deadline_);
   // Only a coflow that can resume needs the deadline after a reboot.
   if (decided_.IsFinal(spec_)) deadline.resize(1);
   facts.ClaimFacts(key_, FactKind::kLead);
@@ -510,6 +512,9 @@ void LedCoflow::AnnounceTo(HostId host) {
   // A synced receiver of a short coflow queries the lead if the success is overdue.
   const bool is_urgent = !announced_.IsSuccess() || is_watching || IsBulk(spec_);
   const Time end = std::max(deadline_, services.now);
+  const bool may_run_late = spec_.finish_late && !announced_.IsFinal(spec_);
+  const Time expiry = std::max(end + services.options.retry_period,
+                               may_run_late ? deadline_ + services.options.copy_retention : end);
   lead_.announcer_.AnnounceStatus(
       host, MakeStatusFrame(host),
       {.send_delay = list_.is_sent_by_lead && !is_watching ? kPacedDelay : 0s,
@@ -517,7 +522,7 @@ void LedCoflow::AnnounceTo(HostId host) {
        .urgency = announced_.IsSuccess()
                       ? Urgency::kBackground
                       : GetUrgency(spec_, end + services.options.outcome_timeout),
-       .expiry = is_essential ? kNever : end + services.options.retry_period});
+       .expiry = is_essential ? kNever : expiry});
 }
 
 StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
@@ -526,9 +531,12 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   const bool is_deciding = state_ == LeadState::kFinished
                                ? IsCurrentLead(services, spec_) || finished_after_
                                : state_ != LeadState::kResuming &&
-                                     (services.now < deadline_ || announced_.Covers(decided_));
+                                     (services.now < deadline_ || announced_.Covers(decided_) ||
+                                      lead_.facts_.IsBacklogged());
   if (is_deciding) frame.time_left = deadline_ - services.now;
-  if (announced_.HasEnded()) frame.time_since_end = services.now - end_time_;
+  // An earlier incarnation may have announced the ending before any watch started.
+  if (announced_.HasEnded())
+    frame.time_since_end = end_time_ ? services.now - *end_time_ : kMaxTimeout;
   if (const auto found = participants_.find(host);
       found != participants_.end() && found->second.is_watching) {
     frame.query_time = found->second.query_time;
@@ -561,9 +569,13 @@ void LedCoflow::Finish() {
   if (announced_.IsSuccess()) {
     for (auto& [receiver, flows] : list_.receivers) flows = std::vector<ListedFlow>();
     participants_.clear();
+    if (CanResume(spec_)) EraseFlowList(lead_.facts_, key_);
   }
+  if (std::exchange(list_writer_, nullptr)) lead_.ResumeOpens(key_);
   const bool is_restored = !IsCurrentLead(services, spec_) && !finished_after_;
-  if (IsResumable()) lead_.log_.GetStore().Drop(MakeGroup(key_, GroupKind::kFlowList));
+  // Releases before 0.6.0 kept the list in the lead's log.
+  if (IsResumable() && !IsCurrentLead(services, spec_))
+    lead_.log_.GetStore().Drop(MakeGroup(key_, GroupKind::kFlowList));
   // Repeated restarts must not keep a coflow forever.
   const Time end =
       is_restored && !spec_.finish_late ? deadline_ : std::max(deadline_, services.now);
@@ -658,8 +670,8 @@ void LedCoflow::RecordEnding() {
 void LedCoflow::Describe(CoflowReport& report) const {
   report.is_lead = true;
   report.update = announced_.ToUpdate();
-  report.update.deadline = deadline_;
-  report.outcome_unknown = false;
+  report.update.deadline = is_deadline_lost_ ? std::nullopt : std::optional(deadline_);
+  report.outcome_unknown = announced_.is_unknown;
   if (report.update.status == Status::kMissed) {
     report.update.late_flows = ListLateFlows(kMaxDescribedLateFlowCount);
     for (const auto& [host, participant] : participants_) {

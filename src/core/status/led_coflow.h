@@ -10,7 +10,9 @@
 #pragma once
 
 #include "core/port/load_shedder.h"
+#include "core/status/deadline_record.h"
 #include "core/status/flow_list.h"
+#include "core/status/flow_list_facts.h"
 #include "core/status/peer_monitor.h"
 #include "core/status/status_announcer.h"
 #include "core/status/timing.h"
@@ -41,8 +43,15 @@ class LedCoflow {
   LedCoflow(const LedCoflow&) = delete;
   LedCoflow& operator=(const LedCoflow&) = delete;
 
-  // `refusal`: why this host cannot take a new coflow.
-  Result<> Open(FlowList list, const std::optional<Error>& refusal);
+  // `refusal`: why this host cannot take a new coflow. `unwritten_flows` are the flows of `list`,
+  // or none if they were read from the facts.
+  Result<> Open(FlowList list, std::vector<ExpectedFlow> unwritten_flows,
+                const std::optional<Error>& refusal);
+  [[nodiscard]] bool WasOpened() const { return list_.digest != 0; }
+  // When the last part of the list was written, unless a later incarnation needs no more of it.
+  [[nodiscard]] std::optional<Time> GetUncommittedListTime() const {
+    return list_writer_ ? std::optional(list_write_time_) : std::nullopt;
+  }
   // Returns true once the move is committed, and the new receiver knows of it or the coflow has
   // ended. An error means that no move was made. Repeating the call is harmless.
   Result<bool> MoveReceiver(ReceiverMove move);
@@ -51,7 +60,10 @@ class LedCoflow {
   }
   void HandleReport(HostId peer, const ReportFrame& frame);
   void HandleRestart(HostId peer);
-  void HandleSilentReceiver(HostId receiver);
+  // `receiver` has become silent, still is, or responds again.
+  void UpdateReachability(HostId receiver);
+  // Records the deadline on the clocks of new or rebooted witnesses.
+  void HandleClockChange();
   // Sends the start of the list, unless `receiver` has had it.
   void ContactReceiver(HostId receiver);
   void RecordEnding();
@@ -65,6 +77,7 @@ class LedCoflow {
   // A receiver that has been sent its list, or any host that has sent a Report.
   struct Participant {
     std::optional<Time> query_time;
+    std::optional<uint32_t> list_index;  // Of its last request for the list.
     uint32_t synced_flow_count = 0;
     uint32_t revocation_count = 0;
     bool is_watching = false;
@@ -75,17 +88,17 @@ class LedCoflow {
 
   [[nodiscard]] NodeServices& GetServices() const;
   // Whether the coflow resumes after a restart of the lead.
-  [[nodiscard]] bool IsResumable() const { return CanResume(spec_) && list_.digest != 0; }
+  [[nodiscard]] bool IsResumable() const { return CanResume(spec_) && WasOpened(); }
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
-  // Allows for the drift of a rebooted clock since the last reading of a witness's.
-  [[nodiscard]] Time GetEarliestDeadline() const;
   void ScheduleDeadlineCorrection();
   void CorrectDeadline();
   void CountReceivers();
   void StartRunning();
   void SetMonitoring(bool is_monitoring);
-  // Logs and sends the next slice of the flow list.
+  // Writes the next slice of the flow list, and the one after it once that is committed.
+  void WriteList();
+  // Sends the next slice of the flow list.
   void DistributeList();
   void SendList(HostId receiver, size_t first_index);
 
@@ -102,6 +115,7 @@ class LedCoflow {
 
   void AnnounceOutcome(const Outcome& outcome);
   void AnnounceMoves();
+  void AnnounceToWatchers();
   void AnnounceTo(HostId host);
   [[nodiscard]] StatusFrame MakeStatusFrame(HostId host) const;
   // After this time no later incarnation can decide on a success, so a miss needs no commit.
@@ -121,8 +135,9 @@ class LedCoflow {
   FlowList list_;  // After a success it names only the receivers.
   std::vector<ReceiverMove> moves_;
   size_t uncommitted_move_count_ = 0;
-  // The receiver and the position in its list that DistributeList has reached.
-  std::optional<std::pair<HostId, size_t>> list_cursor_;
+  std::optional<HostId> list_cursor_;            // The receiver that DistributeList has reached.
+  std::unique_ptr<FlowListWriter> list_writer_;  // Until the list is committed.
+  Time list_write_time_;
   absl::btree_map<HostId, Participant> participants_;
   size_t unready_count_ = 0;
   size_t unsynced_count_ = 0;
@@ -135,11 +150,11 @@ class LedCoflow {
   std::optional<Duration> opened_after_;
   std::optional<Duration> decided_after_;
   std::optional<Duration> finished_after_;
-  Time end_time_;  // Of the announcement, or of the recovery if that was in an earlier incarnation.
+  std::optional<Time> end_time_;  // Of the announcement, if that was in this incarnation.
   Time expiry_;
   Timer timer_;
-  std::vector<ClockTime> witnessed_deadline_;  // As an earlier incarnation recorded it.
-  Time clock_reading_time_ = kNever;
+  bool is_deadline_lost_ = false;  // Every clock that had it is gone.
+  DeadlineRecord deadline_record_;
   Timer clock_timer_;
 };
 

@@ -10,11 +10,13 @@ Duration ComputeHeartbeatInterval(size_t host_count, Duration timeout) {
 }
 
 PeerMonitor::PeerMonitor(NodeServices& services, Peers& peers, Duration timeout,
-                         std::function<void(HostId)> on_silence)
+                         std::function<void(HostId)> on_silence,
+                         std::function<void(HostId)> on_recovery)
     : services_(services),
       peers_(peers),
       timeout_(timeout),
       on_silence_(std::move(on_silence)),
+      on_recovery_(std::move(on_recovery)),
       interval_(ComputeHeartbeatInterval(1, timeout)),
       timer_(services.timers, [this] { CheckHosts(); }),
       probe_timer_(services.timers, [this] { SendProbes(); }) {}
@@ -75,7 +77,8 @@ void PeerMonitor::CheckHost(HostId id) {
   host.silence = std::min(host.silence + interval_, services_.now - heard_time);
   if (is_member && host.probe_time <= heard_time) {
     host.unanswered_duration = {};
-    host.is_silent = host.is_lost = false;
+    host.is_lost = false;
+    if (std::exchange(host.is_silent, false) && on_recovery_) on_recovery_(id);
     if (heard_time != Time() &&
         host.silence < ComputeHeartbeatInterval(host_count_, timeout_) * 7 / 8) {
       return;

@@ -25,8 +25,10 @@ Duration ComputeHeartbeatInterval(size_t host_count, Duration timeout);
 class PeerMonitor {
  public:
   // `on_silence` runs when IsSilent becomes true, and after each `timeout` of silence.
+  // `on_recovery` runs soon after it has become false.
   PeerMonitor(NodeServices& services, Peers& peers, Duration timeout,
-              std::function<void(HostId)> on_silence);
+              std::function<void(HostId)> on_silence,
+              std::function<void(HostId)> on_recovery = nullptr);
 
   // A host is monitored while it has been added more often than removed.
   void AddHost(HostId host);
@@ -69,6 +71,7 @@ class PeerMonitor {
   Peers& peers_;
   Duration timeout_;
   std::function<void(HostId)> on_silence_;
+  std::function<void(HostId)> on_recovery_;
   std::vector<Host> hosts_;  // By id.
   size_t host_count_ = 0;
   const Duration interval_;

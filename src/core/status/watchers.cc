@@ -19,7 +19,14 @@ void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, 
       // The client knows this much from the spec.
       watcher.last_update = {.deadline = view->GetSafeDeadline()};
     } else {
-      if (!std::exchange(view->host_state.is_watching, true)) view->QueryLead();
+      // A deadline from an earlier response does not show that the lead still runs.
+      const bool needs_response =
+          view->GetSafeDeadline() > services_.now + services_.options.outcome_timeout;
+      if (!std::exchange(view->host_state.is_watching, true) || needs_response) view->QueryLead();
+      if (needs_response) {
+        watcher.query_time = services_.now;
+        watcher.timer.Set(services_.now + services_.options.outcome_timeout);
+      }
       ScheduleNotice(watcher);
     }
     return;
@@ -31,12 +38,14 @@ void Watchers::AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, 
 }
 
 // The client waits a share of the timeout for the deadline, which is too long for a watch that
-// starts late. The estimate assumes equal clock rates, so it serves only for this notice.
+// starts late. The estimate assumes equal clock rates, so it serves only for this notice. Without
+// one the deadline can be near, so the lead gets only half of the guard for its response.
 void Watchers::ScheduleNotice(Watcher& watcher) {
   const CoflowView& view = *watcher.view;
   const std::optional<Time> deadline = peers_.EstimateDeadline(view.spec);
-  if (view.GetSafeDeadline() || !deadline || *deadline <= services_.now) return;
-  watcher.notice_time = *deadline - GetMinRiskGuard(view.spec.timeout);
+  if (view.GetSafeDeadline() || (deadline && *deadline <= services_.now)) return;
+  const Duration guard = GetMinRiskGuard(view.spec.timeout);
+  watcher.notice_time = deadline ? *deadline - guard : services_.now + guard / 2;
   watcher.timer.Set(std::max(watcher.notice_time, services_.now));
 }
 
@@ -81,7 +90,16 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   }
   // Without a deciding lead, an unfinished status may be older than one already announced.
   if (!outcome.HasEnded() && (!view.GetSafeDeadline() || outcome.is_lead_lost)) return false;
-  watcher.timer.Stop();
+  if (view.GetResponseTime() >= watcher.query_time || outcome.HasEnded())
+    watcher.query_time = kNever;
+  if (watcher.query_time == kNever) {
+    watcher.timer.Stop();
+  } else if (!watcher.timer.IsSet()) {
+    watcher.query_time = kNever;
+    StatusUpdate notice = MakeUpdate(view);
+    notice.at_risk = true;
+    environment.SendReply(handle, std::move(notice));
+  }
   watcher.has_seen_running |= !outcome.HasEnded() && view.GetResponseTime() != Time::min();
   const std::optional<StatusUpdate>& last = watcher.last_update;
   const bool is_final = outcome.IsFinal(view.spec);

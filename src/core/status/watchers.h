@@ -15,6 +15,10 @@ class Watchers {
       : services_(services), peers_(peers), facts_(facts), lead_(lead) {}
 
   void AddRequest(RequestHandle handle, Kind kind, const ViewRef& view, Time start_time = kNever);
+  // Does nothing if the request has ended.
+  void FailRequest(CoflowKey key, RequestHandle handle, const Error& error) {
+    if (watchers_.Erase(key, handle)) services_.environment.SendReply(handle, error);
+  }
   void HandleDisconnect(ClientId client);
   void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
   // Call once the other roles have seen every change, so that a miss names its late flows.
@@ -32,7 +36,10 @@ class Watchers {
     std::optional<StatusUpdate> last_update;
     // A watch gets at_risk then, unless the lead has told this host the deadline.
     Time notice_time = kNever;
-    Timer timer;  // For `notice_time`, or the timeout of a Cancel or a GetStatus.
+    // A watch that starts with a known deadline gets at_risk if the lead leaves its query of this
+    // time unanswered for outcome_timeout.
+    Time query_time = kNever;
+    Timer timer;  // For those notices, or the timeout of a Cancel or a GetStatus.
   };
 
   void ScheduleNotice(Watcher& watcher);

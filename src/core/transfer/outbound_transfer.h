@@ -53,6 +53,8 @@ class OutboundTransfer {
   [[nodiscard]] OutboundTransferState GetState() const { return state_; }
   // Every byte has been sent once, or the transfer is stopped.
   [[nodiscard]] bool IsFinished() const { return !counted_work_; }
+  // Granted bytes wait for their turn or, if the state is idle, their grant has expired.
+  [[nodiscard]] bool HasGrantedBytes() const { return !pending_.IsEmpty(); }
   [[nodiscard]] FlowId GetFlowId() const { return flow_id_; }
   [[nodiscard]] HostId GetReceiver() const { return receiver_; }
   [[nodiscard]] const PayloadRef& GetPayload() const { return payload_; }

@@ -1,0 +1,98 @@
+// P3 where the lead restarts, or is cut off for long.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+class LeadPriorityTest : public ScenarioTest {
+ protected:
+  void StartRecording(size_t host_count, Duration rtt = 100us) {
+    Start({.host_count = host_count,
+           .fabric = {.link_mbps = 20, .rtt = rtt},
+           .node = {.initial_rtt = rtt}});
+    cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
+      if (datagram.has_payload)
+        (datagram.queue == kDemotedQueue ? demoted_time_ : normal_time_) = cluster->GetTime();
+      return true;
+    });
+  }
+  void ExpectOnePrioritySoon() {
+    const Time heal_time = cluster->GetTime();
+    ASSERT_GT(normal_time_, heal_time - 50ms);
+    cluster->RunFor(2s);
+    EXPECT_GT(demoted_time_, heal_time);
+    EXPECT_LT(normal_time_ - heal_time, 200ms);
+  }
+  static CoflowOptions MakeLateOptions(Duration timeout, std::vector<ExpectedFlow> flows) {
+    CoflowOptions options{.timeout = timeout, .flows = std::move(flows)};
+    options.finish_late = true;
+    return options;
+  }
+
+ private:
+  Time normal_time_;
+  Time demoted_time_;
+};
+
+TEST_F(LeadPriorityTest, RestartInALargeClusterDemotesEverySenderOfAQuery) {
+  StartRecording(300);
+  Launch(0, {.timeout = 1s, .flows = {{0, 270, 1}, {1, 280, 290}}}, 1'500'000);
+  cluster->RunFor(50ms);
+  Restart(0);
+  ExpectOnePrioritySoon();
+}
+
+TEST_F(LeadPriorityTest, ResumedDemotionReachesAReceiverAfterAPartition) {
+  for (Duration delay = 2s; delay < 2400ms; delay += 100ms) {
+    StartRecording(30);
+    Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 10, 11}, {1, 15, 16}, {2, 20, 21}}});
+    Open(coflow);
+    for (const size_t index : {0, 1}) Send(coflow, coflow.flows[index], 20 << 20);
+    cluster->RunFor(500ms);
+    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+    Restart(0);
+    cluster->RunFor(delay);
+    cluster->GetFabric().HealPartitions();
+    ExpectOnePrioritySoon();
+  }
+}
+
+TEST_F(LeadPriorityTest, MissReachesAReceiverAfterAPartitionThatOutlastsTheRetryPeriod) {
+  for (Duration delay = 1s; delay < 2s; delay += 250ms) {
+    StartRecording(30);
+    const Coflow coflow = Launch(0, MakeLateOptions(12s, {{0, 10, 11}, {1, 15, 16}}), 16 << 20);
+    ASSERT_TRUE(cluster->RunUntil([&] { return !coflow.watch->replies.empty(); }));
+    ASSERT_EQ(coflow.watch->GetLast<StatusUpdate>()->status, Status::kAdmitted);
+    cluster->RunFor(500ms);
+    cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+    for (const HostId sender : {11, 16}) GetHost(sender).Pause();
+    cluster->RunFor(80s);
+    for (const HostId sender : {11, 16}) GetHost(sender).Resume();
+    cluster->RunFor(delay);
+    cluster->GetFabric().HealPartitions();
+    ExpectOnePrioritySoon();
+  }
+}
+
+TEST_F(LeadPriorityTest, RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows) {
+  StartRecording(30, /*rtt=*/5ms);
+  // Their facts make the catch-up take over half a second.
+  for (int count = 0; count < 3000; ++count) {
+    Launch(0, {.timeout = 1s, .flows = {{0, 0, 5}}}, 1);
+    cluster->RunFor(2ms);
+  }
+  Coflow coflow = Create(0, MakeLateOptions(20s, {{0, 10, 11}, {1, 15, 16}}));
+  Open(coflow);
+  Send(coflow, coflow.flows[1], 20 << 20);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+  Send(coflow, coflow.flows[0], 100 << 20);
+  cluster->RunFor(1s);
+  GetHost(0).Kill();
+  cluster->GetFabric().HealPartitions();
+  ASSERT_TRUE(GetHost(0).Start());
+  ExpectOnePrioritySoon();
+}
+
+}  // namespace
+}  // namespace coflow

@@ -1,0 +1,55 @@
+// A host counts as silent only while it is, and only by the time in which its observer runs.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using SilenceTest = ScenarioTest;
+
+TEST_F(SilenceTest, EachOutageOfAReceiverIsAnnounced) {
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = MakeFanIn(4, 5, 1)});
+  Open(coflow);
+  const Log remote_watch = GetHost(6).Submit(WatchRequest{coflow.spec});
+  const auto count_notices = [](const Log& watch) {
+    return std::ranges::count_if(watch->replies, [](const NodeReply& reply) {
+      return std::get<StatusUpdate>(reply).unreachable_host == 4;
+    });
+  };
+  for (const int outage_count : {1, 2}) {
+    cluster->RunFor(1s);
+    GetHost(4).Pause();
+    cluster->RunFor(7s);
+    EXPECT_EQ(count_notices(coflow.watch), outage_count);
+    EXPECT_EQ(count_notices(remote_watch), outage_count);
+    GetHost(4).Resume();
+    cluster->RunFor(1s);
+    const Log status = GetHost(0).Submit(StatusRequest{coflow.spec});
+    EXPECT_EQ(Finish(status).GetLast<StatusUpdate>()->unreachable_host, kUnknownHost);
+  }
+}
+
+TEST_F(SilenceTest, PausedLeadDoesNotCallItselfSilent) {
+  CoflowOptions options{.timeout = 2s, .flows = MakeFanIn(0, 1, 1)};
+  options.finish_late = true;
+  Coflow coflow = Create(0, options);
+  Open(coflow);
+  cluster->RunFor(1s);
+  GetHost(0).Pause();
+  cluster->RunFor(10s);
+  GetHost(0).Resume();
+  EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], 100)), std::nullopt);
+  EXPECT_EQ(GetError(coflow.watch), std::nullopt);
+}
+
+TEST_F(SilenceTest, MissAfterAStallOfTheLeadIsNotUnknown) {
+  Coflow coflow = Create(0, {.timeout = 100s, .flows = MakeFanIn(0, 1, 1)});
+  Open(coflow);
+  cluster->RunFor(99s);
+  GetHost(0).Pause();
+  cluster->RunFor(10s);
+  GetHost(0).Resume();
+  EXPECT_THAT(GetStatuses(coflow.watch), testing::Contains(Status::kMissed));
+}
+
+}  // namespace
+}  // namespace coflow
