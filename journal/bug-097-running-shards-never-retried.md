@@ -1,11 +1,16 @@
-# K97: The lead never asks again while over four shards have said that their handlers run
+# K97: A lead never retried while over four shards were running
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** G5, G9, B9: the lead never asks again while over four shards have said that their handlers run. Each scenario has handlers of 2 s, a timeout of 15 s, and only default settings. - restart: the daemon of a host with 6 shards is killed and starts again at once. - partition: 6 hosts have one shard each, and the lead receives nothing for the 0.4 s in which the handlers end. - failover: 100 shards have the same two replicas, and the one that has their calls is killed. The control injects the same faults with 4 shards.
+**Symptom.** After a restart of the shards or a lost reply, the gather missed without one retry.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A running shard got a retry only as one of the last four, and those same shards counted against the four.
 
-**Tests.** `tests/reproductions/gather/running_shards_never_retried.py`, expected to fail.
+**Fix.** Running shards get the probe credit that other shards leave, longest wait first. A retry that finds a loss
+earns more.
+
+**Cost.** Up to two more retries in each round of 50 ms, for a gather with many slow calls.
+
+**Tests.** `GatherRecoveryTest.ManyRunningShardsAreAskedAgain`. Script: `gather/running_shards_never_retried`.

@@ -1,11 +1,16 @@
-# K98: After a hedge, a crash of one replica fails the shard although the other is healthy
+# K98: After a hedge, one crash failed the shard
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** G9, G10: after a hedge, a crash of one replica fails the shard although the other is healthy. The handler takes 200 ms, so the lead hedges and both replicas announce a reply of 8 MiB. The lead cancels the second replica before any reply is verified. The first replica is killed while it sends. The control's handler answers at once, so there is no hedge, and the same kill fails over. link_mbps = 100 only makes the transfer long enough to time the kill.
+**Symptom.** The gather missed although one replica was healthy, or the lead cancelled both replicas.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The lead cancelled the second replica, and marked it as failed, as soon as both had announced a reply.
 
-**Tests.** `tests/reproductions/gather/no_failover_after_hedge.py`, `tests/reproductions/gather/lead_cancels_both_replicas.py`, expected to fail.
+**Fix.** Only a verified reply cancels the other replicas.
+
+**Cost.** The second replica keeps its reply, without grants, until the first is verified.
+
+**Tests.** `GatherRecoveryTest.HedgedReplicaTakesOverFromASenderThatCrashes`. Script:
+`gather/no_failover_after_hedge`, `gather/lead_cancels_both_replicas`.

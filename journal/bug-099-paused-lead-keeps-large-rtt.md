@@ -1,11 +1,18 @@
-# K99: Pauses of a lead raise its round-trip estimate, which gathers of small replies never lower
+# K99: After pauses, a lead kept a high round-trip estimate
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
+**Found by** the independent, model-run stress test.
 
-**Symptom.** Pauses of a lead raise its round-trip estimate, which gathers of small replies never lower. The lead's daemon is paused for 0.3 s during gathers of 12 KB replies, until a pause falls between grants and their bytes. After 1,000 healthy gathers of 200-byte replies, one of each shard's two replicas may die, and the lead no longer retries, hedges or fails over within a 50 ms timeout. The control has the same gathers and the same dead host, without the pauses.
+**Symptom.** The lead never failed over again, because the estimate is the floor of each timeout.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A pause of the lead counted as a round trip, and only a second grant took a new sample. Small replies need
+none.
 
-**Tests.** `tests/reproductions/stress/paused_lead_keeps_large_rtt.py`, expected to fail.
+**Fix.** A datagram that waited 20 ms in the socket gives no sample. A response that is over four times as fast as the
+estimate allows is a sample.
+
+**Cost.** None known.
+
+**Tests.** `GatherRecoveryTest.RoundTripEstimateRecoversThroughSmallReplies`. Script:
+`stress/paused_lead_keeps_large_rtt`.

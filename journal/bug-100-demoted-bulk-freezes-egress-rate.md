@@ -1,11 +1,17 @@
-# K100: A host that sends a demoted bulk coflow never learns that its link has recovered
+# K100: A sender of demoted bytes never learned that its link had recovered
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
+**Found by** the independent, model-run stress test.
 
-**Symptom.** A host that sends a demoted bulk coflow never learns that its link has recovered. Host 0 leads 5 small gathers a second and sends 2 GB with a 60 s timeout. Its link runs at 100 Mbps until the coflow is demoted, which takes about 6 s. The host then paces the idle link at 100 Mbps, and the coflow misses. The control has the same slow link and demotion, without the gathers after it.
+**Symptom.** The host paced an idle link at the old rate until the deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** No probe was sent while the last payload was demoted, and only the response to a probe changes the
+estimate.
 
-**Tests.** `tests/reproductions/stress/demoted_bulk_freezes_egress_rate.py`, expected to fail.
+**Fix.** While a limit is known, probes go through the demoted queue, where they overtake nothing.
+
+**Cost.** A probe for each probe spacing of demoted bytes, only on a host with a slow path.
+
+**Tests.** `CapacityTest.SenderOfDemotedBytesNoticesThatItsPathHasRecovered`. Script:
+`stress/demoted_bulk_freezes_egress_rate`.

@@ -1,11 +1,18 @@
-# K102: After 250 s without a gather, relays do not forward a request of several datagrams
+# K102: After 250 s of idle time, relays held large requests
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
+**Found by** the independent, model-run stress test.
 
-**Symptom.** After 250 s without a gather, relays do not forward a request of several datagrams. Gathers with a 3 KB request, empty replies and a 25 ms timeout then miss on an idle cluster, and keep missing. The control sends one gather every 50 s meanwhile. It runs for about 5 minutes.
+**Symptom.** Gathers with a 3 KB request, empty replies and a timeout of 25 ms all missed, for good.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A relay had forgotten the offset of the lead's clock, so its permission seemed expired. Only a Grant
+started a round trip, and an empty reply needs none.
 
-**Tests.** `tests/reproductions/stress/idle_period_stalls_relays.py`, expected to fail.
+**Fix.** A host that is offered a large request without knowing the offset sends a Ping. The first renewal comes
+within a quarter of the time left.
+
+**Cost.** One Ping for each host after an idle period.
+
+**Tests.** `GatherRecoveryTest.RelaysForwardLargeRequestsAfterAnIdlePeriod`. Script:
+`stress/idle_period_stalls_relays`.

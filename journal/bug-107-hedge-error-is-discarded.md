@@ -1,11 +1,15 @@
-# K107: An error that does not fail over is discarded if it answers a hedge
+# K107: An error that answered a hedge was discarded
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** G9: an error that does not fail over is discarded if it answers a hedge. One of two replicas is killed, and the handler fails with invalid_argument. The gather whose turn starts at the dead replica gets no result, and waits until its deadline. Every setting is the default. The control kills no replica.
+**Symptom.** With one dead replica, `kInvalidArgument` became a miss at the deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** `TryFailOver` returned for any host but the current one before it read the error code.
 
-**Tests.** `tests/reproductions/gather/hedge_error_is_discarded.py`, expected to fail.
+**Fix.** It reads the code first.
+
+**Cost.** None.
+
+**Tests.** `GatherRecoveryTest.ErrorOfAHedgeIsTheResult`. Script: `gather/hedge_error_is_discarded`.

@@ -1,11 +1,17 @@
-# K108: After a failover in the middle of a reply, one lost datagram is never repaired
+# K108: After a failover in mid-reply, one lost datagram was never repaired
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** G5, G9: after a failover in the middle of a reply, one lost datagram is never repaired. The replica that sends a reply of 8 MiB is killed. The lead fails over, and a firewall rule drops exactly one datagram: the first full one from the other replica, which announces its reply. The control kills the replica and drops nothing. link_mbps = 100 only makes the transfer long enough to time the kill.
+**Symptom.** The gather missed although the second replica had its reply.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The dead host's partial reply made retries grant nothing, which tells a sender that its announcement has
+arrived.
 
-**Tests.** `tests/reproductions/gather/lost_announcement_after_failover.py`, expected to fail.
+**Fix.** Only the current replica's announcement counts, also when later bytes reveal its loss.
+
+**Cost.** None.
+
+**Tests.** `GatherRecoveryTest.LostAnnouncementAfterAFailoverIsRepaired`. Script:
+`gather/lost_announcement_after_failover`.

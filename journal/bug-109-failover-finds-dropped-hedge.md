@@ -1,11 +1,16 @@
-# K109: A failover never starts on an idle replica that has dropped the hedge of the same call
+# K109: A replica that had dropped a hedge ignored the failover
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** G9, G12: a failover never starts on an idle replica that has dropped the hedge of the same call. The service has answered a few slow calls of 1.2 s. One of two replicas is killed, and a fast query with a timeout of 1 s follows. The other replica drops the hedge by its prediction, and then ignores the failover although all of its workers are free. Every setting is the default. The control has the same kill, but its earlier calls are fast.
+**Symptom.** The idle replica answered each retry with "waiting" until the deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The dropped call stayed in the table, outside the queue.
 
-**Tests.** `tests/reproductions/gather/failover_finds_dropped_hedge.py`, expected to fail.
+**Fix.** A request that is no hedge replaces a dropped hedge, which never ran.
+
+**Cost.** None.
+
+**Tests.** `GatherRecoveryTest.FailoverStartsOnAReplicaThatDroppedTheHedge`. Script:
+`gather/failover_finds_dropped_hedge`.

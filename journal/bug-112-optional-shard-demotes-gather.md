@@ -1,11 +1,17 @@
-# K112: An overloaded link of a shard that is not required demotes the whole gather
+# K112: The slow link of an optional shard demoted the whole gather
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** Q7, G13: an overloaded link of a shard that is not required demotes the whole gather. A gather needs one of its two shards. Host 1 has a link of 1 Mbps, and cannot send its reply in time. The lead demotes the gather instead of dropping that shard. The other call then never gets the worker that becomes free on host 2, so the caller gets no reply at all. In the control, host 1's only worker is overloaded instead of its link.
+**Symptom.** With `required_reply_count` 1 of 2, the gather was demoted and got no reply.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A port's proposal always demoted, whereas that of a worker queue only dropped its shard.
 
-**Tests.** `tests/reproductions/gather/optional_shard_demotes_gather.py`, expected to fail.
+**Fix.** A port's proposal drops the shards of its host, and demotes only if the gather needs them. An egress port
+that may carry large requests for other hosts still demotes.
+
+**Cost.** None known.
+
+**Tests.** `GatherRecoveryTest.SlowLinkOfAnOptionalShardDemotesNothing`. Script:
+`gather/optional_shard_demotes_gather`.

@@ -1,11 +1,18 @@
-# K113: After a pause of a shard's daemon, repeated requests run the handler again on that host
+# K113: A delayed request ran a handler twice
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers, and that of histories.
 
-**Symptom.** G6: after a pause of a shard's daemon, repeated requests run the handler again on that host. The daemon is paused while calls run, and resumes after their deadline. It neither restarts nor evicts a call, and every setting is the default. The control does not pause the daemon.
+**Symptom.** After a pause of 2 s, 20 of 20 calls ran again, past their deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The call was freed at its deadline, and a host cannot tell the age of a delayed frame from its own clock.
 
-**Tests.** `tests/reproductions/gather/pause_runs_handler_again.py`, `tests/reproductions/history/delayed_request_runs_handler_twice.py`, expected to fail.
+**Fix.** A host remembers, for each lead, the highest sequence and deadline of its expired calls, and starts no call
+that is within both. Keeping each call for longer was rejected, because no time is long enough.
+
+**Cost.** 24 bytes for each lead.
+
+**Tests.** `SenderTranscriptTest.DelayedRequestDoesNotRunAnExpiredCallAgain`.
+`DelayedGrantForAnEarlierRunIsNoRoundTrip` relied on this bug for its second run, and now gets that from an eviction.
+Script: `gather/pause_runs_handler_again`, `history/delayed_request_runs_handler_twice`.

@@ -1,11 +1,18 @@
-# K141: Planned restarts of two replicas' shard servers, one at a time, fail a query
+# K141: Restarting both replicas in turn failed a queued call
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** O10: planned restarts of two replicas' shard servers, one at a time, fail a query. The gather starts while the server of host 1 restarts, so its calls fail over to host 2, where they wait for a worker. After host 1 serves again, the server of host 2 stops gracefully. The lead does not return to host 1, and the waiting shards fail. Every setting is the default. The control restarts only host 2's server.
+**Symptom.** The call failed with `kUnavailable`, although the first replica had returned.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Each replica was asked once, and kept its error until the deadline.
 
-**Tests.** `tests/reproductions/gather/rolling_restart_fails_query.py`, expected to fail.
+**Fix.** When the last replica is unavailable, the others are asked once more. A host forgets a call that it refused
+before any handler saw it.
+
+**Cost.** One more request to each other replica if all are unavailable. If those have stopped for good, the gather
+misses at its deadline and not at once.
+
+**Tests.** `GatherRecoveryTest.CallSurvivesTheRestartOfBothServersInTurn`. Script:
+`gather/rolling_restart_fails_query`.

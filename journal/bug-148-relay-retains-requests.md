@@ -1,11 +1,16 @@
-# K148: The memory of a shard's calls stays within memory_quota_bytes (256 MiB by default)
+# K148: Relays kept large requests until the deadline
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/wire`.
+**Found by** the independent, model-run test of the wire protocol.
 
-**Symptom.** R5, R2: the memory of a shard's calls stays within memory_quota_bytes (256 MiB by default). One caller runs gathers one after another, each with a shared request of 1 MiB, four shards and a timeout of 60 s. Every gather completes in milliseconds. The control sends the same bytes as `shard_requests`, which no host relays.
+**Symptom.** Daemons grew without a bound while no gather was running.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Nothing acknowledges a request, and no quota counted the payloads that a relay forwards.
 
-**Tests.** `tests/reproductions/wire/relay_retains_requests.py`, expected to fail.
+**Fix.** A relay frees them 500 ms after the lead's last renewal expires, and frees the oldest above a quarter of
+`memory_quota_bytes`.
+
+**Cost.** The lead sends a freed request again itself.
+
+**Tests.** `GatherRecoveryTest.RelayFreesTheRequestOfAGatherThatHasEnded`. Script: `wire/relay_retains_requests`.

@@ -1,11 +1,16 @@
-# K150: The large requests of cancelled gathers hold a shard host's quota until their deadlines
+# K150: Requests of cancelled gathers held a shard's quota
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** R5, Q6: the large requests of cancelled gathers hold a shard host's quota until their deadlines. A caller starts gathers with requests of 1 MiB, one at a time, and cancels each at once. Two seconds after the last has ended, the idle host refuses another caller's request with resource_exhausted. No fault is injected and every setting is the default. The control does not cancel.
+**Symptom.** An idle shard refused every large request for up to 60 s.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Only its completion or its deadline freed a download.
 
-**Tests.** `tests/reproductions/gather/cancelled_requests_hold_quota.py`, expected to fail.
+**Fix.** A cancellation frees it, and so do 500 ms in which its granted bytes do not arrive.
+
+**Cost.** After a longer interruption the request is sent again from its start.
+
+**Tests.** `GatherRecoveryTest.RequestsOfCancelledGathersFreeTheQuota`. Script:
+`gather/cancelled_requests_hold_quota`.

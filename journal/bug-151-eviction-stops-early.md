@@ -1,11 +1,16 @@
-# K151: A host refuses replies although unfinished calls hold only a small part of its quota
+# K151: Eviction stopped early, and replies were refused
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** R5: a host refuses replies although unfinished calls hold only a small part of its quota. A lead is killed while 2,000 calls with replies of 10 KB run, which then stay unfinished and count as 29 MB of the 256 MiB. Another lead fetches replies of 8 MiB, one at a time. The host fails them with resource_exhausted instead of evicting the replies that it has sent. Every setting is the default. The control does not kill the lead.
+**Symptom.** 14 of 100 replies failed with most of the quota evictable.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Eviction gave up after skipping 64 unfinished calls.
 
-**Tests.** `tests/reproductions/gather/eviction_stops_early.py`, expected to fail.
+**Fix.** It skips one more call for each 512 bytes that it needs, so it has seen all calls before the last quarter of
+the quota is used.
+
+**Cost.** Work in proportion to the size of the reply.
+
+**Tests.** `GatherRecoveryTest.EvictionPassesTheCallsOfADeadLead`. Script: `gather/eviction_stops_early`.

@@ -1,11 +1,17 @@
-# K177: With no fault and most workers free, gathers are shed if the handler takes half of the timeout
+# K177: Gathers with a slow handler were shed on an idle cluster
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
+**Found by** the independent, model-run test of statuses.
 
-**Symptom.** R7, B14: with no fault and most workers free, gathers are shed if the handler takes half of the timeout. The load needs 25 of 64 workers. With --control, the handler takes 35 ms instead of 50 ms.
+**Symptom.** 90% of a service's first 4 s of gathers were refused.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The first baseline was at most 0.3 of the timeout, so the rest of the handler time counted as a queue. The
+surge rule multiplied that by the growth of the running count.
 
-**Tests.** `tests/reproductions/status/slow_handler_is_shed.py`, expected to fail.
+**Fix.** A controller that starts, or resumes after an idle period, takes at least the measured handler time as its
+baseline.
+
+**Cost.** An overload that makes the very first handlers slow starts with a higher baseline.
+
+**Tests.** `GatherRecoveryTest.SlowHandlerIsNotMistakenForAQueue`. Script: `status/slow_handler_is_shed`.

@@ -96,6 +96,26 @@ TEST_P(LongPathTest, IsNotTakenForAQueue) {
 
 INSTANTIATE_TEST_SUITE_P(Start, LongPathTest, testing::Bool());
 
+TEST_F(CapacityTest, SenderOfDemotedBytesNoticesThatItsPathHasRecovered) {
+  Start({.host_count = 5, .fabric = {.link_mbps = 1000}});
+  cluster->GetFabric().SetImpairments(0, {.path_mbps = 20});
+  const Coflow bulk = Launch(1, {.timeout = 30s, .flows = {{0, 1, 0}}}, 200 << 20);
+  // A port paces by its estimate only while it has queries.
+  const auto offer_queries = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      Launch(0, {.timeout = 200ms, .flows = {{0, 0, 2}}}, 500);
+      cluster->RunFor(100ms);
+    }
+  };
+  offer_queries(80);
+  ASSERT_EQ(GetHost(0).GetMetrics().egress_bottleneck, static_cast<uint64_t>(Bottleneck::kPath));
+  cluster->GetFabric().SetImpairments(0, {});
+  offer_queries(30);
+  EXPECT_GT(GetHost(0).GetMetrics().egress_capacity_bytes_per_second * 8e-6, 100);
+  EXPECT_THAT(GetStatuses(bulk.watch),
+              testing::IsSupersetOf({Status::kDemoted, Status::kComplete}));
+}
+
 TEST_F(CapacityTest, SlowCpuIsNamed) {
   Start({.host_count = kSenderCount + 1,
          .fabric = kFastFabric,

@@ -14,6 +14,8 @@ class SenderTranscriptTest : public testing::Test {
  protected:
   static constexpr HostId kLead = 1;
 
+  explicit SenderTranscriptTest(NodeOptions options = {})
+      : transcript({.host_count = 5, .store_kind = StoreKind::kNone, .node = std::move(options)}) {}
   void SetUp() override {
     transcript.GetHost().Submit(ServeRequest{kTestService}, [this](const NodeReply& reply) {
       if (const auto* call = std::get_if<ServiceCall>(&reply)) calls.push_back(*call);
@@ -50,7 +52,7 @@ class SenderTranscriptTest : public testing::Test {
   }
 
   std::vector<ServiceCall> calls;
-  Transcript transcript{{.host_count = 5, .store_kind = StoreKind::kNone}};
+  Transcript transcript;
 };
 
 TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
@@ -285,19 +287,41 @@ TEST_F(SenderTranscriptTest, GrowingDelayOfGrantsDoesNotExtendThem) {
   }
 }
 
-TEST_F(SenderTranscriptTest, DelayedGrantForAnEarlierRunIsNoRoundTrip) {
+TEST_F(SenderTranscriptTest, DelayedRequestDoesNotRunAnExpiredCallAgain) {
   RequestFrame request = MakeRequest();
-  request.granted_size = 0;
+  transcript.Feed(kLead, request);
+  Answer(0, 100);
+  transcript.RunFor(3s);
+  request.is_retry = true;
+  for (int retry = 0; retry < 3; ++retry) transcript.Feed(kLead, request);
+  EXPECT_EQ(calls.size(), 1);
+  transcript.Feed(kLead, MakeRequest(2));
+  EXPECT_EQ(calls.size(), 2);
+}
+
+class EvictingSenderTranscriptTest : public SenderTranscriptTest {
+ protected:
+  EvictingSenderTranscriptTest() : SenderTranscriptTest({.max_coflow_count = 1}) {}
+};
+
+TEST_F(EvictingSenderTranscriptTest, DelayedGrantForAnEarlierRunIsNoRoundTrip) {
+  RequestFrame request = MakeRequest();
+  request.granted_size = 5000;
   transcript.Feed(kLead, request);
   Answer(0, 5000);
-  // The call expires here before a retry and a grant arrive, both 250 ms after their issue.
+  // Another call evicts it before a retry and a grant arrive, both 250 ms after their issue.
+  RequestFrame other_request = MakeRequest(2);
+  other_request.time_left = other_request.body->timeout = 10s;
+  transcript.Feed(kLead, other_request);
+  Answer(1, 100);
   transcript.RunFor(950ms);
+  request.granted_size = 0;
   transcript.Feed(kLead, PingFrame{});
   request.is_retry = true;
   request.issue_time += 700ms;
   request.time_left -= 700ms;
   transcript.Feed(kLead, request);
-  Answer(1, 5000);
+  Answer(2, 5000);
   transcript.Feed(kLead, GrantFrame{.key = request.gather.GetKey(),
                                     .range = {0, 5000},
                                     .time_left = request.time_left});

@@ -46,6 +46,10 @@ struct NestedDemotion {
 
 struct Call {
   [[nodiscard]] bool IsUnanswered() const { return state <= CallState::kRunning; }
+  [[nodiscard]] bool IsDroppedHedge() const {
+    return state == CallState::kWaiting && service == nullptr &&
+           spare_reason == SpareReason::kHedge;
+  }
   [[nodiscard]] bool HasReply() const {
     return state == CallState::kAnswered || state == CallState::kAnnounced;
   }

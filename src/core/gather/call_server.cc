@@ -14,8 +14,10 @@ constexpr uint64_t kCallOverheadBytes = 2048;
 constexpr double kPayloadMemoryFactor = 1.25;
 // Sent replies leave the rest of memory_quota to the rest of the process and to free heap pages.
 constexpr double kRetainedQuotaShare = 0.75;
-// Bounds the work of EvictFinishedCalls when many replies are still being sent.
-constexpr int kMaxSkippedCallCount = 64;
+// Bounds the work of EvictFinishedCalls when many replies are still being sent. It skips more calls
+// for more bytes, so that it has seen every call before the rest of the quota is used up.
+constexpr uint64_t kMinSkippedCallCount = 64;
+constexpr uint64_t kBytesPerSkippedCall = kCallOverheadBytes / 4;
 
 }  // namespace
 
@@ -52,8 +54,11 @@ void CallServer::Retire(RequestHandle handle) {
 
 void CallServer::FailCalls(const std::vector<Call*>& calls, std::string_view reason) {
   for (Call* call : calls) {
+    const bool has_run = call->state == CallState::kRunning;
     FailCall(*call, {ErrorCode::kUnavailable,
                      fmt::format("{} on host {}", reason, services_.options.host)});
+    // The service's next process may take a call that no handler has seen.
+    if (!has_run) EraseCall(*call);
   }
 }
 
@@ -88,6 +93,8 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   if (frame.status == Status::kDemoted) sender_.MergeStatus(gather.GetKey(), frame.status);
   Result<> download;
   if (frame.body && frame.body->offer) {
+    // Any such host can be a relay, which may send nothing until a round trip dates its grants.
+    if (grant_expiry == Time::min()) ports_.GetPeers().ProbePeer(gather.lead, kGrantLifetime);
     download = router_.StartDownload(peer, frame, deadline);
     if (download) return;
   } else if (peer == gather.lead) {
@@ -108,8 +115,17 @@ void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, T
                               Time deadline, PayloadRef& payload) {
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
-  const auto found = calls_.find(key);
+  auto found = calls_.find(key);
+  // A hedge that the queue has dropped never ran, and must not answer for the failover.
+  if (found != calls_.end() && found->second.IsDroppedHedge() && !frame.is_hedge) {
+    EraseCall(found->second);
+    found = calls_.end();
+  }
   const bool is_new = found == calls_.end();
+  if (is_new && expired_calls_.Contains(frame.gather, frame.issue_time + frame.time_left)) {
+    ++services_.metrics.requests_expired;
+    return;
+  }
   if (is_new && !frame.body) {
     const bool is_arriving = router_.IsDownloading(key.first, shard_index);
     return transmitter_.Post(
@@ -257,8 +273,10 @@ bool CallServer::EvictFinishedCalls(size_t call_count, uint64_t size) {
            kPayloadMemoryFactor * (cached_bytes_ + size) + total_count * kCallOverheadBytes <=
                quota_share * options.memory_quota_bytes;
   };
-  for (int skipped_count = 0; !fits(kRetainedQuotaShare);) {
-    if (finished_calls_.empty() || skipped_count == kMaxSkippedCallCount) return fits(1);
+  const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
+  for (uint64_t skipped_count = 0; !fits(kRetainedQuotaShare);) {
+    if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count))
+      return fits(1);
     Call& call = *finished_calls_.front();
     if (IsUnfinished(call)) {
       ++skipped_count;
@@ -359,8 +377,10 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
   const CoflowKey key = frame.gather.GetKey();
   if (frame.status == Status::kDemoted) sender_.MergeStatus(key, frame.status);
   for (const auto [host, shard_index] : frame.targets) {
+    if (host != services_.options.host) continue;
+    if (frame.status == Status::kMissed) router_.CancelDownload(key, shard_index);
     const auto found = calls_.find(CallKey(key, shard_index));
-    if (host != services_.options.host || found == calls_.end()) continue;
+    if (found == calls_.end()) continue;
     Call& call = found->second;
     if (frame.status == Status::kMissed) {
       CancelCall(call);
@@ -404,7 +424,9 @@ void CallServer::EraseCall(Call& call) {
 
 void CallServer::Poll() {
   while (!calls_by_deadline_.empty() && calls_by_deadline_.begin()->first <= services_.now) {
-    EraseCall(calls_.at(calls_by_deadline_.begin()->second));
+    Call& call = calls_.at(calls_by_deadline_.begin()->second);
+    expired_calls_.Add(call.key.first, call.spec);
+    EraseCall(call);
   }
   WorkerEvents events = service_table_.Poll();
   for (const auto& [call, time] : events.overruns) {

@@ -9,6 +9,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "core/gather/call.h"
+#include "core/gather/expired_calls.h"
 #include "core/gather/request_router.h"
 #include "core/gather/service_table.h"
 
@@ -86,6 +87,7 @@ class CallServer {
   absl::btree_set<std::pair<Time, CallKey>> calls_by_deadline_;
   absl::btree_set<std::pair<Time, uint64_t>> unanswered_calls_;  // Deadlines and call ids.
   std::list<Call*> finished_calls_;  // The next candidate for an eviction is first.
+  ExpiredCalls expired_calls_;
   std::vector<uint64_t> demoted_call_ids_;
   uint64_t last_call_id_;
   uint64_t cached_bytes_ = 0;

@@ -116,11 +116,14 @@ bool Gather::ComputePortNeed() const {
       resources_.planned_count > parameters.max_planned_count / 2)
     return false;
   if ((needs_port_ && resources_.planned_count <= parameters.max_idle_planned_count) ||
-      GetUnreceivedCount() > 0 || scheduler_.GetNextGrantTime() != kNever) {
+      scheduler_.GetNextGrantTime() != kNever) {
     return true;
   }
-  return resources_.ports.GetIngress().GetPortTime(MeasureSize().remaining) >
-         request_.timeout / parameters.max_planned_count;
+  // Bytes that no host sends take no port time.
+  if (monitor_.AreAllShardsSilent()) return false;
+  return GetUnreceivedCount() > 0 ||
+         resources_.ports.GetIngress().GetPortTime(MeasureSize().remaining) >
+             request_.timeout / parameters.max_planned_count;
 }
 
 void Gather::UpdatePortNeed() {
@@ -175,13 +178,10 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
       AcceptData(shard, 0, frame.payload);
       return false;
     }
-    // Another run of the handler may have other bytes, so only one run's are kept.
+    // Another run of the handler may have other bytes, so only one run's are kept. The other
+    // replica keeps its reply until this one is verified.
     const bool is_replaced =
         peer == sender || shard.receiver->IsStalled() || frame.payload.size() == frame.size;
-    if (peer != sender) {
-      writer_.SendStatus({{{is_replaced ? sender : peer, shard.index}}}, Status::kMissed);
-      shard.failed_replicas |= table_.GetReplicaSet(shard, is_replaced ? sender : peer);
-    }
     if (!is_replaced) {
       AcceptData(shard, 0, {});
       return false;
@@ -189,7 +189,8 @@ bool Gather::AcceptAnnouncement(Shard& shard, HostId peer, const ReplyFrame& fra
     shard.receiver.reset();
   }
   shard.response_delay = services_.now - shard.start_time - frame.queue_time_us * 1us;
-  cost_.AddReply(shard.index, frame.handler_time_us * 1us);
+  shard.handler_time = frame.handler_time_us * 1us;
+  cost_.AddReply(shard.index, shard.handler_time);
   history_->GetQueueTime().AddSample(frame.queue_time_us * 1us, request_.timeout, table_.GetSize());
   const Duration handler_time = GetCallTime(frame);
   scheduler_.RecordAnnouncement(shard, frame.size, handler_time);
@@ -202,7 +203,7 @@ void Gather::HandleData(HostId peer, const DataFrame& frame) {
   Shard* shard = FindUnfinishedShard(frame.flow_id, peer);
   if (shard != nullptr && shard->receiver && shard->receiver->GetTransfer().GetSender() == peer) {
     AcceptData(*shard, frame.offset, frame.payload);
-  } else if (shard != nullptr && !shard->receiver && shard->host == peer) {
+  } else if (shard != nullptr && shard->host == peer) {
     monitor_.HandleLostAnnouncement(*shard);
     RequestPoll();
   }
@@ -307,7 +308,16 @@ bool Gather::DropShard(Shard& shard) {
 }
 
 void Gather::HandleProposal(HostId peer, const GatherProposalFrame& frame) {
-  if (!frame.IsForCall()) return Demote(frame.cause);
+  if (!frame.IsForCall()) {
+    // A port that sends requests serves other hosts' shards too.
+    bool is_needed =
+        frame.cause.side == PortSide::kEgress && writer_.GetUploadTime() > Duration::zero();
+    for (Shard& shard : table_.GetShards()) {
+      if (shard.host == peer && !shard.HasResult() && !DropShard(shard)) is_needed = true;
+    }
+    if (is_needed) Demote(frame.cause);
+    return;
+  }
   Shard* shard = FindUnfinishedShard(frame.shard_index, peer);
   if (shard == nullptr || shard->host != peer || shard->receiver || GetStatus() == Status::kDemoted)
     return;

@@ -98,7 +98,7 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
       delays.push_back({host, kExpiredDelay});
     } else if (shard.HasResult() || shard.receiver) {
       const Duration delay = query.age + shard.response_delay + request.callback_delay;
-      delays.push_back({host, delay < request.timeout ? delay : kExpiredDelay});
+      delays.push_back({host, delay < request.timeout ? delay : kExpiredDelay, shard.handler_time});
     } else if (has_failed && age >= request.timeout) {
       if (peers.IsResponsive(host, start_time)) delays.push_back({host, kExpiredDelay});
       // A host whose calls all expire sends nothing, so only a Ping tells it from a dead one.

@@ -37,6 +37,7 @@ class MessageSender {
   // Only the lead knows the priority, so the grants of other hosts count only until `expiry`, or
   // until a later grant of the lead expires. Requires a message of the gather.
   void PermitRelaying(CoflowKey key, Time expiry);
+  [[nodiscard]] Time GetRelayExpiry(CoflowKey key) const { return groups_.at(key)->relay_expiry; }
   // Records that a frame showed `status`, and returns the status with which to send. After a
   // demotion that is kDemoted, also for messages that are added later.
   Status MergeStatus(CoflowKey key, Status status);

@@ -49,8 +49,14 @@ bool ReplicaSwitcher::TryMove(Shard& shard) {
 
 bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, ErrorCode code) {
   shard.failed_replicas |= table_.GetReplicaSet(shard, host);
+  if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
-  if (!IsReplicaSpecific(code) || !table_.SwitchReplica(shard, shard.failed_replicas)) return false;
+  // In a rolling restart, the replicas that were stopping earlier have returned by now.
+  if (code == ErrorCode::kUnavailable && !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
+      !std::exchange(shard.has_second_pass, true)) {
+    shard.failed_replicas = table_.GetReplicaSet(shard, host);
+  }
+  if (!table_.SwitchReplica(shard, shard.failed_replicas)) return false;
   ++services_.metrics.requests_failed_over;
   scheduler_.QueueRetry(shard);
   return true;

@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kMaxRequestHeaderBytes = 105;
 constexpr size_t kMaxTargetBytes = 5;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
+// Nothing acknowledges a payload or ends a gather reliably. So a download without progress, and a
+// relay's payloads without a renewal, are freed after this time. The lead can send them again.
+constexpr Duration kIdleTimeout = 500ms;
+constexpr double kRelayQuotaShare = 0.25;
 
 FlowId GetRequestFlowId(const RequestFrame& frame) {
   return kFirstRequestFlowId + frame.targets.front().shard_index;
@@ -27,7 +31,7 @@ RequestRouter::Download::Download(RequestRouter& owner, DownloadId id, HostId pe
       group(owner.ports_, id.first, owner.buffers_, owner.proposals_),
       receiver(group, id.second, frame.body->offer->size, frame.body->offer->checksum, peer,
                frame.body->offer->unscheduled_size),
-      expiry_timer(owner.services_.timers, [&owner, id] { owner.EraseDownload(id); }) {
+      expiry_timer(owner.services_.timers, [&owner, id] { owner.HandleDownloadTimeout(id); }) {
   request.frame.body->service = request.service->GetResidentBytes();
 }
 
@@ -70,13 +74,34 @@ void RequestRouter::Upload(HostId peer, RequestFrame frame, const PayloadRef& pa
   uploads.timer.SetIfEarlier(times.deadline);
   if (frame.targets.front().host != frame.targets.back().host) {
     uploads.relays.push_back(peer);
-    uploads.timer.SetIfEarlier(services_.now + kRelayRenewalInterval);
+    uploads.timer.SetIfEarlier(services_.now +
+                               std::min(kRelayRenewalInterval, frame.time_left / 4));
+  }
+  if (frame.gather.lead != services_.options.host) CountRelayedPayload(key, uploads, payload);
+}
+
+void RequestRouter::CountRelayedPayload(CoflowKey key, Uploads& uploads,
+                                        const PayloadRef& payload) {
+  if (uploads.relayed_payloads.empty()) {
+    uploads.relay_position = relayed_keys_.insert(relayed_keys_.end(), key);
+    uploads.timer.SetIfEarlier(services_.now + kIdleTimeout);
+  }
+  if (std::ranges::count(uploads.relayed_payloads, payload) > 0) return;
+  uploads.relayed_payloads.push_back(payload);
+  relayed_bytes_ += payload->GetSize();
+  while (relayed_bytes_ > kRelayQuotaShare * services_.options.memory_quota_bytes &&
+         relayed_keys_.front() != key) {
+    StopUploads(relayed_keys_.front());
   }
 }
 
 void RequestRouter::HandleUploadTimeout(CoflowKey key) {
   Uploads& uploads = uploads_.at(key);
   if (services_.now >= uploads.deadline) return StopUploads(key);
+  if (!uploads.relayed_payloads.empty()) {
+    if (services_.now - kIdleTimeout > sender_.GetRelayExpiry(key)) return StopUploads(key);
+    return uploads.timer.Set(std::min(uploads.deadline, services_.now + kIdleTimeout / 4));
+  }
   const GrantFrame renewal{.key = key,
                            .flow_id = kFirstRequestFlowId,
                            .status = sender_.MergeStatus(key, Status::kPending),
@@ -87,7 +112,12 @@ void RequestRouter::HandleUploadTimeout(CoflowKey key) {
 }
 
 void RequestRouter::StopUploads(CoflowKey key) {
-  if (uploads_.erase(key) > 0) sender_.RemoveRequests(key);
+  const auto entry = uploads_.extract(key);
+  if (entry.empty()) return;
+  const Uploads& uploads = entry.mapped();
+  if (!uploads.relayed_payloads.empty()) relayed_keys_.erase(uploads.relay_position);
+  for (const PayloadRef& payload : uploads.relayed_payloads) relayed_bytes_ -= payload->GetSize();
+  sender_.RemoveRequests(key);
 }
 
 void RequestRouter::Forward(const RequestFrame& frame, PayloadRef payload, RequestTimes times) {
@@ -127,8 +157,25 @@ Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Ti
   download_bytes_ += size;
   Download& download = downloads_.try_emplace(id, *this, id, peer, frame).first->second;
   download.group.Schedule(MakeRequestSpec(frame), {.deadline = deadline, .status = frame.status});
-  download.expiry_timer.Set(deadline);
+  download.expiry_timer.Set(std::min(deadline, services_.now + kIdleTimeout));
   return {};
+}
+
+void RequestRouter::HandleDownloadTimeout(DownloadId id) {
+  Download& download = downloads_.at(id);
+  const Time deadline = download.group.GetTerms().deadline;
+  const uint64_t size = download.receiver.GetTransfer().GetReceivedSize();
+  const bool has_advanced = size > std::exchange(download.checked_size, size);
+  if (services_.now >= deadline || (download.receiver.IsStalled() && !has_advanced))
+    return EraseDownload(id);
+  download.expiry_timer.Set(std::min(deadline, services_.now + kIdleTimeout));
+}
+
+void RequestRouter::CancelDownload(CoflowKey key, uint16_t shard_index) {
+  const DownloadId id(key, kFirstRequestFlowId + shard_index);
+  const auto found = downloads_.find(id);
+  if (found != downloads_.end() && found->second.request.frame.targets.size() == 1)
+    EraseDownload(id);
 }
 
 void RequestRouter::EraseDownload(DownloadId id) {

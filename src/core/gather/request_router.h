@@ -4,6 +4,7 @@
 // flow of its own. A relay receives such a payload once, and then offers it to its other targets.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "core/gather/message_receiver.h"
@@ -52,6 +53,8 @@ class RequestRouter {
 
   // Starts to receive the payload that `frame` offers. Fails if too many bytes are arriving.
   Result<> StartDownload(HostId peer, const RequestFrame& frame, Time deadline);
+  // Frees the payload that is arriving for this call alone.
+  void CancelDownload(CoflowKey key, uint16_t shard_index);
   // True if the payload for a call is arriving. A download that has stalled does not count.
   [[nodiscard]] bool IsDownloading(CoflowKey key, uint16_t shard_index) const;
   [[nodiscard]] bool HasDownload(const DataFrame& frame) const {
@@ -74,6 +77,7 @@ class RequestRouter {
     ReceivedRequest request;
     InboundGroup group;
     MessageReceiver receiver;
+    uint64_t checked_size = 0;  // What had arrived when the timer last fired.
     Timer expiry_timer;
   };
 
@@ -84,17 +88,24 @@ class RequestRouter {
 
     Time deadline;
     std::vector<HostId> relays;  // At the lead, which renews their permission to forward.
+    std::vector<PayloadRef> relayed_payloads;  // At a relay, as is the next.
+    std::list<CoflowKey>::iterator relay_position;
     Timer timer;
   };
 
   void Upload(HostId peer, RequestFrame frame, const PayloadRef& payload, RequestTimes times);
+  // Frees the payloads of the oldest gathers if those of a relay exceed their share of the quota.
+  void CountRelayedPayload(CoflowKey key, Uploads& uploads, const PayloadRef& payload);
   void HandleUploadTimeout(CoflowKey key);
+  void HandleDownloadTimeout(DownloadId id);
   void EraseDownload(DownloadId id);
 
   Ports& ports_;
   NodeServices& services_;
   MessageSender& sender_;
   std::map<CoflowKey, Uploads> uploads_;
+  std::list<CoflowKey> relayed_keys_;  // Oldest first.
+  uint64_t relayed_bytes_ = 0;
   ReceiveBuffers buffers_;
   std::vector<Proposal> proposals_;
   std::map<DownloadId, Download> downloads_;

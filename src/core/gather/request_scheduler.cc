@@ -262,7 +262,7 @@ bool RequestScheduler::GrantRetry(ServiceClass service_class) {
   // If the reply is only late, a repeated grant duplicates no more than one datagram.
   // If it is announced, its transfer does the granting.
   if (!shard.needs_body) {
-    grant.size = std::min<size_t>(grant.size, shard.receiver ? 0 : GetDatagramCapacity());
+    grant.size = std::min<size_t>(grant.size, shard.IsAnnounced() ? 0 : GetDatagramCapacity());
   }
   const PortWork work = EstimateGrantWork(grant.size);
   const std::optional<Duration> port_delay = ingress_.TryReserve(work, service_class);

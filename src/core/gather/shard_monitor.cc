@@ -152,6 +152,7 @@ void ShardMonitor::RecordLoss() {
 
 void ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration handler_time) {
   const bool is_first = response_count_++ == 0;
+  silent_shard_count_ = 0;
   silence_credit_ += kGatherTuning.monitor.retries_per_response;
   if (std::exchange(shard.timeout_count, 0) > 0) RecordLoss();
   handler_time_.AddSample(handler_time);
@@ -165,6 +166,9 @@ void ShardMonitor::RecordAnnouncement(Shard& shard, HostId host, Duration handle
   const Time ready_time = std::max(shard.start_time + upload_time_ + handler_time, shard.wait_time);
   const Duration delay = std::max(services_.now - ready_time, Duration::zero());
   model_.backoff.RecordResponse(host, delay);
+  // A response includes a round trip. Small replies need no second grant, which would measure one.
+  if (host != services_.options.host)
+    ports_.GetTransmitter().GetRtt().AddUpperBound(services_.now - shard.start_time - handler_time);
   model_.network_delay.AddSample(delay);
   max_delay_ = std::max(max_delay_, delay);
   // A delay that the whole group shares is not the fault of this host.
@@ -190,8 +194,7 @@ void ShardMonitor::HandleProgress(Shard& shard, CallProgress progress) {
     shard.timeout_count = 0;
     return;
   }
-  const bool is_sending = shard.receiver && shard.receiver->GetTransfer().GetSender() == shard.host;
-  table_.SetState(shard, is_sending                          ? ShardState::kReceiving
+  table_.SetState(shard, shard.IsAnnounced()                 ? ShardState::kReceiving
                          : progress == CallProgress::kQueued ? ShardState::kQueued
                                                              : ShardState::kRunning);
   shard.last_progress = progress;
@@ -251,10 +254,21 @@ bool ShardMonitor::TryTakeCredit(const Shard& shard) {
     if (shard.timeout_count == 1) ++probe_credit_;
     return true;
   }
-  // A host that has the call needs no retry until its reply can be the only one missing.
+  // A host that has the call gets only the credit that the others leave; see RetryRunningShards.
   if (shard.state == ShardState::kRunning || probe_credit_ < 1) return false;
   --probe_credit_;
   return true;
+}
+
+// A running call can lose its host or its reply like any other. The longest wait goes first, so
+// that every shard has its turn.
+void ShardMonitor::RetryRunningShards(std::span<Shard*> shards) {
+  const size_t count = std::min(shards.size(), static_cast<size_t>(probe_credit_));
+  std::ranges::partial_sort(
+      shards, shards.begin() + static_cast<ptrdiff_t>(count), {},
+      [](const Shard* shard) { return std::pair(shard->wait_time, shard->index); });
+  probe_credit_ -= static_cast<double>(count);
+  for (Shard* shard : shards.first(count)) Retry(*shard);
 }
 
 void ShardMonitor::CheckShards() {
@@ -281,6 +295,7 @@ void ShardMonitor::CheckShards() {
   lacks_credit_ = false;
   Time next_time = kNever;
   has_silent_shards_ = false;
+  std::vector<Shard*> running_shards;
   for (Shard& shard : table_.GetShards()) {
     if (shard.state == ShardState::kReceiving) {
       // The transfer recovers lost bytes itself, unless its sender has lost the reply.
@@ -310,10 +325,16 @@ void ShardMonitor::CheckShards() {
       Retry(shard);
     } else {
       lacks_credit_ = true;
+      if (shard.state == ShardState::kRunning) running_shards.push_back(&shard);
       next_time = std::min(next_time, round_end);
     }
     has_silent_shards_ |= shard.timeout_count > 1;
   }
+  if (starts_round) RetryRunningShards(running_shards);
+  silent_shard_count_ = std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
+    return !shard.HasResult() &&
+           (shard.timeout_count > 1 || ports_.GetPeers().IsUnreachable(shard.host));
+  });
   if (lacks_credit_ || retry_count_ > earlier_retry_count) next_round_time_ = round_end;
   check_time_ = std::max(next_time, now + kGatherTuning.monitor.min_check_interval);
 }

@@ -51,6 +51,12 @@ class ShardMonitor {
   [[nodiscard]] Duration ComputeNetworkDeviation() const;
   // True if the last check found a shard that has not responded even to a retry.
   [[nodiscard]] bool HasSilentShards() const { return has_silent_shards_; }
+  // True if the last check found that no host of an unfinished shard responds.
+  [[nodiscard]] bool AreAllShardsSilent() const {
+    return silent_shard_count_ + table_.GetCount(ShardState::kDelivered) +
+               table_.GetCount(ShardState::kFailed) ==
+           table_.GetSize();
+  }
   [[nodiscard]] uint32_t GetRetryCount() const { return retry_count_; }
 
  private:
@@ -79,6 +85,7 @@ class ShardMonitor {
   // Whether `shard`, which is one of many late ones, may be asked again now.
   bool TryTakeCredit(const Shard& shard);
   void Retry(Shard& shard);
+  void RetryRunningShards(std::span<Shard*> shards);
 
   Ports& ports_;
   NodeServices& services_;
@@ -103,6 +110,7 @@ class ShardMonitor {
   bool lacks_credit_ = false;  // The last check left a retry unsent.
   uint32_t response_count_ = 0;
   uint32_t retry_count_ = 0;
+  uint32_t silent_shard_count_ = 0;
   bool has_had_own_estimate_ = false;
   bool has_silent_shards_ = false;
 };

@@ -31,6 +31,10 @@ constexpr bool IsValidTransition(ShardState from, ShardState to) {
 
 struct Shard {
   [[nodiscard]] bool HasResult() const { return state >= ShardState::kDelivered; }
+  // The reply that is being received is that of `host`, and not of an earlier replica.
+  [[nodiscard]] bool IsAnnounced() const {
+    return receiver && receiver->GetTransfer().GetSender() == host;
+  }
 
   uint16_t index = 0;
   uint16_t group_index = 0;    // The first shard of the frame that carried the first grant.
@@ -42,8 +46,9 @@ struct Shard {
   bool is_hedged = false;
   bool is_dropped = false;  // The gather does not count on its reply.
   ReplicaSet failed_replicas = 0;
-  bool is_relayed = false;  // The first grant went through another host.
-  bool needs_body = true;   // `host` is not known to have been sent the request's body.
+  bool has_second_pass = false;  // Replicas that had failed have been asked again.
+  bool is_relayed = false;       // The first grant went through another host.
+  bool needs_body = true;        // `host` is not known to have been sent the request's body.
   CallProgress last_progress = CallProgress::kUnknown;  // What `host` has last said.
   uint8_t request_count = 0;                            // Saturates.
   uint8_t timeout_count = 0;      // Since `host` was chosen or last responded; saturates.
@@ -54,6 +59,7 @@ struct Shard {
   PortWork reservation;           // At the ingress port, for granted bytes that have not arrived.
   // From the request to its response, less the wait that the workers' plan chose.
   Duration response_delay{};
+  Duration handler_time{};
   std::unique_ptr<MessageReceiver> receiver;
   // These three are only for `coflow explain`.
   HostId progress_host = kUnknownHost;  // The last replica that reported progress.

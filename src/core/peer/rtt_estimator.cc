@@ -16,6 +16,12 @@ void RttEstimator::AddSample(Duration sample) {
   smoothed_ += (sample - smoothed_) / 16;
 }
 
+// Paths differ, so only a bound far below the estimate shows that it is outdated.
+void RttEstimator::AddUpperBound(Duration bound) {
+  constexpr Duration kMinError = 1ms;
+  if (bound > Duration::zero() && 4 * bound + kMinError < GetUpperBound()) AddSample(bound);
+}
+
 Duration RttEstimator::GetRetransmissionTimeout() const {
   constexpr Duration kSchedulingAllowance = 2ms;
   return std::min<Duration>(GetUpperBound(), 20ms + 2 * base_) +

@@ -12,6 +12,8 @@ class RttEstimator {
       : services_(&services), base_(services.options.initial_rtt), smoothed_(base_) {}
 
   void AddSample(Duration sample);
+  // One round trip took at most `bound`.
+  void AddUpperBound(Duration bound);
   // A low quantile, which busy senders and queues do not inflate.
   [[nodiscard]] Duration GetBase() const { return base_; }
   [[nodiscard]] Duration GetSmoothed() const { return smoothed_; }

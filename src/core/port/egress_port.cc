@@ -68,10 +68,12 @@ void EgressPort::UpdateSlowdown() {
 }
 
 void EgressPort::ProbeIfDue() {
-  // A probe would overtake demoted bytes, and so count them as delivered.
-  if (is_sending_demoted_) return;
-  capacity_.ProbeIfDue(transmitter_.GetSentBytes(),
-                       planner_.HasRecentQueries() ? kQueryQueue : kBulkQueue);
+  // A probe must not overtake demoted bytes, and so count them as delivered. But other hosts'
+  // traffic delays their queue too, so it only checks a limit that is already known.
+  if (is_sending_demoted_ && !capacity_.GetPathMbps()) return;
+  capacity_.ProbeIfDue(transmitter_.GetSentBytes(), is_sending_demoted_           ? kDemotedQueue
+                                                    : planner_.HasRecentQueries() ? kQueryQueue
+                                                                                  : kBulkQueue);
 }
 
 void EgressPort::CountSentDatagrams() {

@@ -181,6 +181,8 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
   load.running_count -=
       query.token ? 1 : 0;  // The count at its start did not include `query` either.
   DelaySample sample{.timeout = query.timeout, .rank_bound = query.rank.upper_bound / kRankScale};
+  if (!delays.empty())
+    sample.handler_time = std::ranges::max(delays, {}, &HostDelay::handler_time).handler_time;
   if (lead_delay) {
     // Many demotions count as a delay, so the threshold settles where the plans demote fewer.
     const double limit = kOverloadTuning.max_demoted_share;

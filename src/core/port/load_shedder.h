@@ -36,6 +36,7 @@ struct Query {
 struct HostDelay {
   HostId host = kUnknownHost;
   Duration delay{};
+  Duration handler_time{};  // See DelaySample.
 };
 
 class LoadShedder {

@@ -74,7 +74,8 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
   const OverloadTuning& tuning = kOverloadTuning;
   const bool has_expired = sample.delay == kExpiredDelay;
   const Duration timeout = std::max(sample.timeout, tuning.min_time_unit);
-  if (timeout_ == Duration::zero()) {
+  const bool is_first = timeout_ == Duration::zero();
+  if (is_first) {
     timeout_ = timeout;
     update_time_ = now - timeout_;
     standing_delay_ = baseline_ =
@@ -82,7 +83,11 @@ void OverloadController::AddSample(Time now, const DelaySample& sample, const Le
                     : std::min(tuning.initial_baseline_factor * ConvertToShare(sample.delay),
                                tuning.max_initial_baseline);
   }
-  if (IsStale(now)) threshold_.reset();
+  if (is_first || IsStale(now)) {
+    threshold_.reset();
+    baseline_ = std::clamp(ConvertToShare(sample.handler_time),
+                           std::min(baseline_, tuning.max_baseline), tuning.max_baseline);
+  }
   const double elapsed = 1.0 * (now - std::exchange(update_time_, now)) / timeout_;
   timeout_ += Scale(timeout - timeout_, ComputeWeight(elapsed, tuning.lifetime));
   const double delay = ConvertToShare(sample.delay);

@@ -19,7 +19,8 @@ inline constexpr Duration kExpiredDelay = Duration::max();
 struct DelaySample {
   Duration delay{};  // Or kExpiredDelay.
   Duration timeout{};
-  double rank_bound = 0;  // The query's SheddingRank::upper_bound, as a plain logarithm.
+  double rank_bound = 0;    // The query's SheddingRank::upper_bound, as a plain logarithm.
+  Duration handler_time{};  // A part of `delay` in which the query waited in no queue.
 };
 
 // What a lead knows about its own queries of the service.

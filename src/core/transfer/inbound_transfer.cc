@@ -10,6 +10,7 @@ constexpr uint64_t kMaxSpanBytes = 8 << 20;
 constexpr uint32_t kMinBusyFlowCount = 16;
 constexpr Duration kMaxShuffleResponseTimeout = 250ms;
 constexpr double kTailProbeTimeShare = 1.0 / 32;  // Of the time left.
+constexpr Duration kMaxSampledSocketDelay = 20ms;
 constexpr size_t kMaxResendRanges = 32;
 // Above this multiple of the quota, bytes that arrive outside the flow's turn get no buffer.
 constexpr uint64_t kMaxUnscheduledQuotaMultiple = 2;
@@ -161,7 +162,9 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   group_.buffers_.drain.NoteReceived(new_size);
   GetPort().NoteArrival(charge_, sender_, new_size, has_had_turn_);
   if (sample_ && GetReceivedSize() > sample_->offset) {
-    GetPort().AddRttSample(services.now - sample_->time, IsBulk(group_.GetSpec()));
+    // A longer wait in the socket was a pause of this host, and is no part of the path.
+    if (services.socket_delay < kMaxSampledSocketDelay)
+      GetPort().AddRttSample(services.now - sample_->time, IsBulk(group_.GetSpec()));
     sample_.reset();
   }
   data_time_ = services.now;
