@@ -1,6 +1,6 @@
 # K406: After a restart, `Read` of a missed coflow neither returns a flow nor names it as missing
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the core.
@@ -13,4 +13,6 @@ flow, and names only flow 1 as missing. No disk fails, and nothing was released.
 the holding is suspended, and `Inventory::RecordOutcome` empties its manifest and keeps `missing_flows`.
 `Readers::AdvanceRead` takes a non-empty `missing_flows` for the whole list.
 
-**Tests.** `history/missed_read_omits_arrived_flow`, expected to fail.
+**Fix.** eca1183 resets `missing_flows` when a holding is suspended. That `Read` now fails with `missed`, and asks for `flow_ids`.
+
+**Tests.** `history/missed_read_omits_arrived_flow`.
