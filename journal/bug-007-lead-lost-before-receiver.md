@@ -1,9 +1,21 @@
-# K7: If the lead is lost before a receiver learns of the success, `Read` is `outcome_unknown`
+# K7: If the lead was lost before a receiver learned of the success, `Read` was `outcome_unknown`
 
-Status: open
+Status: fixed
 
 **Found by** the checks of release 0.5.0.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Symptom**: A `Send` had succeeded, and one host was lost. The flows were intact, but readable only with
+`allow_unknown_status`.
 
-**Tests.** None yet.
+**Cause**: Only the lead announced a success, although its witnesses had the committed fact.
+
+**Fix**: A receiver with a sealed manifest asks those witnesses, when the lead has been silent after the deadline and at
+each `Read`. A fact on two replicas is no proof, because a deputy also spreads uncommitted ones, which the lead's next
+incarnation could supersede. So a witness says whether it synced the fact in a session of the lead itself. That is kept
+in memory, and is not needed once `removed_host_ids` lists the lead.
+
+**Cost**: Two new frames, which 0.5.0 ignores. A `Read` that ends as `outcome_unknown` can take `outcome_timeout`
+longer. The witnesses free a removed lead's facts after `copy_retention`, so a receiver that stays down for longer than
+that still needs `allow_unknown_status`.
+
+**Tests**: `LostLeadTest`. Script: `tests/reproductions/history/lost_lead_hides_success.py`.

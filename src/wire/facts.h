@@ -34,6 +34,12 @@ struct ReceiverMove {
   }
 };
 
+inline Outcome DescribeMoves(std::span<const ReceiverMove> moves) {
+  Outcome outcome;
+  for (const ReceiverMove move : moves) outcome.moved_receivers.push_back(move.from);
+  return outcome;
+}
+
 // FactKind::kLead, index 0: what the lead has decided. After a success, the later indexes list the
 // receivers, each as a std::vector<HostId>.
 struct LeadFact {

@@ -185,6 +185,32 @@ struct StatusAckFrame {
   }
 };
 
+// Receiver to the witnesses of a silent lead: requests a LeadFactFrame.
+struct LeadFactQueryFrame {
+  HostId lead = kUnknownHost;
+  CoflowKey key = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(lead, Fixed64{key});
+  }
+};
+
+// What the source's replica has of the coflow's LeadFact. Without that fact, `version` is zero.
+struct LeadFactFrame {
+  HostId lead = kUnknownHost;
+  CoflowKey key = 0;
+  WitnessSet witnesses;
+  FactVersion version;
+  Outcome outcome;            // With the moves.
+  bool is_from_lead = false;  // The source has synced this version in a session of the lead.
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(lead, Fixed64{key}, witnesses, version, outcome, is_from_lead);
+  }
+};
+
 // Asks the destination to keep a durable copy of an attempt. Unless it has one, it grants the bytes
 // under the key that GetTransferKey returns. Repeated until a CopyResultFrame arrives.
 struct CopyOfferFrame {

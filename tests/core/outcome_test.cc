@@ -163,6 +163,23 @@ TEST_F(OutcomeTest, ReadOfAMissWithoutTheListFailsWithEitherOption) {
   EXPECT_EQ(GetReadError(4, /*allow_unknown_status=*/true), ErrorCode::kMissed);
 }
 
+TEST_F(OutcomeTest, ReadOfAMissThatWasNeverCommittedOmitsNoFlow) {
+  Start({.host_count = 3});
+  cluster->RunFor(1s);
+  GetHost(2).Kill();
+  Restart(1);
+  StartCoflow({.timeout = 900ms, .flows = {{0, 1, 0}, {1, 1, 0}}}, 1);
+  cluster->RunFor(3s);
+  Restart(1);
+  ASSERT_TRUE(GetHost(2).Start());
+  const Log read = GetHost(1).Submit(ReadRequest{coflow.spec});
+  if (const auto* data = Finish(read).GetLast<FlowData>()) {
+    EXPECT_EQ(data->flows.size() + data->missing_flows.size(), 2U);
+  } else {
+    EXPECT_EQ(GetError(read), ErrorCode::kMissed);
+  }
+}
+
 TEST_F(OutcomeTest, MissWithEveryFlowButNoSecondCopyIsReadable) {
   DropFrames<CopyOfferFrame>(INT_MAX);
   StartCoflow({.timeout = 2s, .flows = {{0, 4, 4}}}, 1);

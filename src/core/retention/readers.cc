@@ -75,20 +75,20 @@ bool Readers::AnswerRequest(RequestHandle handle, Operation& operation) {
   std::optional<NodeReply> reply = AdvanceOperation(handle, operation);
   FlowData* data = reply ? std::get_if<FlowData>(&*reply) : nullptr;
   if (data != nullptr && operation.verification == Verification::kRequested) {
-    StartVerification(handle, operation, std::move(*data));
+    StartVerification(handle, operation, *data);
     return false;
   }
   if (reply) services_.environment.SendReply(handle, std::move(*reply));
   return reply.has_value();
 }
 
-void Readers::StartVerification(RequestHandle handle, Operation& operation, FlowData data) {
+void Readers::StartVerification(RequestHandle handle, Operation& operation, const FlowData& data) {
   operation.verification = Verification::kRunning;
   operation.data = {};
   operation.next_index = 0;
   operation.expiry = kNever;
   const CoflowKey key = operation.view->key;
-  scrubber_.VerifyFlows(key, std::move(data.flows), [this, key, handle] {
+  scrubber_.VerifyFlows(key, data.flows, [this, key, handle] {
     if (Operation* waiting = operations_.Find(key, handle))
       waiting->verification = Verification::kNone;
     NoteChange(key);
@@ -121,8 +121,12 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   // The receiver is still recording the outcome.
   if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
     return std::nullopt;
-  return operation.kind < Kind::kRelease ? AdvanceRead(operation)
-                                         : AdvanceRelease(handle, operation);
+  if (operation.kind >= Kind::kRelease) return AdvanceRelease(handle, operation);
+  if (holding != nullptr && holding->state == HoldingState::kSealed) {
+    if (!std::exchange(operation.has_searched_outcome, true)) outcome_search_.StartSearch(*holding);
+    if (outcome_search_.IsSearching(view.key)) return std::nullopt;
+  }
+  return AdvanceRead(operation);
 }
 
 std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation& operation) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/retention/copy_search.h"
+#include "core/retention/outcome_search.h"
 #include "core/retention/scrubber.h"
 #include "core/status/follower.h"
 #include "core/status/lead.h"
@@ -13,13 +14,14 @@ namespace coflow {
 class Readers {
  public:
   Readers(NodeServices& services, FactLog& facts, const Lead& lead, Inventory& inventory,
-          Scrubber& scrubber, const CopySearch& search)
+          Scrubber& scrubber, const CopySearch& search, OutcomeSearch& outcome_search)
       : services_(services),
         facts_(facts),
         lead_(lead),
         inventory_(inventory),
         scrubber_(scrubber),
-        search_(search) {}
+        search_(search),
+        outcome_search_(outcome_search) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
@@ -42,6 +44,7 @@ class Readers {
     FlowData data;
     Verification verification = Verification::kNone;  // See ReadRequest::verify_storage.
     bool is_committing = false;
+    bool has_searched_outcome = false;
     size_t missing_count = 0;  // In the manifest, when a read last waited for a flow.
     Time expiry = kNever;      // Of the current wait.
     Timer timer;
@@ -57,7 +60,7 @@ class Readers {
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
   [[nodiscard]] Error ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const;
   // Has the collected flows verified, and then collects them again.
-  void StartVerification(RequestHandle handle, Operation& operation, FlowData data);
+  void StartVerification(RequestHandle handle, Operation& operation, const FlowData& data);
   // Starts a wait unless one is running. Returns false once `timeout` has passed since its start.
   bool KeepWaiting(Operation& operation, Duration timeout);
 
@@ -67,6 +70,7 @@ class Readers {
   Inventory& inventory_;
   Scrubber& scrubber_;
   const CopySearch& search_;
+  OutcomeSearch& outcome_search_;
   RequestTable<Operation> operations_;
   std::vector<CoflowKey> changed_keys_;
   absl::btree_set<CoflowKey> unrecovered_keys_;

@@ -38,7 +38,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
       search_(services_, transmitter_, peers_, holder_monitor_, inventory_),
-      readers_(services_, facts_, lead_, inventory_, scrubber_, search_),
+      outcome_search_(services_, transmitter_, follower_, inventory_),
+      readers_(services_, facts_, lead_, inventory_, scrubber_, search_, outcome_search_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
       copy_sender_(ports, follower_, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
@@ -467,6 +468,7 @@ bool StoredCoflows::PropagateChanges() {
       scrubber_.HandleChange(*holding);
     }
     receiver_.HandleChange(key);
+    outcome_search_.HandleChange(key);
     readers_.NoteChange(key);
   }
   const std::vector<CoflowKey> view_keys = follower_.TakeChangedKeys();
@@ -474,6 +476,7 @@ bool StoredCoflows::PropagateChanges() {
     if (const CoflowView* view = follower_.FindView(key)) sender_.HandleViewChange(*view);
     copy_sender_.UpdatePriority(key);
     receiver_.HandleChange(key);
+    outcome_search_.HandleChange(key);
     readers_.NoteChange(key);
     watchers_.NoteChange(key);
   }

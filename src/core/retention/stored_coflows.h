@@ -33,6 +33,12 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const ReportFrame& frame) { lead_.HandleReport(peer, frame); }
   void HandleFrame(HostId peer, const StatusFrame& frame);
   void HandleFrame(HostId peer, const StatusAckFrame& frame) { announcer_.HandleAck(peer, frame); }
+  void HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
+    witness_.HandleFrame(peer, frame);
+  }
+  void HandleFrame(HostId peer, const LeadFactFrame& frame) {
+    outcome_search_.HandleResponse(peer, frame);
+  }
   void HandleFrame(HostId peer, const CopyOfferFrame& frame);
   void HandleFrame(HostId peer, const CopyRequestFrame& frame);
   void HandleFrame(HostId peer, const CopyResultFrame& frame);
@@ -120,6 +126,7 @@ class StoredCoflows {
   CopyLossReporter loss_reporter_;
   Scrubber scrubber_;
   CopySearch search_;
+  OutcomeSearch outcome_search_;
   Readers readers_;
   ReceiptSender receipts_;
   SinkPool sinks_;

@@ -12,6 +12,8 @@ void RefuseStoredFrame(Transmitter& transmitter, HostId peer, const Message& fra
     transmitter.Post(peer,
                      WitnessStateFrame{
                          .owner = frame.owner, .request_id = frame.request_id, .has_store = false});
+  } else if constexpr (std::is_same_v<Message, LeadFactQueryFrame>) {
+    transmitter.Post(peer, LeadFactFrame{frame.lead, frame.key});
   } else if constexpr (std::is_same_v<Message, FlowListFrame>) {
     transmitter.Post(peer, ReportFrame{ComputeKey(frame.spec), {.failure = MissReason::kRefused}});
   } else if constexpr (std::is_same_v<Message, OfferFrame>) {

@@ -14,12 +14,6 @@ constexpr Duration kSuccessAckDelay = 2500ms;
 constexpr size_t kMaxFlowListFrameBytes = 700;
 constexpr size_t kMaxDescribedLateFlowCount = 1000;
 
-Outcome DescribeMoves(std::span<const ReceiverMove> moves) {
-  Outcome outcome;
-  for (const ReceiverMove move : moves) outcome.moved_receivers.push_back(move.from);
-  return outcome;
-}
-
 }  // namespace
 
 LedCoflow::LedCoflow(Lead& lead, const CoflowSpec& spec, CoflowKey key)

@@ -198,6 +198,8 @@ void Witness::AcknowledgeWrite(Replica& replica, const Session& written) {
       AcknowledgeWrite(replica, written);
     });
   }
+  if (replica.coordinator == replica.owner && written.watermark != FactVersion{})
+    replica.owner_watermark = written.watermark;
   session.durable_count = std::max(session.durable_count, written.applied_count);
   replica.ack_timer.Set(services_.now);
 }
@@ -211,6 +213,26 @@ void Witness::HandleFrame(HostId peer, const WitnessScanFrame& frame) {
                           page.begin, page.end);
   }
   transmitter_.Post(peer, page);
+}
+
+void Witness::HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
+  LeadFactFrame response{frame.lead, frame.key};
+  const auto replica = replicas_.find(frame.lead);
+  if (replica == replicas_.end()) return transmitter_.Post(peer, response);
+  const FactTable& table = replica->second.table;
+  response.witnesses = table.GetWitnesses();
+  const auto entry = table.GetFacts().find({frame.key, FactKind::kLead, 0});
+  if (const auto fact = entry != table.GetFacts().end()
+                            ? DecodeValue<LeadFact>(entry->second.value->GetResidentBytes())
+                            : std::nullopt) {
+    const FactVersion watermark = replica->second.owner_watermark;
+    response.version = entry->second.version;
+    response.outcome = fact->outcome;
+    response.outcome.Merge(DescribeMoves(fact->moves));
+    response.is_from_lead =
+        response.version.epoch == watermark.epoch && response.version <= watermark;
+  }
+  transmitter_.Post(peer, response);
 }
 
 void Witness::RecordContact(Replica& replica, HostId coordinator) {
@@ -265,6 +287,7 @@ void Witness::StartDiscard(Replica& replica) {
   replica.deputy.reset();
   replica.session.id = 0;
   replica.is_verified = false;
+  replica.owner_watermark = {};
   replica.table.ResetWatermark();
   log_.WaitUntilDurable(0s, [this, &replica] {
     if (replica.session.id == 0 && replica.table.GetWatermark() == FactVersion{})

@@ -24,6 +24,7 @@ class Witness {
   void HandleFrame(HostId peer, const WitnessOpenFrame& frame);
   void HandleFrame(HostId peer, const WitnessWriteFrame& frame);
   void HandleFrame(HostId peer, const WitnessScanFrame& frame);
+  void HandleFrame(HostId peer, const LeadFactQueryFrame& frame);
   void HandleIncarnation(HostId peer, bool has_restarted);
   // Call it after the replay of the log too.
   void HandleMembership();
@@ -54,6 +55,8 @@ class Witness {
     const HostId owner;
     FactTable table;
     Session session;
+    // The last durable one from the owner itself, in this incarnation.
+    FactVersion owner_watermark;
     bool is_verified = false;  // See WitnessStateFrame.
     bool may_leave = false;    // See WitnessOpenFrame.
     HostId coordinator;        // The host of the stored ballot, as far as this incarnation knows.

@@ -1,0 +1,107 @@
+// A receiver's Read when the lead is lost before its announcement of the success has arrived.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using testing::ElementsAre;
+
+// Host 0 leads. Flow 0 goes to `receiver`, which is down from its sync until the lead is lost.
+class LostLeadTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kFlowSize = 30'000;
+
+  void SyncFirstFlow(Duration timeout, std::chrono::seconds retention = 0s) {
+    coflow = Create(
+        0, {.timeout = timeout, .flows = {{0, receiver, 1}, {1, 1, 0}}, .retention = retention});
+    Open(coflow);
+    Send(coflow, coflow.flows[0], kFlowSize);
+    cluster->RunFor(200ms);
+    GetHost(receiver).Kill();
+  }
+  void CompleteAndLoseLead() {
+    ASSERT_EQ(GetError(Send(coflow, coflow.flows[1], kFlowSize)), std::nullopt);
+    GetHost(0).Kill();
+  }
+  std::optional<ErrorCode> GetReadError() {
+    return GetError(GetHost(receiver).Submit(ReadRequest{coflow.spec}));
+  }
+
+  HostId receiver = 4;
+  Coflow coflow;
+};
+
+TEST_F(LostLeadTest, ReceiverLearnsOfTheSuccessFromTheWitnesses) {
+  for (const Duration timeout : {900ms, 10'000ms}) {
+    for (const Duration outage : {0s, 100s}) {
+      Start({.host_count = 8});
+      SyncFirstFlow(timeout);
+      CompleteAndLoseLead();
+      cluster->RunFor(outage);
+      ASSERT_TRUE(GetHost(receiver).Start());
+      EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+    }
+  }
+}
+
+TEST_F(LostLeadTest, RetentionStartsWithoutARead) {
+  SyncFirstFlow(900ms, /*retention=*/10s);
+  CompleteAndLoseLead();
+  DropFrames<LeadFactFrame>(INT_MAX);
+  ASSERT_TRUE(GetHost(receiver).Start());
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetHost(receiver).GetMetrics().stored_bytes, kFlowSize);
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(60s);
+  EXPECT_EQ(GetHost(receiver).GetMetrics().stored_bytes, 0U);
+}
+
+TEST_F(LostLeadTest, RestartedWitnessesCountOnceTheLeadIsRemoved) {
+  SyncFirstFlow(900ms);
+  CompleteAndLoseLead();
+  for (const HostId witness : {1, 2, 3}) Restart(witness);
+  ASSERT_TRUE(GetHost(receiver).Start());
+  EXPECT_EQ(GetReadError(), ErrorCode::kOutcomeUnknown);
+  cluster->SetMembers({0}, /*is_member=*/false);
+  // The witnesses free the lead's facts after copy_retention.
+  cluster->RunFor(2h);
+  EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+}
+
+TEST_F(LostLeadTest, UndecidedCoflowStaysUnknown) {
+  SyncFirstFlow(900ms);
+  GetHost(0).Kill();
+  ASSERT_TRUE(GetHost(receiver).Start());
+  EXPECT_EQ(GetReadError(), ErrorCode::kOutcomeUnknown);
+}
+
+// Its deputy copies the fact to the other witnesses, but the lead could still supersede it.
+TEST_F(LostLeadTest, SuccessThatReachedOneWitnessIsNotFinal) {
+  SyncFirstFlow(10s);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source != 0 || datagram.destination == 1 ||
+           !HasFrame<WitnessWriteFrame>(datagram);
+  });
+  const Log send = Send(coflow, coflow.flows[1], kFlowSize);
+  cluster->RunFor(1s);
+  ASSERT_TRUE(send->replies.empty());
+  GetHost(0).Kill();
+  cluster->RunFor(60s);
+  ASSERT_TRUE(GetHost(receiver).Start());
+  EXPECT_EQ(GetReadError(), ErrorCode::kOutcomeUnknown);
+  ASSERT_TRUE(GetHost(0).Start());
+  cluster->RunFor(5s);
+  EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+}
+
+TEST_F(LostLeadTest, MovedReceiverLearnsOfTheMoveFromTheWitnesses) {
+  SyncFirstFlow(10s);
+  EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, receiver, 5})), std::nullopt);
+  Send(coflow, {0, 5, 1}, kFlowSize);
+  CompleteAndLoseLead();
+  ASSERT_TRUE(GetHost(receiver).Start());
+  EXPECT_EQ(GetReadError(), ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace coflow
