@@ -9,9 +9,9 @@ Status: fixed
 **Cause.** An election needed one of two witnesses, so two elections did not intersect. The higher watermark
 then made newer facts look erased.
 
-**Fix.** An election needs a read quorum. The write quorum stays at one of two.
+**Fix.** An election needs a read quorum, except the first of a history, which follows no other. The write quorum stays at one of two.
 
-**Cost.** Of three hosts, one that starts commits nothing until both others respond.
+**Cost.** Of three hosts, one that restarts commits nothing until both others respond.
 
 **Tests.** `QuorumTest.EpochOfThreeHostsDoesNotGoBackward`,
 `tests/reproductions/status/three_hosts_epoch_regression.py`.

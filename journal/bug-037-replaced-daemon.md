@@ -10,9 +10,10 @@ Status: fixed
 replicas.
 
 **Fix.** An owner that sees a later version that it has not written resigns, and refuses stored coflows until
-its restart. A receiver calls an unknown coflow obsolete only after a new commit (`FactLog::ConfirmCurrent`).
+its restart. A receiver calls an unknown coflow obsolete only once a write quorum still has its ballot
+(`FactLog::ConfirmCurrent`). K402 and K403 corrected this fix.
 
-**Cost.** A copy whose Receipt was lost is freed one commit later, and only while the receiver has a quorum.
+**Cost.** A copy whose Receipt was lost is freed one round trip later, and only while the receiver has a quorum.
 
 **Tests.** `QuorumTest.ReplacedDaemonThatResumesErasesNothing`,
 `tests/reproductions/operations/replaced_host_resumes_and_erases_copies.py`.

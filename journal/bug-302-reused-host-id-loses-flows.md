@@ -9,8 +9,8 @@ Status: fixed
 **Cause.** Voters dropped a removed owner's ballot, so the new host started at epoch 1, below the stale
 voter's `erased_version`.
 
-**Fix.** They keep the ballot, so the new host starts at a higher epoch. Ballots that 0.5.0 has already
-dropped are not restored.
+**Fix.** They keep the ballot, so the new host knows that the earlier history has ended. Its own history has
+another id (K52), so no version of the removed host covers its facts.
 
 **Cost.** One small record for each removed host at each of its voters.
 

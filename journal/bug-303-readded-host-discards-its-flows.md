@@ -1,11 +1,17 @@
-# K303: Unreleased flows survive the loss of one disk and a partition
+# K303: A host that was added again discarded its flows
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
+**Found by** the independent, model-run test of histories.
 
-**Symptom.** Promises B4, S3 and O8: unreleased flows survive the loss of one disk and a partition. Host 3 of 4 receives a flow from host 1, and then loses its disk. The operator removes it from the cluster file, adds hosts 4 to 7, and then adds the repaired host 3 again. It starts while it is cut off from hosts 0 to 2 for 4 s. --control leaves host 3 in the cluster file.
+**Symptom.** A host lost its disk and was deleted from the cluster file. Four hosts were added, and then that host again. It
+started while it was cut off from the first hosts for 4 s, and its acknowledged flow was lost.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Most hosts had seen it being added, which counted as proof that it had never run.
 
-**Tests.** `tests/reproductions/history/readded_host_discards_its_flows.py`, expected to fail.
+**Fix.** That of K3: its history is provisional, and is merged with the earlier one.
+
+**Cost.** As for K3, after each addition of a host while another is silent.
+
+**Tests.** `HistoryTest` and `ProvisionalHistoryTest` with `kAddedAgain`,
+`tests/reproductions/history/readded_host_discards_its_flows.py`.

@@ -1,6 +1,6 @@
 # K402: A full witness that misses the Receipts of releases stays full for good
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core.
@@ -13,4 +13,9 @@ is down while the job releases every coflow. After its restart it keeps all copi
 `FactLog::ConfirmCurrent`, also for holdings that are recorded as released. That commit needs the full witness, which ignores
 writes until the response has freed its copies.
 
-**Tests.** `store/full_witness_keeps_released_copies`, expected to fail.
+**Fix.** `ConfirmCurrent` no longer commits. It asks the witnesses for their stored ballot (`BallotCheck`), which a full disk
+can answer.
+
+**Cost.** None.
+
+**Tests.** `QuorumTest.ObsoleteCopiesAreFreedOnAWitnessThatCannotWrite`, `store/full_witness_keeps_released_copies`.

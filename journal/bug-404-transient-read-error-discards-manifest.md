@@ -1,6 +1,6 @@
 # K404: One transient read error during a start erases the last replica of a manifest
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the core.
@@ -12,4 +12,8 @@ Severity: lost data
 **Cause.** Since the fix of [K31](bug-031-unreadable-fact.md), `FactTable::Restore` reads a fact once, and `DiscardUnreadableFacts` drops the
 coflow's statuses and manifests from the log at once, before any other replica is known to have them. K46 was the same for copies.
 
-**Tests.** `store/transient_read_error_discards_manifest`, expected to fail.
+**Fix.** `LoadPayload` makes four attempts. A fact that fails all of them counts as damage of that disk.
+
+**Cost.** None.
+
+**Tests.** `LoadPayloadTest.RepeatsAReadThatFails`, `store/transient_read_error_discards_manifest`.

@@ -1,6 +1,6 @@
 # K440: While a host with a failed disk runs, `lagging_witnesses` never returns to 0 on its healthy witnesses
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of operations.
@@ -12,4 +12,8 @@ long as its daemon runs. A rolling restart that waits for the gauges stops, and 
 **Cause.** The owner goes on coordinating, so no deputy starts. `Witness::AddGauges` requires
 `Peers::IsConfirmed(coordinator)`, which uses `last_heard_time`, and that does not advance for a peer with `has_failed_disk`.
 
-**Tests.** `operations/gauges_stay_nonzero_after_disk_failure`.
+**Fix.** Any datagram confirms an owner that coordinates its own witnesses, since that needs no disk.
+
+**Cost.** None.
+
+**Tests.** `QuorumTest.WitnessesOfARunningOwnerWithAFailedDiskDoNotLag`, `operations/gauges_stay_nonzero_after_disk_failure`.

@@ -1,6 +1,6 @@
 # K441: After its voters' disks were replaced, a reused host id loses its flows when another host's backup is restored
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of operations.
@@ -13,4 +13,9 @@ also `flows_lost`. This is what remains of K302.
 **Cause.** The fix of K302 keeps the removed owner's ballot at its voters, but nothing replicates that ballot again. It ends with their
 disks, and presumably also when they are removed. The new host then starts at epoch 1, below the backup's watermark and `erased_version`.
 
-**Tests.** `operations/reused_host_id_after_disk_replacements`.
+**Fix.** The new host starts its own history (K52), so no version of the removed host supersedes its facts. It merges what the
+restored voter knows, as it would after a lost disk.
+
+**Cost.** If every voter has lost the record of the removal, a restored voter can bring back manifests of the removed host.
+
+**Tests.** `QuorumTest.RestoredVoterOfARemovedHostDoesNotOverruleTheNewHostWithItsId`, `operations/reused_host_id_after_disk_replacements`.

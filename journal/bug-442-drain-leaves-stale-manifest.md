@@ -1,6 +1,6 @@
 # K442: After a finished drain and removal, a witness lags for good and can never finish its own drain
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of operations.
@@ -12,4 +12,8 @@ keeps `lagging_witnesses` and `witnessed_hosts` at 1 until the id is declared, a
 **Cause.** A release is committed at two of three witnesses, and the third gets it 200 ms later. Neither the drain nor the stop
 waits for that. Since the fix of K202, `Witness::IsNeeded` takes the third's stale manifest for unreleased flows of an omitted owner.
 
-**Tests.** `operations/drained_host_leaves_stale_manifest`.
+**Fix.** A draining host counts itself in `witnessed_hosts` until every witness with a session has synced its writes.
+
+**Cost.** A drain ends up to about 1 s later. A witness that is down during the drain still needs `removed_host_ids`.
+
+**Tests.** `QuorumTest.DrainOfAReceiverWaitsUntilEveryWitnessHasItsReleases`, `operations/drained_host_leaves_stale_manifest`.

@@ -116,6 +116,7 @@ struct ReplicaRecord {
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(owner, number, ballot, witnesses, watermark);
+    witnesses.lineage.SerializeIfSet(codec);
   }
 };
 

@@ -60,6 +60,16 @@ struct FactVersion {
 };
 // NOLINTEND(modernize-use-nullptr)
 
+// A history is the changes that followed one first witness set, whose creator drew its id. The id is
+// the high half of every epoch, and 0 before release 0.6.0. Versions of two histories have no order.
+using HistoryId = uint32_t;
+inline constexpr int kHistoryIdShift = 32;
+inline constexpr size_t kMaxMergedHistoryCount = 8;
+
+constexpr HistoryId GetHistoryId(uint64_t epoch) {
+  return static_cast<HistoryId>(epoch >> kHistoryIdShift);
+}
+
 // Greater than the id of any fact.
 inline constexpr FactId kEndFactId{~CoflowKey{0}, FactKind::kReceiver, FactId::kAllIndexes};
 
@@ -90,7 +100,32 @@ struct Voters {
   }
 };
 
-// The set with the highest version is the current one. Version zero is no set.
+// How a history relates to the others of its owner. A message with a WitnessSet ends with this.
+struct Lineage {
+  // Hosts were silent when the first set was created, and one of them may know an earlier history.
+  bool is_provisional = false;
+  // This history has committed their facts, so their replicas are obsolete.
+  std::vector<HistoryId> merged_histories;
+  // The owner's disk has their facts, and is to commit them. Only the owner stores this.
+  std::vector<HistoryId> merging_histories;
+
+  bool operator==(const Lineage&) const = default;
+
+  // Most sets have the default value, which takes no bytes.
+  template <typename Codec>
+  void SerializeIfSet(Codec& codec) {
+    if (Codec::kIsDecoder || *this != Lineage{}) SerializeTrailingFields(codec, *this);
+  }
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    SerializeFlags(codec, is_provisional);
+    codec(merged_histories, merging_histories);
+    codec.Require(merged_histories.size() <= kMaxMergedHistoryCount &&
+                  merging_histories.size() <= kMaxMergedHistoryCount);
+  }
+};
+
+// Within a history, the set with the highest version is the current one. Version zero is no set.
 struct WitnessSet {
   FactVersion version;
   Voters current;
@@ -98,6 +133,9 @@ struct WitnessSet {
   // The owner had erased every fact up to this version. The spares keep this watermark too, so it
   // survives the loss of all witnesses at once.
   FactVersion erased_version;
+  Lineage lineage;
+
+  [[nodiscard]] HistoryId GetHistory() const { return GetHistoryId(version.epoch); }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -136,6 +174,7 @@ struct WitnessOpenFrame {
   void Serialize(Codec& codec) {
     codec(owner, Fixed64{request_id}, ballot, witnesses);
     SerializeFlags(codec, needs_session, may_leave);
+    witnesses.lineage.SerializeIfSet(codec);
   }
 };
 
@@ -157,12 +196,15 @@ struct WitnessStateFrame {
   // The owner was added while this host ran, and has not searched here before.
   bool is_owner_new = false;
   std::vector<HostId> known_owners;  // Some of the hosts whose sets this host stores.
+  bool has_had_facts = false;        // In the history of `witnesses`.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator, is_owner_new);
+    SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator, is_owner_new,
+                   has_had_facts);
     codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock,
           known_owners);
+    witnesses.lineage.SerializeIfSet(codec);
   }
 };
 

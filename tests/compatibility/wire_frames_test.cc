@@ -17,6 +17,9 @@ class FieldNumberer {
  public:
   static constexpr bool kIsDecoder = true;
 
+  explicit FieldNumberer(bool has_trailing_fields = true) : has_trailing_fields_(has_trailing_fields) {}
+
+  [[nodiscard]] size_t GetRemainingSize() const { return has_trailing_fields_ ? 1 : 0; }
   template <typename... Fields>
   void operator()(Fields&&... fields) {
     (Assign(fields), ...);
@@ -50,8 +53,13 @@ class FieldNumberer {
     }
   }
 
+  bool has_trailing_fields_;
   uint64_t counter_ = 0;
 };
+
+std::string FormatFrame(Bytes bytes) {
+  return absl::BytesToHexString({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
 
 template <typename Message>
 std::string EncodeSampleFrame() {
@@ -59,7 +67,58 @@ std::string EncodeSampleFrame() {
   FieldNumberer()(frame);
   std::vector<std::byte> bytes;
   EncodeFrame(bytes, frame);
-  return absl::BytesToHexString({reinterpret_cast<const char*>(bytes.data()), bytes.size()}) + "\n";
+  return FormatFrame(bytes) + "\n";
+}
+
+// The sample that 0.5.0 made: what was added since has its default value.
+template <typename Message>
+std::vector<std::byte> EncodeSampleOf050() {
+  Message frame;
+  FieldNumberer(/*has_trailing_fields=*/false)(frame);
+  if constexpr (std::is_same_v<Message, PongFrame>) frame.has_failed_disk = false;
+  if constexpr (std::is_same_v<Message, WitnessStateFrame>) frame.has_had_facts = false;
+  std::vector<std::byte> bytes;
+  EncodeFrame(bytes, frame);
+  return bytes;
+}
+
+// Expects that `actual` is the frame `released`, apart from more fields that are all zero.
+void ExpectOnlyDefaultAdditions(Bytes released, Bytes actual) {
+  const auto split_frame = [](Bytes frame) {
+    uint64_t header = 0;
+    Bytes fields;
+    Decoder decoder(frame);
+    decoder(header, fields);
+    return std::tuple(header, FormatFrame(fields),
+                      FormatFrame(decoder.GetRaw(decoder.GetRemainingSize())));
+  };
+  auto expected = split_frame(released);
+  std::string& fields = std::get<1>(expected);
+  fields.resize(std::max(fields.size(), std::get<1>(split_frame(actual)).size()), '0');
+  EXPECT_EQ(split_frame(actual), expected);
+}
+
+// Never edit that file.
+TEST(ReleasedMessagesTest, WireFramesOf050) {
+  const auto samples = []<typename... Messages>(const std::variant<Messages...>*) {
+    return std::array{EncodeSampleOf050<Messages>()...};
+  }(static_cast<const Frame*>(nullptr));
+  std::ifstream file(SOURCE_DIRECTORY "/wire_frames_0.5.0.txt");
+  size_t frame_count = 0;
+  for (std::string line; std::getline(file, line); ++frame_count) {
+    SCOPED_TRACE(line);
+    const std::string text = absl::HexStringToBytes(line);
+    const Bytes released = std::as_bytes(std::span(text));
+    ExpectOnlyDefaultAdditions(released, samples.at(frame_count));
+    // Some samples fail a frame's validation, but additions must not make one fail.
+    const bool is_valid = DecodeFrames(released, [&](const auto& frame) {
+      std::vector<std::byte> bytes;
+      EncodeFrame(bytes, frame);
+      ExpectOnlyDefaultAdditions(released, bytes);
+    });
+    EXPECT_EQ(is_valid, DecodeFrames(samples.at(frame_count), [](const auto& /*frame*/) {}));
+  }
+  EXPECT_EQ(frame_count, 34);
 }
 
 TEST(ReleasedMessagesTest, WireFrames) {

@@ -247,16 +247,12 @@ TEST_F(RecoveryTest, QueryDoesNotRecreateACoflowThatAFullLeadRefused) {
   EXPECT_EQ(GetError(Send(refused, refused.flows[0], 100)), std::nullopt);
 }
 
-// Of three hosts, the first election needs all.
 TEST_F(RecoveryTest, DeadWitnessDoesNotDelayABulkCoflow) {
-  for (const auto& [host_count, kill_time] : {std::pair(3U, 10ms), {4U, 0ms}}) {
-    Start({.host_count = host_count});
-    if (kill_time > 0ms) cluster->RunFor(kill_time);
-    GetHost(2).Kill();
-    const Coflow coflow = Launch(0, {.timeout = 10s, .flows = MakeFanIn(0, 1, 1)}, 1000);
-    ExpectOnTime(coflow);
-    EXPECT_LT(coflow.watch->times.back(), Time(kill_time + 10ms));
-  }
+  Start({.host_count = 3});
+  GetHost(2).Kill();
+  const Coflow coflow = Launch(0, {.timeout = 10s, .flows = MakeFanIn(0, 1, 1)}, 1000);
+  ExpectOnTime(coflow);
+  EXPECT_LT(coflow.watch->times.back(), Time(10ms));
 }
 
 TEST_F(RecoveryTest, DeadHostIsProbedOnceForAllItsFlows) {

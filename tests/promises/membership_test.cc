@@ -111,11 +111,7 @@ TEST_P(WitnessChangeTest, SilentWitnessLagsUntilItIsReplaced) {
   ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().lagging_witnesses == 0; }, 25s));
   RemoveHost(2);
   RemoveHost(3);
-  Restart(0, /*wipe_disk=*/true);
-  // Hosts 2 and 3 may have chosen a later set that only the silent host 1 knows.
-  EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})), ErrorCode::kUnavailable);
-  RemoveHost(1);
-  EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), ElementsAre(0));
+  ExpectFlowAfterDiskLoss(coflow);
 }
 
 TEST_P(WitnessChangeTest, EmptyHostFindsItsWitnessesBehindAHundredNewHosts) {

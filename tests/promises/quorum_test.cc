@@ -1,72 +1,10 @@
 // No local observation lowers a quorum, and no incomplete replica overrules a complete one.
-#include "core/scenario.h"
+#include "core/status/log_writer.h"
+#include "promises/quorum_fixture.h"
+#include "sim/campaign.h"
 
 namespace coflow {
 namespace {
-
-// Host 0 leads and receives, and its first witnesses are the next hosts. The last host sends.
-class QuorumTest : public ScenarioTest {
- protected:
-  static constexpr uint64_t kFlowBytes = 30'000;
-
-  void SetUp() override { StartCluster(6); }
-  void StartCluster(size_t host_count, const std::vector<HostId>& absent_hosts = {}) {
-    Start({.host_count = host_count});
-    RemoveHosts(absent_hosts);
-    sender = static_cast<HostId>(host_count - 1);
-    cluster->RunFor(1s);
-  }
-  void LoseHost(HostId host) {
-    GetHost(host).Kill();
-    GetHost(host).GetFileSystem().Wipe();
-  }
-  void RemoveHosts(const std::vector<HostId>& hosts) {
-    for (const HostId host : hosts) LoseHost(host);
-    cluster->SetMembers(hosts, false);
-  }
-  void StartHosts(const std::vector<HostId>& hosts) {
-    for (const HostId host : hosts) ASSERT_TRUE(GetHost(host).Start());
-  }
-  void AddHosts(const std::vector<HostId>& hosts) {
-    cluster->SetMembers(hosts, true);
-    StartHosts(hosts);
-  }
-  bool DrainHost(HostId host) {
-    GetHost(host).SetDraining(true);
-    return cluster->RunUntil([&] { return GetHost(host).GetMetrics().witnessed_hosts == 0; }, 20s);
-  }
-  void RestoreReceiver(const MemoryFileSystem::Snapshot& snapshot) {
-    GetHost(0).Kill();
-    GetHost(0).GetFileSystem().Restore(snapshot);
-    StartHosts({0});
-  }
-  uint64_t CountLaggingWitnesses() {
-    for (HostId host = 0; host < cluster->GetOptions().host_count; ++host)
-      GetHost(host).ConfirmPeers();
-    cluster->RunFor(100ms);
-    return cluster->SumMetrics().lagging_witnesses;
-  }
-
-  Coflow LaunchCoflow() {
-    return Launch(0, {.timeout = 900ms, .flows = {{0, 0, sender}}}, kFlowBytes);
-  }
-  Coflow StoreCoflow() {
-    Coflow coflow = LaunchCoflow();
-    EXPECT_EQ(GetError(coflow.sends[0]), std::nullopt);
-    return coflow;
-  }
-  std::optional<ErrorCode> ReleaseCoflow(const Coflow& coflow) {
-    return GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec}));
-  }
-  bool IsReadable(const Coflow& coflow) { return ReadVerified(coflow, 0, kFlowBytes).size() == 1; }
-  void ExpectUnavailableRead(const Coflow& coflow, const std::string& cause) {
-    const Log read = GetHost(0).Submit(ReadRequest{coflow.spec});
-    ASSERT_EQ(GetError(read), ErrorCode::kUnavailable);
-    EXPECT_THAT(read->GetLast<Error>()->message, testing::HasSubstr(cause));
-  }
-
-  HostId sender = 0;
-};
 
 TEST_F(QuorumTest, HostDoesNotCommitWithoutItsOnlyWitness) {
   StartCluster(2);
@@ -139,7 +77,7 @@ TEST_F(QuorumTest, EmptyHostThatTookItselfForNewErasesNothing) {
     if (!is_reloaded) GetHost(0).Kill();
     cluster->OmitMembersAt(0, {});
     cluster->RunFor(40s);
-    if (is_reloaded) ExpectUnavailableRead(coflow, "restart this daemon");
+    EXPECT_TRUE(!is_reloaded || IsReadable(coflow));
     Restart(0);
     EXPECT_TRUE(IsReadable(coflow));
   }
@@ -203,27 +141,35 @@ TEST_F(QuorumTest, BackupWhoseWitnessesWereRemovedWaitsForTheirSuccessors) {
   }
 }
 
+// The stale deputy must win the election against the other witnesses, so the heal time varies.
 TEST_F(QuorumTest, DeputyThatWasCutOffReadsTheWitnessesBeforeItReplacesThem) {
-  StoreCoflow();
-  cluster->GetFabric().Partition({2, 3});
-  cluster->RunFor(20s);
-  GetHost(0).Pause();
-  cluster->RunFor(13s);  // Host 1 becomes the deputy, and the other witnesses are hosts 4 and 5.
-  cluster->GetFabric().Partition({1});
-  GetHost(0).Resume();
-  cluster->RunFor(1s);
-  const Coflow coflow = StoreCoflow();
-  LoseHost(0);
-  cluster->RunFor(7s);
-  const Time page_time = cluster->GetTime() + 4s;
-  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
-    return datagram.source < 4 || cluster->GetTime() > page_time ||
-           !HasFrame<WitnessPageFrame>(datagram);
-  });
-  cluster->GetFabric().HealPartitions();
-  cluster->RunFor(30s);
-  StartHosts({0});
-  EXPECT_TRUE(IsReadable(coflow));
+  for (Duration heal_delay = 0s; heal_delay < 12s; heal_delay += 500ms) {
+    SCOPED_TRACE(heal_delay / 1ms);
+    StartCluster(6);
+    StoreCoflow();
+    cluster->GetFabric().Partition({2, 3});
+    cluster->RunFor(20s);
+    GetHost(0).Pause();
+    cluster->RunFor(13s);  // Host 1 becomes the deputy, and the other witnesses are hosts 4 and 5.
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      const auto is_cut_off = [](HostId host) { return host >= 1 && host <= 3; };
+      return !is_cut_off(datagram.source) && !is_cut_off(datagram.destination);
+    });
+    GetHost(0).Resume();
+    cluster->RunFor(1s);
+    const Coflow coflow = StoreCoflow();
+    LoseHost(0);
+    cluster->RunFor(heal_delay);
+    const Time page_time = cluster->GetTime() + 4s;
+    cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      return datagram.source < 4 || cluster->GetTime() > page_time ||
+             !HasFrame<WitnessPageFrame>(datagram);
+    });
+    cluster->GetFabric().HealPartitions();
+    cluster->RunFor(30s);
+    StartHosts({0});
+    EXPECT_TRUE(IsReadable(coflow));
+  }
 }
 
 TEST_F(QuorumTest, EpochOfThreeHostsDoesNotGoBackward) {
@@ -285,9 +231,9 @@ TEST_F(QuorumTest, UnreadableFactIsFetchedAgain) {
       std::vector<std::byte> bytes(file.size);
       ASSERT_TRUE(file_system.Open(file.name, OpenMode::kRead).value()->Read(0, bytes));
       for (; damaged_count < 2; ++damaged_count) {
-        const auto match = std::ranges::find_end(bytes, encoded_spec);
-        if (match.empty()) break;
-        bytes.resize(match.begin() - bytes.begin());
+        const auto match = std::find_end(bytes.begin(), bytes.end(), encoded_spec.begin(), encoded_spec.end());
+        if (match == bytes.end()) break;
+        bytes.erase(match, bytes.end());
         ASSERT_TRUE(file_system.CorruptByte(file.name, bytes.size()));
       }
     }
@@ -308,23 +254,178 @@ TEST_F(QuorumTest, ReplacedDaemonThatResumesErasesNothing) {
   cluster->RunFor(1s);
   const Coflow coflow = StoreCoflow();
   cluster->RunFor(10s);
-  std::map<HostId, MemoryFileSystem::Snapshot> snapshots;
-  for (HostId host = 1; host <= sender; ++host)
-    snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+  const auto snapshots = TakeOtherSnapshots();
 
   StartCluster(6);
   StoreCoflow();
-  for (const auto& [host, snapshot] : snapshots) {
-    GetHost(host).Kill();
-    GetHost(host).GetFileSystem().Restore(snapshot);
-    StartHosts({host});
-  }
+  RestoreSnapshots(snapshots);
   cluster->RunFor(40s);
   const Coflow refused = LaunchCoflow();
   ASSERT_EQ(GetError(refused.watch), ErrorCode::kUnavailable);
   EXPECT_THAT(refused.watch->GetLast<Error>()->message, testing::HasSubstr("another daemon"));
   Restart(0);
   EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(QuorumTest, ReplacedDaemonDoesNotMissACoflowThatItsReplacementCompleted) {
+  for (const HostId lead : {0, 4}) {
+    SCOPED_TRACE(lead);
+    StartCluster(6);
+    Coflow coflow = Create(lead, {.timeout = 20s, .flows = {{0, 0, sender}, {1, 0, sender}}});
+    const auto send_first_flow = [&] {
+      Open(coflow);
+      Send(coflow, coflow.flows[0], kFlowBytes);
+      cluster->RunFor(2s);
+    };
+    send_first_flow();
+    Restart(0, /*wipe_disk=*/true);
+    ASSERT_EQ(GetError(Send(coflow, coflow.flows[1], kFlowBytes)), std::nullopt);
+    cluster->RunFor(10s);
+    const auto snapshots = TakeOtherSnapshots();
+
+    StartCluster(6);
+    send_first_flow();
+    GetHost(0).Pause();
+    GetHost(sender).StopClient();
+    RestoreSnapshots(snapshots);
+    cluster->RunFor(25s);
+    GetHost(0).Resume();
+    cluster->RunFor(100s);
+    EXPECT_EQ(GetHost(sender).GetMetrics().held_copies, 2U);
+    const auto* update = coflow.watch->GetLast<StatusUpdate>();
+    EXPECT_TRUE(update == nullptr || update->status != Status::kMissed);
+    Restart(0, /*wipe_disk=*/true);
+    EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), testing::ElementsAre(0, 1));
+  }
+}
+
+TEST_F(QuorumTest, DrainOfAReceiverWaitsUntilEveryWitnessHasItsReleases) {
+  const Coflow coflow = StoreCoflow();
+  ASSERT_TRUE(DrainHost(0));
+  cluster->RunFor(2s);
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true})), std::nullopt);
+  ASSERT_TRUE(cluster->RunUntil([&] { return CountDrainWork(GetHost(0).GetMetrics()) == 0; }));
+  LoseHost(0);
+  cluster->OmitMembers({0});
+  cluster->RunFor(30s);
+  EXPECT_EQ(CountLaggingWitnesses(), 0U);
+}
+
+TEST_F(QuorumTest, RestoredVoterOfARemovedHostDoesNotOverruleTheNewHostWithItsId) {
+  StartCluster(3);
+  for (int start_count = 0; start_count < 4; ++start_count) {
+    Restart(0);
+    cluster->RunFor(1s);
+  }
+  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  cluster->RunFor(70s);
+  const auto snapshot = GetHost(1).GetFileSystem().TakeSnapshot();
+  RemoveHosts({0});
+  for (const HostId host : {1, 2}) {
+    cluster->RunFor(5s);
+    Restart(host, /*wipe_disk=*/true);
+  }
+  AddHosts({0});
+  cluster->RunFor(2s);
+  const Coflow coflow = StoreCoflow();
+  cluster->RunFor(2s);
+  RestoreSnapshots({{1, snapshot}});
+  cluster->RunFor(5s);
+  EXPECT_TRUE(IsReadable(coflow));
+  Restart(0);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(QuorumTest, UnfinishedDrainWaivesNoVote) {
+  StartCluster(2);
+  const Coflow coflow = StoreCoflow();
+  ASSERT_FALSE(DrainHost(1));
+  cluster->OmitMembersAt(0, {1});
+  EXPECT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+  cluster->OmitMembersAt(0, {});
+  EXPECT_EQ(ReleaseCoflow(coflow), std::nullopt);
+}
+
+// Host 1 has missed the release. Host 2 finds the table of host 0 equal to its own.
+TEST_F(QuorumTest, PageFromBeforeAMergeDoesNotConfirmTheMergedFacts) {
+  StartCluster(3);
+  StoreCoflow();
+  const Coflow released = StoreCoflow();
+  cluster->RunFor(2s);
+  GetHost(1).Kill();
+  ASSERT_EQ(ReleaseCoflow(released), std::nullopt);
+  cluster->RunFor(80s);
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(1s);
+  const uint64_t fact_count = GetHost(0).GetMetrics().own_facts;
+  ASSERT_GT(fact_count, 0U);
+  std::vector<std::byte> page;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.source != 2) return true;
+    return !HasFrame<WitnessPageFrame>(datagram, [&](const WitnessPageFrame& frame) {
+      if (frame.owner == 0 && page.empty()) EncodeFrame(page, frame);
+      return frame.owner == 0;
+    });
+  });
+  Restart(2);
+  ASSERT_TRUE(cluster->RunUntil([&] { return !page.empty(); }));
+  StartHosts({1});
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetHost(0).GetMetrics().own_facts > fact_count; }));
+  GetHost(0).GetNode().HandleDatagram(
+      GetHost(0).GetLocalTime(), {2, GetHost(2).GetBootId(), GetHost(2).TakeSequence(0)}, page);
+  GetHost(0).Wake();
+  cluster->GetFabric().SetFilter(nullptr);
+  cluster->RunFor(2s);
+  EXPECT_EQ(GetHost(0).GetMetrics().catching_up, 0U);
+  EXPECT_EQ(GetHost(0).GetMetrics().inbound_coflows, 1U);
+}
+
+TEST_F(QuorumTest, WitnessesOfARunningOwnerWithAFailedDiskDoNotLag) {
+  StoreCoflow();
+  GetHost(0).GetFileSystem().FailAfterOperations(0);
+  LaunchCoflow();
+  cluster->RunFor(75s);
+  CountLaggingWitnesses();
+  for (HostId host = 1; host <= sender; ++host)
+    EXPECT_EQ(GetHost(host).GetMetrics().lagging_witnesses, 0U) << host;
+}
+
+TEST(LoadPayloadTest, RepeatsAReadThatFails) {
+  struct FlakyPayload final : Payload {
+    [[nodiscard]] uint64_t GetSize() const override { return 1; }
+    Result<> Read(uint64_t /*offset*/, MutableBytes destination) const override {
+      if (failure_count-- > 0) return MakeError(ErrorCode::kDataLoss, "read: Input/output error");
+      destination[0] = std::byte{7};
+      return {};
+    }
+    mutable int failure_count = 0;
+  };
+  const auto payload = std::make_shared<FlakyPayload>();
+  payload->failure_count = 2;
+  EXPECT_EQ(LoadValue<uint8_t>(payload).value_or(0), 7);
+  payload->failure_count = INT_MAX;
+  EXPECT_FALSE(LoadPayload(payload));
+}
+
+// In these seeds a host took itself for new, merged a stale replica, or waived a vote.
+TEST(DurabilitySeedTest, EarlierFailuresPass) {
+  for (const uint64_t seed : {15, 35, 52, 89, 96, 194, 203, 295, 307, 328, 334, 378, 380, 385, 391})
+    EXPECT_THAT(RunSeed(seed, FaultMix::kDurability).violations.examples, testing::IsEmpty()) << seed;
+}
+
+TEST_F(QuorumTest, ObsoleteCopiesAreFreedOnAWitnessThatCannotWrite) {
+  for (const Duration outage : {2s, 100s}) {
+    StartCluster(2);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(2s);
+    GetHost(1).Kill();
+    ASSERT_EQ(ReleaseCoflow(coflow), ErrorCode::kUnavailable);
+    cluster->RunFor(outage);
+    DropFrames<WitnessAckFrame>(INT_MAX);
+    StartHosts({1});
+    ASSERT_EQ(GetHost(1).GetMetrics().held_copies, 1U);
+    EXPECT_TRUE(cluster->RunUntil([&] { return GetHost(1).GetMetrics().held_copies == 0; }));
+  }
 }
 
 TEST_F(QuorumTest, DrainsDoNotShrinkTheWitnessSets) {

@@ -1,6 +1,7 @@
 """A real cluster for each test, set up by hand as docs/installation.md describes."""
 
 import contextlib
+import json
 import os
 import pathlib
 import random
@@ -50,6 +51,12 @@ class Cluster:
         (directory / "cluster.toml").write_text("\n".join(lines))
         for host_id in range(HOST_COUNT):
             self.start_host(host_id)
+        # Until then, a host that a test stops would keep the others from their first election.
+        wait_until(lambda: all(map(self._has_caught_up, range(HOST_COUNT))))
+
+    def _has_caught_up(self, host_id):
+        status = json.loads(self.run_cli(host_id, "status", "--json").stdout)
+        return status["node"]["catching_up"] == 0
 
     def get_socket_path(self, host_id):
         return str(self._directory / f"host{host_id}.sock")

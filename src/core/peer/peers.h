@@ -49,6 +49,11 @@ class Peers final : private HandshakePacer::Delegate {
   // Sends a Ping soon. IsConfirmed is false from now until `peer` is heard.
   void RequestConfirmation(HostId peer);
   [[nodiscard]] bool IsConfirmed(HostId peer) const;
+  // The same, for a role that needs no disk.
+  [[nodiscard]] bool IsConfirmedRunning(HostId peer) const {
+    const auto found = peers_.find(peer);
+    return IsConfirmed(peer) || found->second.last_datagram_time > found->second.confirmation_time;
+  }
 
   // While it is set, every peer that sends a datagram is told so.
   void SetDiskFailed(bool has_failed) { has_failed_disk_ = has_failed; }

@@ -51,6 +51,13 @@ void InventoryLoader::StartRecovery(std::function<void()> on_recovered) {
   LoadSlice();
 }
 
+void InventoryLoader::ResetRecovery() {
+  timer_.Stop();
+  cursor_ = 0;
+  manifest_.reset();
+  inventory_.is_recovered_ = false;
+}
+
 // Visits every key that has facts or a holding.
 void InventoryLoader::LoadSlice() {
   for (size_t work = 0; cursor_ && work < kSliceSize;) {

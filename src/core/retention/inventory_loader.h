@@ -23,6 +23,8 @@ class InventoryLoader {
 
   // Call once the facts have caught up.
   void StartRecovery(std::function<void()> on_recovered);
+  // Stops a recovery, and lets the next one add the holdings of facts that are new by then.
+  void ResetRecovery();
 
  private:
   void LoadSlice();

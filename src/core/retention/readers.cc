@@ -109,7 +109,10 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
       !view.IsMoved(services_.options.host))
     return std::nullopt;
-  if (!inventory_.IsKnown(view.key)) {
+  const bool may_be_in_other_history = holding == nullptr && !facts_.IsOnlyHistory() &&
+                                       !view.spec.recomputable && view.GetFlowCount() != 0U &&
+                                       !view.GetOutcome().IsFailure(view.spec);
+  if (!inventory_.IsKnown(view.key) || may_be_in_other_history) {
     unrecovered_keys_.insert(view.key);
     if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))
       return std::nullopt;

@@ -12,13 +12,20 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       peers_(ports.GetPeers()),
       log_(services_, store),
       witness_(services_, transmitter_, peers_, log_),
-      facts_(
-          services_, transmitter_, peers_, log_,
-          {.on_first_merge = [this] { migration_.WriteFacts(); },
-           .on_caught_up = [this] { HandleCaughtUp(); },
-           .has_no_flows =
-               [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
-           .on_clock_change = [this] { lead_.HandleClockChange(); }}),
+      facts_(services_, transmitter_, peers_, log_,
+             {.on_first_merge = [this] { migration_.WriteFacts(); },
+              .on_caught_up = [this] { HandleCaughtUp(); },
+              .on_new_history =
+                  [this] {
+                    lead_.ResetRecovery();
+                    loader_.ResetRecovery();
+                  },
+              .on_only_history = [this] { readers_.HandleRecovery(); },
+              .has_no_flows =
+                  [this] {
+                    return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0;
+                  },
+.on_clock_change = [this] { lead_.HandleClockChange(); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
@@ -58,7 +65,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                  inventory_, receipts_, repairer_, scrubber_}) {
   ReplayLog();
   witness_.HandleMembership();
-  facts_.GetWitnessGroup().Start();
+  facts_.Start();
 }
 
 void StoredCoflows::ReplayLog() {
@@ -167,6 +174,7 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   // The lead forgets a success or a move that the receivers have acknowledged, so they commit it
   // first.
   if (!inventory_.IsKnown(frame.key)) return;
+  if (holding == nullptr && frame.flow_count != 0U && !facts_.IsOnlyHistory()) return;
   if (holding == nullptr || peer != holding->spec.lead || !frame.outcome.IsFinal(holding->spec))
     return acknowledge();
   const bool was_recorded = holding->outcome.IsSuccess();
@@ -246,19 +254,20 @@ void StoredCoflows::HandleVerdict(const CopyId& id, Integrity integrity) {
 }
 
 bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
-  if (!inventory_.IsRecovered()) {
-    return services_.now >= start_time_ + GetRepairDelay(services_) &&
-           std::ranges::any_of(
-               keys, [&](CoflowKey key) { return inventory_.FindHolding(key) == nullptr; });
+  if ((!inventory_.IsRecovered() || !facts_.IsOnlyHistory()) &&
+      services_.now >= start_time_ + GetRepairDelay(services_) &&
+      std::ranges::any_of(keys,
+                          [&](CoflowKey key) { return inventory_.FindHolding(key) == nullptr; })) {
+    return true;
   }
-  return (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
+  return inventory_.IsRecovered() && (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
          log_.GetStore().GetWriteError();
 }
 
 bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
   const Holding* holding = inventory_.FindHolding(key);
   return holding != nullptr ? holding->state >= HoldingState::kExpiring
-                            : inventory_.IsKnown(key) && !receiver_.HasCoflow(key);
+                            : inventory_.IsKnown(key) && facts_.IsOnlyHistory() && !receiver_.HasCoflow(key);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {
@@ -511,6 +520,7 @@ void StoredCoflows::HandleEgressEvents() {
 void StoredCoflows::SetDraining(bool is_draining) {
   receiver_.GetLimits().SetDraining(is_draining);
   witness_.SetDraining(is_draining);
+  facts_.SetDraining(is_draining);
   mirror_.SetDraining(is_draining);
   handover_.SetDraining(is_draining);
 }

@@ -56,10 +56,8 @@ class StoredCoflows {
     witness_.HandleFrame(peer, frame);
   }
   void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
-    WitnessGroup* group = frame.owner == services_.options.host
-                              ? &facts_.GetWitnessGroup()
-                              : witness_.FindDeputyGroup(frame.owner);
-    if (group != nullptr) group->HandleFrame(peer, frame);
+    if (frame.owner == services_.options.host) return facts_.HandleFrame(peer, frame);
+    if (WitnessGroup* group = witness_.FindDeputyGroup(frame.owner)) group->HandleFrame(peer, frame);
   }
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request);

@@ -28,6 +28,10 @@ class ChangeStream {
   // Positions in the session: of the first change that is not durable, and of the next new one.
   [[nodiscard]] uint64_t GetDurableIndex() const { return first_index_; }
   [[nodiscard]] uint64_t GetEndIndex() const { return first_index_ + changes_.size(); }
+  // Whether the queue has a change other than an erasure or a heartbeat.
+  [[nodiscard]] bool HasUnsyncedValue() const {
+    return std::ranges::any_of(changes_, [](const FactChange& change) { return change.value != nullptr; });
+  }
   [[nodiscard]] size_t GetQueueLength() const { return changes_.size(); }
 
  private:

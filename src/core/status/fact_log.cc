@@ -7,7 +7,6 @@ namespace {
 
 // Beyond this many changes, a host without a quorum refuses new coflows.
 constexpr size_t kMaxQueuedChangeCount = 200'000;
-constexpr size_t kMaxConfirmationCount = 1024;
 constexpr Duration kWriteErrorPollInterval = 100ms;
 
 }  // namespace
@@ -19,6 +18,7 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
       callbacks_(std::move(callbacks)),
       table_(services, log, services.options.host),
       group_(services, transmitter, peers, log, services.options.host, table_, *this),
+      ballot_check_(services, transmitter, group_),
       commit_latency_(log.GetSyncLatency() + services.options.initial_rtt),
       progress_timer_(services.timers,
                       [this] {
@@ -27,6 +27,35 @@ FactLog::FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers,
                         CheckClocks();
                       }),
       hedge_timer_(services.timers, [this] { HedgeCommit(); }) {}
+
+void FactLog::Start() {
+  group_.Start();
+  if (group_.GetWitnessSet().version != FactVersion{}) ClaimForeignFacts();
+}
+
+void FactLog::HandleHistoryChange() {
+  SetState(state_, CatchUpState::kMerging);
+  differing_ids_.clear();
+  rewrites_.clear();
+  uncommitted_changes_.clear();
+  ClaimForeignFacts();
+  callbacks_.on_new_history();
+}
+
+void FactLog::ClaimForeignFacts() {
+  std::vector<FactChange> facts;
+  for (const auto& [id, entry] : table_.GetFacts()) {
+    if (GetHistoryId(entry.version.epoch) == group_.GetWitnessSet().GetHistory()) continue;
+    claims_.emplace(id.key, id.kind);
+    facts.push_back({id, entry.version, entry.value});
+  }
+  if (facts.empty()) return;
+  SortChanges(facts);
+  deferred_calls_.emplace(deferred_calls_.begin(), [this, facts = std::move(facts)] {
+    for (const FactChange& fact : facts) ApplyChange(fact.id, fact.value);
+    barrier_sequence_ = last_sequence_;
+  });
+}
 
 void FactLog::ClaimFacts(CoflowKey key, FactKind kind) {
   if (state_ == CatchUpState::kMerging) claims_.emplace(key, kind);
@@ -38,6 +67,7 @@ FactVersion FactLog::GetCompleteVersion() const {
 }
 
 void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
+  if (has_caught_up_) ClaimFacts(id.key, id.kind);
   COFLOW_CHECK(state_ != CatchUpState::kMerging || claims_.contains({id.key, id.kind}));
   COFLOW_CHECK(!value || value->GetSize() <= kMaxFactBytes);
   if (group_.GetEpoch() == 0 || !deferred_calls_.empty()) {
@@ -85,12 +115,11 @@ void FactLog::ApplyDeferredErasures() {
 }
 
 void FactLog::ConfirmCurrent(std::function<void()> callback) {
-  if (!IsCaughtUp() || confirmation_count_ == kMaxConfirmationCount) return;
-  ++confirmation_count_;
-  ApplyChange(kEndFactId, nullptr);
-  WaitUntilCommitted(0s, [this, callback = std::move(callback)] {
-    --confirmation_count_;
-    callback();
+  if (!IsCaughtUp()) return;
+  // An idle owner notices a later ballot or a lost witness only when it writes.
+  if (uncommitted_changes_.empty()) ApplyChange(kEndFactId, nullptr);
+  ballot_check_.StartCheck([this, callback = std::move(callback)] {
+    if (!group_.HasPendingFirstVote()) callback();
   });
 }
 
@@ -154,7 +183,10 @@ void FactLog::AdvanceCommit() {
   if (group_.GetEpoch() == 0) return;
   for (const auto& call : std::exchange(deferred_calls_, {})) call();
 
-  committed_sequence_ = std::max(committed_sequence_, group_.GetQuorumSequence(last_sequence_));
+  if (const uint64_t sequence = group_.GetQuorumSequence(last_sequence_);
+      sequence >= barrier_sequence_) {
+    committed_sequence_ = std::max(committed_sequence_, sequence);
+  }
   while (!uncommitted_changes_.empty() &&
          uncommitted_changes_.front().sequence <= committed_sequence_) {
     uncommitted_changes_.pop_front();
@@ -189,6 +221,7 @@ void FactLog::HandleSession(WitnessLink& link) {
 
 // A status depends on the facts before it, so a replica is merged whole or not at all.
 void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) {
+  std::optional<FactId> last_merged_id;
   for (const FactChange& change : differences) {
     if (state_ != CatchUpState::kMerging) {
       link.stream.AppendChange(table_.GetCurrentValue(change.id));
@@ -196,7 +229,13 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
     }
     differing_ids_.insert(change.id);
     if (claims_.contains({change.id.key, change.id.kind})) continue;
-    table_.MergeFact(change, GetErasedVersion(change.id, link), link.response.watermark);
+    if (table_.MergeFact(change, GetErasedVersion(change.id, link), link.response.watermark))
+      last_merged_id = std::max(last_merged_id.value_or(change.id), change.id);
+  }
+  // A page that is in flight can confirm the digest of a range from before this merge.
+  for (WitnessLink& other : group_.GetLinks()) {
+    if (other.state == WitnessState::kScanning && last_merged_id >= other.scan_cursor)
+      other.Open(other.needs_session);
   }
   if (state_ == CatchUpState::kMerging) has_history_ |= link.response.watermark != FactVersion{};
 }
@@ -226,12 +265,16 @@ void FactLog::EraseObsoleteFacts(FactVersion erased_version) {
 }
 
 void FactLog::AdvanceCatchUp() {
-  if (IsCaughtUp() || group_.GetEpoch() == 0) return;
+  if (group_.GetEpoch() == 0) return;
   if (state_ == CatchUpState::kMerging) {
     if (!group_.HasReadQuorum()) return;
+    EraseObsoleteFacts(group_.GetWitnessSet().erased_version);
+  }
+  if (group_.HasOtherHistory()) return group_.JoinOtherHistory();
+  if (IsCaughtUp()) return;
+  if (state_ == CatchUpState::kMerging) {
     SetState(state_, CatchUpState::kRewriting);
     group_.StartFencing();
-    EraseObsoleteFacts(group_.GetWitnessSet().erased_version);
     claims_.clear();
     merged_sequence_ = last_sequence_;
     for (const FactId& id : std::exchange(differing_ids_, {}))
@@ -248,7 +291,7 @@ void FactLog::AdvanceCatchUp() {
     if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
     SetState(state_, CatchUpState::kCommitting);
     if (!has_history_ && table_.GetWatermark() == FactVersion{}) callbacks_.on_first_merge();
-    if (last_sequence_ > merged_sequence_) {
+    if (last_sequence_ > merged_sequence_ || barrier_sequence_ > committed_sequence_) {
       rewritten_sequence_ = last_sequence_;
       rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();
       WaitUntilCommitted(0s, [] {});
@@ -261,6 +304,7 @@ void FactLog::AdvanceCatchUp() {
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
   SetState(state_, CatchUpState::kCaughtUp);
+  has_caught_up_ = true;
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
   if (NeedsHeartbeats(table_, group_.GetWitnessSet())) {
     for (WitnessLink& link : group_.GetLinks()) {
@@ -315,6 +359,11 @@ Error FactLog::ExplainError(Error error) const {
   } else if (!waiters_.empty() &&
              services_.now > waiters_.front().start_time + services_.options.outcome_timeout) {
     error.message += fmt::format("; host {} is waiting for {}", host, group_.DescribeQuorum());
+  } else if (const std::vector<HostId> hosts = group_.ListUnsearchedHosts(); !hosts.empty()) {
+    error.message += fmt::format(
+        "; host {} has started with an empty data directory, and a silent host (such as hosts {}) "
+        "may have its earlier manifests; start that host, or remove it from the cluster file",
+        host, fmt::join(hosts, ", "));
   }
   return error;
 }
@@ -323,6 +372,11 @@ void FactLog::AddGauges(NodeMetrics& metrics) const {
   metrics.own_facts = table_.GetFacts().size();
   metrics.catching_up = !IsCaughtUp();
   metrics.lagging_witnesses += group_.CountLaggingWitnesses();
+  // Nobody tells a witness of a release once this host has left the cluster.
+  metrics.witnessed_hosts +=
+      is_draining_ && std::ranges::any_of(group_.GetLinks(), [](const WitnessLink& link) {
+        return link.stream.HasUnsyncedValue();
+      });
   metrics.commit_latency_ns = commit_latency_.count();
 }
 

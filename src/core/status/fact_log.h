@@ -7,16 +7,17 @@
 //   2. It commits each fact that differed again. A change that an earlier incarnation left
 //      uncommitted is thus adopted for good, and cannot appear in one incarnation only.
 // After that, the same comparison repairs the replica of a witness that restarts or is new.
+// A node that finds another history of its facts catches up with that too, and its own facts win.
 #pragma once
 
-#include "core/status/witness_group.h"
+#include "core/status/ballot_check.h"
 
 namespace coflow {
 
 enum class CatchUpState : uint8_t { kMerging, kRewriting, kCommitting, kCaughtUp };
 
 constexpr bool IsValidTransition(CatchUpState from, CatchUpState to) {
-  return static_cast<int>(to) == static_cast<int>(from) + 1;
+  return static_cast<int>(to) == static_cast<int>(from) + 1 || to == CatchUpState::kMerging;
 }
 
 class FactLog final : private WitnessGroup::Delegate {
@@ -25,8 +26,11 @@ class FactLog final : private WitnessGroup::Delegate {
     // Runs only if no incarnation has caught up before. What it writes is committed before this
     // one has.
     std::function<void()> on_first_merge;
-    std::function<void()> on_caught_up;     // Runs once, from a timer.
-    std::function<bool()> has_no_flows;     // Whether this host is known to hold no flows.
+    std::function<void()> on_caught_up;  // Runs from a timer, and again after each on_new_history.
+    // This host must catch up again, and may gain facts of coflows that it does not know.
+    std::function<void()> on_new_history;
+    std::function<void()> on_only_history;  // IsOnlyHistory has become true.
+    std::function<bool()> has_no_flows;  // Whether this host is known to hold no flows.
     std::function<void()> on_clock_change;  // ExportTime now returns other clocks.
   };
 
@@ -36,6 +40,17 @@ class FactLog final : private WitnessGroup::Delegate {
   [[nodiscard]] FactTable& GetTable() { return table_; }
   [[nodiscard]] WitnessGroup& GetWitnessGroup() { return group_; }
 
+  // For a response about this host's own facts.
+  void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
+    if constexpr (std::is_same_v<decltype(frame), const WitnessStateFrame&>)
+      ballot_check_.HandleResponse(peer, frame);
+    group_.HandleFrame(peer, frame);
+  }
+
+  // Call once the table is restored.
+  void Start();
+  // Unless this holds too, a host that has caught up may lack the facts from before a disk loss.
+  [[nodiscard]] bool IsOnlyHistory() const { return group_.IsOnlyHistory(); }
   [[nodiscard]] bool IsCaughtUp() const override { return state_ == CatchUpState::kCaughtUp; }
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
@@ -59,9 +74,9 @@ class FactLog final : private WitnessGroup::Delegate {
   // Calls `callback` from a timer, once the changes so far are committed and everything else in
   // this host's log is durable. All the syncs run in parallel, and start within `sync_delay`.
   void WaitUntilCommitted(std::optional<Duration> sync_delay, std::function<void()> callback);
-  // Calls `callback` after a new commit, which proves that no other daemon has replaced this one.
-  // Only then does the absence of a fact mean that it was erased. It drops `callback` if this host
-  // has not caught up or too many wait, so the caller's peer must repeat its request.
+  // Calls `callback` once the witnesses have shown that no other daemon has replaced this one. Only
+  // then does the absence of a fact mean that it was erased. It can drop `callback`, so the
+  // caller's peer must repeat its request.
   void ConfirmCurrent(std::function<void()> callback);
   // Set for good once another daemon has replaced this one, whose table is then outdated.
   [[nodiscard]] std::optional<Error> GetFencingError() const;
@@ -75,6 +90,8 @@ class FactLog final : private WitnessGroup::Delegate {
   // For a request that has timed out: adds a cause on this host, if there is one.
   [[nodiscard]] Error ExplainError(Error error) const;
 
+  // A draining host counts itself in witnessed_hosts until every witness has synced its writes.
+  void SetDraining(bool is_draining) { is_draining_ = is_draining; }
   void AddGauges(NodeMetrics& metrics) const;
 
   // `time` on this host's clock and on the witnesses' clocks.
@@ -93,6 +110,9 @@ class FactLog final : private WitnessGroup::Delegate {
   };
 
   void HandleResignation() override;
+  void HandleObsoleteHistory() override { table_.DiscardFacts(claims_); }
+  void HandleHistoryChange() override;
+  void HandleHistoryConfirmation() override { callbacks_.on_only_history(); }
   void HandleSession(WitnessLink& link) override;
   void HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) override;
   void HandleProgress() override { progress_timer_.SetIfEarlier(services_.now); }
@@ -102,6 +122,8 @@ class FactLog final : private WitnessGroup::Delegate {
   void WriteValue(const FactId& id, PayloadRef value);
   void ApplyChange(const FactId& id, PayloadRef value);
   void ApplyDeferredErasures();
+  // Makes the facts of other histories the first changes of the next epoch.
+  void ClaimForeignFacts();
   // The highest watermark of the replicas, other than `source`, that were compared and lack the
   // fact.
   [[nodiscard]] FactVersion GetErasedVersion(const FactId& id, const WitnessLink& source) const;
@@ -117,22 +139,26 @@ class FactLog final : private WitnessGroup::Delegate {
   Callbacks callbacks_;
   FactTable table_;
   WitnessGroup group_;
+  BallotCheck ballot_check_;
 
   CatchUpState state_ = CatchUpState::kMerging;
-  absl::btree_set<std::pair<CoflowKey, FactKind>> claims_;
-  absl::btree_set<std::pair<CoflowKey, FactKind>> deferred_erasures_;
+  FactGroups claims_;
+  FactGroups deferred_erasures_;
   absl::btree_set<FactId> differing_ids_;
   std::vector<FactChange> rewrites_;  // The next one is last.
   bool has_history_ = false;          // A merged replica had a watermark.
+  bool has_caught_up_ = false;        // In any history.
+  bool is_draining_ = false;
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;
   LogSequence rewritten_log_sequence_ = 0;
 
   std::vector<std::function<void()>> deferred_calls_;  // Made before there was an epoch.
-  size_t confirmation_count_ = 0;                      // The calls of ConfirmCurrent that wait.
   uint64_t last_sequence_ = 0;
   uint64_t awaited_sequence_ = 0;
   uint64_t committed_sequence_ = 0;
+  // The changes up to this one commit together, because they replace those of another history.
+  uint64_t barrier_sequence_ = 0;
   Time commit_time_;  // Of the last commit, or of the start of the wait for the next.
   std::deque<FactChange> uncommitted_changes_;
   std::deque<Waiter> waiters_;  // They wait only for the witnesses.

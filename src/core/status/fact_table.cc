@@ -1,7 +1,5 @@
 #include "core/status/fact_table.h"
 
-#include <absl/container/btree_set.h>
-
 namespace coflow {
 namespace {
 
@@ -173,6 +171,23 @@ void FactTable::ResetWatermark() {
 
 void FactTable::ForgetWitnesses() {
   if (std::exchange(record_.witnesses, {}).version != FactVersion{}) AppendReplicaRecord();
+}
+
+void FactTable::ReplaceHistory(const WitnessSet& witnesses) {
+  watermark_timer_.Stop();
+  record_.watermark = watermark_ = {};
+  record_.ballot = {};
+  record_.witnesses = witnesses;
+  AppendReplicaRecord();
+}
+
+void FactTable::DiscardFacts(const FactGroups& kept) {
+  ResetWatermark();
+  FactGroups groups;
+  for (const auto& [id, entry] : facts_) {
+    if (!kept.contains({id.key, id.kind})) groups.emplace(id.key, id.kind);
+  }
+  for (const auto& [key, kind] : groups) ApplyChange({key, kind, FactId::kAllIndexes}, {}, nullptr);
 }
 
 // The records alternate between two groups, so that the last one is never dropped.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "core/status/log_writer.h"
 
@@ -19,6 +20,8 @@ struct FactChange {
 // Restores the order in which values were written, with the erasures last. A crash then leaves a
 // prefix in which no status lacks its manifest.
 void SortChanges(std::vector<FactChange>& changes);
+
+using FactGroups = absl::btree_set<std::pair<CoflowKey, FactKind>>;
 
 class FactTable {
  public:
@@ -64,8 +67,14 @@ class FactTable {
   void StoreVote(const Ballot& ballot, const WitnessSet& witnesses);
   // Once this is durable, facts may be erased although their owner has not erased them.
   void ResetWatermark();
-  // For a removed owner. The ballot stays, so that a new host with its id starts at a higher epoch.
+  // For a removed owner. The ballot stays, so that a new host with its id knows that this history
+  // has ended.
   void ForgetWitnesses();
+  // Replaces the ballot, the set and the watermark with those of a replica that has only learned of
+  // `witnesses`, which is of another history.
+  void ReplaceHistory(const WitnessSet& witnesses);
+  // Resets the watermark, and erases every fact except those of the keys and kinds in `kept`.
+  void DiscardFacts(const FactGroups& kept = {});
 
  private:
   [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;

@@ -329,6 +329,11 @@ void Lead::StartRecovery(std::function<void()> on_recovered) {
   RecoverSlice();
 }
 
+void Lead::ResetRecovery() {
+  recovery_timer_.Stop();
+  recovery_cursor_ = 0;
+}
+
 void Lead::RecoverSlice() {
   for (size_t count = 0; count < kSliceSize / 4 && recovery_cursor_; ++count) {
     const std::optional<CoflowKey> key = facts_.TakeNextKey(recovery_cursor_);

@@ -413,7 +413,8 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
       SetMonitoring(false);
     }
     SetState(state_, LeadState::kCommitting);
-    timer_.Set(GetResumptionEnd());
+    // After a pause, the commit must have time to show that another daemon has replaced this one.
+    timer_.Set(std::max(GetResumptionEnd(), services.now + services.options.outcome_timeout / 4));
   }
   const bool is_demotion = !outcome.HasEnded() && outcome.IsDemoted();
   const bool needs_commit = decided_.IsSuccess() || (IsResumable() && !is_demotion);
@@ -585,7 +586,7 @@ Time LedCoflow::GetResumptionEnd() const {
 
 void LedCoflow::HandleTimeout() {
   if (state_ == LeadState::kCommitting) {
-    if (!decided_.IsSuccess()) AnnounceOutcome(decided_);
+    if (!decided_.IsSuccess() && !lead_.facts_.GetFencingError()) AnnounceOutcome(decided_);
     return;
   }
   if (state_ != LeadState::kFinished) {

@@ -60,7 +60,11 @@ void LogWriter::AddSyncSample(Duration latency) {
 Result<PayloadRef> LoadPayload(const PayloadRef& payload) {
   auto copy = MemoryPayload::Allocate(payload ? payload->GetSize() : 0);
   if (!payload) return copy;
-  return payload->Read(0, copy->GetMutableBytes()).map([&] { return PayloadRef(copy); });
+  constexpr int kMaxAttemptCount = 4;
+  Result<> result = payload->Read(0, copy->GetMutableBytes());
+  for (int count = 1; !result && count < kMaxAttemptCount; ++count)
+    result = payload->Read(0, copy->GetMutableBytes());
+  return result.map([&] { return PayloadRef(copy); });
 }
 
 }  // namespace coflow

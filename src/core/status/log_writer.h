@@ -79,7 +79,7 @@ std::optional<Value> DecodeValue(Bytes bytes) {
 }
 
 // A copy in memory of a record's payload, which is empty if `payload` is null. It reads the disk,
-// so it is for use while the log is replayed.
+// so it is for use while the log is replayed. It repeats a read that fails.
 Result<PayloadRef> LoadPayload(const PayloadRef& payload);
 
 // Calls LoadPayload and DecodeValue.

@@ -103,6 +103,7 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
   frame.watermark = replica->table.GetWatermark();
+  frame.has_had_facts = NeedsHeartbeats(replica->table, frame.witnesses);
   if (replica->session.request_id == request.request_id) frame.session = replica->session.id;
   return frame;
 }
@@ -122,21 +123,43 @@ void Witness::AnswerSearch(const Replica* replica, HostId peer, const WitnessOpe
   transmitter_.Post(peer, frame);
 }
 
+bool Witness::IsOtherHistory(const Replica& replica, const WitnessOpenFrame& request) {
+  const uint64_t epoch =
+      std::max(replica.table.GetBallot().epoch, replica.table.GetWitnesses().version.epoch);
+  return epoch != 0 && GetHistoryId(epoch) != GetHistoryId(request.ballot.epoch);
+}
+
+// A replica of a history that has had facts stays until the owner has merged them into another.
+bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) {
+  const FactTable& table = replica.table;
+  if (!IsOtherHistory(replica, request))
+    return request.ballot.epoch > table.GetBallot().epoch || request.ballot == table.GetBallot();
+  const WitnessSet& set = table.GetWitnesses();
+  return set.version == FactVersion{} || HasMergedOrIsMerging(request.witnesses, set.GetHistory()) ||
+         (!NeedsHeartbeats(table, set) && !HasMerged(set, request.witnesses.GetHistory()));
+}
+
 void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   const HostId host = services_.options.host;
   if (frame.owner == host || !services_.options.membership->Contains(frame.owner)) return;
   const auto found = replicas_.find(frame.owner);
   const Replica* known = found == replicas_.end() ? nullptr : &found->second;
-  const Ballot stored = known != nullptr ? known->table.GetBallot() : Ballot{};
   if (frame.ballot.epoch == 0) return AnswerSearch(known, peer, frame);
-  if (frame.ballot.epoch <= stored.epoch && frame.ballot != stored) {
+  if (known != nullptr && !MayVote(*known, frame))
     return transmitter_.Post(peer, DescribeReplica(known, peer, frame));
-  }
   // The coordinator repeats the frame, and in the end replaces a host that cannot write.
   if (log_.GetStore().GetWriteError()) return;
   Replica& replica = GetReplica(frame.owner);
   if (peer != host) replica.deputy.reset();
-  replica.table.StoreVote(frame.ballot, frame.witnesses);
+  WitnessSet witnesses = frame.witnesses;
+  witnesses.lineage.merging_histories.clear();
+  if (IsOtherHistory(replica, frame)) {
+    replica.session = {};
+    replica.is_verified = false;
+    replica.table.DiscardFacts();
+    replica.table.ReplaceHistory(witnesses);
+  }
+  replica.table.StoreVote(frame.ballot, witnesses);
   RecordContact(replica, peer);
   replica.needs_review = false;
   replica.may_leave = frame.may_leave;
@@ -370,7 +393,8 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
       // Nobody knows the state of the other replicas.
       metrics.lagging_witnesses +=
           ExpectsHeartbeats(replica) &&
-          (!peers_.IsConfirmed(replica.coordinator) ||
+          (!(replica.coordinator == owner ? peers_.IsConfirmedRunning(owner)
+ : peers_.IsConfirmed(replica.coordinator)) ||
            replica.coordinator_boot_id != peers_.GetBootId(replica.coordinator) ||
            services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator));
     }

@@ -79,6 +79,10 @@ class Witness {
   [[nodiscard]] WitnessStateFrame DescribeReplica(const Replica* replica, HostId peer,
                                                   const WitnessOpenFrame& request) const;
   void AnswerSearch(const Replica* replica, HostId peer, const WitnessOpenFrame& request);
+  // Whether `request` is of another history than the ballot or the set of `replica`.
+  [[nodiscard]] static bool IsOtherHistory(const Replica& replica, const WitnessOpenFrame& request);
+  // Whether this host may store the ballot of `request`.
+  [[nodiscard]] static bool MayVote(const Replica& replica, const WitnessOpenFrame& request);
   // Whether the owner's facts or its watermark depend on this replica.
   [[nodiscard]] bool IsNeeded(const Replica& replica) const;
   [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {

@@ -40,11 +40,7 @@ void WitnessGroup::Start() {
       !NeedsHeartbeats(table_, table_.GetWitnesses())) {
     table_.ResetWatermark();
   }
-  coordination_.ballot = {table_.GetBallot().epoch, services_.random()};
-  search_.emplace(services_, coordination_.transmitter, coordination_.owner,
-                  [this] { ScheduleUpdate(); });
-  AdoptSet(table_.GetWitnesses());
-  StartHeartbeats();
+  StartSearch();
 }
 
 void WitnessGroup::StartHeartbeats() {
@@ -59,7 +55,8 @@ bool WitnessGroup::IsEligible(HostId host) const {
 
 // Silence, a missing store and a missing entry in the cluster file can all be temporary.
 bool WitnessGroup::IsVoteWaived(HostId host) const {
-  return services_.options.membership->IsRemoved(host) || drained_hosts_.contains(host);
+  return services_.options.membership->IsRemoved(host) || drained_hosts_.contains(host) ||
+         foreign_hosts_.contains(host);
 }
 
 const WitnessLink* WitnessGroup::FindLink(HostId host) const {
@@ -80,17 +77,15 @@ bool WitnessGroup::HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
   });
 }
 
-// Only a whole read quorum leads to every later set. Without one, any host may have a later set.
+// Only a whole majority of the voters leads to every later set. Without one, any host may have a
+// later set.
 bool WitnessGroup::NeedsMoreSearchResponses() const {
-  const auto has_quorum = [&](const std::vector<HostId>& hosts) {
+  const auto has_quorum = [&](const Voters& voters) {
+    const std::vector<HostId> hosts = ListVoters(voters);
     return 2 * std::ranges::count_if(hosts, [&](HostId host) { return !IsVoteWaived(host); }) >
            std::ssize(hosts);
   };
-  return search_ &&
-         !HoldsForBothSides(GetWitnessSet(),
-                            [&](const Voters& voters) {
-                              return has_quorum(voters.witnesses) && has_quorum(ListVoters(voters));
-                            }) &&
+  return search_ && epoch_ == 0 && !HoldsForBothSides(GetWitnessSet(), has_quorum) &&
          !search_->HasAllResponses();
 }
 
@@ -105,17 +100,24 @@ bool WitnessGroup::HasAllSessions() const {
   });
 }
 
-uint64_t WitnessGroup::GetQuorumSequence(uint64_t last_sequence) const {
-  if (state_ != CoordinatorState::kElected) return 0;
+bool WitnessGroup::HasCommitQuorum(LinkPredicate predicate) const {
+  if (state_ != CoordinatorState::kElected || other_set_) return false;
   // A cluster of one host has grown, so a commit waits for the first witness.
   if (GetWitnesses().empty() && !GetWitnessSet().next && !links_.empty() && delegate_.IsCaughtUp())
-    return 0;
+    return false;
+  return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
+    return HasLinkQuorum(Quorum::kWrite, voters.witnesses, predicate);
+  });
+}
+
+bool WitnessGroup::IsWriteQuorum(const std::vector<HostId>& hosts) const {
+  return HasCommitQuorum([&](const WitnessLink& link) { return ContainsHost(hosts, link.host); });
+}
+
+uint64_t WitnessGroup::GetQuorumSequence(uint64_t last_sequence) const {
   const auto is_synced = [&](uint64_t sequence) {
-    return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
-      return HasLinkQuorum(Quorum::kWrite, voters.witnesses, [&](const WitnessLink& link) {
-        return link.stream.GetDurableSequence() >= sequence;
-      });
-    });
+    return HasCommitQuorum(
+        [&](const WitnessLink& link) { return link.stream.GetDurableSequence() >= sequence; });
   };
   if (is_synced(last_sequence)) return last_sequence;
   uint64_t highest = 0;
@@ -224,6 +226,8 @@ std::string WitnessGroup::DescribeQuorum() const {
 
 void WitnessGroup::Update() {
   using enum CoordinatorState;
+  // No voter may hear of a merge that a power loss can undo.
+  if (coordination_.log.GetStore().GetDurableSequence() < switch_sequence_) return;
   if (state_ == kSearching && FinishSearch()) StartElection();
   if (state_ == kSearching || state_ == kResigned) return;
   UpdateLinks();
@@ -231,16 +235,25 @@ void WitnessGroup::Update() {
     SetState(state_, kElected);
     epoch_ = coordination_.ballot.epoch;
     if (!own_epochs_.empty()) own_epochs_.insert(epoch_);
-    search_.reset();
+    if (!IsOwner() || !GetWitnessSet().lineage.is_provisional) search_.reset();
+    if (search_) search_->Decelerate();
   }
-  if (state_ == kElected && delegate_.IsCaughtUp()) AdvanceChange();
+  if (state_ == kElected && delegate_.IsCaughtUp() && !other_set_) {
+    AdvanceLineage();
+    AdvanceChange();
+  }
   delegate_.HandleProgress();
 }
 
 void WitnessGroup::HandleSearchResponse(HostId peer, const WitnessStateFrame& frame) {
   if (frame.witnesses.version != FactVersion{}) informed_hosts_.insert(peer);
   if (state_ != CoordinatorState::kSearching) return;
-  coordination_.ballot.epoch = std::max(coordination_.ballot.epoch, frame.ballot.epoch);
+  if (frame.witnesses.version != FactVersion{}) {
+    has_had_facts_ |= frame.has_had_facts;
+    coordination_.ballot.epoch = std::max(coordination_.ballot.epoch, frame.ballot.epoch);
+  } else if (frame.ballot.epoch != 0) {
+    AddHistory(ended_histories_, GetHistoryId(frame.ballot.epoch));
+  }
 }
 
 bool WitnessGroup::IsSetForgotten() const {
@@ -307,7 +320,7 @@ bool WitnessGroup::CreateFirstSet() {
     return false;
   }
   // The election needs as many, and a silent host may turn out to have no store.
-  if (!HasQuorum(Quorum::kRead, target_.witnesses, get_vote)) {
+  if (!HasQuorum(Quorum::kWrite, target_.witnesses, get_vote)) {
     if (!search.HasTimedOut() || !HasQuorum(Quorum::kRead, hosts, get_vote)) return false;
     std::erase_if(hosts, std::not_fn(has_responded));
     target_ = {list_nearest()};
@@ -318,8 +331,8 @@ bool WitnessGroup::CreateFirstSet() {
     if (!search.IsFinished() || !search.IsOwnerNew()) return false;
     target_.spares.clear();
   }
-  coordination_.witnesses = {{coordination_.ballot.epoch + 1, 0}, target_};
-  has_created_set_ = true;
+  coordination_.witnesses = {.current = target_};
+  StartHistory();
   return true;
 }
 
@@ -333,6 +346,7 @@ void WitnessGroup::EnterElectingState() {
 void WitnessGroup::StartElection() {
   EnterElectingState();
   Ballot& ballot = coordination_.ballot;
+  if (GetHistoryId(ballot.epoch) != GetWitnessSet().GetHistory()) ballot.epoch = 0;
   ballot.epoch = std::max(ballot.epoch, GetWitnessSet().version.epoch) + 1;
   can_abandon_change_ = false;
   for (WitnessLink& link : links_) link.Open(link.needs_session);
@@ -346,18 +360,20 @@ void WitnessGroup::StartElection() {
 }
 
 // An owner whose disk is full goes on without it, because its jobs must read and release their
-// flows. Any two read quorums intersect, so the epoch never goes backward.
+// flows. Any two read quorums intersect, so the epoch never goes backward. The first
+// election of a history follows no other, and every later one meets its write quorum.
 bool WitnessGroup::IsElected() const {
   if (IsOwner() && durable_epoch_ != GetBallot().epoch &&
       !coordination_.log.GetStore().GetWriteError()) {
     return false;
   }
   if (NeedsMoreSearchResponses()) return false;
+  const Quorum quorum = GetBallot().epoch == first_epoch_ ? Quorum::kWrite : Quorum::kRead;
   return HoldsForBothSides(GetWitnessSet(), [&](const Voters& voters) {
     const auto has_voted = [](const WitnessLink& link) {
       return link.state != WitnessState::kOpening;
     };
-    return HasLinkQuorum(Quorum::kRead, voters.witnesses, has_voted) &&
+    return HasLinkQuorum(quorum, voters.witnesses, has_voted) &&
            (voters.spares.empty() || HasLinkQuorum(Quorum::kRead, ListVoters(voters), has_voted));
   });
 }
@@ -365,7 +381,7 @@ bool WitnessGroup::IsElected() const {
 // The ballot still counts where it is stored, but the new voters must store it too.
 void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
   if (witnesses.version <= GetWitnessSet().version) return;
-  coordination_.witnesses = witnesses;
+  InheritHistories(std::exchange(coordination_.witnesses, witnesses).lineage);
   target_ = witnesses.next.value_or(witnesses.current);
   can_abandon_change_ = false;
   if (state_ == CoordinatorState::kSearching) {
@@ -376,7 +392,7 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
   }
   if (witnesses.version.epoch >= GetBallot().epoch) return StartElection();
   EnterElectingState();
-  if (IsOwner()) table_.StoreVote(GetBallot(), witnesses);
+  if (IsOwner()) table_.StoreVote(GetBallot(), GetWitnessSet());
   for (WitnessLink& link : links_) link.RequestState();
   StartHeartbeats();
 }
@@ -384,22 +400,24 @@ void WitnessGroup::AdoptSet(const WitnessSet& witnesses) {
 void WitnessGroup::Resign() {
   SetState(state_, CoordinatorState::kResigned);
   links_.clear();
+  other_set_.reset();
   tick_timer_.Stop();
   delegate_.HandleResignation();
 }
 
 bool WitnessGroup::ResignIfSuperseded(FactVersion version) {
   if (own_epochs_.empty() || version.epoch < *own_epochs_.begin() ||
-      own_epochs_.contains(version.epoch)) {
+      own_epochs_.contains(version.epoch) ||
+      GetHistoryId(version.epoch) != GetWitnessSet().GetHistory()) {
     return false;
   }
   Resign();
   return true;
 }
 
-// The host with `other` was omitted, silent or without its store when this one found no set.
+// The cluster file and the disk are both from the time when the cluster had one host.
 bool WitnessGroup::ResignIfNotNew(const WitnessSet& other) {
-  if (own_epochs_.empty() || !(has_created_set_ || GetWitnesses().empty()) ||
+  if (own_epochs_.empty() || !GetWitnesses().empty() ||
       NeedsHeartbeats(table_, GetWitnessSet()) || other.erased_version == FactVersion{} ||
       other.version <= GetWitnessSet().version) {
     return false;
@@ -438,6 +456,7 @@ void WitnessGroup::UpdateLinks() {
   if (set.next) std::ranges::copy(ListVoters(*set.next), std::back_inserter(hosts));
   size_t usable_count = 0;
   VisitRing(*services_.options.membership, coordination_.owner, 1, [&](HostId host) {
+    if (IsMergingHistories()) return false;
     const WitnessLink* link = FindLink(host);
     if (IsEligible(host)) {
       hosts.push_back(host);
@@ -523,9 +542,7 @@ void WitnessGroup::AdvanceChange() {
   // An earlier coordinator may have finished this change at hosts that did not vote.
   if (set.version.epoch != GetBallot().epoch) return ProposeSet(set.current, set.next);
   const bool is_chosen =
-      HasLinkQuorum(Quorum::kWrite, GetWitnesses(), &WitnessLink::HasStoredSet) ||
-      (!set.current.spares.empty() &&
-       HasLinkQuorum(Quorum::kWrite, ListVoters(set.current), &WitnessLink::HasStoredSet));
+      HasLinkQuorum(Quorum::kWrite, ListVoters(set.current), &WitnessLink::HasStoredSet);
   if (!is_chosen ||
       !HasLinkQuorum(Quorum::kWrite, set.next->witnesses, [](const WitnessLink& link) {
         return link.IsFilled() && link.HasStoredSet();
@@ -552,7 +569,10 @@ void WitnessGroup::ProposeSet(Voters current, std::optional<Voters> next) {
   set = {{GetBallot().epoch, set.version.sequence + 1},
          std::move(current),
          std::move(next),
-         std::max(set.erased_version, GetErasedVersion())};
+         std::max(set.erased_version, GetErasedVersion()),
+         set.lineage};
+  for (const HistoryId history : std::exchange(set.lineage.merging_histories, {}))
+    AddHistory(set.lineage.merged_histories, history);
   if (IsOwner()) table_.StoreVote(GetBallot(), set);
   for (WitnessLink& link : links_) {
     link.RequestState();
@@ -587,6 +607,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessStateFrame& frame) {
     storeless_hosts_.insert(peer);
     return;
   }
+  if (HandleOtherHistory(peer, frame, is_search)) return;
   if (ResignIfNotNew(frame.witnesses) || ResignIfSuperseded(frame.watermark)) return;
   AdoptSet(frame.witnesses);
   if (frame.has_other_coordinator && !IsOwner()) return Resign();
@@ -605,6 +626,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessNoticeFrame& /*frame*/)
   if (search_) search_->QueryHost(peer);
   if (state_ == CoordinatorState::kSearching) return;
   WitnessLink* link = FindLink(peer);
+  if (link == nullptr && IsMergingHistories()) return;
   link != nullptr ? link->RequestState() : void(AddLink(peer));
   StartHeartbeats();
 }
@@ -635,7 +657,9 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessPageFrame& frame) {
 
 void WitnessGroup::HandleMembership() {
   for (const WitnessLink& link : links_) {
-    if (link.is_draining && state_ == CoordinatorState::kElected && delegate_.IsCaughtUp())
+    const bool has_drained =
+        link.is_draining && (link.may_leave || !IsWitness(GetWitnessSet(), link.host));
+    if (has_drained && state_ == CoordinatorState::kElected && delegate_.IsCaughtUp())
       drained_hosts_.insert(link.host);
   }
   absl::erase_if(drained_hosts_,
@@ -646,6 +670,7 @@ void WitnessGroup::HandleMembership() {
 
 void WitnessGroup::HandleIncarnation(HostId peer, bool has_restarted) {
   if (has_restarted && storeless_hosts_.erase(peer) > 0) ScheduleUpdate();
+  if (has_restarted) foreign_hosts_.erase(peer);
   if (search_ && search_->IsQueried(peer)) search_->QueryHost(peer);
   WitnessLink* link = FindLink(peer);
   if (link == nullptr) return;

@@ -23,7 +23,7 @@ enum class CoordinatorState : uint8_t {
 };
 
 constexpr bool IsValidTransition(CoordinatorState from, CoordinatorState to) {
-  return to > from || (from == CoordinatorState::kElected && to == CoordinatorState::kElecting);
+  return to > from || (to < from && from != CoordinatorState::kResigned);
 }
 
 // Whether the owner has ever had a fact. The watermark of an empty table must outlive its replicas
@@ -43,6 +43,13 @@ class WitnessGroup {
     virtual void HandleResignation() = 0;
     // Another coordinator may have committed changes since this one was last elected.
     virtual void HandleElection() {}
+    // The owner is about to leave its history, because another has merged it. So its table is an
+    // old one.
+    virtual void HandleObsoleteHistory() {}
+    // The owner has left its history, and has no epoch until it is elected in the other.
+    virtual void HandleHistoryChange() {}
+    // A provisional history has proved to be the only one.
+    virtual void HandleHistoryConfirmation() {}
     // Whether the table has every committed change.
     [[nodiscard]] virtual bool IsCaughtUp() const = 0;
     // Whether the owner is known to hold no flows.
@@ -75,6 +82,19 @@ class WitnessGroup {
   void HandleFrame(HostId peer, const WitnessPageFrame& frame);
   void HandleIncarnation(HostId peer, bool has_restarted);
 
+  // Whether the owner has found facts of another history. It then commits nothing in this one.
+  [[nodiscard]] bool HasOtherHistory() const { return other_set_.has_value(); }
+  // Continues in that history. The table must have every committed change of this one.
+  void JoinOtherHistory();
+  // False while another history may have facts that the table lacks.
+  [[nodiscard]] bool IsOnlyHistory() const {
+    return !other_set_ && !GetWitnessSet().lineage.is_provisional;
+  }
+  // Some of the hosts that keep the history provisional.
+  [[nodiscard]] std::vector<HostId> ListUnsearchedHosts() const;
+  // Whether a nearby host may be about to show another history.
+  [[nodiscard]] bool HasPendingFirstVote() const;
+
   [[nodiscard]] CoordinatorState GetState() const { return state_; }
   // The voters and the hosts that may replace them, nearest first. Witnesses have sessions.
   [[nodiscard]] std::list<WitnessLink>& GetLinks() { return links_; }
@@ -88,6 +108,8 @@ class WitnessGroup {
   [[nodiscard]] uint64_t GetEpoch() const { return epoch_; }
   // Whether every witness has a session, and the set is not being changed.
   [[nodiscard]] bool HasAllSessions() const;
+  // Whether the acknowledgements of `hosts` would commit a change now.
+  [[nodiscard]] bool IsWriteQuorum(const std::vector<HostId>& hosts) const;
   // The highest sequence, up to `last_sequence`, that a write quorum has synced.
   [[nodiscard]] uint64_t GetQuorumSequence(uint64_t last_sequence) const;
   // Whether the replicas that were compared have every committed change.
@@ -107,6 +129,7 @@ class WitnessGroup {
   WitnessLink* FindLink(HostId host);
   [[nodiscard]] bool HasLinkQuorum(Quorum quorum, std::span<const HostId> hosts,
                                    LinkPredicate predicate) const;
+  [[nodiscard]] bool HasCommitQuorum(LinkPredicate predicate) const;
   [[nodiscard]] bool IsLost(const WitnessLink& link) const;
   [[nodiscard]] bool NeedsMoreSearchResponses() const;
   // Whether the owner has had facts, and no host that has responded to its search knows a set.
@@ -125,8 +148,21 @@ class WitnessGroup {
   void Resign();
   // See StartFencing. Returns true if it has resigned.
   bool ResignIfSuperseded(FactVersion version);
-  // The same for an owner that has never had a fact, if `other` shows that it had some before.
+  // The same for an owner without witnesses and facts, if `other` shows that it had some later.
   bool ResignIfNotNew(const WitnessSet& other);
+
+  // witness_history.cc has these.
+  void StartSearch();
+  // Gives the first set the id of a new history.
+  void StartHistory();
+  // Returns true if `frame` is of another history than the set.
+  bool HandleOtherHistory(HostId peer, const WitnessStateFrame& frame, bool is_search);
+  void SwitchHistory(const WitnessSet& witnesses);
+  // Makes the set merge the histories that `previous` has merged or is merging.
+  void InheritHistories(const Lineage& previous);
+  // Whether a link to a host that is no voter could make it discard the only replicas of a history.
+  [[nodiscard]] bool IsMergingHistories() const;
+  void AdvanceLineage();
 
   WitnessLink& AddLink(HostId host);
   void UpdateLinks();
@@ -144,20 +180,27 @@ class WitnessGroup {
   Delegate& delegate_;
   Coordination coordination_;
   CoordinatorState state_ = CoordinatorState::kSearching;
-  std::optional<WitnessSearch> search_;     // Until the first election.
+  // Until the first election, or while an owner's history is provisional.
+  std::optional<WitnessSearch> search_;
   absl::btree_set<HostId> informed_hosts_;  // That responded to the search with a set.
   absl::btree_set<HostId> storeless_hosts_;
-  // That were draining when they left the cluster file, since the last election.
+  // That had drained when they left the cluster file, since the last election.
   absl::btree_set<HostId> drained_hosts_;
   absl::btree_set<uint64_t> own_epochs_;  // Since StartFencing.
   std::list<WitnessLink> links_;
   Voters target_;  // The last result of ChooseVoters, or the current voters.
   // This ballot began the change, so no host has stored its result.
   bool can_abandon_change_ = false;
-  bool has_created_set_ = false;
+  std::optional<WitnessSet> other_set_;  // See HasOtherHistory.
+  // These store another history, and so nothing of this one.
+  absl::btree_set<HostId> foreign_hosts_;
+  std::vector<HistoryId> ended_histories_;  // Of removed hosts that had this id.
+  bool has_had_facts_ = false;              // In this history, as far as the search has shown.
+  LogSequence switch_sequence_ = 0;         // Of the record of the last SwitchHistory.
   bool has_warned_ = false;     // That the search waits for silent hosts.
   uint64_t durable_epoch_ = 0;  // On the owner's disk.
   uint64_t epoch_ = 0;
+  uint64_t first_epoch_ = 0;  // Of the history, if this coordinator has started it.
   int loss_tick_count_ = WitnessTicks::kLoss;
   uint64_t tick_count_ = 0;
   Time next_repeat_time_;

@@ -6,6 +6,7 @@ namespace {
 // A host that misses this many queries is silent, and is queried less often.
 constexpr int kPromptQueryCount = 4;
 constexpr Duration kSilentQueryInterval = 250ms;
+constexpr Duration kDeceleratedQueryInterval = 3s;
 
 }  // namespace
 
@@ -25,11 +26,15 @@ void WitnessSearch::QueryHost(HostId host) {
   if (!HasResponded(host)) SendQuery(host, queries_[host]);
 }
 
+Duration WitnessSearch::GetSilentQueryInterval() const {
+  return is_decelerated_ ? kDeceleratedQueryInterval : kSilentQueryInterval;
+}
+
 void WitnessSearch::SendQuery(HostId host, Query& query) {
   const Duration timeout = transmitter_.GetRtt().GetRetransmissionTimeout();
   query.retry_time = services_.now + (query.attempt_count < kPromptQueryCount
                                           ? timeout * (1 << query.attempt_count)
-                                          : kSilentQueryInterval);
+                                          : GetSilentQueryInterval());
   query.attempt_count = std::min(query.attempt_count, kPromptQueryCount) + 1;
   transmitter_.Post(host, WitnessOpenFrame{owner_, request_id_});
 }
@@ -72,7 +77,7 @@ void WitnessSearch::SendBatch() {
     QueryHost(host);
     return true;
   });
-  Time next_time = services_.now + kSilentQueryInterval;
+  Time next_time = services_.now + GetSilentQueryInterval();
   for (const auto& [host, query] : queries_) next_time = std::min(next_time, query.retry_time);
   const Duration interval = is_accelerated_ || batch_count_++ == 0
                                 ? transmitter_.GetRtt().GetRetransmissionTimeout()

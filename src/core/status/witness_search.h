@@ -42,6 +42,8 @@ class WitnessSearch {
   void RestartWalk() { offset_ = 1; }
   // Until this call, the search goes at the pace of the handshakes.
   void Accelerate();
+  // No commit waits for the silent hosts any more.
+  void Decelerate() { is_decelerated_ = true; }
 
   [[nodiscard]] bool HasResponded(HostId host) const {
     return host < has_responded_.size() && has_responded_[host];
@@ -70,6 +72,7 @@ class WitnessSearch {
   };
 
   [[nodiscard]] size_t CountAwaitedHosts() const;
+  [[nodiscard]] Duration GetSilentQueryInterval() const;
   void SendQuery(HostId host, Query& query);
   void SendBatch();
 
@@ -82,6 +85,7 @@ class WitnessSearch {
   size_t offset_ = 1;
   size_t batch_count_ = 0;
   bool is_accelerated_ = false;
+  bool is_decelerated_ = false;
   std::vector<bool> has_responded_;  // By host id.
   std::map<HostId, Query> queries_;  // Without a response.
   // From the responses; see WitnessStateFrame.

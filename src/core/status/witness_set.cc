@@ -28,6 +28,20 @@ std::vector<HostId> ListVoters(const Voters& voters) {
   return hosts;
 }
 
+bool HasMerged(const WitnessSet& set, HistoryId history) {
+  return std::ranges::count(set.lineage.merged_histories, history) > 0;
+}
+
+bool HasMergedOrIsMerging(const WitnessSet& set, HistoryId history) {
+  return HasMerged(set, history) || std::ranges::count(set.lineage.merging_histories, history) > 0;
+}
+
+void AddHistory(std::vector<HistoryId>& histories, HistoryId history) {
+  if (std::ranges::count(histories, history) > 0) return;
+  if (histories.size() == kMaxMergedHistoryCount) histories.erase(histories.begin());
+  histories.push_back(history);
+}
+
 bool HoldsForBothSides(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate) {
   return predicate(set.current) && (!set.next || predicate(*set.next));
 }

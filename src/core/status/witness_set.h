@@ -40,6 +40,13 @@ std::vector<HostId> ListVoters(const Voters& voters);
 bool IsWitness(const WitnessSet& set, HostId host);
 bool IsVoter(const WitnessSet& set, HostId host);
 
+// Whether a replica of `history` is obsolete for good, given that `set` exists.
+bool HasMerged(const WitnessSet& set, HistoryId history);
+// The same, or the owner is merging that history into `set`.
+bool HasMergedOrIsMerging(const WitnessSet& set, HistoryId history);
+// Appends `history` unless it is listed, and forgets the oldest beyond kMaxMergedHistoryCount.
+void AddHistory(std::vector<HistoryId>& histories, HistoryId history);
+
 // Whether `predicate` holds for the current voters, and for the next ones during a change.
 bool HoldsForBothSides(const WitnessSet& set, absl::FunctionRef<bool(const Voters&)> predicate);
 

@@ -1,0 +1,38 @@
+// Asks an owner's witnesses whether they still store its ballot. Another daemon with the owner's id
+// needs a read quorum for its election, so a write quorum shows that there was none. Unlike a
+// commit, this writes nothing, and so works on a full disk.
+#pragma once
+
+#include <deque>
+
+#include "core/status/witness_group.h"
+
+namespace coflow {
+
+class BallotCheck {
+ public:
+  BallotCheck(NodeServices& services, Transmitter& transmitter, const WitnessGroup& group)
+      : services_(services), transmitter_(transmitter), group_(group) {}
+
+  // Calls `on_confirmed` once a write quorum has responded. It repeats nothing, and drops the
+  // oldest checks if too many wait.
+  void StartCheck(std::function<void()> on_confirmed);
+  void HandleResponse(HostId peer, const WitnessStateFrame& frame);
+
+ private:
+  struct Check {
+    uint64_t request_id = 0;
+    Ballot ballot;
+    std::vector<HostId> confirming_hosts;
+    std::function<void()> on_confirmed;
+  };
+
+  void FinishIfConfirmed(const std::deque<Check>::iterator& check);
+
+  NodeServices& services_;
+  Transmitter& transmitter_;
+  const WitnessGroup& group_;
+  std::deque<Check> checks_;
+};
+
+}  // namespace coflow
