@@ -123,8 +123,8 @@ bool CopySender::HandleGrant(HostId peer, const GrantFrame& frame) {
     copy.transfer.emplace(*group, frame.flow_id, peer, std::move(copy.payload));
   }
   if (frame.key != copy.group->GetKey()) return true;
-  // A repeated grant is no progress, unless it is this host that delays the bytes.
-  if (frame.range.end > copy.granted_size ||
+  // A first or repeated grant is no progress, unless it is this host that delays the bytes.
+  if ((copy.granted_size > 0 && frame.range.end > copy.granted_size) ||
       copy.transfer->GetState() != OutboundTransferState::kIdle) {
     UpdateProgress(peer, copy).progress_time = ports_.GetServices().now;
   }
