@@ -60,8 +60,9 @@ struct FactVersion {
 };
 // NOLINTEND(modernize-use-nullptr)
 
-// A history is the changes that followed one first witness set, whose creator drew its id. The id is
-// the high half of every epoch, and 0 before release 0.6.0. Versions of two histories have no order.
+// A history is the changes that followed one first witness set, whose creator drew its id. The id
+// is the high half of every epoch, and 0 before release 0.6.0. Versions of two histories have no
+// order.
 using HistoryId = uint32_t;
 inline constexpr int kHistoryIdShift = 32;
 inline constexpr size_t kMaxMergedHistoryCount = 8;

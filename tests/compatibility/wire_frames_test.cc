@@ -17,7 +17,8 @@ class FieldNumberer {
  public:
   static constexpr bool kIsDecoder = true;
 
-  explicit FieldNumberer(bool has_trailing_fields = true) : has_trailing_fields_(has_trailing_fields) {}
+  explicit FieldNumberer(bool has_trailing_fields = true)
+      : has_trailing_fields_(has_trailing_fields) {}
 
   [[nodiscard]] size_t GetRemainingSize() const { return has_trailing_fields_ ? 1 : 0; }
   template <typename... Fields>

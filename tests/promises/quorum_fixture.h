@@ -51,7 +51,9 @@ class QuorumTest : public ScenarioTest {
       StartHosts({host});
     }
   }
-  void RestoreReceiver(const MemoryFileSystem::Snapshot& snapshot) { RestoreSnapshots({{0, snapshot}}); }
+  void RestoreReceiver(const MemoryFileSystem::Snapshot& snapshot) {
+    RestoreSnapshots({{0, snapshot}});
+  }
   uint64_t CountLaggingWitnesses() {
     for (HostId host = 0; host < cluster->GetOptions().host_count; ++host)
       GetHost(host).ConfirmPeers();

@@ -231,7 +231,8 @@ TEST_F(QuorumTest, UnreadableFactIsFetchedAgain) {
       std::vector<std::byte> bytes(file.size);
       ASSERT_TRUE(file_system.Open(file.name, OpenMode::kRead).value()->Read(0, bytes));
       for (; damaged_count < 2; ++damaged_count) {
-        const auto match = std::find_end(bytes.begin(), bytes.end(), encoded_spec.begin(), encoded_spec.end());
+        const auto match =
+            std::find_end(bytes.begin(), bytes.end(), encoded_spec.begin(), encoded_spec.end());
         if (match == bytes.end()) break;
         bytes.erase(match, bytes.end());
         ASSERT_TRUE(file_system.CorruptByte(file.name, bytes.size()));
@@ -303,7 +304,8 @@ TEST_F(QuorumTest, DrainOfAReceiverWaitsUntilEveryWitnessHasItsReleases) {
   const Coflow coflow = StoreCoflow();
   ASSERT_TRUE(DrainHost(0));
   cluster->RunFor(2s);
-  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true})), std::nullopt);
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true})),
+            std::nullopt);
   ASSERT_TRUE(cluster->RunUntil([&] { return CountDrainWork(GetHost(0).GetMetrics()) == 0; }));
   LoseHost(0);
   cluster->OmitMembers({0});
@@ -410,7 +412,8 @@ TEST(LoadPayloadTest, RepeatsAReadThatFails) {
 // In these seeds a host took itself for new, merged a stale replica, or waived a vote.
 TEST(DurabilitySeedTest, EarlierFailuresPass) {
   for (const uint64_t seed : {15, 35, 52, 89, 96, 194, 203, 295, 307, 328, 334, 378, 380, 385, 391})
-    EXPECT_THAT(RunSeed(seed, FaultMix::kDurability).violations.examples, testing::IsEmpty()) << seed;
+    EXPECT_THAT(RunSeed(seed, FaultMix::kDurability).violations.examples, testing::IsEmpty())
+        << seed;
 }
 
 TEST_F(QuorumTest, ObsoleteCopiesAreFreedOnAWitnessThatCannotWrite) {

@@ -12,20 +12,19 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       peers_(ports.GetPeers()),
       log_(services_, store),
       witness_(services_, transmitter_, peers_, log_),
-      facts_(services_, transmitter_, peers_, log_,
-             {.on_first_merge = [this] { migration_.WriteFacts(); },
-              .on_caught_up = [this] { HandleCaughtUp(); },
-              .on_new_history =
-                  [this] {
-                    lead_.ResetRecovery();
-                    loader_.ResetRecovery();
-                  },
-              .on_only_history = [this] { readers_.HandleRecovery(); },
-              .has_no_flows =
-                  [this] {
-                    return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0;
-                  },
-.on_clock_change = [this] { lead_.HandleClockChange(); }}),
+      facts_(
+          services_, transmitter_, peers_, log_,
+          {.on_first_merge = [this] { migration_.WriteFacts(); },
+           .on_caught_up = [this] { HandleCaughtUp(); },
+           .on_new_history =
+               [this] {
+                 lead_.ResetRecovery();
+                 loader_.ResetRecovery();
+               },
+           .on_only_history = [this] { readers_.HandleRecovery(); },
+           .has_no_flows =
+               [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
+           .on_clock_change = [this] { lead_.HandleClockChange(); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
       lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
@@ -260,14 +259,16 @@ bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
                           [&](CoflowKey key) { return inventory_.FindHolding(key) == nullptr; })) {
     return true;
   }
-  return inventory_.IsRecovered() && (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
+  return inventory_.IsRecovered() &&
+         (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
          log_.GetStore().GetWriteError();
 }
 
 bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {
   const Holding* holding = inventory_.FindHolding(key);
-  return holding != nullptr ? holding->state >= HoldingState::kExpiring
-                            : inventory_.IsKnown(key) && facts_.IsOnlyHistory() && !receiver_.HasCoflow(key);
+  return holding != nullptr
+             ? holding->state >= HoldingState::kExpiring
+             : inventory_.IsKnown(key) && facts_.IsOnlyHistory() && !receiver_.HasCoflow(key);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyHandoverFrame& frame) {

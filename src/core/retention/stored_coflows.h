@@ -57,7 +57,8 @@ class StoredCoflows {
   }
   void HandleFrame(HostId peer, const WitnessResponse auto& frame) {
     if (frame.owner == services_.options.host) return facts_.HandleFrame(peer, frame);
-    if (WitnessGroup* group = witness_.FindDeputyGroup(frame.owner)) group->HandleFrame(peer, frame);
+    if (WitnessGroup* group = witness_.FindDeputyGroup(frame.owner))
+      group->HandleFrame(peer, frame);
   }
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request);

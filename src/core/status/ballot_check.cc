@@ -12,7 +12,8 @@ void BallotCheck::StartCheck(std::function<void()> on_confirmed) {
   checks_.push_back({services_.random(), group_.GetBallot(), {}, std::move(on_confirmed)});
   for (const WitnessLink& link : group_.GetLinks()) {
     if (IsWitness(group_.GetWitnessSet(), link.host))
-      transmitter_.Post(link.host, WitnessOpenFrame{services_.options.host, checks_.back().request_id});
+      transmitter_.Post(link.host,
+                        WitnessOpenFrame{services_.options.host, checks_.back().request_id});
   }
   FinishIfConfirmed(checks_.end() - 1);
 }

@@ -30,7 +30,8 @@ class ChangeStream {
   [[nodiscard]] uint64_t GetEndIndex() const { return first_index_ + changes_.size(); }
   // Whether the queue has a change other than an erasure or a heartbeat.
   [[nodiscard]] bool HasUnsyncedValue() const {
-    return std::ranges::any_of(changes_, [](const FactChange& change) { return change.value != nullptr; });
+    return std::ranges::any_of(changes_,
+                               [](const FactChange& change) { return change.value != nullptr; });
   }
   [[nodiscard]] size_t GetQueueLength() const { return changes_.size(); }
 

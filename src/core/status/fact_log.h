@@ -30,7 +30,7 @@ class FactLog final : private WitnessGroup::Delegate {
     // This host must catch up again, and may gain facts of coflows that it does not know.
     std::function<void()> on_new_history;
     std::function<void()> on_only_history;  // IsOnlyHistory has become true.
-    std::function<bool()> has_no_flows;  // Whether this host is known to hold no flows.
+    std::function<bool()> has_no_flows;     // Whether this host is known to hold no flows.
     std::function<void()> on_clock_change;  // ExportTime now returns other clocks.
   };
 

@@ -135,7 +135,8 @@ bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) {
   if (!IsOtherHistory(replica, request))
     return request.ballot.epoch > table.GetBallot().epoch || request.ballot == table.GetBallot();
   const WitnessSet& set = table.GetWitnesses();
-  return set.version == FactVersion{} || HasMergedOrIsMerging(request.witnesses, set.GetHistory()) ||
+  return set.version == FactVersion{} ||
+         HasMergedOrIsMerging(request.witnesses, set.GetHistory()) ||
          (!NeedsHeartbeats(table, set) && !HasMerged(set, request.witnesses.GetHistory()));
 }
 
@@ -394,7 +395,7 @@ void Witness::AddGauges(NodeMetrics& metrics) const {
       metrics.lagging_witnesses +=
           ExpectsHeartbeats(replica) &&
           (!(replica.coordinator == owner ? peers_.IsConfirmedRunning(owner)
- : peers_.IsConfirmed(replica.coordinator)) ||
+                                          : peers_.IsConfirmed(replica.coordinator)) ||
            replica.coordinator_boot_id != peers_.GetBootId(replica.coordinator) ||
            services_.now > replica.contact_time + ConvertTicks(WitnessTicks::kCoordinator));
     }
