@@ -1,11 +1,17 @@
-# K161: A graceful restart of a shard's gRPC server must fail no query if it has a replica
+# K161: a gRPC server's graceful stop failed queries that had a replica
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N6, O10: a graceful restart of a shard's gRPC server must fail no query if it has a replica. Each shard has two replicas, whose stock Python servers restart alternately with `server.stop(60)`. gRPC resets a call that arrives as its server stops, which the bridge sees as CANCELLED. The control ends the servers with SIGKILL.
+**Symptom**: A few calls at each restart ended with `CANCELLED`, which does not fail over.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A server on gRPC's C core drops the calls that arrive as it shuts down, with the code and the message
+`CANCELLED`.
 
-**Tests.** `tests/reproductions/connectors/grpc_graceful_stop_fails_queries.py`, expected to fail.
+**Fix**: Exactly that status fails over. It still arrives unchanged if it is the last replica's.
+
+**Cost**: A handler that returns the same code and message fails over too.
+
+**Tests**: `test_call_that_a_stopping_server_drops_fails_over`. The script is
+`tests/reproductions/connectors/grpc_graceful_stop_fails_queries.py`.

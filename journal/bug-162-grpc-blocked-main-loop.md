@@ -1,11 +1,16 @@
-# K162: A bridge registers its service about 0.2 s after a restarted server accepts connections
+# K162: a gRPC server that restarted during a long call blocked its bridge
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N6: a bridge registers its service about 0.2 s after a restarted server accepts connections. The old server stops gracefully while it runs one call of 10 s, and a new server starts 0.5 s later. The bridge has both --service and --listen, as in the systemd example of docs/grpc.md, so the script also opens a new connection to it and gathers from another host. The control has no running call.
+**Symptom**: The new server was not registered, and no connection was accepted, until the old call ended.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The main thread waited in `StopServing` for the running calls.
 
-**Tests.** `tests/reproductions/connectors/grpc_blocked_main_loop.py`, expected to fail.
+**Fix**: It retires the service without waiting.
+
+**Cost**: None.
+
+**Tests**: `test_new_server_is_registered_while_the_old_one_finishes_a_call`. The script is
+`tests/reproductions/connectors/grpc_blocked_main_loop.py`.

@@ -1,11 +1,17 @@
-# K163: After SIGTERM, a listener must answer a new connection's call or refuse it with UNAVAILABLE
+# K163: a stopping gRPC bridge left new connections hanging
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N7: after SIGTERM, a listener must answer a new connection's call or refuse it with UNAVAILABLE. The bridge has both --service and --listen, as in the systemd example of docs/grpc.md, and runs one call of 8 s for its own server. In the control, that call runs on another host.
+**Symptom**: With `--service` and `--listen`, a call on a new connection got no answer after SIGTERM.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The thread that accepted connections was waiting for the shard's running calls.
 
-**Tests.** `tests/reproductions/connectors/grpc_stopping_listener_hang.py`, expected to fail.
+**Fix**: The listener has a thread of its own. It answers until the shard has drained, because the server may gather
+through it.
+
+**Cost**: One thread.
+
+**Tests**: `test_listener_accepts_connections_while_its_shard_drains`. The script is
+`tests/reproductions/connectors/grpc_stopping_listener_hang.py`.

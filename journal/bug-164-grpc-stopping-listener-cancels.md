@@ -1,11 +1,16 @@
-# K164: A listener that gets SIGTERM must answer each call or refuse it with UNAVAILABLE
+# K164: a stopping gRPC listener returned `CANCELLED`
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N7: a listener that gets SIGTERM must answer each call or refuse it with UNAVAILABLE. Six threads gather without cancelling, while the aggregator's bridge restarts up to 100 times. The control ends the bridge with SIGKILL.
+**Symptom**: Calls that raced with the end of the stop got `CANCELLED` instead of `UNAVAILABLE`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: gRPC's `Shutdown` gives that status to the calls that arrive during it.
 
-**Tests.** `tests/reproductions/connectors/grpc_stopping_listener_cancels.py`, expected to fail.
+**Fix**: The bridge first shuts down the sending side of each connection, which a client reports as `UNAVAILABLE`.
+
+**Cost**: A second descriptor for each connection.
+
+**Tests**: `test_stopping_listener_never_answers_cancelled`. The script is
+`tests/reproductions/connectors/grpc_stopping_listener_cancels.py`.

@@ -1,11 +1,16 @@
-# K165: The status of a call that a stopping shard bridge answers must arrive with its details
+# K165: a stopping gRPC bridge lost the details of a status
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N5, N7: the status of a call that a stopping shard bridge answers must arrive with its details. The server fails the call with 300 bytes of details, 19 s before the deadline. The control sends the bridge no SIGTERM.
+**Symptom**: A long status arrived truncated, long before the deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The bridge stopped its status service right after its last answer, before the caller had fetched the status.
 
-**Tests.** `tests/reproductions/connectors/grpc_status_lost_at_stop.py`, expected to fail.
+**Fix**: It waits until each long status has been fetched, for at most 5 s after the answer.
+
+**Cost**: A stop can take 5 s more if a status is never fetched, as after a failover.
+
+**Tests**: `test_stopping_bridge_delivers_a_long_status`. The script is
+`tests/reproductions/connectors/grpc_status_lost_at_stop.py`.

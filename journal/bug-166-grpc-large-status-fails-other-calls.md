@@ -1,11 +1,16 @@
-# K166: A status above 64 KiB must be RESOURCE_EXHAUSTED only for its own shard
+# K166: one gRPC status above 64 KiB failed unrelated calls
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N5, N10: a status above 64 KiB must be RESOURCE_EXHAUSTED only for its own shard. Four unrelated gathers are running on the server when another call fails with a message of 70,000 bytes. The control's message has 60,000 bytes.
+**Symptom**: Every running call of that server ended with `RESOURCE_EXHAUSTED`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: gRPC fails the whole connection when trailers exceed the channel's limit.
 
-**Tests.** `tests/reproductions/connectors/grpc_large_status_fails_other_calls.py`, expected to fail.
+**Fix**: The channel accepts 16 MiB, and the bridge applies the limit of 64 KiB to each status itself.
+
+**Cost**: Trailers above 16 MiB still fail the connection.
+
+**Tests**: `test_oversized_status_fails_only_its_own_call`. The script is
+`tests/reproductions/connectors/grpc_large_status_fails_other_calls.py`.

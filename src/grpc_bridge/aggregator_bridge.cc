@@ -1,12 +1,15 @@
 #include "grpc_bridge/aggregator_bridge.h"
 
+#include <fcntl.h>
 #include <grpcpp/server_builder.h>
 #include <grpcpp/server_posix.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "grpc_bridge/gather_call.h"
+#include "runtime/log.h"
 
 namespace coflow {
 namespace {
@@ -15,6 +18,8 @@ constexpr size_t kMaxRunningGatherCount = 16'384;
 // Above the client library's limits, so that its errors, which name the field, come first.
 constexpr int kMaxGatherRequestBytes = 2 * kMaxTotalRequestBytes;
 constexpr int kMaxCallHeaderBytes = 64 << 10;
+constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(10);
+constexpr int kSocketCleanupIntervalMs = 1000;
 
 }  // namespace
 
@@ -46,12 +51,19 @@ AggregatorBridge::AggregatorBridge(Client& client, std::unique_ptr<Listener> lis
   server_ = builder.BuildAndStart();
   loop_.emplace(std::move(queue));
   RequestCall();
+  accept_thread_ = std::jthread([this](const std::stop_token& stop) { AcceptConnections(stop); });
 }
 
 AggregatorBridge::~AggregatorBridge() {
+  accept_thread_.request_stop();
+  shutdown(listener_->GetDescriptor(), SHUT_RDWR);  // It wakes the thread.
+  accept_thread_.join();
   listener_.reset();
   // Shutdown with a deadline would also wait for idle clients to acknowledge its GOAWAY frame.
   calls_.Close(kMaxGatherTimeout);
+  // Shutdown answers the calls that arrive during it with CANCELLED. A client that reads the end of
+  // the stream first reports UNAVAILABLE.
+  for (const ipc::Descriptor& socket : sockets_) shutdown(socket.Get(), SHUT_WR);
   server_->Shutdown(std::chrono::system_clock::now());
   // The calls that Shutdown cancelled must end before the queue does.
   last_request_failed_.get_future().wait();
@@ -59,16 +71,43 @@ AggregatorBridge::~AggregatorBridge() {
   server_.reset();
 }
 
+void AggregatorBridge::AcceptConnections(const std::stop_token& stop) {
+  while (true) {
+    pollfd event{.fd = listener_->GetDescriptor(), .events = POLLIN};
+    poll(&event, 1, sockets_.empty() ? -1 : kSocketCleanupIntervalMs);
+    if (stop.stop_requested()) return;
+    RemoveClosedSockets();
+    if (event.revents == 0) continue;
+    if (const auto accepted = AcceptConnection(); !accepted) {
+      LogEvent(spdlog::level::warn, "connection_refused", accepted.error().message);
+      std::this_thread::sleep_for(kAcceptRetryInterval);  // The listener may still be readable.
+    }
+  }
+}
+
+void AggregatorBridge::RemoveClosedSockets() {
+  std::vector<pollfd> events;
+  events.reserve(sockets_.size());
+  for (const ipc::Descriptor& socket : sockets_) events.push_back({.fd = socket.Get()});
+  if (poll(events.data(), events.size(), 0) <= 0) return;
+  for (size_t index = 0; index < events.size(); ++index) {
+    if ((events[index].revents & POLLHUP) != 0) sockets_[index].Close();
+  }
+  std::erase_if(sockets_, [](const ipc::Descriptor& socket) { return !socket.IsOpen(); });
+}
+
 Result<> AggregatorBridge::AcceptConnection() {
-  const int socket =
-      accept4(listener_->GetDescriptor(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
-  if (socket < 0) return ipc::MakeSystemError(errno, "cannot accept a connection");
-  const Result<uint32_t> uid = authenticator_.GetPeerUid(socket);
+  ipc::Descriptor socket(
+      accept4(listener_->GetDescriptor(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  if (!socket.IsOpen()) return ipc::MakeSystemError(errno, "cannot accept a connection");
+  const Result<uint32_t> uid = authenticator_.GetPeerUid(socket.Get());
   if (uid == geteuid()) {
-    grpc::AddInsecureChannelFromFd(server_.get(), socket);
+    const int duplicate = fcntl(socket.Get(), F_DUPFD_CLOEXEC, 0);
+    if (duplicate < 0) return ipc::MakeSystemError(errno, "cannot accept a connection");
+    grpc::AddInsecureChannelFromFd(server_.get(), duplicate);
+    sockets_.push_back(std::move(socket));
     return {};
   }
-  close(socket);
   if (!uid) return tl::unexpected(uid.error());
   return MakeError(ErrorCode::kPermissionDenied,
                    "refused a connection from uid {}, because this bridge gathers as uid {}", *uid,

@@ -17,7 +17,7 @@
 
 namespace coflow {
 
-// Its methods must be called from one thread.
+// It accepts connections on a thread of its own, which no wait of a shard's bridge delays.
 class AggregatorBridge {
  public:
   static Result<std::unique_ptr<AggregatorBridge>> Create(Client& client,
@@ -26,13 +26,12 @@ class AggregatorBridge {
   // Removes the socket, refuses new calls with UNAVAILABLE, and waits for the running ones.
   ~AggregatorBridge();
 
-  // Call AcceptConnection whenever this descriptor is readable.
-  [[nodiscard]] int GetListeningDescriptor() const { return listener_->GetDescriptor(); }
-  Result<> AcceptConnection();
-
  private:
   struct IncomingCall;
 
+  void AcceptConnections(const std::stop_token& stop);
+  Result<> AcceptConnection();
+  void RemoveClosedSockets();
   void RequestCall();
   void StartCall(IncomingCall& call);
 
@@ -46,6 +45,8 @@ class AggregatorBridge {
   std::optional<CompletionLoop> loop_;
   std::unique_ptr<grpc::Server> server_;
   std::promise<void> last_request_failed_;
+  std::vector<ipc::Descriptor> sockets_;  // Duplicates of those that the server owns.
+  std::jthread accept_thread_;
 };
 
 }  // namespace coflow

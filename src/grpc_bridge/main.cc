@@ -18,7 +18,6 @@ namespace {
 constexpr int kBridgeUsageExitCode = 2;
 // How often the backend's connection is checked. Until then, a failed call fails over by itself.
 constexpr int kBackendCheckIntervalMs = 50;
-constexpr int kAcceptRetryIntervalMs = 10;
 
 struct BridgeOptions {
   ShardBridgeOptions shard;
@@ -70,22 +69,15 @@ void AddBridgeFlags(CLI::App& app, BridgeOptions& options) {
   app.footer("SIGTERM and SIGINT stop the bridge once its running calls are answered.");
 }
 
-// Returns at a stop signal, or if the service cannot be registered. Either bridge may be null.
-Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard, AggregatorBridge* aggregator) {
-  std::array events{
-      pollfd{.fd = signal_descriptor, .events = POLLIN},
-      pollfd{.fd = aggregator ? aggregator->GetListeningDescriptor() : -1, .events = POLLIN}};
-  while (events[0].revents == 0) {
+// Returns at a stop signal, or if the service cannot be registered. `shard` may be null.
+Result<> RunUntilSignal(int signal_descriptor, ShardBridge* shard) {
+  pollfd signal_event{.fd = signal_descriptor, .events = POLLIN};
+  while (signal_event.revents == 0) {
     if (auto updated = shard ? shard->UpdateRegistration() : Result<>(); !updated) {
       if (updated.error().code != ErrorCode::kUnavailable) return updated;
       LogEvent(spdlog::level::warn, "registration_failed", updated.error().message);
     }
-    poll(events.data(), events.size(), shard ? kBackendCheckIntervalMs : -1);
-    if (events[1].revents == 0) continue;
-    if (const auto accepted = aggregator->AcceptConnection(); !accepted) {
-      LogEvent(spdlog::level::warn, "connection_refused", accepted.error().message);
-      poll(events.data(), 1, kAcceptRetryIntervalMs);  // The listener may still be readable.
-    }
+    poll(&signal_event, 1, shard ? kBackendCheckIntervalMs : -1);
   }
   return {};
 }
@@ -119,7 +111,7 @@ Result<> RunBridge(BridgeOptions options) {
     if (!shard) return tl::unexpected(shard.error());
   }
   NotifyServiceManager("READY=1");
-  Result<> result = RunUntilSignal(signals.Get(), shard->get(), aggregator->get());
+  Result<> result = RunUntilSignal(signals.Get(), shard->get());
   NotifyServiceManager("STOPPING=1");
   LogEvent(spdlog::level::info, "stopping", "waiting for the running calls");
   return result;

@@ -3,6 +3,8 @@
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 
+#include <future>
+
 #include "base/error.h"
 #include "base/gather_requests.h"
 #include "grpc_bridge/call_metadata.h"
@@ -13,7 +15,9 @@ namespace {
 
 constexpr int kReconnectIntervalMs = 100;
 constexpr int kConnectTimeoutMs = 2000;
-constexpr int kMaxTrailerBytes = 64 << 10;
+constexpr size_t kMaxStatusBytes = 64 << 10;
+// The most that gRPC accepts. Beyond its limit, it fails every call of the connection.
+constexpr int kMaxTrailerBytes = 16 << 20;
 
 std::shared_ptr<grpc::Channel> CreateBackendChannel(const ShardBridgeOptions& options) {
   grpc::ChannelArguments arguments;
@@ -91,8 +95,9 @@ ShardBridge::ShardBridge(Client& client, ShardBridgeOptions options)
       stub_(channel_) {}
 
 ShardBridge::~ShardBridge() {
-  if (is_serving_) client_.StopServing(options_.service);
+  client_.StopServing(options_.service);
   calls_.Close(kMaxGatherTimeout);
+  status_encoder_.WaitForFetches();
   client_.StopServing(status_encoder_.GetServiceName());
 }
 
@@ -108,13 +113,24 @@ Result<> ShardBridge::UpdateRegistration() {
     LogEvent(spdlog::level::info, "serving",
              fmt::format("service {} calls backend {}", options_.service, options_.backend));
   } else if (state == GRPC_CHANNEL_TRANSIENT_FAILURE && is_serving_) {
-    client_.StopServing(options_.service);
+    RetireService();
     is_serving_ = false;
     LogEvent(spdlog::level::warn, "backend_unreachable",
              fmt::format("service {} is unregistered until backend {} accepts a connection",
                          options_.service, options_.backend));
   }
   return {};
+}
+
+// In a callback, StopServing does not wait for the calls that the old server is finishing.
+void ShardBridge::RetireService() {
+  const auto retired = std::make_shared<std::promise<void>>();
+  const std::future<void> future = retired->get_future();
+  client_.RunAt(Clock::now(), [this, retired] {
+    client_.StopServing(options_.service);
+    retired->set_value();
+  });
+  future.wait();
 }
 
 void ShardBridge::StartCall(const Request& request) {
@@ -151,9 +167,15 @@ Result<std::string> ShardBridge::GetMethod(const Request& request) const {
 void ShardBridge::AnswerCall(BackendCall& call) {
   const auto response = std::make_shared<grpc::Slice>();
   if (call.status.ok()) call.status = call.response.DumpToSingleSlice(response.get());
+  if (const size_t size = call.status.error_message().size() + call.status.error_details().size();
+      size > kMaxStatusBytes) {
+    call.status = {grpc::RESOURCE_EXHAUSTED,
+                   fmt::format("the server's status {} has {} bytes; the limit is {}",
+                               static_cast<int>(call.status.error_code()), size, kMaxStatusBytes)};
+  }
   if (!call.status.ok()) {
-    return call.request.Fail(
-        status_encoder_.EncodeStatus(call.status, call.request.GetCallerUid()));
+    return call.request.Fail(status_encoder_.EncodeStatus(call.status, call.request.GetCallerUid(),
+                                                          call.request.GetDeadline()));
   }
   call.request.Reply(
       Buffer::Borrow(std::as_bytes(std::span(response->begin(), response->size())), response));

@@ -21,7 +21,7 @@ struct ShardBridgeOptions {
   bool ignores_cancellation = false;
 };
 
-// Its methods must be called from one thread.
+// Its methods must be called from one thread at a time.
 class ShardBridge {
  public:
   static Result<std::unique_ptr<ShardBridge>> Create(Client& client, ShardBridgeOptions options);
@@ -37,6 +37,7 @@ class ShardBridge {
  private:
   struct BackendCall;
 
+  void RetireService();
   void StartCall(const Request& request);
   Result<std::string> GetMethod(const Request& request) const;
   void AnswerCall(BackendCall& call);

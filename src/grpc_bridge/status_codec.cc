@@ -6,6 +6,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <random>
 
 namespace coflow {
@@ -13,11 +14,20 @@ namespace {
 
 constexpr std::string_view kStatusPrefix = "gRPC status ";
 constexpr size_t kMaxInlineStatusBytes = 256;  // Fits in a datagram of the smallest MTU.
-// The channel limits the trailers, and so each status, to 64 KiB.
+// The shard's bridge limits each status to 64 KiB.
 constexpr size_t kMaxLongStatusCount = 1024;
+// A bridge fetches a status at once. A library's caller, or one that has failed over, never does.
+constexpr Duration kFetchTimeout = std::chrono::seconds(5);
 
-ErrorCode ConvertToErrorCode(grpc::StatusCode code) {
-  switch (code) {
+// A server on gRPC's C core gives this status to the calls that it drops unstarted at its shutdown.
+bool IsDroppedCall(const grpc::Status& status) {
+  return status.error_code() == grpc::CANCELLED && status.error_message() == "CANCELLED" &&
+         status.error_details().empty();
+}
+
+ErrorCode ConvertToErrorCode(const grpc::Status& status) {
+  if (IsDroppedCall(status)) return ErrorCode::kUnavailable;
+  switch (status.error_code()) {
     // These fail over.
     case grpc::UNAVAILABLE:
       return ErrorCode::kUnavailable;
@@ -118,7 +128,7 @@ StatusEncoder::StatusEncoder() {
   process_id_ = std::uniform_int_distribution<uint64_t>()(device);
 }
 
-Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_uid) {
+Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_uid, Time deadline) {
   const std::string details = absl::Base64Escape(status.error_details());
   std::string text = FormatGrpcStatus(status, details.empty() ? "" : " details=" + details);
   if (text.size() > kMaxInlineStatusBytes) {
@@ -128,14 +138,15 @@ Error StatusEncoder::EncodeStatus(const grpc::Status& status, uint32_t caller_ui
       ++first_index_;
     }
     const uint64_t index = first_index_ + long_statuses_.size();
-    long_statuses_.push_back({caller_uid, std::move(text)});
+    long_statuses_.push_back(
+        {caller_uid, std::move(text), std::min(deadline, Clock::now() + kFetchTimeout)});
     text = FormatGrpcStatus(status, fmt::format(" id={}.{}", process_id_, index))
                .substr(0, kMaxInlineStatusBytes);
   }
-  return {ConvertToErrorCode(status.error_code()), std::move(text)};
+  return {ConvertToErrorCode(status), std::move(text)};
 }
 
-void StatusEncoder::AnswerFetch(const Request& request) const {
+void StatusEncoder::AnswerFetch(const Request& request) {
   const std::string index_text(request.GetPayload().GetText().substr(0, 20));
   std::unique_lock lock(mutex_);
   uint64_t index = 0;
@@ -146,8 +157,20 @@ void StatusEncoder::AnswerFetch(const Request& request) const {
         {ErrorCode::kNotFound, fmt::format("no status has index {:?}", index_text)});
   }
   const Buffer text = long_statuses_[index - first_index_].text;
+  long_statuses_[index - first_index_].fetch_deadline = Time::min();
+  status_fetched_.notify_all();
   lock.unlock();
   request.Reply(text);
+}
+
+void StatusEncoder::WaitForFetches() {
+  std::unique_lock lock(mutex_);
+  while (!long_statuses_.empty()) {
+    const Time deadline =
+        std::ranges::max_element(long_statuses_, {}, &LongStatus::fetch_deadline)->fetch_deadline;
+    if (deadline <= Clock::now()) return;
+    status_fetched_.wait_until(lock, deadline);
+  }
 }
 
 }  // namespace coflow

@@ -9,6 +9,7 @@
 
 #include <grpcpp/support/status.h>
 
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 
@@ -37,20 +38,24 @@ class StatusEncoder {
   StatusEncoder();
 
   // The error's code fails over exactly if another replica could avoid `status`.
-  Error EncodeStatus(const grpc::Status& status, uint32_t caller_uid);
+  Error EncodeStatus(const grpc::Status& status, uint32_t caller_uid, Time deadline);
 
   [[nodiscard]] std::string GetServiceName() const { return GetStatusServiceName(process_id_); }
   // The handler of the status service. The request's payload is a StatusId::index in decimal.
-  void AnswerFetch(const Request& request) const;
+  void AnswerFetch(const Request& request);
+  // Blocks until each long status has been fetched, or its caller can be expected not to fetch it.
+  void WaitForFetches();
 
  private:
   struct LongStatus {
     uint32_t caller_uid = 0;
     Buffer text;
+    Time fetch_deadline;  // Time::min() once it has been fetched.
   };
 
   uint64_t process_id_;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
+  std::condition_variable status_fetched_;
   std::deque<LongStatus> long_statuses_;  // Their indexes are consecutive.
   uint64_t first_index_ = 0;
 };

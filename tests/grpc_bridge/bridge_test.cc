@@ -190,7 +190,8 @@ TEST_F(GrpcBridgeTest, NativeCallerNamesTheMethodInMetadata) {
 TEST(GrpcStatusTest, StatusThatWasNotFetchedIsMarkedAndValidUtf8) {
   std::string message = "x";
   for (int index = 0; index < 500; ++index) message += "€";
-  const Error error = StatusEncoder().EncodeStatus({grpc::ABORTED, message, "details"}, 0);
+  const Error error =
+      StatusEncoder().EncodeStatus({grpc::ABORTED, message, "details"}, 0, Time::max());
   v1::ShardResult parsed;
   ASSERT_TRUE(parsed.ParseFromString(BuildShardResult({.error = error}).SerializeAsString()));
   EXPECT_TRUE(parsed.error().is_truncated());

@@ -60,6 +60,10 @@ class Backend(grpc.GenericRpcHandler):
     def stop(self) -> None:
         self._server.stop(None).wait()
 
+    def start_graceful_stop(self) -> None:
+        self._stopping_server = self._server
+        self._stopping_server.stop(TIMEOUT)
+
     def service(self, details: Any) -> Any:
         handlers = {METHOD: self.handler, "/test.Index/Echo": lambda request, context: request}
         handler = handlers.get(details.method)
@@ -345,6 +349,90 @@ def test_sigterm_lets_a_running_call_finish(deployment: Deployment, host: int) -
     release.set()
     assert read_stream(stream)[0][0].reply == b"query"
     assert deployment.bridges[host].wait(TIMEOUT) == 0
+
+
+def test_call_that_a_stopping_server_drops_fails_over(deployment: Deployment) -> None:
+    deployment.backends[1].handler = make_failing_handler(Code.CANCELLED, "CANCELLED", b"", [])
+    results, _ = deployment.gather([[1, 2], [2, 1]] * 8, request=b"query")
+    assert [result.reply for result in results] == [b"query"] * 16
+
+
+def test_new_server_is_registered_while_the_old_one_finishes_a_call(deployment: Deployment) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]], request=b"query")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    deployment.backends[1].start_graceful_stop()
+    wait_until(lambda: deployment.gather([[1]], method="/test.Index/Echo")[1].reply_count == 0)
+    deployment.wait_for_log(1, "backend_unreachable")
+    deployment.backends[1].start()
+    deployment.wait_for_shard(1)
+    release.set()
+    assert read_stream(stream)[0][0].reply == b"query"
+
+
+def test_listener_accepts_connections_while_its_shard_drains(deployment: Deployment) -> None:
+    listen_path = deployment.directory / "second.sock"
+    deployment.start_shard(1, f"--listen={listen_path}")
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]], request=b"query")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    deployment.bridges[1].terminate()
+    deployment.wait_for_log(1, "stopping")
+    with grpc.insecure_channel(f"unix:{listen_path}") as channel:
+        grpc.channel_ready_future(channel).result(TIMEOUT / 2)
+    release.set()
+    assert read_stream(stream)[0][0].reply == b"query"
+
+
+def test_stopping_listener_never_answers_cancelled(deployment: Deployment) -> None:
+    request = deployment.messages.GatherRequest(
+        service="search", method=METHOD, timeout_us=TIMEOUT * 10**6, shards=[{"replicas": [1]}]
+    ).SerializeToString()
+
+    def call_until_unreachable(channel: grpc.Channel, started: threading.Event) -> Code:
+        while True:
+            try:
+                list(channel.unary_stream("/coflow.v1.Aggregator/Gather")(request))
+                started.set()
+            except grpc.RpcError as error:
+                if error.details() != "the bridge is stopping":
+                    return error.code()
+
+    for _ in range(20):
+        options, started = [("grpc.use_local_subchannel_pool", 1)], threading.Event()
+        with (
+            grpc.insecure_channel(f"unix:{deployment.listen_path}", options) as channel,
+            concurrent.futures.ThreadPoolExecutor(8) as executor,
+        ):
+            grpc.channel_ready_future(channel).result(TIMEOUT)
+            futures = [executor.submit(call_until_unreachable, channel, started) for _ in range(8)]
+            started.wait(TIMEOUT)
+            deployment.bridges[0].terminate()
+            assert {future.result() for future in futures} == {Code.UNAVAILABLE}
+        deployment.start_bridge(0, f"--listen={deployment.listen_path}")
+        deployment.wait_for_log(0, "listening")
+
+
+def test_stopping_bridge_delivers_a_long_status(deployment: Deployment) -> None:
+    blocker, details = BlockingHandler(), os.urandom(300)
+    fail = make_failing_handler(Code.FAILED_PRECONDITION, "", details, [])
+    deployment.backends[1].handler = lambda *call: fail(blocker(*call), call[1])
+    stream = deployment.start_gather([[1]])
+    release = blocker.started_calls.get(timeout=TIMEOUT)
+    deployment.bridges[1].terminate()
+    deployment.wait_for_log(1, "stopping")
+    release.set()
+    assert read_stream(stream)[0][0].error.details == details
+
+
+def test_oversized_status_fails_only_its_own_call(deployment: Deployment) -> None:
+    handler = deployment.backends[1].handler = BlockingHandler()
+    stream = deployment.start_gather([[1]], request=b"query")
+    release = handler.started_calls.get(timeout=TIMEOUT)
+    deployment.backends[1].handler = make_failing_handler(Code.ABORTED, "a" * 70_000, b"", [])
+    assert deployment.gather([[1]])[0][0].error.code == Code.RESOURCE_EXHAUSTED.value[0]
+    release.set()
+    assert read_stream(stream)[0][0].reply == b"query"
 
 
 def test_embedded_node_replaces_the_daemon(deployment: Deployment) -> None:
