@@ -91,6 +91,7 @@ The [documentation](../README.md#documentation) describes the current product.
 - [The busiest receiver](busiest-receiver.md)
 - [Moving bytes between a job and its daemon](client-transport.md)
 - [A client I/O thread that waits for nobody](client-without-locks.md)
+- [Leads about clients that lose no data](client-leads.md)
 
 ## Interfaces and operation
 

@@ -1,20 +1,23 @@
-# K72: Large replies ended a client's gathers as `node_lost`
+# K72: large replies ended a client's gathers as `node_lost`
 
-Status: partly fixed
+Status: fixed
 
-**Found by** the independent, model-run test of gathers
-(`tests/reproductions/gather/large_replies_disconnect_caller.py`,
-`tests/reproductions/clients/paused_job_loses_large_gather.py`).
+**Found by** the independent, model-run test of gathers.
 
-**Symptom** A gather of 100 replies of 8 MiB ended as `node_lost`, with its client's other gathers, although
-no node had failed.
+**Symptom**: A gather of 100 replies of 8 MiB ended as `node_lost`, with its client's other gathers, although no node
+had failed.
 
-**Cause** Replies have no backpressure, and the daemon closed a connection with 256 MiB of unread ones.
+**Cause**: Replies had no backpressure, and the daemon closed a connection with 256 MiB of unread ones.
 
-**Fix** The connection stays, and only a gather that gets a further large reply fails, with
-`resource_exhausted` and the cause. Letting it complete needs backpressure from the client's socket to the
-lead's grants, which was not attempted.
+**Fix**: From 64 MiB of unread replies until half are read, the lead grants nothing to that client's gathers. Large
+replies no longer count toward closing the connection.
 
-**Cost** A client that never reads keeps those bytes allocated until it disconnects.
+**What failed**: Failing only the affected gather kept the connection, but still failed a gather within the limits.
 
-**Tests** `ClientServerLimitTest.LargeUnreadRepliesKeepTheConnection`. The scripts show what is left.
+**Cost**: A paused gather keeps its partly received replies until its deadline. Replies that need no grant still arrive,
+so a gather fails with `resource_exhausted` at 1 GiB of unread ones.
+
+**Tests**: `test_large_replies_wait_for_a_paused_caller` and
+`ClientServerLimitTest.LargeUnreadRepliesKeepTheConnection`. The scripts are
+`tests/reproductions/gather/large_replies_disconnect_caller.py` and
+`tests/reproductions/clients/paused_job_loses_large_gather.py`.

@@ -1,6 +1,6 @@
 # K86: a restart restored an older access list
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent, model-run tests of gathers and of the clients.
 
@@ -8,11 +8,16 @@ Status: partly fixed
 
 **Cause**: The newest registration was the one that reconnected last.
 
-**Fix**: The request id of a registration holds the time of its first registration, and the daemon orders by it. A
-trailing field was no option, because a 0.5.0 daemon closes the connection for one.
+**Fix**: The request id of a registration holds the time of its first registration, and the daemon orders by it. The
+daemon also sends the newest access list to the older registrations, and each returns it with its renewal. Until the
+newest process has reconnected, a caller on whom the lists disagree gets `unavailable`, which fails over.
 
-**Cost**: Until the newest process has reconnected (it retries every 40 ms, unless it is stopped), the list of an older
-one applies, as it does when the newest exits. A client library of 0.5.0 sends no time.
+**What failed**: The order alone left the older list in force until the newest process had reconnected.
 
-**Tests**: `SenderTranscriptTest.RenewalOfAnOlderRegistrationKeepsTheNewerAccessList` and
-`ClientTest.RenewsAServiceWithTheTimeOfItsFirstRegistration`.
+**Cost**: A new reply and a trailing field in the socket protocol; neither is sent to a peer of 0.5.0. If the newest
+process exits while the daemon is down, those callers are refused for 30 s; one that stays stopped for longer counts as
+gone. A client library of 0.5.0 sends neither time nor list.
+
+**Tests**: `AccessListRenewalTest`, `SenderTranscriptTest.RenewalOfAnOlderRegistrationKeepsTheNewerAccessList` and
+`ClientTest.RenewsAService*`. The scripts are `tests/reproductions/gather/restart_restores_old_access_list.py` and
+`tests/reproductions/clients/restart_restores_old_access_list.py`.

@@ -1,15 +1,18 @@
-# K157: A large shuffle pauses the workers for good
+# K157: a large Dask shuffle paused the workers for good
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent, model-run test of the connectors.
 
-**Symptom.** A large shuffle pauses the workers for good, in `tests/reproductions/connectors/dask_paused_workers_hang.py`.
+**Symptom**: A shuffle larger than memory never finished.
 
-**Cause.** Partly read buckets stayed in memory that Dask cannot spill.
+**Cause**: Partly read buckets stayed in memory that Dask cannot spill.
 
-**Fix.** A bucket above 8 MiB is regrouped by output in a file. The bucket being read still counts in the worker's memory (K92).
+**Fix**: A bucket above 8 MiB is regrouped by output in a file, and the pages of its flows are unmapped as they are read
+(K92).
 
-**Cost.** One more write and read of its rows; not measured.
+**Cost**: One more write and read of its rows; not measured.
 
-**Tests.** `test_spilled_bucket_has_the_rows_and_the_order_of_p2p` checks the rows; only the script checks the memory.
+**Tests**: `test_spilled_bucket_has_the_rows_and_the_order_of_p2p` checks the rows, and
+`test_readers_keep_no_pages_of_a_flow_resident` the pages. Only the script checks a worker's whole memory. The script is
+`tests/reproductions/connectors/dask_paused_workers_hang.py`.

@@ -1,11 +1,17 @@
-# K158: If a receiver's disk is full, a shuffle must raise an error after five attempts
+# K158: a disk that filled during a Dask shuffle raised no error
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** D6: if a receiver's disk is full, a shuffle must raise an error after five attempts. The data directory of host 1 is a file system of 40 MB, and its worker is to receive about 100 MB. The shuffle's timeout is 5 s, so five attempts that each last until the deadline take 33 s. The control's file system has 400 MB.
+**Symptom**: The computation neither ended nor failed.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A running coflow waits for space, and with `finish_late` it does so for an hour after its deadline.
 
-**Tests.** `tests/reproductions/connectors/dask_full_disk_hang.py`, expected to fail.
+**Fix**: A worker that waits for a bucket asks its daemon for its write error every 2 s. After 5 s of errors the attempt
+fails, which frees the bucket's bytes, and the fifth failure is raised.
+
+**Cost**: One status request every 2 s for each waiting task.
+
+**Tests**: `test_disk_that_fills_during_the_transfer_fails_the_computation`. The script is
+`tests/reproductions/connectors/dask_full_disk_hang.py`.

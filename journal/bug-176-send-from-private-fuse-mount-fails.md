@@ -1,11 +1,17 @@
-# K176: A file above 64 KiB on the job's own FUSE mount cannot be sent: permission_denied
+# K176: a file on the job's own FUSE mount could not be sent
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+**Found by** the independent, model-run test of the clients.
 
-**Symptom.** A15, A5, L4: a file above 64 KiB on the job's own FUSE mount cannot be sent: permission_denied. The daemon runs as its own user, as in the systemd unit, and the mount has the default options, so no allow_other. The control runs the daemon as the mount's owner.
+**Symptom**: `Send` of a file above 64 KiB failed with `permission_denied` if the daemon ran as another user.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: Without `allow_other`, FUSE refuses `statx` to other users, although they can read from a descriptor that
+they are passed.
 
-**Tests.** `tests/reproductions/clients/send_from_private_fuse_mount_fails.py`, expected to fail.
+**Fix**: The daemon then asks only for the device, and leaves a short or irregular file to fail at a read.
+
+**Cost**: Ranges of such a file take one of the daemon's descriptors each.
+
+**Tests**: `test_file_on_a_mount_that_the_daemon_cannot_access_is_sent`, which needs root. The script is
+`tests/reproductions/clients/send_from_private_fuse_mount_fails.py`.

@@ -1,11 +1,18 @@
-# K306: A file of up to 64 KiB that is modified while it is read is sent as a mixture of versions
+# K306: a small file that was modified while it was read was sent as a mixture
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+**Found by** the independent, model-run test of the clients.
 
-**Symptom.** A16: a file of up to 64 KiB that is modified while it is read is sent as a mixture of versions. Another process keeps rewriting the file, with all bytes "A" or all bytes "B". `send_file` must refuse a file that is modified while it reads it. For a small file it checks nothing, so a coflow completes with both letters. The control replaces the file by a rename, which modifies no open file.
+**Symptom**: A coflow completed with bytes of two versions of a file of up to 64 KiB.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: Only larger files were checked for a modification.
 
-**Tests.** `tests/reproductions/clients/small_file_is_sent_torn.py`, expected to fail.
+**Fix**: A small file or range is read twice and the results are compared, because a modification time advances only
+once in a clock tick. A whole file must also keep its size and modification time. Files of `/proc` and `/sys` are
+exempt.
+
+**Cost**: A second read of up to 64 KiB, and one `statx`.
+
+**Tests**: `test_small_file_is_never_sent_as_a_mixture_of_versions`. The script is
+`tests/reproductions/clients/small_file_is_sent_torn.py`.

@@ -1,11 +1,17 @@
-# K307: `recv` of a coflow that finished late writes no flow, with the exit status of a success
+# K307: `recv` of a coflow that finished late wrote no flow, with the usual exit status
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+**Found by** the independent, model-run test of the clients.
 
-**Symptom.** L7, L10: `recv` of a coflow that finished late writes no flow, with the exit status of a success. The receiver's daemon dies while `recv` verifies the flow, and stays down for `reconnect_timeout`. `recv` learns `finished_late` from a separate listing, and ignores its failure. It writes nothing and exits with 3, as it does after writing every flow. The control leaves the daemon running.
+**Symptom**: If the daemon died while `recv` verified the flows, it wrote nothing and exited with 3, as it does after
+writing every flow.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: It learns `finished_late` from a separate listing, and ignored the failure of that listing.
 
-**Tests.** `tests/reproductions/clients/late_recv_writes_nothing.py`, expected to fail.
+**Fix**: If the flows may be whole, that failure is now the error of `recv`, with the command to repeat.
+
+**Cost**: None.
+
+**Tests**: `test_recv_fails_if_it_cannot_tell_whether_the_coflow_finished_late`. The script is
+`tests/reproductions/clients/late_recv_writes_nothing.py`.

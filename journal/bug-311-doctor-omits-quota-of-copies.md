@@ -1,11 +1,16 @@
-# K311: `doctor` says that the quota is ok, with 0 GB used, on a host whose quota refuses every Send
+# K311: `doctor` said that a quota was ok while it refused every `Send`
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
+**Found by** the independent, model-run test of operations.
 
-**Symptom.** O20: `doctor` says that the quota is ok, with 0 GB used, on a host whose quota refuses every Send. Host 0 sends flows that nobody releases to four receivers, until its second copies fill storage_quota_bytes. Each receiver uses under a third of its own quota. With --control, host 0 sends to two receivers, whose `doctor` warns.
+**Symptom**: A sender whose second copies filled `storage_quota_bytes` reported 0 GB used.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: No gauge had the bytes of the second copies.
 
-**Tests.** `tests/reproductions/operations/doctor_omits_quota_of_copies.py`, expected to fail.
+**Fix**: The new gauge `held_copy_bytes` has them. `doctor` warns at half of the quota, and fails at all of it.
+
+**Cost**: None.
+
+**Tests**: `DoctorTest.ReportsAQuotaThatSecondCopiesFill` and `test_daemon_reports_the_bytes_of_its_second_copies`. The
+script is `tests/reproductions/operations/doctor_omits_quota_of_copies.py`.

@@ -1,11 +1,16 @@
-# K312: `explain SPEC` reports the reason, timeline and cause of a later coflow with the same id
+# K312: `explain SPEC` described a later coflow with the same id
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
+**Found by** the independent, model-run test of operations.
 
-**Symptom.** O24: `explain SPEC` reports the reason, timeline and cause of a later coflow with the same id. A coflow misses its deadline because its job never sends. It is opened again under the same id, and that coflow is refused by the receiver, which is now draining. `explain` with the first spec must say "deadline", as `status` does. With --control, the second coflow has another id.
+**Symptom**: `explain` gave the reason and timeline of another coflow than `status` did.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The lead's history matched a spec by its id, owner, timeout and flow count, which two coflows can share.
 
-**Tests.** `tests/reproductions/operations/explain_confuses_coflows_with_one_id.py`, expected to fail.
+**Fix**: A record also has the spec's `rank`, which is its deadline in nanoseconds, and `explain` filters by it.
+
+**Cost**: None. A daemon of 0.5.0 ignores the filter.
+
+**Tests**: `test_explain_distinguishes_coflows_with_one_id`. The script is
+`tests/reproductions/operations/explain_confuses_coflows_with_one_id.py`.

@@ -1,11 +1,17 @@
-# K316: A shuffle stalls for an hour if a daemon restarts at the barrier while another is paused
+# K316: a Dask shuffle stalled if one daemon restarted at the barrier while another was paused
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** D5: a shuffle stalls for an hour if a daemon restarts at the barrier while another is paused. Daemon 0 is down for 1.5 s, so the barrier repeats `start_transfers`. Daemon 1 is paused for 4 s, so the calls of `open_coflows` of every attempt wait on its worker, and then run in any order. An earlier attempt that runs last cancels the coflows that the senders use, and opens others that no sender knows. The receiver waits for those until `timeout` plus `copy_retention`. The order is a race, so the script runs up to ROUND_COUNT shuffles. The control restarts daemon 0 without the pause.
+**Symptom**: A receiver waited for an hour for coflows that no sender knew.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The calls of `open_coflows` of several attempts waited for the paused daemon, and then ran in any order. An
+earlier one replaced the coflows of the last.
 
-**Tests.** `tests/reproductions/connectors/dask_stale_open_replaces_coflows.py`, expected to fail.
+**Fix**: The scheduler numbers the attempts, and a receiver refuses one that is older than the last it has served.
+
+**Cost**: One more call to the scheduler for each attempt.
+
+**Tests**: `test_late_open_of_an_earlier_attempt_keeps_the_coflows`. The script is
+`tests/reproductions/connectors/dask_stale_open_replaces_coflows.py`.

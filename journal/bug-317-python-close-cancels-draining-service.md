@@ -1,11 +1,17 @@
-# K317: Python's `close` cancels the running requests of a service that is already stopping
+# K317: Python's `close` cancelled the requests of a service that was already stopping
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+**Found by** the independent, model-run test of the clients.
 
-**Symptom.** Y4, Q13: Python's `close` cancels the running requests of a service that is already stopping. A handler calls `stop_serving`, which does not wait there, and the main thread then calls `close`. It must wait up to 10 s for the running request, but returns at once, and the gather fails. The same happens while another thread is in `stop_serving`. The control calls only `close`.
+**Symptom**: After a handler or another thread had called `stop_serving`, `close` returned at once and the gather
+failed.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The client forgot a service when its drain started.
 
-**Tests.** `tests/reproductions/clients/python_close_cancels_draining_service.py`, expected to fail.
+**Fix**: It keeps the service until the drain has ended.
+
+**Cost**: None.
+
+**Tests**: `test_close_waits_for_a_service_that_is_already_draining`. The script is
+`tests/reproductions/clients/python_close_cancels_draining_service.py`.

@@ -1,11 +1,16 @@
-# K318: Python's `close` can return while the embedded node still runs, so its restart fails
+# K318: Python's `close` could return while the embedded node still ran
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+**Found by** the independent, model-run test of the clients.
 
-**Symptom.** Y4: Python's `close` can return while the embedded node still runs, so its restart fails. The job starts a node, asks it one question and closes it, repeatedly. The thread that started the node can still hold the client; it then stops the node in the background, after `close` has returned. The job has one CPU, as in a small container. The control waits 50 ms before `close`.
+**Symptom**: A restart of the node failed, because its port and lock were in use.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The node stopped with the last reference to the client, which another thread could hold.
 
-**Tests.** `tests/reproductions/clients/python_close_returns_before_node_stops.py`, expected to fail.
+**Fix**: `close` stops the node itself.
+
+**Cost**: None.
+
+**Tests**: `test_close_stops_an_embedded_node_that_has_another_reference`. The script is
+`tests/reproductions/clients/python_close_returns_before_node_stops.py`.

@@ -1,11 +1,16 @@
-# K319: `ListHosts` (C: `coflow_find_host`) blocks in a callback instead of failing
+# K319: `ListHosts` blocked in a callback
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+**Found by** the independent, model-run test of the clients.
 
-**Symptom.** A17, C5, Q3: `ListHosts` (C: `coflow_find_host`) blocks in a callback instead of failing. A blocking method in a callback must fail with kInvalidArgument. This one waits for the daemon, so a job that uses it works until the daemon pauses; its gathers then end seconds after their deadlines, without a notice. The control calls another blocking method, `ListCoflows`.
+**Symptom**: With a paused daemon, the client's gathers ended seconds after their deadlines, without a notice.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: It uses a connection of its own, and so bypassed the check of the other blocking methods.
 
-**Tests.** `tests/reproductions/clients/find_host_blocks_in_callback.py`, expected to fail.
+**Fix**: It fails with `invalid_argument` in a callback, unless the node is embedded and no wait is needed.
+
+**Cost**: A program that called it in a callback, against the docs, now gets an error.
+
+**Tests**: `ClientTest.ListHostsFailsInACallback`. The script is
+`tests/reproductions/clients/find_host_blocks_in_callback.py`.

@@ -1,15 +1,19 @@
-# K420: A `Read` above a cgroup v1 memory limit gets the job killed
+# K420: a `Read` above a cgroup v1 memory limit got the job killed
 
-Status: open
+Status: fixed
+
 Severity: crash
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom.** A26: a job with a limit of 128 MiB reads a flow of 256 MiB, and the kernel kills it. It must get
-`kResourceExhausted`, as it does under `RLIMIT_DATA`. No document restricts the promise to cgroup v2.
+**Symptom**: The kernel killed a job with a limit of 128 MiB that read 256 MiB.
 
-**Cause.** `EstimateAvailableMemory` reads only the line `0::/` of `/proc/self/cgroup` and `memory.max`, not
-`memory.limit_in_bytes`. From the code, and not run: under v2, up to eight concurrent `Read`s each pass the check
-against the same free memory, and `shmem` does not count as used.
+**Cause**: The estimate of the available memory read only cgroup v2. It also ignored shared memory, and the other
+`Read`s in progress.
 
-**Tests.** `clients/read_ignores_cgroup_v1_limit`, expected to fail.
+**Fix**: It reads both versions and counts shared memory as used. A `Read` of large flows reserves their size while it
+copies them.
+
+**Cost**: Concurrent `Read`s near the limit are refused somewhat early, because copied bytes count twice meanwhile.
+
+**Tests**: `AvailableMemoryTest`. The script is `tests/reproductions/clients/read_ignores_cgroup_v1_limit.py`.

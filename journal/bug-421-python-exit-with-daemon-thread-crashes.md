@@ -1,16 +1,19 @@
-# K421: A Python job gets `SIGSEGV` at exit if a daemon thread retries after an error
+# K421: a Python job got `SIGSEGV` at exit if a daemon thread retried after an error
 
-Status: open
+Status: fixed
+
 Severity: crash
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom.** Y9: daemon threads call `gather` or `find_coflows` in a loop that continues after a `CoflowError`, and the
-main thread returns. With no fault, 7 to 22% of the jobs end with `SIGSEGV`.
+**Symptom**: 7 to 22% of such jobs crashed at exit, with no fault.
 
-**Cause.** The client is closed at exit, so each call raises. `CreateException` (`python/native/interpreter.h`) calls
-the Python function `create_error`, in which the thread can give up the GIL. During finalization CPython ends that
-thread with `pthread_exit`, and the unwinding runs the destructors of pybind11 objects without the GIL, while the main
-thread collects garbage. Confirmed by a backtrace.
+**Cause**: At shutdown CPython ends a daemon thread that takes the GIL by unwinding its stack. The destructors of the
+extension's frames then freed Python objects without the GIL.
 
-**Tests.** `clients/python_exit_with_daemon_thread_crashes`, expected to fail.
+**Fix**: Wherever the extension takes the GIL or calls Python code, such a thread sleeps until the process exits.
+
+**Cost**: None.
+
+**Tests**: `test_exit_while_a_daemon_thread_creates_an_error`. The script is
+`tests/reproductions/clients/python_exit_with_daemon_thread_crashes.py`.

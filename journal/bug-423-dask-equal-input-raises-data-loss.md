@@ -1,15 +1,20 @@
-# K423: Dask: after a lost worker, a deterministic input with sets raises `DataLossError`
+# K423: after a lost worker, a deterministic Dask input with sets raised `DataLossError`
 
-Status: open
+Status: fixed
+
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom.** D5: a column holds sets of strings, and the client drops each future that it has consumed. After a worker
-is killed, the shuffle says that it "got other rows" and fails, although the rows are equal. P2P finishes. The check is
-new since 0.5.0. The workers run without a nanny, which would set `PYTHONHASHSEED`.
+**Symptom**: The shuffle said that it got other rows, although they were equal.
 
-**Cause.** `Spool.add_split` hashes pickles, which differ for equal values: a set's order depends on the process's hash
-seed. The digest of a `longdouble` column differed in every run, even on one worker, presumably from its padding bytes.
+**Cause**: The digest of the fix of K58 hashed pickles, which differ for equal values.
 
-**Tests.** `connectors/dask_equal_input_raises_data_loss`, expected to fail.
+**Fix**: It hashes a canonical form: sets and dictionaries are sorted, no object refers to an earlier one, and padding
+bytes and masked values are left out.
+
+**Cost**: Columns of objects are hashed more slowly; not measured. A class whose pickle differs for equal values still
+counts as changed, which errs toward an error.
+
+**Tests**: `test_digest_depends_only_on_the_values`. The script is
+`tests/reproductions/connectors/dask_equal_input_raises_data_loss.py`.

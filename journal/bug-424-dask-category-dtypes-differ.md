@@ -1,15 +1,20 @@
-# K424: Dask: integer categories with a null in one file raise `TypeError`
+# K424: Dask inputs whose categories had different dtypes raised `TypeError`
 
-Status: open
+Status: fixed
+
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom.** D1: after `read_parquet(...).astype({"store_id": "category"})`, a partition with a null has categories of
-floats, and the others of integers. P2P returns the rows; coflow raises `dtype of categories must be the same`. Ordered
-categoricals whose categories differ between partitions also fail only with coflow.
+**Symptom**: A category column of integers with a null in one Parquet file failed, as did ordered categories that
+differed.
 
-**Cause.** `_adopt_category_dtypes`, the fix of K160, handles only empty lists of categories. `join_segments` passes the
-others to `union_categoricals`.
+**Cause**: The fix of K160 handled only empty lists of categories.
 
-**Tests.** `connectors/dask_category_dtypes_differ`, expected to fail.
+**Fix**: The parts of an output get the union of their categories, in columns and in the index. It holds objects if a
+float would round an integer.
+
+**Cost**: None.
+
+**Tests**: `test_inputs_with_different_categories_are_combined`. The script is
+`tests/reproductions/connectors/dask_category_dtypes_differ.py`.

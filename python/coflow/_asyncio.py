@@ -112,6 +112,7 @@ class AsyncClient(
         for tasks, drained in self._start_drain(service, timeout):
             await self._wait_for_reply(drained)
             await tasks.wait_for_handlers()
+        self._remove_drained_services()
 
     list_hosts = _make_coroutine(BaseClient._start_list_hosts)
     open = _make_coroutine(BaseClient._start_open)

@@ -286,12 +286,17 @@ class BaseClient(abc.ABC, Generic[GatherType, SendHandleType, UpdateIteratorType
         """Retires the services called `name`, or all. Returns those that can be awaited."""
         if self._process_id != os.getpid():  # They belong to the parent.
             return []
-        services = [service for service in self._services if name in (None, service.name)]
+        self._remove_drained_services()
+        services = [service for service in self._services[:] if name in (None, service.name)]
         drains = [(service, service.start_drain(timeout)) for service in services]
-        for service in services:
-            with contextlib.suppress(ValueError):  # Another thread is stopping it too.
-                self._services.remove(service)
         return [] if any(service.is_in_handler() for service in services) else drains
+
+    def _remove_drained_services(self) -> None:
+        """A service that is still draining stays, so that `close` waits for its answers too."""
+        for service in self._services[:]:
+            if service.is_drained():
+                with contextlib.suppress(ValueError):  # Another thread has removed it.
+                    self._services.remove(service)
 
     def _start_list_hosts(self) -> PendingResult[dict[str, int]]:
         """Returns the id of each host of the cluster, by name."""

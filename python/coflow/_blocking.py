@@ -116,6 +116,7 @@ class Client(BaseClient[Gather, SendHandle, Iterator[StatusUpdate], ThreadServic
         for threads, drained in self._start_drain(service, timeout):
             wait_for_reply(drained)
             threads.wait_for_handlers()
+        self._remove_drained_services()
 
     list_hosts = _make_blocking(BaseClient._start_list_hosts)
     open = _make_blocking(BaseClient._start_open)

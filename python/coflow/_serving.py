@@ -104,6 +104,7 @@ class Service(abc.ABC):
         self._queue = queue
         self._handler = handler
         self._client = client  # Prevents its garbage collection, which would close it.
+        self._drained: _native.Operation | None = None
 
     @abc.abstractmethod
     def is_in_handler(self) -> bool:
@@ -111,7 +112,11 @@ class Service(abc.ABC):
 
     def start_drain(self, timeout: float) -> _native.Operation:
         """Retires the service. The operation ends once its requests are answered or cancelled."""
-        return self._queue.drain(encode_age("timeout", timeout))
+        drained = self._drained = self._queue.drain(encode_age("timeout", timeout))
+        return drained
+
+    def is_drained(self) -> bool:
+        return self._drained is not None and self._drained.has_reply(0)
 
     def _handle_exception(self, request: Request, error: BaseException) -> None:
         request.fail(error)
@@ -200,8 +205,10 @@ class LoopService(Service):
         return asyncio.current_task() in self._tasks.values()
 
     def start_drain(self, timeout: float) -> _native.Operation:
+        is_first = self._drained is None
         drained = super().start_drain(timeout)
-        self._drain_deadline = self._loop.time() + timeout
+        deadline = self._loop.time() + timeout
+        self._drain_deadline = deadline if is_first else min(self._drain_deadline, deadline)
         return drained
 
     async def wait_for_handlers(self) -> None:

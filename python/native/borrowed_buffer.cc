@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "interpreter.h"
+
 namespace coflow::python {
 namespace {
 
@@ -50,7 +52,7 @@ void ReleaseReturnedBuffers() {
   std::unique_lock lock(returned.mutex);
   const auto buffers = std::exchange(returned.buffers, {});
   lock.unlock();  // PyBuffer_Release can run arbitrary Python code.
-  for (const auto& buffer : buffers) PyBuffer_Release(buffer.get());
+  for (const auto& buffer : buffers) CallInterpreter(PyBuffer_Release, buffer.get());
 }
 
 }  // namespace coflow::python

@@ -7,6 +7,7 @@
 
 #include "base/spec.h"
 #include "borrowed_buffer.h"
+#include "client/admin_client.h"
 #include "client/client_impl.h"
 #include "gather.h"
 #include "interpreter.h"
@@ -63,9 +64,12 @@ class Connection {
 
   // The Python layer has drained the services, if it could wait for their handlers.
   void Close() {
-    RunWithoutGil([client = std::move(client_)]() mutable {
-      // A thread that waits in a blocking method has another reference.
-      if (client) Client::Impl::Get(*client).CancelRequests();
+    RunWithoutGil([client = std::move(client_), is_inherited = process_id_ != getpid()]() mutable {
+      // Other threads can have references, such as the one that has started the node.
+      if (client && !is_inherited) {
+        Client::Impl::Get(*client).CancelRequests();
+        Client::Impl::Get(*client).Close();
+      }
       client.reset();
     });
     ReleaseReturnedBuffers();
@@ -75,6 +79,13 @@ class Connection {
 
   [[nodiscard]] OperationRef ListHosts() const {
     return StartInThread([client = GetClient()] { return client->ListHosts(); });
+  }
+
+  // Fails with kResourceExhausted while the daemon cannot write to its disk.
+  [[nodiscard]] OperationRef CheckStorage() const {
+    return StartInThread([path = Client::Impl::Get(*GetClient()).connection->GetSocketPath()] {
+      return CheckDaemonStorage(path);
+    });
   }
 
   [[nodiscard]] CoflowSpec CreateSpec(CoflowId id, int64_t timeout_ns, uint32_t weight,
@@ -365,6 +376,7 @@ void DefineConnection(py::module_& module) {
       .def("close", &Connection::Close)
       .def("get_host_id", &Connection::GetHostId)
       .def("list_hosts", &Connection::ListHosts)
+      .def("check_storage", &Connection::CheckStorage)
       .def("gather", &Connection::Gather)
       .def("serve", &Connection::Serve)
       .def("create_spec", &Connection::CreateSpec)

@@ -10,6 +10,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 #include "base/histogram.h"
 #include "base/payload.h"
 #include "base/shedding_rank.h"
@@ -43,8 +45,21 @@ struct GatherRequest {
   Duration callback_delay{};
 };
 
+// The access list of a service's newest registration. The node sends it to the older ones whose
+// request id has a time, whenever it changes.
+struct AccessList {
+  [[nodiscard]] bool Allows(uint32_t uid) const {
+    return allow_all_users || std::ranges::binary_search(allowed_uids, uid);
+  }
+  bool operator==(const AccessList&) const = default;
+
+  Time registration_time;              // On the node's clock.
+  std::vector<uint32_t> allowed_uids;  // Sorted.
+  bool allow_all_users = false;
+};
+
 // Contributes workers to `service` of the caller's uid; any number of registrations may share a
-// service. Replies: Done; then a ServiceCall or a CallCancelled whenever one is due.
+// service. Replies: Done; then a ServiceCall, a CallCancelled or an AccessList whenever one is due.
 //
 // The node owns the queue, but may deliver a few calls ahead. The client runs the delivered calls
 // in order, on at most GetWorkerCount() workers.
@@ -55,6 +70,8 @@ struct ServeRequest {
 
   std::string service;
   ServeOptions options;
+  // In a renewal, the last AccessList of the previous connection, if it is of a newer registration.
+  std::optional<AccessList> newer_access_list;
 };
 
 // The request id of a ServeRequest can hold the time of the first registration, on the node's

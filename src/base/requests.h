@@ -135,6 +135,6 @@ struct ReportList {
 
 // An Error ends any request.
 using NodeReply = std::variant<Error, Done, StatusUpdate, FlowData, ReportList, GatherProgress,
-                               ServiceCall, CallCancelled, AdmissionLimits>;
+                               ServiceCall, CallCancelled, AdmissionLimits, AccessList>;
 
 }  // namespace coflow

@@ -30,10 +30,12 @@ class CoflowFinder {
     const Result<CoflowId> id = spec ? spec->id : ParseUnsigned("COFLOW", text);
     if (!id || (!report && report.error().code != ErrorCode::kNotFound))
       return tl::unexpected(report.error());
-    auto outcomes = ListOutcomes({{"id", *id}, {"service", service}});
+    const bool is_stored = spec && service.empty();
+    auto outcomes =
+        ListOutcomes({{"id", *id}, {"rank", is_stored ? spec->rank : 0}, {"service", service}});
     if (!outcomes) return tl::unexpected(outcomes.error());
-    if (spec && service.empty()) {
-      // Another coflow can have had the same id, so every key that both sources have must agree.
+    if (is_stored) {
+      // A daemon of 0.5.0 ignores "rank", so every key that both sources have must agree as well.
       nlohmann::json coflow =
           report ? ToJson(*report, connection_.hosts) : ToJson(*spec, connection_.hosts);
       coflow["service"] = nullptr;

@@ -129,15 +129,30 @@ class RecvCommand final : public Command {
     return SyncDirectory(output_directory_);
   }
 
+  // A ReadResult has neither the reason of a miss nor `finished_late`.
+  [[nodiscard]] Result<StatusUpdate> FindOutcome(const Connection& connection,
+                                                 const CoflowSpec& spec,
+                                                 const ReadResult& read) const {
+    const StatusUpdate update{.status = read.status.value_or(Status::kPending)};
+    if (read.status != Status::kMissed) return update;
+    const Result<CoflowReport> report = connection.FindReport(spec);
+    if (report && report->update.status == Status::kMissed) return report->update;
+    const bool may_be_whole =
+        spec.finish_late && read.missing_flows.empty() && !read.readers.empty();
+    if (partial_ || !may_be_whole) return update;
+    const Error error =
+        report ? Error{ErrorCode::kOutcomeUnknown, "this host has no outcome"} : report.error();
+    return MakeError(error.code,
+                     "cannot tell whether coflow {} finished late: {}. No flow was written or "
+                     "released; retry with: coflow recv {} -o DIRECTORY",
+                     spec.id, error.message, EncodeSpec(spec));
+  }
+
   Result<ExitCode> Deliver(const Connection& connection, const CoflowSpec& spec,
                            const ReadResult& read, const Output& output) const {
-    StatusUpdate update{.status = read.status.value_or(Status::kPending)};
-    if (read.status == Status::kMissed) {
-      if (const auto report = connection.FindReport(spec);
-          report && report->update.status == Status::kMissed) {
-        update = report->update;
-      }
-    }
+    const Result<StatusUpdate> outcome = FindOutcome(connection, spec, read);
+    if (!outcome) return tl::unexpected(outcome.error());
+    const StatusUpdate& update = *outcome;
     const bool is_whole = read.status == Status::kComplete || update.finished_late;
     const auto flows =
         is_whole || partial_ ? std::span(read.readers) : std::span<const FlowReader>();

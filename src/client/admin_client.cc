@@ -1,5 +1,7 @@
 #include "client/admin_client.h"
 
+#include <nlohmann/json.hpp>
+
 #include "client/blocking_channel.h"
 
 namespace coflow {
@@ -43,6 +45,21 @@ Result<std::string> AdminClient::Execute(AdminCommand command, std::string argum
   if (exchanged) return result;
   channel.socket.Close();  // A late answer must not be taken for that of the next call.
   return tl::unexpected(exchanged.error());
+}
+
+Result<> CheckDaemonStorage(const std::filesystem::path& socket_path) {
+  return AdminClient::Connect(socket_path)
+      .and_then([](AdminClient admin) { return admin.Execute(AdminCommand::kGetInfo); })
+      .map_error([](Error error) {
+        return Error{ErrorCode::kUnavailable, std::move(error.message)};
+      })
+      .and_then([](const std::string& text) -> Result<> {
+        const auto info = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+        const auto write_error = info.find("write_error");
+        if (write_error == info.end() || !write_error->is_string()) return {};
+        return MakeError(ErrorCode::kResourceExhausted, "coflowd cannot write to its disk: {}",
+                         write_error->get<std::string>());
+      });
 }
 
 }  // namespace coflow

@@ -27,4 +27,7 @@ class AdminClient {
   std::unique_ptr<Impl> impl_;
 };
 
+// Fails with kResourceExhausted and the daemon's "write_error" while it cannot write to its disk.
+Result<> CheckDaemonStorage(const std::filesystem::path& socket_path);
+
 }  // namespace coflow

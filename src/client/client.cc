@@ -137,6 +137,7 @@ HostId Client::GetHostId() const { return impl_->connection->GetHostId(); }
 Result<std::vector<HostInfo>> Client::ListHosts() {
   if (impl_->connection->GetDispatcher().IsInherited()) return tl::unexpected(MakeForkError());
   if (impl_->local_node) return impl_->local_node->ListHosts();
+  if (EventDispatcher::IsInCallback()) return MakeBlockingCallError();
   auto admin = AdminClient::Connect(impl_->connection->GetSocketPath());
   if (!admin) return tl::unexpected(admin.error());
   const auto text = admin->Execute(AdminCommand::kListHosts);

@@ -16,12 +16,14 @@ std::future<Result<T>> StartFuture(Start start) {
   return future;
 }
 
+inline tl::unexpected<Error> MakeBlockingCallError() {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "a callback must not call a blocking method; use the asynchronous one");
+}
+
 template <typename T, typename Start>
 Result<T> WaitForResult(Start start) {
-  if (EventDispatcher::IsInCallback()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "a callback must not call a blocking method; use the asynchronous one");
-  }
+  if (EventDispatcher::IsInCallback()) return MakeBlockingCallError();
   return StartFuture<T>(std::move(start)).get();
 }
 

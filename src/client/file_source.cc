@@ -1,6 +1,10 @@
 // The FlowSources that are files.
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
+
+#include <algorithm>
 
 #include "client/flow_source.h"
 #include "ipc/file_payload.h"
@@ -31,23 +35,71 @@ Result<OpenedFile> OpenRegularFile(const std::filesystem::path& path) {
   });
 }
 
-// Reads to the end of the file and not to its reported size, which is 0 or one page for the files
+// Stops at the end of the file and not at its reported size, which is 0 or one page for the files
 // of /proc and /sys, whatever they contain.
-Result<FlowSource::Impl> CopyWholeFile(const OpenedFile& file) {
-  const auto copy = MemoryPayload::Allocate(kMaxCopiedFileBytes + 1);
-  for (MutableBytes rest = copy->GetMutableBytes(); !rest.empty();) {
-    const ssize_t count = TEMP_FAILURE_RETRY(read(file.descriptor.Get(), rest.data(), rest.size()));
+Result<PayloadRef> CopyUpTo(const OpenedFile& file, uint64_t offset, uint64_t max_size) {
+  const auto copy = MemoryPayload::Allocate(max_size);
+  uint64_t size = 0;
+  while (size < max_size) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pread(file.descriptor.Get(), copy->GetMutableBytes().data() + size,
+                                 max_size - size, static_cast<off_t>(offset + size)));
     if (count < 0) return ipc::MakeSystemError(errno, "cannot read the file");
-    if (count == 0) {
-      copy->Truncate(copy->GetSize() - rest.size());
-      return FlowSource::Impl{copy, ComputeChecksum(copy->GetResidentBytes())};
-    }
-    rest = rest.subspan(count);
+    if (count == 0) break;
+    size += count;
   }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "the file reports a size of {} bytes but has more than {}, so it is growing or "
-                   "generated on each read; send a copy of it",
-                   file.status.size, kMaxCopiedFileBytes);
+  copy->Truncate(size);
+  return copy;
+}
+
+Result<> CheckStatusIsUnchanged(const OpenedFile& file) {
+  return ipc::GetFileStatus(file.descriptor.Get())
+      .and_then([&](const ipc::FileStatus& status) -> Result<> {
+        if (status.size == file.status.size &&
+            status.modification_time == file.status.modification_time) {
+          return {};
+        }
+        return MakeError(ErrorCode::kDataLoss,
+                         "the file was modified while it was read: it had {} bytes and now has {}",
+                         file.status.size, status.size);
+      });
+}
+
+// A modification time advances only once in a clock tick, and before the write copies its bytes. So
+// it misses some writes, which the daemon's read detects for a flow that is not copied.
+Result<> CheckBytesAreUnchanged(const OpenedFile& file, uint64_t offset, Bytes copy) {
+  return CopyUpTo(file, offset, copy.size()).and_then([&](const PayloadRef& second) -> Result<> {
+    if (std::ranges::equal(copy, second->GetResidentBytes())) return {};
+    return MakeError(ErrorCode::kDataLoss,
+                     "the file was modified while it was read: two reads of {} bytes at offset {} "
+                     "differ",
+                     copy.size(), offset);
+  });
+}
+
+// True for /proc, /sys and their like, which store no blocks and generate a file at each read.
+bool IsOnPseudoFileSystem(const OpenedFile& file) {
+  struct statfs status {};
+  return fstatfs(file.descriptor.Get(), &status) == 0 && status.f_blocks == 0 &&
+         status.f_type != TMPFS_MAGIC && status.f_type != RAMFS_MAGIC;
+}
+
+Result<FlowSource::Impl> CopyWholeFile(const OpenedFile& file) {
+  const Result<PayloadRef> copy = CopyUpTo(file, 0, kMaxCopiedFileBytes + 1);
+  if (!copy) return tl::unexpected(copy.error());
+  const Bytes bytes = (*copy)->GetResidentBytes();
+  if (bytes.size() > kMaxCopiedFileBytes) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "the file reports a size of {} bytes but has more than {}, so it is growing or "
+        "generated on each read; send a copy of it",
+        file.status.size, kMaxCopiedFileBytes);
+  }
+  const FlowSource::Impl source{*copy, ComputeChecksum(bytes)};
+  if (bytes.size() != file.status.size && IsOnPseudoFileSystem(file)) return source;
+  return CheckBytesAreUnchanged(file, 0, bytes)
+      .and_then([&] { return CheckStatusIsUnchanged(file); })
+      .map([&] { return source; });
 }
 
 Result<uint64_t> ComputeFileChecksum(const OpenedFile& file, uint64_t offset, uint64_t size) {
@@ -72,13 +124,8 @@ Result<FlowSource::Impl> LoadWholeFile(OpenedFile file) {
   if (before.size <= kMaxCopiedFileBytes) return CopyWholeFile(file);
   const Result<uint64_t> checksum = ComputeFileChecksum(file, 0, before.size);
   if (!checksum) return tl::unexpected(checksum.error());
-  const Result<ipc::FileStatus> after = ipc::GetFileStatus(file.descriptor.Get());
-  if (!after) return tl::unexpected(after.error());
-  if (after->size != before.size || after->modification_time != before.modification_time) {
-    return MakeError(ErrorCode::kDataLoss,
-                     "the file was modified while it was read: it had {} bytes and now has {}",
-                     before.size, after->size);
-  }
+  if (auto unchanged = CheckStatusIsUnchanged(file); !unchanged)
+    return tl::unexpected(unchanged.error());
   return ReferToFile(std::move(file), 0, before.size, *checksum);
 }
 
@@ -96,6 +143,7 @@ Result<FlowSource::Impl> LoadFileRange(OpenedFile file, uint64_t offset, uint64_
   }
   const auto copy = MemoryPayload::Allocate(size);
   return ipc::ReadFileRange(file.descriptor.Get(), offset, copy->GetMutableBytes(), offset + size)
+      .and_then([&] { return CheckBytesAreUnchanged(file, offset, copy->GetResidentBytes()); })
       .map([&] {
         return FlowSource::Impl{copy, ComputeChecksum(copy->GetResidentBytes())};
       });

@@ -53,6 +53,9 @@ void GatherSession::HandleConnect() {
   // A gather may need a service of this client.
   for (auto& [request_id, service] : services_) {
     SetTimer(request_id, service.timeout, kNever);
+    // It is sent once, because a daemon of 0.5.0 closes the connection for it.
+    std::get<ServeRequest>(service.request).newer_access_list =
+        std::exchange(service.newer_access_list, std::nullopt);
     if (!service.is_retired) transport_.SendRequest(request_id, service.request);
   }
   for (const auto& [request_id, gather] : gathers_)
@@ -115,6 +118,11 @@ void GatherSession::HandleProgress(Time now, GatherMap::iterator position,
 
 void GatherSession::HandleServiceReply(Time now, ServiceMap::iterator position, NodeReply reply) {
   auto& [request_id, service] = *position;
+  if (auto* list = std::get_if<AccessList>(&reply)) {
+    const bool is_newer = list->registration_time > GetServeTime(request_id);
+    service.newer_access_list = is_newer ? std::optional(std::move(*list)) : std::nullopt;
+    return;
+  }
   if (std::holds_alternative<Error>(reply)) {
     if (!service.was_registered) return FinishService(position, std::move(reply));
     return SetTimer(request_id, service.timeout, now + kRenewalRetryDelay);

@@ -56,6 +56,7 @@ class GatherSession {
     bool is_retired = false;  // It is not renewed.
     // Before the first registration, when it fails; later, when a refused renewal is repeated.
     Time timeout = kNever;
+    std::optional<AccessList> newer_access_list;  // From the current or the last connection.
   };
   // The maps are ordered, so that a simulation is repeatable.
   using GatherMap = absl::btree_map<uint64_t, std::unique_ptr<Gather>>;

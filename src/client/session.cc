@@ -151,23 +151,28 @@ void ClientSession::HandleReply(Time now, uint64_t request_id, NodeReply reply) 
         (watch->has_update || error->code == ErrorCode::kOutcomeUnknown)) {
       RaiseAtRisk(position->second);
     }
-    if (error != nullptr && error->code == ErrorCode::kDataLoss && RepeatFailedRead(position))
+    if (error != nullptr && error->code == ErrorCode::kDataLoss && RepeatFailedRead(now, position))
       return;
     Finish(position, std::move(reply));
   }
 }
 
 // Often only the client sees that a stored flow is damaged. The repetition makes the node look.
-bool ClientSession::RepeatFailedRead(RequestMap::iterator position) {
+bool ClientSession::RepeatFailedRead(Time now, RequestMap::iterator position) {
   // The node may still count the first request as unfinished, so the second needs another id.
   constexpr uint64_t kRepetitionFlag = uint64_t{1} << 62;
   auto* read = std::get_if<ReadRequest>(&position->second.request);
-  if (read == nullptr || !is_connected_ || std::exchange(read->verify_storage, true)) return false;
+  if (read == nullptr || std::exchange(read->verify_storage, true)) return false;
   const uint64_t request_id = position->first | kRepetitionFlag;
+  SetTimer(position->first, position->second, kNever);
   Entry entry = std::move(position->second);
   requests_.erase(position);
-  transport_.SendRequest(request_id,
-                         requests_.emplace(request_id, std::move(entry)).first->second.request);
+  Entry& repetition = requests_.emplace(request_id, std::move(entry)).first->second;
+  if (is_connected_) {
+    transport_.SendRequest(request_id, repetition.request);
+  } else {
+    StartReconnectTimer(now, request_id, repetition);
+  }
   return true;
 }
 

@@ -112,7 +112,7 @@ class ClientSession {
   using RequestMap = absl::flat_hash_map<uint64_t, Entry>;
 
   void HandleUpdate(Time now, RequestMap::iterator position, StatusUpdate update);
-  bool RepeatFailedRead(RequestMap::iterator position);
+  bool RepeatFailedRead(Time now, RequestMap::iterator position);
   void RaiseAtRisk(Entry& entry);
   void Finish(RequestMap::iterator position, NodeReply reply);
   void StartReconnectTimer(Time now, uint64_t request_id, Entry& entry);

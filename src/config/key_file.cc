@@ -18,13 +18,6 @@ constexpr size_t kMaxKeyFileBytes = 64 << 10;
 constexpr size_t kMaxRetiredKeyCount = 256;
 constexpr char kFormatLine[] = "coflow-keys 1";
 
-uint64_t ComputeKeyFingerprint(const ClusterKey& key) {
-  std::array<uint64_t, crypto_kdf_BYTES_MIN / sizeof(uint64_t)> words{};
-  crypto_kdf_derive_from_key(reinterpret_cast<unsigned char*>(words.data()), sizeof words, 0,
-                             "cfkeyfpr", key.secret.data());
-  return words[0];
-}
-
 ClusterKey GenerateKey(uint8_t id) {
   ClusterKey key{.id = id};
   randombytes_buf(key.secret.data(), key.secret.size());

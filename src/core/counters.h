@@ -68,6 +68,7 @@ namespace coflow {
   X(required_copies, "Second copies that a drain has yet to hand over to other hosts") \
   X(unrecorded_outcomes, "Outcomes that this lead or a receiver has yet to commit")    \
   X(held_copies, "Second copies of flows that this host holds for their receivers")    \
+  X(held_copy_bytes, "Bytes of those copies, which storage_quota_bytes limits")        \
   X(unrepaired_flows, "Flows that are not known to have two copies")                   \
   X(own_facts, "Statuses and parts of manifests that this host replicates")            \
   X(witness_facts, "Those that it stores as a witness of other hosts")                 \

@@ -146,6 +146,14 @@ void Node::HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintex
   }
 }
 
+bool Node::AcceptDatagram(Time now, const DatagramOrigin& origin) {
+  NodeServices& services = impl_->services;
+  services.now = now;
+  return origin.peer != services.options.host && origin.boot_id != 0 &&
+         services.options.membership->Contains(origin.peer) &&
+         impl_->peers.AcceptDatagram(origin, {});
+}
+
 void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request) {
   impl_->services.now = now;
   impl_->Dispatch(handle, uid, std::move(request));
@@ -154,6 +162,10 @@ void Node::HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientReq
 void Node::HandleDisconnect(ClientId client) {
   impl_->gathers.HandleDisconnect(client);
   if (impl_->stored) impl_->stored->HandleDisconnect(client);
+}
+
+void Node::SetClientSlow(ClientId client, bool is_slow) {
+  impl_->gathers.SetClientSlow(client, is_slow);
 }
 
 Time Node::Poll(Time now) {

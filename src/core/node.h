@@ -25,10 +25,15 @@ class Node {
   // `plaintext` is authenticated as coming from `origin`, for this host. It may be a duplicate or a
   // replay.
   void HandleDatagram(Time now, const DatagramOrigin& origin, Bytes plaintext);
+  // For an authenticated datagram that the driver handles itself. Returns false if the driver must
+  // drop it, because it is a replay or comes from an incarnation that is not yet verified.
+  [[nodiscard]] bool AcceptDatagram(Time now, const DatagramOrigin& origin);
   // `uid` is the caller's, from the kernel; 0 may act on any coflow.
   void HandleRequest(Time now, RequestHandle handle, uint32_t uid, ClientRequest request);
   // Forgets the client's requests. Its coflows and flows keep running.
   void HandleDisconnect(ClientId client);
+  // While a client is slow to read its replies, its gathers get no grants.
+  void SetClientSlow(ClientId client, bool is_slow);
 
   // Runs timers and schedulers, and sends what is due. Returns the next timeout, or kNever.
   Time Poll(Time now);

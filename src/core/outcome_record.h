@@ -36,6 +36,7 @@ inline constexpr size_t kMaxSlowFlowCount = 8;
 // timeout.
 struct OutcomeRecord {
   CoflowId id = 0;
+  uint64_t rank = 0;  // Of a stored coflow's spec. It distinguishes coflows that have one id.
   uint32_t owner_uid = 0;
   std::string_view service;  // Empty for a stored coflow.
   Duration timeout{};

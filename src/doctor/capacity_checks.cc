@@ -8,17 +8,29 @@ namespace {
 constexpr const char* kPruneRemedy =
     "Jobs may have crashed before releasing. Find their coflows with `coflow list`, and release "
     "them with `coflow prune`.";
+constexpr const char* kCopyRemedy =
+    "A second copy stays until its receiver releases the flow. Run `coflow list` and `coflow "
+    "prune` "
+    "on the receivers, or raise storage_quota_bytes.";
 
 Finding CheckStorageQuota(const nlohmann::json& info, double free_bytes) {
   const auto quota_bytes = info.at("storage_quota_bytes").get<double>();
   const auto stored_bytes = info.at("node").at("stored_bytes").get<double>();
-  const std::string usage =
-      fmt::format("unreleased flows hold {:.3g} GB of storage_quota_bytes, {:.4g} GB",
-                  stored_bytes / 1e9, quota_bytes / 1e9);
+  // The quota applies to the two separately. A daemon of 0.5.0 does not report the second.
+  const double copy_bytes = info.at("node").value("held_copy_bytes", 0.0);
+  const std::string usage = fmt::format(
+      "unreleased flows hold {:.3g} GB and second copies {:.3g} GB; storage_quota_bytes allows "
+      "each "
+      "{:.4g} GB",
+      stored_bytes / 1e9, copy_bytes / 1e9, quota_bytes / 1e9);
   if (stored_bytes >= quota_bytes) {
     return {"quota", Severity::kFailure, usage + ", so new coflows are refused", kPruneRemedy};
   }
+  if (copy_bytes >= quota_bytes) {
+    return {"quota", Severity::kFailure, usage + ", so new Sends are refused", kCopyRemedy};
+  }
   if (2 * stored_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kPruneRemedy};
+  if (2 * copy_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kCopyRemedy};
   if (quota_bytes - stored_bytes <= free_bytes) return {"quota", Severity::kOk, usage};
   return {"quota", Severity::kWarning,
           usage + fmt::format(", but the disk has only {:.3g} GB free, so one user can fill it",

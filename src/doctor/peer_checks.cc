@@ -21,12 +21,32 @@ constexpr size_t kMaxListedHostCount = 8;
 
 using Replies = std::map<HostId, ProbeReply>;
 
-std::string DescribeKeys(const HostSettings& settings) {
+std::vector<int> ListKeyIds(const HostSettings& settings) {
   std::vector<int> ids;
   for (int id = 0; id < kKeyIdCount; ++id) {
     if ((settings.key_mask >> id & 1) != 0) ids.push_back(id);
   }
-  return fmt::format("keys {} with active key {}", fmt::join(ids, ", "), settings.active_key_id);
+  return ids;
+}
+
+std::string DescribeKeys(const HostSettings& settings) {
+  return fmt::format("keys {} with active key {}", fmt::join(ListKeyIds(settings), ", "),
+                     settings.active_key_id);
+}
+
+// For two hosts with the same key ids and active key, which has authenticated the probe.
+std::optional<std::string> CompareSecrets(const HostSettings& remote, const HostSettings& local) {
+  const std::vector<int> ids = ListKeyIds(local);
+  if (ids.size() <= 1) return std::nullopt;
+  if (remote.key_fingerprints.size() != ids.size() || local.key_fingerprints.size() != ids.size())
+    return "the secrets of inactive keys cannot be compared with a daemon of 0.5.0";
+  std::vector<int> differing_ids;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (remote.key_fingerprints[index] != local.key_fingerprints[index])
+      differing_ids.push_back(ids[index]);
+  }
+  if (differing_ids.empty()) return std::nullopt;
+  return fmt::format("key {} has another secret than on this host", fmt::join(differing_ids, ", "));
 }
 
 class PeerChecker {
@@ -146,6 +166,9 @@ class PeerChecker {
       };
       compare(cluster_problems, describe(reply.settings), describe(settings_));
       compare(key_problems, DescribeKeys(reply.settings), DescribeKeys(settings_));
+      if (DescribeKeys(reply.settings) != DescribeKeys(settings_)) continue;
+      if (const auto problem = CompareSecrets(reply.settings, settings_))
+        key_problems[*problem].push_back(host);
     }
     AddFindings("settings", Severity::kWarning, cluster_problems,
                 "Copy one cluster file to every host and run `coflow reload` on each; a change of "

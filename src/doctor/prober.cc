@@ -13,7 +13,7 @@ namespace {
 constexpr uint8_t kProbeVersion = 1;
 constexpr size_t kMaxStoredReplyCount = 4096;
 
-// Follows the tag, and is padded with zeros.
+// Follows the tag. After it come the keys' fingerprints, which 0.5.0 omits, and zeros as padding.
 struct ProbeMessage {
   uint8_t version = kProbeVersion;
   bool is_reply = false;
@@ -32,7 +32,8 @@ struct ProbeMessage {
 };
 
 void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t min_size) {
-  std::vector<std::byte> plaintext = Encode(Prober::kTag, message);
+  std::vector<std::byte> plaintext =
+      Encode(Prober::kTag, message, message.settings.key_fingerprints);
   const MutableBytes output = link.ReserveDatagram();
   plaintext.resize(std::clamp(min_size, plaintext.size(), output.size()));
   CopyBytes(plaintext, output.data());
@@ -53,7 +54,13 @@ void Prober::Configure(const LinkOptions& options) {
 void Prober::SetPeers(const LinkPeers& peers) {
   settings_.host_count = settings_.key_mask = 0;
   settings_.active_key_id = peers.keyring.active_id;
-  for (const ClusterKey& key : peers.keyring.keys) settings_.key_mask |= 1U << key.id;
+  settings_.key_fingerprints.clear();
+  for (uint8_t id = 0; id < kKeyIdCount; ++id) {
+    const ClusterKey* key = peers.keyring.FindKey(id);
+    if (key == nullptr) continue;
+    settings_.key_mask |= 1U << id;
+    settings_.key_fingerprints.push_back(ComputeKeyFingerprint(*key));
+  }
   is_member_.clear();
   for (const auto& address : peers.addresses) {
     is_member_.push_back(address.has_value());
@@ -65,6 +72,7 @@ void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram) {
   ProbeMessage message;
   Decoder decoder(datagram.plaintext.subspan(1));
   decoder(message);
+  if (decoder.GetRemainingSize() > 0) decoder(message.settings.key_fingerprints);
   if (!decoder.IsValid()) return;
   if (message.is_reply) {
     if (replies_.size() == kMaxStoredReplyCount) replies_.pop_front();
@@ -73,7 +81,6 @@ void Prober::HandleDatagram(Link& link, const ReceivedDatagram& datagram) {
                                      message.received_dscp, datagram.dscp, message.settings});
     return;
   }
-  // The reply goes to the peer's known address, so a replayed probe reaches no third party.
   message.is_reply = true;
   message.received_dscp = datagram.dscp;
   message.settings = settings_;

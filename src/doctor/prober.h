@@ -18,10 +18,13 @@ struct HostSettings {
   uint32_t key_mask = 0;  // Bit i: the host accepts key i.
   uint32_t active_key_id = 0;
   std::vector<uint8_t> dscp_map;  // From kDemotedQueue to kControlQueue.
+  // Of the keys in `key_mask`, by ascending id. Empty for a host that runs 0.5.0.
+  std::vector<uint64_t> key_fingerprints;
 
   bool operator==(const HostSettings&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSettings, mtu, host_count, key_mask, active_key_id, dscp_map)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostSettings, mtu, host_count, key_mask,
+                                                active_key_id, dscp_map, key_fingerprints)
 
 struct ProbeRequest {
   uint64_t token = 0;         // Selects the replies that are returned.
@@ -55,7 +58,7 @@ class Prober {
   void Configure(const LinkOptions& options);
   // Call at each reload.
   void SetPeers(const LinkPeers& peers);
-  // For a datagram that IsProbe.
+  // For a datagram that IsProbe, and that has passed Node::AcceptDatagram.
   void HandleDatagram(Link& link, const ReceivedDatagram& datagram);
   // Sends only to hosts in the cluster file.
   Result<ProbeResult> Probe(Link& link, const ProbeRequest& request);

@@ -34,8 +34,8 @@ enum class AdminCommand : uint8_t {
   // (see doctor/prober.h).
   kProbe,
   // The caller's coflows (root: everyone's) that this host has ended as their lead: failures first,
-  // then the newest first. Optional arguments: "id", without which only failures are listed, and
-  // "service". Result: {"outcomes": [...]}; see OutcomeHistory.
+  // then the newest first. Optional arguments: "id", without which only failures are listed, the
+  // "rank" of a spec, and "service". Result: {"outcomes": [...]}; see OutcomeHistory.
   kListOutcomes,
   // See Node::ConfirmPeers.
   kConfirmPeers,

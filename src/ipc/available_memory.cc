@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -10,6 +11,8 @@
 
 namespace coflow::ipc {
 namespace {
+
+std::atomic<uint64_t> reserved_bytes = 0;
 
 // The number after the word `name`, or the first word if `name` is empty.
 std::optional<uint64_t> ReadStatistic(const std::filesystem::path& path, std::string_view name) {
@@ -20,10 +23,45 @@ std::optional<uint64_t> ReadStatistic(const std::filesystem::path& path, std::st
   return file >> value ? std::optional(value) : std::nullopt;
 }
 
+// Each ancestor can have a limit. Page cache can be reclaimed, so `usage_names` exclude it.
+uint64_t FindSmallestHeadroom(const std::filesystem::path& mount_path, std::filesystem::path cgroup,
+                              std::string_view limit_file,
+                              std::initializer_list<std::string_view> usage_names) {
+  for (uint64_t size = UINT64_MAX;; cgroup = cgroup.parent_path()) {
+    const std::filesystem::path directory = mount_path / cgroup;
+    if (const std::optional<uint64_t> limit = ReadStatistic(directory / limit_file, "")) {
+      uint64_t used_size = 0;
+      for (const std::string_view name : usage_names)
+        used_size += ReadStatistic(directory / "memory.stat", name).value_or(0);
+      size = std::min(size, *limit - std::min(*limit, used_size));
+    }
+    if (!cgroup.has_relative_path()) return size;
+  }
+}
+
 }  // namespace
 
+uint64_t EstimateCgroupMemory(const std::filesystem::path& membership_path,
+                              const std::filesystem::path& mount_path) {
+  constexpr std::string_view kVersion2Prefix = "0::/";
+  constexpr std::string_view kVersion1Controller = ":memory:/";
+  uint64_t size = UINT64_MAX;
+  std::ifstream cgroups(membership_path);
+  for (std::string line; std::getline(cgroups, line);) {
+    if (line.starts_with(kVersion2Prefix)) {
+      size = std::min(size, FindSmallestHeadroom(mount_path, line.substr(kVersion2Prefix.size()),
+                                                 "memory.max", {"anon", "shmem"}));
+    } else if (const size_t index = line.find(kVersion1Controller); index != std::string::npos) {
+      size =
+          std::min(size, FindSmallestHeadroom(
+                             mount_path / "memory", line.substr(index + kVersion1Controller.size()),
+                             "memory.limit_in_bytes", {"total_rss", "total_shmem"}));
+    }
+  }
+  return size;
+}
+
 uint64_t EstimateAvailableMemory() {
-  constexpr std::string_view kCgroupV2Prefix = "0::/";
   const std::optional<uint64_t> kibibytes = ReadStatistic("/proc/meminfo", "MemAvailable:");
   uint64_t size = kibibytes ? *kibibytes << 10 : UINT64_MAX;
   for (const auto& [resource, name] :
@@ -33,22 +71,17 @@ uint64_t EstimateAvailableMemory() {
     const uint64_t used_size = ReadStatistic("/proc/self/status", name).value_or(0) << 10;
     size = std::min(size, limit.rlim_cur - std::min(limit.rlim_cur, used_size));
   }
-  std::ifstream cgroups("/proc/self/cgroup");
-  for (std::string line; std::getline(cgroups, line);) {
-    if (!line.starts_with(kCgroupV2Prefix)) continue;
-    // Each ancestor can have a limit. Its page cache can be reclaimed, so only `anon` counts as
-    // used.
-    for (std::filesystem::path cgroup = line.substr(kCgroupV2Prefix.size());;
-         cgroup = cgroup.parent_path()) {
-      const std::filesystem::path directory = "/sys/fs/cgroup" / cgroup;
-      if (const std::optional<uint64_t> limit = ReadStatistic(directory / "memory.max", "")) {
-        const uint64_t used_size = ReadStatistic(directory / "memory.stat", "anon").value_or(0);
-        size = std::min(size, *limit - std::min(*limit, used_size));
-      }
-      if (!cgroup.has_relative_path()) break;
-    }
-  }
-  return size;
+  return std::min(size, EstimateCgroupMemory("/proc/self/cgroup", "/sys/fs/cgroup"));
+}
+
+MemoryReservation::MemoryReservation(uint64_t size)
+    : size_(size), earlier_size_(reserved_bytes.fetch_add(size)) {}
+
+MemoryReservation::~MemoryReservation() { reserved_bytes -= size_; }
+
+uint64_t MemoryReservation::EstimateLimit() const {
+  const uint64_t available_size = EstimateAvailableMemory();
+  return available_size - std::min(available_size, earlier_size_);
 }
 
 }  // namespace coflow::ipc

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 
 namespace coflow::ipc {
 
@@ -8,5 +9,25 @@ namespace coflow::ipc {
 // kernel's estimate, its cgroup, RLIMIT_DATA and RLIMIT_AS. UINT64_MAX if none is readable.
 // It reads files.
 uint64_t EstimateAvailableMemory();
+// The part of that estimate that comes from cgroups of version 1 or 2. `membership_path` has the
+// format of /proc/self/cgroup.
+uint64_t EstimateCgroupMemory(const std::filesystem::path& membership_path,
+                              const std::filesystem::path& mount_path);
+
+// Memory that a thread is about to fill, and that the kernel does not yet count as used.
+class MemoryReservation {
+ public:
+  explicit MemoryReservation(uint64_t size);
+  MemoryReservation(const MemoryReservation&) = delete;
+  MemoryReservation& operator=(const MemoryReservation&) = delete;
+  ~MemoryReservation();
+
+  // EstimateAvailableMemory, less the reservations that preceded this one.
+  [[nodiscard]] uint64_t EstimateLimit() const;
+
+ private:
+  const uint64_t size_;
+  const uint64_t earlier_size_;
+};
 
 }  // namespace coflow::ipc

@@ -223,7 +223,11 @@ void FlowAssembler::VerifyLargeFlow(StoredFlow flow, bool is_file_mapping,
     copy = {static_cast<std::byte*>(memory.get()), mapping->GetSize()};
     flow.payload = BorrowBytes(copy, memory);
   }
-  AddFlow(std::move(flow), ComputeMappingChecksum(mapping->GetResidentBytes(), copy, stop));
+  const Bytes bytes = mapping->GetResidentBytes();
+  AddFlow(std::move(flow),
+          ComputeMappingChecksum(bytes, copy, stop, [&](uint64_t offset, Bytes block) {
+            if (is_file_mapping) UnmapFilePages(bytes, offset, block.size());
+          }));
 }
 
 Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& stop) {
@@ -232,8 +236,9 @@ Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& 
   for (const auto& [flow, is_file_mapping] : large_flows_) {
     if (is_file_mapping && !keeps_mappings_) copy_size += flow.payload->GetSize();
   }
+  const MemoryReservation reservation(copy_size);
   if (const uint64_t limit =
-          copy_size < kMemoryCheckIntervalBytes ? copy_size : EstimateAvailableMemory();
+          copy_size < kMemoryCheckIntervalBytes ? copy_size : reservation.EstimateLimit();
       copy_size > limit) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "the flows have {} bytes, and the job has {} bytes of memory available; pass "

@@ -105,6 +105,10 @@ class FrameReader {
   Result<> Receive(int socket, MutableBytes scratch, Handler handler);
   // The same for bytes that are already in memory.
   Result<> Parse(Bytes input, Handler handler);
+  // The body size of the frame that has arrived in part, or 0.
+  [[nodiscard]] size_t GetPartialFrameSize() const {
+    return partial_body_ ? partial_body_->GetSize() : 0;
+  }
 
  private:
   Result<> Dispatch(Bytes body, std::shared_ptr<const void> owner, Handler handler);

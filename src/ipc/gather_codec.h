@@ -79,10 +79,21 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
 }
 
 template <typename Codec>
+void SerializeBody(Codec& codec, AccessList& list) {
+  codec(list.registration_time, list.allowed_uids, list.allow_all_users);
+  codec.Require(std::ranges::is_sorted(list.allowed_uids));
+}
+
+template <typename Codec>
 void SerializeBody(Codec& codec, ServeRequest& request) {
   ServeOptions& options = request.options;
   codec(request.service, options.allowed_uids, options.allow_all_users, options.thread_count,
         options.concurrency);
+  // It has no flag, so a request without it is that of 0.5.0.
+  if constexpr (Codec::kIsDecoder) {
+    if (codec.GetRemainingSize() > 0) request.newer_access_list.emplace();
+  }
+  if (request.newer_access_list) SerializeBody(codec, *request.newer_access_list);
 }
 
 template <typename Codec>

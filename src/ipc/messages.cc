@@ -100,8 +100,9 @@ void SerializeBody(Codec& codec, ReportList& list) {
   }
 }
 
-// An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion.
-static_assert(std::variant_size_v<ClientRequest> == 15 && std::variant_size_v<NodeReply> == 9);
+// An alternative's index is its tag, so a change of either variant needs a new kProtocolVersion,
+// unless it appends an alternative that no older peer gets.
+static_assert(std::variant_size_v<ClientRequest> == 15 && std::variant_size_v<NodeReply> == 10);
 
 template <typename Variant>
 void EncodeVariant(FrameEncoder& encoder, const Variant& value) {
@@ -172,8 +173,7 @@ Result<> DecodeClientHello(const Frame& frame) {
 }
 
 void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity) {
-  static const Duration kOwnOffset = ReadTimeNamespaceOffset().value_or(Duration::zero());
-  auto offset_ns = static_cast<uint64_t>(kOwnOffset.count());
+  auto offset_ns = static_cast<uint64_t>(identity.clock_offset.count());
   writer.BeginFrame(FrameType::kHello)(kProtocolVersion, identity.host, identity.boot_id,
                                        identity.owner_uid, Fixed64{offset_ns});
   writer.EndFrame();

@@ -14,6 +14,7 @@ inline constexpr uint32_t kProtocolVersion = 3;
 // and the offset of its time namespace.
 void WriteClientHello(FrameWriter& writer);
 Result<> DecodeClientHello(const Frame& frame);
+// `identity.clock_offset` is the daemon's ReadTimeNamespaceOffset.
 void WriteDaemonHello(FrameWriter& writer, const LeadIdentity& identity);
 Result<LeadIdentity> DecodeDaemonHello(const Frame& frame);
 

@@ -55,6 +55,14 @@ Result<> CopyFromMapping(Bytes mapping, uint64_t offset, MutableBytes destinatio
   return {};
 }
 
+void UnmapFilePages(Bytes file_mapping, uint64_t offset, uint64_t size) {
+  // A page fault also maps neighbouring pages, within the range of one page table.
+  constexpr uint64_t kMarginBytes = 2 << 20;
+  const uint64_t begin = (offset - std::min(offset, kMarginBytes)) / kMarginBytes * kMarginBytes;
+  const uint64_t end = std::min<uint64_t>(offset + size + kMarginBytes, file_mapping.size());
+  madvise(const_cast<std::byte*>(file_mapping.data()) + begin, end - begin, MADV_DONTNEED);
+}
+
 Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block) {
   XXH3_state_t state;
   XXH3_64bits_reset(&state);

@@ -15,6 +15,10 @@ inline constexpr uint64_t kChecksumBlockBytes = 512 << 10;
 // instead of SIGBUS.
 Result<> CopyFromMapping(Bytes mapping, uint64_t offset, MutableBytes destination);
 
+// Removes a range of a MapFile result, and the pages around it, from the process's resident set. A
+// later access loads them again.
+void UnmapFilePages(Bytes file_mapping, uint64_t offset, uint64_t size);
+
 // Returns the `buffer.size()` bytes at `offset`, in `buffer` or where they are. Several threads
 // call it at once.
 using BlockLoader = absl::FunctionRef<Result<Bytes>(uint64_t offset, MutableBytes buffer)>;

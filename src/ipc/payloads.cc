@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -47,6 +49,21 @@ PayloadRef ReleaseInBackgroundIfLarge(PayloadRef payload) {
           }};
 }
 
+// FUSE without allow_other lets another user read from a descriptor, but reveals only the device of
+// its file. A file that is too short, or is not regular, then fails at a read.
+Result<PayloadRef> AdoptWithoutStatus(Descriptor file, uint64_t offset, uint64_t size,
+                                      std::shared_ptr<const void> owner) {
+  struct statx status {};
+  if (statx(file.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0)
+    return MakeSystemError(errno, "statx");
+  constexpr uint64_t kMaxFileBytes = INT64_MAX;
+  if (size > kMaxFileBytes || offset > kMaxFileBytes - size)
+    return MakeTruncationError(UINT64_MAX, kMaxFileBytes);
+  const uint64_t device = makedev(status.stx_dev_major, status.stx_dev_minor);
+  return MakeFilePayload(MakeSourceFile({std::move(file), device, true, std::move(owner)}), offset,
+                         size);
+}
+
 }  // namespace
 
 PayloadRef BorrowBytes(Bytes bytes, std::shared_ptr<const void> owner, bool fills_owner) {
@@ -81,14 +98,16 @@ Result<PayloadRef> AdoptDescriptor(Descriptor file, uint64_t offset, uint64_t si
   // Seals are never removed, so a size that is read after them cannot decrease.
   const int seals = fcntl(file.Get(), F_GET_SEALS);
   const auto status = GetFileStatus(file.Get(), StatusSource::kKernelCache);
-  if (!status) return tl::unexpected(status.error());
-  if (offset > status->size || size > status->size - offset) {
+  if (!status && status.error().code != ErrorCode::kPermissionDenied)
+    return tl::unexpected(status.error());
+  if (status && (offset > status->size || size > status->size - offset)) {
     return MakeTruncationError(offset + size, status->size);
   }
   const int flags = fcntl(file.Get(), F_GETFL);
   if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_PATH) != 0) {
     return MakeError(ErrorCode::kInvalidArgument, "the source must be open for reading");
   }
+  if (!status) return AdoptWithoutStatus(std::move(file), offset, size, std::move(owner));
 
   struct statfs file_system {};
   // A fault in a hugetlbfs mapping can raise SIGBUS, and one in a hole would allocate memory.

@@ -33,6 +33,7 @@ Result<uint64_t> AttachBlockChecksums(PayloadRef& mapping, const std::stop_token
           checksums[(copy_offset + offset) / kVerifiedBlockBytes] =
               ComputeChecksum(GetVerifiedBlock(copy, offset));
         }
+        UnmapFilePages(bytes, copy_offset, copy.size());
       });
   mapping = PayloadRef(mapping.get(), VerifiedMapping{mapping, std::move(checksums)});
   return checksum;
@@ -54,6 +55,8 @@ Result<> CopyVerifiedBytes(Bytes bytes, const std::shared_ptr<const void>& owner
     if (is_partial) buffer.resize(block_size);
     const MutableBytes block = is_partial ? MutableBytes(buffer) : destination.first(size);
     if (auto copied = CopyFromMapping(mapping, block_offset, block); !copied) return copied;
+    if (size == destination.size() || block_offset % kChecksumBlockBytes == 0)
+      UnmapFilePages(mapping, block_offset, block_size);
     if (ComputeChecksum(block) != verified->block_checksums[block_offset / kVerifiedBlockBytes]) {
       return MakeError(ErrorCode::kDataLoss,
                        "the {} bytes at offset {} of its file were damaged after the Read",

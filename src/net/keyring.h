@@ -15,6 +15,9 @@ struct ClusterKey {
   bool operator==(const ClusterKey&) const = default;
 };
 
+// A one-way hash of the secret.
+uint64_t ComputeKeyFingerprint(const ClusterKey& key);
+
 // A host accepts datagrams under every key and sends under the active one.
 struct Keyring {
   std::vector<ClusterKey> keys;

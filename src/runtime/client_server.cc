@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "client/session.h"
 #include "runtime/log.h"
@@ -10,6 +11,8 @@ namespace coflow {
 namespace {
 
 constexpr int kAcceptBatchSize = 16;
+constexpr size_t kReservedConnectionCount = 16;
+constexpr size_t kMaxUnchargedFrameBytes = 64 << 10;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 // Later replies wait for a job, so it is short. The event loop writes one batch in an iteration.
 constexpr int kJobBatchCount = 4;
@@ -59,9 +62,12 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
         scratch_.GetMutableBytes().first(pacer.StartRead(scratch_.GetSize())),
         [&](ipc::Frame& frame) {
           pacer.RecordFrame(ipc::kFrameHeaderBytes + frame.body.size());
+          ReleasePartialFrame(*connection);
           return HandleFrame(*connection, frame);
         });
-  } while (received && pacer.ShouldReadAgain() && Clock::now() < slice_end);
+    ChargePartialFrame(*connection);
+  } while (received && !connection->is_waiting && pacer.ShouldReadAgain() &&
+           Clock::now() < slice_end);
   if (received) return;
   if (received.error().code == ErrorCode::kInvalidArgument) {
     LogClientWarning(fmt::format("closed a connection of uid {}: {}", connection->uid,
@@ -69,6 +75,35 @@ void ClientServer::HandleEvent(uint64_t token, uint32_t epoll_events, bool is_ne
   }
   connection->has_failed = true;
   MarkDirty(*connection);
+}
+
+// A frame's buffer takes no memory until its bytes are read into it.
+void ClientServer::ChargePartialFrame(Connection& connection) {
+  const size_t size = connection.reader.GetPartialFrameSize();
+  if (size <= kMaxUnchargedFrameBytes || connection.partial_frame_bytes != 0 ||
+      connection.is_waiting)
+    return;
+  UserUsage& usage = *connection.usage;
+  if (usage.partial_frame_bytes < options_.max_partial_frame_bytes) {
+    usage.partial_frame_bytes += connection.partial_frame_bytes = size;
+    return;
+  }
+  connection.is_waiting = true;
+  usage.waiting_clients.push_back(connection.id);
+  MarkDirty(connection);
+}
+
+void ClientServer::ReleasePartialFrame(Connection& connection) {
+  if (connection.partial_frame_bytes == 0) return;
+  UserUsage& usage = *connection.usage;
+  usage.partial_frame_bytes -= std::exchange(connection.partial_frame_bytes, 0);
+  for (const ClientId id : std::exchange(usage.waiting_clients, {})) {
+    Connection* waiting = FindConnection(id);
+    if (waiting == nullptr) continue;
+    waiting->is_waiting = false;
+    ChargePartialFrame(*waiting);
+    MarkDirty(*waiting);
+  }
 }
 
 void ClientServer::AcceptConnections() {
@@ -99,9 +134,13 @@ void ClientServer::AddConnection(ipc::Descriptor socket) {
   };
   const Result<uint32_t> uid = authenticator_.GetPeerUid(socket.Get());
   if (!uid) return refuse(uid.error());
+  if (!clock_offset_) clock_offset_ = ipc::ReadTimeNamespaceOffset();
+  if (!clock_offset_) return refuse(clock_offset_.error());
   const auto usage = usage_by_uid_.find(*uid);
   const size_t user_count = usage == usage_by_uid_.end() ? 0 : usage->second.connection_count;
-  if (connections_.size() >= options_.max_connection_count ||
+  const bool is_reserved =
+      (*uid == 0 || *uid == geteuid()) && user_count < kReservedConnectionCount;
+  if ((connections_.size() >= options_.max_connection_count && !is_reserved) ||
       user_count >= options_.max_connection_count / 2) {
     return refuse(
         MakeError(ErrorCode::kResourceExhausted,
@@ -122,7 +161,8 @@ void ClientServer::AddConnection(ipc::Descriptor socket) {
   connection.socket = std::make_shared<ipc::Descriptor>(std::move(socket));
   connection.epoll_events = EPOLLIN;
   ++connection.usage->connection_count;
-  ipc::WriteDaemonHello(connection.output.writer, {options_.host, options_.boot_id, *uid});
+  ipc::WriteDaemonHello(connection.output.writer,
+                        {options_.host, options_.boot_id, *uid, *clock_offset_});
   MarkDirty(connection);
 }
 
@@ -232,11 +272,11 @@ void ClientServer::SendReply(RequestHandle handle, NodeReply reply) {
     return StartStream(*connection, handle.request_id, std::move(*data));
   }
   const ipc::FrameWriter& writer = connection->output.writer;
-  if (writer.GetQueuedBytes() > options_.disconnect_bytes && HasLargeGatherReply(reply)) {
+  if (writer.GetQueuedBytes() > options_.max_gather_reply_bytes && HasLargeGatherReply(reply)) {
     reply = MakeError(ErrorCode::kResourceExhausted,
                       "this client has {} bytes of unread replies, and the limit is {}; request "
                       "fewer large replies at a time",
-                      writer.GetQueuedBytes(), options_.disconnect_bytes)
+                      writer.GetQueuedBytes(), options_.max_gather_reply_bytes)
                 .value();
   }
   const bool is_last_reply = IsLastReply(request->second, reply);
@@ -315,8 +355,19 @@ void ClientServer::StartOutputJob(Connection& connection) {
   options_.executor->Submit(IoLane::kRead, {.work = write, .completion = finish});
 }
 
+void ClientServer::UpdateSlowState(Connection& connection) {
+  const uint64_t queued_bytes = connection.output.writer.GetQueuedBytes();
+  // A job holds the earlier part of the queue, whose size is known again when it ends.
+  const bool is_slow = connection.is_slow
+                           ? connection.job || queued_bytes > options_.slow_client_bytes / 2
+                           : queued_bytes > options_.slow_client_bytes;
+  if (std::exchange(connection.is_slow, is_slow) != is_slow)
+    handler_.SetClientSlow(connection.id, is_slow);
+}
+
 void ClientServer::WriteOutput(Connection& connection) {
   ClientOutput& output = connection.output;
+  UpdateSlowState(connection);
   if (!connection.job && !output.is_blocked) {
     // A read from the device would stall the event loop.
     connection.needs_executor =
@@ -330,8 +381,10 @@ void ClientServer::WriteOutput(Connection& connection) {
   }
 
   const uint64_t queued_bytes = output.writer.GetQueuedBytes();
+  UpdateSlowState(connection);
   uint32_t events = 0;
-  if (queued_bytes <= options_.pause_bytes && connection.stream_flow_count <= kMaxFlowCount) {
+  if (!connection.is_waiting && queued_bytes <= options_.pause_bytes &&
+      connection.stream_flow_count <= kMaxFlowCount) {
     events |= connection.deferred_admin_requests.empty() ? EPOLLIN : EPOLLOUT;
   }
   if (output.writer.IsAtDescriptorLimit()) {
@@ -388,7 +441,9 @@ void ClientServer::MarkDirty(Connection& connection) {
 
 void ClientServer::CloseConnection(ClientId client) {
   const auto node = connections_.extract(client);
-  const Connection& connection = *node.mapped();
+  Connection& connection = *node.mapped();
+  ReleasePartialFrame(connection);
+  std::erase(connection.usage->waiting_clients, client);
   // The socket stays open until a background thread closes it.
   ControlEpoll(EPOLL_CTL_DEL, connection.socket->Get(), 0, 0);
   shutdown(connection.socket->Get(), SHUT_RDWR);

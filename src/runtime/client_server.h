@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/units.h"
+#include "ipc/time_namespace.h"
 #include "net/load_meter.h"
 #include "runtime/client_output.h"
 #include "runtime/credentials.h"
@@ -21,21 +22,29 @@ class RequestHandler {
   virtual void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
                                   const std::string& arguments_json) = 0;
   virtual void HandleDisconnect(ClientId client) = 0;
+  // See ClientServerOptions::slow_client_bytes.
+  virtual void SetClientSlow(ClientId /*client*/, bool /*is_slow*/) {}
 };
 
 struct ClientServerOptions {
   HostId host = 0;
   BootId boot_id = 0;
-  // One user may have half of the connections.
+  // One user may have half of the connections. Root and the daemon's user can always have a few.
   size_t max_connection_count = 4096;
   // Files and shared memory that flows hold.
   size_t max_payload_descriptor_count = 16'384;
   size_t max_request_count = 2'000'000;  // Unanswered, for each user.
+  // Of one user's large frames that have arrived in part. A further one is not read meanwhile.
+  uint64_t max_partial_frame_bytes = 256 << 20;
   // The daemon stops reading a connection while this many bytes of replies are unsent.
   uint64_t pause_bytes = 4 << 20;
-  // Replies to earlier requests can still add to them; past this many, a gather with a further
-  // large reply fails, and other replies close the connection.
+  // From this many until half of them are sent, the client is slow, and its gathers get no grants.
+  uint64_t slow_client_bytes = 64 << 20;
+  // Replies to earlier requests can still add to them. Past this many, not counting large replies
+  // of gathers, the connection is closed.
   uint64_t disconnect_bytes = 256 << 20;
+  // Past this many, a gather with a further large reply fails. That reply needed no grant.
+  uint64_t max_gather_reply_bytes = uint64_t{1} << 30;
   // If set, it writes the flows of Reads while there are many, and those that must be read from
   // disk. Call Flush after its completions.
   Executor* executor = nullptr;
@@ -75,6 +84,8 @@ class ClientServer {
   struct UserUsage {
     size_t connection_count = 0;
     size_t request_count = 0;
+    uint64_t partial_frame_bytes = 0;
+    std::vector<ClientId> waiting_clients;  // Their partial frames exceed the limit.
   };
   // A connection's output while the executor writes it.
   struct OutputJob {
@@ -95,6 +106,8 @@ class ClientServer {
     // A job's completion can outlive the connection and the server.
     std::shared_ptr<const void> lifetime = std::make_shared<char>();
     size_t stream_flow_count = 0;
+    uint64_t partial_frame_bytes = 0;  // Its part of the user's.
+    bool is_waiting = false;           // It is among the user's waiting_clients.
     // An administrative request can take milliseconds, so an iteration handles only one. The others
     // of its read wait here, and the socket is not read meanwhile.
     std::list<ipc::AdminMessage> deferred_admin_requests;
@@ -103,12 +116,15 @@ class ClientServer {
     uint32_t epoll_events = 0;
     bool needs_executor = false;  // Until its streams have ended.
     bool has_hello = false;
+    bool is_slow = false;
     bool is_dirty = false;
     bool has_failed = false;
   };
 
   void AcceptConnections();
   Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
+  void ChargePartialFrame(Connection& connection);
+  void ReleasePartialFrame(Connection& connection);
   void HandleNextAdminRequest(Connection& connection);
   // Returns false, after replying, if the user has too many requests.
   Result<bool> StartRequest(Connection& connection, uint64_t request_id, RequestKind kind);
@@ -116,6 +132,7 @@ class ClientServer {
   static RequestKind GetRequestKind(const ClientRequest& request);
   static bool IsLastReply(RequestKind kind, const NodeReply& reply);
   void StartStream(Connection& connection, uint64_t request_id, FlowData data);
+  void UpdateSlowState(Connection& connection);
   void WriteOutput(Connection& connection);
   void StartOutputJob(Connection& connection);
   void RecordProgress(Connection& connection, const ClientOutput::Progress& progress);
@@ -141,6 +158,7 @@ class ClientServer {
   LoadMeter read_load_{Duration::zero()};
   Time accept_resume_time_;  // kNever while the listener is watched.
   ClientAuthenticator authenticator_;
+  Result<Duration> clock_offset_ = ipc::ReadTimeNamespaceOffset();  // Read again after a failure.
 };
 
 }  // namespace coflow

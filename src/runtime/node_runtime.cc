@@ -168,19 +168,22 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   socket_delay_ = {};
   link_->Receive(now_, now_ + kTimeSlice, HasToken(events, kLinkToken),
                  [this](const ReceivedDatagram& datagram) {
-                   if (Prober::IsProbe(datagram.plaintext))
-                     return prober_.HandleDatagram(*link_, datagram);
                    // The time must not precede the datagram's departure, or the time_left in a
                    // lead's answer would put a watcher's deadline too late. This thread can be
                    // descheduled within a batch.
                    now_ = Clock::now();
+                   const DatagramOrigin origin{datagram.peer, datagram.boot_id, datagram.sequence};
+                   if (Prober::IsProbe(datagram.plaintext)) {
+                     if (node_->AcceptDatagram(now_, origin))
+                       prober_.HandleDatagram(*link_, datagram);
+                     return;
+                   }
                    if (stamp_log_)
                      stamp_decoder_.DecodeReceived(now_, datagram.dscp, datagram.plaintext);
                    socket_delay_ = now_ - datagram.arrival;
                    node_->NoteSocketDelay(now_,
                                           std::max(now_ - datagram.arrival, Duration::zero()));
-                   node_->HandleDatagram(now_, {datagram.peer, datagram.boot_id, datagram.sequence},
-                                         datagram.plaintext);
+                   node_->HandleDatagram(now_, origin, datagram.plaintext);
                  });
   ServeClients(events);
   if (HasToken(events, kTaskToken)) {

@@ -110,6 +110,10 @@ class NodeRuntime final : private Environment, private RequestHandler {
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
   void HandleDisconnect(ClientId client) override { node_->HandleDisconnect(client); }
+  void SetClientSlow(ClientId client, bool is_slow) override {
+    node_->SetClientSlow(client, is_slow);
+    tasks_.Wake();  // A Poll must follow.
+  }
 
   // node_runtime.cc
   Result<> LoadHost();

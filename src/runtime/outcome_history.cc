@@ -59,12 +59,14 @@ nlohmann::json OutcomeHistory::ListOutcomes(Time now, uint32_t uid,
                                             const nlohmann::json& filter) const {
   const bool has_id = filter.contains("id");
   const auto id = filter.value<CoflowId>("id", 0);
+  const auto rank = filter.value<uint64_t>("rank", 0);
   const std::string service = filter.value("service", "");
   std::vector<const Entry*> matches;
   for (const EntryRing* ring : {&failures_, &other_outcomes_}) {
     for (size_t age = 1; age <= ring->entries.size() && matches.size() < kMaxListedCount; ++age) {
       const Entry& entry = ring->entries[(ring->added_count - age) % kMaxEntryCount];
       if ((uid == 0 || uid == entry.record.owner_uid) && (!has_id || id == entry.record.id) &&
+          (rank == 0 || rank == entry.record.rank) &&
           (service.empty() || service == entry.service)) {
         matches.push_back(&entry);
       }

@@ -61,5 +61,16 @@ TEST(DoctorTest, ReportsACappedSocketBufferAndAWriteError) {
   EXPECT_THAT(findings, Contains(Field(&Finding::remedy, HasSubstr("net.core.rmem_max=4194304"))));
 }
 
+TEST(DoctorTest, ReportsAQuotaThatSecondCopiesFill) {
+  nlohmann::json info = R"({
+    "data_directory": ".", "storage_quota_bytes": 1000, "max_coflow_count": 100,
+    "node": {"stored_bytes": 0, "held_copy_bytes": 500, "inbound_coflows": 0,
+             "running_lead_coflows": 0, "receiving_coflows": 0}})"_json;
+  EXPECT_THAT(CheckCapacity(info), Contains(MatchFinding("quota", Severity::kWarning, "copies")));
+  info["node"]["held_copy_bytes"] = 1000;
+  EXPECT_THAT(CheckCapacity(info),
+              Contains(MatchFinding("quota", Severity::kFailure, "Sends are refused")));
+}
+
 }  // namespace
 }  // namespace coflow

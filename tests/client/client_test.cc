@@ -537,5 +537,30 @@ TEST_F(ClientTest, AMalformedFrameClosesOnlyItsConnection) {
   EXPECT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
 }
 
+TEST_F(ClientTest, RenewsAServiceOnceWithTheAccessListOfANewerRegistration) {
+  const auto client = Connect().value();
+  auto served = std::async(
+      std::launch::async, [&] { return client->Serve("test", [](const Request& /*request*/) {}); });
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  const AccessList list{Clock::now() + 1s, {7, 9}};
+  server_->SendReply(requests_[0].first, list);
+  server_->SendReply(requests_[0].first, Done{});
+  ASSERT_TRUE(ServeUntilReady(std::move(served)));
+  for (const std::optional<AccessList>& expected : {std::optional(list), {}}) {
+    requests_.clear();
+    server_.reset();
+    StartServer();
+    ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+    EXPECT_EQ(std::get<ServeRequest>(requests_[0].second).newer_access_list, expected);
+  }
+}
+
+TEST_F(ClientTest, ListHostsFailsInACallback) {
+  const auto client = Connect().value();
+  std::promise<Result<std::vector<HostInfo>>> hosts;
+  client->RunAt(Clock::now(), [&] { hosts.set_value(client->ListHosts()); });
+  EXPECT_TRUE(HasError(hosts.get_future().get(), ErrorCode::kInvalidArgument, "callback"));
+}
+
 }  // namespace
 }  // namespace coflow

@@ -183,5 +183,19 @@ TEST_F(SessionTest, HandlersMaySubmit) {
   EXPECT_THAT(TakeReplies(), ElementsAre("unavailable"));
 }
 
+TEST_F(SessionTest, RepeatsADamagedReadAfterTheReconnection) {
+  const uint64_t request_id = Submit(ReadRequest{MakeSpec(kLocalHost)});
+  session_.HandleDisconnect(kStart);
+  session_.HandleReply(kStart, request_id, Error{ErrorCode::kDataLoss, "checksum"});
+  EXPECT_THAT(TakeReplies(), IsEmpty());
+  EXPECT_NE(session_.GetNextTimeout(), kNever);
+  session_.HandleConnect(kStart);
+  ASSERT_EQ(transport_.sent_ids.size(), 2);
+  const uint64_t repetition_id = transport_.sent_ids.back();
+  EXPECT_TRUE(std::get<ReadRequest>(*session_.FindRequest(repetition_id)).verify_storage);
+  session_.HandleReply(kStart, repetition_id, FlowData{});
+  EXPECT_THAT(TakeReplies(), ElementsAre("done"));
+}
+
 }  // namespace
 }  // namespace coflow

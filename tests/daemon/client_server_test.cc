@@ -3,7 +3,9 @@
 
 #include <gmock/gmock.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 namespace coflow {
 namespace {
@@ -65,6 +67,76 @@ TEST_F(ClientServerLimitTest, LargeUnreadRepliesKeepTheConnection) {
   server_.SendReply({kClientId, 1}, progress);
   RunIteration();
   EXPECT_EQ(server_.GetConnectionCount(), 1);
+}
+
+TEST_F(ClientServerLimitTest, RefusesClientsUntilItHasReadItsClockOffset) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()), 0);
+  const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit no_descriptors{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &no_descriptors);
+  ClientServer server({}, nullptr, epoll.Get(), *this);
+  server.AddConnection(ipc::Descriptor(sockets[0]));
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(server.GetConnectionCount(), 0);
+  server.AddConnection(ipc::Descriptor(sockets[1]));
+  EXPECT_EQ(server.GetConnectionCount(), 1);
+}
+
+TEST_F(ClientServerLimitTest, PartialFramesOfOneUserWaitForEachOther) {
+  const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  ClientServer server({.max_partial_frame_bytes = 1}, nullptr, epoll.Get(), *this);
+  std::array<ipc::Descriptor, 2> sockets;
+  std::array<ipc::FrameWriter, 2> writers;
+  const auto run_server = [&] {
+    server.Flush();
+    for (epoll_event event{}; epoll_wait(epoll.Get(), &event, 1, 0) == 1; server.Flush())
+      server.HandleEvent(event.data.u64, event.events);
+  };
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    std::array<int, 2> pair{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data()), 0);
+    sockets[index] = ipc::Descriptor(pair[0]);
+    const int buffer_size = 32 << 10;
+    setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof buffer_size);
+    server.AddConnection(ipc::Descriptor(pair[1]));
+    ipc::WriteClientHello(writers[index]);
+    ipc::WriteAdminMessage(writers[index], ipc::FrameType::kAdminRequest,
+                           {1, AdminCommand::kGetInfo, std::string(900'000, ' ')});
+    ASSERT_TRUE(writers[index].Flush(pair[0]));
+    run_server();
+  }
+  const auto write_frame = [&](size_t index) {
+    for (int round = 0; round < 100; ++round) {
+      ASSERT_TRUE(writers[index].Flush(sockets[index].Get()));
+      run_server();
+    }
+  };
+  write_frame(1);
+  EXPECT_EQ(request_count_, 0);
+  write_frame(0);
+  write_frame(1);
+  EXPECT_EQ(request_count_, 2);
+}
+
+TEST_F(ClientServerLimitTest, RootCanConnectAfterOtherUsersTookEveryConnection) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root to connect as other users";
+  const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  ClientServer server({.max_connection_count = 2}, nullptr, epoll.Get(), *this);
+  std::vector<ipc::Descriptor> sockets;
+  for (const uid_t uid : {1001, 1002, 1003, 0}) {
+    std::array<int, 2> pair{};
+    ASSERT_EQ(seteuid(uid), 0);
+    const int result =
+        socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, pair.data());
+    ASSERT_EQ(seteuid(0), 0);
+    ASSERT_EQ(result, 0);
+    sockets.emplace_back(pair[0]);
+    server.AddConnection(ipc::Descriptor(pair[1]));
+  }
+  EXPECT_EQ(server.GetConnectionCount(), 3);
 }
 
 }  // namespace

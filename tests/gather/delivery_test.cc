@@ -183,6 +183,18 @@ TEST_F(GatherTest, UnansweredRequestsStayWithinTheMemoryQuota) {
   EXPECT_EQ(RunGather(request).results.at(0).result.error().code, ErrorCode::kResourceExhausted);
 }
 
+TEST_F(GatherTest, LeadLimitsTheRequestBytesOfItsRunningGathers) {
+  Start({.host_count = 46, .node = {.memory_quota_bytes = 100'000}});
+  handler = [&](HostId, const ServiceCall& call) { return Answer{MakeReply(call), 500ms}; };
+  const GatherRequest request{.timeout = 30s,
+                              .shards = MakeShards(45),
+                              .requests = std::vector(45, MakeTestPayload(0, 10'000))};
+  Observation& first = Launch(request);
+  EXPECT_EQ(RunGather(request).error, ErrorCode::kResourceExhausted);
+  ExpectComplete(first);
+  EXPECT_EQ(RunGather(request).error, std::nullopt);
+}
+
 TEST_F(GatherTest, SlewedClocksNeitherShedNorStallGathers) {
   Start({.host_count = 9, .max_clock_skew = 0.083});
   for (int round = 0; round < 1000; ++round) {

@@ -1,13 +1,18 @@
 """Damaged files, memory limits, paused daemons, signals and fork, as a job meets them."""
 
 import asyncio
+import contextlib
+import json
 import os
 import pathlib
+import re
 import signal
 import subprocess
 import sys
+import tempfile
 import textwrap
 import threading
+import time
 
 import pytest
 from conftest import wait_until
@@ -210,3 +215,101 @@ def test_serve_kills_a_child_in_another_process_group(lead, start_serve, cluster
         child_id = int(id_path.read_text())
     wait_until(has_child_ended, timeout=30)
     assert [reply.payload for reply in lead.gather("test", [0], b"0\n", timeout=60)] == [b"done\n"]
+
+
+def test_readers_keep_no_pages_of_a_flow_resident(lead, senders):
+    def get_mapped_size():
+        status = pathlib.Path("/proc/self/status").read_text()
+        return sum(map(int, re.findall(r"Rss(?:File|Shmem):\s*(\d+)", status))) << 10
+
+    flow_size = 64 << 20
+    spec = store_flows(lead, senders[0], [bytes(flow_size)])
+    wait_until(lambda: "memfd:coflow" not in pathlib.Path("/proc/self/maps").read_text())
+    size_limit = get_mapped_size() + flow_size // 4
+    reader = lead.read(spec, use_readers=True).readers[0]
+    assert get_mapped_size() < size_limit
+    for read_size in (50_000, flow_size):
+        reader.seek(0)
+        while reader.read(read_size):
+            pass
+        assert get_mapped_size() < size_limit
+
+
+def test_large_replies_wait_for_a_paused_caller(cluster, senders, start_job):
+    def get_received_size():
+        status = json.loads(cluster.run_cli(0, "status", "--json").stdout)
+        return status["node"]["payload_bytes_received"]
+
+    reply = bytes(8 << 20)
+    for client in senders:
+        client.serve("blob", lambda request: reply)
+    job = start_job(
+        """
+        gather = client.gather("blob", [1, 2] * 20, timeout=60, zero_copy=True)
+        client.find_coflows()
+        os.kill(os.getpid(), signal.SIGSTOP)
+        print(gather.wait().status)
+        """
+    )
+    os.waitid(os.P_PID, job.pid, os.WSTOPPED)
+    sizes = [0]
+    while sizes[-1] == 0 or sizes[-1] != sizes[-2]:
+        time.sleep(1)
+        sizes.append(get_received_size())
+    job.send_signal(signal.SIGCONT)
+    assert job.communicate(timeout=120)[0] == "complete\n"
+    assert sizes[-1] < 40 * len(reply)
+
+
+def test_close_waits_for_a_service_that_is_already_draining(lead, senders):
+    is_stopping = threading.Event()
+
+    def handle_request(request):
+        senders[0].stop_serving("test", timeout=60)
+        is_stopping.set()
+        return None if request.wait_for_cancellation(1) else b"reply"
+
+    senders[0].serve("test", handle_request)
+    gather = lead.gather("test", [1], timeout=60)
+    assert is_stopping.wait(60)
+    senders[0].close(timeout=60)
+    assert [reply.payload for reply in gather] == [b"reply"]
+
+
+def test_close_stops_an_embedded_node_that_has_another_reference(cluster, cluster_directory):
+    cluster.stop_host(0)
+    cluster_file = cluster_directory / "cluster.toml"
+    # The thread that starts a node holds its operation for a moment after the reply.
+    operation = coflow._base.start_embedded_node(cluster_file, 0, None, None)
+    coflow._waiting.wait_for_reply(operation).close()
+    coflow.Client.start_embedded(cluster_file, 0).close()
+
+
+def test_small_file_is_never_sent_as_a_mixture_of_versions(lead, senders, start_job):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        start_job(
+            """
+            descriptor = os.open(sys.argv[2], os.O_WRONLY)
+            while True:
+                for content in (b"A" * 60000, b"B" * 30000):
+                    os.ftruncate(descriptor, 0)
+                    os.pwrite(descriptor, content, 0)
+            """,
+            file.name,
+        )
+        wait_until(lambda: os.stat(file.name).st_size > 0)
+
+        def start_send(spec, flow_id):
+            with contextlib.suppress(coflow.DataLossError):
+                return senders[0].send_file(spec, flow_id, file.name)
+            return senders[0].send(spec, flow_id, b"")
+
+        flow_ids, end_time = range(500), time.monotonic() + 10
+        while time.monotonic() < end_time:
+            spec = lead.create_spec(1, flow_ids, timeout=300, recomputable=True)
+            lead.open(spec, flow_ids)
+            for handle in [start_send(spec, flow_id) for flow_id in flow_ids]:
+                handle.wait()
+            for flow in map(bytes, lead.read(spec).flows.values()):
+                assert b"A" not in flow or b"B" not in flow
+            lead.release(spec)

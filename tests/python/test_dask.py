@@ -4,6 +4,8 @@ import json
 import os
 import pathlib
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import time
@@ -23,11 +25,15 @@ from distributed.worker_state_machine import UnpauseEvent
 
 import coflow
 import coflow.dask
+from coflow.dask._coordinator import Coordinator
 from coflow.dask._frames import join_segments, split_frame
+from coflow.dask._inbox import Inbox
 from coflow.dask._spool import Spool, decode_flows
+from coflow.dask._values import ShuffleOptions, ShufflePlan, ShuffleRun
 
 ROW_COUNT = 20_000
 INPUT_COUNT = 6
+ADMIN_FRAME_TYPE = 4
 SLOW_LINK_MBPS = 40
 # Host 0 has two workers.
 WORKER_HOSTS = [0, 0, 1, 2]
@@ -612,6 +618,127 @@ def test_empty_output_has_the_dtypes_of_an_input_with_rows(dask_client):
     )
     partitions = compute_partitions(frame.shuffle("key", shuffle_method="coflow"))
     assert {str(partition.key.dtype) for partition in partitions} == {"int64"}
+
+
+def test_late_open_of_an_earlier_attempt_keeps_the_coflows(lead, tmp_path, monkeypatch):
+    monkeypatch.setattr(coflow.dask._connection, "_client", lead)
+    inbox = Inbox(ShuffleRun(ShufflePlan("barrier", 1, ShuffleOptions()), 1, 1), tmp_path)
+    (spec,) = inbox.open_coflows([0], 1, attempt=2)
+    with pytest.raises(coflow.ConflictError):
+        inbox.open_coflows([0], 1, attempt=1)
+    assert lead.get_status(spec).status != "missed"
+    inbox.open_coflows([0], 1, attempt=3)
+    assert lead.get_status(spec).status == "missed"
+
+
+def fill_disk(socket_path):
+    """Sends AdminCommand::kSetDiskFaults; see src/ipc."""
+    arguments = b'{"is_full": true}'
+    body = bytes([1, 6, len(arguments)]) + arguments
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(socket_path)
+        connection.recv(1024)
+        connection.sendall(struct.pack("<IBBIB", 1, 1, 3, len(body), ADMIN_FRAME_TYPE) + body)
+        assert connection.recv(1024).endswith(b"{}")
+
+
+def shorten_timeouts():
+    import coflow.dask._daemon_monitor
+
+    coflow.dask._daemon_monitor._UNAVAILABLE_TIMEOUT_SECONDS = 1
+    coflow.dask._daemon_monitor._FULL_DISK_TIMEOUT_SECONDS = 1
+
+
+def test_daemon_of_a_sender_that_stays_down_fails_the_computation(
+    dask_client, cluster, monkeypatch
+):
+    sender, receiver = (get_worker_address(dask_client, name) for name in ("worker3", "worker0"))
+    dask_client.run(shorten_timeouts)
+    dask_client.run(lambda: coflow.dask._connection.get_coflow_client().host_id)
+
+    monkeypatch.setattr(
+        Coordinator, "_choose_receivers", lambda _, barrier, sizes, worker: (receiver,) * len(sizes)
+    )
+    cluster.kill_host(2)
+    frame = create_dask_frame().shuffle("key", npartitions=1, shuffle_method="coflow")
+    future = dask_client.compute(frame, workers=[sender])
+    assert isinstance(future.exception(timeout=120), coflow.UnavailableError)
+    cluster.start_host(2)
+    frame = create_dask_frame(2).shuffle("key", npartitions=1, shuffle_method="coflow")
+    assert_eq(dask_client.compute(frame, workers=[sender]).result(120), create_frame(2))
+
+
+@pytest.mark.parametrize("link_mbps", [SLOW_LINK_MBPS])
+def test_disk_that_fills_during_the_transfer_fails_the_computation(
+    dask_client, cluster, sum_metric
+):
+    dask_client.run(shorten_timeouts)
+    future = dask_client.compute(create_wide_frame().shuffle("key", shuffle_method="coflow"))
+    wait_until(lambda: sum_metric("stored_bytes") > 0)
+    for host_id in range(HOST_COUNT):
+        fill_disk(cluster.get_socket_path(host_id))
+    assert isinstance(future.exception(timeout=120), coflow.CoflowError)
+
+
+def compute_digest(directory, values):
+    frame = pandas.DataFrame({"value": values, "output": 0})
+    return Spool(directory, 1).add_split(0, *split_frame(frame, "output", [0], [range(1)]))[2]
+
+
+def create_long_doubles(value, padding):
+    values = numpy.full(2, value, numpy.longdouble)
+    if numpy.finfo(numpy.longdouble).nmant == 63:
+        values.view("uint8").reshape(2, -1)[:, 10:] = padding
+    return values
+
+
+def create_masked_array(first, second):
+    return pandas.arrays.IntegerArray(numpy.array([first, second]), numpy.array([False, True]))
+
+
+@pytest.mark.parametrize(
+    "values, equal_values, other_values",
+    [
+        ([{0, 8}, [{0, 8}]], [{8, 0}, [{8, 0}]], [{0, 9}, [{0, 8}]]),
+        ([{"a": 1, "b": 2}], [{"b": 2, "a": 1}], [{"a": 2, "b": 1}]),
+        ([[1]] * 2, [[1], [1]], [[1], [2]]),
+        (
+            create_long_doubles(1, 0),
+            create_long_doubles(1, 7),
+            create_long_doubles(1, 0) + 2**-60,
+        ),
+        (create_masked_array(1, 2), create_masked_array(1, 3), create_masked_array(2, 2)),
+    ],
+)
+def test_digest_depends_only_on_the_values(tmp_path, values, equal_values, other_values):
+    assert compute_digest(tmp_path, values) == compute_digest(tmp_path, equal_values)
+    assert compute_digest(tmp_path, values) != compute_digest(tmp_path, other_values)
+
+
+def test_digest_accepts_a_cycle(tmp_path):
+    value = {"list": []}
+    value["list"].append(value)
+    assert compute_digest(tmp_path, [value]) != compute_digest(tmp_path, [{}])
+
+
+@pytest.mark.parametrize("is_ordered", [False, True])
+@pytest.mark.parametrize(
+    "inputs",
+    [([2, 3], [1.0, None]), ([2**60, 2**60 + 1], [0.5, None]), (["b", "c"], ["a", "b"])],
+)
+def test_inputs_with_different_categories_are_combined(inputs, is_ordered):
+    segments = []
+    for values in inputs:
+        column = pandas.Categorical(pandas.Series(values), ordered=is_ordered)
+        frame = pandas.DataFrame({"value": column, "output": 0}, index=column)
+        template, ((_, segment),) = split_frame(frame, "output", [0], [range(1)])
+        segments.append((template, segment))
+    frame = join_segments(segments, 0, b"")
+    for column in (frame.value.array, frame.index.array):
+        actual = [None if code < 0 else column.categories[code] for code in column.codes]
+        assert actual == inputs[0] + inputs[1]
+        assert column.ordered == is_ordered
+        assert not is_ordered or column.categories.is_monotonic_increasing
 
 
 def test_invalid_options_are_rejected():

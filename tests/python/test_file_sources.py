@@ -80,6 +80,18 @@ def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lea
         assert all(flow == DATA for flow in lead.read(spec).flows.values())
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to run a daemon in another group")
+def test_file_on_a_mount_that_the_daemon_cannot_access_is_sent(cluster, cluster_directory, lead):
+    with FaultyMount(cluster_directory) as mount:
+        # FUSE compares the group as well as the user, and another group needs no other files.
+        cluster.restart_host(1, group=12345)
+        (mount.path / "source").write_bytes(DATA)
+        spec = open_coflow(lead)
+        with coflow.Client(cluster.get_socket_path(1)) as sender:
+            sender.send_file(spec, 0, mount.path / "source").wait(120)
+        assert lead.read(spec).flows[0] == DATA
+
+
 SEND_FILES_SCRIPT = """
 import resource, sys, coflow
 socket_path, spec, directory, first_id, count = sys.argv[1:]

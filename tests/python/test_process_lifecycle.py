@@ -48,6 +48,28 @@ def test_exit_with_unfinished_requests_and_busy_daemon_threads(start_script):
     assert process.returncode == 0
 
 
+def test_exit_while_a_daemon_thread_creates_an_error(start_script):
+    process = start_script(
+        """
+        import ctypes
+
+        def create_error_slowly(code, message):
+            is_creating.set()
+            time.sleep(1)
+
+        is_creating = threading.Event()
+        coflow._errors.create_error = create_error_slowly
+        threading.Thread(target=coflow.Spec, args=["invalid"], daemon=True).start()
+        is_creating.wait()
+        # The process outlives its interpreter, so that the thread wakes without one.
+        libc = ctypes.CDLL(None)
+        getattr(libc, "__cxa_atexit")(libc.sleep, ctypes.c_void_p(3), None)
+        """
+    )
+    assert process.communicate(timeout=60) == ("", "")
+    assert process.returncode == 0
+
+
 @pytest.mark.parametrize(
     "wait_statement",
     [

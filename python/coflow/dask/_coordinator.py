@@ -6,6 +6,7 @@ again, so the rows of two runs are never combined; see _lineage.py.
 """
 
 import dataclasses
+import itertools
 import logging
 import operator
 import secrets
@@ -77,6 +78,7 @@ class Coordinator(SchedulerPlugin):
         self._state_by_barrier: dict[str, _RunState] = {}
         # An entry outlives its run, until Dask forgets the barrier.
         self._lineage_by_barrier: dict[str, Lineage] = {}
+        self._attempts = itertools.count()
 
     def join_run(self, plan: ShufflePlan, worker: str, input_size: int | None) -> ShuffleRun | None:
         """Returns the current run, which the first caller starts, or None if Dask dropped it."""
@@ -115,6 +117,10 @@ class Coordinator(SchedulerPlugin):
             )
         _logger.warning("the input of shuffle %s changed; releasing its results", barrier.key)
         return release_descendants(self._scheduler, barrier)
+
+    def allocate_attempt(self) -> int:
+        """Returns increasing numbers, which order the transfers that any workers start."""
+        return next(self._attempts)
 
     def list_workers(self) -> list[str]:
         return list(self._scheduler.workers)

@@ -7,9 +7,20 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable
 
-from coflow import CoflowError, DataLossError, FlowReader, MissedError, MissReason, Spec
+from coflow import (
+    CoflowError,
+    ConflictError,
+    DataLossError,
+    FlowReader,
+    MissedError,
+    MissReason,
+    ReadResult,
+    Spec,
+)
+from coflow._waiting import wait_for_reply
 from coflow.dask._bucket_contents import BucketContents, load_bucket
 from coflow.dask._connection import get_coflow_client
+from coflow.dask._daemon_monitor import CHECK_INTERVAL_SECONDS, DaemonMonitor
 from coflow.dask._frames import DataFrame
 from coflow.dask._values import ShuffleRun
 
@@ -26,6 +37,8 @@ class _Bucket:
     read_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
     spec: Spec | None = None
     """The coflow, from its opening until it has been read."""
+    attempt: int = -1
+    """The number of the transfer that opened the last coflow."""
     send_error: Exception | None = None
     contents: BucketContents | None = None
     """The rows, while `unread_outputs` is not empty."""
@@ -42,6 +55,17 @@ def _discard_coflow(spec: Spec) -> None:
     get_coflow_client().release_lazily(spec)
 
 
+def _read_coflow(spec: Spec, flow_count: int) -> ReadResult:
+    operation, decode = get_coflow_client()._start_read(spec, range(flow_count), use_readers=True)
+    monitor = DaemonMonitor(needs_storage=True)
+    while True:
+        try:
+            return decode(wait_for_reply(operation, timeout=CHECK_INTERVAL_SECONDS))
+        except TimeoutError:
+            pass
+        monitor.check_daemon()
+
+
 class Inbox:
     """Thread-safe. Every method can block."""
 
@@ -54,7 +78,7 @@ class Inbox:
         self._lock = threading.Lock()
         self._is_closed = False
 
-    def open_coflows(self, buckets: list[int], flow_count: int) -> list[Spec]:
+    def open_coflows(self, buckets: list[int], flow_count: int, attempt: int) -> list[Spec]:
         """The ports serve `buckets` in this order, interleaved with those of other workers."""
         client, options = get_coflow_client(), self._run.plan.options
         # A request waits for a daemon that is restarting, which create_spec would not.
@@ -64,8 +88,12 @@ class Inbox:
         with self._lock:
             if self._is_closed:
                 raise DataLossError(f"shuffle {self._run.plan.barrier_key} has ended")
+            # The calls of several attempts can wait for the daemon, and then run in any order.
+            if any(self._buckets[bucket].attempt > attempt for bucket in buckets):
+                raise ConflictError(f"a later attempt than {attempt} has opened the coflows")
             for rank, bucket in enumerate(buckets):
                 state = self._buckets[bucket]
+                state.attempt = attempt
                 if state.spec is not None:
                     _discard_coflow(state.spec)
                 state.send_error = None
@@ -140,7 +168,7 @@ class Inbox:
     def _read_flows(self, state: _Bucket, flow_count: int) -> list[FlowReader]:
         client, spec = get_coflow_client(), state.spec
         assert spec is not None
-        result = client.read(spec, range(flow_count), use_readers=True)
+        result = _read_coflow(spec, flow_count)
         if len(result.readers) == flow_count:
             return list(result.readers.values())
         options, reason = self._run.plan.options, client.get_status(spec).miss_reason

@@ -16,6 +16,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, Protocol
 
+from coflow.dask._digest import add_array
 from coflow.dask._frames import Segment
 
 _ALIGNMENT = 16
@@ -82,10 +83,8 @@ class Spool:
         extent_by_bucket = {}
         bucket_sizes = [0] * len(self._file_sizes)
         for bucket, segment in segments:
-            # One pickle of all arrays would also depend on which of them share a dtype object.
-            for value in (bucket, segment.row_offsets), *segment.arrays:
-                for part in _pickle_in_parts(value):
-                    digest.update(part)
+            for array in [bucket, *segment.row_offsets], *segment.arrays:
+                add_array(digest, array)
             parts = _pickle_in_parts(tuple(segment))
             buffers = [b for part in parts for b in (part, _PADDING[: -len(part) % _ALIGNMENT])]
             offset, bucket_sizes[bucket] = self._append_buffers(bucket, buffers)

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
 from coflow import CoflowError, MissedError, SendHandle, Spec
 from coflow.dask._connection import get_coflow_client
+from coflow.dask._coordinator import Coordinator
+from coflow.dask._daemon_monitor import CHECK_INTERVAL_SECONDS, DaemonMonitor
 from coflow.dask._values import Routing
 from coflow.dask._worker import LocalRun, RunEndedError, call_remote_function, get_run_table
 
@@ -34,8 +37,11 @@ async def _call_worker(local_run: LocalRun, address: str, *call: Any) -> Any:
     return result
 
 
-async def _open_coflows(local_run: LocalRun, routing: Routing, buckets: list[int]) -> list[Spec]:
-    return await asyncio.to_thread(local_run.inbox.open_coflows, buckets, len(routing.senders))
+async def _open_coflows(
+    local_run: LocalRun, routing: Routing, buckets: list[int], attempt: int
+) -> list[Spec]:
+    flow_count = len(routing.senders)
+    return await asyncio.to_thread(local_run.inbox.open_coflows, buckets, flow_count, attempt)
 
 
 async def _fail_coflow(
@@ -58,8 +64,17 @@ async def _send_flows(local_run: LocalRun, routing: Routing, specs: list[tuple[i
                 sends[bucket, spec] = error
 
     await asyncio.to_thread(start_sends)
+    monitor, check_time = DaemonMonitor(needs_storage=False), time.monotonic()
     while sends:
         await asyncio.sleep(_SEND_POLL_SECONDS)
+        if time.monotonic() >= check_time + CHECK_INTERVAL_SECONDS:
+            try:
+                await asyncio.to_thread(monitor.check_daemon)
+            except CoflowError as error:
+                for key, send in sends.items():
+                    if not isinstance(send, Exception) and not send.is_done():
+                        sends[key] = error
+            check_time = time.monotonic()
         for (bucket, spec), send in list(sends.items()):
             try:
                 if isinstance(send, Exception):
@@ -100,12 +115,13 @@ async def start_transfers(
 
     A sender that is not in `split_ids_by_sender` uses the splits that an earlier call named.
     """
+    attempt = await get_run_table(local_run.worker).call_coordinator(Coordinator.allocate_attempt)
     buckets_by_receiver = defaultdict(list)
     for bucket in buckets:
         buckets_by_receiver[routing.receivers[bucket]].append(bucket)
     spec_lists = await asyncio.gather(
         *(
-            _call_worker(local_run, receiver, _open_coflows, routing, receiver_buckets)
+            _call_worker(local_run, receiver, _open_coflows, routing, receiver_buckets, attempt)
             for receiver, receiver_buckets in buckets_by_receiver.items()
         )
     )

@@ -56,6 +56,12 @@ Gather::Gather(GatherResources& resources, const GatherId& id, RequestHandle han
   RequestPoll();
 }
 
+uint64_t Gather::SumRequestBytes() const {
+  uint64_t size = 0;
+  for (const PayloadRef& payload : request_.requests) size += payload->GetSize();
+  return size;
+}
+
 void Gather::Activate() {
   if (phase_ != Phase::kWaiting) return;
   SetState(phase_, Phase::kPlanning);

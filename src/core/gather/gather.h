@@ -2,6 +2,8 @@
 // to the caller. To the ingress port it is one demand.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "core/gather/call.h"
 #include "core/gather/cost_estimate.h"
 #include "core/gather/gather_shedding.h"
@@ -18,9 +20,10 @@ struct GatherResources {
   ReceiveBuffers buffers;
   std::vector<Proposal> proposals;
   std::vector<NestedDemotion> nested_demotions;
-  std::vector<CoflowKey> changed_keys;  // The gathers whose Poll is due.
-  uint32_t planned_count = 0;           // The gathers that are in the ingress port's plan.
-  bool has_new_demands = false;         // One has joined it since the port's last Poll.
+  std::vector<CoflowKey> changed_keys;         // The gathers whose Poll is due.
+  absl::flat_hash_set<ClientId> slow_clients;  // See Node::SetClientSlow.
+  uint32_t planned_count = 0;                  // The gathers that are in the ingress port's plan.
+  bool has_new_demands = false;                // One has joined it since the port's last Poll.
 };
 
 class Gather final : private InboundGroup {
@@ -52,6 +55,8 @@ class Gather final : private InboundGroup {
   [[nodiscard]] Time GetDeadline() const { return request_.deadline; }
   [[nodiscard]] RequestHandle GetHandle() const { return handle_; }
   [[nodiscard]] uint64_t GetParentCallId() const { return request_.parent_call_id; }
+  [[nodiscard]] uint32_t GetCallerUid() const { return query_.uid; }
+  [[nodiscard]] uint64_t SumRequestBytes() const;
   [[nodiscard]] uint32_t GetShardCount() const { return table_.GetSize(); }
 
  private:
@@ -67,6 +72,9 @@ class Gather final : private InboundGroup {
   [[nodiscard]] bool IsEstimateReliable() const override;
   [[nodiscard]] bool HasSilentSenders() const override;
   [[nodiscard]] bool PlansUnannouncedFlows() const override { return needs_port_; }
+  [[nodiscard]] bool IsPaused() const override {
+    return resources_.slow_clients.contains(handle_.client);
+  }
   [[nodiscard]] bool CanGrantUnannounced(ServiceClass service_class) const override;
   bool GrantUnannounced(ServiceClass service_class) override;
 

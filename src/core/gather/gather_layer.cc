@@ -42,6 +42,7 @@ std::vector<ServiceReport> GatherLayer::ListServices() const { return server_.Li
 
 void GatherLayer::HandleDisconnect(ClientId client) {
   lead_.Cancel(client, std::nullopt);
+  lead_.SetClientSlow(client, false);
   server_.StopServing(client, std::nullopt);
 }
 

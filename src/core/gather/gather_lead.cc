@@ -6,6 +6,8 @@ namespace coflow {
 namespace {
 
 constexpr size_t kMaxServiceHistoryCount = 4096;
+// Of memory_quota_bytes, for the requests of one user's running gathers.
+constexpr uint64_t kRequestQuotaMultiple = 4;
 
 }  // namespace
 
@@ -17,7 +19,7 @@ GatherLead::GatherLead(Ports& ports, RequestRouter& router)
           {ReplicaSelector(services_, ports.GetPeers()), HedgeBudget(services_.options.gather)},
           {.quota_bytes = services_.options.memory_quota_bytes}} {}
 
-Result<> GatherLead::CheckRequest(GatherRequest& request) const {
+Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
   const NodeOptions& options = services_.options;
   for (size_t index = 0; index < request.shards.size(); ++index) {
     // Callers learn of a host's removal late, and the other replicas can still answer.
@@ -38,6 +40,15 @@ Result<> GatherLead::CheckRequest(GatherRequest& request) const {
                      options.host, gathers_.size(), shard_count_, options.max_coflow_count,
                      options.max_flow_count);
   }
+  if (const auto usage = request_bytes_by_uid_.find(uid);
+      usage != request_bytes_by_uid_.end() &&
+      usage->second / kRequestQuotaMultiple >= options.memory_quota_bytes) {
+    return MakeError(
+        ErrorCode::kResourceExhausted,
+        "the running gathers of uid {} on host {} have {} bytes of requests; the limit "
+        "is {} times memory_quota_bytes {}",
+        uid, options.host, usage->second, kRequestQuotaMultiple, options.memory_quota_bytes);
+  }
   return {};
 }
 
@@ -49,7 +60,7 @@ std::shared_ptr<ServiceHistory> GatherLead::GetHistory(ServiceNameView name) {
 
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
                            const Call* parent) {
-  if (auto checked = CheckRequest(request); !checked) return checked;
+  if (auto checked = CheckRequest(uid, request); !checked) return checked;
   if (gathers_by_handle_.contains({handle.client, handle.request_id})) {
     return MakeError(ErrorCode::kConflict, "request_id {} names a running gather",
                      handle.request_id);
@@ -77,6 +88,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
   auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
                                          std::move(history));
+  request_bytes_by_uid_[uid] += gather->SumRequestBytes();
   gathers_by_handle_[{handle.client, handle.request_id}] = gather.get();
   if (parent != nullptr) {
     nested_gathers_.emplace(parent->call_id, id.GetKey());
@@ -108,6 +120,14 @@ void GatherLead::Cancel(ClientId client, std::optional<uint64_t> request_id) {
                 [](const auto& entry) { entry.second->Stop(MissReason::kCancelled); });
 }
 
+void GatherLead::SetClientSlow(ClientId client, bool is_slow) {
+  if (is_slow) {
+    resources_.slow_clients.insert(client);
+  } else {
+    resources_.slow_clients.erase(client);
+  }
+}
+
 std::optional<Time> GatherLead::GetLatestDeadline() const {
   std::optional<Time> latest;
   for (const auto& [key, gather] : gathers_) {
@@ -128,6 +148,7 @@ bool GatherLead::Poll() {
     Gather& gather = *found->second;
     if (gather.Poll()) continue;
     shard_count_ -= gather.GetShardCount();
+    request_bytes_by_uid_[gather.GetCallerUid()] -= gather.SumRequestBytes();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
     waiting_gathers_.erase({gather.GetDeadline(), key});
     nested_gathers_.erase({gather.GetParentCallId(), key});

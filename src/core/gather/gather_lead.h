@@ -22,6 +22,7 @@ class GatherLead {
   }
   // Cancels one gather of `client`, or all of them.
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
+  void SetClientSlow(ClientId client, bool is_slow);
   Gather* Find(CoflowKey key) {
     const auto found = gathers_.find(key);
     return found == gathers_.end() ? nullptr : found->second.get();
@@ -34,7 +35,7 @@ class GatherLead {
 
  private:
   // Also removes the replicas that are not in the cluster.
-  [[nodiscard]] Result<> CheckRequest(GatherRequest& request) const;
+  [[nodiscard]] Result<> CheckRequest(uint32_t uid, GatherRequest& request) const;
   std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
   // Moves waiting gathers into the port's plan while it has room.
   void ActivateGathers();
@@ -46,6 +47,7 @@ class GatherLead {
   absl::btree_map<std::pair<ClientId, uint64_t>, Gather*> gathers_by_handle_;
   absl::btree_set<std::pair<Time, CoflowKey>> waiting_gathers_;     // By deadline.
   absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
+  absl::flat_hash_map<uint32_t, uint64_t> request_bytes_by_uid_;
   uint64_t shard_count_ = 0;
   uint64_t last_sequence_ = 0;
 };

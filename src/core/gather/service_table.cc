@@ -83,13 +83,20 @@ Result<Service*> ServiceTable::Authorize(ServiceNameView name, uint32_t caller_u
     return MakeError(ErrorCode::kNotFound, "uid {} does not serve {:?} on host {}", name.first,
                      name.second, host);
   }
-  const ServeOptions* options = found->second.pool.FindOptions();
-  if (options == nullptr) {
+  const AccessList* list = found->second.pool.FindAccessList();
+  if (list == nullptr) {
     return MakeError(ErrorCode::kUnavailable, "service {:?} of uid {} is stopping on host {}",
                      name.second, name.first, host);
   }
-  if (caller_uid != 0 && caller_uid != name.first && !options->allow_all_users &&
-      !std::ranges::binary_search(options->allowed_uids, caller_uid)) {
+  if (caller_uid == 0 || caller_uid == name.first) return &found->second;
+  if (const AccessList* awaited = found->second.pool.FindAwaitedAccessList();
+      awaited != nullptr && awaited->Allows(caller_uid) != list->Allows(caller_uid)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the process that decides whether uid {} may call service {:?} of uid {} on "
+                     "host {} has not reconnected",
+                     caller_uid, name.second, name.first, host);
+  }
+  if (!list->Allows(caller_uid)) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "uid {} may not call service {:?} of uid {} on host {}", caller_uid,
                      name.second, name.first, host);

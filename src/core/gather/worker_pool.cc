@@ -6,14 +6,47 @@
 #include "core/gather/gather_tuning.h"
 
 namespace coflow {
+namespace {
+
+// After a restart, a registration that is not renewed for this long counts as ended.
+constexpr Duration kRenewalTimeout = 30s;
+
+}  // namespace
 
 void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   const uint32_t worker_count = request.GetWorkerCount();
   std::ranges::sort(request.options.allowed_uids);
   const Time time = std::min(GetServeTime(handle.request_id), services_.now);
-  registrations_.insert(std::ranges::upper_bound(registrations_, time, {}, &Registration::time),
-                        {handle, time, std::move(request.options), worker_count});
+  const auto position = std::ranges::find_if(registrations_, [&](const Registration& other) {
+    return other.access_list.registration_time > time;
+  });
+  registrations_.insert(
+      position, {handle,
+                 {time, std::move(request.options.allowed_uids), request.options.allow_all_users},
+                 time,
+                 worker_count});
   worker_count_ += worker_count;
+  if (request.newer_access_list &&
+      request.newer_access_list->registration_time > awaited_list_.registration_time) {
+    awaited_list_ = std::move(*request.newer_access_list);
+    awaited_list_expiry_ = services_.now + kRenewalTimeout;
+  }
+  if (registrations_.back().access_list.registration_time >= awaited_list_.registration_time)
+    awaited_list_expiry_ = Time::min();
+  AnnounceAccessList();
+}
+
+void WorkerPool::AnnounceAccessList() {
+  const AccessList* newest = FindAccessList();
+  if (newest == nullptr) return;
+  for (Registration& registration : registrations_) {
+    // A client of 0.5.0 cannot decode the reply.
+    if (registration.is_retired || GetServeTime(registration.handle.request_id) == Time::max())
+      continue;
+    if (std::exchange(registration.newest_time, newest->registration_time) !=
+        newest->registration_time)
+      services_.environment.SendReply(registration.handle, *newest);
+  }
 }
 
 bool WorkerPool::Retire(RequestHandle handle) {
@@ -21,6 +54,7 @@ bool WorkerPool::Retire(RequestHandle handle) {
   if (std::exchange(registration.is_retired, true)) return false;
   worker_count_ -= registration.worker_count;
   held_count_ -= registration.held_count;
+  AnnounceAccessList();
   return true;
 }
 
@@ -37,10 +71,14 @@ std::vector<Call*> WorkerPool::Unregister(RequestHandle handle) {
   return calls;
 }
 
-const ServeOptions* WorkerPool::FindOptions() const {
+const AccessList* WorkerPool::FindAccessList() const {
   const auto found = std::find_if(registrations_.rbegin(), registrations_.rend(),
                                   [](const Registration& entry) { return !entry.is_retired; });
-  return found == registrations_.rend() ? nullptr : &found->options;
+  return found == registrations_.rend() ? nullptr : &found->access_list;
+}
+
+const AccessList* WorkerPool::FindAwaitedAccessList() const {
+  return services_.now < awaited_list_expiry_ ? &awaited_list_ : nullptr;
 }
 
 uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {

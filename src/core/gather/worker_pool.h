@@ -46,7 +46,10 @@ class WorkerPool {
 
   [[nodiscard]] bool HasRegistrations() const { return !registrations_.empty(); }
   // Of the newest registration that is not retired; null if there is none.
-  [[nodiscard]] const ServeOptions* FindOptions() const;
+  [[nodiscard]] const AccessList* FindAccessList() const;
+  // Of a still newer registration that the node had before its restart, and that may yet be
+  // renewed.
+  [[nodiscard]] const AccessList* FindAwaitedAccessList() const;
   // Not counting retired registrations.
   [[nodiscard]] uint32_t GetWorkerCount() const { return worker_count_; }
   [[nodiscard]] Duration GetMeanHandlerTime() const { return mean_handler_time_; }
@@ -55,8 +58,9 @@ class WorkerPool {
  private:
   struct Registration {
     RequestHandle handle;
-    Time time;             // Of the first registration, which can precede this incarnation.
-    ServeOptions options;  // With sorted `allowed_uids`.
+    AccessList
+        access_list;   // With the first registration's time, which can precede this incarnation.
+    Time newest_time;  // Of the last list that the client was sent, or of its own.
     uint32_t worker_count = 0;
     uint32_t held_count = 0;  // The delivered calls that hold a worker or wait for one.
     bool is_retired = false;
@@ -75,12 +79,15 @@ class WorkerPool {
   };
 
   [[nodiscard]] uint32_t ComputeCapacity(const Registration& registration) const;
+  void AnnounceAccessList();
   void ReleaseWorker(Delivery& delivery, Duration handler_time, bool is_representative);
 
   NodeServices& services_;
   UserLoads& user_loads_;
   std::list<Registration> registrations_;           // From the oldest to the newest.
   absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
+  AccessList awaited_list_;
+  Time awaited_list_expiry_ = Time::min();
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
   uint32_t held_count_ = 0;

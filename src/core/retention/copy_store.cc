@@ -44,7 +44,7 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
   const auto [entry, is_new] = set.copies.try_emplace({id.flow_id, id.checksum});
   if (is_new) {
     set.total_size += copy.size;
-    total_size_ += copy.size;
+    services_.metrics.held_copy_bytes += copy.size;
     ++copy_counts_[id.receiver];
     ++services_.metrics.held_copies;
   } else {
@@ -238,7 +238,7 @@ void CopyStore::EraseCopy(const CopyId& id) {
   if (!copy.payload) blobs_.erase(id);
   if (--copy_counts_[receiver] == 0) copy_counts_.erase(receiver);
   --services_.metrics.held_copies;
-  total_size_ -= copy.size;
+  services_.metrics.held_copy_bytes -= copy.size;
   set->total_size -= copy.size;
   if (!set->copies.empty()) return;
   keys_by_receiver_.erase({receiver, key});
@@ -332,7 +332,7 @@ bool CopyStore::EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time
 }
 
 bool CopyStore::IsFull() const {
-  return total_size_ >= services_.options.storage_quota_bytes ||
+  return services_.metrics.held_copy_bytes >= services_.options.storage_quota_bytes ||
          services_.metrics.held_copies >= kIdleCoflowMultiple * services_.options.max_flow_count;
 }
 

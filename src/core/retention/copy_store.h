@@ -175,7 +175,6 @@ class CopyStore {
   std::map<HostId, uint64_t> copy_counts_;
   absl::flat_hash_map<HostId, uint64_t> addition_counts_;
   absl::flat_hash_map<uint64_t, uint32_t> batch_copy_counts_;  // By the key of the group.
-  uint64_t total_size_ = 0;
   uint64_t group_count_ = 0;
   std::vector<Group> duplicate_groups_;  // Found by the replay.
   std::map<HostId, IdleSets> idle_sets_;

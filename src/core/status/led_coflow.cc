@@ -627,6 +627,7 @@ std::vector<ExpectedFlow> LedCoflow::ListLateFlows(size_t max_count) const {
 void LedCoflow::RecordEnding() {
   const bool is_complete = announced_.ending == Status::kComplete;
   OutcomeRecord record{.id = spec_.id,
+                       .rank = spec_.rank,
                        .owner_uid = spec_.owner_uid,
                        .timeout = spec_.timeout,
                        .weight = spec_.weight,

@@ -95,6 +95,7 @@ NodeReply StoredShedder::AnswerOpen(const OpenRequest& request) {
         .host = FindOverloadedHost(limits, spec, request.flows, now).value_or(spec.lead),
         .bottleneck = Bottleneck::kUnplanned};
     services_.environment.RecordOutcome({.id = spec.id,
+                                         .rank = spec.rank,
                                          .owner_uid = spec.owner_uid,
                                          .timeout = spec.timeout,
                                          .weight = spec.weight,

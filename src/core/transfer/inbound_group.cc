@@ -133,7 +133,7 @@ const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
 std::optional<std::pair<int64_t, InboundTransfer*>> InboundGroup::SelectNext(
     ServiceClass service_class) {
   std::optional<std::pair<int64_t, InboundTransfer*>> next;
-  if (buffers_.is_paused || buffers_.drain.IsFull()) return next;
+  if (buffers_.is_paused || buffers_.drain.IsFull() || IsPaused()) return next;
   if (const TransferQueue& queue = SelectQueue(); !queue.empty()) {
     const auto& [key, transfer] = *queue.begin();
     CongestionControl* congestion = FindCongestionControl(transfer->GetSender());

@@ -55,6 +55,8 @@ class InboundGroup : public IngressDemand {
     return announced_count_ > 0 && !IsBulk(GetSpec());
   }
   void UpdateHasWork();
+  // While this is true, the port grants nothing to the demand.
+  [[nodiscard]] virtual bool IsPaused() const { return false; }
   // An owner that grants unannounced flows with frames of its own overrides these two. While the
   // first returns true, the port calls the second in the demand's time slot, after its transfers.
   // That reserves port time with IngressPort::TryReserve, and returns false if it gets none.

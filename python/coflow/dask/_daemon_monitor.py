@@ -1,0 +1,39 @@
+"""Ends a wait for a daemon that stays down or whose disk stays full.
+
+A coflow outlasts both until its deadline, and with `finish_late` a full disk for an hour more.
+"""
+
+import time
+
+from coflow import ResourceExhaustedError, UnavailableError
+from coflow._waiting import wait_for_reply
+from coflow.dask._connection import get_coflow_client
+
+CHECK_INTERVAL_SECONDS = 2
+_UNAVAILABLE_TIMEOUT_SECONDS = 30
+# Other threads free space meanwhile, as they read the buckets that are complete.
+_FULL_DISK_TIMEOUT_SECONDS = 5
+
+
+class DaemonMonitor:
+    """Watches this worker's daemon during one wait."""
+
+    def __init__(self, needs_storage: bool) -> None:
+        self._timeout_by_error: dict[type[Exception], float] = {
+            UnavailableError: _UNAVAILABLE_TIMEOUT_SECONDS,
+            ResourceExhaustedError: _FULL_DISK_TIMEOUT_SECONDS if needs_storage else float("inf"),
+        }
+        self._error_class: type[Exception] | None = None
+        self._first_error_time = 0.0
+
+    def check_daemon(self) -> None:
+        """Raises an error that every call has seen for its timeout. It can block."""
+        try:
+            wait_for_reply(get_coflow_client()._connection.check_storage())
+        except (UnavailableError, ResourceExhaustedError) as error:
+            if self._error_class is not type(error):
+                self._error_class, self._first_error_time = type(error), time.monotonic()
+            if time.monotonic() - self._first_error_time >= self._timeout_by_error[type(error)]:
+                raise
+        else:
+            self._error_class = None
