@@ -15,7 +15,9 @@ ones fail at once. A receiver also offers all its flows again in a slow routine 
 repaired.
 
 **Cost.** A copy that waits 7.5 s at a busy destination moves to another. The sweep sends at most 160 offers a second,
-with 5 minutes between sweeps, while a host has unreleased flows.
+with 5 minutes between sweeps, while a host has unreleased flows. Release 0.5.0 promised that such a coflow causes no
+traffic of its own. Without the sweep, the second copy depends on every loss being reported, and a holder drops that report
+while its cluster file omits the receiver, so the sweep stays.
 
 **Tests.** `RebuildTest.AnotherHostTakesTheCopyIfATransferMakesNoProgress`, `RebuildTest.RoutineSweep*`,
 `tests/reproductions/field/one_way_partition_blocks_rebuild.py`.

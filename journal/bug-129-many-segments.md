@@ -1,6 +1,6 @@
 # K129: Over 1,000 segments block a full disk
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test of the store
 (`tests/reproductions/store/many_segments_block_full_disk.py`).
@@ -9,6 +9,8 @@ Status: open
 
 **Cause** The list of segments in a segment's first frame exceeds the reserve.
 
-**Fix** None has been attempted.
+**Fix** A file becomes a segment only if it has room for that list and a reserve. Segments also grow with their number.
 
-**Tests** Only the scripts above.
+**Cost** None measured.
+
+**Tests** `ManySegmentsTest`.

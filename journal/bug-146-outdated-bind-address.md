@@ -1,6 +1,6 @@
 # K146: A reload ignores an outdated bind address
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test of operations
 (`tests/reproductions/operations/reload_keeps_loopback_address.py`,
@@ -10,6 +10,8 @@ Status: open
 
 **Cause** The bind address is chosen only at the start.
 
-**Fix** None has been attempted.
+**Fix** A reload computes the address that a start would bind, and asks for a restart unless the socket serves it already.
 
-**Tests** Only the scripts above.
+**Cost** None.
+
+**Tests** `BindAddressTest` and `test_reload_reports_a_new_address_of_the_hosts_name`.

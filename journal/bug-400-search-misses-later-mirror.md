@@ -1,6 +1,6 @@
 # K400: `Read` fails with `data_loss` although a mirror made after the search is intact
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the core.
@@ -14,4 +14,10 @@ then releases the coflow erases that copy.
 only for a copy that proves intact again, not for a new one (`CopyPass::IsOutdated`), and `CopySearch::Start` does nothing
 while `is_current_` is set, so the receiver asks only the restarted holder again.
 
-**Tests.** `history/search_misses_later_mirror`, expected to fail.
+**Fix.** A host that gets a copy from another holder repeats its last pass for that receiver. If a host restarts that had
+left the search unanswered, the receiver asks all hosts again.
+
+**Cost.** One more pass of offers after each batch of mirrored copies.
+
+**Tests.** `LostCopyTest.MirrorThatFollowsTheSearchIsReturned`,
+`LostCopyTest.FlowIsNotLostWhileAMirrorThatFollowedTheSearchIsOnItsWay`, `history/search_misses_later_mirror`.

@@ -1,6 +1,6 @@
 # K401: A blob that cannot be opened is never rebuilt, and all gauges stay 0
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the core.
@@ -14,4 +14,9 @@ second copy is intact. The same errors from `pread` are repaired at once.
 which `Scrubber::Range::Verify` takes for inconclusive however often it repeats. `CopySender::HandlePortEvents` and the
 client's repeated `Read` test for the same code.
 
-**Tests.** `store/blob_open_error_is_never_repaired` (also with `--role receiver`), expected to fail.
+**Fix.** A failed open of a blob or a segment is a failed read, unless descriptors or memory are lacking. A damaged inode can
+be neither rewritten nor removed, so a receiver writes the flow to a file with another name, and a start tolerates the old one.
+
+**Cost.** A suffix in that file's name. The first transfer of the replacement is repeated.
+
+**Tests.** `LostCopyTest.BlobThatCannotBeOpenedIsRebuilt`, `store/blob_open_error_is_never_repaired`.

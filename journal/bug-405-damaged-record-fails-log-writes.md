@@ -1,6 +1,6 @@
 # K405: A damaged record that was repaired makes its host refuse coflows once a minute
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the core.
@@ -12,4 +12,8 @@ fail with `resource_exhausted`. The disk is healthy and not full.
 **Cause.** The damaged record stays live in its group. Compaction reads it, which fails the whole frame and sets
 `write_error_`. `Log::RollBackUnsynced` postpones every victim with a payload by 120 ticks, and the same record then fails again.
 
-**Tests.** `store/damaged_record_fails_log_writes`, expected to fail.
+**Fix.** A relocated record that cannot be read is no write error. Only its own segment waits, and the frame is written again at once.
+
+**Cost.** That segment stays until the record's release.
+
+**Tests.** `DiskFailureTest.DamagedRecordFailsNoWriteAndKeepsOnlyItsOwnSegment`, `store/damaged_record_fails_log_writes`.

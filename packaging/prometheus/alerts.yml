@@ -51,8 +51,13 @@ groups:
         annotations:
           summary: The node cannot write. `coflow status` on the host names the cause.
 
+      # A node counts its losses just after its start, often before its first scrape. The counter's
+      # increase is then not seen, so a new or restarted node alerts with any loss.
       - alert: CoflowDataLost
-        expr: increase(coflow_flows_lost_total[1h]) > 0
+        expr: |
+          increase(coflow_flows_lost_total[1h]) > 0
+            or (coflow_flows_lost_total > 0 unless coflow_flows_lost_total offset 1h == coflow_flows_lost_total)
+            or (coflow_flows_lost_total > 0 and resets(coflow_datagrams_received_total[1h]) > 0)
         labels: {severity: critical}
         annotations:
           summary: Both copies of a stored flow are lost. Its job must compute it again.

@@ -121,6 +121,27 @@ tests:
             exp_annotations:
               summary: The node stalls for milliseconds. Check the host's CPU load and limits.
 
+  - name: losses before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'coflow_flows_lost_total{instance="old-loss"}', values: 1+0x120}
+      - {series: 'coflow_datagrams_received_total{instance="old-loss"}', values: 0+9x120}
+      - {series: 'coflow_flows_lost_total{instance="new"}', values: _x110 1+0x10}
+      - {series: 'coflow_flows_lost_total{instance="returned"}', values: 0+0x57 _x61 1+0x1}
+      - {series: 'coflow_flows_lost_total{instance="restarted"}', values: 1+0x120}
+      - {series: 'coflow_datagrams_received_total{instance="restarted"}', values: 0+9x110 0+9x10}
+    alert_rule_test:
+      - alertname: CoflowDataLost
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: new}
+            exp_annotations: &data_lost
+              summary: Both copies of a stored flow are lost. Its job must compute it again.
+          - exp_labels: {severity: critical, instance: returned}
+            exp_annotations: *data_lost
+          - exp_labels: {severity: critical, instance: restarted}
+            exp_annotations: *data_lost
+
   - name: redundancy
     interval: 1m
     input_series:

@@ -7,9 +7,19 @@
 #include <system_error>
 #include <utility>
 
-namespace coflow::python {
+#include "base/descriptor_limit.h"
 
-Notifier::Notifier() : file_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+namespace coflow::python {
+namespace {
+
+int CreateEventDescriptor() {
+  ReserveStandardDescriptors();
+  return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+}
+
+}  // namespace
+
+Notifier::Notifier() : file_descriptor_(CreateEventDescriptor()) {
   if (file_descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
 }
 

@@ -24,15 +24,19 @@ struct HeldWork {
   uint64_t stored_bytes = 0;
   uint64_t witnessed_hosts = 0;
   uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
+  uint64_t running_gathers = 0;
   uint64_t unanswered_calls = 0;
 
-  [[nodiscard]] uint64_t CountItems() const { return CountDrainWork(*this) + unanswered_calls; }
+  [[nodiscard]] uint64_t CountItems() const {
+    return CountDrainWork(*this) + running_gathers + unanswered_calls;
+  }
   [[nodiscard]] std::string Describe() const {
     if (catching_up != 0) return "has not caught up with its witnesses";
     return fmt::format(
-        "leads {}, announces {}, receives {} ({}), sends {}, holds second copies of {}, is a "
+        "leads {} and {}, announces {}, receives {} ({}), sends {}, holds second copies of {}, is "
+        "a "
         "witness of {}, runs {}",
-        DescribeCount(running_lead_coflows, "coflow"),
+        DescribeCount(running_lead_coflows, "coflow"), DescribeCount(running_gathers, "gather"),
         DescribeCount(unrecorded_outcomes, "outcome"), inbound_coflows, FormatSize(stored_bytes),
         sending_coflows, DescribeCount(required_copies, "flow"),
         DescribeCount(witnessed_hosts, "host"), DescribeCount(unanswered_calls, "call"));
@@ -40,7 +44,8 @@ struct HeldWork {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HeldWork, running_lead_coflows, unrecorded_outcomes,
                                    inbound_coflows, outbound_coflows, sending_coflows,
-                                   required_copies, stored_bytes, witnessed_hosts, catching_up)
+                                   required_copies, stored_bytes, witnessed_hosts, catching_up,
+                                   running_gathers)
 
 class DrainCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
@@ -49,8 +54,8 @@ class DrainCommand final : public DaemonCommand {
     app.footer(
         "The host refuses new calls, and to lead or receive new stored coflows, until `coflow\n"
         "undrain` or a restart. It still leads gathers and sends flows. The command waits until\n"
-        "running calls, coflows and Sends have ended, every flow that the host received is\n"
-        "released, and other hosts have taken over its second copies and its role as a witness.\n"
+        "running calls, gathers, coflows and Sends have ended, every flow that the host received\n"
+        "is released, and other hosts have taken over its second copies and its witness role.\n"
         "The host can then be removed. The exit status is 11 if work remains at the timeout.\n"
         "Needs root or the daemon's user.");
   }

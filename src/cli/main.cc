@@ -5,6 +5,7 @@
 #include <map>
 #include <tuple>
 
+#include "base/descriptor_limit.h"
 #include "cli/command.h"
 
 namespace coflow {
@@ -95,6 +96,7 @@ ExitCode RunCommandLine(int argument_count, char** arguments) {
 }  // namespace coflow
 
 int main(int argument_count, char** arguments) {
+  coflow::ReserveStandardDescriptors();
   try {
     return static_cast<int>(coflow::RunCommandLine(argument_count, arguments));
   } catch (const std::exception& error) {

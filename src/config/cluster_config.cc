@@ -136,6 +136,19 @@ Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, HostId host,
   return peers;
 }
 
+std::optional<SocketAddress> FindNewBindAddress(const ClusterConfig& config, const HostConfig& host,
+                                                const LinkPeers& peers,
+                                                const SocketAddress& bound_address) {
+  // A failed look-up of the host's name is no change of its address.
+  if (peers.addresses[host.id].value_or(SocketAddress{}).GetPort() == 0) return std::nullopt;
+  const uint16_t port = bound_address.GetPort();
+  const SocketAddress address = ChooseBindAddress(config, host, peers).WithPort(port);
+  const bool is_covered =
+      bound_address == address || bound_address == SocketAddress(in6addr_any, port) ||
+      (bound_address == SocketAddress(INADDR_ANY, port) && address.GetFamily() == AF_INET);
+  return is_covered ? std::nullopt : std::optional(address);
+}
+
 Result<LinkOptions> BuildLinkOptions(const ClusterConfig& config, HostId host, BootId boot_id,
                                      WarningLogger log_warning) {
   Result<LinkPeers> peers = BuildLinkPeers(config, host, log_warning);

@@ -89,6 +89,10 @@ using WarningLogger = std::function<void(std::string_view)>;
 // off the event loop. Slower names resolve in the background, and a failure is only a warning.
 Result<LinkPeers> BuildLinkPeers(const ClusterConfig& config, HostId host,
                                  const WarningLogger& log_warning);
+// The address that `host` would bind at a start, unless a socket at `bound_address` serves it too.
+std::optional<SocketAddress> FindNewBindAddress(const ClusterConfig& config, const HostConfig& host,
+                                                const LinkPeers& peers,
+                                                const SocketAddress& bound_address);
 // Calls BuildLinkPeers.
 Result<LinkOptions> BuildLinkOptions(const ClusterConfig& config, HostId host, BootId boot_id,
                                      WarningLogger log_warning);

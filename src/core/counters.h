@@ -55,7 +55,7 @@ namespace coflow {
   X(flows_recovered, "Flows that this host lost and got back from their holders")  \
   X(flows_lost, "Acknowledged flows of which no host has a copy")                  \
   X(witnesses_replaced, "Changes of the witnesses of this or an absent host")      \
-  X(copies_damaged, "Second copies that this host found damaged, and erased")
+  X(copies_damaged, "Second copies that this host found damaged")
 
 // X(name, help) for each current value of a node.
 #define COFLOW_NODE_GAUGES(X)                                                          \
@@ -87,7 +87,7 @@ namespace coflow {
   X(egress_bottleneck, "What limits sending: 0 link, 1 path, 3 CPU")                   \
   X(granted_bytes, "Bytes granted and expected to arrive")                             \
   X(verified_peers, "Peers that have completed a handshake")                           \
-  X(unreachable_peers, "Peers that are being probed")                                  \
+  X(unreachable_peers, "Peers that leave this host's probes unanswered")               \
   X(rtt_ns, "Smoothed round-trip time")                                                \
   X(ingress_window_bytes, "Congestion window of the last bulk coflow received")        \
   X(egress_window_bytes, "Congestion window of the last bulk coflow sent")             \

@@ -217,7 +217,7 @@ NodeMetrics Node::GetMetrics() const {
   impl_->ports.CollectMetrics(metrics);
   impl_->gathers.FillGauges(metrics);
   if (impl_->stored) impl_->stored->AddGauges(metrics);
-  metrics.unreachable_peers = impl_->peers.GetRetryLimiter().CountUnreachablePeers();
+  metrics.unreachable_peers = impl_->peers.CountUnreachablePeers();
   metrics.rtt_ns = impl_->rtt.GetSmoothed().count();
   return metrics;
 }

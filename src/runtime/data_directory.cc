@@ -2,13 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <bit>
-
 #include "config/key_file.h"
 #include "runtime/log.h"
 #include "store/directory_identity.h"
 #include "store/disk_store.h"
+#include "wire/records.h"
+#include "wire/tagged.h"
 
 namespace coflow {
 namespace {
@@ -31,6 +30,20 @@ Result<std::shared_ptr<FileSystem>> OpenDataDirectory(const std::string& path,
   });
 }
 
+Result<> CheckRecordHost(const std::string& path, HostId host_id, Bytes record) {
+  Decoder decoder(record);
+  size_t tag = 0;
+  decoder(tag);
+  if (tag != kTagOf<Record, legacy::LeadRecord>) return {};
+  legacy::LeadRecord lead_record;
+  decoder(lead_record);
+  if (!decoder.IsValid() || lead_record.spec.lead == host_id) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "data directory {} belongs to the host with id {}, but this host has id {}. Use "
+                   "this host's own data directory or an empty one",
+                   path, lead_record.spec.lead, host_id);
+}
+
 void RecordDirectoryOwner(FileSystem& file_system, const HostConfig& host, const Keyring& keyring) {
   const Result<> saved = SaveDirectoryIdentity(file_system, BuildDirectoryIdentity(host, keyring));
   if (saved) return;
@@ -50,19 +63,15 @@ void StoreHealthLogger::LogChanges(const DiskStore& store) {
 }
 
 std::optional<std::string> DescribeStoreProblem(const DiskStore& store) {
-  if (const std::optional<Error> error = store.GetWriteError()) return error->message;
+  if (const std::optional<Error> error = store.GetFlowWriteError()) return error->message;
   if (store.GetStallTime() < kReportedStallTime) return std::nullopt;
   return fmt::format("a write has not finished after {} s: the disk is stalled",
                      kReportedStallTime.count());
 }
 
 uint64_t ChooseSegmentSize(const std::filesystem::path& directory) {
-  constexpr uint64_t kMinSegmentCount = 32;
-  constexpr uint64_t kSmallDiskSegmentBytes = 1 << 20;
   std::error_code ignored;  // The capacity is then the largest value.
-  const uint64_t capacity = std::filesystem::space(directory, ignored).capacity;
-  return std::clamp(std::bit_floor(capacity / kMinSegmentCount), kSmallDiskSegmentBytes,
-                    StoreOptions().max_segment_bytes);
+  return ComputeMaxSegmentBytes(std::filesystem::space(directory, ignored).capacity);
 }
 
 }  // namespace coflow

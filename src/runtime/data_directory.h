@@ -15,6 +15,10 @@ Result<std::shared_ptr<FileSystem>> OpenDataDirectory(const std::string& path,
                                                       const HostConfig& host,
                                                       const Keyring& keyring);
 
+// Fails if `record` shows that the directory at `path` is another host's. Formats 1 and 2 have no
+// identity, and name their host only as the lead of its coflows.
+Result<> CheckRecordHost(const std::string& path, HostId host_id, Bytes record);
+
 // Records the keys that `host` now uses. A failure is only logged: a full disk must not prevent the
 // start that would free it. Blocking.
 void RecordDirectoryOwner(FileSystem& file_system, const HostConfig& host, const Keyring& keyring);
@@ -32,8 +36,7 @@ class StoreHealthLogger {
 // What keeps the store from making writes durable now, if anything.
 std::optional<std::string> DescribeStoreProblem(const DiskStore& store);
 
-// The largest log segment for the file system of `directory`. A full disk recovers by retiring
-// whole segments, so it needs room for many.
+// The largest log segment for the file system of `directory`.
 uint64_t ChooseSegmentSize(const std::filesystem::path& directory);
 
 }  // namespace coflow

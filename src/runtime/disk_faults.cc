@@ -68,6 +68,9 @@ class FaultyFileSystem final : public FileSystem {
   Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {
     return file_system_->VerifyModifiedSegments(verifier);
   }
+  [[nodiscard]] uint64_t GetAvailableBytes() const override {
+    return file_system_->GetAvailableBytes();
+  }
   [[nodiscard]] std::string GetPath(const std::string& name) const override {
     return file_system_->GetPath(name);
   }

@@ -50,7 +50,9 @@ Result<std::unique_ptr<Listener>> Listener::Open(const std::filesystem::path& pa
       chmod(path.c_str(), 0666) != 0 || listen(listening.Get(), SOMAXCONN) != 0) {
     return ipc::MakeSystemError(errno, failure);
   }
-  return std::make_unique<Listener>(path, std::move(lock), std::move(listening));
+  // The job of an embedded node can change its working directory before the socket is removed.
+  return std::make_unique<Listener>(std::filesystem::absolute(path, error), std::move(lock),
+                                    std::move(listening));
 }
 
 Listener::~Listener() { unlink(path_.c_str()); }

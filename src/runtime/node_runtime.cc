@@ -20,6 +20,22 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
 constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
 constexpr int kShutdownPollMilliseconds = 1000;
+// The end of a stop's time is left to the gathers that started while it waited for others.
+constexpr Duration kMaxFinalGatherTime = std::chrono::milliseconds(500);
+constexpr int kStopTimePerFinalGatherTime = 10;
+// New gathers are deferred for this long while a client does not read its replies.
+constexpr Duration kUnreadReplyTimeout = std::chrono::milliseconds(100);
+
+// An empty path stays empty.
+template <typename Path>
+Result<> MakeAbsolute(Path& path) {
+  if (path.empty()) return {};
+  std::error_code error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+  if (error) return ipc::MakeSystemError(error.value(), "cannot resolve " + std::string(path));
+  path = absolute_path;
+  return {};
+}
 
 }  // namespace
 
@@ -54,6 +70,8 @@ Result<> NodeRuntime::OpenEventSources() {
 }
 
 Result<> NodeRuntime::LoadHost() {
+  // A job can change its working directory before a reload.
+  if (auto resolved = MakeAbsolute(options_.cluster_file); !resolved) return resolved;
   auto config = LoadClusterConfig(options_.cluster_file);
   if (!config) return tl::unexpected(config.error());
   config_ = std::move(*config);
@@ -66,11 +84,7 @@ Result<> NodeRuntime::LoadHost() {
     if (options_.data_directory.empty()) options_.data_directory = host_.data_directory;
     if (options_.socket_path.empty()) options_.socket_path = host_.socket_path;
   }
-  if (options_.data_directory.empty()) return {};
-  std::error_code error;
-  options_.data_directory = std::filesystem::absolute(options_.data_directory, error);
-  if (error) return ipc::MakeSystemError(error.value(), "cannot resolve data_directory");
-  return {};
+  return MakeAbsolute(options_.data_directory);
 }
 
 Result<> NodeRuntime::OpenStorage() {
@@ -88,11 +102,13 @@ Result<> NodeRuntime::OpenStorage() {
   // Clients learn the boot id, and must not be able to predict the log's checksums.
   const auto seed = GenerateBootId();
   if (!seed) return tl::unexpected(seed.error());
-  auto store = OpenStore(*file_system, *executor_,
-                         {.max_segment_bytes = ChooseSegmentSize(options_.data_directory),
-                          .recovery_thread_count = kRecoveryThreadCount,
-                          .seed = *seed,
-                          .host_id = host_.id});
+  auto store = OpenStore(
+      *file_system, *executor_,
+      {.max_segment_bytes = ChooseSegmentSize(options_.data_directory),
+       .recovery_thread_count = kRecoveryThreadCount,
+       .seed = *seed,
+       .host_id = host_.id,
+       .check_record = std::bind_front(CheckRecordHost, options_.data_directory, host_.id)});
   if (!store) return tl::unexpected(store.error());
   store_ = std::move(*store);
   if (const auto warning = store_->GetRecoveryWarning())
@@ -202,9 +218,8 @@ void NodeRuntime::RunIteration(std::span<const epoll_event> events) {
   const Duration busy_time = end_time - start_time;
   node_->NoteBusyTime(busy_time);
   iterations_.RecordIteration(busy_time);
-  if (stop_phase_ != StopPhase::kRunning) AdvanceStopPhase();
   const Time timeout =
-      std::min({node_timeout_, link_timeout, client_timeout, stop_deadline_, CheckDisk()});
+      std::min({node_timeout_, link_timeout, client_timeout, AdvanceStopPhase(), CheckDisk()});
   // A disconnection is an input, which a Poll must follow.
   if (timeout <= end_time || clients_->GetConnectionCount() != connection_count)
     return tasks_.Wake();
@@ -241,19 +256,36 @@ void NodeRuntime::ServeClients(std::span<const epoll_event> events) {
 void NodeRuntime::StartStopping(Time deadline) {
   stop_phase_ = StopPhase::kFinishingCalls;
   stop_deadline_ = deadline;
+  const Duration stop_time = std::max(deadline - Clock::now(), Duration::zero());
+  call_deadline_ =
+      deadline - std::min(stop_time / kStopTimePerFinalGatherTime, kMaxFinalGatherTime);
   node_->RefuseNewCalls();
   tasks_.Wake();
 }
 
-void NodeRuntime::AdvanceStopPhase() {
-  if (stop_phase_ == StopPhase::kFinishingCalls && !node_->HasUnfinishedCalls()) {
+Time NodeRuntime::AdvanceStopPhase() {
+  if (stop_phase_ == StopPhase::kRunning || stop_phase_ == StopPhase::kDrained) return kNever;
+  const bool has_replies = clients_->HasUnwrittenReplies();
+  const bool has_gathers = node_->GetLatestGatherDeadline().has_value();
+  const bool can_wait = now_ < call_deadline_;
+  if (stop_phase_ == StopPhase::kFinishingCalls) {
+    const bool has_slow_client = has_replies && reply_deadline_ != kNever;
+    if (can_wait && (node_->HasUnfinishedCalls() || has_slow_client)) return call_deadline_;
     stop_phase_ = StopPhase::kFinishingGathers;
+    reply_deadline_ = kNever;
   }
-  const bool is_idle = stop_phase_ == StopPhase::kFinishingGathers &&
-                       !node_->GetLatestGatherDeadline() && !clients_->HasUnwrittenReplies();
-  if (!is_idle && now_ < stop_deadline_) return;
-  stop_phase_ = StopPhase::kDrained;
-  stop_deadline_ = kNever;
+  reply_deadline_ = has_gathers ? kNever : std::min(reply_deadline_, now_ + kUnreadReplyTimeout);
+  if (now_ < stop_deadline_ && (has_gathers || (has_replies && now_ < reply_deadline_)))
+    return std::min(stop_deadline_, reply_deadline_);
+  if (!has_replies || !can_wait) {
+    stop_phase_ = StopPhase::kDrained;
+    return kNever;
+  }
+  // The other clients must not wait for one that is slow or suspended.
+  stop_phase_ = StopPhase::kFinishingCalls;
+  for (DeferredGather& gather : std::exchange(deferred_gathers_, {}))
+    HandleRequest(gather.handle, gather.uid, std::move(gather.request));
+  return now_;
 }
 
 Result<> NodeRuntime::ShutDown(int abort_descriptor) {
@@ -284,11 +316,19 @@ void NodeRuntime::HandleRequest(RequestHandle handle, uint32_t uid, ClientReques
   if (const auto* gather = std::get_if<GatherRequest>(&request);
       gather != nullptr && stop_phase_ >= StopPhase::kFinishingGathers &&
       gather->deadline >= node_->GetLatestGatherDeadline()) {
-    return;
+    return deferred_gathers_.push_back({handle, uid, std::move(request)});
   }
+  if (std::holds_alternative<StopRequest>(request))
+    std::erase_if(deferred_gathers_, [&](const auto& gather) { return gather.handle == handle; });
   // The spec can be newer than the start of the iteration.
   now_ = Clock::now();
   node_->HandleRequest(now_, handle, uid, std::move(request));
+}
+
+void NodeRuntime::HandleDisconnect(ClientId client) {
+  std::erase_if(deferred_gathers_,
+                [&](const auto& gather) { return gather.handle.client == client; });
+  node_->HandleDisconnect(client);
 }
 
 void NodeRuntime::SendReply(RequestHandle handle, NodeReply reply) {

@@ -57,7 +57,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void HandleLocalRequest(uint64_t request_id, ClientRequest request) {
     HandleRequest({kLocalClientId, request_id}, local_uid_, std::move(request));
   }
-  void DisconnectLocalClient() { node_->HandleDisconnect(kLocalClientId); }
+  void DisconnectLocalClient() { HandleDisconnect(kLocalClientId); }
   // The client's callbacks share the event loop, so their time counts against its capacity.
   void NoteCallbackTime(Duration time) { node_->NoteBusyTime(time); }
   [[nodiscard]] bool HasLocalReplies() const { return !local_replies_.empty(); }
@@ -76,10 +76,17 @@ class NodeRuntime final : private Environment, private RequestHandler {
   enum class StopPhase : uint8_t {
     kRunning,
     // New calls go to other replicas. Gathers still start, since a running call may need one.
+    // The stop also returns here to wait for a client that does not read its replies.
     kFinishingCalls,
     // A new gather that could prolong the stop is left to the next incarnation.
     kFinishingGathers,
     kDrained,
+  };
+
+  struct DeferredGather {
+    RequestHandle handle;
+    uint32_t uid = 0;
+    ClientRequest request;
   };
 
   struct LoadedCluster {
@@ -109,7 +116,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void ReportDiskFailure(const Error& cause) override;
 
   void HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) override;
-  void HandleDisconnect(ClientId client) override { node_->HandleDisconnect(client); }
+  void HandleDisconnect(ClientId client) override;
   void SetClientSlow(ClientId client, bool is_slow) override {
     node_->SetClientSlow(client, is_slow);
     tasks_.Wake();  // A Poll must follow.
@@ -125,7 +132,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   void ServeClients(std::span<const epoll_event> events);
   // Returns when to call it again at the latest.
   Time CheckDisk();
-  void AdvanceStopPhase();
+  // The same.
+  Time AdvanceStopPhase();
 
   // node_runtime_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
@@ -155,6 +163,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   bool is_draining_ = false;
   StopPhase stop_phase_ = StopPhase::kRunning;
   Time stop_deadline_ = kNever;
+  Time call_deadline_ = kNever;   // Of kFinishingCalls.
+  Time reply_deadline_ = kNever;  // Set once only unwritten replies have delayed the stop.
+  std::vector<DeferredGather> deferred_gathers_;
   uint32_t local_uid_ = 0;
   std::vector<ipc::ReplyMessage> local_replies_;
   OutcomeStatistics outcome_statistics_;

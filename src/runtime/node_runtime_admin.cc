@@ -230,11 +230,17 @@ Result<bool> NodeRuntime::ApplyCluster(LoadedCluster loaded) {
   effective.hosts = loaded.config.hosts;
   effective.last_initial_host_id = loaded.config.last_initial_host_id;
   effective.removed_host_ids = loaded.config.removed_host_ids;
-  const bool needs_restart =
+  bool needs_restart =
       *host != host_ || FormatClusterConfig(effective) != FormatClusterConfig(loaded.config);
   if (needs_restart) {
     LogEvent(spdlog::level::warn, "reload",
              "changes to this host's entry and to cluster-wide settings need a restart");
+  } else if (const auto address =
+                 FindNewBindAddress(effective, host_, loaded.peers, link_->GetBoundAddress())) {
+    needs_restart = true;
+    LogEvent(spdlog::level::warn, "reload",
+             fmt::format("this host is bound to {}, and needs a restart to bind {}",
+                         FormatAddress(link_->GetBoundAddress()), FormatAddress(*address)));
   }
   auto membership = std::make_shared<Membership>(*BuildMembership(loaded.config));
   membership->link_mbps[host_.id] = host_.link_mbps;

@@ -43,7 +43,7 @@ class BlobPayload final : public Payload {
       return MakeError(ErrorCode::kDataLoss, "expected {} bytes, payload has {}",
                        offset + destination.size(), size_);
     }
-    if (!file) return tl::unexpected(ConvertMissingFile(file.error()));
+    if (!file) return tl::unexpected(ConvertOpenError(file.error()));
     return (*file)->Read(offset, destination);
   }
 
@@ -54,15 +54,17 @@ class BlobPayload final : public Payload {
 }  // namespace
 
 std::string FormatBlobName(const BlobId& id) {
-  return fmt::format("blob-{:016x}-{:02x}-{:016x}", id.group.key, id.group.kind, id.name);
+  return fmt::format("blob-{:016x}-{:02x}-{:016x}{}", id.group.key, id.group.kind, id.name,
+                     id.generation > 0 ? fmt::format("-{}", id.generation) : "");
 }
 
 std::optional<BlobId> ParseBlobName(const std::string& name) {
   const std::vector<std::string> fields = absl::StrSplit(name, '-');
   BlobId id;
   uint32_t kind = 0;
-  if (fields.size() != 4 || !absl::SimpleHexAtoi(fields[1], &id.group.key) ||
-      !absl::SimpleHexAtoi(fields[2], &kind) || !absl::SimpleHexAtoi(fields[3], &id.name)) {
+  if (fields.size() < 4 || (fields.size() > 4 && !absl::SimpleAtoi(fields[4], &id.generation)) ||
+      !absl::SimpleHexAtoi(fields[1], &id.group.key) || !absl::SimpleHexAtoi(fields[2], &kind) ||
+      !absl::SimpleHexAtoi(fields[3], &id.name)) {
     return std::nullopt;
   }
   id.group.kind = static_cast<uint8_t>(kind);
@@ -92,7 +94,7 @@ BlobFile::~BlobFile() = default;
 Result<> BlobFile::ReadPrefix(uint64_t size) {
   constexpr uint64_t kStepBytes = uint64_t{256} << 10;
   const Result<FileRef> file =
-      file_system_->Open(name_, OpenMode::kRead).map_error(ConvertMissingFile);
+      file_system_->Open(name_, OpenMode::kRead).map_error(ConvertOpenError);
   COFLOW_STORE_TRY(file);
   if (const uint64_t file_size = (*file)->GetSize().value_or(0); file_size < resume_offset_) {
     return MakeError(ErrorCode::kDataLoss, "expected {} bytes, {} has {}", resume_offset_,
@@ -159,6 +161,7 @@ Result<> BlobFile::OpenForWriting() {
   const Result<FileRef> file =
       file_system_->Open(name_, is_new ? OpenMode::kCreate : OpenMode::kReadWrite)
           .map_error(ConvertMissingFile);
+  has_open_failed_ = !file && file.error().code != ErrorCode::kResourceExhausted;
   COFLOW_STORE_TRY(file);
   if (!is_truncated_ && (*file)->GetSize() != resume_offset_) {
     COFLOW_STORE_TRY((*file)->Truncate(resume_offset_));

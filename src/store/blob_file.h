@@ -12,6 +12,7 @@ inline constexpr uint64_t kCachedPrefixBytes = uint64_t{64} << 20;
 struct BlobId {
   Group group;
   uint64_t name = 0;
+  uint32_t generation = 0;  // Rises when a file that cannot be opened is replaced.
 };
 
 std::string FormatBlobName(const BlobId& id);
@@ -39,6 +40,8 @@ class BlobFile {
   // later descriptor could miss.
   Result<> Sync();
   [[nodiscard]] uint64_t GetChecksum() const;
+  // Whether the last AppendChunks could not open the file, although it lacked no resource.
+  [[nodiscard]] bool HasOpenFailed() const { return has_open_failed_; }
 
  private:
   struct Hasher;
@@ -52,6 +55,7 @@ class BlobFile {
   std::unique_ptr<Hasher> hasher_;
   FileRef file_;
   bool needs_syncs_ = true;
+  bool has_open_failed_ = false;
   bool is_truncated_ = false;
   bool is_name_synced_ = false;
 };

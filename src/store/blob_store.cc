@@ -107,19 +107,22 @@ BlobStore::BlobStore(std::shared_ptr<FileSystem> file_system, Executor& executor
                      Duration retry_delay)
     : file_system_(std::move(file_system)), executor_(executor), retry_delay_(retry_delay) {}
 
-Result<> BlobStore::RecoverBlobs(const std::vector<FileInfo>& files,
-                                 const std::function<bool(Group)>& is_live) {
+// A damaged file may not be removable, and must not prevent the start.
+void BlobStore::RecoverBlobs(const std::vector<FileInfo>& files,
+                             const std::function<bool(Group)>& is_live) {
   for (const FileInfo& file : files) {
     const std::optional<BlobId> id = ParseBlobName(file.name);
-    if (!id) continue;
-    if (is_live(id->group)) {
-      groups_[id->group][id->name].file_size = file.size;
-      disk_bytes_ += file.size;
-    } else {
-      COFLOW_STORE_TRY(file_system_->Remove(file.name));
-    }
+    if (!id || !is_live(id->group)) continue;
+    Blob& blob = groups_[id->group][id->name];
+    if (id->generation < blob.generation) continue;
+    disk_bytes_ += file.size - blob.file_size;
+    blob = {.file_size = file.size, .generation = id->generation, .has_file = true};
   }
-  return {};
+  for (const FileInfo& file : files) {
+    const std::optional<BlobId> id = ParseBlobName(file.name);
+    if (id && (!is_live(id->group) || id->generation < groups_[id->group][id->name].generation))
+      std::ignore = file_system_->Remove(file.name);
+  }
 }
 
 std::unique_ptr<BlobWriter> BlobStore::OpenBlob(Group group, uint64_t name, uint64_t size,
@@ -131,7 +134,7 @@ std::unique_ptr<BlobWriter> BlobStore::OpenBlob(Group group, uint64_t name, uint
                                      .completion = [] {}});
   }
   auto stream = std::make_shared<Stream>();
-  stream->id = {group, name};
+  stream->id = {group, name, blob.generation};
   stream->size = size;
   stream->resume_offset = resume_offset;
   stream->state.is_lost = resume_offset > size;
@@ -147,10 +150,12 @@ std::unique_ptr<BlobWriter> BlobStore::OpenBlob(Group group, uint64_t name, uint
 }
 
 PayloadRef BlobStore::GetBlob(Group group, uint64_t name, uint64_t size) {
-  std::weak_ptr<SharedFile>& reader_file = groups_[group][name].reader_file;
-  std::shared_ptr<SharedFile> file = reader_file.lock();
-  if (!file) file = std::make_shared<SharedFile>(file_system_, FormatBlobName({group, name}));
-  reader_file = file;
+  Blob& blob = groups_[group][name];
+  std::shared_ptr<SharedFile> file = blob.reader_file.lock();
+  if (!file)
+    file =
+        std::make_shared<SharedFile>(file_system_, FormatBlobName({group, name, blob.generation}));
+  blob.reader_file = file;
   return MakeBlobPayload(std::move(file), size);
 }
 
@@ -175,25 +180,33 @@ void BlobStore::BeginDrop(Group group, LogSequence sequence) {
 void BlobStore::FinishDrop(Group group, LogSequence sequence) {
   const auto dropped = pending_drops_.extract({group, sequence});
   if (!dropped) return;
-  for (const auto& [name, blob] : dropped.mapped()) {
-    // A file that cannot be removed now is removed at the next start.
-    executor_.Submit(IoLane::kBlob,
-                     {.work =
-                          [file_system = file_system_, file_name = FormatBlobName({group, name}),
-                           reader_file = blob.reader_file] {
-                            SharedFile::Detach(reader_file);
-                            std::ignore = file_system->Remove(file_name);
-                          },
-                      .completion = [this, size = blob.file_size] { disk_bytes_ -= size; }});
-  }
+  for (const auto& [name, blob] : dropped.mapped()) RemoveFile(group, name, blob);
   const auto reused = groups_.find(group);
   if (reused != groups_.end()) ResumeWrites(reused->second);
+}
+
+// A file that cannot be removed now is removed at the next start.
+void BlobStore::RemoveFile(Group group, uint64_t name, const Blob& blob) {
+  executor_.Submit(
+      IoLane::kBlob,
+      {.work =
+           [file_system = file_system_, file_name = FormatBlobName({group, name, blob.generation}),
+            reader_file = blob.reader_file] {
+             SharedFile::Detach(reader_file);
+             std::ignore = file_system->Remove(file_name);
+           },
+       .completion = [this, size = blob.file_size] { disk_bytes_ -= size; }});
 }
 
 void BlobStore::ResumeWrites(const BlobsByName& blobs) {
   for (const auto& [name, blob] : blobs) {
     if (const StreamRef stream = blob.stream.lock()) StartNextWrite(stream);
   }
+}
+
+void BlobStore::ResumeWrites() {
+  if (!std::exchange(has_waiting_writes_, false)) return;
+  for (const auto& [group, blobs] : groups_) ResumeWrites(blobs);
 }
 
 bool BlobStore::IsDropPending(Group group) const {
@@ -208,7 +221,11 @@ void BlobStore::AddMetrics(StoreMetrics& metrics) const {
 }
 
 void BlobStore::StartNextWrite(const StreamRef& stream) {
-  if (!stream->file || stream->is_busy || sync_error_ || IsDropPending(stream->id.group)) return;
+  if (!stream->file || stream->is_busy || IsDropPending(stream->id.group)) return;
+  if (sync_error_ || space_monitor_->IsLow()) {
+    has_waiting_writes_ = true;
+    return;
+  }
   const bool is_prefix = stream->offset < stream->resume_offset;
   if (!is_prefix && stream->chunks.empty() && stream->offset < stream->size) return;
 
@@ -246,6 +263,7 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
        .completion = [this, stream, task] { FinishWrite(stream, *task); },
        .byte_count = task->byte_count,
        .sync_count = task->should_sync && stream->needs_syncs ? 1U + syncs_directory : 0U});
+  if (!is_prefix) space_monitor_->NoteWrite(task->byte_count);
 }
 
 void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
@@ -253,9 +271,16 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
   if (!stream->file) return;
   ++version_;
   failed_write_count_ = task.result ? 0 : failed_write_count_ + 1;
+  Blob& blob = groups_[stream->id.group][stream->id.name];
   if (!task.result) {
     ++write_error_count_;
-    if (task.result.error().code == ErrorCode::kDataLoss) {
+    // A damaged inode cannot be rewritten or even removed, so its replacement gets another name.
+    const bool needs_new_file = blob.has_file && task.file->HasOpenFailed();
+    if (needs_new_file) {
+      RemoveFile(stream->id.group, stream->id.name, blob);
+      blob = {.generation = blob.generation + 1};
+    }
+    if (needs_new_file || task.result.error().code == ErrorCode::kDataLoss) {
       StopStream(*stream);
       stream->state = {.is_lost = true};
       return;
@@ -275,8 +300,8 @@ void BlobStore::FinishWrite(const StreamRef& stream, const WriteTask& task) {
   if (!task.is_prefix) {
     stream->chunks.erase(stream->chunks.begin(), stream->chunks.begin() + task.chunks.size());
     stream->state.buffered_bytes -= task.byte_count;
-    uint64_t& file_size = groups_[stream->id.group][stream->id.name].file_size;
-    disk_bytes_ += stream->offset - std::exchange(file_size, stream->offset);
+    disk_bytes_ += stream->offset - std::exchange(blob.file_size, stream->offset);
+    blob.has_file = true;
   }
   if (task.should_sync) {
     sync_count_ += stream->needs_syncs;
@@ -303,7 +328,7 @@ void BlobStore::StartSyncProbe() {
   const auto finish_probe = [this, result] {
     if (!*result) return HandleSyncFailure(result->error());
     sync_error_.reset();
-    for (const auto& [group, blobs] : groups_) ResumeWrites(blobs);
+    ResumeWrites();
   };
   executor_.Submit(IoLane::kBlob, {.work = [file_system = file_system_,
                                             result] { *result = WriteProbeFile(*file_system); },

@@ -5,6 +5,7 @@
 
 #include "store/disk_store.h"
 #include "store/shared_file.h"
+#include "store/space_monitor.h"
 
 namespace coflow {
 
@@ -13,8 +14,11 @@ class BlobStore {
   BlobStore(std::shared_ptr<FileSystem> file_system, Executor& executor, Duration retry_delay);
 
   // Adopts the blobs in `files` whose group is live, and removes the others. Blocking.
-  Result<> RecoverBlobs(const std::vector<FileInfo>& files,
-                        const std::function<bool(Group)>& is_live);
+  void RecoverBlobs(const std::vector<FileInfo>& files, const std::function<bool(Group)>& is_live);
+
+  // Call it before OpenBlob. Writes wait while `monitor` is low, until ResumeWrites.
+  void SetSpaceMonitor(SpaceMonitor& monitor) { space_monitor_ = &monitor; }
+  void ResumeWrites();
 
   // As in Store.
   std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
@@ -43,6 +47,8 @@ class BlobStore {
 
   struct Blob {
     uint64_t file_size = 0;
+    uint32_t generation = 0;
+    bool has_file = false;
     std::weak_ptr<Stream> stream;
     std::weak_ptr<SharedFile> reader_file;
   };
@@ -50,6 +56,7 @@ class BlobStore {
 
   void StartNextWrite(const StreamRef& stream);
   void FinishWrite(const StreamRef& stream, const WriteTask& task);
+  void RemoveFile(Group group, uint64_t name, const Blob& blob);
   void StopStream(Stream& stream);
   void HandleSyncFailure(Error error);
   void StartSyncProbe();
@@ -58,6 +65,8 @@ class BlobStore {
   std::shared_ptr<FileSystem> file_system_;
   Executor& executor_;
   Duration retry_delay_;
+  SpaceMonitor* space_monitor_ = nullptr;
+  bool has_waiting_writes_ = false;
   std::map<Group, BlobsByName> groups_;
   std::map<std::pair<Group, LogSequence>, BlobsByName> pending_drops_;
   std::vector<StreamRef> failed_streams_;

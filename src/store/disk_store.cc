@@ -1,5 +1,8 @@
 #include "store/disk_store.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "store/blob_store.h"
 #include "store/log.h"
 #include "store/try.h"
@@ -18,7 +21,18 @@ class LogAndBlobStore final : public DiskStore {
         log_(
             file_system, executor, options, std::move(recovered),
             [this](Group group, LogSequence sequence) { blobs_.FinishDrop(group, sequence); },
-            [this](Group group) { return blobs_.IsDropPending(group); }) {}
+            [this](Group group) { return blobs_.IsDropPending(group); }),
+        space_monitor_(
+            file_system, executor, options.flush_delay,
+            [this] {
+              StoreMetrics metrics = log_.GetMetrics();
+              blobs_.AddMetrics(metrics);
+              return SpaceMonitor::Usage{metrics.live_log_bytes + metrics.blob_disk_bytes,
+                                         log_.GetUnsyncedBytes()};
+            },
+            [this] { blobs_.ResumeWrites(); }) {
+    blobs_.SetSpaceMonitor(space_monitor_);
+  }
 
   void Replay(const RecordVisitor& visitor) override {
     for (const RecordRef& record : log_.GetIndex().ListRecords()) {
@@ -28,7 +42,9 @@ class LogAndBlobStore final : public DiskStore {
   }
 
   PayloadRef Append(Group group, Bytes record, PayloadRef payload) override {
-    return log_.Append(group, record, std::move(payload));
+    payload = log_.Append(group, record, std::move(payload));
+    space_monitor_.NoteWrite(record.size() + (payload ? payload->GetSize() : 0));
+    return payload;
   }
   void Drop(Group group) override { blobs_.BeginDrop(group, log_.Drop(group)); }
   void RequestSync() override { log_.RequestSync(); }
@@ -55,6 +71,10 @@ class LogAndBlobStore final : public DiskStore {
     if (std::optional<Error> error = blobs_.GetWriteError()) return error;
     return GetDiskFailure();
   }
+  [[nodiscard]] std::optional<Error> GetFlowWriteError() const override {
+    if (std::optional<Error> error = GetWriteError()) return error;
+    return space_monitor_.GetError();
+  }
   [[nodiscard]] std::optional<Error> GetDiskFailure() const override {
     if (marked_failure_) return marked_failure_;
     for (const std::optional<Error>& error :
@@ -67,7 +87,10 @@ class LogAndBlobStore final : public DiskStore {
                      write_timeout_ / std::chrono::seconds(1))
         .value();
   }
-  void StartDiskCheck() override { log_.StartDiskCheck(); }
+  void StartDiskCheck() override {
+    log_.StartDiskCheck();
+    space_monitor_.StartCheck();
+  }
   void MarkDiskFailed(Error cause) override { marked_failure_ = std::move(cause); }
   [[nodiscard]] std::optional<std::string> GetRecoveryWarning() const override {
     return recovery_warning_;
@@ -89,6 +112,7 @@ class LogAndBlobStore final : public DiskStore {
   std::optional<Error> marked_failure_;
   BlobStore blobs_;
   Log log_;
+  SpaceMonitor space_monitor_;
 };
 
 Result<> ValidateOptions(const StoreOptions& options) {
@@ -108,6 +132,13 @@ Result<> ValidateOptions(const StoreOptions& options) {
 
 }  // namespace
 
+uint64_t ComputeMaxSegmentBytes(uint64_t file_system_bytes) {
+  constexpr uint64_t kMinSegmentCount = 32;
+  constexpr uint64_t kSmallDiskSegmentBytes = 1 << 20;
+  return std::clamp(std::bit_floor(file_system_bytes / kMinSegmentCount), kSmallDiskSegmentBytes,
+                    StoreOptions().max_segment_bytes);
+}
+
 Result<std::unique_ptr<DiskStore>> OpenStore(const std::shared_ptr<FileSystem>& file_system,
                                              Executor& executor, const StoreOptions& options) {
   COFLOW_STORE_TRY(ValidateOptions(options));
@@ -116,8 +147,7 @@ Result<std::unique_ptr<DiskStore>> OpenStore(const std::shared_ptr<FileSystem>& 
   Result<RecoveredLog> log = RecoverLog(file_system, *files, options);
   COFLOW_STORE_TRY(log);
   BlobStore blobs(file_system, executor, options.flush_delay);
-  COFLOW_STORE_TRY(
-      blobs.RecoverBlobs(*files, [&](Group group) { return log->index.HasGroup(group); }));
+  blobs.RecoverBlobs(*files, [&](Group group) { return log->index.HasGroup(group); });
   return std::make_unique<LogAndBlobStore>(file_system, executor, options, std::move(*log),
                                            std::move(blobs));
 }

@@ -28,7 +28,13 @@ struct StoreOptions {
   // stale or user-supplied bytes never parse as log frames.
   uint64_t seed = 0;
   HostId host_id = 0;  // Segments record it, and those of another host are refused.
+  // If set, it can refuse the log because of a live record, before the recovery modifies anything.
+  std::function<Result<>(Bytes record)> check_record;
 };
+
+// `max_segment_bytes` for a file system of this size. A full disk recovers by retiring whole
+// segments, so it needs room for many.
+uint64_t ComputeMaxSegmentBytes(uint64_t file_system_bytes);
 
 struct StoreMetrics {
   uint64_t log_disk_bytes = 0;  // Including spare segments.

@@ -47,7 +47,7 @@ Result<> Log::WriteTask::VerifyEarlierWrites() const {
 Result<> Log::WriteTask::Write() {
   if (sealed_file)
     COFLOW_STORE_TRY(std::exchange(sealed_file, nullptr)->Truncate(sealed_file_size));
-  if (!frame.entries.empty()) COFLOW_STORE_TRY(WriteFrame(*file, frame));
+  if (!frame.entries.empty()) COFLOW_STORE_TRY(WriteFrame(*file, frame, &unreadable_index));
   const uint64_t file_size = std::max(old_file_size, GetEnd());
   if (Result<> extension = WriteZeros(*file, file_size, new_file_size); !extension) {
     if (!is_extension_optional) return extension;
@@ -98,6 +98,7 @@ Log::Log(std::shared_ptr<FileSystem> file_system, Executor& executor, const Stor
       durable_sequence_(recovered.last_sequence) {
   if (recovered.last_frame_offset)
     last_synced_frame_ = FrameLocation{active_, *recovered.last_frame_offset};
+  UpdateReclaimBytes();
   if (index_.GetSegments().size() > 1 || NeedsRotation()) ScheduleTick();
 }
 
@@ -166,6 +167,7 @@ void Log::StartNextWrite() {
 }
 
 void Log::StartOrdinaryWrite(bool should_sync) {
+  if (write_offset_ == GetActiveSegment().end && CanRotate()) RotateSegment();
   const std::shared_ptr<WriteTask> task = BeginFrame();
   OutputFrame& frame = task->frame;
   // Only directly after a sync, so that a record's copy never follows the record's drop entry.
@@ -179,7 +181,8 @@ void Log::StartOrdinaryWrite(bool should_sync) {
   const uint64_t allocated_bytes = GetAllocatedBytes();
   const uint64_t retry_limit =
       std::max(retry_frame_bytes_, allocated_bytes - std::min(allocated_bytes, GetReserveBytes()));
-  for (; !queue_.empty() && frame.header.GetFrameSize() < kMaxFrameBytes; queue_.pop_front()) {
+  const uint64_t max_frame_bytes = std::min(kMaxFrameBytes, options_.max_segment_bytes / 2);
+  for (; !queue_.empty() && frame.header.GetFrameSize() < max_frame_bytes; queue_.pop_front()) {
     if (!write_error_ && frame.header.entry_bytes >= kMaxFrameEntryBytes &&
         !unsynced_.changes.empty())
       break;
@@ -199,10 +202,6 @@ void Log::StartOrdinaryWrite(bool should_sync) {
 }
 
 std::shared_ptr<Log::WriteTask> Log::BeginFrame() {
-  if (!IsDiskFull() && write_offset_ == GetActiveSegment().end && NeedsRotation() &&
-      pool_.HasReadySegment()) {
-    RotateSegment();
-  }
   const Segment& segment = GetActiveSegment();
   auto task = std::make_shared<WriteTask>();
   task->sealed_segments = GetSealedSegments();
@@ -277,6 +276,7 @@ void Log::IndexCommit(const std::shared_ptr<WriteTask>& task) {
                        change.block_seed);
     } else {
       index_.DropGroup(change.group, change.sequence, active_.index);
+      first_discarded_sequences_.erase(change.sequence);
       on_drop_(change.group, change.sequence);
     }
   }
@@ -286,11 +286,14 @@ void Log::IndexCommit(const std::shared_ptr<WriteTask>& task) {
 }
 
 void Log::FinishWrite(const WriteTask& task) {
-  failed_write_count_ = task.result ? 0 : failed_write_count_ + 1;
   if (task.result) {
+    failed_write_count_ = 0;
     GetActiveSegment().file_size = task.new_file_size;
     // The active segment must not take all of the free space before the next one exists.
-    if (task.new_file_size > task.old_file_size) pool_.AllowRetry();
+    if (task.new_file_size > task.old_file_size) {
+      pool_.AllowRetry();
+      if (pool_.HasReadySegment() && pool_.IsShortOfSpace()) RequestNextSegment();
+    }
     counters_.log_written_bytes += task.GetEnd() - task.frame.offset;
     if (!task.keeps_error) write_error_.reset();
     if (task.keeps_error && !task.is_reclaiming)
@@ -300,7 +303,8 @@ void Log::FinishWrite(const WriteTask& task) {
     is_reclaim_due_ |= task.keeps_error;
     is_retry_due_ |= task.keeps_error;
   } else {
-    RollBackUnsynced(task);
+    RecordFailure(task);
+    RollBackUnsynced();
   }
   is_writing_ = false;
   ScheduleTick();
@@ -314,36 +318,41 @@ void Log::CommitUnsynced() {
     last_synced_frame_ = FrameLocation{active_, *offset};
   std::ranges::copy(unsynced_.relocated_drops, std::back_inserter(segment.drops));
   for (const uint64_t segment_index : unsynced_.retired_segments) RetireSegment(segment_index);
+  if (!unsynced_.retired_segments.empty()) UpdateReclaimBytes();
   if (write_error_) ReleaseSpares();
   unsynced_ = {};
   written_bytes_ = 0;
   durable_sequence_ = queue_.empty() ? appended_sequence_ : queue_.front().sequence - 1;
+  for (const auto& [drop_sequence, first_sequence] : first_discarded_sequences_)
+    durable_sequence_ = std::min(durable_sequence_, first_sequence - 1);
   last_commit_tick_ = tick_;
   ++segment_sync_count_;
   ++counters_.log_sync_count;
 }
 
-// The retry writes everything after the last successful sync again, from memory: a failed sync may
-// have marked its pages clean without writing them.
-void Log::RollBackUnsynced(const WriteTask& task) {
+void Log::RecordFailure(const WriteTask& task) {
   constexpr uint64_t kRelocationRetryTicks = 120;
+  // An unreadable record only keeps its own segment from being retired. Writes still work.
+  if (task.unreadable_index && *task.unreadable_index < task.frame.relocated_payload_count) {
+    const uint64_t segment_index = LogIndex::GetSegmentIndex(
+        static_cast<const LogRecord&>(*task.frame.payloads[*task.unreadable_index]));
+    Segment& segment = index_.GetSegments().at(segment_index);
+    segment.relocation_retry_tick = tick_ + kRelocationRetryTicks;
+    std::erase(victims_, segment_index);
+    is_reclaim_due_ = true;
+    return;
+  }
   ++counters_.write_error_count;
+  ++failed_write_count_;
   retry_frame_bytes_ = 0;
   is_reclaim_due_ |= !write_error_;
   is_retry_due_ &= write_error_.has_value();
   write_error_ = task.result.error();
-  // A victim may be unreadable, which must not block the log.
-  if (task.frame.relocated_payload_count > 0 && task.is_reclaiming && !IsDiskFull()) {
-    for (const uint64_t segment_index : unsynced_.retired_segments) {
-      index_.GetSegments().at(segment_index).reclaim_retry_tick = tick_ + kRelocationRetryTicks;
-    }
-  } else if (task.frame.relocated_payload_count > 0 && !task.is_reclaiming) {
-    for (const uint64_t segment_index : std::exchange(victims_, {})) {
-      Segment& victim = index_.GetSegments().at(segment_index);
-      if (std::ranges::none_of(victim.records, &LogRecord::HasPayload)) continue;
-      victim.relocation_retry_tick = tick_ + kRelocationRetryTicks;
-    }
-  }
+}
+
+// The retry writes everything after the last successful sync again, from memory: a failed sync may
+// have marked its pages clean without writing them.
+void Log::RollBackUnsynced() {
   std::deque<Change> merged;
   std::ranges::merge(unsynced_.changes, queue_, std::back_inserter(merged), {}, &Change::sequence,
                      &Change::sequence);
@@ -351,7 +360,7 @@ void Log::RollBackUnsynced(const WriteTask& task) {
   queued_bytes_ += std::exchange(written_bytes_, 0);
   unsynced_ = {};
   write_offset_ = GetActiveSegment().end;
-  ReleaseSpares();
+  if (write_error_) ReleaseSpares();
 }
 
 }  // namespace coflow

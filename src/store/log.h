@@ -46,6 +46,7 @@ class Log {
     RecordRef record;
     uint64_t payload_offset = 0;
     uint64_t block_seed = 0;
+    bool follows_queued_record = false;  // A Drop of a record that the index may not have yet.
 
     [[nodiscard]] uint64_t GetStoredSize() const;
   };
@@ -89,6 +90,7 @@ class Log {
     bool keeps_error = false;            // Its success leaves blocked changes in the queue.
     bool is_extension_optional = false;  // Failing to reach `new_file_size` is not an error.
     Result<> result;
+    std::optional<size_t> unreadable_index;  // Of the payload that has failed the write.
 
     [[nodiscard]] uint64_t GetEnd() const;
     [[nodiscard]] Result<> VerifyEarlierWrites() const;
@@ -110,7 +112,8 @@ class Log {
   void IndexCommit(const std::shared_ptr<WriteTask>& task);
   void FinishWrite(const WriteTask& task);
   void CommitUnsynced();
-  void RollBackUnsynced(const WriteTask& task);
+  void RecordFailure(const WriteTask& task);
+  void RollBackUnsynced();
   Segment& GetActiveSegment() { return index_.GetSegments().at(active_.index); }
 
   // log_check.cc
@@ -119,9 +122,12 @@ class Log {
   // log_maintenance.cc
   void ScheduleTick();
   void HandleTick();
+  [[nodiscard]] uint64_t GetMinCapacity() const;
   [[nodiscard]] uint64_t GetTargetCapacity() const;
   [[nodiscard]] bool NeedsRotation() const;
+  [[nodiscard]] bool CanRotate() const;
   void PrepareNextSegment();
+  void RequestNextSegment();
   void RotateSegment();
   void SelectVictims();
   void AddCompaction(OutputFrame& frame, uint64_t byte_budget);
@@ -138,7 +144,10 @@ class Log {
                                 const std::set<uint64_t>& retired_segments) const;
   [[nodiscard]] bool ShouldRotateToReclaim(const std::vector<ReclaimCandidate>& candidates) const;
   [[nodiscard]] uint64_t GetAllocatedBytes() const;
-  [[nodiscard]] uint64_t GetReclaimBytes() const;
+  // Bounds the list of segments in the first frame of the next segment.
+  [[nodiscard]] uint64_t GetListBytes() const;
+  // Call it when the segments have changed.
+  void UpdateReclaimBytes();
   [[nodiscard]] uint64_t GetReserveBytes() const;
   void ReleaseSpares();
   void DiscardDroppedAppends();
@@ -160,6 +169,8 @@ class Log {
   std::optional<FrameLocation> last_synced_frame_;  // The last one that has entries.
 
   std::deque<Change> queue_;
+  // By the sequence of a Drop. A discarded Append counts as durable only once its Drop is.
+  std::map<LogSequence, LogSequence> first_discarded_sequences_;
   Unsynced unsynced_;
   uint64_t queued_bytes_ = 0;
   uint64_t written_bytes_ = 0;  // Of `unsynced_.changes`.
@@ -179,6 +190,7 @@ class Log {
   bool is_retry_due_ = false;
   uint64_t retry_frame_bytes_ = 0;  // On a full disk: twice the last frame, if that succeeded.
   bool is_reclaim_due_ = false;
+  uint64_t reclaim_bytes_ = 0;          // What the retirement of the largest segment may need.
   uint64_t reclaim_rotation_tick_ = 0;  // The first tick in which reclaiming may rotate again.
 
   std::deque<uint64_t> victims_;  // Sealed segments to empty and retire.

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstring>
 #include <deque>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/xxh3.h"
@@ -70,6 +71,7 @@ class GatherWriter {
       if (resident.empty()) {
         const Result<> result = payload.Read(offset, buffers_.emplace_back(size));
         is_lost = !result && allows_loss && result.error().code == ErrorCode::kDataLoss;
+        has_read_failed_ = !result && !is_lost;
         if (!is_lost) COFLOW_STORE_TRY(result);
       }
       const Bytes block = resident.empty() ? buffers_.back() : resident.subspan(offset, size);
@@ -82,6 +84,7 @@ class GatherWriter {
   }
 
   Result<> Finish() { return file_.Write(begin_, parts_); }
+  [[nodiscard]] bool HasReadFailed() const { return has_read_failed_; }
 
  private:
   Result<> WritePiece() {
@@ -99,6 +102,7 @@ class GatherWriter {
   std::vector<Bytes> parts_;
   std::deque<std::vector<std::byte>> buffers_;
   std::deque<uint64_t> checksums_;
+  bool has_read_failed_ = false;
 };
 
 // Whether the entries' payloads exactly fill the frame.
@@ -196,7 +200,7 @@ Result<> WriteZeros(File& file, uint64_t begin, uint64_t end) {
   return parts.empty() ? Result<>() : file.Write(begin, parts);
 }
 
-Result<> WriteFrame(File& file, const OutputFrame& frame) {
+Result<> WriteFrame(File& file, const OutputFrame& frame, std::optional<size_t>* unreadable_index) {
   FrameHeader header = frame.header;
   header.entry_checksum = ComputeHash(frame.entries, header.GetBlockSeed());
   header.header_checksum = ComputeHeaderChecksum(header, frame.offset);
@@ -204,8 +208,10 @@ Result<> WriteFrame(File& file, const OutputFrame& frame) {
   writer.Add(GetBytes(header));
   writer.Add(frame.entries);
   for (size_t index = 0; index < frame.payloads.size(); ++index) {
-    COFLOW_STORE_TRY(writer.AddPayload(*frame.payloads[index], header.GetBlockSeed(),
-                                       index >= frame.relocated_payload_count));
+    const Result<> result = writer.AddPayload(*frame.payloads[index], header.GetBlockSeed(),
+                                              index >= frame.relocated_payload_count);
+    if (writer.HasReadFailed() && unreadable_index != nullptr) *unreadable_index = index;
+    COFLOW_STORE_TRY(result);
   }
   return writer.Finish();
 }
@@ -251,6 +257,15 @@ Result<bool> VerifyPayloads(const File& file, const InputFrame& frame, uint64_t 
     }
   }
   return true;
+}
+
+Result<bool> HasDamagedFrameHeader(const File& file, uint64_t salt, uint64_t offset,
+                                   uint64_t limit) {
+  if (limit < offset + kFrameHeaderBytes) return false;
+  FrameHeader header;
+  COFLOW_STORE_TRY(file.Read(offset, std::as_writable_bytes(std::span(&header, 1))));
+  const bool has_salt = std::exchange(header.salt, salt) == salt;
+  return has_salt != IsValidHeader(header, salt, offset);
 }
 
 Result<std::vector<FrameHeader>> FindFrameHeaders(const File& file, uint64_t salt, uint64_t begin,

@@ -87,7 +87,9 @@ Result<uint64_t> ReadSegmentHeader(const File& file, const std::string& path, ui
                                    HostId host_id);
 
 Result<> WriteZeros(File& file, uint64_t begin, uint64_t end);
-Result<> WriteFrame(File& file, const OutputFrame& frame);
+// If it fails because a payload cannot be read, it sets `unreadable_index` to that payload's.
+Result<> WriteFrame(File& file, const OutputFrame& frame,
+                    std::optional<size_t>* unreadable_index = nullptr);
 // Records that the segment is durable up to `offset`. The next frame may overwrite the marker.
 Result<> WriteSyncMarker(File& file, uint64_t offset, uint64_t salt, uint64_t number);
 
@@ -97,6 +99,10 @@ Result<std::optional<InputFrame>> ReadFrame(const File& file, uint64_t salt, uin
                                             uint64_t limit);
 // Whether the payloads of `frame`, which start at `payload_offset`, match their checksums.
 Result<bool> VerifyPayloads(const File& file, const InputFrame& frame, uint64_t payload_offset);
+// Whether the bytes at `offset` are an invalid frame header of this segment: they have its salt, or
+// lack only that.
+Result<bool> HasDamagedFrameHeader(const File& file, uint64_t salt, uint64_t offset,
+                                   uint64_t limit);
 // Every valid frame header in [begin, end), whatever precedes it.
 Result<std::vector<FrameHeader>> FindFrameHeaders(const File& file, uint64_t salt, uint64_t begin,
                                                   uint64_t end);

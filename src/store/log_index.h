@@ -29,7 +29,6 @@ struct Segment {
   uint64_t sealed_tick = 0;
   // Relocating its records failed, and is not tried again before this tick.
   uint64_t relocation_retry_tick = 0;
-  uint64_t reclaim_retry_tick = 0;  // The same on a full disk, where ENOSPC does not count.
 };
 
 class LogIndex {

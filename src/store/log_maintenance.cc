@@ -52,15 +52,23 @@ void Log::HandleTick() {
   is_maintenance_due_ = is_retry_due_ = is_reclaim_due_ = true;
   RequestSync();
   if (write_error_ || is_writing_ || tick_ <= last_commit_tick_ + kMinVictimAge ||
-      NeedsRotation() || GetTargetCapacity() > options_.min_segment_bytes) {
+      NeedsRotation() || GetTargetCapacity() > GetMinCapacity()) {
     ScheduleTick();
   }
 }
 
+// Even an idle log's next segment has room for the list of segments and for the reserve.
+uint64_t Log::GetMinCapacity() const {
+  constexpr uint64_t kCapacityPerListByte = 16;
+  return std::clamp(std::max(reclaim_bytes_ + GetListBytes(),
+                             std::bit_floor(kCapacityPerListByte * GetListBytes())),
+                    options_.min_segment_bytes, options_.max_segment_bytes);
+}
+
 // A segment holds about half a tick of writes.
 uint64_t Log::GetTargetCapacity() const {
-  return std::clamp(std::bit_floor(std::max(tick_bytes_, peak_tick_bytes_) / 2),
-                    options_.min_segment_bytes, options_.max_segment_bytes);
+  return std::clamp(std::bit_floor(std::max(tick_bytes_, peak_tick_bytes_) / 2), GetMinCapacity(),
+                    options_.max_segment_bytes);
 }
 
 bool Log::NeedsRotation() const {
@@ -71,13 +79,31 @@ bool Log::NeedsRotation() const {
          active_.capacity > kOversizeFactor * GetTargetCapacity();
 }
 
+// On a full disk, the next segment must bring the whole reserve. Without any rotation, the active
+// one would take all freed space, and become too large to retire.
+bool Log::CanRotate() const {
+  return pool_.HasReadySegment() && NeedsRotation() &&
+         (!IsDiskFull() ||
+          (!pool_.IsShortOfSpace() && write_offset_ >= options_.max_segment_bytes));
+}
+
 void Log::PrepareNextSegment() {
   if (!pool_.CanPrepareSegment()) return;
-  if (!IsDiskFull() && write_offset_ < active_.capacity / 3 && !NeedsRotation()) return;
-  const uint64_t reclaim_bytes = std::max(options_.min_segment_bytes, GetReclaimBytes());
+  if (!IsDiskFull() && write_offset_ < active_.capacity / 3 && !NeedsRotation() &&
+      GetAllocatedBytes() >= reclaim_bytes_) {
+    return;
+  }
+  RequestNextSegment();
+}
+
+void Log::RequestNextSegment() {
+  const uint64_t reclaim_bytes =
+      std::max(options_.min_segment_bytes, reclaim_bytes_ + GetListBytes());
   if (IsDiskFull()) {
-    pool_.PrepareSegment(
-        {.index = active_.index + 1, .capacity = reclaim_bytes, .reclaim_bytes = reclaim_bytes});
+    pool_.PrepareSegment({.index = active_.index + 1,
+                          .capacity = reclaim_bytes,
+                          .reclaim_bytes = reclaim_bytes,
+                          .list_bytes = GetListBytes()});
     return;
   }
   const bool is_direct = !write_error_ &&
@@ -86,7 +112,7 @@ void Log::PrepareNextSegment() {
   pool_.PrepareSegment(
       {active_.index + 1, GetTargetCapacity(),
        !write_error_ && write_offset_ / (segment_sync_count_ + 1) < kMaxPrewrittenSyncBytes,
-       is_direct, reclaim_bytes});
+       is_direct, reclaim_bytes, GetListBytes()});
 }
 
 void Log::RotateSegment() {
@@ -98,6 +124,7 @@ void Log::RotateSegment() {
       active_.file_size};
   write_offset_ = kSegmentHeaderBytes;
   segment_sync_count_ = 0;
+  UpdateReclaimBytes();
   SelectVictims();
 }
 

@@ -143,7 +143,7 @@ std::vector<Log::ReclaimCandidate> Log::ListReclaimCandidates(const ChangesByKey
   for (auto& [segment_index, candidate] : by_segment) {
     const Segment& segment = index_.GetSegments().at(segment_index);
     if (2 * candidate.cost_bytes >= segment.file_size) continue;
-    if (candidate.cost_bytes > 0 && tick_ < segment.reclaim_retry_tick) continue;
+    if (candidate.cost_bytes > 0 && tick_ < segment.relocation_retry_tick) continue;
     index_.PruneDrops(segment_index);
     candidate.cost_bytes += (segment.drops.size() + 1) * kEntryBytes;
     candidates.push_back(std::move(candidate));
@@ -168,7 +168,7 @@ std::vector<Log::ReclaimCandidate> Log::ListReclaimCandidates(const ChangesByKey
 
 // A frame that retires every segment with records of a group deletes the group without an entry.
 bool Log::NeedsEntry(const Change& change, const std::set<uint64_t>& retired_segments) const {
-  return change.record || retired_segments.empty() ||
+  return change.record || change.follows_queued_record || retired_segments.empty() ||
          index_.HasCopiesOutside(change.group, retired_segments);
 }
 
@@ -202,18 +202,25 @@ uint64_t Log::GetAllocatedBytes() const {
                                segments.size());
 }
 
-uint64_t Log::GetReclaimBytes() const {
+uint64_t Log::GetListBytes() const { return index_.GetSegments().size() * kEntryBytes; }
+
+void Log::UpdateReclaimBytes() {
   uint64_t largest_bytes = active_.capacity;
   for (const auto& [segment_index, segment] : index_.GetSegments()) {
     largest_bytes = std::max(largest_bytes, segment.file_size);
   }
-  return std::min(largest_bytes, options_.max_segment_bytes) / kReclaimDivisor;
+  reclaim_bytes_ = largest_bytes / kReclaimDivisor;
 }
 
-// What stays allocated after a frame. The next segment holds GetReclaimBytes, if space allows.
+// What stays allocated after a frame. The next segment holds `reclaim_bytes_`, if space allows.
+// The active one outgrows the segments that those bytes are meant for while the next is not ready.
 uint64_t Log::GetReserveBytes() const {
-  return std::max(ComputeExtensionBytes(active_.capacity),
-                  pool_.IsShortOfSpace() ? GetReclaimBytes() : 0);
+  const bool is_oversized = write_offset_ > 2 * options_.max_segment_bytes;
+  return std::max(
+      ComputeExtensionBytes(active_.capacity),
+      pool_.IsShortOfSpace() || is_oversized || (IsDiskFull() && !pool_.HasReadySegment())
+          ? std::max(reclaim_bytes_, write_offset_ / kReclaimDivisor)
+          : 0);
 }
 
 // One retired file becomes the next segment, because any other writer can take deleted space.
@@ -222,20 +229,32 @@ void Log::ReleaseSpares() {
   pool_.RemoveSparesAbove(0);
 }
 
-// Their payloads keep their sources, and so stay readable.
+// Their payloads keep their sources, and so stay readable. A record without a payload stays if the
+// drop of another group of its key follows it, because it can replace that group.
 void Log::DiscardDroppedAppends() {
-  std::map<Group, LogSequence> drop_sequences;
-  for (const Change& change : queue_) {
-    if (!change.record) drop_sequences[change.group] = change.sequence;
-  }
-  std::erase_if(queue_, [&](const Change& change) {
-    const auto drop = drop_sequences.find(change.group);
-    if (!change.record || drop == drop_sequences.end() || drop->second < change.sequence) {
-      return false;
+  std::map<Group, Change*> next_group_drops;
+  std::map<uint64_t, Change*> next_key_drops;
+  std::set<LogSequence> sequences;
+  for (size_t index = queue_.size(); index-- > 0;) {
+    Change& change = queue_[index];
+    if (!change.record) {
+      next_group_drops[change.group] = next_key_drops[change.group.key] = &change;
+      continue;
     }
+    const auto found = next_group_drops.find(change.group);
+    if (found == next_group_drops.end()) continue;
+    Change& drop = *found->second;
+    if (!change.record->HasPayload() && next_key_drops.at(change.group.key) != &drop) {
+      drop.follows_queued_record = true;
+      continue;
+    }
+    LogSequence& first_sequence =
+        first_discarded_sequences_.try_emplace(drop.sequence, change.sequence).first->second;
+    first_sequence = std::min(first_sequence, change.sequence);
     queued_bytes_ -= change.GetStoredSize();
-    return true;
-  });
+    sequences.insert(change.sequence);
+  }
+  std::erase_if(queue_, [&](const Change& change) { return sequences.contains(change.sequence); });
 }
 
 }  // namespace coflow

@@ -33,7 +33,7 @@ Result<Bytes> LoadBlock(const PayloadLocation& location, uint64_t offset, uint64
   if (!file) {
     const Result<FileRef> opened =
         (device_position ? location.file->OpenUncached() : location.file->Open())
-            .map_error(ConvertMissingFile);
+            .map_error(ConvertOpenError);
     COFLOW_STORE_TRY(opened);
     file = *opened;
   }

@@ -83,6 +83,7 @@ class Recovery {
     segment_ends_.erase(segment_ends_.lower_bound(active_index), segment_ends_.end());
     segment_ends_[active_index] = scan->end;
     COFLOW_STORE_TRY(LoadSegments());
+    if (options_.check_record) COFLOW_STORE_TRY(CheckRecords());
     for (uint64_t offset = kSegmentHeaderBytes; const ScannedFrame& scanned : scan->frames) {
       if (!scanned.frame.entries.empty()) log_.last_frame_offset = offset;
       offset += scanned.frame.header.GetFrameSize();
@@ -153,19 +154,23 @@ class Recovery {
   Result<> CheckTail(const WritableSegment& segment, uint64_t end) {
     const auto headers = FindFrameHeaders(*segment.file, segment.salt, end, segment.file_size);
     COFLOW_STORE_TRY(headers);
+    Result<bool> has_commit =
+        HasDamagedFrameHeader(*segment.file, segment.salt, end, segment.file_size);
+    COFLOW_STORE_TRY(has_commit);
     for (const FrameHeader& header : *headers) {
       if (header.synced_offset > end) {
         return MakeCorruptionError(
             GetPath(segment.index), end,
             fmt::format("invalid frame in data synced up to offset {}", header.synced_offset));
       }
-      if (header.entry_bytes > 0 && header.number > log_.last_frame_number) {
-        log_.warning = fmt::format(
-            "discarded an incomplete or damaged commit at offset {} of {}; check the disk unless a "
-            "crash or a power loss interrupted a write",
-            end, GetPath(segment.index));
-      }
+      *has_commit |= header.entry_bytes > 0 && header.number > log_.last_frame_number;
       log_.last_frame_number = std::max(log_.last_frame_number, header.number);
+    }
+    if (*has_commit) {
+      log_.warning = fmt::format(
+          "discarded an incomplete or damaged commit at offset {} of {}; check the disk unless a "
+          "crash or a power loss interrupted a write",
+          end, GetPath(segment.index));
     }
     return {};
   }
@@ -194,6 +199,14 @@ class Recovery {
       }
       COFLOW_STORE_TRY(ApplyScan(index, end, scans.front().get()));
       scans.pop_front();
+    }
+    return {};
+  }
+
+  Result<> CheckRecords() {
+    for (const auto& [index, segment] : log_.index.GetSegments()) {
+      for (const RecordRef& record : segment.records)
+        COFLOW_STORE_TRY(options_.check_record(record->GetEntry().record));
     }
     return {};
   }

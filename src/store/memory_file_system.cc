@@ -116,8 +116,15 @@ struct MemoryFileSystem::Disk {
   uint64_t capacity = kUnlimited;
   uint64_t remaining_operations = kUnlimited;
   bool should_fail_sync = false;
+  std::set<std::string> damaged_names;
+
+  [[nodiscard]] Result<> CheckInode(const std::string& name) const {
+    if (!damaged_names.contains(name)) return {};
+    return MakeError(ErrorCode::kUnavailable, "cannot open {}: Structure needs cleaning", name);
+  }
 
   Result<> StartOperation(const std::string& name) {
+    COFLOW_STORE_TRY(CheckInode(name));
     if (remaining_operations == 0) {
       return MakeError(ErrorCode::kUnavailable, "cannot modify {}: Input/output error", name);
     }
@@ -217,6 +224,7 @@ class MemoryFile final : public File {
 MemoryFileSystem::MemoryFileSystem() : disk_(std::make_shared<Disk>()) {}
 
 Result<FileRef> MemoryFileSystem::Open(const std::string& name, OpenMode mode) {
+  COFLOW_STORE_TRY(disk_->CheckInode(name));
   if (!disk_->files.contains(name)) {
     if (mode != OpenMode::kCreate) return MakeError(ErrorCode::kNotFound, "{} is missing", name);
     COFLOW_STORE_TRY(disk_->StartOperation(name));
@@ -277,9 +285,15 @@ void MemoryFileSystem::Restore(const Snapshot& snapshot) { disk_->CopyContents(*
 
 void MemoryFileSystem::Wipe() { disk_->CopyContents({}); }
 
+void MemoryFileSystem::DamageInode(const std::string& name) { disk_->damaged_names.insert(name); }
+
 void MemoryFileSystem::SetCapacity(uint64_t bytes) { disk_->capacity = bytes; }
 
 uint64_t MemoryFileSystem::GetUsedBytes() const { return disk_->GetUsedBytes(); }
+
+uint64_t MemoryFileSystem::GetAvailableBytes() const {
+  return disk_->capacity - std::min(disk_->capacity, GetUsedBytes());
+}
 
 bool MemoryFileSystem::CorruptByte(const std::string& name, uint64_t offset) {
   const auto found = disk_->files.find(name);

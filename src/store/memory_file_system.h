@@ -21,6 +21,7 @@ class MemoryFileSystem final : public FileSystem {
   Result<> Rename(const std::string& from, const std::string& to) override;
   Result<> Remove(const std::string& name) override;
   Result<> SyncDirectory() override;
+  [[nodiscard]] uint64_t GetAvailableBytes() const override;
   [[nodiscard]] std::string GetPath(const std::string& name) const override { return name; }
 
   // Destroy the store and discard its jobs before LosePower, Restore and Wipe.
@@ -43,6 +44,8 @@ class MemoryFileSystem final : public FileSystem {
   // The next File::Sync fails and, as on Linux, its dirty pages stay readable but are never
   // written unless they are modified again.
   void FailNextSync();
+  // From now on, this name can be neither opened nor removed.
+  void DamageInode(const std::string& name);
 
  private:
   std::shared_ptr<Disk> disk_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -13,7 +14,9 @@
 #include <filesystem>
 
 #include "base/background.h"
+#include "base/descriptor_limit.h"
 #include "base/fork_guard.h"
+#include "store/blob_file.h"
 #include "store/directory_monitor.h"
 #include "store/file_system.h"
 #include "store/try.h"
@@ -25,7 +28,8 @@ tl::unexpected<Error> MakeSystemError(const char* operation, const std::string& 
                                       int number = errno) {
   ErrorCode code = ErrorCode::kUnavailable;
   if (number == ENOSPC || number == EDQUOT || number == EFBIG) code = ErrorCode::kResourceExhausted;
-  if (number == EMFILE || number == ENFILE) code = ErrorCode::kResourceExhausted;
+  if (number == EMFILE || number == ENFILE || number == ENOMEM)
+    code = ErrorCode::kResourceExhausted;
   if (number == ENOENT) code = ErrorCode::kNotFound;
   if (number == EACCES || number == EPERM) code = ErrorCode::kPermissionDenied;
   return MakeError(code, "cannot {} {}: {}", operation, path,
@@ -213,6 +217,8 @@ class PosixFileSystem final : public FileSystem {
 
   Result<FileRef> Open(const std::string& name, OpenMode mode) override {
     const bool is_writable = mode == OpenMode::kReadWrite || mode == OpenMode::kCreate;
+    // The job of an embedded node can close its standard error at any time.
+    ReserveStandardDescriptors();
     const int descriptor = openat(GetDirectoryDescriptor(), name.c_str(),
                                   (is_writable ? O_RDWR : O_RDONLY) | O_CLOEXEC | O_NOFOLLOW |
                                       (mode == OpenMode::kCreate ? O_CREAT : 0),
@@ -237,7 +243,9 @@ class PosixFileSystem final : public FileSystem {
       struct stat status {};
       if (lstat(entry->path().c_str(), &status) != 0) {
         if (errno == ENOENT) continue;
-        return MakeSystemError("stat", entry->path());
+        // A blob with a damaged inode is fetched again, like one with damaged bytes.
+        if (!ParseBlobName(entry->path().filename())) return MakeSystemError("stat", entry->path());
+        status = {.st_mode = S_IFREG};
       }
       if (!S_ISREG(status.st_mode)) continue;
       files.push_back({entry->path().filename(), static_cast<uint64_t>(status.st_size)});
@@ -271,6 +279,13 @@ class PosixFileSystem final : public FileSystem {
   Result<> CheckSegments() override { return monitor_->CheckSegments(); }
   Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {
     return monitor_->VerifyModifiedSegments(verifier);
+  }
+
+  // A FUSE file system without a statfs operation reports no blocks at all.
+  [[nodiscard]] uint64_t GetAvailableBytes() const override {
+    struct statvfs status {};
+    const bool is_known = fstatvfs(GetDirectoryDescriptor(), &status) == 0 && status.f_blocks > 0;
+    return is_known ? status.f_bavail * status.f_frsize : UINT64_MAX;
   }
 
   [[nodiscard]] std::string GetPath(const std::string& name) const override {

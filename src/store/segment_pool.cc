@@ -38,11 +38,13 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
   const Result<uint64_t> old_size = file.GetSize();
   COFLOW_STORE_TRY(old_size);
 
-  const uint64_t capacity = std::clamp(*old_size, request.capacity, 2 * request.capacity);
+  const uint64_t min_size = request.list_bytes + ComputeReserveBytes(0);
+  const uint64_t capacity =
+      std::max(min_size, std::clamp(*old_size, request.capacity, 2 * request.capacity));
   if (*old_size > capacity) COFLOW_STORE_TRY(file.Truncate(capacity));
   // A recycled file needs no allocation, so it becomes a segment even on a full disk.
-  uint64_t size = *old_size >= ComputeReserveBytes(0) ? std::min(*old_size, capacity)
-                                                      : ComputeExtensionBytes(capacity);
+  uint64_t size = *old_size >= min_size ? std::min(*old_size, capacity)
+                                        : std::max(min_size, ComputeExtensionBytes(capacity));
   COFLOW_STORE_TRY(WriteZeros(file, *old_size, size));
   const auto wrap = [&](const FileRef& plain) {
     return request.is_direct ? WrapForDirectAppends(plain) : plain;
@@ -62,7 +64,7 @@ Result<WritableSegment> CreateSegment(FileSystem& file_system, const std::string
   const uint64_t salt = ComputeChecksum(Encode(options.seed, request.index));
   COFLOW_STORE_TRY(WriteSegmentHeader(file, request.index, salt, options.host_id));
   COFLOW_STORE_TRY(file.Sync());
-  COFLOW_STORE_TRY(file_system.Rename(source, name));
+  if (source != name) COFLOW_STORE_TRY(file_system.Rename(source, name));
   COFLOW_STORE_TRY(file_system.SyncDirectory());
   return file_system.Open(name, OpenMode::kReadWrite).map([&](const FileRef& renamed) {
     return WritableSegment{request.index, salt, capacity, size, wrap(renamed), request.is_direct};
@@ -78,7 +80,10 @@ SegmentPool::SegmentPool(std::shared_ptr<FileSystem> file_system, Executor& exec
 
 void SegmentPool::PrepareSegment(const SegmentRequest& request) {
   FileInfo source{kTemporarySegmentName};
-  if (!spares_.empty()) {
+  if (ready_) {
+    source = {FormatSegmentName(ready_->index), ready_->file_size};
+    ready_.reset();
+  } else if (!spares_.empty()) {
     source = std::move(spares_.back());
     spares_.pop_back();
   }

@@ -33,6 +33,8 @@ struct SegmentRequest {
   bool is_direct = false;  // Its writes bypass the page cache.
   // Allocated as far as space allows, even without `should_prewrite`, for use on a full disk.
   uint64_t reclaim_bytes = 0;
+  // For the first frame. A file without a reserve beyond these could never free any space.
+  uint64_t list_bytes = 0;
 };
 
 // Turns file `source`, which is created if missing, into an empty segment. Blocking.
@@ -53,7 +55,7 @@ class SegmentPool {
   [[nodiscard]] bool CanPrepareSegment() const {
     return !ready_ && !is_preparing_ && (is_retry_allowed_ || !spares_.empty());
   }
-  // Requires CanPrepareSegment.
+  // Requires CanPrepareSegment, or a ready segment, which it then tries to extend.
   void PrepareSegment(const SegmentRequest& request);
   void AllowRetry() { is_retry_allowed_ = true; }
   // Whether the last preparation failed, or allocated less than its `reclaim_bytes`.

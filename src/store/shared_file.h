@@ -12,6 +12,13 @@ inline Error ConvertMissingFile(const Error& error) {
   return {error.code == ErrorCode::kNotFound ? ErrorCode::kDataLoss : error.code, error.message};
 }
 
+// A file that cannot be opened is as unreadable as one whose reads fail. Only a lack of descriptors
+// or memory says nothing about it.
+inline Error ConvertOpenError(const Error& error) {
+  return {error.code == ErrorCode::kResourceExhausted ? error.code : ErrorCode::kDataLoss,
+          error.message};
+}
+
 // A read-only file that payloads refer to. It holds no descriptor until it is pinned. Thread-safe.
 class SharedFile {
  public:

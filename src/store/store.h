@@ -10,7 +10,8 @@
 
 namespace coflow {
 
-// Position in the log. Everything up to GetDurableSequence survives a power loss.
+// Position in the log. Everything up to GetDurableSequence survives a power loss, unless a later
+// Drop that is durable has deleted it.
 using LogSequence = uint64_t;
 
 // Records and blobs live until their group is dropped. A dropped group can be used again.
@@ -82,6 +83,9 @@ class Store {
 
   // The cause, while writes fail (a full disk, for example).
   [[nodiscard]] virtual std::optional<Error> GetWriteError() const = 0;
+  // The same, but also while the remaining space is kept for other records than flows. Blobs then
+  // wait.
+  [[nodiscard]] virtual std::optional<Error> GetFlowWriteError() const { return GetWriteError(); }
   // The cause, while the disk fails repeatedly or is stalled, so that what it has stored must count
   // as lost. A full disk has not failed.
   [[nodiscard]] virtual std::optional<Error> GetDiskFailure() const { return std::nullopt; }

@@ -232,6 +232,24 @@ TEST_F(ConfigFileTest, ChoosesTheBindAddress) {
   EXPECT_EQ(build("[2001:db8::1]:7400", "", "[2001:db8::2]:7400"), "[2001:db8::1]:7400 1480");
 }
 
+TEST(BindAddressTest, ChangesOnlyIfTheSocketDoesNotServeTheNewAddress) {
+  const ClusterConfig config{.hosts = {{.id = 0, .name = "a", .address = "a.test:7400"},
+                                       {.id = 1, .name = "b", .address = "192.0.2.2:7400"}}};
+  const SocketAddress loopback(0x7F000101, 7400);
+  const SocketAddress first(0xC0000201, 7400);
+  const SocketAddress second(0xC0000209, 7400);
+  const SocketAddress wildcard(0, 7400);
+  const auto find_address = [&](const SocketAddress& resolved, const SocketAddress& bound) {
+    return FindNewBindAddress(config, config.hosts[0],
+                              {.addresses = {resolved, SocketAddress(0xC0000202, 7400)}}, bound);
+  };
+  EXPECT_EQ(find_address(second, first), second);
+  EXPECT_EQ(find_address(loopback, loopback), wildcard);
+  EXPECT_EQ(find_address(first, first), std::nullopt);
+  EXPECT_EQ(find_address(first, wildcard), std::nullopt);
+  EXPECT_EQ(find_address(/*resolved=*/{}, first), std::nullopt);
+}
+
 TEST_F(ConfigFileTest, ReadsTheShareWeightsOfUsers) {
   const std::string user = "[[users]]\nuid = 7\nshare_weight = 2.5\n";
   const std::string text =

@@ -16,8 +16,9 @@ uint8_t ConsumeByte(Decoder& input) {
   return bytes.empty() ? 0 : static_cast<uint8_t>(bytes[0]);
 }
 
-// Frames get valid checksums, so that the input reaches the entry decoder and the index.
-void WriteSegment(MemoryFileSystem& disk, uint64_t index, Decoder& input) {
+// Frames get valid checksums, so that the input reaches the entry decoder and the index. Returns
+// whether it has corrupted a byte.
+bool WriteSegment(MemoryFileSystem& disk, uint64_t index, Decoder& input) {
   const WritableSegment segment =
       CreateSegment(disk, kTemporarySegmentName, {index, 32 << 10}, {}).value();
   uint64_t offset = kSegmentHeaderBytes;
@@ -32,23 +33,28 @@ void WriteSegment(MemoryFileSystem& disk, uint64_t index, Decoder& input) {
     if (!WriteFrame(*segment.file, frame)) std::abort();
     offset += frame.header.GetFrameSize();
   }
+  bool is_corrupted = false;
   while (ConsumeByte(input) % 2 != 0) {
-    disk.CorruptByte(FormatSegmentName(index), offset * ConsumeByte(input) / 256);
+    is_corrupted |= disk.CorruptByte(FormatSegmentName(index), offset * ConsumeByte(input) / 256);
   }
+  return is_corrupted;
 }
 
 void RecoverInput(Decoder& input) {
   const auto disk = std::make_shared<MemoryFileSystem>();
-  WriteSegment(*disk, 1, input);
-  if (ConsumeByte(input) % 2 != 0) WriteSegment(*disk, 2, input);
+  bool is_corrupted = WriteSegment(*disk, 1, input);
+  if (ConsumeByte(input) % 2 != 0) is_corrupted |= WriteSegment(*disk, 2, input);
   ManualExecutor executor;
   const auto store = OpenStore(disk, executor, {});
   if (!store) return;
-  (*store)->Replay([](Group, Bytes, const PayloadRef& payload) {
-    // Recovery has verified every payload that it returns.
-    if (payload && !payload->Read(0, MemoryPayload(payload->GetSize()).GetMutableBytes())) {
+  (*store)->Replay([&](Group, Bytes, const PayloadRef& payload) {
+    if (!payload || payload->GetSize() == 0) return;
+    // A synced payload is verified by its read, which gives the written bytes or reports the
+    // damage.
+    std::string text(payload->GetSize(), '\0');
+    const Result<> read = payload->Read(0, std::as_writable_bytes(std::span(text)));
+    if (read ? text != "abc" : !is_corrupted || read.error().code != ErrorCode::kDataLoss)
       std::abort();
-    }
   });
   (*store)->Drop({ConsumeByte(input)});
   executor.RunUntilIdle();

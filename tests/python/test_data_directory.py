@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import pathlib
 import random
 import re
 import shutil
@@ -37,6 +38,21 @@ def test_another_hosts_directory_is_refused(cluster, lead, senders):
     for host_id in (0, 2):
         cluster.start_host(host_id)
     assert lead.read(spec).flows[0] == SMALL_DATA
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+def test_another_hosts_directory_without_an_identity_is_refused(
+    cluster, cluster_directory, version
+):
+    archive = pathlib.Path(__file__).parents[1] / f"compatibility/data_directory_{version}.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive], cwd=cluster_directory, check=True)
+    directory = cluster_directory / "data"
+    contents = {path: path.read_bytes() for path in directory.iterdir()}
+    cluster.stop_host(1)
+    error = get_start_error(cluster, 1, "--data-directory", directory)
+    assert "belongs to the host with id 0" in error
+    assert contents == {path: path.read_bytes() for path in directory.iterdir()}
+    cluster.restart_host(0, "--data-directory", directory)
 
 
 def test_another_clusters_directory_is_refused_until_its_identity_is_deleted(

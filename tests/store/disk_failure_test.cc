@@ -73,6 +73,27 @@ TEST_F(DiskFailureTest, PayloadInADeletedSegmentIsDataLoss) {
   EXPECT_EQ(text.error().code, ErrorCode::kDataLoss);
 }
 
+TEST_F(DiskFailureTest, DamagedRecordFailsNoWriteAndKeepsOnlyItsOwnSegment) {
+  constexpr uint64_t kSegmentCount = 20;
+  for (uint64_t key = 0; key < 2 * kSegmentCount; key += 2) {
+    Append(key, "", MakeText(1000, key));
+    Append(key + 1, "", MakeText(60'000, key));
+    ASSERT_TRUE(Sync());
+    executor.RunUntilIdle();
+  }
+  ASSERT_TRUE(disk->CorruptByte(FormatSegmentName(1), 500));
+  ASSERT_EQ(Restart(), "");
+  for (uint64_t key = 1; key < 2 * kSegmentCount; key += 2) store->Drop({key});
+  for (int tick = 0; tick < 300; ++tick) {
+    Append(2 * kSegmentCount, "record");
+    executor.FireTimers();
+    executor.RunJobs();
+    ASSERT_FALSE(store->GetWriteError()) << tick;
+  }
+  EXPECT_LT(disk->GetUsedBytes(), 6 * options.min_segment_bytes);
+  EXPECT_THAT(RecoverFromPowerLoss()[0], testing::ElementsAre("unreadable"));
+}
+
 TEST_F(DiskFailureTest, LogOfAnotherHostIsRefused) {
   options.host_id = 2;
   EXPECT_THAT(Restart(), testing::HasSubstr("belongs to the host with id 0"));
@@ -98,6 +119,21 @@ TEST_F(DiskFailureTest, DamagedLastCommitIsNeverDiscardedSilently) {
       EXPECT_EQ(snapshot, unchecked_disk) << seed;
       EXPECT_TRUE(store->GetRecoveryWarning()) << seed;
     }
+  }
+}
+
+TEST_F(DiskFailureTest, DamagedHeaderOfTheLastCommitIsNeverDiscardedSilently) {
+  Append(1, "record");
+  ASSERT_TRUE(Sync());
+  const auto snapshot = disk->TakeSnapshot();
+  for (uint64_t index = 0; index < 4 * kFrameHeaderBytes; ++index) {
+    executor.DiscardAll();
+    store = nullptr;
+    disk->Restore(snapshot);
+    disk->LosePower(/*seed=*/index);
+    ASSERT_TRUE(
+        disk->CorruptByte(FormatSegmentName(1), kSegmentHeaderBytes + index % kFrameHeaderBytes));
+    EXPECT_TRUE(!Restart().empty() || store->GetRecoveryWarning()) << index;
   }
 }
 

@@ -130,6 +130,48 @@ TEST_F(FullDiskTest, WritesThePrefixOfTheBacklogThatFits) {
   ExpectRecovery();
 }
 
+TEST_F(FullDiskTest, IdleLogKeepsTheReserveForItsLargestSegment) {
+  constexpr uint64_t kGroupCount = 190;
+  options.max_segment_bytes = 4 << 20;
+  ASSERT_EQ(Restart(), "");
+  // The first groups only raise the segments' size. Of the others, 3% stay live.
+  for (uint64_t key = 0; key < 2 * kGroupCount; ++key) {
+    AppendExpected(key, "", MakeText(128'000, key));
+    if (key >= kGroupCount) AppendExpected(kTombstoneKeyOffset + key, "", MakeText(4000, key));
+    ASSERT_TRUE(Sync());
+    if (key < kGroupCount) DropExpected(key);
+  }
+  ASSERT_TRUE(executor.RunUntilIdle());
+  const uint64_t used_bytes = disk->GetUsedBytes();
+  disk->SetCapacity(0);
+  AppendExpected(2 * kGroupCount, "", MakeText(1 << 20, 1));
+  ASSERT_FALSE(Sync());
+  for (uint64_t key = kGroupCount; key < 2 * kGroupCount; ++key) DropExpected(key);
+  executor.RunUntilIdle();
+  ASSERT_LT(disk->GetUsedBytes(), used_bytes / 2);
+  disk->SetCapacity(used_bytes);
+  ExpectRecovery();
+}
+
+// The parameter is the free space at which the load continues.
+class ManySegmentsTest : public FullDiskTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ManySegmentsTest, DropsFreeAFullDisk) {
+  uint64_t group_count = 0;
+  const auto append_group = [&] {
+    AppendExpected(group_count++, "", std::string(4000, 'x'));
+    Sync();
+    if (group_count % 16 == 0) RunTick();
+  };
+  while (group_count < 14'000) append_group();
+  disk->SetCapacity(disk->GetUsedBytes() + GetParam());
+  while (!store->GetWriteError()) append_group();
+  for (uint64_t key = 0; key < group_count; ++key) DropExpected(key);
+  ExpectRecovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(FreeBytes, ManySegmentsTest, testing::Values(18'000, 24'000, 90'000));
+
 class RandomFullDiskTest : public FullDiskTest, public testing::WithParamInterface<int> {
  protected:
   uint64_t Draw(uint64_t bound) { return random_() % bound; }

@@ -60,6 +60,9 @@ void ReplicaSelector::RecordSuccess(ServiceKey service, HostId host) {
 }
 
 void ReplicaSelector::RecordLoss(ServiceKey service, HostId host, double weight) {
+  // Hedges can hide a dead replica for good. Only unanswered Pings show it as unreachable.
+  const Duration interval = kGatherTuning.replicas.silent_host_probe_interval;
+  if (peers_.GetLastDatagramTime(host) < services_.now - interval) peers_.ProbePeer(host, interval);
   if (skips_.size() == kMaxSkipRecordCount) skips_.clear();
   const double share = GetSkipShare(service, host);
   skips_[{service, host}] = {share + weight * (kGatherTuning.replicas.max_skip_share - share),

@@ -137,8 +137,24 @@ PingFrame Peers::MakePing(HostId peer) {
   } else {
     services_.environment.RefreshAddress(peer);
   }
+  if (entry.silence_start_time <= entry.last_datagram_time)
+    entry.silence_start_time = services_.now;
+  entry.last_ping_time = services_.now;
   if (entry.nonce == 0) entry.nonce = services_.random();
   return {.nonce = entry.nonce, .sent_time = services_.now};
+}
+
+size_t Peers::CountUnreachablePeers() const {
+  constexpr Duration kMinSilence = 1s;
+  return std::ranges::count_if(peers_, [&](const auto& item) {
+    const auto& [peer, entry] = item;
+    return IsUnreachable(peer) ||
+           (entry.unanswered_ping_count == kPingsBeforeAddressRefresh &&
+            entry.last_datagram_time < entry.silence_start_time &&
+            entry.last_ping_time >= entry.silence_start_time + kMinSilence &&
+            services_.now < entry.last_ping_time + services_.options.host_loss_timeout &&
+            services_.options.membership->Contains(peer));
+  });
 }
 
 void Peers::ProbePeer(HostId peer, Duration interval) {

@@ -85,6 +85,8 @@ class Peers final : private HandshakePacer::Delegate {
   // The coflow's deadline on this host's clock. It is never early; see journal/late-sends.md.
   [[nodiscard]] Time BoundDeadline(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsUnreachable(HostId peer) const { return retry_limiter_.IsUnreachable(peer); }
+  // Also counts the peers that have left recent Pings unanswered, although nothing waits for them.
+  [[nodiscard]] size_t CountUnreachablePeers() const;
   // A peer whose disk has failed is not heard, so that it is replaced like a lost host.
   [[nodiscard]] Time GetLastHeardTime(HostId peer) { return GetPeer(peer).last_heard_time; }
   // The same whatever the state of its disk, for work that needs none.
@@ -114,6 +116,8 @@ class Peers final : private HandshakePacer::Delegate {
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
     uint64_t nonce = 0;
     Time last_probe_time = Time::min();
+    Time silence_start_time;  // Of the first Ping since a datagram arrived.
+    Time last_ping_time;
     Time last_disk_notice_time = Time::min();
     Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
     uint8_t unanswered_ping_count = 0;

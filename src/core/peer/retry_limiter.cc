@@ -29,11 +29,6 @@ bool RetryLimiter::IsUnreachable(HostId peer) const {
   return found != windows_.end() && found->second->IsUnreachable();
 }
 
-size_t RetryLimiter::CountUnreachablePeers() const {
-  return std::ranges::count_if(windows_,
-                               [](const auto& entry) { return entry.second->IsUnreachable(); });
-}
-
 bool RetryLimiter::IsCongested(HostId peer) const {
   const auto found = windows_.find(peer);
   if (found == windows_.end()) return false;

@@ -23,7 +23,6 @@ class RetryLimiter {
 
   // Retransmissions wait for `peer`, and nothing has come from it for several Pings.
   [[nodiscard]] bool IsUnreachable(HostId peer) const;
-  [[nodiscard]] size_t CountUnreachablePeers() const;
   // The last Pong of `peer` was late, or the next is overdue.
   [[nodiscard]] bool IsCongested(HostId peer) const;
 

@@ -56,7 +56,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
     const bool is_repeated = sink->source == peer && sink->offer.receiver == offer.receiver &&
                              sink->offer.attempt == attempt;
     // Another host can take the copy, and its bytes would keep this disk full.
-    if (is_repeated && !is_own && log_.GetStore().GetWriteError() &&
+    if (is_repeated && !is_own && log_.GetStore().GetFlowWriteError() &&
         copies_.GetState(id) != CopyState::kSynced) {
       if (copies_.GetState(id) == CopyState::kUnsynced) copies_.EraseCopy(id);
       return FinishCopy(*sink, CopyResult::kRefused);
@@ -72,7 +72,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   copies_.NoteSource(id, peer);
   if (is_own ? FindMissingFlow(key, attempt) == nullptr : state == CopyState::kSynced)
     return respond(CopyResult::kStored);
-  if (log_.GetStore().GetWriteError()) return respond(CopyResult::kRefused);
+  if (log_.GetStore().GetFlowWriteError()) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
   if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative))) {
@@ -135,6 +135,7 @@ void CopyReceiver::StoreCopy(Sink& sink, PayloadRef payload) {
     if (!sink.offer.time_left) copies_.MarkIdle(key, record.receiver);
     const CopyId id = MakeCopyId(key, record.receiver, attempt);
     copies_.NoteSource(id, sink.source);
+    if (sink.source != record.receiver) on_mirrored_(record.receiver);
     return log_.WaitUntilDurable(0s, [this, id, group = sink.group] { HandleSync(id, group); });
   }
   if (const ManifestFlow* flow = FindMissingFlow(key, attempt)) {

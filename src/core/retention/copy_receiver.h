@@ -10,15 +10,18 @@ namespace coflow {
 
 class CopyReceiver {
  public:
-  // `on_recovered` runs when a missing flow is stored again.
+  // `on_recovered` runs when a missing flow is stored again, and `on_mirrored` when a copy has
+  // come from another host than its receiver.
   CopyReceiver(Ports& ports, LogWriter& log, SinkPool& sinks, CopyStore& copies,
-               Inventory& inventory, std::function<void(CoflowKey, FlowId)> on_recovered)
+               Inventory& inventory, std::function<void(CoflowKey, FlowId)> on_recovered,
+               std::function<void(HostId receiver)> on_mirrored)
       : ports_(ports),
         log_(log),
         sinks_(sinks),
         copies_(copies),
         inventory_(inventory),
-        on_recovered_(std::move(on_recovered)) {}
+        on_recovered_(std::move(on_recovered)),
+        on_mirrored_(std::move(on_mirrored)) {}
 
   // `is_copying`: a Send on this host is writing the copy, and reports it.
   void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& offer, bool is_copying,
@@ -80,6 +83,7 @@ class CopyReceiver {
   CopyStore& copies_;
   Inventory& inventory_;
   std::function<void(CoflowKey, FlowId)> on_recovered_;
+  std::function<void(HostId)> on_mirrored_;
   std::vector<Proposal> proposals_;
   std::map<CoflowKey, std::shared_ptr<InboundGroup>> groups_;  // By the transfer's key.
   std::map<Id, Copy> inbound_copies_;

@@ -25,8 +25,8 @@ void CopyReturner::HandleResult(HostId receiver, const CopyResultFrame& frame) {
 void CopyReturner::RepeatSearch(HostId receiver) {
   const auto found = searches_.find(receiver);
   if (found == searches_.end()) return;
-  found->second.pass.Restart();
-  found->second.timer.SetIfEarlier(services_.now);
+  found->second.needs_repetition = true;
+  found->second.timer.SetIfEarlier(services_.now + RepairTuning::kPollInterval);
 }
 
 void CopyReturner::AdvancePass(HostId receiver) {
@@ -36,9 +36,13 @@ void CopyReturner::AdvancePass(HostId receiver) {
     searches_.erase(receiver);
     return;
   }
+  if (search.pass.IsFinished() && std::exchange(search.needs_repetition, false))
+    search.pass.Restart();
   while (const auto copy = search.pass.TakeNextCopy())
     search.pass.OfferCopy(receiver, *copy, IfUnreachable::kWait);
-  if (search.pass.IsFinished() && !search.pass.HasSuspects())
+  if (!search.pass.IsFinished()) return;
+  if (search.needs_repetition) return search.timer.SetIfEarlier(services_.now);
+  if (!search.pass.HasSuspects())
     transmitter_.Post(receiver, CopySearchFrame{search.id, /*is_ack=*/true});
 }
 

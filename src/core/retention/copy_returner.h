@@ -17,7 +17,7 @@ class CopyReturner {
 
   void HandleSearch(HostId receiver, const CopySearchFrame& frame);
   void HandleResult(HostId receiver, const CopyResultFrame& frame);
-  // A copy for `receiver` that the last search skipped is intact after all.
+  // A copy for `receiver` that the last search missed has arrived, or is intact after all.
   void RepeatSearch(HostId receiver);
 
  private:
@@ -29,6 +29,7 @@ class CopyReturner {
 
     uint64_t id = 0;
     CopyPass pass;
+    bool needs_repetition = false;
     Timer timer;
   };
 

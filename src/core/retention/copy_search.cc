@@ -64,7 +64,15 @@ void CopySearch::HandleAck(HostId peer, const CopySearchFrame& frame) {
 }
 
 void CopySearch::HandleIncarnation(HostId peer) {
-  if (search_id_ != 0) AskHost(peer, 0s);
+  if (search_id_ == 0) return;
+  // Before it lost its disk, a host that had not responded can have copied its flows to one that
+  // had.
+  const auto request = requests_.find(peer);
+  if (request == requests_.end() ||
+      services_.now < request->second.start_time + GetRepairDelay(services_) / 4)
+    return AskHost(peer, 0s);
+  Invalidate();
+  Start();
 }
 
 void CopySearch::HandleMembership() {

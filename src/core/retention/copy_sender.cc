@@ -38,7 +38,7 @@ void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFra
     copy.successors.push_back(std::move(request));
 }
 
-void CopySender::SendOffer(const Id& id, Request request, std::list<Request> successors) {
+void CopySender::SendOffer(const Id& id, Request&& request, std::list<Request> successors) {
   Copy& copy = copies_.try_emplace(id, *this, id, std::move(request)).first->second;
   const HostId destination = std::get<HostId>(id);
   const Time now = ports_.GetServices().now;

@@ -90,7 +90,7 @@ class CopySender {
 
   // Also notes that a copy is under way.
   Progress& UpdateProgress(HostId destination, const Copy& copy);
-  void SendOffer(const Id& id, Request request, std::list<Request> successors);
+  void SendOffer(const Id& id, Request&& request, std::list<Request> successors);
   // Ends the copy, and starts its successor.
   void FinishCopy(const Id& id);
   void RepeatOffer(const Id& id);

@@ -27,7 +27,9 @@ void SinkPool::Poll() {
     }
   }
   buffers_.drain.SetBacklog(services_, store_.GetUnsyncedBytes());
-  buffers_.is_paused = store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes;
+  // Failing writes raise the backlog, but those into the last free space would succeed.
+  buffers_.is_paused = store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes ||
+                       (store_.GetFlowWriteError() && !store_.GetWriteError());
   buffers_.is_streaming_paused = buffered_blob_bytes_ >= kMaxBufferedBlobBytes;
   if (buffers_.allocated_bytes >= buffers_.quota_bytes)
     eviction_timer_.SetIfEarlier(services_.now + kStalledBufferTimeout / 2);

@@ -37,6 +37,7 @@ bool Inventory::IsKnown(CoflowKey key) const {
 
 std::optional<Error> Inventory::GetRefusal(uint32_t owner_uid) const {
   if (auto error = facts_.GetWriteError()) return error;
+  if (auto error = log_.GetStore().GetFlowWriteError()) return error;
   const NodeOptions& options = services_.options;
   const uint64_t max_count = kIdleCoflowMultiple * options.max_coflow_count;
   const auto check = [&](const Usage& usage, double share) -> std::optional<Error> {

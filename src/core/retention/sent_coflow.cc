@@ -168,7 +168,7 @@ bool SentCoflow::IsCopied(const SentFlow& flow) const {
 }
 
 void SentCoflow::ExtendCopy(SentFlow& flow, uint64_t granted_size) {
-  if (!flow.is_copy_pending || sender_.log_.GetStore().GetWriteError() ||
+  if (!flow.is_copy_pending || sender_.log_.GetStore().GetFlowWriteError() ||
       sender_.copies_.GetState(flow.GetCopyId()) != CopyState::kAbsent) {
     return;
   }

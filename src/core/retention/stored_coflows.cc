@@ -51,7 +51,8 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       copy_sender_(ports, follower_, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
       copy_receiver_(
           ports, log_, sinks_, copies_, inventory_,
-          [this](CoflowKey key, FlowId flow_id) { repairer_.HandleRecovery(key, flow_id); }),
+          [this](CoflowKey key, FlowId flow_id) { repairer_.HandleRecovery(key, flow_id); },
+          [this](HostId receiver) { returner_.RepeatSearch(receiver); }),
       mirror_(services_, peers_, facts_.GetWitnessGroup(), receiver_monitor_, copies_,
               copy_sender_),
       returner_(services_, transmitter_, copies_, copy_sender_),
@@ -261,7 +262,7 @@ bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
   }
   return inventory_.IsRecovered() &&
          (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
-         log_.GetStore().GetWriteError();
+         log_.GetStore().GetFlowWriteError();
 }
 
 bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {

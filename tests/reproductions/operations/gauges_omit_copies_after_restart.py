@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """O5: for 1 to 2 s after a holder's restart, the gauges are 0 although it has the only copies.
 
-Host 0 of nine is lost with unreleased flows. After its witnesses have recovered, and before
-host_loss_timeout, the daemon of the holder, host 5, is killed and restarted. Once `coflow metrics`
-shows 0 on every host, host 5 gets an empty disk. With --control, host 5 is not restarted.
+Host 0 of nine is lost with unreleased flows. Before a repair can start, the daemon of the holder,
+host 5, is killed and restarted. Only that host can count the flows. Once `coflow metrics` shows 0
+there, it gets an empty disk. With --control, host 5 is not restarted.
 """
 
 import signal
@@ -21,17 +21,14 @@ def check_gauges(cluster, options):
     time.sleep(3)
     cluster.stop_host(RECEIVER, signal.SIGKILL)
     cluster.erase_data_directory(RECEIVER)
-    time.sleep(14)
-    expected_gauges = {(HOLDER, "unrepaired_flows"): len(stored)}
-    require_condition(
-        wait_until(lambda: cluster.get_nonzero_gauges() == expected_gauges, 8),
-        f"the nonzero gauges are not {expected_gauges}",
-    )
     if not options.control:
         cluster.stop_host(HOLDER, signal.SIGKILL)
         cluster.start_host(HOLDER)
-    require_condition(cluster.wait_for_repair(), "the gauges did not become 0")
-    print("the gauges are 0; copies:", cluster.get_nonzero_gauges(("held_copies",)))
+    require_condition(
+        wait_until(lambda: not any(host == HOLDER for host, _ in cluster.get_nonzero_gauges()), 60),
+        "the holder's gauges did not become 0",
+    )
+    print("its gauges are 0; copies:", cluster.get_nonzero_gauges(("held_copies",)))
     cluster.stop_host(HOLDER, signal.SIGKILL)
     cluster.erase_data_directory(HOLDER)
     cluster.start_host(HOLDER)

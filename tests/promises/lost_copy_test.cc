@@ -1,0 +1,62 @@
+// Copies that are hard to find or to open.
+#include "promises/rebuild_fixture.h"
+
+namespace coflow {
+namespace {
+
+class LostCopyTest : public RebuildFixture {
+ protected:
+  // The holder mirrors its copy only after the receiver has searched every other host.
+  void MirrorAfterTheSearch() {
+    StoreFlows(1, 1000);
+    cluster->RunFor(3s);
+    cluster->GetFabric().SetFilter([this](const SimulatedDatagram& datagram) {
+      return std::max(datagram.source, datagram.destination) > kHolderHost &&
+             !(datagram.source == kHolderHost && is_mirror_blocked) &&
+             !(datagram.destination == kReceiverHost && is_return_blocked &&
+               HasFrame<CopyOfferFrame>(datagram));
+    });
+    is_mirror_blocked = true;
+    Restart(kReceiverHost, /*wipe_disk=*/true);
+    cluster->RunFor(20s);
+    is_mirror_blocked = false;
+    cluster->RunFor(20s);
+    LoseDisk(kHolderHost);
+  }
+
+  bool is_mirror_blocked = false;
+  bool is_return_blocked = false;
+};
+
+TEST_F(LostCopyTest, MirrorThatFollowsTheSearchIsReturned) {
+  MirrorAfterTheSearch();
+  EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
+}
+
+TEST_F(LostCopyTest, FlowIsNotLostWhileAMirrorThatFollowedTheSearchIsOnItsWay) {
+  is_return_blocked = true;
+  MirrorAfterTheSearch();
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.destination != kReceiverHost || !HasFrame<CopyOfferFrame>(datagram);
+  });
+  ASSERT_TRUE(GetHost(kHolderHost).Start());
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().flows_lost, 0);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
+}
+
+TEST_F(LostCopyTest, BlobThatCannotBeOpenedIsRebuilt) {
+  for (const auto& [damaged_host, other_host] :
+       {std::pair(kHolderHost, kReceiverHost), {kReceiverHost, kHolderHost}}) {
+    Start({.host_count = 8});
+    StoreFlows(1, kBlobBytes);
+    GetHost(damaged_host).GetFileSystem().DamageInode(FindBlobName(damaged_host));
+    cluster->RunFor(20s);
+    Restart(damaged_host);
+    ExpectFlowsAfterDiskLoss(other_host);
+  }
+}
+
+}  // namespace
+}  // namespace coflow
