@@ -16,3 +16,4 @@ deadline on its clock, so only an `at_risk` at the start of every remote watch w
 carry no information. The same holds for a watch that starts within that half of a guard, or with a wrong reading.
 
 **Tests**: `LateWatchTest.NoticePrecedesTheDeadlineWithoutAReadingOfTheLeadsClock`.
+`tests/reproductions/status/late_watch_on_stopped_daemon.py` shows what remains, and is expected to fail.

@@ -1,9 +1,24 @@
-# K15: A shed stored coflow is never `demoted`; a short one stays `outcome_unknown` after its lead restarts
+# K15: A short coflow stays `outcome_unknown` after its lead restarts, and a shed one is never `demoted`
 
 Status: open
 
 **Found by** the checks of release 0.5.0.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Symptom**: The status of a coflow with a timeout of at most 1 s never reaches `missed` if its lead restarts while it
+runs. Its requests fail with `outcome_unknown`. A shed stored coflow reports `missed` alone.
 
-**Tests.** None yet.
+**Cause**: A lead writes nothing about a short coflow before its end, and forgets it `retry_period` later. A later
+incarnation cannot tell a coflow that never ended from a forgotten success, because the deadline is on a clock that it
+may no longer have.
+
+**Why it is not fixed**: The lead could record its incarnations and their clock, and call an unknown recent coflow
+missed. That covers only restarts without a reboot. It also makes receivers erase flows because a fact is absent: if the
+lead's and its witnesses' disks were old, a complete coflow's flows would be erased, where they now stay readable with
+`allow_unknown_status`. The present error loses nothing and reports nothing false, so it was kept. Neither that design
+nor a commit before each short coflow was built.
+
+A shed coflow is missed when its spec is created, so every watch of it starts after its end, and such a watch gets only
+the ending for any coflow. A `demoted` could follow the `missed` that another process of the job has seen; see
+[shedding-in-the-spec.md](shedding-in-the-spec.md).
+
+**Tests**: `tests/reproductions/status/short_coflow_unknown_after_lead_restart.py`, expected to fail.

@@ -7,6 +7,9 @@ Status: fixed
 **Symptom**: Every watch on the lead failed, with no fault. A pause of the lead across a deadline had the same effect on
 one coflow, also with `finish_late`.
 
+A `finish_late` coflow whose lead is silent for 4 s after the deadline still fails the `Send`s on other hosts with `outcome_unknown`, and
+finishes only if the job repeats them, as the guarantees say.
+
 **Cause**: A view called the lead silent 4 s after the deadline, by the clock. That included the time in which its own
 host was paused or busy, and in which the misses waited behind other commits.
 

@@ -40,11 +40,18 @@ Seed 61051692 (commit ac4b13e) split a priority for 428 ms. A repeated grant cro
 flow, and the retransmission waited 870 ms at the sender's port. Meanwhile the coflow was demoted, but the receiver relayed that only to the
 senders of unfinished flows. `lab/experiments/relay-after-repeated-grant.patch` also relays it to the sender of a stored flow that had a repeated grant.
 The seed then passes, but two tests of `OverloadTest` fail: overloaded racks fall to 67% on time, below the 70% required, and a slow CPU makes too little progress.
-I suspect the added statuses, since an overload repeats many grants. The patch is not applied, and the seed still fails. An expiry of the queued retransmission would add no datagram.
+I suspect the added statuses, since an overload repeats many grants. The patch is not applied. Instead the queued retransmission expires, which adds no datagram (K9).
 
-Seed 61023458 (258 ms) is not fixed. The lead, which was also the sender, restarted after a demotion. One witness was cut off and another
+In seed 61023458 (258 ms) the lead, which was also the sender, restarted after a demotion. One witness was cut off and another
 had restarted, so the read quorum was unverified, and recovery waited for the third witness (`kUnverifiedQuorumDelay`, at most 500 ms).
 Until then the lead reported `pending`, and its host sent at the normal priority. That wait protects facts against a second lost disk.
+The lead now repeats a demotion from its own disk meanwhile (K9).
+
+## A late sender
+
+A sender that starts seconds after a demotion sends its unscheduled bytes at the normal priority, unless a receiver has told it. Receivers
+tell every sender that the list names. Another sender cannot know without a round trip. The response to its Offer demotes it, and an
+unanswered Offer is repeated without payload after 40 ms. So that burst is no split of 200 ms, and it affects no data or status.
 
 ## Why the relay outlives the coflow
 

@@ -51,10 +51,15 @@ struct LeadFact {
   // On the lead's clock and on its witnesses' clocks, so that it survives a reboot of the lead.
   std::vector<ClockTime> deadline;
   std::vector<ReceiverMove> moves;
+  // No incarnation can contradict the demotion, so even an old disk may repeat it.
+  bool is_demotion_announced = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
+    // It is written only if it is set, so the facts of earlier releases decode too.
+    if constexpr (Codec::kIsDecoder) is_demotion_announced = codec.GetRemainingSize() > 0;
+    if (is_demotion_announced) codec(is_demotion_announced);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };

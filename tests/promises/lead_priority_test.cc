@@ -94,5 +94,20 @@ TEST_F(LeadPriorityTest, RecoveringLeadRelaysTheDemotionThatAnotherReceiverKnows
   ExpectOnePrioritySoon();
 }
 
+TEST_F(LeadPriorityTest, RecoveringLeadRepeatsTheDemotionThatOnlyItsDiskKnows) {
+  StartRecording(30);
+  Coflow coflow = Create(0, MakeLateOptions(20s, {{0, 10, 11}, {1, 15, 16}}));
+  Open(coflow);
+  Send(coflow, coflow.flows[1], 20 << 20);
+  cluster->RunFor(100ms);
+  cluster->GetFabric().Partition({0}, PartitionDirection::kBoth, {15});
+  Send(coflow, coflow.flows[0], 100 << 20);
+  cluster->RunFor(1s);
+  for (const HostId host : {0, 1, 2, 10, 11}) GetHost(host).Kill();
+  cluster->GetFabric().HealPartitions();
+  ASSERT_TRUE(GetHost(0).Start());
+  ExpectOnePrioritySoon();
+}
+
 }  // namespace
 }  // namespace coflow

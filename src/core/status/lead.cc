@@ -255,7 +255,9 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
 // A recovery can take seconds, and an announcement of an earlier incarnation needs none.
 void Lead::RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& report,
                                 Outcome& outcome) {
-  const Outcome& known = report.outcome;
+  Outcome known = report.outcome;
+  const auto fact = facts_.ReadFact<LeadFact>({report.key, FactKind::kLead, 0});
+  if (fact && fact->is_demotion_announced) known.Merge({.decision = Status::kDemoted});
   if (known.HasLowPriority() && !known.IsFinal(spec) &&
       reported_outcomes_.size() < services_.options.max_coflow_count &&
       reported_outcomes_.try_emplace(report.key, known.GetStatuses()).second) {

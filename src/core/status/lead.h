@@ -79,7 +79,8 @@ class Lead {
   void StartDeferredOpens();
   void RecoverSlice();
   void RestoreCoflow(const LeadFact& fact, CoflowKey key);
-  // Adds to `outcome` a low priority that any host has reported, and tells the receivers of it.
+  // Adds to `outcome` a low priority that any host has reported or this disk has, and tells the
+  // receivers of it.
   void RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& report, Outcome& outcome);
   void UpdateClocksSlice();
   void UpdateReachability(HostId receiver);

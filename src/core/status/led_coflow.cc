@@ -35,6 +35,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   is_deadline_lost_ = !deadline;
   decided_ = announced_ = fact.outcome;
   is_acknowledged_ = fact.is_acknowledged;
+  is_demotion_announced_ = fact.is_demotion_announced;
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
   announced_.Merge(DescribeMoves(moves_));
@@ -432,7 +433,8 @@ void LedCoflow::WriteFact() {
   if (decided_.IsFinal(spec_)) deadline.resize(1);
   facts.ClaimFacts(key_, FactKind::kLead);
   facts.WriteFact({key_, FactKind::kLead, 0},
-                  LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_});
+                  LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
+                           is_demotion_announced_});
 }
 
 void LedCoflow::WriteReceiverFacts() {
@@ -464,6 +466,11 @@ void LedCoflow::AwaitCommit(std::function<void(LedCoflow&)> action) {
 
 void LedCoflow::AnnounceOutcome(const Outcome& outcome) {
   const bool had_ended = announced_.HasEnded();
+  if (outcome.IsDemoted() && CanResume(spec_) && !decided_.HasEnded() &&
+      !std::exchange(is_demotion_announced_, true) && WasOpened()) {
+    WriteFact();
+    lead_.log_.WaitUntilDurable(0s, [] {});
+  }
   if (!announced_.Merge(outcome)) return;
   // A miss can precede the commit of a move, and is the last status that a receiver waits for.
   if (announced_.IsFailure(spec_)) announced_.Merge(DescribeMoves(moves_));

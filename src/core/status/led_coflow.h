@@ -130,7 +130,8 @@ class LedCoflow {
   Time deadline_;
   Outcome decided_;
   Outcome announced_;
-  bool is_acknowledged_ = false;  // See LeadFact.
+  bool is_acknowledged_ = false;        // See LeadFact.
+  bool is_demotion_announced_ = false;  // See LeadFact.
 
   FlowList list_;  // After a success it names only the receivers.
   std::vector<ReceiverMove> moves_;
