@@ -1,11 +1,17 @@
-# K103: An admission threshold that has expired returns after an idle period, and sheds gathers
+# K103: An expired shedding threshold returned on an idle cluster
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
+**Found by** the independent, model-run stress test.
 
-**Symptom.** An admission threshold that has expired returns after an idle period, and sheds gathers. One shard's server is paused for 6 s while four leads run gathers with a 1 s timeout. The server resumes and all traffic stops. After 15 s, light traffic starts on the idle cluster. The control reads each daemon's metrics at the end of the idle period, which makes it run its event loop once.
+**Symptom.** 20 s after an overload, 288 of 400 light gathers were refused.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Thresholds were encoded with their age at the last Poll, and a relay forwards a request before its next
+Poll.
 
-**Tests.** `tests/reproductions/stress/expired_threshold_returns.py`, expected to fail.
+**Fix.** The transmitter has them refreshed before each use.
+
+**Cost.** One comparison of times for each datagram.
+
+**Tests.** `GatherRecoveryTest.ExpiredThresholdIsNotPassedOnAfterAnIdlePeriod`. Script:
+`stress/expired_threshold_returns`.

@@ -1,11 +1,17 @@
-# K105: One late host gets gathers shed that do not need it
+# K105: One paused server got gathers to other, idle hosts shed
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** R7, docs/overload.md#shedding: one late host gets gathers shed that do not need it. The shard server of host 1 is paused. A lead sends 300 gathers a second to two shards of that host, and a few to idle host 2 alone, which it then refuses. Every setting is the default. The control has the same load and no pause.
+**Symptom.** About 18 of 30 gathers to an idle host were refused.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** The lead's sample was that of the second slowest shard, which can be on the slowest host. A host's
+rejections also counted as the lead's overload.
 
-**Tests.** `tests/reproductions/gather/paused_server_sheds_other_hosts.py`, expected to fail.
+**Fix.** The sample is that of the second slowest host; a gather of one host is compared with the last one of another.
+That alone left 14 of 30 refused. So 16 demotions in a row by one host count only against that host.
+
+**Cost.** None known.
+
+**Tests.** `GatherRecoveryTest.OneLateHostShedsNoGatherToAnother`. Script: `gather/paused_server_sheds_other_hosts`.

@@ -1,11 +1,15 @@
-# K106: A gather that is demoted during a burst is never served again, although the port is idle
+# K106: A gather that was demoted in a burst never resumed
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** Q4, G5: a gather that is demoted during a burst is never served again, although the port is idle. A caller starts 2,000 gathers at once. In every second one a shard fails, which demotes it. The burst ends within about 2 s, but some demoted gathers never fetch the replies of their healthy shards, and wait for their deadline of 15 s. Every setting is the default. The control starts the same gathers 50 at a time.
+**Symptom.** Up to 163 of 2,000 gathers sat on an idle port until their deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A demoted gather leaves a plan that is over half full, and nothing polled it when there was room again.
 
-**Tests.** `tests/reproductions/gather/demoted_gather_never_resumes.py`, expected to fail.
+**Fix.** The lead keeps those gathers in a queue by deadline, and readmits them below half.
+
+**Cost.** None.
+
+**Tests.** `GatherRecoveryTest.DemotedGathersResumeAfterABurst`. Script: `gather/demoted_gather_never_resumes`.

@@ -1,11 +1,15 @@
-# K110: After a failover, the nested gather of a former hedge keeps the priority of a hedge
+# K110: After a failover, a nested gather stayed a hedge
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** G9, G12: after a failover, the nested gather of a former hedge keeps the priority of a hedge. One of two aggregators is killed. The lead hedges to the other and then fails over to it, but its nested call never starts at a leaf that has three busy workers and one free worker. Every setting is the default. The control has the same load and kills nothing.
+**Symptom.** Its calls waited for a spare worker until the deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** `is_hedge` was copied from the parent call once.
 
-**Tests.** `tests/reproductions/gather/nested_gather_stays_hedge.py`, expected to fail.
+**Fix.** The promotion of a running call reaches its nested gathers, which repeat their requests as ordinary ones.
+
+**Cost.** One retry for each unanswered shard of such a gather.
+
+**Tests.** `GatherRecoveryTest.NestedGatherIsPromotedWithItsParent`. Script: `gather/nested_gather_stays_hedge`.

@@ -1,11 +1,16 @@
-# K111: With 2 ms of jitter, an idle port demotes its only gather and starves it until the deadline
+# K111: Jitter of 2 ms starved the only gather of an idle port
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** B14: with 2 ms of jitter, an idle port demotes its only gather and starves it until the deadline. One caller runs one gather at a time on shaped links of 1 Gbps. Every eleventh has 8 MB of replies, which take 70 ms of the port, and a timeout of 5 s. The control has a fixed delay of 3 ms in place of a delay of 1 to 3 ms.
+**Symptom.** A gather of 70 ms of port time was demoted, and missed a timeout of 5 s.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** Reordered probes moved the uplink's overload level at random, and its floor of zero kept them from
+cancelling out. A demoted gather then got no grant, and no timer woke the port when the level expired.
 
-**Tests.** `tests/reproductions/gather/jitter_starves_gather.py`, expected to fail.
+**Fix.** Only a delay beyond those of recent reference probes counts as a queue, and the port wakes at the expiry.
+
+**Cost.** An upstream queue that is shorter than the jitter is not seen.
+
+**Tests.** `GatherRecoveryTest.JitterIsNotTakenForAnOverloadedUplink`. Script: `gather/jitter_starves_gather`.

@@ -1,11 +1,16 @@
-# K115: With a round trip of 100 ms, no reply is ever delivered
+# K115: With a round trip of 100 ms, no reply arrived
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** R1 (an undocumented limit): with a round trip of 100 ms, no reply is ever delivered. The cluster file states that round trip in initial_rtt, and each gather has a reply of 100 bytes and a timeout of 5 s. Every grant seems older than its lifetime of 90 ms. The control has a round trip of 60 ms.
+**Symptom.** Every gather missed, although `initial_rtt` stated the round trip.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A grant can seem a whole round trip old on arrival, and it lasted 90 ms.
 
-**Tests.** `tests/reproductions/gather/long_round_trip_delivers_nothing.py`, expected to fail.
+**Fix.** The excess of `initial_rtt` over 10 ms extends the lifetime. A measured round trip was rejected, because a
+delay that a fault causes must not keep old grants valid.
+
+**Cost.** On such a path, a sender that misses a demotion keeps its priority for that much longer.
+
+**Tests.** `GatherRecoveryTest.RepliesCrossAConfiguredLongPath`. Script: `gather/long_round_trip_delivers_nothing`.

@@ -1,11 +1,16 @@
-# K149: The reassembly buffers of a gather have no bound
+# K149: One gather's partial replies took 17 times the quota
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/gather`.
+**Found by** the independent, model-run test of gathers.
 
-**Symptom.** R4: the reassembly buffers of a gather have no bound. With memory_quota_bytes = 32 MiB, which only keeps the scenario small, one gather fetches 200 replies of 4 MiB from 40 hosts. The lead holds far more than 3 times the quota in partly received replies. The control fetches the same replies in 20 gathers of 10 shards.
+**Symptom.** 200 replies of 4 MiB held 551 MiB with a quota of 32 MiB.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** A reply whose request had granted bytes counted as started, and only unstarted flows were limited.
 
-**Tests.** `tests/reproductions/gather/reassembly_exceeds_quota.py`, expected to fail.
+**Fix.** A reply starts with its first Grant, which reserves its whole size. Above three times the quota, a gather
+receives one reply at a time.
+
+**Cost.** Such a gather depends on one sender at a time.
+
+**Tests.** `GatherRecoveryTest.PartialRepliesStayWithinThreeTimesTheQuota`. Script: `gather/reassembly_exceeds_quota`.

@@ -56,10 +56,10 @@ TEST_F(GatherRecoveryTest, LostAnnouncementAfterAFailoverIsRepaired) {
          .fabric = {.link_mbps = 100},
          .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
   reply_size = 4 << 20;
-  SetHandlerTime(300ms);
+  SetHandlerTime(20ms);
   Observation& seen = Launch({.timeout = 8s, .shards = {{1, 2}}});
   const HostId first_host = WaitForFirstCall();
-  cluster->RunFor(400ms);
+  cluster->RunFor(200ms);
   cluster->GetHost(first_host).Kill();
   int dropped_count = 0;
   cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
@@ -67,6 +67,7 @@ TEST_F(GatherRecoveryTest, LostAnnouncementAfterAFailoverIsRepaired) {
   });
   ExpectComplete(seen);
   EXPECT_GT(dropped_count, 1);
+  EXPECT_EQ(GetLeadMetrics().requests_failed_over, 1);
 }
 
 TEST_F(GatherRecoveryTest, ErrorOfAHedgeIsTheResult) {
@@ -225,6 +226,155 @@ TEST_F(GatherRecoveryTest, SlowHandlerIsNotMistakenForAQueue) {
   }
   cluster->RunFor(1s);
   EXPECT_EQ(GetLeadMetrics().gathers_completed, 1000);
+}
+
+TEST_F(GatherRecoveryTest, OneLateHostShedsNoGatherToAnother) {
+  // With few workers, the late host rejects calls; with many, they expire.
+  for (const uint32_t count : {4, 10'000}) {
+    worker_count = count;
+    Start({.host_count = 3, .fabric = {.link_mbps = 10'000}});
+    handler = [&](HostId host, const ServiceCall& call) {
+      return Answer{MakeReply(call), host == 1 && cluster->GetTime() > Time(500ms) ? 1h : 1ms};
+    };
+    std::vector<Observation*> gathers;
+    for (int index = 0; index < 3000; ++index) {
+      if (index % 100 == 0) gathers.push_back(&Launch({.timeout = 50ms, .shards = {{2}}}));
+      Launch({.timeout = 50ms, .shards = {{1}, {1}}});
+      cluster->RunFor(3ms);
+    }
+    for (Observation* seen : gathers) ExpectComplete(*seen);
+  }
+}
+
+TEST_F(GatherRecoveryTest, DemotedGathersResumeAfterABurst) {
+  Start({.host_count = 4});
+  handler = [&](HostId host, const ServiceCall& call) {
+    return host == 1 && call.coflow_id % 2 == 0
+               ? Answer{tl::unexpected(Error{ErrorCode::kInvalidArgument, "bad query"})}
+               : Answer{MakeReply(call)};
+  };
+  reply_size = 5000;
+  std::vector<ReplicaList> shards(20, {2});
+  shards.insert(shards.end(), 20, {3});
+  shards.push_back({1});
+  std::vector<Observation*> gathers;
+  for (CoflowId id = 0; id < 600; ++id)
+    gathers.push_back(&Launch({.id = id, .timeout = 60s, .shards = shards}));
+  cluster->RunFor(50s);
+  for (const Observation* seen : gathers) ASSERT_EQ(seen->results.size(), shards.size());
+}
+
+TEST_F(GatherRecoveryTest, NestedGatherIsPromotedWithItsParent) {
+  Start({.host_count = 4});
+  cluster->GetHost(3).StopClient();
+  cluster->GetHost(3).StartClient();
+  worker_count = 4;
+  Serve(3);
+  Observation* nested = nullptr;
+  handler = [&](HostId host, const ServiceCall& call) {
+    if (host != 3 && call.is_hedge) {
+      nested = &Launch({.id = 2,
+                        .timeout = 4s,
+                        .shards = {{3}},
+                        .is_hedge = true,
+                        .parent_call_id = call.call_id},
+                       host);
+    }
+    return Answer{MakeReply(call), host == 3 && call.coflow_id == 2 ? 1ms : 1h};
+  };
+  cluster->RunFor(1ms);
+  Launch({.id = 1, .timeout = 60s, .shards = {{3}, {3}, {3}}}, 3);
+  cluster->RunFor(1ms);
+  calls.clear();
+  Launch({.id = 3, .timeout = 5s, .shards = {{1, 2}}});
+  const HostId first_host = WaitForFirstCall();
+  cluster->RunFor(500ms);
+  ASSERT_NE(nested, nullptr);
+  ASSERT_FALSE(nested->HasEnded());
+  cluster->GetHost(first_host).Kill();
+  ExpectComplete(*nested);
+}
+
+TEST_F(GatherRecoveryTest, ExpiredThresholdIsNotPassedOnAfterAnIdlePeriod) {
+  Start({.host_count = 50, .fabric = {.link_mbps = 10'000}});
+  SetHandlerTime(1h);
+  for (int index = 0; index < 1000; ++index) {
+    Launch({.timeout = 1s, .shards = MakeShards(49)});
+    cluster->RunFor(6ms);
+  }
+  ASSERT_GT(GetLeadMetrics().gathers_shed, 0);
+  // A relayed request is forwarded before the relay's next Poll.
+  cluster->RunFor(20s);
+  int threshold_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    threshold_count += HasFrame<ThresholdFrame>(datagram);
+    return true;
+  });
+  SetHandlerTime(1ms);
+  RunGather({.timeout = 1s, .shards = MakeShards(49)});
+  EXPECT_EQ(threshold_count, 0);
+}
+
+TEST_F(GatherRecoveryTest, RepliesCrossAConfiguredLongPath) {
+  Start({.host_count = 3, .fabric = {.rtt = 100ms}, .node = {.initial_rtt = 100ms}});
+  for (const HostId host : {0, 1, 2}) {
+    cluster->GetHost(host).Kill();
+    ASSERT_TRUE(cluster->GetHost(host).Start());
+  }
+  cluster->RunFor(5s);
+  for (const uint64_t size : {100, 100'000}) {
+    reply_size = size;
+    ExpectComplete(Launch({.timeout = 10s, .shards = MakeShards(2)}));
+  }
+}
+
+TEST_F(GatherRecoveryTest, JitterIsNotTakenForAnOverloadedUplink) {
+  Start({.host_count = 5, .fabric = {.link_mbps = 1000}});
+  for (HostId host = 0; host < 5; ++host)
+    cluster->GetFabric().SetImpairments(host, {.delay = 1ms, .jitter = 2ms});
+  std::vector<ReplicaList> shards;
+  for (HostId index = 0; index < 60; ++index)
+    shards.push_back({static_cast<HostId>(1 + index % 4)});
+  for (int index = 0; index < 60; ++index) {
+    reply_size = 5000;
+    for (int count = 0; count < 10; ++count)
+      ExpectComplete(Launch({.timeout = 5s, .shards = MakeShards(4)}));
+    reply_size = 140'000;
+    Observation& seen = Launch({.timeout = 5s, .shards = shards});
+    ExpectComplete(seen);
+    ASSERT_LT(seen.update_delays.back(), 2s);
+  }
+}
+
+TEST_F(GatherRecoveryTest, PartialRepliesStayWithinThreeTimesTheQuota) {
+  constexpr uint64_t kQuotaBytes = 8 << 20;
+  Start({.host_count = 41,
+         .fabric = {.link_mbps = 10'000},
+         .node = {.memory_quota_bytes = kQuotaBytes}});
+  reply_size = 3 << 20;
+  Observation& seen = Launch({.timeout = 30s, .shards = MakeShards(40)});
+  while (!seen.HasEnded()) {
+    cluster->RunFor(2ms);
+    ASSERT_LE(GetLeadMetrics().payload_bytes_received - seen.results.size() * reply_size,
+              3 * kQuotaBytes + reply_size);
+  }
+  ExpectComplete(seen);
+}
+
+TEST_F(GatherRecoveryTest, GathersOfASlowCallerDoNotBlockTheirLead) {
+  Start({.host_count = 2, .fabric = {.link_mbps = 1000}});
+  SimulatedHost& lead = cluster->GetHost(0);
+  reply_size = 100'000;
+  lead.GetNode().SetClientSlow(0, true);
+  std::vector<Observation*> gathers;
+  for (int index = 0; index < 300; ++index)
+    gathers.push_back(&Launch({.timeout = 30s, .shards = {{1}}}));
+  cluster->RunFor(1s);
+  // The gathers beyond max_planned_count have sent their requests, so those of others would too.
+  EXPECT_EQ(calls.size(), 300);
+  lead.GetNode().SetClientSlow(0, false);
+  lead.Wake();
+  for (Observation* seen : gathers) ExpectComplete(*seen);
 }
 
 TEST_F(GatherRecoveryTest, RoundTripEstimateRecoversThroughSmallReplies) {

@@ -44,6 +44,12 @@ struct NestedDemotion {
   DemotionCause cause;
 };
 
+// An event: a running call has been demoted, or else is no longer a hedge.
+struct ParentUpdate {
+  uint64_t call_id;
+  bool is_demoted;
+};
+
 struct Call {
   [[nodiscard]] bool IsUnanswered() const { return state <= CallState::kRunning; }
   [[nodiscard]] bool IsDroppedHedge() const {

@@ -82,7 +82,7 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
     return;
   }
   const Time grant_expiry =
-      ComputeGrantExpiry(ports_.GetPeers(), gather.lead, gather.lead_boot_id, frame.issue_time);
+      ComputeGrantExpiry(ports_, gather.lead, gather.lead_boot_id, frame.issue_time);
   // Only a delay that no slew of a clock can explain may shorten the deadline.
   const Time issue_time = BoundIssueTime(peer, frame);
   const Time deadline = issue_time + frame.time_left;
@@ -221,7 +221,12 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
 void CallServer::UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason) {
   if (status <= call.status && cost == call.cost && spare_reason == call.spare_reason) return;
   if (status == Status::kDemoted && call.status != status && call.state == CallState::kRunning) {
-    demoted_call_ids_.push_back(call.call_id);
+    parent_updates_.push_back({call.call_id, /*is_demoted=*/true});
+  }
+  if (call.state == CallState::kRunning &&
+      std::exchange(call.spare_reason, spare_reason) == SpareReason::kHedge &&
+      spare_reason != SpareReason::kHedge) {
+    parent_updates_.push_back({call.call_id, /*is_demoted=*/false});
   }
   call.status = std::max(call.status, status);
   if (call.state != CallState::kWaiting || call.service == nullptr) return;
@@ -388,7 +393,7 @@ void CallServer::HandleStatus(HostId peer, const GatherStatusFrame& frame) {
     }
     if (frame.status != Status::kDemoted && call.IsUnanswered()) {
       call.grant.expiry = std::max(call.grant.expiry,
-                                   ComputeGrantExpiry(ports_.GetPeers(), frame.gather.lead,
+                                   ComputeGrantExpiry(ports_, frame.gather.lead,
                                                       frame.gather.lead_boot_id, frame.issue_time));
     }
     const bool is_reinstated = call.spare_reason == SpareReason::kRejected &&

@@ -37,8 +37,7 @@ class CallServer {
   const Call* FindRunningCall(ClientId client, uint64_t call_id);
   // Proposes to the parent's lead that it demote the parent's gather too.
   void ReportNestedDemotion(NestedDemotion demotion);
-  // The running calls whose gathers have been demoted since the last time.
-  std::vector<uint64_t> TakeDemotedCallIds() { return std::exchange(demoted_call_ids_, {}); }
+  std::vector<ParentUpdate> TakeParentUpdates() { return std::exchange(parent_updates_, {}); }
   // Frees the calls whose deadline has passed, and gives others to free workers.
   void Poll();
 
@@ -88,7 +87,7 @@ class CallServer {
   absl::btree_set<std::pair<Time, uint64_t>> unanswered_calls_;  // Deadlines and call ids.
   std::list<Call*> finished_calls_;  // The next candidate for an eviction is first.
   ExpiredCalls expired_calls_;
-  std::vector<uint64_t> demoted_call_ids_;
+  std::vector<ParentUpdate> parent_updates_;
   uint64_t last_call_id_;
   uint64_t cached_bytes_ = 0;
   bool is_draining_ = false;

@@ -63,8 +63,7 @@ uint64_t Gather::SumRequestBytes() const {
 }
 
 void Gather::Activate() {
-  if (phase_ != Phase::kWaiting) return;
-  SetState(phase_, Phase::kPlanning);
+  if (phase_ == Phase::kWaiting) SetState(phase_, Phase::kPlanning);
   UpdatePortNeed();
   RequestPoll();
 }
@@ -112,15 +111,18 @@ void Gather::UpdateDemand() {
                       table_.GetCount(ShardState::kFailed));
 }
 
+// Demoted gathers must not keep new ones waiting.
+bool Gather::IsDisplaced() const {
+  return phase_ == Phase::kRunning && GetStatus() == Status::kDemoted &&
+         resources_.planned_count > services_.options.gather.max_planned_count / 2;
+}
+
 // Each Poll of the port visits every planned gather. So if there are many, one that only awaits
 // small replies leaves the plan, however long its handlers take.
 bool Gather::ComputePortNeed() const {
   if (phase_ != Phase::kRunning) return phase_ == Phase::kPlanning;
   const GatherParameters& parameters = services_.options.gather;
-  // Demoted gathers must not keep new ones waiting.
-  if (GetStatus() == Status::kDemoted &&
-      resources_.planned_count > parameters.max_planned_count / 2)
-    return false;
+  if (IsDisplaced() || IsPaused()) return false;
   if ((needs_port_ && resources_.planned_count <= parameters.max_idle_planned_count) ||
       scheduler_.GetNextGrantTime() != kNever) {
     return true;
@@ -133,6 +135,7 @@ bool Gather::ComputePortNeed() const {
 }
 
 void Gather::UpdatePortNeed() {
+  if (IsDisplaced()) resources_.displaced_gathers.emplace(request_.deadline, GetKey());
   if (ComputePortNeed() == needs_port_) return;
   needs_port_ = !needs_port_;
   resources_.planned_count += needs_port_ ? 1 : -1;
@@ -394,6 +397,15 @@ void Gather::Demote(std::optional<DemotionCause> cause) {
 void Gather::DemoteWithParent() {
   is_parent_demoted_ = true;
   Demote(std::nullopt);
+}
+
+void Gather::PromoteHedge() {
+  if (!writer_.ClearHedge() || phase_ != Phase::kRunning) return;
+  for (Shard& shard : table_.GetShards()) {
+    if (shard.state == ShardState::kAwaited || shard.state == ShardState::kRunning)
+      scheduler_.QueueRetry(shard);
+  }
+  RequestPoll();
 }
 
 void Gather::NotifyUnfinishedSenders(Status status) {

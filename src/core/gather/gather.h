@@ -2,6 +2,7 @@
 // to the caller. To the ingress port it is one demand.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "core/gather/call.h"
@@ -24,6 +25,8 @@ struct GatherResources {
   absl::flat_hash_set<ClientId> slow_clients;  // See Node::SetClientSlow.
   uint32_t planned_count = 0;                  // The gathers that are in the ingress port's plan.
   bool has_new_demands = false;                // One has joined it since the port's last Poll.
+  // The demoted gathers that wait for room in the plan, by deadline.
+  absl::btree_set<std::pair<Time, CoflowKey>> displaced_gathers;
 };
 
 class Gather final : private InboundGroup {
@@ -45,9 +48,12 @@ class Gather final : private InboundGroup {
   void Admit();
   void Demote(std::optional<DemotionCause> cause);
   void DemoteWithParent();
+  // The call that this gather is nested in is no longer a hedge, so its calls are none either.
+  void PromoteHedge();
   // Ends the gather as missed, unless it has ended.
   void Stop(MissReason reason);
 
+  void RequestPoll();
   // Sends the first requests if they are due, and reports any progress to the caller. Returns false
   // once the gather has ended; it must then be destroyed.
   bool Poll();
@@ -84,9 +90,9 @@ class Gather final : private InboundGroup {
   }
   Shard* FindUnfinishedShard(uint64_t index, HostId peer);
   void SendInitialRequests();
-  void RequestPoll();
   void HandleTimeout();
   void UpdateDemand();
+  [[nodiscard]] bool IsDisplaced() const;
   [[nodiscard]] bool ComputePortNeed() const;
   void UpdatePortNeed();
   bool Decide(Status status);

@@ -83,7 +83,7 @@ bool GatherLayer::Poll() {
   sender_.SendProposals();
   router_.SendProposals();
   server_.Poll();
-  for (const uint64_t call_id : server_.TakeDemotedCallIds()) lead_.DemoteNestedGathers(call_id);
+  for (const ParentUpdate& update : server_.TakeParentUpdates()) lead_.UpdateNestedGathers(update);
   const bool needs_port_poll = lead_.Poll();
   for (NestedDemotion& demotion : lead_.TakeNestedDemotions()) {
     server_.ReportNestedDemotion(std::move(demotion));

@@ -17,7 +17,7 @@ GatherLead::GatherLead(Ports& ports, RequestRouter& router)
           ports,
           router,
           {ReplicaSelector(services_, ports.GetPeers()), HedgeBudget(services_.options.gather)},
-          {.quota_bytes = services_.options.memory_quota_bytes}} {}
+          {.quota_bytes = services_.options.memory_quota_bytes, .keeps_whole_flows = true}} {}
 
 Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
   const NodeOptions& options = services_.options;
@@ -82,6 +82,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   }
   request.shedding_rank = query.rank;
   request.parent_call_id = parent != nullptr ? parent->call_id : 0;
+  if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
   request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
   shard_count_ += request.shards.size();
   resources_.model.hedge_budget.AddRequests(request.shards.size());
@@ -100,10 +101,12 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   return {};
 }
 
-void GatherLead::DemoteNestedGathers(uint64_t parent_call_id) {
-  std::for_each(nested_gathers_.lower_bound({parent_call_id, 0}),
-                nested_gathers_.upper_bound({parent_call_id, UINT64_MAX}),
-                [&](const auto& entry) { gathers_.at(entry.second)->DemoteWithParent(); });
+void GatherLead::UpdateNestedGathers(const ParentUpdate& update) {
+  std::for_each(nested_gathers_.lower_bound({update.call_id, 0}),
+                nested_gathers_.upper_bound({update.call_id, UINT64_MAX}), [&](const auto& entry) {
+                  Gather& gather = *gathers_.at(entry.second);
+                  update.is_demoted ? gather.DemoteWithParent() : gather.PromoteHedge();
+                });
 }
 
 void GatherLead::ActivateGathers() {
@@ -111,6 +114,11 @@ void GatherLead::ActivateGathers() {
          resources_.planned_count < services_.options.gather.max_planned_count) {
     gathers_.at(waiting_gathers_.begin()->second)->Activate();
     waiting_gathers_.erase(waiting_gathers_.begin());
+  }
+  auto& displaced = resources_.displaced_gathers;
+  while (!displaced.empty() &&
+         resources_.planned_count < services_.options.gather.max_planned_count / 2) {
+    gathers_.at(displaced.extract(displaced.begin()).value().second)->Activate();
   }
 }
 
@@ -121,11 +129,12 @@ void GatherLead::Cancel(ClientId client, std::optional<uint64_t> request_id) {
 }
 
 void GatherLead::SetClientSlow(ClientId client, bool is_slow) {
-  if (is_slow) {
-    resources_.slow_clients.insert(client);
-  } else {
-    resources_.slow_clients.erase(client);
-  }
+  const bool has_changed = is_slow ? resources_.slow_clients.insert(client).second
+                                   : resources_.slow_clients.erase(client) > 0;
+  if (!has_changed) return;
+  std::for_each(gathers_by_handle_.lower_bound({client, 0}),
+                gathers_by_handle_.upper_bound({client, UINT64_MAX}),
+                [](const auto& entry) { entry.second->RequestPoll(); });
 }
 
 std::optional<Time> GatherLead::GetLatestDeadline() const {
@@ -151,6 +160,7 @@ bool GatherLead::Poll() {
     request_bytes_by_uid_[gather.GetCallerUid()] -= gather.SumRequestBytes();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
     waiting_gathers_.erase({gather.GetDeadline(), key});
+    resources_.displaced_gathers.erase({gather.GetDeadline(), key});
     nested_gathers_.erase({gather.GetParentCallId(), key});
     gathers_.erase(found);
   }

@@ -16,7 +16,7 @@ class GatherLead {
 
   // `parent` is the running call that the gather is nested in, or null.
   Result<> Start(RequestHandle handle, uint32_t uid, GatherRequest request, const Call* parent);
-  void DemoteNestedGathers(uint64_t parent_call_id);
+  void UpdateNestedGathers(const ParentUpdate& update);
   std::vector<NestedDemotion> TakeNestedDemotions() {
     return std::exchange(resources_.nested_demotions, {});
   }

@@ -108,10 +108,7 @@ void RecordGatherDelays(Ports& ports, const Query& query, const GatherRequest& r
     }
   }
   if (delays.empty()) return;
-  // No single host decides the lead's sample, unless it is the only one.
-  const auto sample = delays.begin() + (delays.size() > 1 ? 1 : 0);
-  std::ranges::nth_element(delays, sample, std::greater(), &HostDelay::delay);
-  ports.GetShedder().RecordDelays(query, sample->delay, delays);
+  ports.GetShedder().RecordGatherDelays(query, delays);
 }
 
 }  // namespace coflow

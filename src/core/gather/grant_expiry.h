@@ -5,7 +5,7 @@
 // PeerClock for the lead's later requests too.
 #pragma once
 
-#include "core/peer/peers.h"
+#include "core/port/ports.h"
 
 namespace coflow {
 
@@ -13,11 +13,17 @@ namespace coflow {
 // whose lead has crashed, stops using the old priority well within the 200 ms of promise P3.
 inline constexpr Duration kGrantLifetime = 90ms;
 
+// A grant can seem a whole round trip old when it arrives. The lifetime allows for this much, which
+// is the limit of P3. Only the configuration can add more, because a measured delay may be a fault.
+inline constexpr Duration kMaxPriorityRtt = 10ms;
+
 // `issue_time` is on the clock of the lead's incarnation `lead_boot_id`.
-inline Time ComputeGrantExpiry(Peers& peers, HostId lead, BootId lead_boot_id, Time issue_time) {
+inline Time ComputeGrantExpiry(Ports& ports, HostId lead, BootId lead_boot_id, Time issue_time) {
   const std::optional<Time> local_time =
-      peers.ConvertToEarliestTime(lead, lead_boot_id, issue_time);
-  return local_time ? *local_time + kGrantLifetime : Time::min();
+      ports.GetPeers().ConvertToEarliestTime(lead, lead_boot_id, issue_time);
+  const Duration path_time =
+      std::max(ports.GetServices().options.initial_rtt - kMaxPriorityRtt, Duration());
+  return local_time ? *local_time + kGrantLifetime + path_time : Time::min();
 }
 
 }  // namespace coflow

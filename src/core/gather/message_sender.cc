@@ -96,7 +96,7 @@ bool MessageSender::HandleGrant(HostId peer, const GrantFrame& frame) {
     const Time issue_time = Time(Duration(spec.rank)) - frame.time_left;
     if (grants_bytes && found->second.creation_time)
       peers.NoteRoundTrip(peer, spec.lead_boot_id, *found->second.creation_time, issue_time);
-    expiry = ComputeGrantExpiry(peers, peer, spec.lead_boot_id, issue_time);
+    expiry = ComputeGrantExpiry(ports_, peer, spec.lead_boot_id, issue_time);
     // Either the frame was delayed, or the lead's clock is slow. A round trip corrects the latter.
     if (expiry < ports_.GetServices().now + kGrantLifetime / 2)
       peers.ProbePeer(peer, kGrantLifetime / 2);

@@ -71,7 +71,7 @@ RequestFrame RequestWriter::MakeFrame(const ReplyGrant& grant) const {
           .service_class = grant.service_class,
           .granted_size = grant.size,
           .min_announced_size = grant.min_announced_size,
-          .is_hedge = request_.is_hedge};
+          .is_hedge = is_hedge_};
 }
 
 HostId RequestWriter::SendFrame(RequestFrame& frame, bool has_body) {

@@ -32,6 +32,8 @@ class RequestWriter {
   // Later requests and statuses carry `cost`.
   void SetCost(HandlerCost cost) { body_.cost = cost; }
   void SetReplyDelay(Duration delay) { body_.reply_delay_us = delay / 1us; }
+  // Later requests are no hedges. Returns true if the earlier ones were.
+  bool ClearHedge() { return std::exchange(is_hedge_, false); }
   void SendStatus(std::span<const CallTarget> targets, Status status);
 
   [[nodiscard]] CoflowSpec MakeSpec() const;
@@ -59,6 +61,7 @@ class RequestWriter {
   const GatherId id_;
   const GatherRequest& request_;
   RequestBody body_;  // Without a payload.
+  bool is_hedge_ = request_.is_hedge;
   ReplyGrant last_grant_;
   size_t relay_group_size_ = 1;
   Duration upload_time_{};

@@ -62,6 +62,8 @@ void RetryLimiter::Add(Retry& retry) {
   std::unique_ptr<Window>& window = windows_[retry.peer_];
   if (!window) window = std::make_unique<Window>(*this, retry.peer_);
   retry.wait_sequence_ = wait_sequence_--;
+  // An urgency that has ended must not precede the background for ever.
+  if (retry.urgency_.end <= services_.now) retry.urgency_ = Urgency::kBackground;
   window->waiting.emplace(std::pair(retry.urgency_.end, retry.wait_sequence_), &retry);
   window->timer.Set(services_.now);
 }

@@ -89,6 +89,7 @@ void Transmitter::FlushOutbox(HostId peer, uint8_t queue) {
   auto entry = outboxes_.extract(peer);
   if (entry.empty()) return;
   Outbox& outbox = *entry.mapped();
+  refresh_piggyback_frames_();
   if (!outbox.frames.empty() &&
       outbox.frames.size() + piggyback_frames_.size() <= GetMaxControlSize(peer)) {
     outbox.frames.insert(outbox.frames.begin(), piggyback_frames_.begin(), piggyback_frames_.end());
@@ -130,6 +131,7 @@ void Transmitter::SendPayloadBytes(HostId peer, uint8_t queue, Bytes frame, Byte
       FlushOutbox(peer, kControlQueue);
     }
   }
+  refresh_piggyback_frames_();
   const size_t size = posted.size() + frame.size() + payload.size();
   const Bytes piggyback =
       size + piggyback_frames_.size() <= GetMaxControlSize(peer) ? piggyback_frames_ : Bytes();

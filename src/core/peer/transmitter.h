@@ -62,6 +62,10 @@ class Transmitter {
 
   [[nodiscard]] RttEstimator& GetRtt() const { return rtt_; }
   // The wire bytes of all datagrams sent to other hosts.
+  // `refresh` is called before each use of the piggyback frames, which state their own age.
+  void SetPiggybackRefresh(std::function<void()> refresh) {
+    refresh_piggyback_frames_ = std::move(refresh);
+  }
   [[nodiscard]] uint64_t GetSentBytes() const { return sent_bytes_; }
   // Paces as if each datagram took `factor` times its time on the link.
   void SetSlowdown(double factor) { slowdown_ = factor; }
@@ -116,6 +120,7 @@ class Transmitter {
   std::deque<HostId> lazy_peers_;
   absl::flat_hash_map<HostId, PathMtu> path_mtus_;
   std::vector<std::byte> piggyback_frames_;
+  std::function<void()> refresh_piggyback_frames_ = [] {};
   std::vector<std::byte> frame_buffer_;
   std::vector<std::byte> loopback_buffer_;
   std::deque<std::vector<std::byte>> loopback_;

@@ -207,10 +207,12 @@ bool IngressPort::ServeClass(ServiceClass service_class) {
 
 std::optional<int64_t> IngressPort::FindNextFlowOrder(IngressDemand& demand,
                                                       ServiceClass service_class) {
-  if (IsDemotedQuery(demand) &&
-      (!demoted_window_.HasRoom() ||
-       uplink_monitor_.GetOverloadLevel() > kPortTuning.ingress.max_demoted_service_level)) {
-    return std::nullopt;
+  if (IsDemotedQuery(demand)) {
+    if (!demoted_window_.HasRoom()) return std::nullopt;
+    if (uplink_monitor_.GetOverloadLevel() > kPortTuning.ingress.max_demoted_service_level) {
+      pacer_timer_.SetIfEarlier(uplink_monitor_.GetLevelExpiry());
+      return std::nullopt;
+    }
   }
   const std::optional<int64_t> flow_order = demand.GetNextFlowOrder(service_class);
   return flow_order && planner_.CheckBulkRoom(demand, service_class) ? flow_order : std::nullopt;

@@ -161,13 +161,37 @@ void LoadShedder::RecordDelays(const Query& query, std::optional<Duration> lead_
   AddSamples(query, *service, lead_delay, delays);
 }
 
+// No single other host decides the lead's sample, unless the service has no second one. So a gather
+// that calls only one is compared with the last that called another.
+void LoadShedder::RecordGatherDelays(const Query& query, std::span<const HostDelay> delays) {
+  const auto found = led_services_.find(ServiceId(query.uid, query.service));
+  if (found == led_services_.end()) return;
+  auto& [last, previous] = found->second.host_delays;
+  const HostDelay& slowest = *std::ranges::max_element(delays, {}, &HostDelay::delay);
+  std::optional<HostDelay> second;
+  for (const HostDelay& delay : delays) {
+    const bool is_other_host = delay.host != slowest.host || delay.host == services_.options.host;
+    if (&delay != &slowest && is_other_host && (!second || delay.delay > second->delay))
+      second = delay;
+  }
+  if (last.host != slowest.host) previous = last;
+  if (second || slowest.host == services_.options.host) previous = second.value_or(slowest);
+  last = slowest;
+  RecordDelays(query, std::min(last.delay, previous.delay), delays);
+}
+
 void LoadShedder::RecordDemotedMiss(const Query& query, HostId demoting_host) {
   Service* service = EndQuery(query);
   if (service == nullptr) return;
   service->demoted_share += (1 - service->demoted_share) / kOverloadTuning.demoted_count_window;
+  const bool is_same_host = std::exchange(service->demoting_host, demoting_host) == demoting_host &&
+                            demoting_host != services_.options.host;
+  service->same_host_demotion_count = is_same_host ? service->same_host_demotion_count + 1 : 0;
   if (service->demoted_share <= kOverloadTuning.max_demoted_share) return;
   const HostDelay delay{demoting_host, kExpiredDelay};
-  AddSamples(query, *service, kExpiredDelay, std::span(&delay, 1));
+  AddSamples(query, *service,
+             service->HasOneDemotingHost() ? std::nullopt : std::optional(kExpiredDelay),
+             std::span(&delay, 1));
 }
 
 void LoadShedder::AddSamples(const Query& query, Service& service,
@@ -186,8 +210,9 @@ void LoadShedder::AddSamples(const Query& query, Service& service,
   if (lead_delay) {
     // Many demotions count as a delay, so the threshold settles where the plans demote fewer.
     const double limit = kOverloadTuning.max_demoted_share;
-    sample.delay = std::max(*lead_delay, Scale(service.controller.GetTimeout(),
-                                               (service.demoted_share - limit) / (1 - limit)));
+    const double demoted_share = service.HasOneDemotingHost() ? 0 : service.demoted_share;
+    sample.delay = std::max(
+        *lead_delay, Scale(service.controller.GetTimeout(), (demoted_share - limit) / (1 - limit)));
     AddLeadSample(id, service, sample, load);
   }
 

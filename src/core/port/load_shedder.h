@@ -14,6 +14,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/admission_limits.h"
+#include "core/port/overload_tuning.h"
 #include "core/port/threshold_table.h"
 
 namespace coflow {
@@ -62,6 +63,8 @@ class LoadShedder {
   // single host caused, if one is known. `delays` leaves out silent hosts.
   void RecordDelays(const Query& query, std::optional<Duration> lead_delay,
                     std::span<const HostDelay> delays);
+  // The same for a gather, whose lead's delay is that of the second slowest host.
+  void RecordGatherDelays(const Query& query, std::span<const HostDelay> delays);
 
   // Or this, if a plan demoted it and it missed.
   void RecordDemotedMiss(const Query& query, HostId demoting_host);
@@ -77,11 +80,21 @@ class LoadShedder {
 
   // The queries that this host leads for one user and service.
   struct Service {
+    // The demotions are then that host's overload, and not the lead's.
+    [[nodiscard]] bool HasOneDemotingHost() const {
+      return static_cast<double>(same_host_demotion_count) >=
+             kOverloadTuning.demoted_count_window / 2;
+    }
+
     OverloadController controller;
     std::shared_ptr<const void> token = std::make_shared<char>();
     double max_rank_bound = std::numeric_limits<double>::lowest();  // Shed queries count too.
     double sampled_running_count = 0;
     double demoted_share = 0;  // Of the recent queries, those that a plan demoted and that missed.
+    HostId demoting_host = kUnknownHost;  // Of the last such query.
+    uint64_t same_host_demotion_count = 0;
+    // The latest samples of two different hosts, newest first.
+    std::array<HostDelay, 2> host_delays{{{.delay = kExpiredDelay}, {.delay = kExpiredDelay}}};
     Time query_time;
     Time end_time;              // Of the last query that ended.
     Time idle_time;             // When a query last found no other running.

@@ -81,6 +81,8 @@ struct PortTuning {
     // A loss counts as this multiple of the mean fill, so that one without a queue counts for
     // nothing.
     double loss_fill_multiple = 3;
+    // A reference that is later than this has waited for a paused host.
+    Duration max_jitter = 10ms;
     double max_overload_level = 8;
     double fill_sample_weight = 0.3;
     // The level rises above this fill of the upstream buffer, and falls below it...

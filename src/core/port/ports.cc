@@ -12,7 +12,9 @@ Ports::Ports(NodeServices& services, Transmitter& transmitter, Peers& peers, Pol
       meters_(services, transmitter),
       shedder_(services, transmitter),
       ingress_(services, transmitter, policy, meters_),
-      egress_(services, transmitter, policy, meters_) {}
+      egress_(services, transmitter, policy, meters_) {
+  transmitter.SetPiggybackRefresh([this] { shedder_.Poll(); });
+}
 
 void Ports::HandlePong(const PongFrame& frame) {
   CongestionControl* control = meters_.congestion.Find(frame);

@@ -27,9 +27,17 @@ void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t receiv
       now - first->arrival_time - services_.GetWakeUpAllowance() -
       capacity_.GetPathTime({received_bytes - first->received_bytes, 0});
   first_copies_.erase(first);
+  // Random reordering delays either copy as often. That cancels out in a mean, but the level cannot
+  // fall below zero. So only a delay beyond those of recent references counts as a queue.
+  jitter_ = Scale(
+      jitter_, 1 / (1 + 1.0 * std::min(now - sample_time_, kPortTuning.uplink.max_fill_sample_age) /
+                            kPortTuning.uplink.sample_lifetime));
+  if (is_reference)
+    jitter_ = std::max(jitter_, std::min(upstream_delay, kPortTuning.uplink.max_jitter));
   const double fill =
-      std::clamp(upstream_delay / buffer_time - kPortTuning.uplink.ignored_fill, 0.0, 1.0);
-  // Random reordering delays either copy as often, and so cancels out.
+      std::clamp((upstream_delay - (is_reference ? Duration() : jitter_)) / buffer_time -
+                     kPortTuning.uplink.ignored_fill,
+                 0.0, 1.0);
   AddSample(is_reference ? -fill : fill);
 }
 

@@ -36,6 +36,11 @@ class UplinkMonitor {
   // The multiple of its usual time that the pacer allows for each byte.
   [[nodiscard]] double GetSlowdown() const;
 
+  // When the level returns to zero, unless there is another sample.
+  [[nodiscard]] Time GetLevelExpiry() const {
+    return sample_time_ + kPortTuning.uplink.sample_lifetime + 1ns;
+  }
+
  private:
   // A probe whose second copy has not yet arrived.
   struct FirstCopy {
@@ -53,6 +58,7 @@ class UplinkMonitor {
   absl::InlinedVector<FirstCopy, 8> first_copies_;
   std::array<double, 2> last_fills_{};
   double mean_fill_ = 0;
+  Duration jitter_{};  // A decaying maximum of the delays of the references.
   double level_ = 0;
   Time sample_time_;
   Time long_queue_expiry_ = Time::min();  // Resends count until then.

@@ -122,7 +122,10 @@ size_t InboundGroup::GetBulkWorkingSetSize() const {
 const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
   const uint64_t max_bytes =
       buffers_.quota_bytes * (IsBackground(GetServiceClass()) ? 1 : kMaxQuotaMultiple);
-  if (unstarted_queue_.empty() || buffers_.allocated_bytes >= max_bytes) return started_queue_;
+  // Whole flows free nothing until one is complete, so each group may always start one.
+  const bool is_full = buffers_.allocated_bytes + reserved_bytes_ >= max_bytes &&
+                       (!buffers_.keeps_whole_flows || reserved_bytes_ > 0);
+  if (unstarted_queue_.empty() || is_full) return started_queue_;
   const bool starts_flow =
       started_queue_.empty() ||
       (IsBulk(GetSpec()) ? started_queue_.size() <= GetBulkWorkingSetSize()

@@ -15,6 +15,8 @@ class InboundTransfer;
 struct ReceiveBuffers {
   uint64_t allocated_bytes = 0;  // Transfers add their buffers; the owner may add its own.
   uint64_t quota_bytes = UINT64_MAX / 4;
+  // The consumer takes a flow only when it is complete, so a started flow will need its whole size.
+  bool keeps_whole_flows = false;
   bool is_paused = false;  // The consumer is behind, so nothing is granted.
   // The same, for the flows above kMaxLoggedFlowBytes only, which leave in several chunks.
   bool is_streaming_paused = false;
@@ -97,6 +99,7 @@ class InboundGroup : public IngressDemand {
   uint32_t unannounced_count_ = 0;
   uint32_t unreceived_count_ = 0;
   uint32_t probed_count_ = 0;
+  uint64_t reserved_bytes_ = 0;  // With keeps_whole_flows: the sizes of the flows that are granted.
   HostId last_sender_ = kUnknownHost;
   Duration sender_timeout_{};
   Time sender_timeout_expiry_;

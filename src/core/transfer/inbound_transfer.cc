@@ -28,6 +28,7 @@ InboundTransfer::InboundTransfer(InboundGroup& group, FlowId flow_id, uint64_t s
 }
 
 InboundTransfer::~InboundTransfer() {
+  if (has_had_turn_ && group_.buffers_.keeps_whole_flows) group_.reserved_bytes_ -= size_;
   if (IsReceived()) return;
   Reset(size_);
   group_.RemoveAnnouncedFlow(size_);
@@ -122,7 +123,8 @@ void InboundTransfer::Enqueue() {
        .sequence = sequence,
        .default_flow_order =
            is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
-  queue_ = granted_size_ == 0 ? &group_.unstarted_queue_ : &group_.started_queue_;
+  const bool is_started = group_.buffers_.keeps_whole_flows ? has_had_turn_ : granted_size_ > 0;
+  queue_ = is_started ? &group_.started_queue_ : &group_.unstarted_queue_;
   queue_key_ = {flow_order, sequence};
   queue_->emplace(queue_key_, this);
 }
@@ -240,7 +242,8 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
   if (!port.TryCharge(charge_, size, service_class)) return false;
   port.NoteGrant(size, is_resend);
   Dequeue();
-  has_had_turn_ = true;
+  if (!std::exchange(has_had_turn_, true) && group_.buffers_.keeps_whole_flows)
+    group_.reserved_bytes_ += size_;
   if (outstanding_size == 0 || is_resend) data_time_ = advance_time_ = now;
   if (is_rtt_sample) sample_ = {granted_size_, now};
   if (CongestionControl* congestion = group_.FindCongestionControl(sender_)) {
