@@ -1,16 +1,18 @@
-# K463: Restarting two replicas' servers in turn fails a query whose request is being sent
+# K463: A rolling restart of servers failed a call whose last replica said `kNotFound`
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the gather fixes.
 
-**Symptom**: A call fails over during the restart of its first replica. That one returns, and the second restarts before
-it has the whole request. The shard fails with `kNotFound`, although the first replica serves. This breaks O10. It was
-also seen once with requests of 3 KB, under 3% loss.
+**Symptom.** A call whose request was still arriving failed, although the first replica had returned.
 
-**Cause**: `ReplicaSwitcher::TryFailOver` starts the second pass of K141 only after `kUnavailable`. A host whose server
-has already exited answers `kNotFound`, as it does to the retry after a lost `kUnavailable`.
+**Cause.** The fix of K141 asked again only after `kUnavailable`, but a server that has already stopped gives
+`kNotFound`.
 
-**Tests**: `gather/rolling_restart_fails_large_request`.
+**Fix.** Both errors start the second pass.
+
+**Cost.** A gather to a service that nobody serves asks each other replica twice.
+
+**Tests.** `GatherRecoveryTest.ReplicaThatHasReturnedIsAskedAfterTheLastLacksTheService`. Script:
+`gather/rolling_restart_fails_large_request`.

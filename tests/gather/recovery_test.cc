@@ -181,7 +181,7 @@ TEST_F(GatherRecoveryTest, RequestsOfCancelledGathersFreeTheQuota) {
       cluster->GetHost(0).Stop(seen.request_id);
       cluster->RunFor(2ms);
     }
-    if (loses_cancellations) cluster->RunFor(2s);
+    if (loses_cancellations) cluster->RunFor(5s);
     ExpectComplete(Launch(request));
   }
 }
@@ -367,14 +367,37 @@ TEST_F(GatherRecoveryTest, GathersOfASlowCallerDoNotBlockTheirLead) {
   reply_size = 100'000;
   lead.GetNode().SetClientSlow(0, true);
   std::vector<Observation*> gathers;
-  for (int index = 0; index < 300; ++index)
+  for (int index = 0; index < 300; ++index) {
     gathers.push_back(&Launch({.timeout = 30s, .shards = {{1}}}));
+    cluster->RunFor(2ms);
+  }
   cluster->RunFor(1s);
   // The gathers beyond max_planned_count have sent their requests, so those of others would too.
   EXPECT_EQ(calls.size(), 300);
   lead.GetNode().SetClientSlow(0, false);
   lead.Wake();
   for (Observation* seen : gathers) ExpectComplete(*seen);
+}
+
+TEST_F(GatherRecoveryTest, RequestsThatWaitAtTheLeadAreSentOnce) {
+  Start({.host_count = 9, .fabric = {.link_mbps = 10}});
+  const std::vector<PayloadRef> requests(8, MakeTestPayload(0, 1'000'000));
+  ExpectComplete(Launch({.timeout = 20s, .shards = MakeShards(8), .requests = requests}));
+  EXPECT_LT(GetLeadMetrics().payload_bytes_sent, 8'200'000);
+}
+
+TEST_F(GatherRecoveryTest, ReplicaThatHasReturnedIsAskedAfterTheLastLacksTheService) {
+  Start({.host_count = 3,
+         .fabric = {.rtt = 4ms},
+         .node = {.gather = {.hedge_share = 0, .hedge_burst_count = 0}}});
+  for (const HostId host : {1, 2}) cluster->GetHost(host).StopClient();
+  cluster->RunFor(1ms);
+  Observation& seen = Launch({.timeout = 1s, .shards = {{1, 2}}});
+  ASSERT_TRUE(cluster->RunUntil([&] { return cluster->SumMetrics().call_errors_sent > 0; }));
+  const HostId first_host = cluster->GetHost(1).GetMetrics().call_errors_sent > 0 ? 1 : 2;
+  cluster->GetHost(first_host).StartClient();
+  Serve(first_host);
+  ExpectComplete(seen);
 }
 
 TEST_F(GatherRecoveryTest, RoundTripEstimateRecoversThroughSmallReplies) {

@@ -52,7 +52,8 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, ErrorCode code) {
   if (!IsReplicaSpecific(code)) return false;
   if (host != shard.host) return true;
   // In a rolling restart, the replicas that were stopping earlier have returned by now.
-  if (code == ErrorCode::kUnavailable && !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
+  if ((code == ErrorCode::kUnavailable || code == ErrorCode::kNotFound) &&
+      !table_.HasReplicaOutside(shard, shard.failed_replicas) &&
       !std::exchange(shard.has_second_pass, true)) {
     shard.failed_replicas = table_.GetReplicaSet(shard, host);
   }

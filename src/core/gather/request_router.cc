@@ -10,9 +10,11 @@ namespace {
 constexpr size_t kMaxRequestHeaderBytes = 105;
 constexpr size_t kMaxTargetBytes = 5;
 constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
-// Nothing acknowledges a payload or ends a gather reliably. So a download without progress, and a
-// relay's payloads without a renewal, are freed after this time. The lead can send them again.
+// Nothing acknowledges a payload or ends a gather reliably. So a relay's payloads without a renewal
+// are freed after this time. The lead can send them again.
 constexpr Duration kIdleTimeout = 500ms;
+// The same for a download whose sender answers no probe, not even to say that the bytes are queued.
+constexpr Duration kDownloadTimeout = 2s;
 constexpr double kRelayQuotaShare = 0.25;
 
 FlowId GetRequestFlowId(const RequestFrame& frame) {
@@ -157,18 +159,17 @@ Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Ti
   download_bytes_ += size;
   Download& download = downloads_.try_emplace(id, *this, id, peer, frame).first->second;
   download.group.Schedule(MakeRequestSpec(frame), {.deadline = deadline, .status = frame.status});
-  download.expiry_timer.Set(std::min(deadline, services_.now + kIdleTimeout));
+  download.expiry_timer.Set(std::min(deadline, services_.now + kDownloadTimeout));
   return {};
 }
 
 void RequestRouter::HandleDownloadTimeout(DownloadId id) {
   Download& download = downloads_.at(id);
   const Time deadline = download.group.GetTerms().deadline;
-  const uint64_t size = download.receiver.GetTransfer().GetReceivedSize();
-  const bool has_advanced = size > std::exchange(download.checked_size, size);
-  if (services_.now >= deadline || (download.receiver.IsStalled() && !has_advanced))
+  const bool has_new_frame = std::exchange(download.has_new_frame, false);
+  if (services_.now >= deadline || (download.receiver.IsStalled() && !has_new_frame))
     return EraseDownload(id);
-  download.expiry_timer.Set(std::min(deadline, services_.now + kIdleTimeout));
+  download.expiry_timer.Set(std::min(deadline, services_.now + kDownloadTimeout));
 }
 
 void RequestRouter::CancelDownload(CoflowKey key, uint16_t shard_index) {
@@ -196,6 +197,7 @@ std::optional<RequestRouter::ReceivedRequest> RequestRouter::HandleData(HostId p
   const DownloadId id(frame.key, frame.flow_id);
   Download& download = downloads_.at(id);
   if (peer != download.request.peer) return std::nullopt;
+  download.has_new_frame = true;
   download.group.MergeStatus(frame.status);
   InboundTransfer& transfer = download.receiver.GetTransfer();
   transfer.AcceptData(frame.offset, frame.payload);

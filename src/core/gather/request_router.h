@@ -77,7 +77,7 @@ class RequestRouter {
     ReceivedRequest request;
     InboundGroup group;
     MessageReceiver receiver;
-    uint64_t checked_size = 0;  // What had arrived when the timer last fired.
+    bool has_new_frame = false;  // Since the timer last fired.
     Timer expiry_timer;
   };
 
