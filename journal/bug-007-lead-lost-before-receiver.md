@@ -14,6 +14,9 @@ each `Read`. A fact on two replicas is no proof, because a deputy also spreads u
 incarnation could supersede. So a witness says whether it synced the fact in a session of the lead itself. That is kept
 in memory, and is not needed once `removed_host_ids` lists the lead.
 
+[K409](bug-409-witness-reveals-uncommitted-success.md) and [K411](bug-411-stale-witness-revives-success.md) were
+errors in the first version of this rule.
+
 **Cost**: Two new frames, which 0.5.0 ignores. A `Read` that ends as `outcome_unknown` can take `outcome_timeout`
 longer. The witnesses free a removed lead's facts after `copy_retention`, so a receiver that stays down for longer than
 that still needs `allow_unknown_status`.

@@ -1,11 +1,20 @@
-# K68: If a receiver restarts while a recomputable coflow runs, its flows are sent again
+# K68: A recomputable coflow became complete after a receiver had lost its flows
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/status`.
 
-**Symptom.** A11, B1, B10: if a receiver restarts while a recomputable coflow runs, its flows are sent again. One of two receivers has verified its flow, and its daemon stops with SIGTERM. The lead reports it as unreachable. The other receiver then gets its flow, and the first starts again. With --control, it starts again before the other receiver gets its flow.
+**Symptom**: One of two receivers verified its flow and stopped. The coflow completed 4 s later, and that receiver's
+`Read` failed with `data_loss`.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The lead counted a receiver's report until it noticed a restart. Flows that are not synced are gone as soon
+as the receiver stops.
 
-**Tests.** `tests/reproductions/status/recomputable_complete_after_receiver_stop.py`, expected to fail.
+**Fix**: Once all receivers have reported, the lead completes a recomputable coflow only when it has heard each of them
+again. It probes them for that.
+
+**Cost**: A recomputable coflow with several receivers completes one round trip later, and not while one of them is
+silent.
+
+**Tests**: `StoppedReceiverTest.RecomputableCoflowWaitsUntilItsFlowsAreSentAgain`. Scripts:
+`tests/reproductions/status/recomputable_complete_after_receiver_stop.py`.

@@ -1,11 +1,15 @@
-# K305: `list` answers from a restored disk before the host has caught up, and `prune` does nothing
+# K305: `list` answered from a restored disk before the host had caught up, and `prune` did nothing
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
 
-**Symptom.** O15, B5: `list` answers from a restored disk before the host has caught up, and `prune` does nothing. Host 0 receives coflows 1 and 2 and is backed up. Coflow 1 is released and coflow 3 completes. All daemons are killed, as by a power loss, and host 0 is restored and starts first. `list` and `prune` must fail, or show exactly coflows 2 and 3 as complete. With --no-restore, host 0 keeps its disk. With --control, the other hosts start too.
+**Symptom**: Both exited with 0. The list showed a released coflow, and lacked a complete one.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A listing read the tables at once, which then had only the local disk's contents.
 
-**Tests.** `tests/reproductions/operations/list_and_prune_before_catch_up.py`, expected to fail.
+**Fix**: A listing waits for the catch-up, and fails with `unavailable` after 5 times `outcome_timeout`. One of running
+coflows, or one that finds a coflow of this incarnation by its id, does not wait.
+
+**Tests**: `ListingTest.WaitsUntilTheHostHasCaughtUp`. Scripts:
+`tests/reproductions/operations/list_and_prune_before_catch_up.py`.

@@ -1,15 +1,17 @@
-# K410: A `Release` of a flow that has not arrived succeeds, and the flow is delivered later
+# K410: A `Release` of a flow that had not arrived succeeded, and the flow was delivered later
 
-Status: open
+Status: fixed
+
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the core.
 
-**Symptom.** Promise S9. While the lead of a `finish_late` coflow is silent past the deadline, the job releases one flow that the
-receiver does not have yet. `Release` succeeds. The coflow then finishes, and `Read` returns that flow. `run_load.py
---irregular-share 0.4` shows it too.
+**Symptom**: While the lead of a `finish_late` coflow was silent, the job released a flow that the receiver did not have
+yet. `Read` later returned it.
 
-**Cause.** `Readers::AdvanceRelease` proceeds once the lead is silent, and `Inventory::ReleaseFlows` skips an id that the manifest lacks,
-so nothing records the release. The same holds if there is no holding yet.
+**Cause**: Only an entry of the manifest records a release, and an id without one was skipped.
 
-**Tests.** `history/release_of_absent_flow_is_ignored`, expected to fail.
+**Fix**: While the flow can still arrive, that `Release` fails with `outcome_unknown` and releases nothing.
+
+**Tests**: `OutcomeTest.ReleaseOfAFlowThatCanStillArriveFailsUntilTheEnd`. Script:
+`tests/reproductions/history/release_of_absent_flow_is_ignored.py`.

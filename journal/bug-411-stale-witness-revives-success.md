@@ -1,15 +1,18 @@
-# K411: After a lead's removal, a stale witness turns a missed coflow into a complete one
+# K411: After a lead's removal, a stale witness turned a missed coflow into a complete one
 
-Status: open
+Status: fixed
+
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the core.
 
-**Symptom.** Promise S11; new with the fix of [K7](bug-007-lead-lost-before-receiver.md). A lead's success reaches only one witness, the receiver, which then stops.
-The lead returns with an empty disk, and the watch and the `Send` report `missed`. After `retry_period` the lead is declared removed,
-and the receiver returns. Its `Read` reports `complete`.
+**Symptom**: A regression from the fix of K7, in no release. A success reached one witness, which stopped. The lead
+returned with an empty disk, announced a miss, forgot it and was removed. `Read` then reported `complete`.
 
-**Cause.** For a removed lead, `OutcomeSearch::FindFinalSuccess` takes the newest version in any response. The current witnesses have
-erased the committed miss and answer with version 0, and a LeadFact frame has no watermark, so the superseded success wins.
+**Cause**: The search took the newest version in any response, and the erasure of the miss left none that was newer.
 
-**Tests.** `history/stale_witness_revives_success`, expected to fail.
+**Fix**: A response has its replica's watermark, which shows the erasure. Every remaining witness must respond, and a
+read quorum must have a watermark, so replicas that were freed count for nothing.
+
+**Tests**: `LostLeadTest.SupersededSuccessOfARemovedLeadDoesNotCount`. Script:
+`tests/reproductions/history/stale_witness_revives_success.py`.

@@ -94,13 +94,19 @@ struct ReceiverFact {
   std::vector<ClockTime> end_time;
   // The job gave the flows to another receiver, so a success does not accept these attempts.
   bool is_moved = false;
+  // The length of this receiver's flow list after the last move of which it knows; otherwise 0.
+  uint32_t assigned_flow_count = 0;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, digest, is_sealed, is_released, end_time);
-    // It is written only if it is set, so disk format 3 decodes too.
-    if constexpr (Codec::kIsDecoder) is_moved = codec.GetRemainingSize() > 0;
-    if (is_moved) codec(is_moved);
+    // These are written only if they are set, so earlier disk formats decode too.
+    const auto is_present = [&](bool is_set) {
+      if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
+      return is_set;
+    };
+    if (is_present(is_moved || assigned_flow_count > 0)) codec(is_moved);
+    if (is_present(assigned_flow_count > 0)) codec(assigned_flow_count);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };

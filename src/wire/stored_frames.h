@@ -196,18 +196,20 @@ struct LeadFactQueryFrame {
   }
 };
 
-// What the source's replica has of the coflow's LeadFact. Without that fact, `version` is zero.
+// What the source's replica has of the coflow's LeadFact. Without that fact, `version` is zero. A
+// success is durable there.
 struct LeadFactFrame {
   HostId lead = kUnknownHost;
   CoflowKey key = 0;
   WitnessSet witnesses;
+  FactVersion watermark;  // See FactTable::GetWatermark.
   FactVersion version;
   Outcome outcome;            // With the moves.
   bool is_from_lead = false;  // The source has synced this version in a session of the lead.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(lead, Fixed64{key}, witnesses, version, outcome, is_from_lead);
+    codec(lead, Fixed64{key}, witnesses, watermark, version, outcome, is_from_lead);
   }
 };
 

@@ -94,6 +94,51 @@ TEST_F(LostLeadTest, SuccessThatReachedOneWitnessIsNotFinal) {
   EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
 }
 
+TEST_F(LostLeadTest, SuccessOnOneDiskIsNotFinalInAClusterOfThree) {
+  Start({.host_count = 3});
+  receiver = 1;
+  coflow = Create(0, {.timeout = 4s, .flows = {{0, receiver, 2}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  // The receiver's replica gets the success, which is never announced.
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.source != 0 ||
+           (datagram.destination == 1 && !HasFrame<StatusFrame>(datagram));
+  });
+  Send(coflow, coflow.flows[0], kFlowSize);
+  EXPECT_EQ(GetReadError(), ErrorCode::kOutcomeUnknown);
+  GetHost(0).Kill();
+  cluster->RunFor(60s);
+  EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+}
+
+TEST_F(LostLeadTest, SupersededSuccessOfARemovedLeadDoesNotCount) {
+  for (const Duration outage : {0h, 2h}) {
+    Start({.host_count = 6});
+    receiver = 1;
+    coflow = Create(0, {.timeout = 8s, .flows = {{0, receiver, 4}}});
+    Open(coflow);
+    cluster->RunFor(1s);
+    cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+      return datagram.source != 0 || datagram.destination == 1;
+    });
+    const Log send = Send(coflow, coflow.flows[0], kFlowSize);
+    cluster->RunFor(2s);
+    GetHost(receiver).Kill();
+    GetHost(0).Kill();
+    cluster->GetFabric().SetFilter(nullptr);
+    GetHost(0).GetFileSystem().Wipe();
+    ASSERT_TRUE(GetHost(0).Start());
+    ASSERT_EQ(GetError(send), ErrorCode::kMissed);
+    cluster->RunFor(90s);
+    GetHost(0).Kill();
+    cluster->SetMembers({0}, /*is_member=*/false);
+    cluster->RunFor(outage);
+    ASSERT_TRUE(GetHost(receiver).Start());
+    EXPECT_EQ(GetReadError(), ErrorCode::kOutcomeUnknown);
+  }
+}
+
 TEST_F(LostLeadTest, MovedReceiverLearnsOfTheMoveFromTheWitnesses) {
   SyncFirstFlow(10s);
   EXPECT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, receiver, 5})), std::nullopt);

@@ -94,6 +94,18 @@ TEST_F(OutcomeTest, PartialReleaseOfARunningCoflowSurvivesRestarts) {
   }
 }
 
+TEST_F(OutcomeTest, ReleaseOfAFlowThatCanStillArriveFailsUntilTheEnd) {
+  StartCoflow({.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}, {1, 4, 1}}}, 1);
+  DropDatagrams(0, 4);
+  EXPECT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {0, 1}})),
+            ErrorCode::kOutcomeUnknown);
+  HealNetwork();
+  cluster->RunFor(2s);
+  ExpectSendResults(std::nullopt);
+  ReleaseFlows({1});
+  EXPECT_THAT(ReadVerified(coflow, 4, kFlowSize), ElementsAre(0));
+}
+
 TEST_F(OutcomeTest, ReleaseLastsWhileTheCoflowCanFinishLate) {
   StartCoflow({.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}, {1, 4, 1}}}, 1);
   ReleaseWhileLeadIsSilent({});

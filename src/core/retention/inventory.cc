@@ -146,6 +146,12 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   WriteFact(holding);
 }
 
+void Inventory::RecordAssignment(Holding& holding, uint32_t flow_count) {
+  if (flow_count <= holding.assigned_flow_count) return;
+  holding.assigned_flow_count = flow_count;
+  WriteFact(holding);
+}
+
 void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids) {
   Manifest& manifest = *holding.manifest;
   for (const FlowId flow_id : flow_ids) {
@@ -206,7 +212,7 @@ void Inventory::WriteFact(const Holding& holding) {
   facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
                    ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
                                 holding.state == HoldingState::kReleased, std::move(end_time),
-                                holding.is_moved});
+                                holding.is_moved, holding.assigned_flow_count});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {

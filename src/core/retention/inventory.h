@@ -49,6 +49,7 @@ struct Holding {
   Outcome outcome;                                        // Final or unknown; until then, pending.
   bool was_sealed = false;                                // As ReceiverFact::is_sealed.
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
+  uint32_t assigned_flow_count = 0;  // As in ReceiverFact.
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
@@ -93,6 +94,9 @@ class Inventory {
   bool SealHolding(Holding& holding);
   // `outcome` is final, or the lead does not know it.
   void RecordOutcome(Holding& holding, const Outcome& outcome);
+  // After a move, the lead has listed `flow_count` flows for this host. A lead that loses its facts
+  // may list fewer, and this record then keeps the holding from counting as complete.
+  void RecordAssignment(Holding& holding, uint32_t flow_count);
   // These take effect at once, and survive the loss of the disk once the facts are committed.
   void ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids);
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);

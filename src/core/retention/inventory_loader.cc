@@ -102,20 +102,23 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   }
   // Parts that do not match the digest stem from an attempt to seal that was never committed.
   const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
-  if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec))) {
-    facts.EraseFacts(key, FactKind::kReceiver);
+  // An unsealed holding of a running coflow has a fact only for a move or a partial release.
+  const bool was_open = fact && !fact->is_sealed && !fact->is_released && fact->outcome == Outcome{};
+  if (fact) holding->assigned_flow_count = fact->assigned_flow_count;
+  if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec)) ||
+      (was_open && manifest_->CountFlows(FlowState::kReleased) == 0)) {
+    if (holding->assigned_flow_count == 0) facts.EraseFacts(key, FactKind::kReceiver);
     SuspendHolding(*holding);
     return true;
   }
   holding->manifest = has_manifest ? std::move(manifest_) : inventory_.CreateManifest(*holding);
+  holding->digest = fact->digest;
   if (!has_manifest) holding->missing_flows.reset();
-  // The job released some flows of a coflow that was still receiving.
-  if (!fact->is_sealed && !fact->is_released && fact->outcome == Outcome{}) {
+  if (was_open) {
     SuspendHolding(*holding);
     return true;
   }
   holding->outcome = fact->outcome;
-  holding->digest = fact->digest;
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;
   // A reboot starts the retention again, since a conversion through other clocks can be early.

@@ -16,7 +16,7 @@ OutcomeSearch::OutcomeSearch(NodeServices& services, Transmitter& transmitter, F
       inventory_(inventory),
       round_timer_(services.timers, [this] { AdvanceSearches(); }),
       retry_timer_(services.timers, [this] {
-        for (const CoflowKey key : std::exchange(timed_out_keys_, {})) queued_keys_.push_back(key);
+        for (const CoflowKey key : std::exchange(retry_keys_, {})) queued_keys_.push_back(key);
         StartQueuedSearches();
       }) {}
 
@@ -31,7 +31,7 @@ void OutcomeSearch::HandleChange(CoflowKey key) {
   if (!IsEligible(holding) ||
       !(holding->outcome.is_unknown || (view != nullptr && view->GetOutcome().is_unknown))) {
     was_lead_removed_.erase(key);
-    timed_out_keys_.erase(key);
+    retry_keys_.erase(key);
     return;
   }
   const bool is_removed = services_.options.membership->IsRemoved(holding->spec.lead);
@@ -84,8 +84,7 @@ void OutcomeSearch::AdvanceSearches() {
       SendQueries(key, search);
       continue;
     }
-    timed_out_keys_.insert(key);
-    retry_timer_.SetIfEarlier(services_.now + services_.options.host_loss_timeout);
+    ScheduleRetry(key);
     FinishSearch(key);
   }
   if (!searches_.empty())
@@ -93,37 +92,57 @@ void OutcomeSearch::AdvanceSearches() {
   StartQueuedSearches();
 }
 
+void OutcomeSearch::ScheduleRetry(CoflowKey key) {
+    retry_keys_.insert(key);
+    retry_timer_.SetIfEarlier(services_.now + services_.options.host_loss_timeout);
+}
+
 void OutcomeSearch::FinishSearch(CoflowKey key) {
   inventory_.NoteChange(key);
   searches_.erase(key);
 }
 
-std::optional<Outcome> OutcomeSearch::FindFinalSuccess(const Search& search) const {
+const LeadFactFrame* OutcomeSearch::FindSuccess(const Search& search) {
   const LeadFactFrame* newest = &search.responses.begin()->second;
   for (const auto& [host, response] : search.responses) {
     if (response.version > newest->version) newest = &response;
   }
-  if (!newest->outcome.IsSuccess() || search.witnesses.version == FactVersion{})
-    return std::nullopt;
+  const bool is_erased = newest->version <= search.witnesses.erased_version ||
+                         std::ranges::any_of(search.responses, [&](const auto& entry) {
+                           return entry.second.version < newest->version &&
+                                  entry.second.watermark >= newest->version;
+                         });
+  return newest->outcome.IsSuccess() && !is_erased ? newest : nullptr;
+}
+
+bool OutcomeSearch::IsSuccessFinal(const Search& search, const Voters& voters) const {
   const Membership& membership = *services_.options.membership;
-  const auto has_quorum = [&](Quorum quorum, std::span<const HostId> hosts, bool needs_success) {
+  const auto has_quorum = [&](Quorum quorum, std::span<const HostId> hosts, auto predicate) {
     return HasQuorum(quorum, hosts, [&](HostId host) {
       const auto found = search.responses.find(host);
-      if (found == search.responses.end())
-        return membership.IsRemoved(host) && !needs_success ? Vote::kIneligible : Vote::kNo;
-      return !needs_success || (found->second.outcome.IsSuccess() && found->second.is_from_lead)
-                 ? Vote::kYes
-                 : Vote::kNo;
+      if (found != search.responses.end()) return predicate(found->second) ? Vote::kYes : Vote::kNo;
+      return quorum == Quorum::kRead && membership.IsRemoved(host) ? Vote::kIneligible : Vote::kNo;
     });
   };
-  const bool is_final = HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
-    // A read quorum of the voters would know a newer set.
-    return has_quorum(Quorum::kRead, ListVoters(voters), /*needs_success=*/false) &&
-           (membership.IsRemoved(search.lead)
-                ? has_quorum(Quorum::kRead, voters.witnesses, /*needs_success=*/false)
-                : has_quorum(Quorum::kWrite, voters.witnesses, /*needs_success=*/true));
-  });
-  return is_final ? std::optional(newest->outcome) : std::nullopt;
+  // A read quorum of the voters would know a newer set.
+  if (!has_quorum(Quorum::kRead, ListVoters(voters), [](const auto& /*response*/) { return true; }))
+    return false;
+  const bool is_lead_removed = membership.IsRemoved(search.lead);
+  size_t success_count = 0;
+  for (const HostId host : voters.witnesses) {
+    const auto found = search.responses.find(host);
+    if (found == search.responses.end() && !membership.IsRemoved(host)) return false;
+    success_count += found != search.responses.end() && found->second.outcome.IsSuccess();
+  }
+  if (is_lead_removed) {
+    return success_count > 0 &&
+           has_quorum(Quorum::kRead, voters.witnesses, [](const LeadFactFrame& response) {
+             return response.watermark != FactVersion{};
+           });
+  }
+  return success_count == voters.witnesses.size() && success_count > 1 &&
+         has_quorum(Quorum::kWrite, voters.witnesses,
+                    [](const LeadFactFrame& response) { return response.is_from_lead; });
 }
 
 void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
@@ -135,16 +154,21 @@ void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
     search.witnesses = frame.witnesses;
     SendQueries(frame.key, search);
   }
-  const std::optional<Outcome> success = FindFinalSuccess(search);
-  const bool has_all_responses = search.witnesses.version != FactVersion{} &&
-                                 HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
-                                   return std::ranges::all_of(ListVoters(voters), [&](HostId host) {
-                                     return search.responses.contains(host);
-                                   });
-                                 });
-  if (!success && !has_all_responses) return;
+  if (search.witnesses.version == FactVersion{}) return;
+  const LeadFactFrame* success = FindSuccess(search);
+  const bool is_final =
+      success != nullptr && HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
+        return IsSuccessFinal(search, voters);
+      });
+  const bool has_all_responses = HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
+    return std::ranges::all_of(ListVoters(voters),
+                               [&](HostId host) { return search.responses.contains(host); });
+  });
+  if (!is_final && !has_all_responses) return;
   Holding* holding = inventory_.FindHolding(frame.key);
-  if (success && IsEligible(holding)) inventory_.RecordOutcome(*holding, *success);
+  if (is_final && IsEligible(holding)) inventory_.RecordOutcome(*holding, success->outcome);
+  // A deputy may yet copy the success to the other witnesses.
+  if (!is_final && success != nullptr) ScheduleRetry(frame.key);
   FinishSearch(frame.key);
   StartQueuedSearches();
 }

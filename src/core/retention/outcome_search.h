@@ -1,9 +1,11 @@
 // Asks the witnesses of a silent lead whether it has committed the success of a coflow, of which
 // this host has a sealed manifest.
 //
-// A success on a single replica may yet be superseded by the lead's next incarnation. It is final
-// once a write quorum has synced it in a session of the lead itself, since a deputy also spreads
-// uncommitted facts. If the lead is declared removed, it has no next incarnation.
+// The lead's next incarnation could supersede a success that is not committed. So a write quorum
+// must have synced it in a session of the lead itself, since a deputy also spreads uncommitted
+// facts. And because the lead's own disk may lack it, it must be on every witness, and on at least
+// two, to survive the loss of a disk. A lead that is declared removed has no next incarnation, so
+// its newest version counts.
 #pragma once
 
 #include <deque>
@@ -35,7 +37,10 @@ class OutcomeSearch {
   };
 
   [[nodiscard]] bool IsEligible(const Holding* holding) const;
-  [[nodiscard]] std::optional<Outcome> FindFinalSuccess(const Search& search) const;
+  // The newest version in the responses, if that is a success which the lead has not erased.
+  static const LeadFactFrame* FindSuccess(const Search& search);
+  [[nodiscard]] bool IsSuccessFinal(const Search& search, const Voters& voters) const;
+  void ScheduleRetry(CoflowKey key);
   void SendQueries(CoflowKey key, const Search& search);
   void AdvanceSearches();
   void FinishSearch(CoflowKey key);
@@ -49,7 +54,7 @@ class OutcomeSearch {
   // The holdings that have been queued, and whether their lead was declared removed by then.
   absl::btree_map<CoflowKey, bool> was_lead_removed_;
   std::deque<CoflowKey> queued_keys_;
-  absl::btree_set<CoflowKey> timed_out_keys_;  // They are queued again by retry_timer_.
+  absl::btree_set<CoflowKey> retry_keys_;  // They are queued again by retry_timer_.
   Timer round_timer_;
   Timer retry_timer_;
 };

@@ -132,10 +132,29 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   return AdvanceRead(operation);
 }
 
+// Only an entry of the manifest can record the release of a single flow.
+std::optional<Error> Readers::CheckReleasedFlows(const Operation& operation, const Holding* holding) {
+  const CoflowView& view = *operation.view;
+  if (!view.spec.finish_late || view.GetState() == ViewState::kFinished ||
+      operation.next_index > 0 || (holding != nullptr && holding->HasOutcome())) {
+    return std::nullopt;
+  }
+  for (const FlowId id : operation.flow_ids) {
+    if (holding != nullptr && holding->manifest->FindFlow(id) != nullptr) continue;
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "nothing was released: flow {} of coflow {} can still arrive, and lead {} is "
+                     "silent; repeat the call, or release only flows that a Read has returned",
+                     id, view.spec.id, view.spec.lead)
+        .value();
+  }
+  return std::nullopt;
+}
+
 std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation& operation) {
   const CoflowView& view = *operation.view;
   if (!operation.is_committing) {
     Holding* holding = inventory_.FindHolding(view.key);
+    if (auto error = CheckReleasedFlows(operation, holding)) return std::move(*error);
     if (operation.flow_ids.empty()) {
       inventory_.ReleaseHolding(view.spec, view.key, view.GetOutcome());
     } else if (holding != nullptr && holding->state != HoldingState::kReleased) {
@@ -181,10 +200,19 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   // A lead that has lost facts can deny that this host is a receiver, but only a receiver has a
   // holding, unless a Release has created it.
   const bool is_receiver = holding != nullptr && (holding->state != HoldingState::kReleased ||
-                                                  holding->digest.flow_count > 0);
+                                                  holding->digest.flow_count > 0 || holding->assigned_flow_count > 0);
   if (outcome.IsSuccess() && view.GetFlowCount() == 0U && operation.flow_ids.empty() &&
       !is_receiver) {
     return FlowData{outcome.ending};
+  }
+  if (outcome.IsSuccess() && operation.flow_ids.empty() && !spec.recomputable && is_receiver &&
+      holding->state != HoldingState::kReleased &&
+      holding->digest.flow_count < holding->assigned_flow_count) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "coflow {} has succeeded without the flows that were moved to host {}, "
+                     "because lead {} and its witnesses have lost their record of the move",
+                     spec.id, host, spec.lead)
+        .value();
   }
   const bool has_record =
       holding != nullptr && (holding->was_sealed || holding->state == HoldingState::kReleased);
@@ -215,7 +243,7 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   }
   const bool has_whole_list = holding != nullptr &&
                               (holding->was_sealed || holding->missing_flows) &&
-                              !(view.GetFlowCount() > holding->CountListedFlows());
+                              std::max(view.GetFlowCount().value_or(0), holding->assigned_flow_count) <= holding->CountListedFlows();
   if (outcome.IsFailure(spec) && operation.flow_ids.empty() && !has_whole_list) {
     for (const ExpectedFlow& flow : lead_.ListLateFlows(view.key)) {
       if (flow.receiver == spec.lead) operation.flow_ids.push_back(flow.id);

@@ -55,6 +55,11 @@ void ReceivedCoflow::RequestList(const CoflowSpec& spec) {
   HandleChange();
 }
 
+void ReceivedCoflow::AwaitLongerList() {
+  SetState(state_, ReceiveState::kAwaitingList);
+  view_->host_state.synced_flow_count = 0;
+}
+
 void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
   SetSpec(frame.spec);
   view_->MergeOutcome(frame.outcome, frame.time_left);
@@ -64,7 +69,7 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
       host_state.failure == MissReason::kRefused) {
     return;
   }
-  if (state_ > ReceiveState::kAwaitingList) SetState(state_, ReceiveState::kAwaitingList);
+  if (state_ > ReceiveState::kAwaitingList) AwaitLongerList();
   // After the deadline, an earlier incarnation may have given up on the lead and released the
   // flows.
   Inventory& inventory = layers_.inventory;
@@ -83,6 +88,8 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     if (!holding) return;
     holding_ = std::move(holding);
     holding_->deadline = view_->GetDeadline();
+    if (!frame.outcome.moved_receivers.empty())
+      inventory.RecordAssignment(*holding_, frame.flow_count);
     SetListedCount(frame.flow_count);
     flows_.reserve(listed_count_);
     is_sent_by_lead_ = frame.is_sent_by_lead;
@@ -183,7 +190,7 @@ void ReceivedCoflow::HandleChange() {
     }
   }
   if (view_->GetFlowCount() > listed_count_ && state_ > ReceiveState::kAwaitingList) {
-    SetState(state_, ReceiveState::kAwaitingList);
+    AwaitLongerList();
     return RequestList(spec);
   }
   if (view_->GetResponseTime() >= list_check_time_ && state_ > ReceiveState::kAwaitingList)
@@ -206,6 +213,7 @@ void ReceivedCoflow::HandleChange() {
 void ReceivedCoflow::SealIfComplete() {
   if (state_ != ReceiveState::kReceiving || !IsStoring() ||
       holding_->manifest->GetFlows().size() != listed_count_ ||
+      listed_count_ < holding_->assigned_flow_count ||
       layers_.repairer.HasUncopiedFlows(GetKey())) {
     return;
   }

@@ -114,6 +114,8 @@ class ReceivedCoflow final : public InboundGroup {
   }
   Flow* FindFlow(FlowId flow_id);
   void SetSpec(const CoflowSpec& spec);
+  // Flows were moved to this host, so it no longer reports its manifest as complete.
+  void AwaitLongerList();
   void SetListedCount(uint32_t flow_count);
   void AddListedFlow(const ListedFlow& listed);
   void Refuse(const Error& cause);

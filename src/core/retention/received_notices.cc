@@ -192,7 +192,8 @@ void ReceivedCoflow::CloseSlice() {
       layers_.transmitter.Post(spec.lead, ReportFrame{GetKey(), {.late_stage = late_stage_}});
     }
     // Flows were moved to this host, which cannot name them.
-    if (outcome.IsFailure(spec) && view_->GetFlowCount() > listed_count_) {
+    if (outcome.IsFailure(spec) &&
+ std::max(view_->GetFlowCount().value_or(0), holding->assigned_flow_count) > listed_count_) {
       holding->was_sealed = false;
     } else if (holding->state == HoldingState::kOpen && flows_.size() == listed_count_) {
       if (!missing_flows_.empty()) ReportLateFlows();

@@ -129,10 +129,14 @@ void StoredCoflows::ReplayLog() {
 
 void StoredCoflows::HandleCaughtUp() {
   migration_.DropRecords();
-  lead_.StartRecovery([this] { follower_.HandleRestart(services_.options.host); });
+  lead_.StartRecovery([this] {
+ follower_.HandleRestart(services_.options.host);
+ list_requests_.HandleRecovery();
+ });
   loader_.StartRecovery([this] {
     receiver_.HandleRecovery();
     readers_.HandleRecovery();
+    list_requests_.HandleRecovery();
     repairer_.Start();
   });
 }
@@ -170,6 +174,13 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
                             ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {
     transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
   };
+  // MoveReceiver succeeds with the new receiver's acknowledgement, so it commits the move first.
+  if (holding != nullptr && peer == holding->spec.lead && !holding->spec.recomputable &&
+      frame.flow_count > 0U && !frame.outcome.IsFinal(holding->spec)) {
+    if (!inventory_.IsKnown(frame.key) || facts_.GetWriteError()) return;
+    inventory_.RecordAssignment(*holding, *frame.flow_count);
+    return facts_.WaitUntilCommitted(0s, acknowledge);
+  }
   if (!frame.outcome.IsSuccess() && !(is_moved && frame.outcome.HasEnded())) return acknowledge();
   // The lead forgets a success or a move that the receivers have acknowledged, so they commit it
   // first.
@@ -375,7 +386,7 @@ void StoredCoflows::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequ
               environment.SendReply(handle, moved ? NodeReply(Done{}) : std::move(moved.error()));
             });
       },
-      [&](ListRequest& list) { environment.SendReply(handle, ListCoflows(list, uid)); },
+      [&](ListRequest& list) { list_requests_.HandleRequest(handle, uid, list); },
       [&](auto& /*gather_message*/) { COFLOW_CHECK(false); }};
   if (result) std::visit(dispatch, request);
   if (!result) environment.SendReply(handle, std::move(result.error()));
@@ -429,14 +440,24 @@ PayloadRef StoredCoflows::FindReceivedPayload(CoflowKey key, const Attempt& atte
   return holding->storage.GetPayload(*flow, slicer);
 }
 
-ReportList StoredCoflows::ListCoflows(const ListRequest& request, uint32_t uid) const {
+std::optional<ReportList> StoredCoflows::ListCoflows(const ListRequest& request, uint32_t uid) const {
+  const bool is_complete =
+      request.filter.is_running_only || (inventory_.IsRecovered() && lead_.IsRecovered());
+  if (!is_complete && !request.filter.id) return std::nullopt;
   CoflowListing listing(request, uid);
   copies_.Describe(listing);
   sender_.Describe(listing);
   inventory_.Describe(listing);
   receiver_.Describe(listing);
   lead_.Describe(listing);
-  return listing.TakePage();
+  ReportList page = listing.TakePage();
+  // A coflow of this incarnation does not depend on the catch-up, and can be found by its id.
+  const auto is_new = [&](const CoflowReport& report) {
+    return IsCurrentLead(services_, report.spec) || inventory_.IsKnown(ComputeKey(report.spec));
+  };
+  if (is_complete || (!page.reports.empty() && std::ranges::all_of(page.reports, is_new)))
+    return page;
+  return std::nullopt;
 }
 
 // The client's Sends are not searched for. They end by themselves, and the driver drops the

@@ -9,6 +9,7 @@
 #include "core/retention/copy_receiver.h"
 #include "core/retention/copy_returner.h"
 #include "core/retention/inventory_loader.h"
+#include "core/retention/list_requests.h"
 #include "core/retention/migration.h"
 #include "core/retention/readers.h"
 #include "core/retention/receiver.h"
@@ -98,7 +99,7 @@ class StoredCoflows {
   Result<> HandleSend(RequestHandle handle, SendRequest request);
   [[nodiscard]] std::vector<KeyedOutcome> ListOutcomes(const HeldCopiesFrame& frame) const;
   PayloadRef FindReceivedPayload(CoflowKey key, const Attempt& attempt);
-  [[nodiscard]] ReportList ListCoflows(const ListRequest& request, uint32_t uid) const;
+  [[nodiscard]] std::optional<ReportList> ListCoflows(const ListRequest& request, uint32_t uid) const;
 
   // Each class depends only on those above it.
   NodeServices& services_;
@@ -137,6 +138,7 @@ class StoredCoflows {
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;
+  ListRequests list_requests_{services_, facts_, std::bind_front(&StoredCoflows::ListCoflows, this)};
 };
 
 }  // namespace coflow

@@ -28,6 +28,7 @@ class Lead {
   void Open(OpenRequest request, std::optional<Error> refusal, ResultCallback on_result);
   // Whether the coflow may be among those that this host has yet to restore.
   [[nodiscard]] bool AwaitsRecovery(const CoflowSpec& spec) const;
+  [[nodiscard]] bool IsRecovered() const { return !recovery_cursor_; }
   void MoveReceiver(const CoflowSpec& spec, ReceiverMove move, ResultCallback on_result);
   void HandleReport(HostId peer, const ReportFrame& frame);
   void HandleRestart(HostId peer);

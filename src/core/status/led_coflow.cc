@@ -360,12 +360,27 @@ void LedCoflow::AnnounceToWatchers() {
   }
 }
 
+bool LedCoflow::ConfirmReceivers() {
+  if (!spec_.recomputable) return true;
+  const Time now = GetServices().now;
+  sync_time_ = std::min(sync_time_, now);
+  bool is_confirmed = true;
+  for (const auto& [receiver, flows] : list_.receivers) {
+    if (receiver == spec_.lead || lead_.peers_.GetLastHeardTime(receiver) >= sync_time_) continue;
+    is_confirmed = false;
+    lead_.peers_.ProbePeer(receiver,
+                           now == sync_time_ ? 1ns : lead_.timing_.GetRetransmissionTimeout());
+  }
+  return is_confirmed;
+}
+
 void LedCoflow::Decide() {
   if (state_ != LeadState::kUnopened && state_ != LeadState::kRunning) return;
   const NodeServices& services = GetServices();
   const Time now = services.now;
   const bool is_running = state_ == LeadState::kRunning;
-  const bool is_synced = is_running && unsynced_count_ == 0;
+  if (unsynced_count_ > 0) sync_time_ = kNever;
+  const bool is_synced = is_running && unsynced_count_ == 0 && ConfirmReceivers();
   // A decision to complete must leave time for its commit. But only the true deadline makes a
   // coflow that is already synced late.
   const Time cutoff = deadline_ - lead_.timing_.GetAnnouncementDelay(spec_);
@@ -387,6 +402,10 @@ void LedCoflow::Decide() {
 
   Time timeout = decided_.HasEnded() ? late_cutoff : cutoff;
   if (decided_.decision == Status::kPending) timeout = demotion_deadline;
+  if (sync_time_ != kNever) {
+    timeout = std::min(timeout,
+                       now + std::clamp((now - sync_time_) / 2, kSliceInterval, kMaxUrgentBackoff));
+  }
   if (list_cursor_) {
     const Duration delay = std::max(kSliceInterval, lead_.transmitter_.GetLinkBacklog());
     timer_.SetIfEarlier(std::min(timeout, now + delay));

@@ -102,6 +102,9 @@ class LedCoflow {
   void DistributeList();
   void SendList(HostId receiver, size_t first_index);
 
+  // A receiver loses the flows of a recomputable coflow when it stops. Returns true once each has
+  // been heard since all of them had reported, and probes the others.
+  bool ConfirmReceivers();
   // Takes every decision that the state and the time allow, and sets the timer for the next.
   void Decide();
   void DecideMissed(MissReason reason);
@@ -142,6 +145,7 @@ class LedCoflow {
   absl::btree_map<HostId, Participant> participants_;
   size_t unready_count_ = 0;
   size_t unsynced_count_ = 0;
+  Time sync_time_ = kNever;  // See ConfirmReceivers.
   bool is_egress_ready_ = false;
   std::optional<HostId> unreachable_receiver_;
 

@@ -245,6 +245,7 @@ void Witness::HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
   if (replica == replicas_.end()) return transmitter_.Post(peer, response);
   const FactTable& table = replica->second.table;
   response.witnesses = table.GetWitnesses();
+  response.watermark = table.GetWatermark();
   const auto entry = table.GetFacts().find({frame.key, FactKind::kLead, 0});
   if (const auto fact = entry != table.GetFacts().end()
                             ? DecodeValue<LeadFact>(entry->second.value->GetResidentBytes())
@@ -256,7 +257,10 @@ void Witness::HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
     response.is_from_lead =
         response.version.epoch == watermark.epoch && response.version <= watermark;
   }
-  transmitter_.Post(peer, response);
+  if (!response.outcome.IsSuccess() || response.is_from_lead)
+    return transmitter_.Post(peer, response);
+  if (!log_.GetStore().GetWriteError())
+    log_.WaitUntilDurable(0s, [this, peer, response] { transmitter_.Post(peer, response); });
 }
 
 void Witness::RecordContact(Replica& replica, HostId coordinator) {
