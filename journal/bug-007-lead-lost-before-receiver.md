@@ -18,7 +18,6 @@ in memory, and is not needed once `removed_host_ids` lists the lead.
 errors in the first version of this rule.
 
 **Cost**: Two new frames, which 0.5.0 ignores. A `Read` that ends as `outcome_unknown` can take `outcome_timeout`
-longer. The witnesses free a removed lead's facts after `copy_retention`, so a receiver that stays down for longer than
-that still needs `allow_unknown_status`.
+longer, or `host_loss_timeout` while a deputy could copy the success.
 
 **Tests**: `LostLeadTest`. Script: `tests/reproductions/history/lost_lead_hides_success.py`.

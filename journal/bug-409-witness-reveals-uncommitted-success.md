@@ -14,7 +14,7 @@ the sender cut. `Read` was `complete` and the `Send` succeeded. After the loss o
 of two.
 
 **Fix**: Unless the lead is removed, the success must also be durable on every witness, and on at least two. A search
-that finds it on fewer is repeated, since a deputy copies it to the others.
+that finds it on fewer waits until a deputy has copied it to the others.
 
 **Tests**: `LostLeadTest.SuccessOnOneDiskIsNotFinalInAClusterOfThree`. Script:
 `tests/reproductions/history/witness_reveals_uncommitted_success.py`.

@@ -213,6 +213,19 @@ struct LeadFactFrame {
   }
 };
 
+// Witness of a lead that has left the cluster, to a receiver of one of its successes. Repeated
+// until it is echoed with `is_ack`, which means that the receiver will not ask for that success.
+struct OutcomeCheckFrame {
+  HostId lead = kUnknownHost;
+  CoflowKey key = 0;
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(lead, Fixed64{key}, is_ack);
+  }
+};
+
 // Asks the destination to keep a durable copy of an attempt. Unless it has one, it grants the bytes
 // under the key that GetTransferKey returns. Repeated until a CopyResultFrame arrives.
 struct CopyOfferFrame {

@@ -68,6 +68,21 @@ TEST_F(LostLeadTest, RestartedWitnessesCountOnceTheLeadIsRemoved) {
   EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
 }
 
+TEST_F(LostLeadTest, WitnessesKeepTheSuccessUntilEveryReceiverHasIt) {
+  SyncFirstFlow(900ms);
+  CompleteAndLoseLead();
+  cluster->SetMembers({0}, /*is_member=*/false);
+  GetHost(2).SetDraining(true);
+  cluster->RunFor(90min);
+  EXPECT_EQ(GetHost(2).GetMetrics().witnessed_hosts, 1U);
+  ASSERT_TRUE(GetHost(receiver).Start());
+  cluster->RunFor(10s);
+  EXPECT_EQ(GetHost(2).GetMetrics().witnessed_hosts, 0U);
+  EXPECT_THAT(ReadVerified(coflow, receiver, kFlowSize), ElementsAre(0));
+  cluster->RunFor(1h);
+  EXPECT_EQ(GetHost(2).GetMetrics().witness_facts, 0U);
+}
+
 TEST_F(LostLeadTest, UndecidedCoflowStaysUnknown) {
   SyncFirstFlow(900ms);
   GetHost(0).Kill();
@@ -102,8 +117,7 @@ TEST_F(LostLeadTest, SuccessOnOneDiskIsNotFinalInAClusterOfThree) {
   cluster->RunFor(1s);
   // The receiver's replica gets the success, which is never announced.
   cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
-    return datagram.source != 0 ||
-           (datagram.destination == 1 && !HasFrame<StatusFrame>(datagram));
+    return datagram.source != 0 || (datagram.destination == 1 && !HasFrame<StatusFrame>(datagram));
   });
   Send(coflow, coflow.flows[0], kFlowSize);
   EXPECT_EQ(GetReadError(), ErrorCode::kOutcomeUnknown);

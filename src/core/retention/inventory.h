@@ -49,7 +49,7 @@ struct Holding {
   Outcome outcome;                                        // Final or unknown; until then, pending.
   bool was_sealed = false;                                // As ReceiverFact::is_sealed.
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
-  uint32_t assigned_flow_count = 0;  // As in ReceiverFact.
+  uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;

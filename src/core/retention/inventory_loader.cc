@@ -103,7 +103,8 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   // Parts that do not match the digest stem from an attempt to seal that was never committed.
   const bool has_manifest = fact && manifest_->GetDigest() == fact->digest;
   // An unsealed holding of a running coflow has a fact only for a move or a partial release.
-  const bool was_open = fact && !fact->is_sealed && !fact->is_released && fact->outcome == Outcome{};
+  const bool was_open =
+      fact && !fact->is_sealed && !fact->is_released && fact->outcome == Outcome{};
   if (fact) holding->assigned_flow_count = fact->assigned_flow_count;
   if (!fact || !(has_manifest || fact->is_released || fact->outcome.IsFinal(fact->spec)) ||
       (was_open && manifest_->CountFlows(FlowState::kReleased) == 0)) {

@@ -16,10 +16,10 @@ void ListRequests::HandleRequest(RequestHandle handle, uint32_t uid, const ListR
 bool ListRequests::AnswerRequest(const Request& request) {
   std::optional<NodeReply> reply = build_page_(request.request, request.uid);
   if (!reply && services_.now >= request.expiry) {
-    reply = facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
-                                          "host {} cannot list its coflows yet",
-                                          services_.options.host)
-                                    .value());
+    reply =
+        facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
+                                      "host {} cannot list its coflows yet", services_.options.host)
+                                .value());
   }
   if (reply) services_.environment.SendReply(request.handle, std::move(*reply));
   return reply.has_value();

@@ -8,10 +8,11 @@ constexpr size_t kMaxBackgroundSearchCount = 64;
 
 }  // namespace
 
-OutcomeSearch::OutcomeSearch(NodeServices& services, Transmitter& transmitter, Follower& follower,
-                             Inventory& inventory)
+OutcomeSearch::OutcomeSearch(NodeServices& services, Transmitter& transmitter, FactLog& facts,
+                             Follower& follower, Inventory& inventory)
     : services_(services),
       transmitter_(transmitter),
+      facts_(facts),
       follower_(follower),
       inventory_(inventory),
       round_timer_(services.timers, [this] { AdvanceSearches(); }),
@@ -80,21 +81,24 @@ void OutcomeSearch::SendQueries(CoflowKey key, const Search& search) {
 void OutcomeSearch::AdvanceSearches() {
   for (auto next = searches_.begin(); next != searches_.end();) {
     auto& [key, search] = *next++;
-    if (++search.round_count < kRoundCount) {
+    const NodeOptions& options = services_.options;
+    const bool awaits_deputy = AwaitsDeputy(search);
+    if (++search.round_count * options.outcome_timeout / kRoundCount <
+        (awaits_deputy ? options.host_loss_timeout : options.outcome_timeout)) {
+      if (awaits_deputy) {
+        absl::erase_if(search.responses,
+                       [](const auto& entry) { return !entry.second.outcome.IsSuccess(); });
+      }
       SendQueries(key, search);
       continue;
     }
-    ScheduleRetry(key);
+    retry_keys_.insert(key);
+    retry_timer_.SetIfEarlier(services_.now + services_.options.host_loss_timeout);
     FinishSearch(key);
   }
   if (!searches_.empty())
     round_timer_.Set(services_.now + services_.options.outcome_timeout / kRoundCount);
   StartQueuedSearches();
-}
-
-void OutcomeSearch::ScheduleRetry(CoflowKey key) {
-    retry_keys_.insert(key);
-    retry_timer_.SetIfEarlier(services_.now + services_.options.host_loss_timeout);
 }
 
 void OutcomeSearch::FinishSearch(CoflowKey key) {
@@ -103,16 +107,29 @@ void OutcomeSearch::FinishSearch(CoflowKey key) {
 }
 
 const LeadFactFrame* OutcomeSearch::FindSuccess(const Search& search) {
+  if (search.responses.empty()) return nullptr;
   const LeadFactFrame* newest = &search.responses.begin()->second;
   for (const auto& [host, response] : search.responses) {
     if (response.version > newest->version) newest = &response;
   }
-  const bool is_erased = newest->version <= search.witnesses.erased_version ||
-                         std::ranges::any_of(search.responses, [&](const auto& entry) {
-                           return entry.second.version < newest->version &&
-                                  entry.second.watermark >= newest->version;
-                         });
+  const bool is_erased =
+      newest->version <= search.witnesses.erased_version ||
+      std::ranges::any_of(search.responses, [&](const auto& entry) {
+        return entry.second.version < newest->version && entry.second.watermark >= newest->version;
+      });
   return newest->outcome.IsSuccess() && !is_erased ? newest : nullptr;
+}
+
+bool OutcomeSearch::AwaitsDeputy(const Search& search) {
+  const std::vector<HostId>& witnesses = search.witnesses.current.witnesses;
+  return FindSuccess(search) != nullptr && witnesses.size() > 1 &&
+         HasQuorum(Quorum::kWrite, witnesses, [&](HostId host) {
+           const auto found = search.responses.find(host);
+           return found != search.responses.end() && found->second.outcome.IsSuccess() &&
+                          found->second.is_from_lead
+                      ? Vote::kYes
+                      : Vote::kNo;
+         });
 }
 
 bool OutcomeSearch::IsSuccessFinal(const Search& search, const Voters& voters) const {
@@ -145,6 +162,20 @@ bool OutcomeSearch::IsSuccessFinal(const Search& search, const Voters& voters) c
                     [](const LeadFactFrame& response) { return response.is_from_lead; });
 }
 
+void OutcomeSearch::HandleCheck(HostId peer, const OutcomeCheckFrame& frame) {
+  if (!inventory_.IsKnown(frame.key)) return;
+  const Holding* holding = inventory_.FindHolding(frame.key);
+  if (IsEligible(holding)) {
+    if (searches_.size() < kMaxBackgroundSearchCount) StartSearch(*holding);
+    if (const auto search = searches_.find(frame.key); search != searches_.end())
+      search->second.checking_hosts.insert(peer);
+  } else if ((holding != nullptr || facts_.IsOnlyHistory()) && !facts_.GetWriteError()) {
+    facts_.WaitUntilCommitted(kLazyDelay, [this, peer, frame] {
+      transmitter_.Post(peer, OutcomeCheckFrame{frame.lead, frame.key, /*is_ack=*/true});
+    });
+  }
+}
+
 void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
   const auto found = searches_.find(frame.key);
   if (found == searches_.end() || found->second.lead != frame.lead) return;
@@ -161,14 +192,17 @@ void OutcomeSearch::HandleResponse(HostId peer, const LeadFactFrame& frame) {
         return IsSuccessFinal(search, voters);
       });
   const bool has_all_responses = HoldsForBothSides(search.witnesses, [&](const Voters& voters) {
-    return std::ranges::all_of(ListVoters(voters),
-                               [&](HostId host) { return search.responses.contains(host); });
+    return std::ranges::all_of(ListVoters(voters), [&](HostId host) {
+      return search.responses.contains(host) || services_.options.membership->IsRemoved(host);
+    });
   });
-  if (!is_final && !has_all_responses) return;
+  if (!is_final && (!has_all_responses || AwaitsDeputy(search))) return;
   Holding* holding = inventory_.FindHolding(frame.key);
   if (is_final && IsEligible(holding)) inventory_.RecordOutcome(*holding, success->outcome);
-  // A deputy may yet copy the success to the other witnesses.
-  if (!is_final && success != nullptr) ScheduleRetry(frame.key);
+  if (success == nullptr) {
+    for (const HostId host : search.checking_hosts)
+      transmitter_.Post(host, OutcomeCheckFrame{frame.lead, frame.key, /*is_ack=*/true});
+  }
   FinishSearch(frame.key);
   StartQueuedSearches();
 }

@@ -17,8 +17,8 @@ namespace coflow {
 
 class OutcomeSearch {
  public:
-  OutcomeSearch(NodeServices& services, Transmitter& transmitter, Follower& follower,
-                Inventory& inventory);
+  OutcomeSearch(NodeServices& services, Transmitter& transmitter, FactLog& facts,
+                Follower& follower, Inventory& inventory);
 
   // Call after any change of the view or the holding.
   void HandleChange(CoflowKey key);
@@ -27,6 +27,7 @@ class OutcomeSearch {
   void StartSearch(const Holding& holding);
   [[nodiscard]] bool IsSearching(CoflowKey key) const { return searches_.contains(key); }
   void HandleResponse(HostId peer, const LeadFactFrame& frame);
+  void HandleCheck(HostId peer, const OutcomeCheckFrame& frame);
 
  private:
   struct Search {
@@ -34,13 +35,15 @@ class OutcomeSearch {
     int round_count = 0;
     WitnessSet witnesses;  // The newest set in `responses`.
     absl::btree_map<HostId, LeadFactFrame> responses;
+    absl::btree_set<HostId> checking_hosts;  // Each has sent an OutcomeCheckFrame.
   };
 
   [[nodiscard]] bool IsEligible(const Holding* holding) const;
   // The newest version in the responses, if that is a success which the lead has not erased.
   static const LeadFactFrame* FindSuccess(const Search& search);
   [[nodiscard]] bool IsSuccessFinal(const Search& search, const Voters& voters) const;
-  void ScheduleRetry(CoflowKey key);
+  // Whether a deputy can make the success final, by copying it to the other witnesses.
+  static bool AwaitsDeputy(const Search& search);
   void SendQueries(CoflowKey key, const Search& search);
   void AdvanceSearches();
   void FinishSearch(CoflowKey key);
@@ -48,6 +51,7 @@ class OutcomeSearch {
 
   NodeServices& services_;
   Transmitter& transmitter_;
+  FactLog& facts_;
   Follower& follower_;
   Inventory& inventory_;
   std::map<CoflowKey, Search> searches_;

@@ -133,7 +133,8 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
 }
 
 // Only an entry of the manifest can record the release of a single flow.
-std::optional<Error> Readers::CheckReleasedFlows(const Operation& operation, const Holding* holding) {
+std::optional<Error> Readers::CheckReleasedFlows(const Operation& operation,
+                                                 const Holding* holding) {
   const CoflowView& view = *operation.view;
   if (!view.spec.finish_late || view.GetState() == ViewState::kFinished ||
       operation.next_index > 0 || (holding != nullptr && holding->HasOutcome())) {
@@ -199,8 +200,9 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   }
   // A lead that has lost facts can deny that this host is a receiver, but only a receiver has a
   // holding, unless a Release has created it.
-  const bool is_receiver = holding != nullptr && (holding->state != HoldingState::kReleased ||
-                                                  holding->digest.flow_count > 0 || holding->assigned_flow_count > 0);
+  const bool is_receiver =
+      holding != nullptr && (holding->state != HoldingState::kReleased ||
+                             holding->digest.flow_count > 0 || holding->assigned_flow_count > 0);
   if (outcome.IsSuccess() && view.GetFlowCount() == 0U && operation.flow_ids.empty() &&
       !is_receiver) {
     return FlowData{outcome.ending};
@@ -243,7 +245,8 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   }
   const bool has_whole_list = holding != nullptr &&
                               (holding->was_sealed || holding->missing_flows) &&
-                              std::max(view.GetFlowCount().value_or(0), holding->assigned_flow_count) <= holding->CountListedFlows();
+                              std::max(view.GetFlowCount().value_or(0),
+                                       holding->assigned_flow_count) <= holding->CountListedFlows();
   if (outcome.IsFailure(spec) && operation.flow_ids.empty() && !has_whole_list) {
     for (const ExpectedFlow& flow : lead_.ListLateFlows(view.key)) {
       if (flow.receiver == spec.lead) operation.flow_ids.push_back(flow.id);

@@ -58,7 +58,8 @@ class Readers {
   std::optional<NodeReply> AdvanceRelease(RequestHandle handle, Operation& operation);
   std::optional<NodeReply> AdvanceRead(Operation& operation);
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
-  static std::optional<Error> CheckReleasedFlows(const Operation& operation, const Holding* holding);
+  static std::optional<Error> CheckReleasedFlows(const Operation& operation,
+                                                 const Holding* holding);
   [[nodiscard]] Error ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const;
   // Has the collected flows verified, and then collects them again.
   void StartVerification(RequestHandle handle, Operation& operation, const FlowData& data);

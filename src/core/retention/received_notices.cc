@@ -193,7 +193,7 @@ void ReceivedCoflow::CloseSlice() {
     }
     // Flows were moved to this host, which cannot name them.
     if (outcome.IsFailure(spec) &&
- std::max(view_->GetFlowCount().value_or(0), holding->assigned_flow_count) > listed_count_) {
+        std::max(view_->GetFlowCount().value_or(0), holding->assigned_flow_count) > listed_count_) {
       holding->was_sealed = false;
     } else if (holding->state == HoldingState::kOpen && flows_.size() == listed_count_) {
       if (!missing_flows_.empty()) ReportLateFlows();

@@ -44,7 +44,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
       search_(services_, transmitter_, peers_, holder_monitor_, inventory_),
-      outcome_search_(services_, transmitter_, follower_, inventory_),
+      outcome_search_(services_, transmitter_, facts_, follower_, inventory_),
       readers_(services_, facts_, lead_, inventory_, scrubber_, search_, outcome_search_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
@@ -130,9 +130,9 @@ void StoredCoflows::ReplayLog() {
 void StoredCoflows::HandleCaughtUp() {
   migration_.DropRecords();
   lead_.StartRecovery([this] {
- follower_.HandleRestart(services_.options.host);
- list_requests_.HandleRecovery();
- });
+    follower_.HandleRestart(services_.options.host);
+    list_requests_.HandleRecovery();
+  });
   loader_.StartRecovery([this] {
     receiver_.HandleRecovery();
     readers_.HandleRecovery();
@@ -440,7 +440,8 @@ PayloadRef StoredCoflows::FindReceivedPayload(CoflowKey key, const Attempt& atte
   return holding->storage.GetPayload(*flow, slicer);
 }
 
-std::optional<ReportList> StoredCoflows::ListCoflows(const ListRequest& request, uint32_t uid) const {
+std::optional<ReportList> StoredCoflows::ListCoflows(const ListRequest& request,
+                                                     uint32_t uid) const {
   const bool is_complete =
       request.filter.is_running_only || (inventory_.IsRecovered() && lead_.IsRecovered());
   if (!is_complete && !request.filter.id) return std::nullopt;

@@ -40,6 +40,9 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const LeadFactFrame& frame) {
     outcome_search_.HandleResponse(peer, frame);
   }
+  void HandleFrame(HostId peer, const OutcomeCheckFrame& frame) {
+    frame.is_ack ? witness_.HandleAck(peer, frame) : outcome_search_.HandleCheck(peer, frame);
+  }
   void HandleFrame(HostId peer, const CopyOfferFrame& frame);
   void HandleFrame(HostId peer, const CopyRequestFrame& frame);
   void HandleFrame(HostId peer, const CopyResultFrame& frame);
@@ -99,7 +102,8 @@ class StoredCoflows {
   Result<> HandleSend(RequestHandle handle, SendRequest request);
   [[nodiscard]] std::vector<KeyedOutcome> ListOutcomes(const HeldCopiesFrame& frame) const;
   PayloadRef FindReceivedPayload(CoflowKey key, const Attempt& attempt);
-  [[nodiscard]] std::optional<ReportList> ListCoflows(const ListRequest& request, uint32_t uid) const;
+  [[nodiscard]] std::optional<ReportList> ListCoflows(const ListRequest& request,
+                                                      uint32_t uid) const;
 
   // Each class depends only on those above it.
   NodeServices& services_;
@@ -138,7 +142,8 @@ class StoredCoflows {
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;
-  ListRequests list_requests_{services_, facts_, std::bind_front(&StoredCoflows::ListCoflows, this)};
+  ListRequests list_requests_{services_, facts_,
+                              std::bind_front(&StoredCoflows::ListCoflows, this)};
 };
 
 }  // namespace coflow

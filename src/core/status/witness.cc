@@ -63,7 +63,8 @@ Witness::Replica::Replica(Witness& witness, HostId replica_owner)
       resignation_timer(witness.services_.timers,
                         [this, &witness] { witness.HandleResignation(*this); }),
       discard_timer(witness.services_.timers, [this, &witness] { witness.DiscardSlice(*this); }),
-      removal_timer(witness.services_.timers, [this, &witness] { witness.StartDiscard(*this); }) {}
+      removal_timer(witness.services_.timers,
+                    [this, &witness] { witness.HandleRemovalTimeout(*this); }) {}
 
 Witness::Replica& Witness::GetReplica(HostId owner) {
   return replicas_.try_emplace(owner, *this, owner).first->second;
@@ -311,6 +312,11 @@ void Witness::HandleResignation(Replica& replica) {
   StartDiscard(replica);
 }
 
+void Witness::HandleRemovalTimeout(Replica& replica) {
+  if (!successes_.IsAwaited(replica.owner)) return StartDiscard(replica);
+  replica.removal_timer.Set(services_.now + services_.options.copy_retention);
+}
+
 void Witness::StartDiscard(Replica& replica) {
   replica.deputy.reset();
   replica.session.id = 0;
@@ -355,6 +361,7 @@ void Witness::HandleMembership() {
   }
   for (auto& [owner, replica] : replicas_) {
     replica.table.DiscardUnreadableFacts();
+    successes_.UpdateLead(owner, replica.table);
     if (membership_->IsRemoved(owner)) {
       replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
     } else {
@@ -390,7 +397,10 @@ void Witness::ConfirmCoordinators() {
 void Witness::AddGauges(NodeMetrics& metrics) const {
   for (const auto& [owner, replica] : replicas_) {
     metrics.witness_facts += replica.table.GetFacts().size();
-    if (!IsNeeded(replica)) continue;
+    if (!IsNeeded(replica)) {
+      metrics.witnessed_hosts += successes_.IsAwaited(owner);
+      continue;
+    }
     metrics.witnessed_hosts += !replica.may_leave;
     if (replica.deputy && replica.coordinator == services_.options.host) {
       metrics.lagging_witnesses += replica.deputy->GetWitnessGroup().CountLaggingWitnesses();

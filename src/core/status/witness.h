@@ -6,6 +6,7 @@
 #include <map>
 
 #include "core/status/deputy.h"
+#include "core/status/unrecorded_successes.h"
 
 namespace coflow {
 
@@ -25,6 +26,7 @@ class Witness {
   void HandleFrame(HostId peer, const WitnessWriteFrame& frame);
   void HandleFrame(HostId peer, const WitnessScanFrame& frame);
   void HandleFrame(HostId peer, const LeadFactQueryFrame& frame);
+  void HandleAck(HostId peer, const OutcomeCheckFrame& frame) { successes_.HandleAck(peer, frame); }
   void HandleIncarnation(HostId peer, bool has_restarted);
   // Call it after the replay of the log too.
   void HandleMembership();
@@ -95,6 +97,7 @@ class Witness {
   void RequestReview(Replica& replica);
   void HandleTakeoverTimeout(Replica& replica);
   void HandleResignation(Replica& replica);
+  void HandleRemovalTimeout(Replica& replica);
   void StartDiscard(Replica& replica);
   void DiscardSlice(Replica& replica);
 
@@ -103,6 +106,7 @@ class Witness {
   Peers& peers_;
   LogWriter& log_;
   std::map<HostId, Replica> replicas_;
+  UnrecordedSuccesses successes_{services_, transmitter_};
   std::shared_ptr<const Membership> membership_;  // At the last HandleMembership.
   // The hosts that were added while this node ran, with the request id of their first search.
   std::map<HostId, std::optional<uint64_t>> added_hosts_;
