@@ -1,14 +1,19 @@
-# K427: A relative socket path never reconnects if the job cannot search a parent directory
+# K427: a relative socket path never reconnected if the job could not search a parent directory
 
-Status: open
+Status: fixed
+
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom.** A21: a job that runs as another user, as under `sudo -u`, connects to a socket in its working directory.
-`ListHosts` then fails with `Permission denied`, and after a daemon restart the client never reconnects. 0.5.0 passes.
+**Symptom**: `ListHosts` failed with `Permission denied`, and the client stayed disconnected after a daemon restart.
 
-**Cause.** The fix of K175 uses the relative path for the first connection, and `std::filesystem::absolute` of it for
-all later ones. A descriptor of the working directory would serve both cases.
+**Cause**: The fix of K175 used the absolute path for every connection but the first.
 
-**Tests.** `clients/relative_socket_below_private_directory`, expected to fail.
+**Fix**: The client keeps a descriptor of the working directory, and connects through it if the absolute path is
+refused.
+
+**Cost**: One descriptor for a client with a relative path.
+
+**Tests**: `test_relative_socket_path_works_below_a_private_directory`. The script is
+`tests/reproductions/clients/relative_socket_below_private_directory.py`.

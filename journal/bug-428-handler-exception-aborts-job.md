@@ -1,14 +1,18 @@
-# K428: A C++ handler that throws a `coflow::Error` aborts the job on every replica
+# K428: a C++ handler that threw a `coflow::Error` aborted the job on every replica
 
-Status: open
+Status: fixed
+
 Severity: crash
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom.** `include/coflow/client.h` says that an exception from the handler fails the request. One that is no
-`std::exception` ends the process with `SIGABRT`, and the failover then ends the other replica. `docs/gather.md`
-promises less; the header is the stronger statement.
+**Symptom**: The process ended with `SIGABRT`, and the failover then ended the other replica.
 
-**Cause.** `ServiceRunner::RunHandler` catches only `std::exception`.
+**Cause**: Only `std::exception` was caught.
 
-**Tests.** `clients/handler_exception_aborts_job`, expected to fail.
+**Fix**: Any exception fails the request.
+
+**Cost**: None.
+
+**Tests**: `ClientTest.AnyExceptionOfAHandlerFailsItsRequest`. The script is
+`tests/reproductions/clients/handler_exception_aborts_job.py`.

@@ -68,11 +68,8 @@ void VerifyResults(GatherProgress& progress) {
 Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
     const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
     const ClientOptions& options, std::shared_ptr<LocalNode> local_node) {
-  // The job may change its working directory before a reconnection.
-  std::error_code error;
-  const std::filesystem::path absolute_path = std::filesystem::absolute(socket_path, error);
-  auto connection = std::make_shared<DaemonConnection>(
-      error ? socket_path : absolute_path, std::move(dispatcher), options, std::move(local_node));
+  auto connection = std::make_shared<DaemonConnection>(socket_path, std::move(dispatcher), options,
+                                                       std::move(local_node));
   const auto exchange_hellos = [](ipc::Descriptor socket) {
     return BlockingChannel::Handshake(std::move(socket), kConnectTimeout);
   };
@@ -91,11 +88,11 @@ Result<std::shared_ptr<DaemonConnection>> DaemonConnection::Open(
   return connection;
 }
 
-DaemonConnection::DaemonConnection(std::filesystem::path socket_path,
+DaemonConnection::DaemonConnection(const std::filesystem::path& socket_path,
                                    std::shared_ptr<EventDispatcher> dispatcher,
                                    const ClientOptions& options,
                                    std::shared_ptr<LocalNode> local_node)
-    : socket_path_(std::move(socket_path)),
+    : socket_path_(socket_path),
       dispatcher_(std::move(dispatcher)),
       local_node_(std::move(local_node)),
       reconnect_timeout_(options.reconnect_timeout),
@@ -135,7 +132,7 @@ void DaemonConnection::CloseOnLoop() {
 Result<LeadIdentity> DaemonConnection::GetIdentity() const {
   if (dispatcher_->IsInherited()) return tl::unexpected(MakeForkError());
   if (is_connected_) return LeadIdentity{host_, boot_id_, owner_uid_, node_clock_offset_};
-  return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.string());
+  return MakeError(ErrorCode::kUnavailable, "coflowd at {} is unreachable", socket_path_.GetName());
 }
 
 uint64_t DaemonConnection::AllocateRequestId(const ClientRequest& request) {
@@ -430,7 +427,7 @@ void DaemonConnection::DetachSocket() {
 }
 
 Result<ipc::Descriptor> DaemonConnection::ConnectSocket() {
-  if (!local_node_) return ipc::ConnectSocket(socket_path_, Duration::zero());
+  if (!local_node_) return ipc::ConnectSocket(socket_path_.Resolve(), Duration::zero());
   return local_node_->Connect(
       [weak_self = weak_from_this()](std::span<ipc::ReplyMessage> messages) {
         if (const auto self = weak_self.lock()) self->HandleLocalReplies(messages);

@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/admission_gate.h"
+#include "client/anchored_path.h"
 #include "client/blocking_channel.h"
 #include "client/disposer.h"
 #include "client/ended_gather_bytes.h"
@@ -29,7 +30,7 @@ class DaemonConnection final : public EventHandler,
   static Result<std::shared_ptr<DaemonConnection>> Open(
       const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
       const ClientOptions& options, std::shared_ptr<LocalNode> local_node = nullptr);
-  DaemonConnection(std::filesystem::path socket_path, std::shared_ptr<EventDispatcher> dispatcher,
+  DaemonConnection(const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
                    const ClientOptions& options, std::shared_ptr<LocalNode> local_node);
 
   // Fails the unfinished requests and runs their handlers before it returns.
@@ -56,7 +57,7 @@ class DaemonConnection final : public EventHandler,
   // zero if it arrived before `min_time`.
   [[nodiscard]] Duration GetCallbackDelay(Time min_time) const;
   [[nodiscard]] HostId GetHostId() const { return host_; }
-  [[nodiscard]] const std::filesystem::path& GetSocketPath() const { return socket_path_; }
+  [[nodiscard]] std::filesystem::path GetSocketPath() const { return socket_path_.Resolve(); }
   [[nodiscard]] const AdmissionGate& GetAdmissionGate() const { return admission_gate_; }
   // Fails while the daemon is unreachable.
   [[nodiscard]] Result<LeadIdentity> GetIdentity() const;
@@ -125,7 +126,7 @@ class DaemonConnection final : public EventHandler,
   void DetachSocket();
   void UpdateTimer();
 
-  const std::filesystem::path socket_path_;
+  const AnchoredPath socket_path_;
   const std::shared_ptr<EventDispatcher> dispatcher_;
   const std::shared_ptr<LocalNode> local_node_;  // Null for a client of coflowd.
   HostId host_ = kUnknownHost;                   // Constant after Open.

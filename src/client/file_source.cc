@@ -95,7 +95,7 @@ Result<FlowSource::Impl> CopyWholeFile(const OpenedFile& file) {
         "generated on each read; send a copy of it",
         file.status.size, kMaxCopiedFileBytes);
   }
-  const FlowSource::Impl source{*copy, ComputeChecksum(bytes)};
+  FlowSource::Impl source{*copy, ComputeChecksum(bytes)};
   if (bytes.size() != file.status.size && IsOnPseudoFileSystem(file)) return source;
   return CheckBytesAreUnchanged(file, 0, bytes)
       .and_then([&] { return CheckStatusIsUnchanged(file); })

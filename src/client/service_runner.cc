@@ -1,5 +1,7 @@
 #include "client/service_runner.h"
 
+#include <cxxabi.h>
+
 #include "client/buffer.h"
 
 namespace coflow {
@@ -208,6 +210,10 @@ void ServiceRunner::RunHandler(Request request) try {
 } catch (const std::exception& error) {
   request.Fail(
       MakeError(ErrorCode::kInternal, "the handler threw an exception: {}", error.what()).value());
+} catch (const abi::__forced_unwind&) {  // pthread_exit; the runtime aborts unless it continues.
+  throw;
+} catch (...) {
+  request.Fail({ErrorCode::kInternal, "the handler threw an exception that is no std::exception"});
 }
 
 void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {

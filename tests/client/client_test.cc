@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "client/connection.h"
+#include "client/request_header.h"
 #include "ipc/payloads.h"
 #include "ipc/test_data.h"
 #include "runtime/client_server.h"
@@ -560,6 +561,18 @@ TEST_F(ClientTest, ListHostsFailsInACallback) {
   std::promise<Result<std::vector<HostInfo>>> hosts;
   client->RunAt(Clock::now(), [&] { hosts.set_value(client->ListHosts()); });
   EXPECT_TRUE(HasError(hosts.get_future().get(), ErrorCode::kInvalidArgument, "callback"));
+}
+
+TEST_F(ClientTest, AnyExceptionOfAHandlerFailsItsRequest) {
+  const auto client = Connect().value();
+  client->ServeAsync("test", [](const Request& /*request*/) { throw Error{}; }, {}, nullptr);
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  const auto payloads = EncodeRequests({.shards = {{3}}}, {}).value();
+  server_->SendReply(requests_[0].first, Done{});
+  server_->SendReply(requests_[0].first,
+                     ServiceCall{.call_id = 1, .deadline = Clock::now() + 1h, .payload = payloads[0]});
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
+  EXPECT_TRUE(HasError(std::get<AnswerRequest>(requests_[1].second).result, ErrorCode::kInternal, "exception"));
 }
 
 }  // namespace

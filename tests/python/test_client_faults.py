@@ -313,3 +313,23 @@ def test_small_file_is_never_sent_as_a_mixture_of_versions(lead, senders, start_
             for flow in map(bytes, lead.read(spec).flows.values()):
                 assert b"A" not in flow or b"B" not in flow
             lead.release(spec)
+
+
+def test_relative_socket_path_works_below_a_private_directory(cluster_directory, start_job):
+    directory = cluster_directory / "private/work"
+    directory.mkdir(parents=True)
+    (directory / "socket").hardlink_to(cluster_directory / "host0.sock")
+    job = start_job(
+        """
+        os.chdir(sys.argv[2])
+        os.chmod(".", 0o755)
+        os.chmod("..", 0)
+        if os.getuid() == 0:
+            os.setuid(12345)
+        print(len(coflow.Client("socket").list_hosts()))
+        """,
+        directory,
+    )
+    output = job.communicate(timeout=60)[0]
+    directory.parent.chmod(0o700)
+    assert output == "3\n"

@@ -79,7 +79,13 @@ class BlockingHandler:
 
     def __call__(self, request: bytes, context: Any) -> bytes:
         release = threading.Event()
-        context.add_callback(lambda: (self.ended_calls.put(request), release.set()))
+
+        def record_end() -> None:
+            self.ended_calls.put(request)
+            release.set()
+
+        if not context.add_callback(record_end):  # The call has already ended.
+            record_end()
         self.started_calls.put(release)
         release.wait()
         return request
