@@ -30,8 +30,9 @@ class DaemonConnection final : public EventHandler,
   static Result<std::shared_ptr<DaemonConnection>> Open(
       const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
       const ClientOptions& options, std::shared_ptr<LocalNode> local_node = nullptr);
-  DaemonConnection(const std::filesystem::path& socket_path, std::shared_ptr<EventDispatcher> dispatcher,
-                   const ClientOptions& options, std::shared_ptr<LocalNode> local_node);
+  DaemonConnection(const std::filesystem::path& socket_path,
+                   std::shared_ptr<EventDispatcher> dispatcher, const ClientOptions& options,
+                   std::shared_ptr<LocalNode> local_node);
 
   // Fails the unfinished requests and runs their handlers before it returns.
   void Close();

@@ -565,14 +565,17 @@ TEST_F(ClientTest, ListHostsFailsInACallback) {
 
 TEST_F(ClientTest, AnyExceptionOfAHandlerFailsItsRequest) {
   const auto client = Connect().value();
-  client->ServeAsync("test", [](const Request& /*request*/) { throw Error{}; }, {}, nullptr);
+  client->ServeAsync(
+      "test", [](const Request& /*request*/) { throw Error{}; }, {}, nullptr);
   ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
   const auto payloads = EncodeRequests({.shards = {{3}}}, {}).value();
   server_->SendReply(requests_[0].first, Done{});
-  server_->SendReply(requests_[0].first,
-                     ServiceCall{.call_id = 1, .deadline = Clock::now() + 1h, .payload = payloads[0]});
+  server_->SendReply(
+      requests_[0].first,
+      ServiceCall{.call_id = 1, .deadline = Clock::now() + 1h, .payload = payloads[0]});
   ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 2; }));
-  EXPECT_TRUE(HasError(std::get<AnswerRequest>(requests_[1].second).result, ErrorCode::kInternal, "exception"));
+  EXPECT_TRUE(HasError(std::get<AnswerRequest>(requests_[1].second).result, ErrorCode::kInternal,
+                       "exception"));
 }
 
 }  // namespace

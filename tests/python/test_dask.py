@@ -554,6 +554,69 @@ def test_loss_after_the_client_dropped_an_output(dask_client, is_deterministic):
     assert sorted(dask_client.compute(frame).result(timeout=120).row) == list(range(ROW_COUNT))
 
 
+def count_tasks(dask_scheduler):
+    return len(dask_scheduler.tasks)
+
+
+def list_rows(client, frame):
+    return sorted(client.compute(frame).result(timeout=120).row)
+
+
+def test_second_query_keeps_a_persisted_result(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    offset = dask_client.scatter(numpy.zeros(1, "int64"))
+    first = frame.map_partitions(
+        lambda rows, offset: rows.assign(key=rows.key + offset[0]), offset, meta=frame._meta
+    ).persist()
+    expected = dask_client.gather(distributed.futures_of(first))
+    offset.release()
+    second = frame.map_partitions(lambda rows: rows.copy()).persist()
+    assert list_rows(dask_client, second) == list(range(ROW_COUNT))
+    assert_partitions_equal(dask_client.gather(distributed.futures_of(first)), expected)
+
+
+def test_earlier_query_is_not_completed_from_a_later_run(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    first = frame.map_partitions(lambda rows: rows.copy()).persist()
+    distributed.wait(first, timeout=120)
+    second = frame.persist()
+    distributed.wait(second, timeout=120)
+    # The later run's outputs survive the loss, so the barrier does not run again.
+    for address in dask_client.nthreads():
+        outputs = distributed.futures_of(second)
+        copies = dask_client.map(len, outputs, workers=[address], pure=False)
+        distributed.wait(copies, timeout=120)
+    kill_holder(dask_client, distributed.futures_of(first)[0])
+    assert list_rows(dask_client, first) == list(range(ROW_COUNT))
+
+
+def test_slices_of_a_shuffle_have_the_rows_of_one_computation(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    first_part = frame.partitions[:6].repartition(npartitions=1)
+    parts = dask.dataframe.concat([first_part, frame.partitions[6:]]).persist()
+    futures = distributed.futures_of(parts)
+    distributed.wait(futures, timeout=120)
+    holders = dask_client.who_has(futures)
+    first_holders = set(holders[futures[0].key])
+    kill_holder(
+        dask_client, next(item for item in futures if holders[item.key][0] not in first_holders)
+    )
+    assert list_rows(dask_client, parts) == list(range(ROW_COUNT))
+
+
+def test_changed_input_fails_after_the_client_has_consumed_a_partition(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    frame = frame.persist()
+    distributed.wait(frame, timeout=120)
+    task_count = dask_client.run_on_scheduler(count_tasks)
+    frame.get_partition(0).compute()
+    wait_until(lambda: dask_client.run_on_scheduler(count_tasks) == task_count)
+    last_output = distributed.futures_of(frame)[-1]
+    kill_holder(dask_client, last_output)
+    future = dask_client.submit(len, last_output)
+    assert isinstance(future.exception(timeout=120), coflow.DataLossError)
+
+
 def test_adaptive_cluster_keeps_the_workers_of_a_run(dask_client, cluster_directory):
     def list_retirable_workers(dask_scheduler):
         return dask_scheduler.workers_to_close(target=0)

@@ -15,8 +15,7 @@ from typing import Any
 
 from distributed import SchedulerPlugin
 
-from coflow import DataLossError
-from coflow.dask._lineage import Lineage, release_descendants
+from coflow.dask._lineage import LineageTable
 from coflow.dask._placement import assign_buckets, choose_bucket_count, interleave_buckets
 from coflow.dask._values import Routing, ShufflePlan, ShuffleRun
 
@@ -76,8 +75,7 @@ class Coordinator(SchedulerPlugin):
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
         self._state_by_barrier: dict[str, _RunState] = {}
-        # An entry outlives its run, until Dask forgets the barrier.
-        self._lineage_by_barrier: dict[str, Lineage] = {}
+        self._lineages = LineageTable(scheduler)
         self._attempts = itertools.count()
 
     def join_run(self, plan: ShufflePlan, worker: str, input_size: int | None) -> ShuffleRun | None:
@@ -92,7 +90,7 @@ class Coordinator(SchedulerPlugin):
                 len(self._list_eligible_workers(barrier, worker)),
                 None if any(_find_sibling_barriers(barrier)) else input_size,
             )
-            if lineage := self._lineage_by_barrier.get(plan.barrier_key):
+            if lineage := self._lineages.find_lineage(plan.barrier_key):
                 bucket_count = len(lineage.receivers)  # The digest depends on the buckets.
             run = ShuffleRun(plan, secrets.randbits(63), bucket_count)
             self._state_by_barrier[plan.barrier_key] = _RunState(run)
@@ -105,18 +103,10 @@ class Coordinator(SchedulerPlugin):
 
         Call it before `route_run`, which may follow once no worker has any of those tasks.
         """
-        lineage = self._lineage_by_barrier.get(run.plan.barrier_key)
-        if self._find_state(run) is None or lineage is None or lineage.digest == digest:
+        if self._find_state(run) is None:
             return []
         barrier = self._scheduler.tasks[run.plan.barrier_key]
-        if forgotten_keys := lineage.output_keys - {task.key for task in barrier.dependents}:
-            raise DataLossError(
-                f"shuffle {barrier.key} had to compute its input again and got other rows, after "
-                f"the client had dropped the futures of {len(forgotten_keys)} output partitions; "
-                "compute all partitions again, or make the input deterministic"
-            )
-        _logger.warning("the input of shuffle %s changed; releasing its results", barrier.key)
-        return release_descendants(self._scheduler, barrier)
+        return self._lineages.release_outdated_results(barrier, digest)
 
     def allocate_attempt(self) -> int:
         """Returns increasing numbers, which order the transfers that any workers start."""
@@ -139,9 +129,7 @@ class Coordinator(SchedulerPlugin):
         barrier = self._scheduler.tasks[run.plan.barrier_key]
         if state.routing is None:
             receivers = self._choose_receivers(barrier, bucket_sizes, senders[0])
-            lineage = self._lineage_by_barrier.setdefault(barrier.key, Lineage(digest))
-            lineage.digest, lineage.receivers = digest, receivers
-            lineage.output_keys.update(task.key for task in barrier.dependents)
+            self._lineages.record_run(barrier, digest, receivers)
             state.routing = Routing(run, senders, receivers)
         receivers = state.routing.receivers
         # A worker runs its receive tasks by priority, so its buckets should arrive in that order.
@@ -152,8 +140,10 @@ class Coordinator(SchedulerPlugin):
                 _, output_index = task.run_spec.args
                 buckets.append(run.get_bucket(output_index))
                 self.restrict_task(run, task.key, receivers[buckets[-1]])
-        buckets = list(dict.fromkeys([*buckets, *range(run.bucket_count)]))
-        return state.routing, interleave_buckets(buckets, receivers)
+        # Any other bucket moves only if a task asks for it.
+        if len(buckets) < len(barrier.dependents):
+            buckets += range(run.bucket_count)
+        return state.routing, interleave_buckets(list(dict.fromkeys(buckets)), receivers)
 
     def restrict_task(self, run: ShuffleRun, key: Any, worker: str) -> None:
         """Lets the task `key` run only on `worker`, until `run` ends."""
@@ -180,13 +170,13 @@ class Coordinator(SchedulerPlugin):
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish in ("released", "erred", "forgotten"):
             self._discard_run(key)
-        if finish == "forgotten":
-            self._lineage_by_barrier.pop(key, None)
+        self._lineages.handle_transition(key, finish, kwargs["stimulus_id"])
 
     def remove_worker(self, scheduler: Any, worker: str, **kwargs: Any) -> None:
         for barrier_key, state in list(self._state_by_barrier.items()):
             if worker in state.list_participants():
                 self.restart_shuffle(barrier_key, f"worker {worker} left")
+        self._lineages.handle_worker_loss()
 
     def valid_workers_downscaling(self, scheduler: Any, workers: list[Any]) -> list[Any]:
         """An adaptive cluster keeps the workers of a run, which look idle but hold its spools."""
@@ -197,7 +187,7 @@ class Coordinator(SchedulerPlugin):
     def restart(self, scheduler: Any) -> None:
         for barrier_key in list(self._state_by_barrier):
             self._discard_run(barrier_key)
-        self._lineage_by_barrier.clear()
+        self._lineages.clear()
 
     def _find_state(self, run: ShuffleRun) -> _RunState | None:
         state = self._state_by_barrier.get(run.plan.barrier_key)
@@ -216,7 +206,7 @@ class Coordinator(SchedulerPlugin):
         workers = self._list_eligible_workers(barrier, default_worker)
         # With other receivers than its sibling, Dask would move one side of a merge a second time.
         for sibling_key in _find_sibling_barriers(barrier):
-            sibling = self._lineage_by_barrier.get(sibling_key)
+            sibling = self._lineages.find_lineage(sibling_key)
             receivers = sibling.receivers if sibling else ()
             if len(receivers) == len(bucket_sizes) and set(receivers) <= set(workers):
                 return receivers

@@ -1,14 +1,13 @@
 """The shuffle as a node of Dask's expression tree, and the patches that make Dask choose it."""
 
 import functools
-from collections.abc import Sequence
 from typing import Any
 
 import dask
 import dask.bag.core
 from dask.dataframe.dask_expr._merge import Merge
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
-from dask.task_spec import DataNode, Task, TaskRef
+from dask.task_spec import Task, TaskRef
 
 from coflow.dask._coordinator import get_barrier_key
 from coflow.dask._tasks import receive_partition, split_partition, start_shuffle
@@ -37,14 +36,10 @@ class CoflowShuffle(SimpleShuffle):
         return self.frame._meta.drop(columns=self.partitioning_index)
 
     def _layer(self) -> dict[Any, Any]:
-        token = self.deterministic_token
-        # Dask lists only the output partitions that the query uses, and may list one twice.
-        outputs: Sequence[int] = range(self.npartitions_out)
-        if self._filtered:
-            outputs = tuple(dict.fromkeys(self._partitions))
-        index_by_output = {output: index for index, output in enumerate(outputs)}
-        output_node = DataNode(f"coflow-outputs-{token}", outputs)
-        plan = ShufflePlan(get_barrier_key(token), len(outputs), self.options)
+        # Dask makes a separate expression of each selection of outputs. They share the splits and
+        # the barrier, so that they have the rows of one computation of the input.
+        token = self.substitute_parameters({"_partitions": None}).deterministic_token
+        plan = ShufflePlan(get_barrier_key(token), self.npartitions_out, self.options)
         splits = [
             Task(
                 (f"coflow-split-{token}", index),
@@ -53,7 +48,6 @@ class CoflowShuffle(SimpleShuffle):
                 index,
                 TaskRef((self.frame._name, index)),
                 self.partitioning_index,
-                output_node,
             )
             for index in range(self.frame.npartitions)
         ]
@@ -61,7 +55,7 @@ class CoflowShuffle(SimpleShuffle):
             plan.barrier_key, start_shuffle, plan, *(split.ref() for split in splits)
         )
         receives = [
-            Task((self._name, index), receive_partition, barrier.ref(), index_by_output[output])
+            Task((self._name, index), receive_partition, barrier.ref(), int(output))
             for index, output in enumerate(self._partitions)
         ]
         return {task.key: task for task in [*splits, barrier, *receives]}

@@ -7,10 +7,17 @@ outputs together have it twice or not at all. The functions here run on the sche
 
 import dataclasses
 import graphlib
+import logging
+from collections.abc import Iterable
 from typing import Any
+
+from coflow import DataLossError
 
 # The states of a task that has a result, or has every argument and can have started.
 _STARTED_STATES = ("no-worker", "queued", "processing", "memory")
+_PENDING_STATES = ("waiting", "no-worker", "queued", "processing")
+
+_logger = logging.getLogger("coflow.dask")
 
 
 @dataclasses.dataclass
@@ -22,23 +29,143 @@ class Lineage:
     output_keys: set[Any] = dataclasses.field(default_factory=set)
     receivers: tuple[str, ...] = ()
     """The worker of each bucket in the latest run."""
+    is_new_query: bool = False
+    """The next run is for a graph that a client has submitted, and replaces no lost result."""
+    outdated_keys: set[Any] = dataclasses.field(default_factory=set)
+    """The tasks of earlier queries, whose results have other rows than the latest run."""
+    result_keys: set[Any] = dataclasses.field(default_factory=set)
+    """The tasks after the barrier whose results a client could fetch."""
+    has_consumed_results: bool = False
+    """Dask has forgotten one of those, so it cannot replace what the client has seen."""
 
 
-def release_descendants(scheduler: Any, barrier: Any) -> list[Any]:
-    """Has Dask compute every task after `barrier` again. Returns the keys of those tasks."""
+def _list_descendants(tasks: Iterable[Any]) -> list[Any]:
+    """Returns `tasks` and all that depend on them, each after its dependencies."""
     sorter: graphlib.TopologicalSorter[Any] = graphlib.TopologicalSorter()
-    visited, pending = {barrier}, [barrier]
+    visited = set(tasks)
+    pending = list(visited)
     while pending:
         task = pending.pop()
+        sorter.add(task)
         for dependent in task.dependents:
             sorter.add(dependent, task)
         pending += task.dependents - visited
         visited |= task.dependents
-    descendants = [task for task in sorter.static_order() if task is not barrier]
-    stimulus_id = f"release-after-{barrier.key}"
+    return list(sorter.static_order())
+
+
+def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
+    stimulus_id = "coflow-input-changed"
     # A task that is released before its dependencies would start again, with their old results.
-    for task in descendants:
+    for task in tasks:
         if task.state in _STARTED_STATES:
             scheduler.transitions({task.key: "released"}, stimulus_id)
     scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
-    return [task.key for task in descendants]
+
+
+def _would_mix_results(barrier: Any, old_tasks: list[Any]) -> bool:
+    """Returns True if the tasks that wait for `barrier` complete a collection of `old_tasks`."""
+    new_tasks: set[Any] = set()
+    pending = [barrier]
+    while pending:
+        dependents = {task for task in pending.pop().dependents if task.state == "waiting"}
+        pending += dependents - new_tasks
+        new_tasks |= dependents
+    new_groups = {task.group.name for task in new_tasks}
+    return any(task.group.name in new_groups for task in old_tasks)
+
+
+def _explain_irreplaceable_results(lineage: Lineage, barrier: Any, tasks: list[Any]) -> str | None:
+    if forgotten_keys := lineage.output_keys - {task.key for task in barrier.dependents}:
+        return f"the client had dropped the futures of {len(forgotten_keys)} output partitions"
+    if lineage.has_consumed_results:
+        return "the client had computed a result from the earlier rows and dropped its future"
+    if any(task.has_lost_dependencies for task in tasks):
+        return "the client had dropped scattered data that a finished task needs to run again"
+    return None
+
+
+class LineageTable:
+    """An entry outlives its run, until Dask forgets the barrier."""
+
+    def __init__(self, scheduler: Any) -> None:
+        self._scheduler = scheduler
+        self._lineage_by_barrier: dict[str, Lineage] = {}
+        # The barriers before each task that has finished.
+        self._barriers_by_task: dict[Any, set[str]] = {}
+
+    def find_lineage(self, barrier_key: str) -> Lineage | None:
+        return self._lineage_by_barrier.get(barrier_key)
+
+    def record_run(self, barrier: Any, digest: bytes, receivers: tuple[str, ...]) -> None:
+        lineage = self._lineage_by_barrier.setdefault(barrier.key, Lineage(digest))
+        lineage.digest, lineage.receivers = digest, receivers
+        lineage.output_keys.update(task.key for task in barrier.dependents)
+        self._barriers_by_task[barrier.key] = {barrier.key}
+
+    def release_outdated_results(self, barrier: Any, digest: bytes) -> list[Any]:
+        """Has Dask compute the tasks after `barrier` again if it must. Returns their keys."""
+        lineage = self.find_lineage(barrier.key)
+        if lineage is None or (lineage.digest == digest and not lineage.is_new_query):
+            return []
+        tasks = _list_descendants(barrier.dependents)
+        old_tasks = [task for task in tasks if task.state in _STARTED_STATES]
+        if lineage.is_new_query and not old_tasks:
+            del self._lineage_by_barrier[barrier.key]
+            return []
+        if lineage.digest == digest:
+            return []
+        if lineage.is_new_query and not _would_mix_results(barrier, old_tasks):
+            lineage.outdated_keys.update(task.key for task in old_tasks)
+            return []
+        if reason := _explain_irreplaceable_results(lineage, barrier, tasks):
+            raise DataLossError(
+                f"shuffle {barrier.key} had to compute its input again and got other rows, after "
+                f"{reason}; compute all partitions again, or make the input deterministic"
+            )
+        _logger.warning("the input of shuffle %s changed; releasing its results", barrier.key)
+        lineage.outdated_keys.clear()
+        _release_tasks(self._scheduler, tasks)
+        return [task.key for task in tasks]
+
+    def handle_transition(self, key: Any, finish: str, stimulus_id: str) -> None:
+        if not self._lineage_by_barrier and not self._barriers_by_task:
+            return
+        if finish == "waiting" and key in self._lineage_by_barrier:
+            self._lineage_by_barrier[key].is_new_query = stimulus_id.startswith("update-graph")
+        elif finish == "memory":
+            self._record_result(self._scheduler.tasks[key])
+        elif finish == "forgotten":
+            self._lineage_by_barrier.pop(key, None)
+            for lineage in self._list_lineages(self._barriers_by_task.pop(key, ())):
+                lineage.has_consumed_results |= key in lineage.result_keys
+                lineage.result_keys.discard(key)
+                lineage.outdated_keys.discard(key)
+
+    def handle_worker_loss(self) -> None:
+        """Dask computes a lost part of an earlier query from the latest run, so all parts must."""
+        for lineage in list(self._lineage_by_barrier.values()):
+            lineage.is_new_query = False
+            task_by_key = self._scheduler.tasks
+            tasks = [task_by_key[key] for key in lineage.outdated_keys if key in task_by_key]
+            if any(task.state in _PENDING_STATES for task in tasks):
+                lineage.outdated_keys.clear()
+                _release_tasks(self._scheduler, _list_descendants(tasks))
+
+    def clear(self) -> None:
+        self._lineage_by_barrier.clear()
+        self._barriers_by_task.clear()
+
+    def _list_lineages(self, barrier_keys: Iterable[str]) -> list[Lineage]:
+        return list(filter(None, map(self.find_lineage, barrier_keys)))
+
+    def _record_result(self, task: Any) -> None:
+        barrier_keys = self._barriers_by_task.get(task.key, set()).union(
+            *(self._barriers_by_task.get(dependency.key, ()) for dependency in task.dependencies)
+        )
+        if not barrier_keys:
+            return
+        self._barriers_by_task[task.key] = barrier_keys
+        if task.who_wants:
+            for lineage in self._list_lineages(barrier_keys):
+                lineage.result_keys.add(task.key)

@@ -5,7 +5,7 @@ import concurrent.futures
 import functools
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from distributed import Reschedule, get_worker
@@ -68,7 +68,7 @@ def _retry_transfer(local_run: LocalRun, operation: Callable[[], Any]) -> Any:
 
 
 def split_partition(
-    plan: ShufflePlan, input_index: int, frame: DataFrame, column: str, outputs: Sequence[int]
+    plan: ShufflePlan, input_index: int, frame: DataFrame, column: str
 ) -> SplitResult:
     """Appends the rows of each bucket to this worker's spool."""
     table = _get_run_table()
@@ -79,7 +79,7 @@ def split_partition(
     output_ranges = [run.list_outputs(bucket) for bucket in range(run.bucket_count)]
     try:
         split_id, bucket_sizes, digest = local_run.spool.add_split(
-            input_index, *split_frame(frame, column, outputs, output_ranges)
+            input_index, *split_frame(frame, column, range(plan.output_count), output_ranges)
         )
     except OSError:
         if local_run.ended.done():  # The spool was deleted.
