@@ -12,7 +12,8 @@ removal of a sender, a watch got `missed` and then `invalid_argument`.
 **Fix**: Only the first `Open` checks the hosts. A request for a coflow whose lead is declared removed had the same
 mistake, and now fails with `outcome_unknown`.
 
-**Tests**: `LeadRecoveryTest.MovedCoflowResumesAfterItsLostReceiverIsRemoved`,
+**Tests**: `LeadRecoveryTest.CoflowOfARemovedLeadHasAnUnknownOutcome`,
+`LeadRecoveryTest.MovedCoflowResumesAfterItsLostReceiverIsRemoved`,
 `LeadRecoveryTest.WatchOfAMissedCoflowOutlivesTheRemovalOfASender`;
 `tests/reproductions/status/lead_restart_after_host_removal.py`.
 `tests/reproductions/history/moved_coflow_stalls_after_host_removal.py`.

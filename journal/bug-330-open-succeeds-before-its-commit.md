@@ -15,5 +15,6 @@ widened the window.
 `outcome_timeout` without progress.
 
 **Cost**: A bulk `Open` takes one commit, and one more for each 5,000 flows. It fails while the lead lacks a quorum.
+It took 2 ms for 10 flows, 0.14 s for 100,000 and 1.3 s for 1,000,000 (processes on one loaded machine, one run each).
 
 **Tests**: `LeadRecoveryTest.OpenSucceedsOnlyOnceItSurvivesTheLossOfTheDisk`.

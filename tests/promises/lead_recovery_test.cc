@@ -122,6 +122,15 @@ TEST_F(LeadRecoveryTest, WatchOfAMissedCoflowOutlivesTheRemovalOfASender) {
   EXPECT_EQ(GetError(coflow.watch), std::nullopt);
 }
 
+TEST_F(LeadRecoveryTest, CoflowOfARemovedLeadHasAnUnknownOutcome) {
+  Coflow coflow = Create(7, {.timeout = 60s, .flows = MakeFanIn(1, 2, 1)});
+  ASSERT_EQ(OpenWithoutWatch(coflow), std::nullopt);
+  GetHost(7).Kill();
+  cluster->SetMembers({7}, false);
+  cluster->RunFor(1s);
+  EXPECT_EQ(GetError(GetHost(3).Submit(WatchRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+}
+
 TEST_F(LeadRecoveryTest, MissedCoflowNamesItsLateFlowsAfterARestart) {
   Coflow coflow = Create(0, {.timeout = 2s, .flows = MakeFanIn(1, 2, 2)});
   Open(coflow);
