@@ -1,11 +1,15 @@
-# K94: One user takes at most user_quota_share (0.75) of a receiver's tables
+# K94: Releases of refused coflows took a user beyond its share of a receiver
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/wire`.
 
-**Symptom.** R2: one user takes at most user_quota_share (0.75) of a receiver's tables. uid 1001 runs small coflows from hosts 0 and 1 to host 2, one after another, and releases each at the receiver whatever its outcome. Its coflows are refused from its share on. uid 1002 then runs one coflow from host 3 to host 2. max_coflow_count is 100 to keep the run short. In the control, uid 1001 releases only the coflows that completed.
+**Symptom**: The records of those releases filled the table, and another user's coflow was refused.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: A release created its record without a check of the limits.
 
-**Tests.** `tests/reproductions/wire/releases_exceed_user_share.py`, expected to fail.
+**Fix**: Beyond the limits, the release of a coflow without a holding leaves no record if the outcome is final, since no
+flow can arrive then. Otherwise it fails with `resource_exhausted`.
+
+**Tests**: `ReceiverQuotaTest.ReleasesOfRefusedCoflows`. Scripts:
+`tests/reproductions/wire/releases_exceed_user_share.py`.

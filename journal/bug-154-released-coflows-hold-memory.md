@@ -1,11 +1,19 @@
-# K154: A released coflow keeps its manifest, in memory and on four disks, until its deadline
+# K154: A released coflow kept its manifest, in memory and on four disks, until its deadline
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
 
-**Symptom.** A released coflow keeps its manifest, in memory and on four disks, until its deadline. A job runs 8 coflows of 200,000 flows with a 24 h timeout, one at a time, and releases each. No quota counts what remains. The script looks 70 s after the last release, which is beyond retry_period, and restarts the receiver so that free heap pages do not count. The control has a timeout of 15 s, and looks 70 s after the last deadline.
+**Symptom**: Eight released coflows of 200,000 flows with a timeout of 24 h stayed in the receiver's and its witnesses'
+memory and logs.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The manifest lasted as long as the record of the release, to answer late senders.
 
-**Tests.** `tests/reproductions/stress/released_coflows_hold_memory.py`, expected to fail.
+**Fix**: A manifest of more than 1,024 flows is erased `retry_period` after the release, once the outcome is final. The
+record stays. The number of records bounds the smaller manifests.
+
+**Cost**: A `Send` of such a coflow that is repeated after that time fails with `outcome_unknown`, as one after the
+deadline and `retry_period` always did.
+
+**Tests**: `ReceiverQuotaTest.ReleaseFreesALargeManifestBeforeTheDeadline`. Scripts:
+`tests/reproductions/stress/released_coflows_hold_memory.py`.

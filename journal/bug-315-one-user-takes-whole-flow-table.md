@@ -1,11 +1,17 @@
-# K315: One user takes at most user_quota_share (0.75) of a receiver's tables
+# K315: One user took a receiver's whole flow table, or its whole storage
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 
-**Symptom.** Promise R2: one user takes at most user_quota_share (0.75) of a receiver's tables. All settings are the defaults, and there is no fault. Uid 1001 opens four coflows of 999,999 flows to host 1, and sends nothing. Uid 1002 then runs a coflow of five flows to that host. --control opens three.
+**Symptom**: Four coflows of 999,999 flows left another user no room for five.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: The share was a threshold for the next coflow, whatever its size. A list that grew by a move, and the bytes
+of a running coflow, were not checked against it at all.
 
-**Tests.** `tests/reproductions/history/one_user_takes_whole_flow_table.py`, expected to fail.
+**Fix**: Each list, each growth of one and each flow's bytes must fit in the user's share.
+
+**Cost**: A single large coflow can no longer exceed the share. A cluster with one user can set `user_quota_share = 1`.
+
+**Tests**: `ReceiverQuotaTest.ListsOfRunningCoflows`, `ReceiverQuotaTest.ListsThatGrowByMoves`,
+`ReceiverQuotaTest.BytesOfOneCoflow`. Scripts: `tests/reproductions/history/one_user_takes_whole_flow_table.py`.

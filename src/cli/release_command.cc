@@ -1,11 +1,23 @@
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "cli/coflow_command.h"
 #include "cli/description.h"
 #include "cli/open_options.h"
 
 namespace coflow {
 namespace {
+
+// The library's Release also succeeds on a host that receives nothing. A Read tells them apart.
+Result<> CheckIsReceiver(const Connection& connection, const CoflowSpec& spec) {
+  const auto report = connection.FindReport(spec);
+  if (spec.flow_count == 0 || (report && report->inbound_flow_count > 0)) return {};
+  const auto read = connection.client->Read(spec, {}, {.use_readers = true});
+  if (!read || !read->readers.empty() || !read->missing_flows.empty()) return {};
+  return MakeError(ErrorCode::kNotFound,
+                   "host {} receives no flow of coflow {}; run the command on its receivers",
+                   connection.hosts.GetName(connection.client->GetHostId()), spec.id);
+}
 
 class ReleaseCommand final : public CoflowCommand {
  public:
@@ -25,6 +37,8 @@ class ReleaseCommand final : public CoflowCommand {
                                const Output& output) override {
     const auto flow_ids = ParseFlowIds("--only", only_);
     if (!flow_ids) return tl::unexpected(flow_ids.error());
+    if (auto checked = CheckIsReceiver(connection, spec); !checked)
+      return tl::unexpected(checked.error());
     return connection.client->Release(spec, *flow_ids).map([&] {
       const std::string host = connection.hosts.GetName(connection.client->GetHostId());
       output.PrintResult(

@@ -79,7 +79,9 @@ TEST_F(CliTransferTest, KeepsFlowsUntilTheRelease) {
   EXPECT_THAT(RunOn(0, {"recv", "42", "-o", "out", "--keep"}), Succeeds());
   EXPECT_THAT(RunOn(0, {"recv", "42", "-o", "out", "--keep"}), Succeeds());
   EXPECT_THAT(RunOn(0, {"cancel", "42"}), ExitsWith(ExitCode::kConflict));
+  EXPECT_THAT(RunOn(1, {"release", spec}), FailsWith(ExitCode::kNotFound, "receives no flow"));
   EXPECT_THAT(RunOn(0, {"release", "42"}), Succeeds());
+  EXPECT_THAT(RunOn(0, {"release", spec}), Succeeds());
   EXPECT_THAT(RunOn(0, {"recv", spec, "-o", "out"}), ExitsWith(ExitCode::kNotFound));
 }
 

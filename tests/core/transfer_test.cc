@@ -143,7 +143,7 @@ TEST_F(TransferTest, AnotherUserIsDenied) {
 }
 
 TEST_F(TransferTest, FullQuotaRefusesUntilTheRelease) {
-  Start({.host_count = 2, .node = {.storage_quota_bytes = 10'000}});
+  Start({.host_count = 2, .node = {.storage_quota_bytes = 10'000, .user_quota_share = 1}});
   const CoflowOptions options{.timeout = 100ms, .flows = MakeFanIn(0, 1, 1)};
   const Coflow stored = Launch(0, options, 10'000);
   ExpectOnTime(stored);

@@ -99,6 +99,7 @@ void CopyReceiver::HandleData(HostId peer, const DataFrame& frame) {
   if (sink == nullptr || sink->source != peer || sink->IsReceived()) return;
   if (Holding* holding = IsOwnFlow(sink->offer) ? inventory_.FindHolding(sink->key) : nullptr) {
     holding->recovery_time = ports_.GetServices().now;
+    inventory_.NoteRecovery(peer);
   }
   if (frame.status == Status::kDemoted)
     groups_.at(sink->offer.GetTransferKey())->MergeStatus(frame.status);

@@ -12,7 +12,9 @@ Holding::Holding(Inventory& inventory, const CoflowSpec& coflow_spec, CoflowKey 
       deadline(inventory.services_.now),
       end_time(inventory.services_.now),
       expiry_timer(inventory.services_.timers,
-                   [this, &inventory] { inventory.HandleExpiry(*this); }) {}
+                   [this, &inventory] { inventory.HandleExpiry(*this); }),
+      trim_timer(inventory.services_.timers,
+                 [this, &inventory] { inventory.EraseManifest(*this); }) {}
 
 Holding* Inventory::FindHolding(CoflowKey key) const {
   const auto found = holdings_.find(key);
@@ -61,12 +63,46 @@ std::optional<Error> Inventory::GetRefusal(uint32_t owner_uid) const {
   return found == usage_.end() ? std::nullopt : check(found->second, options.user_quota_share);
 }
 
+bool Inventory::HasRoomForHolding(uint32_t owner_uid) const {
+  const uint64_t max_count = kIdleCoflowMultiple * services_.options.max_coflow_count;
+  const auto found = usage_.find(owner_uid);
+  return holdings_.size() < max_count &&
+         (found == usage_.end() ||
+          found->second.holding_count < GetUserLimit(services_.options, max_count));
+}
+
+std::optional<Error> Inventory::GetManifestRefusal(uint32_t owner_uid, size_t flow_count) const {
+  const NodeOptions& options = services_.options;
+  const uint64_t max_count = kIdleCoflowMultiple * options.max_flow_count;
+  const auto found = usage_.find(owner_uid);
+  const uint64_t user_count = found == usage_.end() ? 0 : found->second.flow_count;
+  if (flow_count_ + flow_count <= max_count &&
+      user_count + flow_count <= GetUserLimit(options, max_count)) {
+    return std::nullopt;
+  }
+  return MakeError(ErrorCode::kResourceExhausted,
+                   "host {} holds {} unreleased flows, {} of them for uid {}, and {} more would "
+                   "exceed {} times max_flow_count {} or user_quota_share {} of that",
+                   options.host, flow_count_, user_count, owner_uid, flow_count,
+                   kIdleCoflowMultiple, options.max_flow_count, options.user_quota_share)
+      .value();
+}
+
+void Inventory::SetFlowCharge(Holding& holding, uint64_t flow_count) {
+  const uint64_t change = flow_count - std::exchange(holding.charged_flow_count, flow_count);
+  flow_count_ += change;
+  usage_[holding.spec.owner_uid].flow_count += change;
+}
+
 Result<> Inventory::ChargeBytes(Holding& holding, uint64_t size) {
-  const uint64_t quota = services_.options.storage_quota_bytes;
-  if (services_.metrics.stored_bytes + size > quota) {
+  const NodeOptions& options = services_.options;
+  const uint64_t quota = options.storage_quota_bytes;
+  if (services_.metrics.stored_bytes + size > quota ||
+      usage_[holding.spec.owner_uid].byte_count + size > GetUserLimit(options, quota)) {
     return MakeError(ErrorCode::kResourceExhausted,
-                     "a flow of {} bytes exceeds what is left of storage_quota_bytes {}", size,
-                     quota);
+                     "a flow of {} bytes exceeds what is left of storage_quota_bytes {}, or of "
+                     "user_quota_share {} of it for uid {}",
+                     size, quota, options.user_quota_share, holding.spec.owner_uid);
   }
   SetCharge(holding, holding.charged_bytes + size);
   return {};
@@ -85,6 +121,7 @@ HoldingRef Inventory::OpenHolding(const CoflowSpec& spec, CoflowKey key, size_t 
   if (holding->state > HoldingState::kSealed || holding->outcome.is_unknown) return nullptr;
   Manifest& manifest = *holding->manifest;
   manifest.Reserve(flow_count);
+  SetFlowCharge(*holding, flow_count);
   if (holding->state == HoldingState::kOpen) return holding;
   if (!spec.recomputable) facts_.ClaimFacts(key, FactKind::kReceiver);
   SetState(holding->state, HoldingState::kOpen);
@@ -196,6 +233,7 @@ void Inventory::MarkMoved(CoflowKey key) {
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
+  SetFlowCharge(holding, state == HoldingState::kReleased ? 0 : holding.CountListedFlows());
   if (state == HoldingState::kReleased) {
     holding.storage.DropFlows();
     holding.missing_flows.reset();
@@ -220,6 +258,8 @@ void Inventory::ScheduleExpiry(Holding& holding) {
   Duration retention = holding.spec.retention;
   if (holding.state == HoldingState::kReleased) {
     retention = options.retry_period;
+    if (holding.manifest->GetFlows().size() > kSliceSize && holding.outcome.IsFinal(holding.spec))
+      holding.trim_timer.SetIfEarlier(RoundUpToSecond(services_.now + options.retry_period));
     // While the coflow can run on the lead's clock, its list would open a new holding.
     if (const CoflowSpec& spec = holding.spec;
         !holding.outcome.IsFinal(spec) && !holding.outcome.is_lead_lost && !holding.is_moved) {
@@ -243,6 +283,14 @@ void Inventory::HandleExpiry(Holding& holding) {
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
   holdings_.erase(CoflowKey{holding.key});
+}
+
+// After a final outcome, a crash between the two changes only ends the record early.
+void Inventory::EraseManifest(Holding& holding) {
+  holding.manifest = CreateManifest(holding);
+  if (holding.spec.recomputable) return;
+  facts_.EraseFacts(holding.key, FactKind::kReceiver);
+  WriteFact(holding);
 }
 
 ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt& attempt) {

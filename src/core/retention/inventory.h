@@ -3,6 +3,8 @@
 // no entry in the live tables: it costs storage under its owner's quota.
 #pragma once
 
+#include <cmath>
+
 #include "core/retention/flow_storage.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/timing.h"
@@ -23,6 +25,12 @@ constexpr bool IsValidTransition(HoldingState from, HoldingState to) {
   using enum HoldingState;
   if (to == kRetained) return from == kSealed || from == kRestored;
   return to > from || (from == kSealed && to == kOpen);
+}
+
+// What one user may take of `limit`.
+inline uint64_t GetUserLimit(const NodeOptions& options, uint64_t limit) {
+  if (options.user_quota_share >= 1) return limit;
+  return static_cast<uint64_t>(std::ceil(options.user_quota_share * static_cast<double>(limit)));
 }
 
 class Inventory;
@@ -58,10 +66,12 @@ struct Holding {
   // lacked a part of the list.
   std::optional<std::vector<FlowId>> missing_flows;
   uint64_t charged_bytes = 0;
+  uint64_t charged_flow_count = 0;
   Time deadline;
-  Time end_time;       // See ReceiverFact.
   Time recovery_time;  // When bytes of a missing flow last arrived.
+  Time end_time;       // See ReceiverFact.
   Timer expiry_timer;
+  Timer trim_timer;  // See Inventory::EraseManifest.
 };
 
 using HoldingRef = std::shared_ptr<Holding>;
@@ -79,6 +89,10 @@ class Inventory {
 
   // The cause, if this host cannot take another coflow of this user.
   [[nodiscard]] std::optional<Error> GetRefusal(uint32_t owner_uid) const;
+  [[nodiscard]] bool HasRoomForHolding(uint32_t owner_uid) const;
+  // The cause, if the manifests cannot take `flow_count` more flows of this user.
+  [[nodiscard]] std::optional<Error> GetManifestRefusal(uint32_t owner_uid,
+                                                        size_t flow_count) const;
   // Reserves storage for a flow that is about to be received.
   Result<> ChargeBytes(Holding& holding, uint64_t size);
   void RefundBytes(Holding& holding, uint64_t size) {
@@ -111,6 +125,13 @@ class Inventory {
   // Frees the memory of a released holding's manifest.
   void TrimHolding(Holding& holding);
 
+  // When bytes of a missing flow, of any coflow, last arrived from `source`.
+  void NoteRecovery(HostId source) { recovery_times_[source] = services_.now; }
+  [[nodiscard]] Time GetRecoveryTime(HostId source) const {
+    const auto found = recovery_times_.find(source);
+    return found == recovery_times_.end() ? Time::min() : found->second;
+  }
+
   // The coflows whose holding, or the state of one of its flows, has changed since the last call.
   std::vector<CoflowKey> TakeChangedKeys() { return std::exchange(changed_keys_, {}); }
   void NoteChange(CoflowKey key) { changed_keys_.push_back(key); }
@@ -125,6 +146,7 @@ class Inventory {
   struct Usage {
     uint64_t byte_count = 0;
     uint64_t holding_count = 0;  // Released ones included.
+    uint64_t flow_count = 0;     // Of the unreleased ones.
   };
 
   [[nodiscard]] std::unique_ptr<Manifest> CreateManifest(const Holding& holding) const {
@@ -133,11 +155,15 @@ class Inventory {
   }
   const HoldingRef& GetHolding(const CoflowSpec& spec, CoflowKey key);
   void SetCharge(Holding& holding, uint64_t size);
+  void SetFlowCharge(Holding& holding, uint64_t flow_count);
   // Enters a state from kSealed on.
   void EnterState(Holding& holding, HoldingState state);
   void WriteFact(const Holding& holding);
   void ScheduleExpiry(Holding& holding);
   void HandleExpiry(Holding& holding);
+  // Frees a large manifest retry_period after the release, instead of after the deadline. Senders
+  // that ask later no longer learn whether their attempt was accepted.
+  void EraseManifest(Holding& holding);
 
   NodeServices& services_;
   LogWriter& log_;
@@ -145,7 +171,9 @@ class Inventory {
   PeerMonitor& holder_monitor_;
   std::map<CoflowKey, HoldingRef> holdings_;
   absl::flat_hash_map<uint32_t, Usage> usage_;  // By owner.
+  absl::flat_hash_map<HostId, Time> recovery_times_;
   size_t unreleased_count_ = 0;
+  uint64_t flow_count_ = 0;
   bool is_recovered_ = false;
   std::vector<CoflowKey> changed_keys_;
 };

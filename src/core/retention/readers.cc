@@ -156,6 +156,17 @@ std::optional<NodeReply> Readers::AdvanceRelease(RequestHandle handle, Operation
   if (!operation.is_committing) {
     Holding* holding = inventory_.FindHolding(view.key);
     if (auto error = CheckReleasedFlows(operation, holding)) return std::move(*error);
+    if (holding == nullptr && operation.flow_ids.empty() &&
+        !inventory_.HasRoomForHolding(view.spec.owner_uid)) {
+      // No flow can arrive after a final outcome, so that release needs no record.
+      if (view.GetOutcome().IsFinal(view.spec)) return Done{};
+      return MakeError(
+                 ErrorCode::kResourceExhausted,
+                 "cannot record the release of coflow {}: uid {} has reached its share of the "
+                 "recent coflows of host {}; repeat it after retry_period",
+                 view.spec.id, view.spec.owner_uid, services_.options.host)
+          .value();
+    }
     if (operation.flow_ids.empty()) {
       inventory_.ReleaseHolding(view.spec, view.key, view.GetOutcome());
     } else if (holding != nullptr && holding->state != HoldingState::kReleased) {
@@ -271,9 +282,12 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
   return CollectFlows(operation, *holding);
 }
 
+std::optional<HostId> Readers::FindSource(const ManifestFlow& flow) const {
+  return flow.state == FlowState::kLost ? search_.FindPendingHost() : flow.holder;
+}
+
 Error Readers::ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const {
-  const std::optional<HostId> host =
-      flow.state == FlowState::kLost ? search_.FindPendingHost() : flow.holder;
+  const std::optional<HostId> host = FindSource(flow);
   if (!host) {
     return MakeError(ErrorCode::kDataLoss,
                      "this host lost flow {} of coflow {}, and no other host has a copy",
@@ -313,9 +327,13 @@ std::optional<NodeReply> Readers::CollectFlows(Operation& operation, Holding& ho
     }
     if (flow != nullptr && holding.NeedsCopies() &&
         !(flow->state == FlowState::kLost && search_.IsSettled())) {
+      // The flow can be queued behind others that its source is returning.
+      const Time recovery_time =
+          std::max(holding.recovery_time,
+                   inventory_.GetRecoveryTime(FindSource(*flow).value_or(kUnknownHost)));
       const size_t missing_count = manifest.CountAbsentFlows();
       if (std::exchange(operation.missing_count, missing_count) != missing_count ||
-          services_.now < holding.recovery_time + services_.options.outcome_timeout) {
+          services_.now < recovery_time + services_.options.outcome_timeout) {
         operation.expiry = kNever;
       }
       if (KeepWaiting(operation, kStorageTimeoutMultiple * services_.options.outcome_timeout))

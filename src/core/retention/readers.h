@@ -60,6 +60,8 @@ class Readers {
   std::optional<NodeReply> CollectFlows(Operation& operation, Holding& holding);
   static std::optional<Error> CheckReleasedFlows(const Operation& operation,
                                                  const Holding* holding);
+  // The host that may yet return an absent flow.
+  [[nodiscard]] std::optional<HostId> FindSource(const ManifestFlow& flow) const;
   [[nodiscard]] Error ExplainAbsence(const Holding& holding, const ManifestFlow& flow) const;
   // Has the collected flows verified, and then collects them again.
   void StartVerification(RequestHandle handle, Operation& operation, const FlowData& data);

@@ -1,6 +1,8 @@
 // What the running coflows of a receiver use of its tables, and whether it takes another.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "core/retention/inventory.h"
 #include "core/retention/waiting_offers.h"
 
@@ -15,22 +17,27 @@ class ReceiveLimits {
   [[nodiscard]] bool IsDraining() const { return is_draining_; }
   // The cause, if this host cannot take a new coflow of which it receives `flow_count` flows.
   [[nodiscard]] std::optional<Error> GetRefusal(const CoflowSpec& spec, size_t flow_count) const;
+  // The same, for `flow_count` more flows of a coflow.
+  [[nodiscard]] std::optional<Error> GetListRefusal(uint32_t owner_uid, size_t flow_count) const;
   // The number of flows that one coflow lists for this host has changed. With 0 it uses nothing.
   void ChangeFlowCount(uint32_t owner_uid, size_t previous_count, size_t flow_count);
+  // The entries of the receiver's table whose owner is known, with or without a flow list.
+  [[nodiscard]] bool HasRoomForEntry(CoflowKey key, uint32_t owner_uid) const;
+  void AddEntry(CoflowKey key, uint32_t owner_uid);
+  void RemoveEntry(CoflowKey key);
   WaitingOffers::Usage& GetOfferUsage() { return offer_usage_; }
+  size_t& GetOfferCount(uint32_t owner_uid) { return offer_counts_[owner_uid]; }
 
  private:
-  struct Usage {
-    size_t coflow_count = 0;
-    size_t flow_count = 0;
-  };
-
   const NodeOptions& options_;
   const Inventory& inventory_;
   bool is_draining_ = false;
   size_t flow_count_ = 0;
-  absl::btree_map<uint32_t, Usage> usage_;  // By owner_uid.
+  absl::flat_hash_map<uint32_t, size_t> flow_counts_;  // By owner_uid.
+  absl::flat_hash_map<CoflowKey, uint32_t> entry_owners_;
+  absl::flat_hash_map<uint32_t, size_t> entry_counts_;  // By owner_uid.
   WaitingOffers::Usage offer_usage_;
+  std::map<uint32_t, size_t> offer_counts_;  // By owner_uid.
 };
 
 }  // namespace coflow

@@ -41,6 +41,8 @@ void ReceivedCoflow::SetSpec(const CoflowSpec& spec) {
   if (state_ != ReceiveState::kAnonymous) return;
   SetState(state_, ReceiveState::kAwaitingList);
   expiry_ = kNever;
+  waiting_offers_.SetOwner(limits_.GetOfferCount(spec.owner_uid),
+                           GetUserLimit(services_.options, services_.options.max_flow_count));
   view_ = layers_.follower.GetView(spec, GetKey());
 }
 
@@ -79,10 +81,14 @@ void ReceivedCoflow::HandleList(const FlowListFrame& frame) {
     return RequestList(frame.spec);
   }
   if (frame.flow_count > listed_count_) {
-    if (const auto refusal = limits_.GetRefusal(frame.spec, frame.flow_count);
-        refusal && inventory.FindHolding(GetKey()) == nullptr) {
-      return Refuse(*refusal);
+    // A holding of an earlier incarnation was admitted then.
+    std::optional<Error> refusal;
+    if (holding_) {
+      refusal = limits_.GetListRefusal(frame.spec.owner_uid, frame.flow_count - listed_count_);
+    } else if (inventory.FindHolding(GetKey()) == nullptr) {
+      refusal = limits_.GetRefusal(frame.spec, frame.flow_count);
     }
+    if (refusal) return Refuse(*refusal);
     HoldingRef holding =
         inventory.OpenHolding(frame.spec, GetKey(), frame.flow_count, /*is_first_list=*/!holding_);
     if (!holding) return;

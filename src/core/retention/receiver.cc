@@ -8,13 +8,24 @@ ReceivedCoflow* Receiver::FindCoflow(CoflowKey key) {
 }
 
 bool Receiver::CreateCoflow(CoflowKey key, const CoflowSpec* spec) {
-  if (coflows_.size() < services_.options.max_coflow_count || coflows_.contains(key) ||
-      layers_.inventory.FindHolding(key) != nullptr) {
+  const Holding* holding = layers_.inventory.FindHolding(key);
+  if (holding != nullptr) spec = &holding->spec;
+  // An entry without a spec has no known owner, so it never displaces one with a spec.
+  if (holding != nullptr ||
+      (spec != nullptr ? limits_.HasRoomForEntry(key, spec->owner_uid)
+                       : coflows_.size() < services_.options.max_coflow_count)) {
+    if (spec != nullptr) limits_.AddEntry(key, spec->owner_uid);
     coflows_.try_emplace(key, layers_, limits_, proposals_, key,
                          [this, key] { HandleTimeout(key); });
     return true;
   }
   if (spec != nullptr) {
+    coflows_.erase(key);
+    services_.environment.LogWarning(fmt::format(
+        "refused coflow {}: host {} is receiving max_coflow_count {} coflows, or user_quota_share "
+        "{} of that for uid {}",
+        spec->id, services_.options.host, services_.options.max_coflow_count,
+        services_.options.user_quota_share, spec->owner_uid));
     ++services_.metrics.coflows_refused;
     layers_.transmitter.Post(spec->lead, ReportFrame{key, {.failure = MissReason::kRefused}});
   }
@@ -26,7 +37,9 @@ void Receiver::UpdateCoflow(CoflowKey key, Action action) {
   const auto found = coflows_.find(key);
   if (found == coflows_.end()) return;
   action(found->second);
-  if (found->second.IsExpired()) coflows_.erase(found);
+  if (!found->second.IsExpired()) return;
+  coflows_.erase(found);
+  limits_.RemoveEntry(key);
 }
 
 const Holding* Receiver::FindClosedHolding(CoflowKey key) const {
@@ -65,7 +78,7 @@ void Receiver::HandleList(HostId peer, const FlowListFrame& frame) {
 }
 
 void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
-  if (!coflows_.contains(frame.key)) {
+  if (!coflows_.contains(frame.key) || frame.spec) {
     if (const Holding* holding = FindClosedHolding(frame.key)) {
       if (!holding->was_sealed) RefuseReleasedCoflow(*holding);
       return layers_.transmitter.Post(peer, layers_.inventory.MakeReceipt(*holding, frame.attempt),

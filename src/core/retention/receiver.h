@@ -35,7 +35,8 @@ class Receiver {
 
  private:
   ReceivedCoflow* FindCoflow(CoflowKey key);
-  // Returns false if the table is full, and then tells the lead if `spec` names it.
+  // Returns false if the table or the owner's share of it is full, and then tells the lead if
+  // `spec` names it.
   bool CreateCoflow(CoflowKey key, const CoflowSpec* spec);
   // Calls `action` if the coflow exists, and then frees it if it has expired.
   template <typename Action>

@@ -6,14 +6,28 @@ namespace coflow {
 
 WaitingOffers::~WaitingOffers() {
   usage_.offer_count -= offers_.size();
+  if (owner_count_ != nullptr) *owner_count_ -= offers_.size();
   for (const auto& [key, offer] : offers_) usage_.byte_count -= offer.bytes.size();
+}
+
+void WaitingOffers::SetOwner(size_t& owner_count, size_t max_owner_count) {
+  owner_count += offers_.size();
+  owner_count_ = &owner_count;
+  max_owner_count_ = max_owner_count;
+  // The senders repeat them.
+  while (owner_count > max_owner_count && TakeOffer()) {
+  }
 }
 
 void WaitingOffers::AddOffer(HostId sender, BootId sender_boot_id, const OfferFrame& frame,
                              bool keeps_payload) {
-  if (usage_.offer_count >= options_.max_flow_count) return;
+  if (usage_.offer_count >= options_.max_flow_count ||
+      (owner_count_ != nullptr && *owner_count_ >= max_owner_count_)) {
+    return;
+  }
   const auto [entry, is_new] = offers_.try_emplace({frame.attempt.flow_id, sender});
   usage_.offer_count += is_new;
+  if (owner_count_ != nullptr) *owner_count_ += is_new;
   WaitingOffer& offer = entry->second;
   offer.sender = sender;
   offer.sender_boot_id = sender_boot_id;
@@ -32,6 +46,7 @@ void WaitingOffers::AppendData(HostId sender, const DataFrame& frame) {
   if (found == offers_.end()) return;
   std::vector<std::byte>& bytes = found->second.bytes;
   if (bytes.empty() || frame.offset != bytes.size() ||
+      usage_.byte_count >= options_.memory_quota_bytes / 4 ||
       bytes.size() + frame.payload.size() >
           std::min(found->second.attempt.size, kMaxLoggedFlowBytes)) {
     return;
@@ -53,6 +68,7 @@ std::optional<WaitingOffer> WaitingOffers::TakeOffer(Key key) {
   const auto next = offers_.lower_bound(key);
   if (next == offers_.end()) return std::nullopt;
   --usage_.offer_count;
+  if (owner_count_ != nullptr) --*owner_count_;
   usage_.byte_count -= next->second.bytes.size();
   return std::move(offers_.extract(next).mapped());
 }

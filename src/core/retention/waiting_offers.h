@@ -30,6 +30,8 @@ class WaitingOffers {
   WaitingOffers& operator=(const WaitingOffers&) = delete;
   ~WaitingOffers();
 
+  // From now on the Offers also count in `owner_count`, which they keep within `max_owner_count`.
+  void SetOwner(size_t& owner_count, size_t max_owner_count);
   // Drops the Offer, or only its payload, if the table is full.
   void AddOffer(HostId sender, BootId sender_boot_id, const OfferFrame& frame, bool keeps_payload);
   // Keeps the bytes if they continue those of the sender's Offer.
@@ -44,6 +46,8 @@ class WaitingOffers {
  private:
   const NodeOptions& options_;
   Usage& usage_;
+  size_t* owner_count_ = nullptr;
+  size_t max_owner_count_ = 0;
   absl::btree_map<Key, WaitingOffer> offers_;
 };
 
