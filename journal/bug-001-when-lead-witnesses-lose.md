@@ -1,6 +1,6 @@
-# K1: After a lead and all its witnesses had lost a move, `Read` was complete without the moved flows
+# K1: If a lead and all its witnesses return to old disks, a `MoveReceiver` is undone
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the checks of release 0.5.0.
 
@@ -20,4 +20,5 @@ that never got its flow list has nothing to record.
 
 **Cost**: `MoveReceiver` waits for a commit of the new receiver. The receiver's fact has a new trailing field.
 
-**Tests**: `UndoneMoveTest`.
+**Tests**: `UndoneMoveTest`. `tests/reproductions/history/old_disks_undo_move.py` is expected to fail, because the old
+receiver accepts the moved flow.

@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+"""Promises S21 and B1, beyond the fault model: a confirmed MoveReceiver holds.
+
+Flow 0 is moved from host 4 to host 7. The lead and its three witnesses then return to disks from before
+the move. A Send to host 4 must fail, and a Read on host 7 must not be complete without the flow.
+--control restarts those hosts with their current disks.
+"""
+
+
+import asyncio
+
+import support
+
+RESTORED_HOSTS = range(4)
+
+
+async def run_scenario(cluster, options):
+    await cluster.start_cluster(8)
+    coflow = await cluster.create_coflow(0, 1, [[0, 4, 6], [1, 5, 6]], timeout=25)
+    support.require("error" not in await coflow.start_call(0, "open"), "open failed")
+    coflow.start_send(6, 1, 5)
+    await asyncio.sleep(1)
+    await cluster.stop_node(4)
+    snapshots = [await cluster.save_snapshot(host) for host in RESTORED_HOSTS]
+    move = await coflow.start_call(0, "move_receiver", from_host=4, to_host=7)
+    support.require("error" not in move, support.describe_result(move))
+    for host in RESTORED_HOSTS:
+        await cluster.stop_node(host)
+        if not options.control:
+            cluster.replace_disk(host, snapshots[host])
+    for host in [*RESTORED_HOSTS, 4]:
+        await cluster.start_node(host)
+    await asyncio.sleep(3)
+
+    violations = []
+    send = await support.wait_for_call(coflow.start_send(5, 0, 4), 30)
+    if "error" not in send:
+        violations.append("the old receiver accepts the moved flow")
+    read = await support.wait_for_call(coflow.start_call(7, "read"), 40)
+    print("read on host 7:", support.describe_result(read))
+    if "error" not in read and read["result"]["status"] == "complete":
+        violations.append("the new receiver's Read is complete without the moved flow")
+    return violations
+
+
+support.run_scenario(run_scenario, support.create_parser(__doc__))
