@@ -19,7 +19,8 @@ first one go; see [Histories](../docs/state-machines.md#histories).
 written a fact in between, and its error wrongly named another daemon.
 
 **Cost.** Each version takes 7 more bytes in frames and in the log. During a merge the host commits nothing. If both
-histories have facts of one coflow, those of the running one win. Witnesses of 0.5.0 do not refuse. A holder can still be told
+histories have facts of one coflow, those of the running one win; so a host without witnesses keeps its
+releases of unknown coflows, up to `max_coflow_count`. Witnesses of 0.5.0 do not refuse. A holder can still be told
 to erase a copy if the cluster file omitted every voter, and the voters stay silent for 10 s after the reload.
 
 **Tests.** `HistoryTest`, `QuorumTest.EmptyHostThatTookItselfForNewErasesNothing`, `DurabilitySeedTest`,

@@ -1,6 +1,6 @@
 # K54: An upgrade from 0.3.0 drops the success that only a copy records
 
-Status: open
+Status: fixed
 
 **Found by** the independent, model-run test of operations.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The replay ignores the outcome of a `legacy::CopyRecord`.
 
-**Fix.** None yet.
+**Fix.** A holder reports each such copy to its receiver, in a LegacyCopies frame, until the receiver has committed the success.
 
-**Cost.** None.
+**Cost.** One new frame. While its receiver runs 0.5.0, only a Receipt frees such a copy.
 
-**Tests.** `tests/reproductions/operations/upgrade_drops_outcome_of_copy.py`.
+**Tests.** `ConversionTest.SuccessThatOnlyCopiesRecordIsTakenOver`, `tests/reproductions/operations/upgrade_drops_outcome_of_copy.py`.

@@ -13,7 +13,7 @@ the copy of each flow that this daemon had stored. All gauges are 0, and one dis
 holding expires. `ReceiptSender` then sends Receipts with `is_released`, which wait for no `ConfirmCurrent` and ignore
 `GetFencingError`. Nothing tells the replacement that the copy is gone, until its routine sweep.
 
-**Fix.** An unsolicited Receipt frees no copy of a coflow that another daemon can have completed: a bulk one without a success,
+**Fix.** A Receipt frees no copy of a coflow that another daemon can have completed: a bulk one without a success,
 or a success without a sealed manifest. The holder's heartbeat frees it, after `ConfirmCurrent`. A lead announces an uncommitted
 miss only after its commit has had a quarter of `outcome_timeout`, and never once it is fenced. A replaced daemon that
 cannot reach its witnesses can still tell its own jobs of that miss.

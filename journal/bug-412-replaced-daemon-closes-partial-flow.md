@@ -1,6 +1,6 @@
 # K412: A replaced receiver that resumes erases the copy of a flow that it was still receiving
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the core.
@@ -13,4 +13,8 @@ resumes for 5 s, and the sender erases its copy. All gauges are 0, and one disk 
 **Cause.** `ReceivedCoflow::CloseSlice` answers the sender of an unfinished flow through `SendFinalReceipt`. With a holding, that posts
 the result of `Inventory::MakeReceipt`, which has `is_released`, at once. Only `ReceiptSender` applies `MayHaveSucceededElsewhere`.
 
-**Tests.** `operations/replaced_host_closes_partial_flow`, expected to fail.
+**Fix.** The rule of K403 now applies to every Receipt of a holding.
+
+**Cost.** A `Send` to a receiver that knows of the success but has no manifest ends at the sender's timeout, and not at once.
+
+**Tests.** `QuorumTest.ReplacedDaemonDoesNotMissACoflowThatItsReplacementCompleted`, `operations/replaced_host_closes_partial_flow`.

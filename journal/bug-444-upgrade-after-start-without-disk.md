@@ -1,6 +1,6 @@
 # K444: One start on an empty directory during the upgrade from 0.3.0 makes the next start erase the intact one
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of operations.
@@ -13,4 +13,8 @@ keeps no other copy on disk. `Read` says that the flows were released, and all g
 sets `has_history_`, skips `on_first_merge`, and suspends the holdings. Unlike in K301, the state differs from a restored backup:
 the set's `erased_version` is still zero.
 
-**Tests.** `operations/upgrade_after_start_without_disk`.
+**Fix.** The record of K301, and not the watermark, now says whether a log was converted. An empty directory writes none.
+
+**Cost.** A `Release` during the start without the disk lasts only `retry_period`, unless a holder had the coflow's copies.
+
+**Tests.** `ConversionTest.DirectoryIsConvertedAfterAStartWithoutIt`, `operations/upgrade_after_start_without_disk`.

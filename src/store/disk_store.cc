@@ -36,10 +36,13 @@ class LogAndBlobStore final : public DiskStore {
 
   void Replay(const RecordVisitor& visitor) override {
     for (const RecordRef& record : log_.GetIndex().ListRecords()) {
+      replay_sequence_ = record->GetSequence();
       visitor(record->GetGroup(), record->GetEntry().record,
               record->HasPayload() ? record : nullptr);
     }
   }
+
+  [[nodiscard]] LogSequence GetReplaySequence() const override { return replay_sequence_; }
 
   PayloadRef Append(Group group, Bytes record, PayloadRef payload) override {
     payload = log_.Append(group, record, std::move(payload));
@@ -113,6 +116,7 @@ class LogAndBlobStore final : public DiskStore {
   BlobStore blobs_;
   Log log_;
   SpaceMonitor space_monitor_;
+  LogSequence replay_sequence_ = 0;
 };
 
 Result<> ValidateOptions(const StoreOptions& options) {

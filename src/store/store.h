@@ -56,6 +56,8 @@ class Store {
   // Visits the live records of earlier incarnations, each group's in the order of Append. Called
   // once, first. The visitor may call GetBlob, but nothing that writes.
   virtual void Replay(const RecordVisitor& visitor) = 0;
+  // For the visitor: the sequence of the record that it is visiting.
+  [[nodiscard]] virtual LogSequence GetReplaySequence() const { return 0; }
 
   // Appends a record with an optional payload of any size. Returns a payload with the same bytes,
   // whose memory the store may free once it is durable (null for null); reads from disk are

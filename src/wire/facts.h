@@ -111,6 +111,21 @@ struct ReceiverFact {
   }
 };
 
+// The key of a host's ConversionFacts, which have FactKind::kReceiver and the indexes from 1.
+inline constexpr CoflowKey kConversionKey = 0;
+
+// A part of what the host has taken over from releases up to 0.3.0. It is never erased.
+struct ConversionFact {
+  // The last sequence of the log that was converted; 0 if `keys` came from holders.
+  uint64_t log_sequence = 0;
+  std::vector<CoflowKey> keys;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(log_sequence, keys);
+  }
+};
+
 struct ManifestEntry {
   Attempt attempt;
   HostId holder = kUnknownHost;  // The host that keeps the second copy.

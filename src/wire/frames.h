@@ -21,6 +21,6 @@ using Frame =
                  HeldCopiesFrame, ObsoleteCopiesFrame, WitnessOpenFrame, WitnessStateFrame,
                  WitnessWriteFrame, WitnessAckFrame, WitnessScanFrame, WitnessPageFrame,
                  WitnessNoticeFrame, CopyLossFrame, HandlerOverrunFrame, CopyHandoverFrame,
-                 CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame>;
+                 CopySearchFrame, LeadFactQueryFrame, LeadFactFrame, OutcomeCheckFrame, LegacyCopiesFrame>;
 
 }  // namespace coflow

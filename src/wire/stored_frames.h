@@ -327,6 +327,22 @@ struct CopySearchFrame {
   }
 };
 
+// Holder to receiver: some copies from releases up to 0.3.0, whose records may be all that is left
+// of the coflow's success and manifest. Repeated until it is echoed with `is_ack`.
+struct LegacyCopiesFrame {
+  CoflowSpec spec;
+  Outcome outcome;
+  std::optional<ManifestDigest> digest;
+  std::vector<Attempt> attempts;  // None in the echo.
+  bool is_ack = false;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(spec, outcome, digest, attempts, is_ack);
+    codec.Require(ValidateSpec(spec).has_value() && outcome.IsSuccess());
+  }
+};
+
 struct KeyedOutcome {
   CoflowKey key = 0;
   Outcome outcome;

@@ -73,6 +73,9 @@ class ReleasedDataDirectoryTest : public ScenarioTest, public testing::WithParam
              EXPECT_THAT(std::string(message), testing::Not(testing::HasSubstr("decode")));
            }});
     for (HostId host = 0; host < 3; ++host) GetHost(host).SetUid(LoadSpec("complete").owner_uid);
+    RestoreDirectory();
+  }
+  void RestoreDirectory() {
     GetHost(0).Kill();
     GetHost(0).GetFileSystem().Wipe();
     CopyDataDirectory(GetParam(), GetHost(0).GetFileSystem());
@@ -156,10 +159,7 @@ TEST_P(ReleasedDataDirectoryTest, RestoringTheDirectoryDoesNotUndoARelease) {
   ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{spec})), std::nullopt);
   for (const Duration delay : {1s, 90s, 3600s}) {
     cluster->RunFor(delay);
-    GetHost(0).Kill();
-    GetHost(0).GetFileSystem().Wipe();
-    CopyDataDirectory(GetParam(), GetHost(0).GetFileSystem());
-    ASSERT_TRUE(IsOk(GetHost(0).Start()));
+    RestoreDirectory();
     EXPECT_NE(GetError(GetHost(0).Submit(ReadRequest{spec})), std::nullopt);
     EXPECT_THAT(ReadFlows(0, "retried"), ElementsAre(Pair(0, 100), Pair(1, 200)));
   }
@@ -187,19 +187,25 @@ TEST_P(ReleasedDataDirectoryTest, NewFactsBeforeTheFirstCatchUpDoNotPreventTheCo
   ExpectUnreleasedFlows();
 }
 
-TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsNotCalledReleased) {
-  for (const HostId host : {1, 2}) {
-    for (const char* name : {"sent", "complete"}) {
-      // From 0.4.0 on, host 0's disk has the manifest of host 1 as well as the copy.
-      if (GetParam().version >= std::string_view("0.4.0") && host == 1 &&
-          name == std::string_view("sent")) {
-        EXPECT_THAT(ReadFlows(host, name), ElementsAre(Pair(0, 5000)));
-        continue;
-      }
-      EXPECT_THAT(GetError(GetHost(host).Submit(ReadRequest{LoadSpec(name), {0}})),
-                  testing::Optional(testing::Ne(ErrorCode::kNotFound)));
-    }
+// Host 0's disk has the copy for host 1, and from 0.4.0 on also its manifest.
+TEST_P(ReleasedDataDirectoryTest, DiskThatIsLostDuringTheUpgradeIsRebuiltOrNotCalledReleased) {
+  cluster->RunFor(30s);
+  EXPECT_THAT(ReadFlows(1, "sent"), ElementsAre(Pair(0, 5000)));
+  for (const auto& [host, name] : {std::pair(1, "complete"), {2, "sent"}, {2, "complete"}}) {
+    EXPECT_THAT(GetError(GetHost(host).Submit(ReadRequest{LoadSpec(name), {0}})),
+                testing::Optional(testing::Ne(ErrorCode::kNotFound)));
   }
+}
+
+TEST_P(ReleasedDataDirectoryTest, RestoringAHolderDoesNotUndoARelease) {
+  cluster->RunFor(3s);
+  ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{LoadSpec("sent")})), std::nullopt);
+  cluster->RunFor(90s);
+  RestoreDirectory();
+  cluster->RunFor(10s);
+  Restart(1, /*wipe_disk=*/true);
+  cluster->RunFor(10s);
+  EXPECT_NE(GetError(GetHost(1).Submit(ReadRequest{LoadSpec("sent"), {0}})), std::nullopt);
 }
 
 TEST_P(ReleasedDataDirectoryTest, KeepsItsFlowsAfterNewWritesAndAPowerLoss) {

@@ -83,6 +83,20 @@ TEST_F(QuorumTest, EmptyHostThatTookItselfForNewErasesNothing) {
   }
 }
 
+TEST_F(QuorumTest, ReleaseOnAnEmptyHostThatTookItselfForNewHolds) {
+  StartCluster(2);
+  const Coflow coflow = StoreCoflow();
+  LoseHost(0);
+  cluster->OmitMembersAt(0, {1});
+  StartHosts({0});
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  cluster->RunFor(200s);
+  cluster->OmitMembersAt(0, {});
+  cluster->RunFor(100s);
+  EXPECT_FALSE(IsReadable(coflow));
+  EXPECT_EQ(cluster->SumMetrics().own_facts, 0U);
+}
+
 TEST_F(QuorumTest, WrongLastInitialHostIdErasesNothing) {
   StartCluster(6, {1, 2, 3, 4});
   const Coflow coflow = StoreCoflow();
@@ -269,14 +283,16 @@ TEST_F(QuorumTest, ReplacedDaemonThatResumesErasesNothing) {
 }
 
 TEST_F(QuorumTest, ReplacedDaemonDoesNotMissACoflowThatItsReplacementCompleted) {
-  for (const HostId lead : {0, 4}) {
-    SCOPED_TRACE(lead);
+  for (const auto& [lead, is_first_flow_stored] : {std::pair<HostId, bool>(0, true), {4, true}, {4, false}}) {
+    SCOPED_TRACE(testing::Message() << lead << " " << is_first_flow_stored);
     StartCluster(6);
     Coflow coflow = Create(lead, {.timeout = 20s, .flows = {{0, 0, sender}, {1, 0, sender}}});
-    const auto send_first_flow = [&] {
+    const auto send_first_flow = [&, drop_count = is_first_flow_stored ? 0 : INT_MAX] {
+      DropFrames<DataFrame>(drop_count);
       Open(coflow);
       Send(coflow, coflow.flows[0], kFlowBytes);
       cluster->RunFor(2s);
+      cluster->GetFabric().SetFilter(nullptr);
     };
     send_first_flow();
     Restart(0, /*wipe_disk=*/true);
@@ -411,7 +427,7 @@ TEST(LoadPayloadTest, RepeatsAReadThatFails) {
 
 // In these seeds a host took itself for new, merged a stale replica, or waived a vote.
 TEST(DurabilitySeedTest, EarlierFailuresPass) {
-  for (const uint64_t seed : {15, 35, 52, 89, 96, 194, 203, 295, 307, 328, 334, 378, 380, 385, 391})
+  for (const uint64_t seed : {15, 35, 52, 89, 96, 194, 203, 295, 307, 328, 334, 378, 380, 385, 391, 1447, 1448})
     EXPECT_THAT(RunSeed(seed, FaultMix::kDurability).violations.examples, testing::IsEmpty())
         << seed;
 }

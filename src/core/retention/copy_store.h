@@ -50,7 +50,7 @@ class CopyStore {
   };
 
   // `monitor` monitors the receivers of idle copies. `is_sending` says whether this host still has
-  // Sends of a coflow, of which its receivers may not know yet.
+  // Sends or reports of a coflow, of which its receivers may not know yet.
   CopyStore(NodeServices& services, Transmitter& transmitter, LogWriter& log, PeerMonitor& monitor,
             std::function<bool(CoflowKey)> is_sending)
       : services_(services),

@@ -280,6 +280,12 @@ void Inventory::HandleExpiry(Holding& holding) {
   if (holding.state != HoldingState::kReleased) {
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
+  // A cluster file that omits the other hosts can hide an earlier history with the coflow's flows.
+  if (facts_.GetWitnessGroup().GetWitnesses().empty() && !holding.spec.recomputable &&
+      !holding.was_sealed && !holding.outcome.IsFailure(holding.spec) &&
+      !IsCurrentLead(services_, holding.spec) && holdings_.size() < services_.options.max_coflow_count) {
+    return holding.expiry_timer.Set(RoundUpToSecond(services_.now + services_.options.retry_period));
+  }
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
   holdings_.erase(CoflowKey{holding.key});
@@ -298,7 +304,7 @@ ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt&
                        attempt.flow_id,
                        attempt.checksum,
                        AttemptResult::kPending,
-                       /*is_released=*/!holding.NeedsCopies(),
+                       /*is_released=*/!holding.NeedsCopies() && !holding.MayHaveSucceededElsewhere(),
                        holding.outcome};
   if (holding.outcome.IsSuccess() && holding.was_sealed) receipt.result = AttemptResult::kAccepted;
   if (holding.is_moved) receipt.result = AttemptResult::kMoved;

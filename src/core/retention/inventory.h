@@ -42,6 +42,13 @@ struct Holding {
   [[nodiscard]] bool HasOutcome() const {
     return state > HoldingState::kSealed || outcome.is_unknown;
   }
+  // Whether another daemon can have replaced this one and completed the coflow, while this one was
+  // paused. Only a FactLog::ConfirmCurrent then lets the holders free their copies.
+  [[nodiscard]] bool MayHaveSucceededElsewhere() const {
+    if (spec.recomputable || is_moved) return false;
+    if (outcome.IsSuccess()) return !was_sealed;
+    return CanResume(spec) && (outcome.is_unknown || outcome.IsFinal(spec));
+  }
   // Whether the flows must have second copies.
   [[nodiscard]] bool NeedsCopies() const {
     return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;

@@ -86,6 +86,7 @@ void InventoryLoader::SuspendHolding(Holding& holding) {
 }
 
 bool InventoryLoader::LoadHolding(CoflowKey key) {
+  if (key == kConversionKey) return true;
   FactLog& facts = inventory_.facts_;
   Holding* holding = inventory_.FindHolding(key);
   if (holding != nullptr && holding->state != HoldingState::kRestored) return true;

@@ -9,19 +9,27 @@ constexpr uint32_t kLegacyReplicaUid = ~uint32_t{0};
 
 }  // namespace
 
+void Migration::NoteRecord(Bytes record) {
+  has_new_record_ |= DecodeValue<size_t>(record) >= kTagOf<Record, SpecRecord>;
+}
+
+Migration::Coflow& Migration::GetCoflow(CoflowKey key) {
+  return coflows_.try_emplace(key, Coflow{log_.GetStore().GetReplaySequence()}).first->second;
+}
+
 void Migration::Restore(CoflowKey key, const legacy::ReleaseRecord& record) {
-  std::vector<FlowId>& flow_ids = coflows_[key].released_flows;
+  std::vector<FlowId>& flow_ids = GetCoflow(key).released_flows;
   flow_ids.insert(flow_ids.end(), record.flow_ids.begin(), record.flow_ids.end());
 }
 
 void Migration::Restore(CoflowKey key, const legacy::TombstoneRecord& record) {
-  coflows_[key].tombstone = record;
+  GetCoflow(key).tombstone = record;
   obsolete_groups_.insert(MakeGroup(key, GroupKind::kLegacyTombstone));
 }
 
 void Migration::Restore(CoflowKey key, const legacy::LeadRecord& record,
                         const PayloadRef& payload) {
-  Coflow& coflow = coflows_[key];
+  Coflow& coflow = GetCoflow(key);
   coflow.lead = record;
   if (auto receivers = LoadValue<std::vector<legacy::HostManifest>>(payload)) {
     coflow.receivers = std::move(*receivers);
@@ -39,19 +47,33 @@ bool Migration::HasFact(CoflowKey key, FactKind kind) const {
   return facts_.GetTable().GetFacts().contains({key, kind, 0});
 }
 
-void Migration::WriteFacts() {
+// A backup is a prefix of the log that was converted, so a coflow that the record lacks was released
+// in between. A later one is from a return to the earlier release.
+void Migration::WriteFacts(bool is_first_merge) {
+  // Later formats always keep a record of the witness set.
+  if (coflows_.empty() && (last_sequence_ == 0 || has_new_record_)) return;
+  ConversionRecord record(facts_);
+  if (!is_first_merge && !record.IsComplete()) return;
+  std::vector<CoflowKey> keys;
   for (const auto& [key, coflow] : coflows_) {
-    if (coflow.lead && !HasFact(key, FactKind::kLead)) WriteLeadFacts(key, *coflow.lead, coflow);
-    if (HasFact(key, FactKind::kReceiver)) continue;
-    if (coflow.tombstone) {
-      // A tombstone has no spec, and a released holding needs none.
-      const CoflowSpec spec{.lead = services_.options.host, .lead_boot_id = 1, .timeout = 1s};
-      facts_.WriteFact(
-          {key, FactKind::kReceiver, 0},
-          ReceiverFact{.spec = spec, .outcome = coflow.tombstone->outcome, .is_released = true});
-    } else if (coflow.inbound) {
-      WriteReceiverFacts(key, *coflow.inbound, coflow);
-    }
+    if (record.Contains(key) || coflow.first_sequence <= record.GetLogSequence()) continue;
+    WriteCoflowFacts(key, coflow);
+    keys.push_back(key);
+  }
+  if (!keys.empty() || record.GetLogSequence() == 0) record.AddKeys(keys, last_sequence_);
+}
+
+void Migration::WriteCoflowFacts(CoflowKey key, const Coflow& coflow) {
+  if (coflow.lead && !HasFact(key, FactKind::kLead)) WriteLeadFacts(key, *coflow.lead, coflow);
+  if (HasFact(key, FactKind::kReceiver)) return;
+  if (coflow.tombstone) {
+    // A tombstone has no spec, and a released holding needs none.
+    const CoflowSpec spec{.lead = services_.options.host, .lead_boot_id = 1, .timeout = 1s};
+    facts_.WriteFact(
+        {key, FactKind::kReceiver, 0},
+        ReceiverFact{.spec = spec, .outcome = coflow.tombstone->outcome, .is_released = true});
+  } else if (coflow.inbound) {
+    WriteReceiverFacts(key, *coflow.inbound, coflow);
   }
 }
 

@@ -1,18 +1,6 @@
 #include "core/retention/receipt_sender.h"
 
 namespace coflow {
-namespace {
-
-// Whether another daemon can have replaced this one and completed the coflow, while this one was
-// paused. The holders then free their copies through a heartbeat, whose response rules that out.
-bool MayHaveSucceededElsewhere(const Holding& holding) {
-  if (holding.spec.recomputable || holding.is_moved) return false;
-  if (holding.outcome.IsSuccess()) return !holding.was_sealed;
-  return CanResume(holding.spec) &&
-         (holding.outcome.is_unknown || holding.outcome.IsFinal(holding.spec));
-}
-
-}  // namespace
 
 void ReceiptSender::HandleChange(Holding& holding) {
   if (!holding.HasOutcome()) return;
@@ -66,7 +54,6 @@ void ReceiptSender::SendSlice(CoflowKey key) {
          pass.next_index < end; ++pass.next_index) {
       const ManifestFlow& flow = flows[pass.next_index];
       ReceiptFrame receipt = Inventory::MakeListedReceipt(*holding, flow.attempt);
-      receipt.is_released &= !MayHaveSucceededElsewhere(*holding);
       if (IsCurrentLead(services_, holding->spec))
         receipt.time_left = holding->deadline - services_.now;
       transmitter_.Post(

@@ -14,12 +14,13 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       witness_(services_, transmitter_, peers_, log_),
       facts_(
           services_, transmitter_, peers_, log_,
-          {.on_first_merge = [this] { migration_.WriteFacts(); },
+          {.on_merged = [this](bool is_first) { migration_.WriteFacts(is_first); },
            .on_caught_up = [this] { HandleCaughtUp(); },
            .on_new_history =
                [this] {
                  lead_.ResetRecovery();
                  loader_.ResetRecovery();
+legacy_collector_.ResetRecord();
                },
            .on_only_history = [this] { readers_.HandleRecovery(); },
            .has_no_flows =
@@ -39,7 +40,12 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
       receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
                         [this](HostId host) { mirror_.HandleSilence(host); }),
       copies_(services_, transmitter_, log_, receiver_monitor_,
-              [this](CoflowKey key) { return sender_.HasCoflow(key); }),
+              [this](CoflowKey key) { return sender_.HasCoflow(key) || legacy_reporter_.IsReporting(key); }),
+      legacy_reporter_(services_, transmitter_, copies_),
+      legacy_collector_(services_, transmitter_, facts_, holder_monitor_, inventory_, [this] {
+loader_.ResetRecovery();
+LoadHoldings();
+}),
       loss_reporter_(services_, transmitter_, peers_),
       scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
@@ -78,6 +84,7 @@ void StoredCoflows::ReplayLog() {
       copies_.RestoreCopy(record, group,
                           record.attempt.size == 0 ? MemoryPayload::Allocate(0) : payload);
     };
+    migration_.NoteRecord(bytes);
     Decoder decoder(bytes);
     DecodeTagged<Record>(
         decoder,
@@ -106,9 +113,9 @@ void StoredCoflows::ReplayLog() {
               copies_.RestoreBatch(record, group, payload ? payload : MemoryPayload::Allocate(0));
             },
             [&](const legacy::CopyRecord& record) {
-              restore_copy({record.spec,
-                            record.receiver,
-                            {record.flow_id, payload ? payload->GetSize() : 0, record.checksum}});
+              const Attempt attempt{record.flow_id, payload ? payload->GetSize() : 0, record.checksum};
+              restore_copy({record.spec, record.receiver, attempt});
+              legacy_reporter_.Restore(record, attempt);
             },
             [&](const legacy::InboundRecord& record) {
               loader_.RestoreSpec(key, record.spec);
@@ -133,6 +140,10 @@ void StoredCoflows::HandleCaughtUp() {
     follower_.HandleRestart(services_.options.host);
     list_requests_.HandleRecovery();
   });
+  LoadHoldings();
+}
+
+void StoredCoflows::LoadHoldings() {
   loader_.StartRecovery([this] {
     receiver_.HandleRecovery();
     readers_.HandleRecovery();

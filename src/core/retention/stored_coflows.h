@@ -9,6 +9,8 @@
 #include "core/retention/copy_receiver.h"
 #include "core/retention/copy_returner.h"
 #include "core/retention/inventory_loader.h"
+#include "core/retention/legacy_copy_collector.h"
+#include "core/retention/legacy_copy_reporter.h"
 #include "core/retention/list_requests.h"
 #include "core/retention/migration.h"
 #include "core/retention/readers.h"
@@ -51,6 +53,9 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const CopySearchFrame& frame) {
     frame.is_ack ? search_.HandleAck(peer, frame) : returner_.HandleSearch(peer, frame);
   }
+  void HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
+    frame.is_ack ? legacy_reporter_.HandleAck(peer, frame) : legacy_collector_.HandleReport(peer, frame);
+  }
   void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
     copies_.HandleObsoleteCopies(peer, frame);
@@ -87,6 +92,7 @@ class StoredCoflows {
  private:
   void ReplayLog();
   void HandleCaughtUp();
+  void LoadHoldings();
   void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
   // A check of a received flow or a copy has failed for the first time.
   void HandleDamage(const CopyId& id);
@@ -127,6 +133,8 @@ class StoredCoflows {
   Migration migration_;
   PeerMonitor receiver_monitor_;
   CopyStore copies_;
+  LegacyCopyReporter legacy_reporter_;
+  LegacyCopyCollector legacy_collector_;
   CopyLossReporter loss_reporter_;
   Scrubber scrubber_;
   CopySearch search_;

@@ -290,7 +290,7 @@ void FactLog::AdvanceCatchUp() {
     }
     if (!rewrites_.empty()) return progress_timer_.Set(services_.now + kSliceInterval);
     SetState(state_, CatchUpState::kCommitting);
-    if (!has_history_ && table_.GetWatermark() == FactVersion{}) callbacks_.on_first_merge();
+    callbacks_.on_merged(/*is_first=*/!has_history_ && table_.GetWatermark() == FactVersion{});
     if (last_sequence_ > merged_sequence_ || barrier_sequence_ > committed_sequence_) {
       rewritten_sequence_ = last_sequence_;
       rewritten_log_sequence_ = log_.GetStore().GetAppendedSequence();

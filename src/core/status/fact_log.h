@@ -23,9 +23,9 @@ constexpr bool IsValidTransition(CatchUpState from, CatchUpState to) {
 class FactLog final : private WitnessGroup::Delegate {
  public:
   struct Callbacks {
-    // Runs only if no incarnation has caught up before. What it writes is committed before this
-    // one has.
-    std::function<void()> on_first_merge;
+    // The table has every committed change. What this writes is committed before this host has
+    // caught up. `is_first`: no incarnation has caught up before.
+    std::function<void(bool is_first)> on_merged;
     std::function<void()> on_caught_up;  // Runs from a timer, and again after each on_new_history.
     // This host must catch up again, and may gain facts of coflows that it does not know.
     std::function<void()> on_new_history;

@@ -1,0 +1,158 @@
+// Upgrades from the records of 0.3.0, in orders that a pinned data directory cannot show.
+#include "core/scenario.h"
+#include "store/manual_executor.h"
+#include "wire/records.h"
+
+namespace coflow {
+namespace {
+
+// Host 0 receives, host 1 sends, and host 4 leads.
+class ConversionTest : public ScenarioTest {
+ protected:
+  static constexpr uint64_t kFlowBytes = 1000;
+  struct LegacyRecord {
+    Group group;
+    std::vector<std::byte> bytes;
+    PayloadRef payload;
+  };
+  using LegacyLog = std::vector<LegacyRecord>;
+
+  void SetUp() override {
+    Start({.host_count = 5});
+    for (Coflow* coflow : {&first, &second})
+      *coflow = Create(4, {.timeout = 1s, .flows = MakeFanIn(0, 1, 2)});
+    for (HostId host = 0; host < 5; ++host) InstallLog(host, {});
+  }
+
+  template <typename Message>
+  static void AddRecord(LegacyLog& log, Group group, const Message& record,
+                        PayloadRef payload = nullptr) {
+    log.push_back({group, {}, std::move(payload)});
+    EncodeTagged<Record>(log.back().bytes, record);
+  }
+  static Attempt MakeAttempt(FlowId flow_id) {
+    return {flow_id, kFlowBytes, MakeContent(flow_id, kFlowBytes).ComputeChecksum()};
+  }
+  static PayloadRef MakePayload(FlowId flow_id) {
+    return MakeContent(flow_id, kFlowBytes).MakePayload(/*is_on_disk=*/false);
+  }
+  static ManifestDigest ComputeDigest(const Coflow& coflow) {
+    ManifestDigest digest;
+    for (const ExpectedFlow& flow : coflow.flows) digest.Add(MakeAttempt(flow.id));
+    return digest;
+  }
+  static LegacyLog MakeReceiverLog(const std::vector<Coflow>& coflows,
+                                   const Outcome& outcome = MakeSuccess()) {
+    LegacyLog log;
+    for (const Coflow& coflow : coflows) {
+      const Group group = MakeGroup(ComputeKey(coflow.spec), GroupKind::kInbound);
+      AddRecord(log, group, legacy::InboundRecord{coflow.spec});
+      for (const ExpectedFlow& flow : coflow.flows) {
+        AddRecord(log, group, FlowRecord{MakeAttempt(flow.id), flow.sender, kFlowBytes},
+                  MakePayload(flow.id));
+      }
+      AddRecord(log, group, legacy::InboundRecord{coflow.spec, outcome, ComputeDigest(coflow), true});
+    }
+    return log;
+  }
+  static Outcome MakeSuccess() { return {.decision = Status::kAdmitted, .ending = Status::kComplete}; }
+  void InstallCopies(const Coflow& coflow) {
+    for (const ExpectedFlow& flow : coflow.flows) {
+      LegacyLog log;
+      AddRecord(log, MakeGroup(1, GroupKind::kCopy),
+                legacy::CopyRecord{coflow.spec, flow.id, 0, MakeAttempt(flow.id).checksum, true,
+                                   MakeSuccess(), ComputeDigest(coflow)},
+                MakePayload(flow.id));
+      InstallLog(flow.sender, log);
+    }
+  }
+  // Stops the host, and replaces its disk. A record without bytes drops its group.
+  void InstallLog(HostId host, const LegacyLog& log) {
+    const auto disk = std::make_shared<MemoryFileSystem>();
+    if (!log.empty()) {
+      ManualExecutor executor;
+      const auto store = OpenStore(disk, executor, {}).value();
+      store->Replay([](Group /*group*/, Bytes /*record*/, const PayloadRef& /*payload*/) {});
+      for (const LegacyRecord& record : log) {
+        if (record.bytes.empty()) {
+          store->Drop(record.group);
+        } else {
+          store->Append(record.group, record.bytes, record.payload);
+        }
+      }
+      store->RequestSync();
+      executor.RunUntilIdle();
+      ASSERT_EQ(store->GetDurableSequence(), store->GetAppendedSequence());
+    }
+    if (GetHost(host).IsRunning()) GetHost(host).Kill();
+    GetHost(host).GetFileSystem().Restore(disk->TakeSnapshot());
+  }
+  void RunAllHosts(Duration duration) {
+    for (HostId host = 0; host < 5; ++host) {
+      ASSERT_TRUE(GetHost(host).IsRunning() || GetHost(host).Start());
+    }
+    cluster->RunFor(duration);
+  }
+  bool IsReadable(const Coflow& coflow) { return ReadVerified(coflow, 0, kFlowBytes).size() == 2; }
+  void ReleaseCoflow(const Coflow& coflow) {
+    ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(90s);
+  }
+
+  Coflow first, second;
+};
+
+TEST_F(ConversionTest, SuccessThatOnlyCopiesRecordIsTakenOver) {
+  InstallLog(0, MakeReceiverLog({first}, /*outcome=*/{}));
+  InstallCopies(first);
+  RunAllHosts(5s);
+  EXPECT_TRUE(IsReadable(first));
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, LostDiskIsRebuiltFromTheCopiesOfSeveralHolders) {
+  InstallCopies(first);
+  DropFrames<LegacyCopiesFrame>(30);
+  RunAllHosts(60s);
+  EXPECT_TRUE(IsReadable(first));
+  ReleaseCoflow(first);
+  EXPECT_EQ(cluster->SumMetrics().held_copies, 0U);
+  InstallLog(0, MakeReceiverLog({first, second}));
+  RunAllHosts(5s);
+  EXPECT_FALSE(IsReadable(first));
+  EXPECT_TRUE(IsReadable(second));
+}
+
+TEST_F(ConversionTest, DirectoryIsConvertedAfterAStartWithoutIt) {
+  RunAllHosts(10s);
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(5s);
+  EXPECT_TRUE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, CoflowsFromAfterARollbackAreConverted) {
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(5s);
+  ReleaseCoflow(first);
+  InstallLog(0, MakeReceiverLog({first, second}));
+  RunAllHosts(5s);
+  EXPECT_FALSE(IsReadable(first));
+  EXPECT_TRUE(IsReadable(second));
+}
+
+TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrade) {
+  LegacyLog log = MakeReceiverLog({first});
+  log.push_back({log.front().group});
+  InstallLog(0, log);
+  InstallCopies(first);
+  RunAllHosts(10s);
+  EXPECT_FALSE(IsReadable(first));
+  EXPECT_EQ(cluster->SumMetrics().held_copies, 0U);
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(5s);
+  EXPECT_FALSE(IsReadable(first));
+}
+
+}  // namespace
+}  // namespace coflow
