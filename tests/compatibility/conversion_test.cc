@@ -51,11 +51,14 @@ class ConversionTest : public ScenarioTest {
         AddRecord(log, group, FlowRecord{MakeAttempt(flow.id), flow.sender, kFlowBytes},
                   MakePayload(flow.id));
       }
-      AddRecord(log, group, legacy::InboundRecord{coflow.spec, outcome, ComputeDigest(coflow), true});
+      AddRecord(log, group,
+                legacy::InboundRecord{coflow.spec, outcome, ComputeDigest(coflow), true});
     }
     return log;
   }
-  static Outcome MakeSuccess() { return {.decision = Status::kAdmitted, .ending = Status::kComplete}; }
+  static Outcome MakeSuccess() {
+    return {.decision = Status::kAdmitted, .ending = Status::kComplete};
+  }
   void InstallCopies(const Coflow& coflow) {
     for (const ExpectedFlow& flow : coflow.flows) {
       LegacyLog log;

@@ -283,7 +283,8 @@ TEST_F(QuorumTest, ReplacedDaemonThatResumesErasesNothing) {
 }
 
 TEST_F(QuorumTest, ReplacedDaemonDoesNotMissACoflowThatItsReplacementCompleted) {
-  for (const auto& [lead, is_first_flow_stored] : {std::pair<HostId, bool>(0, true), {4, true}, {4, false}}) {
+  for (const auto& [lead, is_first_flow_stored] :
+       {std::pair<HostId, bool>(0, true), {4, true}, {4, false}}) {
     SCOPED_TRACE(testing::Message() << lead << " " << is_first_flow_stored);
     StartCluster(6);
     Coflow coflow = Create(lead, {.timeout = 20s, .flows = {{0, 0, sender}, {1, 0, sender}}});
@@ -427,7 +428,8 @@ TEST(LoadPayloadTest, RepeatsAReadThatFails) {
 
 // In these seeds a host took itself for new, merged a stale replica, or waived a vote.
 TEST(DurabilitySeedTest, EarlierFailuresPass) {
-  for (const uint64_t seed : {15, 35, 52, 89, 96, 194, 203, 295, 307, 328, 334, 378, 380, 385, 391, 1447, 1448})
+  for (const uint64_t seed :
+       {15, 35, 52, 89, 96, 194, 203, 295, 307, 328, 334, 378, 380, 385, 391, 1447, 1448})
     EXPECT_THAT(RunSeed(seed, FaultMix::kDurability).violations.examples, testing::IsEmpty())
         << seed;
 }

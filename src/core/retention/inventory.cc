@@ -283,8 +283,10 @@ void Inventory::HandleExpiry(Holding& holding) {
   // A cluster file that omits the other hosts can hide an earlier history with the coflow's flows.
   if (facts_.GetWitnessGroup().GetWitnesses().empty() && !holding.spec.recomputable &&
       !holding.was_sealed && !holding.outcome.IsFailure(holding.spec) &&
-      !IsCurrentLead(services_, holding.spec) && holdings_.size() < services_.options.max_coflow_count) {
-    return holding.expiry_timer.Set(RoundUpToSecond(services_.now + services_.options.retry_period));
+      !IsCurrentLead(services_, holding.spec) &&
+      holdings_.size() < services_.options.max_coflow_count) {
+    return holding.expiry_timer.Set(
+        RoundUpToSecond(services_.now + services_.options.retry_period));
   }
   if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);
   if (--usage_[holding.spec.owner_uid].holding_count == 0) usage_.erase(holding.spec.owner_uid);
@@ -300,12 +302,13 @@ void Inventory::EraseManifest(Holding& holding) {
 }
 
 ReceiptFrame Inventory::MakeListedReceipt(const Holding& holding, const Attempt& attempt) {
-  ReceiptFrame receipt{holding.key,
-                       attempt.flow_id,
-                       attempt.checksum,
-                       AttemptResult::kPending,
-                       /*is_released=*/!holding.NeedsCopies() && !holding.MayHaveSucceededElsewhere(),
-                       holding.outcome};
+  ReceiptFrame receipt{
+      holding.key,
+      attempt.flow_id,
+      attempt.checksum,
+      AttemptResult::kPending,
+      /*is_released=*/!holding.NeedsCopies() && !holding.MayHaveSucceededElsewhere(),
+      holding.outcome};
   if (holding.outcome.IsSuccess() && holding.was_sealed) receipt.result = AttemptResult::kAccepted;
   if (holding.is_moved) receipt.result = AttemptResult::kMoved;
   return receipt;

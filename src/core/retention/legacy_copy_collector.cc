@@ -46,7 +46,8 @@ void LegacyCopyCollector::HandleReport(HostId holder, const LegacyCopiesFrame& f
   }
   // Without a quorum, the repeated reports would queue without end.
   if (!acknowledged_ids_.emplace(key, holder).second) return;
-  facts_.WaitUntilCommitted(kLazyDelay, [this, key, holder, spec = frame.spec, outcome = frame.outcome] {
+  facts_.WaitUntilCommitted(kLazyDelay, [this, key, holder, spec = frame.spec,
+                                         outcome = frame.outcome] {
     acknowledged_ids_.erase({key, holder});
     transmitter_.Post(holder, LegacyCopiesFrame{.spec = spec, .outcome = outcome, .is_ack = true});
   });

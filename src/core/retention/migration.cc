@@ -47,8 +47,8 @@ bool Migration::HasFact(CoflowKey key, FactKind kind) const {
   return facts_.GetTable().GetFacts().contains({key, kind, 0});
 }
 
-// A backup is a prefix of the log that was converted, so a coflow that the record lacks was released
-// in between. A later one is from a return to the earlier release.
+// A backup is a prefix of the log that was converted, so a coflow that the record lacks was
+// released in between. A later one is from a return to the earlier release.
 void Migration::WriteFacts(bool is_first_merge) {
   // Later formats always keep a record of the witness set.
   if (coflows_.empty() && (last_sequence_ == 0 || has_new_record_)) return;

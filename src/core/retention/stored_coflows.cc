@@ -20,7 +20,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                [this] {
                  lead_.ResetRecovery();
                  loader_.ResetRecovery();
-legacy_collector_.ResetRecord();
+                 legacy_collector_.ResetRecord();
                },
            .on_only_history = [this] { readers_.HandleRecovery(); },
            .has_no_flows =
@@ -40,12 +40,15 @@ legacy_collector_.ResetRecord();
       receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
                         [this](HostId host) { mirror_.HandleSilence(host); }),
       copies_(services_, transmitter_, log_, receiver_monitor_,
-              [this](CoflowKey key) { return sender_.HasCoflow(key) || legacy_reporter_.IsReporting(key); }),
+              [this](CoflowKey key) {
+                return sender_.HasCoflow(key) || legacy_reporter_.IsReporting(key);
+              }),
       legacy_reporter_(services_, transmitter_, copies_),
-      legacy_collector_(services_, transmitter_, facts_, holder_monitor_, inventory_, [this] {
-loader_.ResetRecovery();
-LoadHoldings();
-}),
+      legacy_collector_(services_, transmitter_, facts_, holder_monitor_, inventory_,
+                        [this] {
+                          loader_.ResetRecovery();
+                          LoadHoldings();
+                        }),
       loss_reporter_(services_, transmitter_, peers_),
       scrubber_(services_, inventory_, copies_, std::bind_front(&StoredCoflows::HandleDamage, this),
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
@@ -113,7 +116,8 @@ void StoredCoflows::ReplayLog() {
               copies_.RestoreBatch(record, group, payload ? payload : MemoryPayload::Allocate(0));
             },
             [&](const legacy::CopyRecord& record) {
-              const Attempt attempt{record.flow_id, payload ? payload->GetSize() : 0, record.checksum};
+              const Attempt attempt{record.flow_id, payload ? payload->GetSize() : 0,
+                                    record.checksum};
               restore_copy({record.spec, record.receiver, attempt});
               legacy_reporter_.Restore(record, attempt);
             },
@@ -320,6 +324,8 @@ std::vector<KeyedOutcome> StoredCoflows::ListOutcomes(const HeldCopiesFrame& fra
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
+  last_heartbeats_[peer] = frame;
+  AnswerHeartbeatsIfDrained();
   ObsoleteCopiesFrame response{{frame.time}};
   std::ranges::copy_if(frame.keys, std::back_inserter(response.keys),
                        [&](CoflowKey key) { return AreCopiesObsolete(key); });
@@ -334,6 +340,27 @@ void StoredCoflows::HandleFrame(HostId peer, const HeldCopiesFrame& frame) {
     std::erase_if(response.keys, [&](CoflowKey key) { return !AreCopiesObsolete(key); });
     if (!response.keys.empty()) transmitter_.Post(peer, response);
   });
+}
+
+// Only a response to a heartbeat frees a mirrored copy, and this host may be gone before the next.
+void StoredCoflows::AnswerHeartbeatsIfDrained() {
+  if (!receiver_.GetLimits().IsDraining() || inventory_.GetUnreleasedCount() > 0 ||
+      pending_response_count_ >= kSliceSize) {
+    return;
+  }
+  for (auto& [holder, frame] : std::exchange(last_heartbeats_, {})) {
+    ++pending_response_count_;
+    facts_.WaitUntilCommitted(0s, [this, peer = holder, heartbeat = std::move(frame)] {
+      --pending_response_count_;
+      ObsoleteCopiesFrame response{{heartbeat.time}};
+      std::ranges::copy_if(heartbeat.keys, std::back_inserter(response.keys), [&](CoflowKey key) {
+        const Holding* holding = inventory_.FindHolding(key);
+        return holding != nullptr && holding->state == HoldingState::kReleased &&
+               !holding->MayHaveSucceededElsewhere();
+      });
+      if (!response.keys.empty()) transmitter_.Post(peer, response);
+    });
+  }
 }
 
 Result<> StoredCoflows::Authorize(const CoflowSpec& spec, uint32_t uid) const {
@@ -515,6 +542,7 @@ bool StoredCoflows::PropagateChanges() {
     outcome_search_.HandleChange(key);
     readers_.NoteChange(key);
   }
+  if (!holding_keys.empty()) AnswerHeartbeatsIfDrained();
   const std::vector<CoflowKey> view_keys = follower_.TakeChangedKeys();
   for (const CoflowKey key : view_keys) {
     if (const CoflowView* view = follower_.FindView(key)) sender_.HandleViewChange(*view);
@@ -558,6 +586,7 @@ void StoredCoflows::SetDraining(bool is_draining) {
   facts_.SetDraining(is_draining);
   mirror_.SetDraining(is_draining);
   handover_.SetDraining(is_draining);
+  AnswerHeartbeatsIfDrained();
 }
 
 void StoredCoflows::ConfirmPeers() {
@@ -576,7 +605,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.receiving_coflows = receiver_.GetCoflowCount();
   metrics.outbound_coflows = sender_.CountCoflows();
   metrics.sending_coflows = sender_.GetSendingCount();
-  metrics.required_copies = mirror_.CountRequiredCopies() + copy_receiver_.GetTransferCount();
+  metrics.required_copies =
+      mirror_.CountRequiredCopies() + copy_receiver_.GetTransferCount() + pending_response_count_;
   metrics.unrecorded_outcomes =
       lead_.CountUncommittedCoflows() + announcer_.CountUnacknowledgedSuccesses();
   metrics.unrepaired_flows = repairer_.CountUnrepairedFlows() + mirror_.CountUnmirroredCopies() +

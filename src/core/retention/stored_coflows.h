@@ -54,7 +54,8 @@ class StoredCoflows {
     frame.is_ack ? search_.HandleAck(peer, frame) : returner_.HandleSearch(peer, frame);
   }
   void HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
-    frame.is_ack ? legacy_reporter_.HandleAck(peer, frame) : legacy_collector_.HandleReport(peer, frame);
+    frame.is_ack ? legacy_reporter_.HandleAck(peer, frame)
+                 : legacy_collector_.HandleReport(peer, frame);
   }
   void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
@@ -93,6 +94,7 @@ class StoredCoflows {
   void ReplayLog();
   void HandleCaughtUp();
   void LoadHoldings();
+  void AnswerHeartbeatsIfDrained();
   void HandleCopyResult(HostId destination, HostId receiver, const CopyResultFrame& frame);
   // A check of a received flow or a copy has failed for the first time.
   void HandleDamage(const CopyId& id);
@@ -150,6 +152,8 @@ class StoredCoflows {
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;
+  std::map<HostId, HeldCopiesFrame> last_heartbeats_;  // Of each holder.
+  size_t pending_response_count_ = 0;                  // Of AnswerHeartbeatsIfDrained.
   ListRequests list_requests_{services_, facts_,
                               std::bind_front(&StoredCoflows::ListCoflows, this)};
 };

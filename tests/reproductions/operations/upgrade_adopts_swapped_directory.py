@@ -49,7 +49,7 @@ def check_upgrade(cluster, options):
     time.sleep(5)
     for host in RECEIVERS:
         try:
-            flow_ids = list(cluster.get_client(host).read(coflow.Spec.decode(spec)).flows)
+            flow_ids = list(cluster.get_client(host).read(coflow.Spec(spec)).flows)
         except coflow.CoflowError as error:
             print(f"host {host}: {error}")
             continue
