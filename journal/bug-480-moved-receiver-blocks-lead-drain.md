@@ -1,17 +1,21 @@
-# K480: After a move from a host that is then drained and removed, or is down, the lead's drain never ends
+# K480: After a move from a host that was then drained and removed, the lead's drain never ended
 
-Status: open
+Status: fixed
+
 Severity: other
 
-**Found by** the independent, model-run test of stored coflows.
+**Found by** the independent, model-run test of stored coflows. The fix of K76 caused it.
 
-**Symptom.** O1, R3. It is a regression from 0.5.0, and needs no fault. A job moves a bulk coflow's flows away from a receiver, which is
-drained with exit status 0, stopped, and deleted from the cluster file. `docs/operations.md` does not require `removed_host_ids` for that.
-The coflow completes and is released. The lead keeps `unrecorded_outcomes` at 1 and never forgets the coflow, and its `coflow drain` exits with 11.
-The same holds for as long as a moved receiver is down, which is the usual reason for a move. Every receiver has recorded the success, and
-the drain's table lists no other condition for that gauge.
+**Symptom**: The lead kept `unrecorded_outcomes` at 1, never forgot the coflow, and its `coflow drain` exited with 11.
 
-**Cause.** `LedCoflow::AnnounceTo` gives the final outcome for a moved receiver no expiry, even if that host has acknowledged the move
-and has drained. `StatusAnnouncer::IsObsolete` now ends an announcement only for a host in `removed_host_ids`.
+**Cause**: The lead repeated the final outcome to a moved receiver without a time limit, even if that host had long had
+the move.
 
-**Tests.** `history/drained_moved_receiver_blocks_lead_drain`, also with `--kill-receiver`.
+**Fix**: A moved receiver acknowledges the move once it has committed its release. The lead records that in its fact,
+and then owes the host nothing.
+
+**Cost**: One commit on each of the two hosts for a move. A drain still waits for a moved receiver that has been down
+since the move, as the script shows with `--kill-receiver`: without the lead, that host could deliver its flows a second
+time (K76). The drain's error names the remedy, which is to start the host or to list it in `removed_host_ids`.
+
+**Tests**: `MovedReceiverDrainTest`; `tests/reproductions/history/drained_moved_receiver_blocks_lead_drain.py`.

@@ -89,13 +89,18 @@ class DrainCommand final : public DaemonCommand {
     progress.Clear();
     const bool is_drained = work.CountItems() == 0;
     const std::string host = info.at("host_name");
+    const std::string_view remedy =
+        work.unrecorded_outcomes == 0
+            ? ""
+            : "; an outcome waits for a present or moved receiver, so start that host or list it "
+              "in removed_host_ids";
     nlohmann::json json = work;
     json.update(
         {{"host", host}, {"is_drained", is_drained}, {"unanswered_calls", work.unanswered_calls}});
     output.PrintResult(json, is_drained
                                  ? host + ": drained"
-                                 : fmt::format("{}: still draining: {}; see `coflow top --all`",
-                                               host, work.Describe()));
+                                 : fmt::format("{}: still draining: {}; see `coflow top --all`{}",
+                                               host, work.Describe(), remedy));
     return is_drained ? ExitCode::kSuccess : ExitCode::kCheckFailed;
   }
 

@@ -53,13 +53,16 @@ struct LeadFact {
   std::vector<ReceiverMove> moves;
   // No incarnation can contradict the demotion, so even an old disk may repeat it.
   bool is_demotion_announced = false;
+  uint32_t recorded_move_mask =
+      0;  // A bit for each of `moves` that its old receiver has committed.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
-    // It is written only if it is set, so the facts of earlier releases decode too.
-    if constexpr (Codec::kIsDecoder) is_demotion_announced = codec.GetRemainingSize() > 0;
-    if (is_demotion_announced) codec(is_demotion_announced);
+    if (Codec::kIsDecoder || is_demotion_announced || recorded_move_mask != 0) {
+      SerializeTrailingFields(codec, is_demotion_announced);
+      SerializeTrailingFields(codec, recorded_move_mask);
+    }
     codec.Require(ValidateSpec(spec).has_value());
   }
 };

@@ -196,13 +196,17 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
     inventory_.RecordAssignment(*holding, *frame.flow_count);
     return facts_.WaitUntilCommitted(0s, acknowledge);
   }
-  if (!frame.outcome.IsSuccess() && !(is_moved && frame.outcome.HasEnded())) return acknowledge();
+  if (!frame.outcome.IsSuccess() && !is_moved) return acknowledge();
   // The lead forgets a success or a move that the receivers have acknowledged, so they commit it
   // first.
   if (!inventory_.IsKnown(frame.key)) return;
   if (holding == nullptr && frame.flow_count != 0U && !facts_.IsOnlyHistory()) return;
-  if (holding == nullptr || peer != holding->spec.lead || !frame.outcome.IsFinal(holding->spec))
-    return acknowledge();
+  if (holding == nullptr || peer != holding->spec.lead) return acknowledge();
+  if (!frame.outcome.IsFinal(holding->spec)) {
+    if (holding->spec.recomputable) return acknowledge();
+    if (!facts_.GetWriteError()) facts_.WaitUntilCommitted(0s, acknowledge);
+    return;
+  }
   const bool was_recorded = holding->outcome.IsSuccess();
   receiver_.HandleChange(frame.key);
   if (!receiver_.HasCoflow(frame.key))

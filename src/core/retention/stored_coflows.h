@@ -35,7 +35,10 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const FlowListFrame& frame) { receiver_.HandleList(peer, frame); }
   void HandleFrame(HostId peer, const ReportFrame& frame) { lead_.HandleReport(peer, frame); }
   void HandleFrame(HostId peer, const StatusFrame& frame);
-  void HandleFrame(HostId peer, const StatusAckFrame& frame) { announcer_.HandleAck(peer, frame); }
+  void HandleFrame(HostId peer, const StatusAckFrame& frame) {
+    announcer_.HandleAck(peer, frame);
+    lead_.HandleAck(peer, frame);
+  }
   void HandleFrame(HostId peer, const LeadFactQueryFrame& frame) {
     witness_.HandleFrame(peer, frame);
   }

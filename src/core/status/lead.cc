@@ -276,6 +276,11 @@ void Lead::RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& repor
     outcome.Merge(found->second);
 }
 
+void Lead::HandleAck(HostId peer, const StatusAckFrame& frame) {
+  LedCoflow* coflow = frame.outcome.IsMoved(peer) ? FindCoflow(frame.key) : nullptr;
+  if (coflow != nullptr) coflow->HandleRecordedMove(peer);
+}
+
 void Lead::HandleRestart(HostId peer) {
   for (const CoflowKey key : running_keys_) coflows_.at(key).HandleRestart(peer);
 }

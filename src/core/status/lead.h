@@ -31,6 +31,7 @@ class Lead {
   [[nodiscard]] bool IsRecovered() const { return !recovery_cursor_; }
   void MoveReceiver(const CoflowSpec& spec, ReceiverMove move, ResultCallback on_result);
   void HandleReport(HostId peer, const ReportFrame& frame);
+  void HandleAck(HostId peer, const StatusAckFrame& frame);
   void HandleRestart(HostId peer);
   // The witnesses, or their clocks, have changed.
   void HandleClockChange();

@@ -38,6 +38,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   is_demotion_announced_ = fact.is_demotion_announced;
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
+  recorded_move_mask_ = fact.recorded_move_mask;
   announced_.Merge(DescribeMoves(moves_));
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     // The new version supersedes any decision that the earlier incarnation left uncommitted.
@@ -204,6 +205,20 @@ Result<bool> LedCoflow::MoveReceiver(ReceiverMove move) {
     coflow.AnnounceToWatchers();
   });
   return false;
+}
+
+uint32_t LedCoflow::GetUnrecordedMoveMask(HostId receiver) const {
+  static_assert(kMaxMoveCount <= 32);
+  const auto move = std::ranges::find(moves_, receiver, &ReceiverMove::from);
+  return move == moves_.end() ? 0 : (uint32_t{1} << (move - moves_.begin())) & ~recorded_move_mask_;
+}
+
+void LedCoflow::HandleRecordedMove(HostId receiver) {
+  const uint32_t mask = GetUnrecordedMoveMask(receiver);
+  if (mask == 0) return;
+  recorded_move_mask_ |= mask;
+  WriteFact();
+  AwaitCommit([](LedCoflow& /*coflow*/) {});
 }
 
 void LedCoflow::AnnounceMoves() {
@@ -453,7 +468,7 @@ void LedCoflow::WriteFact() {
   facts.ClaimFacts(key_, FactKind::kLead);
   facts.WriteFact({key_, FactKind::kLead, 0},
                   LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
-                           is_demotion_announced_});
+                           is_demotion_announced_, recorded_move_mask_});
 }
 
 void LedCoflow::WriteReceiverFacts() {
@@ -524,7 +539,7 @@ void LedCoflow::AnnounceTo(HostId host) {
   // Without the outcome, a receiver could not deliver its flows, and a moved one would keep them.
   // So they are told however late.
   const bool is_essential = (announced_.IsSuccess() && list_.receivers.contains(host)) ||
-                            (announced_.IsFinal(spec_) && announced_.IsMoved(host));
+                            (announced_.IsFinal(spec_) && GetUnrecordedMoveMask(host) != 0);
   if (host == spec_.lead && !is_essential) {
     return lead_.transmitter_.Post(host, MakeStatusFrame(host));
   }

@@ -59,6 +59,8 @@ class LedCoflow {
     return std::ranges::count(moves_, move) > 0;
   }
   void HandleReport(HostId peer, const ReportFrame& frame);
+  // `receiver` has committed that its flows were moved.
+  void HandleRecordedMove(HostId receiver);
   void HandleRestart(HostId peer);
   // `receiver` has become silent, still is, or responds again.
   void UpdateReachability(HostId receiver);
@@ -89,6 +91,8 @@ class LedCoflow {
   [[nodiscard]] NodeServices& GetServices() const;
   // Whether the coflow resumes after a restart of the lead.
   [[nodiscard]] bool IsResumable() const { return CanResume(spec_) && WasOpened(); }
+  // The bit of the move from `receiver`, or 0 if there is none or that host has recorded it.
+  [[nodiscard]] uint32_t GetUnrecordedMoveMask(HostId receiver) const;
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
   void ScheduleDeadlineCorrection();
@@ -139,6 +143,7 @@ class LedCoflow {
   FlowList list_;  // After a success it names only the receivers.
   std::vector<ReceiverMove> moves_;
   size_t uncommitted_move_count_ = 0;
+  uint32_t recorded_move_mask_ = 0;              // See LeadFact.
   std::optional<HostId> list_cursor_;            // The receiver that DistributeList has reached.
   std::unique_ptr<FlowListWriter> list_writer_;  // Until the list is committed.
   Time list_write_time_;
