@@ -1,11 +1,16 @@
-# K114: A handler is cancelled at the deadline, and its cancel callback then runs
+# K114: A paused daemon delays a handler's cancel callback past the deadline
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/wire`.
+**Found by** the independent, model-run test of the wire and socket protocols.
 
-**Symptom.** G7, Q8: a handler is cancelled at the deadline, and its cancel callback then runs. A C handler on host 1 registers a cancel callback for a request with a timeout of 500 ms. The daemon of host 1 is then paused for 5 s. The control does not pause it.
+**Symptom**: The cancel callback of a request with a timeout of 500 ms ran only when its daemon resumed, after 5 s.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: `IsCancelled` read the clock, but only the daemon's `CallCancelled` ran the callbacks.
 
-**Tests.** `tests/reproductions/wire/paused_daemon_delays_cancel_callback.py`, expected to fail.
+**Fix**: Each service sets a timer in the client for the earliest deadline of its calls that have cancel callbacks.
+
+**Cost**: One entry in an ordered set for each such call.
+
+**Tests**: `ClientTest.CancelCallbacksRunAtTheDeadlineWithoutTheDaemon`,
+`tests/reproductions/wire/paused_daemon_delays_cancel_callback.py`.

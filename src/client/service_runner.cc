@@ -150,9 +150,37 @@ void ServiceRunner::CancelCalls(uint64_t call_id) {
 void ServiceRunner::AddCancelCallback(Request::State& call, std::function<void()> callback) {
   std::unique_lock lock(mutex_);
   if (call.is_answered || !callback) return;
-  if (!call.IsCancelled()) return call.cancel_callbacks.push_back(std::move(callback));
+  if (!call.IsCancelled()) {
+    call.cancel_callbacks.push_back(std::move(callback));
+    cancel_deadlines_.emplace(call.call.deadline, call.call.call_id);
+    return ScheduleExpiry(lock);
+  }
   lock.unlock();
   callback();
+}
+
+void ServiceRunner::ScheduleExpiry(std::unique_lock<std::mutex>& lock) {
+  if (cancel_deadlines_.empty()) return;
+  const Time deadline = cancel_deadlines_.begin()->first;
+  if (!expiry_times_.empty() && *expiry_times_.begin() <= deadline) return;
+  expiry_times_.insert(deadline);
+  lock.unlock();
+  connection_->RunAt(deadline, [weak_self = weak_from_this(), deadline] {
+    if (const auto self = weak_self.lock()) self->CancelExpiredCalls(deadline);
+  });
+}
+
+void ServiceRunner::CancelExpiredCalls(Time expiry_time) {
+  const Time now = Clock::now();
+  std::unique_lock lock(mutex_);
+  expiry_times_.erase(expiry_time);
+  while (!cancel_deadlines_.empty() && cancel_deadlines_.begin()->first <= now) {
+    const uint64_t call_id = cancel_deadlines_.extract(cancel_deadlines_.begin()).value().second;
+    lock.unlock();
+    CancelCalls(call_id);
+    lock.lock();
+  }
+  ScheduleExpiry(lock);
 }
 
 size_t ServiceRunner::CountStartableCalls() {
@@ -222,6 +250,7 @@ void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {
   if (std::exchange(call.is_answered, true)) return;
   cancel_callbacks.swap(call.cancel_callbacks);
   unanswered_calls_.erase(call.call.call_id);
+  cancel_deadlines_.erase({call.call.deadline, call.call.call_id});
   if (call.holds_worker) --started_count_;
   if (concurrency_ != 0) WakeWorker();
   ++sending_count_;

@@ -78,6 +78,8 @@ class ServiceRunner final : public BlockingTask,
  private:
   void EnqueueCall(ServiceCall call);
   void CancelCalls(uint64_t call_id);
+  // The node cancels a call at its deadline too, but it may be paused.
+  void CancelExpiredCalls(Time expiry_time);
   // Runs the handler until no call can start.
   void Run() override;
   void RunHandler(Request request);
@@ -91,6 +93,8 @@ class ServiceRunner final : public BlockingTask,
   }
   // Finds a thread for the next call, if that can start.
   void WakeWorker();
+  // Sets a timer for the first of `cancel_deadlines_`, unless an earlier one is set. It may unlock.
+  void ScheduleExpiry(std::unique_lock<std::mutex>& lock);
   void DestroyHandlerIfIdle(std::unique_lock<std::mutex>& lock);
 
   const std::shared_ptr<DaemonConnection> connection_;
@@ -113,6 +117,8 @@ class ServiceRunner final : public BlockingTask,
   uint32_t started_count_ = 0;    // Unanswered calls that have left `queue_` for a worker.
   std::deque<std::shared_ptr<Request::State>> queue_;
   absl::flat_hash_map<uint64_t, Request::State*> unanswered_calls_;
+  absl::btree_set<std::pair<Time, uint64_t>> cancel_deadlines_;  // Of calls with cancel callbacks.
+  absl::btree_set<Time> expiry_times_;  // Of the timers that are set.
 };
 
 }  // namespace coflow

@@ -289,6 +289,30 @@ TEST_F(ClientTest, RenewsAServiceWithTheTimeOfItsFirstRegistration) {
   EXPECT_LE(GetServeTime(requests_[1].first.request_id), restart_time);
 }
 
+TEST_F(ClientTest, CancelCallbacksRunAtTheDeadlineWithoutTheDaemon) {
+  std::atomic<int> cancelled_count = 0;
+  std::vector<Request> held_requests;
+  const auto client = Connect().value();
+  client->ServeAsync(
+      "test",
+      [&](const Request& request) {
+        held_requests.push_back(request);
+        request.AddCancelCallback([&cancelled_count, deadline = request.GetDeadline()] {
+          EXPECT_GE(Clock::now(), deadline);
+          ++cancelled_count;
+        });
+      },
+      {.thread_count = 1}, nullptr);
+  ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
+  uint64_t call_id = 0;
+  for (const Duration timeout : {2500ms, 2000ms, 3000ms}) {
+    server_->SendReply(requests_[0].first, ServiceCall{.call_id = ++call_id,
+                                                       .deadline = Clock::now() + timeout,
+                                                       .payload = MemoryPayload::Copy({})});
+  }
+  EXPECT_TRUE(ServeUntil([&] { return cancelled_count == 3; }));
+}
+
 TEST_F(ClientTest, VerifiesEveryLargeReadAndMayCloseMeanwhile) {
   constexpr size_t kReadCount = 20;  // More than there are verifier threads.
   auto client = Connect().value();
