@@ -1,15 +1,19 @@
 # K144: Peers never return to a configured address
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test of field failures
-(`tests/reproductions/field/learned_address_is_never_replaced.py`,
-`tests/reproductions/field/idle_host_behind_nat_is_lost.py`).
+**Found by** the independent, model-run test of field failures.
 
-**Symptom** A host stays unreachable after the source address of its handshake stops working.
+**Symptom**: A host stayed unreachable after the source address of its handshake stopped working, as when a NAT entry expires.
 
-**Cause** A learned address is reset only when the configured one changes.
+**Cause**: An adopted address was reset only when the configured one changed.
 
-**Fix** None has been attempted.
+**Fix**: After three unanswered Pings, each further one also goes to the configured address, if that differs. The node adopts the
+source of the first Pong that has its nonce. Other datagrams keep the adopted address until then, so an outage does not lose a
+peer that has moved.
 
-**Tests** Only the scripts above.
+**Cost**: Twice the Pings to such a silent peer.
+
+**Tests**: `AdoptedAddressTest.ConfiguredAddressIsTriedAfterUnansweredPings`,
+`UdpLinkTest.ConfiguredAddressIsUsedOnRequestAfterAnAdoption`, `tests/reproductions/field/learned_address_is_never_replaced.py`,
+`tests/reproductions/field/idle_host_behind_nat_is_lost.py`.

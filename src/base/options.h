@@ -64,8 +64,9 @@ struct HandshakeOptions {
   // An unanswered handshake leaves the window after this time. It is also how long a datagram from
   // an unverified incarnation is held.
   Duration timeout = std::chrono::milliseconds(100);
-  // Silent peers are tried this many times. One that starts later begins the handshake itself.
-  int round_count = 6;
+  // Silent peers are tried until they respond, because they may not know this host's address. The
+  // pause between two rounds doubles up to `interval` times 2 to this power.
+  int max_backoff_exponent = 8;
 };
 
 // The parameters of gathers that the simulator varies. Their constants are in GatherTuning.

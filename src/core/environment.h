@@ -16,6 +16,7 @@ struct DatagramHeader {
   bool has_payload = false;
   // Send to the source address of the datagram being handled, not to the peer's known address.
   bool to_source_address = false;
+  bool to_configured_address = false;  // Even if another one has been adopted.
 };
 
 // What the envelope of a received datagram has authenticated.
@@ -38,7 +39,8 @@ class Environment {
   // The datagram being handled answered a challenge: its source address is the peer's address.
   virtual void AdoptSourceAddress(HostId peer) = 0;
   // `peer` does not respond, so its name may have a new address. Called for each further Ping.
-  virtual void RefreshAddress(HostId /*peer*/) {}
+  // Returns true if its datagrams go to an adopted address that is not the configured one.
+  virtual bool RefreshAddress(HostId /*peer*/) { return false; }
 
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
 

@@ -138,7 +138,8 @@ Route UdpLink::GetRoute(const DatagramHeader& header) const {
   if (header.to_source_address) {
     route.address = source_address_;
   } else if (header.peer < addresses_.size()) {
-    route.address = addresses_[header.peer].current;
+    const auto& [configured, current] = addresses_[header.peer];
+    route.address = header.to_configured_address ? configured.value_or(current) : current;
   }
   return route;
 }
@@ -162,8 +163,11 @@ void UdpLink::AdoptSourceAddress(HostId peer) {
   if (peer < addresses_.size()) addresses_[peer].current = source_address_;
 }
 
-void UdpLink::RefreshAddress(HostId peer) {
+bool UdpLink::RefreshAddress(HostId peer) {
   if (resolver_) resolver_->Refresh(peer);
+  if (peer >= addresses_.size()) return false;
+  const auto& [configured, current] = addresses_[peer];
+  return configured && configured->GetPort() != 0 && *configured != current;
 }
 
 Time UdpLink::Flush(Time now) {

@@ -102,7 +102,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
     link_->CommitDatagram(header, size);
   }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
-  void RefreshAddress(HostId peer) override { link_->RefreshAddress(peer); }
+  bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void LogStamp(Time time, const Stamp& stamp);
   void StartPayloadRead(const std::shared_ptr<PayloadRead>& read) override {

@@ -228,6 +228,23 @@ TEST_F(UdpLinkTest, SourceAddressIsUsedOnlyOnRequestAndSurvivesAReload) {
   EXPECT_THAT(moved.TakeSequences(1), ElementsAre(0));
 }
 
+TEST_F(UdpLinkTest, ConfiguredAddressIsUsedOnRequestAfterAnAdoption) {
+  receiver.AddPeer(sender);
+  EXPECT_FALSE(receiver.link->RefreshAddress(0));
+  TestHost moved(0, {.boot_id = 555});
+  moved.AddPeer(receiver);
+  receiver.on_datagram = [&](const ReceivedDatagram&) {
+    receiver.link->AdoptSourceAddress(0);
+    receiver.Commit({.peer = 0, .to_configured_address = true}, 1);
+    receiver.Commit({0}, 2);
+  };
+  moved.SendSequence(1, 1);
+  receiver.TakeSequences(1);
+  EXPECT_TRUE(receiver.link->RefreshAddress(0));
+  EXPECT_THAT(sender.TakeSequences(1), ElementsAre(1));
+  EXPECT_THAT(moved.TakeSequences(1), ElementsAre(2));
+}
+
 TEST_F(UdpLinkTest, FullSendSocketIsReplacedOnTheSamePort) {
   receiver.AddPeer(sender);
   receiver.on_datagram = [&](const ReceivedDatagram& datagram) {

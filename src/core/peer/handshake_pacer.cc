@@ -26,12 +26,13 @@ void HandshakePacer::SendBatch() {
     } else {
       return timer_.Set(services_.now + options.interval);
     }
+    has_sent_in_round_ = true;
     delegate_.SendHandshake(peer);
   }
   next_offset_ = 1;
-  if (++round_count_ < options.round_count) {
-    timer_.Set(services_.now + options.interval * (1 << round_count_));
-  }
+  if (!std::exchange(has_sent_in_round_, false)) return;
+  round_count_ = std::min(round_count_ + 1, options.max_backoff_exponent);
+  timer_.Set(services_.now + options.interval * (1 << round_count_));
 }
 
 }  // namespace coflow

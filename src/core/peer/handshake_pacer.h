@@ -37,6 +37,7 @@ class HandshakePacer {
   size_t next_offset_ = 1;                           // From this host's id to the next peer's.
   size_t burst_credit_ = 0;
   int round_count_ = 0;
+  bool has_sent_in_round_ = false;
 };
 
 }  // namespace coflow

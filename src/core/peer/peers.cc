@@ -132,16 +132,23 @@ std::optional<Peers::HeldDatagram> Peers::TakeAcceptedDatagram() {
 
 PingFrame Peers::MakePing(HostId peer) {
   Peer& entry = GetPeer(peer);
-  if (entry.unanswered_ping_count < kPingsBeforeAddressRefresh) {
-    ++entry.unanswered_ping_count;
-  } else {
-    services_.environment.RefreshAddress(peer);
-  }
   if (entry.silence_start_time <= entry.last_datagram_time)
     entry.silence_start_time = services_.now;
   entry.last_ping_time = services_.now;
+  return MakeChallenge(peer);
+}
+
+PingFrame Peers::MakeChallenge(HostId peer) {
+  Peer& entry = GetPeer(peer);
   if (entry.nonce == 0) entry.nonce = services_.random();
-  return {.nonce = entry.nonce, .sent_time = services_.now};
+  const PingFrame ping{.nonce = entry.nonce, .sent_time = services_.now};
+  if (entry.unanswered_ping_count < kPingsBeforeAddressRefresh) {
+    ++entry.unanswered_ping_count;
+  } else if (services_.environment.RefreshAddress(peer)) {
+    if (!entry.address_probe_time) entry.address_probe_time = services_.now;
+    transmitter_.SendToConfiguredAddress(peer, ping);
+  }
+  return ping;
 }
 
 size_t Peers::CountUnreachablePeers() const {
@@ -231,6 +238,10 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (is_new_incarnation && !is_fresh) return;
   const bool has_restarted = is_new_incarnation && entry.boot_id != 0;
   if (is_new_incarnation) AdoptIncarnation(origin, frame);
+  if (is_fresh && entry.address_probe_time && frame.ping_time >= *entry.address_probe_time) {
+    entry.address_probe_time.reset();
+    services_.environment.AdoptSourceAddress(origin.peer);
+  }
   entry.state =
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;
   entry.unanswered_ping_count = 0;

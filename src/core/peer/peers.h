@@ -118,6 +118,7 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_probe_time = Time::min();
     Time silence_start_time;  // Of the first Ping since a datagram arrived.
     Time last_ping_time;
+    std::optional<Time> address_probe_time;  // Of the first unanswered Ping to both addresses.
     Time last_disk_notice_time = Time::min();
     Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
     uint8_t unanswered_ping_count = 0;
@@ -126,9 +127,12 @@ class Peers final : private HandshakePacer::Delegate {
   };
 
   [[nodiscard]] bool IsEstablished(HostId peer) const override;
-  void SendHandshake(HostId peer) override { transmitter_.SendAlone(peer, MakePing(peer)); }
+  void SendHandshake(HostId peer) override { transmitter_.SendAlone(peer, MakeChallenge(peer)); }
 
   Peer& GetPeer(HostId peer);
+  // As MakePing, but CountUnreachablePeers ignores it. If an adopted address has stopped
+  // responding, it sends a copy to the configured one.
+  PingFrame MakeChallenge(HostId peer);
   void HandleUnverifiedDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void HoldDatagram(const DatagramOrigin& origin, Bytes plaintext);
   void AcceptHeldDatagrams(HostId peer);

@@ -37,6 +37,10 @@ class Transmitter {
     SendControl({.peer = peer, .queue = kControlQueue, .to_source_address = to_source_address},
                 EncodeFrame(frame));
   }
+  void SendToConfiguredAddress(HostId peer, const PingFrame& frame) {
+    if (IsOverloaded()) return;
+    SendControl({.peer = peer, .queue = kControlQueue, .to_configured_address = true}, EncodeFrame(frame));
+  }
 
   // Sends an Offer or Data `frame` now, followed by `payload`. Posted frames go first.
   template <typename Message>
