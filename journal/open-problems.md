@@ -49,7 +49,7 @@ Missed targets and limits of the design; the README lists the [open bugs](../REA
 - In 16 of 500 seeds over 1% of the admitted gathers miss, mostly where bursts of large replies meet a slow link. Most of those that were traced had been admitted early, not at the guard.
 - In 50 of 500 seeds over 2% of the gathers are at risk, mostly because their lead is short of CPU.
 - With 1% of the calls stalled and a host killed, `simulate.py replicas` has a median of 99.2% over five seeds against a target of 99.5%.
-- A nested gather's demotion reaches its root in one unacknowledged datagram, and only if one client both serves the parent and starts it. Otherwise the root learns of it from the handler's error.
+- A nested gather's demotion reaches its root only if one client both serves the parent and starts it. Otherwise the root learns of it from the handler's error.
 - The ablations deleted three rules of the workers and replicas, but no whole estimator: each of those gains somewhere. The gather layer still has more loops than in 0.4.0.
 - Nested demotion is tested on real daemons, but its gain, and those of the later changes to hedges and failover, were measured only in the simulator.
 

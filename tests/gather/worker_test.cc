@@ -361,6 +361,24 @@ TEST_F(NestedGatherTest, DemotionReachesTheRootAndTheSiblings) {
   EXPECT_THAT(ListStatuses(*nested.at(2)), ElementsAre(Status::kDemoted));
 }
 
+TEST_F(NestedGatherTest, LostDemotionIsRetransmitted) {
+  int proposal_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    bool is_dropped = false;
+    DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& frame) {
+      if constexpr (std::is_same_v<Message, GatherProposalFrame>)
+        is_dropped |= frame.is_nested && ++proposal_count == 1;
+    });
+    return !is_dropped;
+  });
+  const Observation& root = LaunchRoot();
+  cluster->RunFor(20ms);
+  EXPECT_THAT(ListStatuses(root), ElementsAre(Status::kDemoted));
+  cluster->RunFor(200ms);
+  EXPECT_EQ(proposal_count, 2);
+  cluster->GetFabric().SetFilter(nullptr);
+}
+
 TEST_F(NestedGatherTest, GatherOfADemotedCallStartsDemoted) {
   start_delays[2] = 5ms;
   LaunchRoot();

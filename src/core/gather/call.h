@@ -5,6 +5,7 @@
 
 #include "base/requests.h"
 #include "core/gather/handler_time_model.h"
+#include "core/peer/retry.h"
 #include "core/transfer/outbound_transfer.h"
 
 namespace coflow {
@@ -84,6 +85,7 @@ struct Call {
   ErrorCode error_code = ErrorCode::kInternal;
   uint64_t checksum = 0;
   PayloadRef payload;  // The request until the answer; then the reply, or the error's message.
+  std::unique_ptr<Retry> proposal_retry;  // Of the demotion of a nested gather.
   // Once the call is not unanswered: its node in CallServer's list of finished calls.
   std::list<Call*>::iterator eviction_position;
 };

@@ -253,12 +253,22 @@ const Call* CallServer::FindRunningCall(ClientId client, uint64_t call_id) {
 }
 
 void CallServer::ReportNestedDemotion(NestedDemotion demotion) {
-  const Call* call = FindRunningCall(demotion.client, demotion.parent_call_id);
-  if (call == nullptr || call->status != Status::kPending) return;
-  transmitter_.Post(call->spec.lead, GatherProposalFrame{.key = call->key.first,
-                                                         .cause = std::move(demotion.cause),
-                                                         .shard_index = call->key.second,
-                                                         .is_nested = true});
+  const Call* running = FindRunningCall(demotion.client, demotion.parent_call_id);
+  if (running == nullptr || running->status != Status::kPending || running->proposal_retry) return;
+  Call& call = calls_.at(running->key);
+  const GatherProposalFrame frame{.key = call.key.first,
+                                  .cause = std::move(demotion.cause),
+                                  .shard_index = call.key.second,
+                                  .is_nested = true};
+  transmitter_.Post(call.spec.lead, frame);
+  // The lead acknowledges it by demoting the gather or by cancelling the call.
+  call.proposal_retry = std::make_unique<Retry>(ports_.GetPeers(), [this, &call, frame] {
+    if (call.state != CallState::kRunning || call.status != Status::kPending)
+      return call.proposal_retry.reset();
+    transmitter_.Post(call.spec.lead, frame);
+  });
+  call.proposal_retry->AwaitAnswer(call.spec.lead, transmitter_.GetRtt().GetRetransmissionTimeout(),
+                                   Urgency{call.deadline});
 }
 
 bool CallServer::IsUnfinished(const Call& call) {
