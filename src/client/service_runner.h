@@ -118,7 +118,7 @@ class ServiceRunner final : public BlockingTask,
   std::deque<std::shared_ptr<Request::State>> queue_;
   absl::flat_hash_map<uint64_t, Request::State*> unanswered_calls_;
   absl::btree_set<std::pair<Time, uint64_t>> cancel_deadlines_;  // Of calls with cancel callbacks.
-  absl::btree_set<Time> expiry_times_;  // Of the timers that are set.
+  absl::btree_set<Time> expiry_times_;                           // Of the timers that are set.
 };
 
 }  // namespace coflow

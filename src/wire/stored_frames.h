@@ -145,11 +145,13 @@ struct ReportFrame {
   HostState state;
   std::optional<Query> query;
   Outcome outcome;  // With a query: what the lead has announced, for a later incarnation to relay.
+  bool has_late_offer = false;  // After a miss: an absent flow has been offered.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, state, query);
     if (query) SerializeTrailingFields(codec, outcome);
+    SerializeTrailingFields(codec, has_late_offer);
     codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
   }
 };

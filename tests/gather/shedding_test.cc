@@ -63,6 +63,25 @@ class SheddingTest : public testing::Test {
       cluster->RunFor(1ms);
     }
   }
+  void StartGather(Load& load, Duration age = 0s) {
+    SimulatedHost& lead = cluster->GetHost(load.leads[random_() % load.leads.size()]);
+    GatherRequest request{.service = load.service,
+                          .service_owner_uid = kSimulatedUid,
+                          .deadline = lead.GetLocalTime() - age + load.timeout,
+                          .timeout = load.timeout,
+                          .weight = load.weight,
+                          .requests = {MemoryPayload::Copy({})},
+                          .shedding_rank = load.rank};
+    for (const HostId host : load.shards) request.shards.push_back({host});
+    load.offered_count += load.is_counted;
+    lead.SetUid(load.uid);
+    lead.Submit(std::move(request), [&load, is_counted = load.is_counted](const NodeReply& reply) {
+      const auto& update = std::get<GatherProgress>(reply).update;
+      if (!update || !is_counted) return;
+      load.complete_count += update->status == Status::kComplete;
+      load.shed_count += update->miss_reason == MissReason::kRefused;
+    });
+  }
 
   std::unique_ptr<SimulatedCluster> cluster;
   std::map<HostId, Duration> service_times;  // By default kServiceTime.
@@ -87,25 +106,6 @@ class SheddingTest : public testing::Test {
                         nullptr);
         });
   }
-  void StartGather(Load& load) {
-    SimulatedHost& lead = cluster->GetHost(load.leads[random_() % load.leads.size()]);
-    GatherRequest request{.service = load.service,
-                          .service_owner_uid = kSimulatedUid,
-                          .deadline = lead.GetLocalTime() + load.timeout,
-                          .timeout = load.timeout,
-                          .weight = load.weight,
-                          .requests = {MemoryPayload::Copy({})},
-                          .shedding_rank = load.rank};
-    for (const HostId host : load.shards) request.shards.push_back({host});
-    load.offered_count += load.is_counted;
-    lead.SetUid(load.uid);
-    lead.Submit(std::move(request), [&load, is_counted = load.is_counted](const NodeReply& reply) {
-      const auto& update = std::get<GatherProgress>(reply).update;
-      if (!update || !is_counted) return;
-      load.complete_count += update->status == Status::kComplete;
-      load.shed_count += update->miss_reason == MissReason::kRefused;
-    });
-  }
 
   std::deque<Load> loads_;
   std::map<HostId, Time> idle_times_;
@@ -123,6 +123,19 @@ TEST_F(SheddingTest, OverloadKeepsItsGoodputAndEndsWithinASecond) {
     Run(1s, 1s);
     EXPECT_EQ(load.complete_count, load.offered_count) << factor;
   }
+}
+
+TEST_F(SheddingTest, WaitForAPlannedRestartShedsNothing) {
+  Start();
+  for (const HostId host : {1, 2, 3}) service_times[host] = 100us;
+  Load& load = AddLoad({.rate = 1000, .timeout = 1s});
+  cluster->GetHost(0).Kill();
+  cluster->RunFor(1s);
+  ASSERT_TRUE(cluster->GetHost(0).Start());
+  for (Duration age = 800ms; age > 0ms; age -= 1ms) StartGather(load, age);
+  Run(0s, 2s);
+  EXPECT_EQ(load.shed_count, 0);
+  EXPECT_EQ(load.complete_count, load.offered_count);
 }
 
 TEST_F(SheddingTest, OverloadCollapsesWithoutShedding) {

@@ -1,6 +1,7 @@
 #include "core/gather/gather_lead.h"
 
 #include "base/error.h"
+#include "core/port/overload_tuning.h"
 
 namespace coflow {
 namespace {
@@ -58,6 +59,16 @@ std::shared_ptr<ServiceHistory> GatherLead::GetHistory(ServiceNameView name) {
   return histories_[ServiceName(name)] = std::make_shared<ServiceHistory>();
 }
 
+// The time before a client's first gather reached this node was spent in no queue: the client was
+// not connected. A gather that has lost much of its timeout in that way gives no sample.
+Duration GatherLead::MeasureAge(ClientId client, const GatherRequest& request) {
+  const Time start_time = request.deadline - request.timeout;
+  const Time first_time = first_gather_times_.try_emplace(client, services_.now).first->second;
+  if (first_time - start_time > Scale(request.timeout, kOverloadTuning.max_counted_age))
+    return request.timeout;
+  return services_.now - std::max(start_time, first_time);
+}
+
 Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest request,
                            const Call* parent) {
   if (auto checked = CheckRequest(uid, request); !checked) return checked;
@@ -75,7 +86,7 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   ++services_.metrics.gathers_started;
   const GatherId id{services_.options.host, services_.options.boot_id, ++last_sequence_};
   Query query = DescribeQuery(request, uid, id.GetKey());
-  query.age = services_.now - (request.deadline - request.timeout);
+  query.age = MeasureAge(handle.client, request);
   if (const auto cause = CheckGather(resources_.ports.GetShedder(), query, request)) {
     ReportShedGather(services_, handle, query, request, *cause);
     return {};
@@ -123,6 +134,7 @@ void GatherLead::ActivateGathers() {
 }
 
 void GatherLead::Cancel(ClientId client, std::optional<uint64_t> request_id) {
+  if (!request_id) first_gather_times_.erase(client);
   std::for_each(gathers_by_handle_.lower_bound({client, request_id.value_or(0)}),
                 gathers_by_handle_.upper_bound({client, request_id.value_or(UINT64_MAX)}),
                 [](const auto& entry) { entry.second->Stop(MissReason::kCancelled); });

@@ -20,7 +20,7 @@ class GatherLead {
   std::vector<NestedDemotion> TakeNestedDemotions() {
     return std::exchange(resources_.nested_demotions, {});
   }
-  // Cancels one gather of `client`, or all of them.
+  // Cancels one gather of `client`, or all of them when it disconnects.
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
   void SetClientSlow(ClientId client, bool is_slow);
   Gather* Find(CoflowKey key) {
@@ -37,6 +37,8 @@ class GatherLead {
   // Also removes the replicas that are not in the cluster.
   [[nodiscard]] Result<> CheckRequest(uint32_t uid, GatherRequest& request) const;
   std::shared_ptr<ServiceHistory> GetHistory(ServiceNameView name);
+  // For Query::age.
+  Duration MeasureAge(ClientId client, const GatherRequest& request);
   // Moves waiting gathers into the port's plan while it has room.
   void ActivateGathers();
 
@@ -48,6 +50,7 @@ class GatherLead {
   absl::btree_set<std::pair<Time, CoflowKey>> waiting_gathers_;     // By deadline.
   absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
   absl::flat_hash_map<uint32_t, uint64_t> request_bytes_by_uid_;
+  absl::flat_hash_map<ClientId, Time> first_gather_times_;
   uint64_t shard_count_ = 0;
   uint64_t last_sequence_ = 0;
 };

@@ -39,7 +39,8 @@ class Transmitter {
   }
   void SendToConfiguredAddress(HostId peer, const PingFrame& frame) {
     if (IsOverloaded()) return;
-    SendControl({.peer = peer, .queue = kControlQueue, .to_configured_address = true}, EncodeFrame(frame));
+    SendControl({.peer = peer, .queue = kControlQueue, .to_configured_address = true},
+                EncodeFrame(frame));
   }
 
   // Sends an Offer or Data `frame` now, followed by `payload`. Posted frames go first.

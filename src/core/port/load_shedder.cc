@@ -58,7 +58,7 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
       std::max(query.rank.upper_bound / kRankScale,
                service.max_rank_bound - std::abs(1.0 * elapsed / kOverloadTuning.rank_decay_time));
   query.load = MeasureLoad(query.uid, service);
-  if (query.load.running_count == 0) service.idle_time = services_.now;
+  if (service.planned_token.use_count() == 1) service.idle_time = services_.now;
   if (query.service == kStoredService) CheckStall(id, service, query);
   if (query.age < Scale(query.timeout, kOverloadTuning.max_counted_age))
     query.token = service.token;
@@ -66,6 +66,12 @@ std::optional<DemotionCause> LoadShedder::CheckQuery(Query& query) {
     return std::nullopt;
   }
   return MakeCause(services_.options.host, PortSide::kIngress);
+}
+
+void LoadShedder::RecordPlanned(Query& query) {
+  const auto found = led_services_.find(ServiceId(query.uid, query.service));
+  if (query.token && found != led_services_.end())
+    query.planned_token = found->second.planned_token;
 }
 
 // A surge makes each of a disk's batches several times as long as the last, so the next sample of a

@@ -31,6 +31,7 @@ struct Query {
   // CheckQuery sets these two. The shedder counts the copies of the token as running queries.
   std::shared_ptr<const void> token;
   LeadLoad load;
+  std::shared_ptr<const void> planned_token;  // See RecordPlanned.
 };
 
 // How long a query waited for one host, less any wait that a plan chose; or kExpiredDelay.
@@ -47,6 +48,9 @@ class LoadShedder {
 
   // Call once for each query that this host leads. Returns the cause if this host sheds it.
   std::optional<DemotionCause> CheckQuery(Query& query);
+  // Call when a plan has decided on a stored coflow. Until then it may be waiting for its jobs to
+  // send, so it shows no stall.
+  void RecordPlanned(Query& query);
   // Returns the cause if `query` must not use `host`.
   [[nodiscard]] std::optional<DemotionCause> CheckHost(const Query& query, HostId host) const;
   // The thresholds that a stored coflow of `uid` must pass now, sorted by host. This host's entry
@@ -88,6 +92,7 @@ class LoadShedder {
 
     OverloadController controller;
     std::shared_ptr<const void> token = std::make_shared<char>();
+    std::shared_ptr<const void> planned_token = std::make_shared<char>();
     double max_rank_bound = std::numeric_limits<double>::lowest();  // Shed queries count too.
     double sampled_running_count = 0;
     double demoted_share = 0;  // Of the recent queries, those that a plan demoted and that missed.
@@ -97,7 +102,7 @@ class LoadShedder {
     std::array<HostDelay, 2> host_delays{{{.delay = kExpiredDelay}, {.delay = kExpiredDelay}}};
     Time query_time;
     Time end_time;              // Of the last query that ended.
-    Time idle_time;             // When a query last found no other running.
+    Time idle_time;             // When a query last found no planned one running.
     bool is_following = false;  // The overload of other leads is this one's too.
   };
 

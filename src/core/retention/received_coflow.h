@@ -34,6 +34,9 @@ struct ReceiverLayers {
   Scrubber& scrubber;
 };
 
+// If `flow_id` was absent at the miss, tells the lead that it was delayed, and not omitted.
+void ReportLateOffer(Transmitter& transmitter, const Holding& holding, FlowId flow_id);
+
 enum class ReceiveState : uint8_t {
   kAnonymous,     // Offers have named the key, and the spec is unknown.
   kAwaitingList,  // Offers wait until the lead's flow list is complete.

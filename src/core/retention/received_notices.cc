@@ -3,6 +3,16 @@
 
 namespace coflow {
 
+void ReportLateOffer(Transmitter& transmitter, const Holding& holding, FlowId flow_id) {
+  if (!CanShed(holding.spec) || holding.outcome.miss_reason != MissReason::kDeadline ||
+      (holding.missing_flows && std::ranges::count(*holding.missing_flows, flow_id) == 0) ||
+      holding.was_sealed) {
+    return;
+  }
+  transmitter.Post(holding.spec.lead, ReportFrame{.key = holding.key, .has_late_offer = true},
+                   kPacedDelay);
+}
+
 void ReceivedCoflow::SendReceipt(HostId peer, FlowId flow_id, uint64_t checksum,
                                  AttemptResult result, Duration delay) {
   layers_.transmitter.Post(
@@ -21,7 +31,10 @@ void ReceivedCoflow::SendFinalReceipt(HostId peer, const Attempt& attempt) {
       /*is_released=*/true,
       view_->GetOutcome()};
   if (view_->IsMoved(services_.options.host)) receipt.result = AttemptResult::kMoved;
-  if (holding != nullptr) receipt = layers_.inventory.MakeReceipt(*holding, attempt);
+  if (holding != nullptr) {
+    receipt = layers_.inventory.MakeReceipt(*holding, attempt);
+    ReportLateOffer(layers_.transmitter, *holding, attempt.flow_id);
+  }
   if (holding != nullptr || receipt.result != AttemptResult::kPending ||
       receipt.outcome.IsFailure(view_->spec) || view_->spec.recomputable) {
     return layers_.transmitter.Post(peer, receipt, kPacedDelay);

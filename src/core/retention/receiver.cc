@@ -81,6 +81,7 @@ void Receiver::HandleOffer(HostId peer, const OfferFrame& frame) {
   if (!coflows_.contains(frame.key) || frame.spec) {
     if (const Holding* holding = FindClosedHolding(frame.key)) {
       if (!holding->was_sealed) RefuseReleasedCoflow(*holding);
+      ReportLateOffer(layers_.transmitter, *holding, frame.attempt.flow_id);
       return layers_.transmitter.Post(peer, layers_.inventory.MakeReceipt(*holding, frame.attempt),
                                       kPacedDelay);
     }

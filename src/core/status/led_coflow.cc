@@ -328,6 +328,14 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   }
   if (state.late_stage && list_.receivers.contains(peer))
     participants_[peer].late_stage = state.late_stage;
+  if (frame.has_late_offer ||
+      state.late_stage.value_or(FlowStage::kNoResponse) != FlowStage::kNoResponse) {
+    has_delayed_flow_ = true;
+    if (std::exchange(is_sample_deferred_, false)) {
+      std::vector<SlowFlow> slow_flows;
+      SampleMiss(BuildOutcomeRecord(slow_flows));
+    }
+  }
   if (state_ == LeadState::kUnopened || state_ == LeadState::kRunning) {
     const bool is_obsolete = state.failure == MissReason::kRefused &&
                              std::ranges::count(moves_, peer, &ReceiverMove::from) > 0;
@@ -441,6 +449,7 @@ void LedCoflow::ApplyDecision(const Outcome& outcome) {
   if (previous_decision == Status::kPending && outcome.ending != Status::kMissed) {
     ++(decided_.IsDemoted() ? services.metrics.coflows_demoted : services.metrics.coflows_admitted);
     decided_after_ = services.now - (deadline_ - spec_.timeout);
+    if (query_ && (demotion_cause_ || !decided_.IsDemoted())) lead_.shedder_.RecordPlanned(*query_);
   }
   if (decided_.IsFinal(spec_)) {
     if (state_ == LeadState::kRunning) {
@@ -665,7 +674,7 @@ std::vector<ExpectedFlow> LedCoflow::ListLateFlows(size_t max_count) const {
   return late_flows;
 }
 
-void LedCoflow::RecordEnding() {
+OutcomeRecord LedCoflow::BuildOutcomeRecord(std::vector<SlowFlow>& slow_flows) const {
   const bool is_complete = announced_.ending == Status::kComplete;
   OutcomeRecord record{.id = spec_.id,
                        .rank = spec_.rank,
@@ -685,7 +694,6 @@ void LedCoflow::RecordEnding() {
                                        ? count - std::min(count, participant.late_flows->size())
                                        : participant.synced_flow_count;
   }
-  std::vector<SlowFlow> slow_flows;
   for (const ExpectedFlow& flow : ListLateFlows(kMaxSlowFlowCount)) {
     const HostId remote_host = flow.receiver == spec_.lead ? flow.sender : flow.receiver;
     slow_flows.push_back({.id = flow.id,
@@ -694,13 +702,27 @@ void LedCoflow::RecordEnding() {
                           .is_host_unreachable = lead_.peers_.IsUnreachable(remote_host)});
   }
   record.slow_flows = slow_flows;
+  return record;
+}
+
+void LedCoflow::SampleMiss(const OutcomeRecord& record) {
+  RecordMissedQuery(lead_.shedder_, lead_.peers_, *query_, deadline_ - spec_.timeout, spec_.lead,
+                    record);
+}
+
+void LedCoflow::RecordEnding() {
+  std::vector<SlowFlow> slow_flows;
+  const OutcomeRecord record = BuildOutcomeRecord(slow_flows);
   if (query_ && announced_.miss_reason == MissReason::kDeadline) {
-    RecordMissedQuery(lead_.shedder_, lead_.peers_, *query_, deadline_ - spec_.timeout, spec_.lead,
-                      record);
+    // A flow that no job sends has waited in no queue. Only a receiver can show that it was sent.
+    is_sample_deferred_ = !has_delayed_flow_ && !demotion_cause_ && !slow_flows.empty();
+    is_sample_deferred_ ? lead_.shedder_.RecordDelays(*query_, std::nullopt, {})
+                        : SampleMiss(record);
     // A slow disk still writes the flows of a missed coflow, so it counts as running until then.
-    lead_.log_.WaitUntilDurable(kLazyDelay, [token = query_->token] {});
+    lead_.log_.WaitUntilDurable(kLazyDelay, [query = *query_] {});
+    query_->token = query_->planned_token = nullptr;
   }
-  query_.reset();
+  if (!is_sample_deferred_) query_.reset();
   GetServices().environment.RecordOutcome(record);
 }
 

@@ -9,6 +9,7 @@
 //   - No later incarnation knows of a recomputable coflow, so nothing about it is written.
 #pragma once
 
+#include "core/outcome_record.h"
 #include "core/port/load_shedder.h"
 #include "core/status/deadline_record.h"
 #include "core/status/flow_list.h"
@@ -129,6 +130,9 @@ class LedCoflow {
   [[nodiscard]] Time GetResumptionEnd() const;
   void Finish();
   void HandleTimeout();
+  // The result refers to `slow_flows`, which this function fills.
+  OutcomeRecord BuildOutcomeRecord(std::vector<SlowFlow>& slow_flows) const;
+  void SampleMiss(const OutcomeRecord& record);
 
   Lead& lead_;
   const CoflowSpec spec_;
@@ -155,6 +159,8 @@ class LedCoflow {
   std::optional<HostId> unreachable_receiver_;
 
   std::optional<Query> query_;
+  bool has_delayed_flow_ = false;    // A receiver has reported a flow that was sent, and was late.
+  bool is_sample_deferred_ = false;  // The shedder gets the miss once that is so.
   std::optional<DemotionCause> demotion_cause_;
   // From the creation of the spec.
   std::optional<Duration> opened_after_;
