@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only its completion or its deadline freed a download.
 
-**Fix.** A cancellation frees it, and so do 2 s without a frame while its granted bytes do not arrive.
+**Fix.** A cancellation frees it, and so do 2 s without a frame while its granted bytes do not arrive and over half of the quota is in use.
 
 **Cost.** After a longer interruption the request is sent again from its start.
 

@@ -7,9 +7,9 @@ Severity: other
 
 **Symptom.** One gather with 8 requests of 1 MB missed 20 s on a link of 10 Mbps. The first fix of K150 caused this.
 
-**Cause.** A download was freed after 500 ms without new bytes, although its sender said that they were queued.
+**Cause.** A download was freed after 500 ms without new bytes, although they were only queued.
 
-**Fix.** Any frame of the sender keeps it, and the timeout is 2 s.
+**Fix.** Any frame of the sender keeps it, and the timeout is 2 s. That was not enough; see K467.
 
 **Cost.** A request whose cancellation is lost holds its quota for up to 4 s.
 

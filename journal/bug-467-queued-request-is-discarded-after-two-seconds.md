@@ -1,16 +1,17 @@
-# K467: With no fault, a request that waits for 2 s at its lead is still discarded
+# K467: Requests that waited 2 s at their lead were still discarded
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the gather fixes.
 
-**Symptom**: One gather with eight requests of 1 MB misses 12 s on an idle link of 10 Mbps, which carries nothing from
-2.8 s to 7 s. The daemon of 0.5.0 takes 8 s. At 100 Mbps, the script of K461 still failed in two of three runs. This
-breaks B14 within the limits of R1.
+**Symptom.** On a slow link, a gather with large requests sent them again and missed.
 
-**Cause**: The fix of K461 keeps a download whose sender says that its bytes are queued. `OutboundTransfer::HandleGrant`
-says so only if `IsBulk`, and `MakeGatherSpec` makes no gather bulk. So only the timeout changed.
+**Cause.** The fix of K461 assumed that a sender reports queued bytes. Only senders of bulk coflows do.
 
-**Tests**: `gather/queued_request_is_discarded_after_two_seconds`.
+**Fix.** An idle download is freed only while downloads take over half of the quota.
+
+**Cost.** Requests whose cancellation was lost can hold half of the quota until their deadline.
+
+**Tests.** `GatherRecoveryTest.RequestsThatWaitAtTheLeadAreSentOnce`. Script:
+`gather/queued_request_is_discarded_after_two_seconds`.

@@ -380,9 +380,9 @@ TEST_F(GatherRecoveryTest, GathersOfASlowCallerDoNotBlockTheirLead) {
 }
 
 TEST_F(GatherRecoveryTest, RequestsThatWaitAtTheLeadAreSentOnce) {
-  Start({.host_count = 9, .fabric = {.link_mbps = 10}});
+  Start({.host_count = 9, .fabric = {.link_mbps = 2}});
   const std::vector<PayloadRef> requests(8, MakeTestPayload(0, 1'000'000));
-  ExpectComplete(Launch({.timeout = 20s, .shards = MakeShards(8), .requests = requests}));
+  ExpectComplete(Launch({.timeout = 50s, .shards = MakeShards(8), .requests = requests}));
   EXPECT_LT(GetLeadMetrics().payload_bytes_sent, 8'200'000);
 }
 
@@ -398,6 +398,18 @@ TEST_F(GatherRecoveryTest, ReplicaThatHasReturnedIsAskedAfterTheLastLacksTheServ
   cluster->GetHost(first_host).StartClient();
   Serve(first_host);
   ExpectComplete(seen);
+}
+
+TEST_F(GatherRecoveryTest, DeadSendersReserveNoMemory) {
+  Start({.host_count = 21, .fabric = {.link_mbps = 1000}, .node = {.memory_quota_bytes = 8 << 20}});
+  reply_size = 3 << 20;
+  handler = [&](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host <= 16 ? 1ms : 500ms};
+  };
+  Observation& seen = Launch({.timeout = 10s, .min_reply_count = 4, .shards = MakeShards(20)});
+  cluster->RunFor(50ms);
+  for (HostId host = 1; host <= 16; ++host) cluster->GetHost(host).Kill();
+  EXPECT_EQ(Finish(seen).results.size(), 4);
 }
 
 TEST_F(GatherRecoveryTest, RoundTripEstimateRecoversThroughSmallReplies) {

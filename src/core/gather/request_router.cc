@@ -13,7 +13,9 @@ constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 // Nothing acknowledges a payload or ends a gather reliably. So a relay's payloads without a renewal
 // are freed after this time. The lead can send them again.
 constexpr Duration kIdleTimeout = 500ms;
-// The same for a download whose sender answers no probe, not even to say that the bytes are queued.
+// The same for a download without a frame. Its bytes may only be queued at their sender, so it
+// stays while downloads take less than this share of the quota.
+constexpr double kIdleDownloadQuotaShare = 0.5;
 constexpr Duration kDownloadTimeout = 2s;
 constexpr double kRelayQuotaShare = 0.25;
 
@@ -167,7 +169,10 @@ void RequestRouter::HandleDownloadTimeout(DownloadId id) {
   Download& download = downloads_.at(id);
   const Time deadline = download.group.GetTerms().deadline;
   const bool has_new_frame = std::exchange(download.has_new_frame, false);
-  if (services_.now >= deadline || (download.receiver.IsStalled() && !has_new_frame))
+  const bool is_quota_short =
+      download_bytes_ > kIdleDownloadQuotaShare * services_.options.memory_quota_bytes;
+  if (services_.now >= deadline ||
+      (is_quota_short && download.receiver.IsStalled() && !has_new_frame))
     return EraseDownload(id);
   download.expiry_timer.Set(std::min(deadline, services_.now + kDownloadTimeout));
 }

@@ -88,7 +88,7 @@ struct PortTuning {
     // The level rises above this fill of the upstream buffer, and falls below it...
     double target_fill = 0.02;
     // ...by this much a second for each unit of the difference.
-    double level_gain = 20;
+    double level_gain = 120;
     // The level also decays with this time constant, so that the levels of all hosts converge.
     double level_seconds = 10;
     double slowdown_per_fill = 5;

@@ -28,7 +28,7 @@ InboundTransfer::InboundTransfer(InboundGroup& group, FlowId flow_id, uint64_t s
 }
 
 InboundTransfer::~InboundTransfer() {
-  if (has_had_turn_ && group_.buffers_.keeps_whole_flows) group_.reserved_bytes_ -= size_;
+  SetReservation(false);
   if (IsReceived()) return;
   Reset(size_);
   group_.RemoveAnnouncedFlow(size_);
@@ -55,6 +55,11 @@ void InboundTransfer::UpdateRemainingWork() {
 void InboundTransfer::SetProbe(Probe probe) {
   group_.probed_count_ += int{probe == Probe::kSent} - int{probe_ == Probe::kSent};
   probe_ = probe;
+}
+
+void InboundTransfer::SetReservation(bool has_reservation) {
+  if (std::exchange(has_reservation_, has_reservation)) group_.reserved_bytes_ -= size_;
+  if (has_reservation) group_.reserved_bytes_ += size_;
 }
 
 void InboundTransfer::StopAwaiting() {
@@ -242,8 +247,8 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
   if (!port.TryCharge(charge_, size, service_class)) return false;
   port.NoteGrant(size, is_resend);
   Dequeue();
-  if (!std::exchange(has_had_turn_, true) && group_.buffers_.keeps_whole_flows)
-    group_.reserved_bytes_ += size_;
+  has_had_turn_ = true;
+  SetReservation(group_.buffers_.keeps_whole_flows);
   if (outstanding_size == 0 || is_resend) data_time_ = advance_time_ = now;
   if (is_rtt_sample) sample_ = {granted_size_, now};
   if (CongestionControl* congestion = group_.FindCongestionControl(sender_)) {
@@ -334,6 +339,8 @@ void InboundTransfer::HandleTimeout() {
   }
   // The sender may only be busy or cut off: one datagram tests that without risking an incast.
   const Range gap = reassembly_.GetRanges().FindGap(0, granted_size_);
+  // A sender that has ignored a probe may be dead, and must not keep other flows from starting.
+  if (probe_ == Probe::kSent) SetReservation(false);
   SetProbe(Probe::kSent);
   // A bulk coflow can be starved for minutes.
   if (now > data_time_ + kBulkTimeout) retry_.SetUrgency(Urgency::kBackground);

@@ -79,6 +79,8 @@ class InboundTransfer {
   [[nodiscard]] bool HasUrgentGap() const;
   void UpdateRemainingWork();
   void SetProbe(Probe probe);
+  // See ReceiveBuffers::keeps_whole_flows.
+  void SetReservation(bool has_reservation);
   // The sender has responded that the probed bytes are still in its queue.
   void HandleSenderQueue();
   void StopAwaiting();
@@ -96,6 +98,7 @@ class InboundTransfer {
   InboundTransferState state_ = InboundTransferState::kDetached;
   Probe probe_ = Probe::kNone;
   bool has_had_turn_ = false;
+  bool has_reservation_ = false;
 
   Reassembly reassembly_;
   PortWork remaining_work_;
