@@ -4,6 +4,11 @@ Each file records one design decision: the problem, every option tried with its 
 guesses. An entry describes the code of its time, so an older one can name classes and frames that are gone.
 The [documentation](../README.md#documentation) describes the current product.
 
+## Bugs
+
+Each `bug-NNN-*.md` records one bug: who found it, how it showed, its cause, its fix and cost, and its tests. Its `Status` line says
+whether it is fixed. The README lists the [open ones](../README.md#known-issues).
+
 ## Gathers
 
 - [Scheduling the shards' workers](worker-scheduling.md)

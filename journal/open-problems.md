@@ -1,6 +1,7 @@
 # Open problems
 
 Missed targets and limits of the design; the README lists the [open bugs](../README.md#known-issues). An entry is deleted when it is solved.
+Its figures were measured on 0.5.0 or earlier.
 
 ## Copies and reads
 
@@ -12,30 +13,22 @@ Missed targets and limits of the design; the README lists the [open bugs](../REA
 - A repair [misses its target](repair-share.md#the-repair-time-on-real-daemons) by 3 s when queries take 70% of every port, and by 3 s at 1 Gbps on
   a machine where the daemon's event loop is the limit. With 70 runnable threads on 24 CPUs, a repair of 35 MB took 5 to 8 s.
 - A drain needs the receiver of each copy, so it waits for `host_loss_timeout` if one is down.
-- **`CliTransferTest.WarnsOfAnUnreachableLeadWhileItWaits` fails about once in 90 runs under load.** The lead is killed just after `open`, and `recv` then prints
-  no warning for 60 s. With a pause of 1 s before the kill, one run passed, so a receiver that knows the deadline does not explain it. It may be a fault of the product.
 
 ## Witnesses and the checker
 
-- **Standard seeds 61051692 and 61023458 break P3,** with priority splits of 428 and 258 ms. Their [causes are known](rare-priority-splits.md#a-queued-retransmission): a queued retransmission of a
-  stored flow, and a restarted lead that waits for a witness. They are 2 of 100,000 seeds; a third failure among those is fixed.
 - A host that has never had a fact monitors nobody. If four of its seven voters die unnoticed, or it restarts after two of its
   witnesses have, its first stored coflows fail with `unavailable` until they return or are removed. No data is at stake.
 - A host that has no witnesses yet completes no stored coflow while any other host is silent, unless most hosts saw it being added or
   `last_initial_host_id` applies. That is [the price](witness-changes.md#finding-the-set-with-an-empty-disk) of never taking a lost disk for a first start.
 - Flows of an absent receiver stay unreadable, although not lost, if losses leave fewer than two other hosts with a data
-  directory. Removing the lost hosts from the cluster file ends that.
+  directory. Listing the lost hosts in `removed_host_ids` ends that.
 - A cluster that has had a stored coflow is never silent again: its leads and receivers send heartbeats to their voters.
-- `many-disks` seed 51401263 fails, 1 of 2,000: if a lead and its witnesses lose their disks together, a committed `MoveReceiver` can be undone.
-  The old receiver then completes, and a `Read` at the new one is `complete` without the moved flows. That is beyond the fault model.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
 ## The independent check
 
-- **Seed 31 failed on 16 machines at commit ac4b13e, and the fault is not fixed.** `MoveReceiver` can succeed because its coflow has missed, before the new receiver
-  knows of the move or the miss. A valid `Send` to that host then fails with `invalid_argument` instead of `missed`. It [occurred once](independent-check.md#results-for-050), and lost no acknowledged data.
-- It last ran at commit 2040451, where seed 33 passed on 16 machines with power loss. It has not run on later commits, the first of which reverts that commit's change.
+- It last ran on 0.5.0, at commit 2040451, where seed 33 passed on 16 machines with power loss. It has not run on later commits, the first of which reverts that commit's change.
 - It is written in Python, so it checks neither the notices of C and C++ jobs under default settings nor that no reply callback starts late.
 
 ## Workers and replicas
@@ -143,7 +136,6 @@ Missed targets and limits of the design; the README lists the [open bugs](../REA
 - No row moves until every input partition is split. On a slow network P2P may therefore be faster; nothing was measured on
   separate machines or shaped links.
 - A merge has no hash join of its own, so Dask can load all of one side before the other. Merges that exceed memory were not measured.
-- If a sender's daemon stays down, the shuffle fails only after its deadline, once for each of five attempts.
 
 ## Measurements
 
