@@ -1,11 +1,15 @@
-# K167: The metadata grpc-trace-bin and grpc-tags-bin must reach the shard's server
+# K167: The metadata `grpc-trace-bin` and `grpc-tags-bin` do not reach a shard's server
 
 Status: open
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/connectors`.
+**Found by** the independent, model-run test of the connectors.
 
-**Symptom.** N3: the metadata grpc-trace-bin and grpc-tags-bin must reach the shard's server. The server is a stock Node.js HTTP/2 server that replies with the call's headers, because Python's gRPC server does not show these keys to a handler. The control calls it without the bridges.
+**Symptom**: N3: of the metadata of a `Gather` call, these two keys are lost.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause**: gRPC's C core parses them as keys of its own, and its `PublishToAppEncoder` passes only a fixed list of those
+to an application. So the aggregator's bridge never sees them.
 
-**Tests.** `tests/reproductions/connectors/grpc_trace_metadata_dropped.py`, expected to fail.
+**Fix**: None. A channel filter could read them, but needs gRPC's internal headers, which Debian does not ship; the
+alternative is to decode HTTP/2 in the bridge. Other trace headers, such as `traceparent`, arrive.
+
+**Tests**: `tests/reproductions/connectors/grpc_trace_metadata_dropped.py`, expected to fail.

@@ -1,15 +1,20 @@
-# K462: A second restart of the daemon admits a caller whom the newest registration denies
+# K462: a second restart of the daemon admitted a caller whom the newest registration denies
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the gather fixes.
 
-**Symptom**: The newest process of a service, which denies a user, is suspended for 2 s while its daemon restarts twice.
-That user then gets replies from an older process. Q11 and Q16 promise `kUnavailable` for 30 s.
+**Symptom**: While the newest process was suspended through two restarts, a denied user got replies from an older one.
 
-**Cause**: `GatherSession::HandleConnect` sends `newer_access_list` once and forgets it, and
-`WorkerPool::AnnounceAccessList` announces only the lists of connected registrations, never `awaited_list_`.
+**Cause**: The older process returned the newer access list with its first renewal only.
 
-**Tests**: `gather/second_restart_restores_old_access_list`.
+**Fix**: It returns the list once to each incarnation of the daemon. The daemon announces the time at which it stops
+awaiting that registration, so further restarts do not extend the 30 s.
+
+**Cost**: None.
+
+**Tests**: `ClientTest.RenewsAServiceWithTheNewerAccessListOnceForEachIncarnation` and
+`AccessListRenewalTest.FurtherRestartsKeepTheExpiryOfTheNewerList`. The script is
+`tests/reproductions/gather/second_restart_restores_old_access_list.py`.

@@ -1,16 +1,20 @@
-# K464: Restarting two replicas' gRPC servers in turn fails queued calls
+# K464: restarting two replicas' gRPC servers in turn failed queued calls
 
-Status: open
+Status: fixed
 
 Severity: other
 
 **Found by** the independent, model-run test of the gather fixes.
 
-**Symptom**: With graceful restarts, one host at a time, 3 to 58 of 400 shards fail with "Connection refused" from a
-server that has been serving again for a second. This breaks N6 and O10.
+**Symptom**: Shards failed with "Connection refused" from a server that had been serving again for a second.
 
-**Cause**: Until a bridge notices that its server has stopped, it fails queued calls with `UNAVAILABLE`. The daemon
-counts those as run and retains the error, so it answers the second pass of K141 with it. `CallServer::FailCalls` forgets
-only the calls that no handler has seen.
+**Cause**: The daemon retained the bridge's `unavailable`, and answered the lead's second pass with it.
 
-**Tests**: `connectors/grpc_rolling_restart_fails_queued_calls`.
+**Fix**: It runs such a call again if the service has been registered since the call arrived.
+
+**What failed**: Forgetting every such call at once gave a server that stays unavailable a further call for each gather.
+
+**Cost**: A handler that answered `unavailable` can run once more after each new registration.
+
+**Tests**: `SenderTranscriptTest.UnavailableCallRunsAgainOnlyAfterANewRegistration`. The script is
+`tests/reproductions/connectors/grpc_rolling_restart_fails_queued_calls.py`.

@@ -1,16 +1,19 @@
-# K481: `explain ID` of a missed gather fails on a host that has not caught up
+# K481: `explain ID` of a missed gather failed on a host that had not caught up
 
-Status: open
+Status: fixed
+
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** O24. It is a regression from 0.5.0. A host runs gathers although it has not caught up: it has restarted while another of three
-is down, or a new cluster has started without one host. Gathers to that host miss, and `coflow explain` lists them. But `coflow explain ID`
-blocks for 10 s and exits with 5: "host 0 cannot list its coflows yet". That lasts for the whole outage. `coflow top --all` fails in the same way,
-although `coflow drain` recommends it for "has not caught up with its witnesses".
+**Symptom**: It blocked for 10 s and exited with 5, for the whole outage of another host.
 
-**Cause.** Since the fix of K305, a `ListRequest` for an unknown id waits for the catch-up. `FindCoflow` in `src/cli/explain_command.cc` first
-looks the id up as a stored coflow, also with `--service`, and returns any error but `kNotFound` before it reads the gathers' outcomes.
+**Cause**: It first looked the id up as a stored coflow, and since the fix of K305 that listing waits for the catch-up.
 
-**Tests.** `history/explain_gather_waits_for_catch_up`.
+**Fix**: On such a host, and with `--service`, it looks among the gathers first. `top --all` still fails there, as
+`list` does, because its answer could be wrong; `top` works.
+
+**Cost**: None.
+
+**Tests**: `test_explain_describes_a_gather_before_the_host_has_caught_up`. The script is
+`tests/reproductions/history/explain_gather_waits_for_catch_up.py`.

@@ -56,6 +56,8 @@ struct AccessList {
   Time registration_time;              // On the node's clock.
   std::vector<uint32_t> allowed_uids;  // Sorted.
   bool allow_all_users = false;
+  // Set while the node awaits the renewal of that registration, which counts as ended afterwards.
+  std::optional<Time> expiry;
 };
 
 // Contributes workers to `service` of the caller's uid; any number of registrations may share a

@@ -10,8 +10,8 @@ namespace {
 // history of the gathers and stored coflows that it has ended as their lead.
 class CoflowFinder {
  public:
-  CoflowFinder(AdminClient& admin, const Connection& connection)
-      : admin_(admin), connection_(connection) {}
+  CoflowFinder(AdminClient& admin, const Connection& connection, bool is_catching_up)
+      : admin_(admin), connection_(connection), is_catching_up_(is_catching_up) {}
 
   Result<std::vector<nlohmann::json>> ListOutcomes(const nlohmann::json& filter) {
     return ExecuteAdmin(admin_, AdminCommand::kListOutcomes, filter)
@@ -24,6 +24,13 @@ class CoflowFinder {
 
   // `text` is a spec or an id. Gathers may share an id; the latest miss among them is chosen.
   Result<nlohmann::json> FindCoflow(const std::string& text, const std::string& service) {
+    // A search for a stored coflow waits until the host has caught up, which gathers do not need.
+    if (const auto id = ParseUnsigned("COFLOW", text);
+        id && (is_catching_up_ || !service.empty())) {
+      const auto outcomes = ListOutcomes({{"id", *id}, {"service", service}});
+      if (outcomes && !outcomes->empty() && !outcomes->front().at("service").is_null())
+        return outcomes->front();
+    }
     const Result<CoflowSpec> spec = connection_.ResolveCoflow(text);
     const Result<CoflowReport> report =
         spec.and_then([this](const CoflowSpec& value) { return connection_.FindReport(value); });
@@ -70,6 +77,7 @@ class CoflowFinder {
 
   AdminClient& admin_;
   const Connection& connection_;
+  const bool is_catching_up_;
 };
 
 class ExplainCommand final : public DaemonCommand {
@@ -87,7 +95,7 @@ class ExplainCommand final : public DaemonCommand {
                                const Output& output) override {
     const auto connection = Connection::Open(socket_path_);
     if (!connection) return tl::unexpected(connection.error());
-    CoflowFinder finder(admin, *connection);
+    CoflowFinder finder(admin, *connection, info.at("node").value("catching_up", 0) != 0);
     if (coflow_.empty()) {
       return finder.ListOutcomes({{"service", service_}}).map([&](const auto& outcomes) {
         output.PrintResult({{"misses", nlohmann::json(outcomes)}},

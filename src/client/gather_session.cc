@@ -47,15 +47,16 @@ void GatherSession::Stop(Time now, uint64_t request_id) {
   if (is_connected_) transport_.SendRequest(request_id, StopRequest{});
 }
 
-void GatherSession::HandleConnect() {
+void GatherSession::HandleConnect(BootId daemon_boot_id) {
+  const bool has_restarted = std::exchange(daemon_boot_id_, daemon_boot_id) != daemon_boot_id;
   is_connected_ = true;
   is_node_restarting_ = false;
   // A gather may need a service of this client.
   for (auto& [request_id, service] : services_) {
     SetTimer(request_id, service.timeout, kNever);
-    // It is sent once, because a daemon of 0.5.0 closes the connection for it.
-    std::get<ServeRequest>(service.request).newer_access_list =
-        std::exchange(service.newer_access_list, std::nullopt);
+    // Each incarnation gets it once, because a daemon of 0.5.0 closes the connection for it.
+    if (!has_restarted) service.newer_access_list.reset();
+    std::get<ServeRequest>(service.request).newer_access_list = service.newer_access_list;
     if (!service.is_retired) transport_.SendRequest(request_id, service.request);
   }
   for (const auto& [request_id, gather] : gathers_)

@@ -30,7 +30,7 @@ class GatherSession {
   void Retire(uint64_t request_id);
   // The remaining methods are those of ClientSession.
   void Stop(Time now, uint64_t request_id);
-  void HandleConnect();
+  void HandleConnect(BootId daemon_boot_id);
   void HandleDisconnect(Time now);
   void HandleReply(Time now, uint64_t request_id, NodeReply reply);
   void FailRequests(const Error& error);
@@ -74,6 +74,7 @@ class GatherSession {
   Duration reconnect_timeout_;
   SessionTransport& transport_;
   std::vector<Delivery>& deliveries_;
+  BootId daemon_boot_id_ = 0;  // Of the last connection.
   bool is_connected_ = false;
   bool is_node_restarting_ = false;  // From its announcement to the next connection.
   GatherMap gathers_;

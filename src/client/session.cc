@@ -118,7 +118,7 @@ void ClientSession::Submit(Time now, uint64_t request_id, ClientRequest request,
 void ClientSession::HandleConnect(Time /*now*/) {
   if (is_connected_) return;
   is_connected_ = true;
-  gathers_.HandleConnect();
+  gathers_.HandleConnect(daemon_boot_id_);
   timers_.clear();  // Every watcher got its notice at the disconnection.
   for (const uint64_t request_id : ListRequestIds()) {
     Entry& entry = requests_.at(request_id);

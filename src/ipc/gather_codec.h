@@ -80,7 +80,7 @@ void SerializeBody(Codec& codec, GatherRequest& request) {
 
 template <typename Codec>
 void SerializeBody(Codec& codec, AccessList& list) {
-  codec(list.registration_time, list.allowed_uids, list.allow_all_users);
+  codec(list.registration_time, list.allowed_uids, list.allow_all_users, list.expiry);
   codec.Require(std::ranges::is_sorted(list.allowed_uids));
 }
 

@@ -562,7 +562,7 @@ TEST_F(ClientTest, AMalformedFrameClosesOnlyItsConnection) {
   EXPECT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));
 }
 
-TEST_F(ClientTest, RenewsAServiceOnceWithTheAccessListOfANewerRegistration) {
+TEST_F(ClientTest, RenewsAServiceWithTheNewerAccessListOnceForEachIncarnation) {
   const auto client = Connect().value();
   auto served = std::async(
       std::launch::async, [&] { return client->Serve("test", [](const Request& /*request*/) {}); });
@@ -571,8 +571,9 @@ TEST_F(ClientTest, RenewsAServiceOnceWithTheAccessListOfANewerRegistration) {
   server_->SendReply(requests_[0].first, list);
   server_->SendReply(requests_[0].first, Done{});
   ASSERT_TRUE(ServeUntilReady(std::move(served)));
-  for (const std::optional<AccessList>& expected : {std::optional(list), {}}) {
+  for (const std::optional<AccessList>& expected : {std::optional(list), {list}, {}}) {
     requests_.clear();
+    if (!expected) --server_options_.boot_id;  // The same daemon has closed the connection.
     server_.reset();
     StartServer();
     ASSERT_TRUE(ServeUntil([&] { return requests_.size() == 1; }));

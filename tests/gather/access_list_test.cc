@@ -50,5 +50,15 @@ TEST_F(AccessListRenewalTest, OlderListAppliesIfTheNewerProcessNeverReturns) {
   EXPECT_EQ(host_.GetMetrics().calls_started, 1);
 }
 
+TEST_F(AccessListRenewalTest, FurtherRestartsKeepTheExpiryOfTheNewerList) {
+  ServeRequest renewal = older_renewal_;
+  renewal.newer_access_list =
+      AccessList{.registration_time = newer_time_, .expiry = host_.GetLocalTime() + 2s};
+  Register(1000, newer_time_ - 1ms, renewal);
+  EXPECT_EQ(CallService(), ErrorCode::kUnavailable);
+  transcript_.RunFor(3s);
+  EXPECT_EQ(CallService(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -91,3 +91,15 @@ def test_recv_fails_if_it_cannot_tell_whether_the_coflow_finished_late(
     assert process.wait(120) == 5
     assert cluster.run_cli(0, *arguments).returncode == 3
     assert (output_directory / "flow-0").read_bytes() == payload
+
+
+def test_explain_describes_a_gather_before_the_host_has_caught_up(cluster, lead):
+    cluster.stop_host(2)
+    cluster.restart_host(0)
+    wait_until(
+        lambda: lead.gather("test", [2], timeout=0.3, coflow_id=77).wait().miss_reason
+        != "node_lost"
+    )
+    wait_until(lambda: run_json(cluster, 0, "explain")["misses"])
+    assert run_json(cluster, 0, "status")["node"]["catching_up"] == 1
+    assert run_json(cluster, 0, "explain", "77")["service"] == "test"

@@ -20,31 +20,35 @@ void WorkerPool::Register(RequestHandle handle, ServeRequest request) {
   const auto position = std::ranges::find_if(registrations_, [&](const Registration& other) {
     return other.access_list.registration_time > time;
   });
+  std::optional<AccessList>& newer = request.newer_access_list;
   registrations_.insert(
       position, {handle,
                  {time, std::move(request.options.allowed_uids), request.options.allow_all_users},
-                 time,
+                 newer ? std::pair(newer->registration_time, newer->expiry)
+                       : std::pair(time, std::optional<Time>()),
                  worker_count});
   worker_count_ += worker_count;
-  if (request.newer_access_list &&
-      request.newer_access_list->registration_time > awaited_list_.registration_time) {
-    awaited_list_ = std::move(*request.newer_access_list);
-    awaited_list_expiry_ = services_.now + kRenewalTimeout;
+  if (newer && (!awaited_list_ || newer->registration_time > awaited_list_->registration_time)) {
+    newer->expiry = std::min(newer->expiry.value_or(kNever), services_.now + kRenewalTimeout);
+    awaited_list_ = std::move(newer);
   }
-  if (registrations_.back().access_list.registration_time >= awaited_list_.registration_time)
-    awaited_list_expiry_ = Time::min();
+  if (awaited_list_ &&
+      registrations_.back().access_list.registration_time >= awaited_list_->registration_time) {
+    awaited_list_.reset();
+  }
   AnnounceAccessList();
 }
 
 void WorkerPool::AnnounceAccessList() {
-  const AccessList* newest = FindAccessList();
+  const AccessList* newest = FindAwaitedAccessList();
+  if (newest == nullptr) newest = FindAccessList();
   if (newest == nullptr) return;
+  const std::pair version(newest->registration_time, newest->expiry);
   for (Registration& registration : registrations_) {
     // A client of 0.5.0 cannot decode the reply.
     if (registration.is_retired || GetServeTime(registration.handle.request_id) == Time::max())
       continue;
-    if (std::exchange(registration.newest_time, newest->registration_time) !=
-        newest->registration_time)
+    if (std::exchange(registration.announced, version) != version)
       services_.environment.SendReply(registration.handle, *newest);
   }
 }
@@ -78,7 +82,7 @@ const AccessList* WorkerPool::FindAccessList() const {
 }
 
 const AccessList* WorkerPool::FindAwaitedAccessList() const {
-  return services_.now < awaited_list_expiry_ ? &awaited_list_ : nullptr;
+  return awaited_list_ && services_.now < awaited_list_->expiry ? &*awaited_list_ : nullptr;
 }
 
 uint32_t WorkerPool::ComputeCapacity(const Registration& registration) const {

@@ -59,8 +59,9 @@ class WorkerPool {
   struct Registration {
     RequestHandle handle;
     AccessList
-        access_list;   // With the first registration's time, which can precede this incarnation.
-    Time newest_time;  // Of the last list that the client was sent, or of its own.
+        access_list;  // With the first registration's time, which can precede this incarnation.
+    // The time and expiry of the list that the client takes for the newest.
+    std::pair<Time, std::optional<Time>> announced;
     uint32_t worker_count = 0;
     uint32_t held_count = 0;  // The delivered calls that hold a worker or wait for one.
     bool is_retired = false;
@@ -86,8 +87,7 @@ class WorkerPool {
   UserLoads& user_loads_;
   std::list<Registration> registrations_;           // From the oldest to the newest.
   absl::btree_map<uint64_t, Delivery> deliveries_;  // By call id.
-  AccessList awaited_list_;
-  Time awaited_list_expiry_ = Time::min();
+  std::optional<AccessList> awaited_list_;
   HandlerTimeModel model_;
   uint32_t worker_count_ = 0;
   uint32_t held_count_ = 0;
