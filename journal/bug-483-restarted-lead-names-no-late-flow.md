@@ -1,15 +1,19 @@
-# K483: Just after a restart, the lead's final status of a wide missed coflow names no absent flow
+# K483: Just after a restart, the lead's status of a wide missed coflow named no absent flow
 
-Status: open
+Status: fixed
+
 Severity: wrong answer
 
-**Found by** the independent, model-run test of stored coflows.
+**Found by** the independent, model-run test of stored coflows, in the fix of K332.
 
-**Symptom.** S19. This remains of K332. A bulk coflow of 5,000 or more flows misses, and no flow was sent. A `GetStatus` that is pending
-while the lead restarts returns `missed` with empty `late_flows`, in every run. A second later the same call names every flow.
-`docs/api.md` says that `late_flows` names every flow of a missed bulk coflow after a restart. Lists of 500 and 2,000 flows held.
+**Symptom**: A `GetStatus` that was pending while the lead restarted returned `missed` with empty `late_flows`, for
+5,000 flows or more.
 
-**Cause.** `Lead::RestoreCoflow` creates the finished coflow at once, and rebuilds its list in slices of 1,024 through `StartOpen`.
-`RecoverSlice` reports the end of the recovery without waiting for those operations, so waiting requests see an empty list.
+**Cause**: The restored coflow answered queries while its list was still being rebuilt in slices.
 
-**Tests.** `history/restarted_lead_names_no_late_flow`.
+**Fix**: The recovery restores a coflow and its list in one step.
+
+**Cost**: That step blocks the event loop in proportion to the list's length, once after each restart.
+
+**Tests**: `LeadRecoveryTest.FirstStatusAfterARestartNamesEveryFlowOfALongList`;
+`tests/reproductions/history/restarted_lead_names_no_late_flow.py`.

@@ -140,6 +140,17 @@ TEST_F(LeadRecoveryTest, MissedCoflowNamesItsLateFlowsAfterARestart) {
   EXPECT_THAT(Finish(status).GetLast<StatusUpdate>()->late_flows, testing::SizeIs(2));
 }
 
+TEST_F(LeadRecoveryTest, FirstStatusAfterARestartNamesEveryFlowOfALongList) {
+  CoflowOptions options{.timeout = 2s};
+  for (FlowId id = 0; id < 20'000; ++id) options.flows.push_back({id, 1, 2});
+  Coflow coflow = Create(0, options);
+  Open(coflow);
+  ASSERT_THAT(GetStatuses(coflow.watch), Contains(Status::kMissed));
+  Restart(0);
+  const Log status = GetHost(0).Submit(StatusRequest{coflow.spec});
+  EXPECT_EQ(Finish(status).GetLast<StatusUpdate>()->late_flows.size(), options.flows.size());
+}
+
 TEST_F(LeadRecoveryTest, DeadlineSurvivesARebootAfterTheWitnessesWereReplaced) {
   Start({.host_count = 7});
   cluster->SetMemberCount(4);

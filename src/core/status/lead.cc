@@ -96,8 +96,7 @@ void Lead::Open(OpenRequest request, std::optional<Error> refusal, ResultCallbac
       AddWaitingOpen(key, {id, std::nullopt, services_.now, reply});
     };
   }
-  StartOpen({spec, std::move(request.flows)}, ListSource::kRequest, std::move(refusal),
-            std::move(on_result));
+  StartOpen({spec, std::move(request.flows)}, std::move(refusal), std::move(on_result));
 }
 
 void Lead::AddWaitingOpen(CoflowKey key, WaitingOpen open) {
@@ -145,14 +144,13 @@ void Lead::ExpireOpens() {
   if (!waiting_opens_.empty()) open_timer_.Set(services_.now + timeout / 8);
 }
 
-void Lead::StartOpen(FlowListBuilder builder, ListSource source, std::optional<Error> refusal,
+void Lead::StartOpen(FlowListBuilder builder, std::optional<Error> refusal,
                      ResultCallback on_result) {
   const CoflowSpec spec = builder.GetSpec();
-  Operation operation{
-      [this, builder = std::move(builder), source, refusal = std::move(refusal)]() mutable {
-        return AdvanceOpen(builder, source, refusal);
-      },
-      std::move(on_result)};
+  Operation operation{[this, builder = std::move(builder), refusal = std::move(refusal)]() mutable {
+                        return AdvanceOpen(builder, ListSource::kRequest, refusal);
+                      },
+                      std::move(on_result)};
   // A bulk Open commits a fact, so a burst of them would delay the commits of short coflows.
   if (!CanResume(spec) || !IsCurrentLead(services_, spec) || !facts_.IsBacklogged()) {
     return AdvanceOperation(std::move(operation));
@@ -349,6 +347,7 @@ void Lead::RecoverSlice() {
     const CoflowKey list_owner = GetFlowListKey(*key);
     if (fact) {
       RestoreCoflow(*fact, *key);
+      count += fact->spec.flow_count / 16;
     } else if (!coflows_.contains(list_owner) &&
                !facts_.ReadFact<LeadFact>({list_owner, FactKind::kLead, 0})) {
       facts_.EraseFacts(*key, FactKind::kLead);
@@ -367,17 +366,21 @@ void Lead::RecoverSlice() {
   on_recovered_();
 }
 
+// In one step, because a restored coflow already answers queries, and a miss needs its list.
+void Lead::RestoreList(FlowListBuilder builder, ListSource source) {
+  while (!AdvanceOpen(builder, source, std::nullopt).value_or(true)) {
+  }
+}
+
 void Lead::RestoreCoflow(const LeadFact& fact, CoflowKey key) {
   coflows_.try_emplace(key, *this, fact, key);
   const auto logged_list = restored_lists_.extract(key);
   if (CanResume(fact.spec) && fact.flow_list_digest != 0 && !fact.outcome.IsSuccess()) {
-    const auto ignore_result = [](const Result<>& /*result*/) {};
     // An incomplete list belongs to an Open that had not succeeded, which its client repeats.
     if (auto flows = ReadFlowList(facts_, key, fact.spec.flow_count)) {
-      StartOpen({fact.spec, std::move(*flows)}, ListSource::kFacts, std::nullopt, ignore_result);
+      RestoreList({fact.spec, std::move(*flows)}, ListSource::kFacts);
     } else if (logged_list) {
-      StartOpen({fact.spec, std::move(logged_list.mapped())}, ListSource::kRequest, std::nullopt,
-                ignore_result);
+      RestoreList({fact.spec, std::move(logged_list.mapped())}, ListSource::kRequest);
     }
   }
   ResumeOpens(key);

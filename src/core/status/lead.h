@@ -69,8 +69,7 @@ class Lead {
   LedCoflow* FindOrCreateCoflow(const CoflowSpec& spec, CoflowKey key);
   [[nodiscard]] bool CanCreateCoflow(const CoflowSpec& spec) const;
   [[nodiscard]] bool IsFull() const;
-  void StartOpen(FlowListBuilder builder, ListSource source, std::optional<Error> refusal,
-                 ResultCallback on_result);
+  void StartOpen(FlowListBuilder builder, std::optional<Error> refusal, ResultCallback on_result);
   Result<bool> AdvanceOpen(FlowListBuilder& builder, ListSource source,
                            const std::optional<Error>& refusal);
   void AddWaitingOpen(CoflowKey key, WaitingOpen open);
@@ -80,6 +79,7 @@ class Lead {
   void AdvanceOperation(Operation operation);
   void StartDeferredOpens();
   void RecoverSlice();
+  void RestoreList(FlowListBuilder builder, ListSource source);
   void RestoreCoflow(const LeadFact& fact, CoflowKey key);
   // Adds to `outcome` a low priority that any host has reported or this disk has, and tells the
   // receivers of it.
