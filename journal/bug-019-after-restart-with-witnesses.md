@@ -4,6 +4,15 @@ Status: open
 
 **Found by** the checks of release 0.5.0.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Symptom.** A host restarts while two of its three witnesses are down, or any other host of a cluster of two or three. `Read` of
+its intact flows fails with `unavailable`, which names those hosts.
 
-**Tests.** None yet.
+**Cause.** An old disk looks like an intact one. In a second run, the job has released the flow, only the silent hosts have
+that commit, and this host has returned to an older disk. Both runs are inside the fault model, and this host sees the same in both. So
+delivering the flow would undo a release.
+
+**Fix.** None is possible within that model. A mark of a clean stop is in a backup too. The part about a host that never had a fact
+is smaller: the first election of three hosts again needs only two.
+
+**Tests.** `QuorumTest.OnlyADeclaredRemovalWaivesAVote` shows the remedy.
+`tests/reproductions/operations/restart_without_witnesses.py` is expected to fail.

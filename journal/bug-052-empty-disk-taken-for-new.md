@@ -23,5 +23,5 @@ histories have facts of one coflow, those of the running one win; so a host with
 releases of unknown coflows, up to `max_coflow_count`. Witnesses of 0.5.0 do not refuse. A holder can still be told
 to erase a copy if the cluster file omitted every voter, and the voters stay silent for 10 s after the reload.
 
-**Tests.** `HistoryTest`, `QuorumTest.EmptyHostThatTookItselfForNewErasesNothing`, `DurabilitySeedTest`,
+**Tests.** `HistoryTest`, `QuorumTest.EmptyHostThatTookItselfForNewErasesNothing`, `.EmptyHostWhoseWitnessRunsWithoutItsDataDirectoryErasesNothing`, `DurabilitySeedTest`,
 `tests/reproductions/status/storeless_witness_loses_flow.py`.

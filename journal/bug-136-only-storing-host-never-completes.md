@@ -1,11 +1,17 @@
-# K136: The only host with a data directory keeps one copy
+# K136: The only host with a data directory never completed a stored coflow
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
+**Found by** the independent, model-run test of histories.
 
-**Symptom.** Promise S1 and docs/state-machines.md: the only host with a data directory keeps one copy. Hosts 1 and 2 are embedded nodes without a data directory. Host 0 sends a flow to itself. There is no fault. The coflow must complete, or be refused with a cause. --control omits hosts 1 and 2.
+**Symptom.** Beside two embedded nodes without a data directory, a flow that the host sent to itself missed its deadline.
 
-**Cause and fix.** The cause is not confirmed, and no fix has landed.
+**Cause.** It kept one copy only if the cluster file had no other host, and otherwise offered the flow to those nodes without end.
 
-**Tests.** `tests/reproductions/history/only_storing_host_never_completes.py`, expected to fail.
+**Fix.** A host without witnesses keeps one copy while every other host has said that it has no store. It makes the second
+copy when one restarts with a data directory.
+
+**Cost.** Until then, the loss of that disk loses the flow, as in a cluster of one host.
+
+**Tests.** `QuorumTest.OnlyHostWithADataDirectoryKeepsOneCopyUntilAnotherHasOne`,
+`tests/reproductions/history/only_storing_host_never_completes.py`.

@@ -71,7 +71,7 @@ messages in both. So either the first run waits, the second loses flows, or the 
 | Option | Why not |
 |---|---|
 | A generation number on each added host | An operator who forgets it gets the loss. The default must be the safe case |
-| Start anew, and merge the two histories when W returns | Both have acknowledged facts, and a witness has one replica for each owner. It needs a second recovery of a running node, and no copy could be freed while any host is silent |
+| Start anew, and merge the two histories when W returns | Built later, for the cases that the rules get wrong; see K52. Both have acknowledged facts, and a witness has one replica for each owner. It needs a second recovery of a running node, and no copy could be freed while any host is silent |
 | Start anew, but never count as caught up | The host could not replace a witness, nor read its own new flows after a restart |
 
 `last_initial_host_id` is the statement. Without it, the first start of a cluster with a dead host now costs an edit of the file, which a
@@ -94,8 +94,18 @@ Refusing to resume unless a witness has run throughout was considered. It would 
 
 ## Disks of 0.3.0
 
-A marker fact for each converted host would keep its table from ever being empty, and so its heartbeats from ever stopping. The
-conversion now commits before the first watermark, so the watermark itself is the marker, and costs no state.
+The watermark was first the only marker of a conversion, and cost no state. It lost flows after a rollback or a start without the
+disk, so a lasting fact now lists the converted keys; see K301.
+
+## Leads from a review of 0.5.0
+
+| Lead | Result |
+|---|---|
+| An empty disk with a cluster file of one host is new, and overwrites its witnesses after the reload | Reproduced, and fixed as K52 |
+| An owner that is omitted for 1 h loses its set and its watermark | Reproduced, and fixed as K202 |
+| With a receiver omitted, a drain ends although the host has the last replica | The same |
+| Digests omit the values | By reasoning, not by a run: two values could share a version only if two writers shared an epoch, which K28 and K52 rule out. A value is verified by its checksum whenever it is loaded |
+| Facts are never scrubbed | By reasoning: a running host uses and sends its copy in memory, and a start finds the damage and fetches the fact again (K31). A loss needs damage of the same fact on every replica, and a restart of all of them |
 
 ## Wrong guesses
 

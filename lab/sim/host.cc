@@ -150,7 +150,7 @@ void SimulatedHost::Kill() {
   earlier_counters_ = GetMetrics();
   node_.reset();
   // The process dies at a random point of the I/O in progress.
-  if (options_.store_kind == StoreKind::kDisk) {
+  if (store_kind_ == StoreKind::kDisk) {
     file_system_->FailAfterOperations(DrawRandom() % 6);
     disk_.RunCurrentWork();
     file_system_->FailAfterOperations(MemoryFileSystem::kUnlimited);
@@ -190,9 +190,9 @@ Result<> SimulatedHost::Start() {
     };
     node_options.boot_id = node_options.get_verified_boot_id(id_);
   }
-  if (options_.store_kind == StoreKind::kTiming) {
+  if (store_kind_ == StoreKind::kTiming) {
     store_ = std::make_unique<TimingStore>(disk_);
-  } else if (options_.store_kind == StoreKind::kDisk) {
+  } else if (store_kind_ == StoreKind::kDisk) {
     StoreOptions store_options = options_.store;
     store_options.seed = node_options.boot_id;
     auto store = OpenStore(file_system_, disk_, store_options);

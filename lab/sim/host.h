@@ -74,6 +74,8 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   [[nodiscard]] NodeMetrics GetMetrics() const;
   // The modelled CPU time that the daemon has used; see SimulatedClusterOptions.
   [[nodiscard]] Duration GetCpuTime() const { return cpu_time_; }
+  // Applies from the next Start.
+  void SetStoreKind(StoreKind kind) { store_kind_ = kind; }
   // Restore and Wipe require a stopped daemon.
   MemoryFileSystem& GetFileSystem() { return *file_system_; }
   // Null unless the daemon runs with StoreKind::kDisk.
@@ -117,6 +119,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   HostId id_;
   const SimulatedClusterOptions& options_;
   std::shared_ptr<const Membership> membership_ = options_.node.membership;
+  StoreKind store_kind_ = options_.store_kind;
   EventQueue& queue_;
   Fabric& fabric_;
   Policy* policy_ = nullptr;

@@ -97,6 +97,58 @@ TEST_F(QuorumTest, ReleaseOnAnEmptyHostThatTookItselfForNewHolds) {
   EXPECT_EQ(cluster->SumMetrics().own_facts, 0U);
 }
 
+TEST_F(QuorumTest, OnlyHostWithADataDirectoryKeepsOneCopyUntilAnotherHasOne) {
+  Start({.host_count = 3, .store_kind = StoreKind::kNone});
+  const auto add_store = [&](HostId host) {
+    GetHost(host).SetStoreKind(StoreKind::kDisk);
+    Restart(host);
+    cluster->RunFor(5s);
+  };
+  add_store(0);
+  sender = 0;
+  const Coflow coflow = StoreCoflow();
+  add_store(1);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+}
+
+TEST_F(QuorumTest, EmptyHostWhoseWitnessRunsWithoutItsDataDirectoryErasesNothing) {
+  StartCluster(2);
+  const Coflow coflow = StoreCoflow();
+  LoseHost(0);
+  GetHost(1).SetStoreKind(StoreKind::kNone);
+  Restart(1);
+  StartHosts({0});
+  cluster->RunFor(5s);
+  sender = 0;
+  const Coflow later = StoreCoflow();
+  GetHost(1).SetStoreKind(StoreKind::kDisk);
+  Restart(1);
+  cluster->RunFor(30s);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_TRUE(IsReadable(coflow));
+  EXPECT_TRUE(IsReadable(later));
+}
+
+// Beyond the fault model: the lead and a witness return to old disks, and two lose theirs.
+TEST_F(QuorumTest, LeadThatMayHaveLostASuccessDoesNotMissTheCoflow) {
+  Coflow coflow = Create(0, {.timeout = 10s, .flows = {{0, 4, sender}}});
+  Open(coflow);
+  cluster->RunFor(3s);
+  const Snapshots snapshots{{0, GetHost(0).GetFileSystem().TakeSnapshot()},
+                            {1, GetHost(1).GetFileSystem().TakeSnapshot()}};
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
+  cluster->RunFor(20s);
+  for (const HostId host : {2, 3}) Restart(host, /*wipe_disk=*/true);
+  RestoreSnapshots(snapshots);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    cluster->RunFor(5s);
+    EXPECT_EQ(GetError(GetHost(0).Submit(StatusRequest{coflow.spec})), ErrorCode::kOutcomeUnknown);
+    Restart(0);
+  }
+  EXPECT_THAT(ReadVerified(coflow, 4, kFlowBytes), testing::ElementsAre(0));
+}
+
 TEST_F(QuorumTest, WrongLastInitialHostIdErasesNothing) {
   StartCluster(6, {1, 2, 3, 4});
   const Coflow coflow = StoreCoflow();

@@ -249,6 +249,7 @@ bool Repairer::HasUncopiedFlows(CoflowKey key) const {
 
 std::optional<HostId> Repairer::ChooseHolder(Id id, HostId previous_host,
                                              uint32_t refusal_count) const {
+  if (facts_.GetWitnessGroup().IsOnlyStoringHost()) return std::nullopt;
   // Most hosts may have no store, but the witnesses do.
   const std::list<WitnessLink>& links = facts_.GetWitnessGroup().GetLinks();
   if (refusal_count > 0 && refusal_count <= links.size()) {
@@ -290,7 +291,7 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
   if (holding.state != HoldingState::kRestored)
     holding.manifest->WriteParts(/*includes_last_part=*/false);
   if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
-  // A cluster of one host keeps one copy.
+  // The only host with a data directory keeps one copy.
   if (uncopied_flows_.erase(id) > 0) inventory_.NoteChange(id.first);
 }
 

@@ -517,6 +517,9 @@ void StoredCoflows::HandleIncarnation(HostId peer, bool has_restarted) {
   lead_.HandleRestart(peer);
   follower_.HandleRestart(peer);
   repairer_.CheckHolder(peer);
+  // It may be the first other host with a data directory.
+  if (facts_.GetWitnessGroup().GetWitnesses().empty())
+    repairer_.CheckHolder(services_.options.host);
   mirror_.CheckPartner(peer);
   search_.HandleIncarnation(peer);
   sender_.HandleIncarnation(peer);

@@ -275,6 +275,7 @@ void FactLog::AdvanceCatchUp() {
   if (state_ == CatchUpState::kMerging) {
     SetState(state_, CatchUpState::kRewriting);
     group_.StartFencing();
+    may_have_lost_commits_ = group_.MayHaveLostCommits();
     claims_.clear();
     merged_sequence_ = last_sequence_;
     for (const FactId& id : std::exchange(differing_ids_, {}))

@@ -52,6 +52,8 @@ class FactLog final : private WitnessGroup::Delegate {
   // Unless this holds too, a host that has caught up may lack the facts from before a disk loss.
   [[nodiscard]] bool IsOnlyHistory() const { return group_.IsOnlyHistory(); }
   [[nodiscard]] bool IsCaughtUp() const override { return state_ == CatchUpState::kCaughtUp; }
+  // Whether the catch-up has found that the table may lack committed changes.
+  [[nodiscard]] bool MayHaveLostCommits() const { return may_have_lost_commits_; }
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
   void ClaimFacts(CoflowKey key, FactKind kind);
@@ -148,6 +150,7 @@ class FactLog final : private WitnessGroup::Delegate {
   std::vector<FactChange> rewrites_;  // The next one is last.
   bool has_history_ = false;          // A merged replica had a watermark.
   bool has_caught_up_ = false;        // In any history.
+  bool may_have_lost_commits_ = false;
   bool is_draining_ = false;
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;

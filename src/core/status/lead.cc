@@ -345,7 +345,11 @@ void Lead::RecoverSlice() {
     if (!key || coflows_.contains(*key)) continue;
     const auto fact = facts_.ReadFact<LeadFact>({*key, FactKind::kLead, 0});
     const CoflowKey list_owner = GetFlowListKey(*key);
-    if (fact) {
+    if (fact && !fact->outcome.IsFinal(fact->spec) && facts_.MayHaveLostCommits()) {
+      // The coflow may have ended, so its outcome is unknown for good.
+      EraseFlowList(facts_, *key);
+      facts_.EraseFacts(*key, FactKind::kLead);
+    } else if (fact) {
       RestoreCoflow(*fact, *key);
       count += fact->spec.flow_count / 16;
     } else if (!coflows_.contains(list_owner) &&

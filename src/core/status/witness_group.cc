@@ -172,6 +172,22 @@ bool WitnessGroup::HasReadQuorum() {
   return false;
 }
 
+bool WitnessGroup::MayHaveLostCommits() const {
+  const auto empty_count = std::ranges::count_if(links_, [&](const WitnessLink& link) {
+    return ContainsHost(GetWitnesses(), link.host) && link.state == WitnessState::kScanned &&
+           link.response.watermark == FactVersion{};
+  });
+  return GetWitnesses().size() == kWitnessCount && empty_count >= 2 &&
+         GetWitnessSet().erased_version != FactVersion{};
+}
+
+bool WitnessGroup::IsOnlyStoringHost() const {
+  const Membership& membership = *services_.options.membership;
+  return state_ == CoordinatorState::kElected && GetWitnesses().empty() &&
+         VisitRing(membership, coordination_.owner, 1,
+                   [&](HostId host) { return !IsEligible(host); }) >= membership.link_mbps.size();
+}
+
 size_t WitnessGroup::CountLaggingWitnesses() const {
   const std::vector<HostId>& witnesses = GetWitnesses();
   const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {

@@ -114,6 +114,11 @@ class WitnessGroup {
   [[nodiscard]] uint64_t GetQuorumSequence(uint64_t last_sequence) const;
   // Whether the replicas that were compared have every committed change.
   bool HasReadQuorum();
+  // Whether most of three witnesses had no watermark when they were compared. A commit can then be
+  // on no replica, which takes several lost disks.
+  [[nodiscard]] bool MayHaveLostCommits() const;
+  // Whether the owner has no witness, and every other host runs without a data directory.
+  [[nodiscard]] bool IsOnlyStoringHost() const;
   [[nodiscard]] size_t CountLaggingWitnesses() const;
   // The hosts whose responses an election or a commit needs.
   [[nodiscard]] std::string DescribeQuorum() const;
