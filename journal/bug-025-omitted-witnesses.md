@@ -10,7 +10,7 @@ flows returned.
 **Cause.** A host that the local file omitted counted as removed, so a quorum could have size 0, and a stale
 table overwrote the replicas.
 
-**Fix.** Only `removed_host_ids` waives a vote, or a drain that the running coordinator has seen. A set is chosen
+**Fix.** Only `removed_host_ids` waives a vote, or a finished drain that the running coordinator has seen (K204). A set is chosen
 only by a majority of its voters, and an election that lacks one without waivers first waits for the search response of every host.
 
 **Cost.** A host that is lost for good must be listed in `removed_host_ids`. Such an election

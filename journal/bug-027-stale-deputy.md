@@ -12,5 +12,5 @@ Status: fixed
 
 **Cost.** One more comparison before a change of the set.
 
-**Tests.** `QuorumTest.DeputyThatWasCutOffReadsTheWitnessesBeforeItReplacesThem`,
+**Tests.** `QuorumTest.DeputyThatWasCutOffReadsTheWitnessesBeforeItReplacesThem`, in which 5 of 24 heal times lose the flow without the fix;
 `tests/reproductions/status/stale_deputy_discards_facts.py`.

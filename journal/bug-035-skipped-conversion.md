@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A deputy stored the `erased_version` {0, 1}, which only says that there are facts. The owner took
 it for proof of an earlier catch-up.
 
-**Fix.** A version of epoch 0 is no watermark.
+**Fix.** A version of epoch 0 is no watermark. K301 and K444 were other ways to skip the conversion.
 
 **Cost.** None.
 
