@@ -12,7 +12,7 @@ the first for good, or replaced their rows.
 **Cause**: Both queries share the barrier, so the second is a new run with another digest. The fix of K58 then released
 the first query's results, although none was lost.
 
-**Fix**: A run that a new graph has started leaves earlier results alone, unless it completes one of their collections.
+**Fix**: A run that a new graph has started leaves earlier results alone.
 If a worker with a part of those results is lost later, all of them are computed again from the latest run. Where a
 restart would release a task that cannot run again, the barrier raises `DataLossError` instead.
 

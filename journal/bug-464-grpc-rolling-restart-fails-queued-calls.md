@@ -1,20 +1,20 @@
-# K464: restarting two replicas' gRPC servers in turn failed queued calls
+# K464: Restarting two replicas' gRPC servers in turn fails queued calls
 
-Status: fixed
+Status: open
 
 Severity: other
 
 **Found by** the independent, model-run test of the gather fixes.
 
-**Symptom**: Shards failed with "Connection refused" from a server that had been serving again for a second.
+**Symptom**: With graceful restarts, one host at a time, shards fail with "Connection refused" from a server that has
+been serving again for a second.
 
-**Cause**: The daemon retained the bridge's `unavailable`, and answered the lead's second pass with it.
+**Cause**: The daemon retains the bridge's `unavailable`, and answers the lead's second pass with it.
 
-**Fix**: It runs such a call again if the service has been registered since the call arrived.
+**Fix**: None. The bridge needs a way to tell the daemon that a call never reached its server.
 
-**What failed**: Forgetting every such call at once gave a server that stays unavailable a further call for each gather.
+**What failed**: Running such a call again, at once or after a new registration, made the script pass. It also ran again
+a handler that had answered `unavailable` after doing work, which breaks the promise that a repeated request runs once
+on a host, so it was undone.
 
-**Cost**: A handler that answered `unavailable` can run once more after each new registration.
-
-**Tests**: `SenderTranscriptTest.UnavailableCallRunsAgainOnlyAfterANewRegistration`. The script is
-`tests/reproductions/connectors/grpc_rolling_restart_fails_queued_calls.py`.
+**Tests**: `tests/reproductions/connectors/grpc_rolling_restart_fails_queued_calls.py`, expected to fail.

@@ -1,19 +1,20 @@
-# K501: With no fault, later `dask.delayed` queries of a shuffle replace a finished result, then raise `DataLossError`
+# K501: a later Dask query of one partition replaced the result of an earlier one
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
-**Found by** the independent, model-run test of the fixes to Dask, the clients and the commands.
+**Found by** the independent, model-run test of the Dask fixes.
 
-**Symptom**: The input has a column with the time of its loading. The client applies one `dask.delayed` function to one
-partition of `to_delayed()` after another, and keeps the future of the first result. The second query silently replaces
-that result, and the third raises `DataLossError`. 0.5.0 and P2P answer all queries and keep the result.
-docs/dask.md#failures promises that if an input "differs for a later query of the same frame", "each query has the rows
-of its own computation".
+**Symptom**: With no fault and an input that differs when it is computed again, `dask.delayed` queries replaced a
+finished result, and then raised `DataLossError`.
 
-**Cause**: The fix of K425 is incomplete. `_would_mix_results` takes tasks with one `group.name` for parts of one
-collection. But the group of a string key is its prefix, which is the function's name for every `dask.delayed` call. So
-`release_outdated_results` treats the new query as the completion of the old one.
+**Cause**: The fix of K425 still released earlier results whose task group the new query shared. For keys that are
+strings, a group is only a common prefix.
 
-**Tests**: `connectors/dask_later_delayed_query_fails`.
+**Fix**: A run that a new graph has started releases nothing.
+
+**Cost**: None.
+
+**Tests**: `test_queries_of_single_partitions_keep_each_others_results`. The script is
+`tests/reproductions/connectors/dask_later_delayed_query_fails.py`.

@@ -76,23 +76,6 @@ TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
   EXPECT_EQ(calls.size(), 1);
 }
 
-TEST_F(SenderTranscriptTest, UnavailableCallRunsAgainOnlyAfterANewRegistration) {
-  SimulatedHost& host = transcript.GetHost();
-  const RequestFrame request = MakeRequest();
-  transcript.Feed(kLead, request);
-  host.Submit(AnswerRequest{calls.at(0).call_id, host.GetLocalTime(), 0,
-                            tl::unexpected(Error{ErrorCode::kUnavailable, "refused"})},
-              nullptr);
-  transcript.RunFor(1ms);
-  transcript.Feed(kLead, request);
-  EXPECT_EQ(transcript.ListFrames<CallProgressFrame>(kLead).at(0).error_code,
-            ErrorCode::kUnavailable);
-  EXPECT_EQ(calls.size(), 1);
-  SetUp();
-  transcript.Feed(kLead, request);
-  EXPECT_EQ(calls.size(), 2);
-}
-
 TEST_F(SenderTranscriptTest, CancelledRunCannotAnswerTheRequeuedCall) {
   SimulatedHost& host = transcript.GetHost();
   transcript.Feed(kLead, MakeRequest());

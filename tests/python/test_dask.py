@@ -9,6 +9,7 @@ import struct
 import subprocess
 import sys
 import time
+import tracemalloc
 
 import dask
 import dask.bag
@@ -575,6 +576,15 @@ def test_second_query_keeps_a_persisted_result(dask_client):
     assert_partitions_equal(dask_client.gather(distributed.futures_of(first)), expected)
 
 
+def test_queries_of_single_partitions_keep_each_others_results(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=4, shuffle_method="coflow")
+    futures, expected = [], []
+    for partition in frame.to_delayed():
+        futures.append(dask_client.compute(dask.delayed(pandas.DataFrame.copy)(partition)))
+        expected.append(futures[-1].result(timeout=120))
+    assert_partitions_equal(dask_client.gather(futures), expected)
+
+
 def test_earlier_query_is_not_completed_from_a_later_run(dask_client):
     frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
     first = frame.map_partitions(lambda rows: rows.copy()).persist()
@@ -582,10 +592,8 @@ def test_earlier_query_is_not_completed_from_a_later_run(dask_client):
     second = frame.persist()
     distributed.wait(second, timeout=120)
     # The later run's outputs survive the loss, so the barrier does not run again.
-    for address in dask_client.nthreads():
-        outputs = distributed.futures_of(second)
-        copies = dask_client.map(len, outputs, workers=[address], pure=False)
-        distributed.wait(copies, timeout=120)
+    dask_client.amm.stop()  # It would drop the replicas.
+    dask_client.replicate(distributed.futures_of(second))
     kill_holder(dask_client, distributed.futures_of(first)[0])
     assert list_rows(dask_client, first) == list(range(ROW_COUNT))
 
@@ -776,6 +784,15 @@ def create_masked_array(first, second):
 def test_digest_depends_only_on_the_values(tmp_path, values, equal_values, other_values):
     assert compute_digest(tmp_path, values) == compute_digest(tmp_path, equal_values)
     assert compute_digest(tmp_path, values) != compute_digest(tmp_path, other_values)
+
+
+def test_digest_needs_no_copy_of_a_shared_object_for_each_row(tmp_path):
+    tracemalloc.start()
+    try:
+        compute_digest(tmp_path, [[bytes(1 << 20)]] * 200)
+        assert tracemalloc.get_traced_memory()[1] < 50 << 20
+    finally:
+        tracemalloc.stop()
 
 
 def test_digest_accepts_a_cycle(tmp_path):

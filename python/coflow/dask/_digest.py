@@ -4,6 +4,7 @@ An ordinary pickle also depends on the order of a set, on which equal objects ar
 bytes that hold no value.
 """
 
+import hashlib
 import io
 import pickle
 from typing import Any
@@ -18,7 +19,8 @@ _MASKED_ARRAY_TYPES = (
     pandas.arrays.FloatingArray,
     pandas.arrays.IntegerArray,
 )
-_PLAIN_TYPES = frozenset({str, bytes, int, float, bool, type(None)})
+_NUMBER_TYPES = frozenset({int, float, bool, type(None)})
+_MAX_INLINE_LENGTH = 64
 
 
 def _is_long_double(value: Any) -> bool:
@@ -36,23 +38,47 @@ def _convert_long_doubles(values: Any) -> list[Any]:
     return parts
 
 
-class _CanonicalPickler(pickle.Pickler):
+class _ShallowPickler(pickle.Pickler):
+    """Pickles one object, with a hash in place of each large or compound object in it."""
+
+    def __init__(self, output: io.BytesIO, hasher: "_ValueHasher") -> None:
+        super().__init__(output, protocol=5)
+        self.fast = True  # No references to earlier objects.
+        self._hasher = hasher
+        self._is_root = True
+
     def persistent_id(self, value: Any) -> bytes | None:
-        if type(value) in _PLAIN_TYPES:
+        is_root, self._is_root = self._is_root, False
+        if is_root or type(value) in _NUMBER_TYPES:
             return None
+        if type(value) in (str, bytes) and len(value) <= _MAX_INLINE_LENGTH:
+            return None
+        return self._hasher.hash_value(value)
+
+
+class _ValueHasher:
+    """Hashes an object once, however many rows refer to it."""
+
+    def __init__(self) -> None:
+        # An entry keeps its object alive, so that no other gets the same id.
+        self._entry_by_id: dict[int, tuple[Any, bytes]] = {}
+
+    def hash_value(self, value: Any) -> bytes:
+        if id(value) not in self._entry_by_id:
+            digest = hashlib.sha1(self._serialize_value(value), usedforsecurity=False).digest()
+            self._entry_by_id[id(value)] = value, digest
+        return self._entry_by_id[id(value)][1]
+
+    def _serialize_value(self, value: Any) -> bytes:
         if isinstance(value, (set, frozenset)):
-            return b"set" + b"".join(sorted(map(_serialize, value)))
+            return b"set" + b"".join(sorted(map(self.hash_value, value)))
         if type(value) is dict:
-            return b"dict" + b"".join(sorted(map(_serialize, value.items())))
-        return _serialize(_convert_long_doubles(value)) if _is_long_double(value) else None
-
-
-def _serialize(value: Any) -> bytes:
-    output = io.BytesIO()
-    pickler = _CanonicalPickler(output, protocol=5)
-    pickler.fast = True  # No references to earlier objects.
-    pickler.dump(value)
-    return output.getvalue()
+            return b"dict" + b"".join(sorted(map(self.hash_value, value.items())))
+        output = io.BytesIO()
+        _ShallowPickler(output, self).dump(
+            _convert_long_doubles(value) if _is_long_double(value) else value
+        )
+        return output.getvalue()
 
 
 def add_array(digest: Any, array: Array) -> None:
@@ -64,6 +90,6 @@ def add_array(digest: Any, array: Array) -> None:
         digest.update(numpy.ascontiguousarray(array))
     else:
         try:
-            digest.update(_serialize(array))
+            digest.update(_ValueHasher().hash_value(array))
         except (RecursionError, ValueError):  # Only references can represent a cycle.
             digest.update(pickle.dumps(array, protocol=5))

@@ -63,18 +63,6 @@ def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
     scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
 
 
-def _would_mix_results(barrier: Any, old_tasks: list[Any]) -> bool:
-    """Returns True if the tasks that wait for `barrier` complete a collection of `old_tasks`."""
-    new_tasks: set[Any] = set()
-    pending = [barrier]
-    while pending:
-        dependents = {task for task in pending.pop().dependents if task.state == "waiting"}
-        pending += dependents - new_tasks
-        new_tasks |= dependents
-    new_groups = {task.group.name for task in new_tasks}
-    return any(task.group.name in new_groups for task in old_tasks)
-
-
 def _explain_irreplaceable_results(lineage: Lineage, barrier: Any, tasks: list[Any]) -> str | None:
     if forgotten_keys := lineage.output_keys - {task.key for task in barrier.dependents}:
         return f"the client had dropped the futures of {len(forgotten_keys)} output partitions"
@@ -115,7 +103,7 @@ class LineageTable:
             return []
         if lineage.digest == digest:
             return []
-        if lineage.is_new_query and not _would_mix_results(barrier, old_tasks):
+        if lineage.is_new_query:
             lineage.outdated_keys.update(task.key for task in old_tasks)
             return []
         if reason := _explain_irreplaceable_results(lineage, barrier, tasks):

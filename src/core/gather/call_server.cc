@@ -111,24 +111,13 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   }
 }
 
-// True if the call found its service unavailable, and that has been registered again since.
-bool CallServer::HasServiceReturned(const Call& call, const RequestFrame& frame) {
-  if (call.state != CallState::kFailed || call.error_code != ErrorCode::kUnavailable || !frame.body)
-    return false;
-  const RequestBody& body = *frame.body;
-  const Result<Service*> service =
-      service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
-  return service && (*service)->pool.FindAccessList()->registration_time > call.arrival_time;
-}
-
 void CallServer::HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
                               Time deadline, PayloadRef& payload) {
   const HostId lead = frame.gather.lead;
   const CallKey key(frame.gather.GetKey(), shard_index);
   auto found = calls_.find(key);
   // A hedge that the queue has dropped never ran, and must not answer for the failover.
-  if (found != calls_.end() && ((found->second.IsDroppedHedge() && !frame.is_hedge) ||
-                                HasServiceReturned(found->second, frame))) {
+  if (found != calls_.end() && found->second.IsDroppedHedge() && !frame.is_hedge) {
     EraseCall(found->second);
     found = calls_.end();
   }

@@ -53,7 +53,6 @@ class CallServer {
   bool IsUnfinished(const Call& call);
   // A local time by which the frame had certainly been issued.
   Time BoundIssueTime(HostId peer, const RequestFrame& frame);
-  bool HasServiceReturned(const Call& call, const RequestFrame& frame);
   void HandleTarget(const RequestFrame& frame, uint16_t shard_index, Time grant_expiry,
                     Time deadline, PayloadRef& payload);
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
