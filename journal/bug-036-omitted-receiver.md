@@ -14,8 +14,7 @@ The same mistake let a drain end with the last copy of an omitted receiver, and 
 was omitted. A drain now waits for two partners, and the flow stays missing.
 
 **Cost.** The copies for a lost host stay until it is declared removed. A restart of the holder restarts the retention.
-So `held_copies` stays above 0 for `copy_retention` after a removal. `HolderGaugeTest` shows that it then reaches 0, and that
-a drained receiver leaves no copy.
+So `held_copies` stays above 0 for `copy_retention` after a removal. `HolderGaugeTest` shows that it then reaches 0.
 
 **Tests.** `RebuildTest.OmittedReceiverKeepsItsCopies`, `RebuildTest.CopyRetentionOfARemovedReceiverStartsAtItsRemoval`,
 `RebuildTest.DrainWaitsForTheCopiesOfAnOmittedReceiver`,

@@ -1,16 +1,19 @@
-# K241: A stop waited without limit for a stalled write
+# K241: A daemon with a write in a frozen file system does not exit
 
 Status: partly fixed
+Severity: other
 
-**Found by** a reading of the store; it was not reproduced on a daemon.
+**Found by** a reading of the store, and then shown on a daemon.
 
-**Symptom** `SIGTERM`, or closing an embedded node, may hang on a stalled disk.
+**Symptom** O11: `SIGTERM`, or closing an embedded node, hung on a stalled disk.
 
 **Cause** The executor joined its threads without a timeout.
 
-**Fix** It leaves a job to its thread after 5 s. The kernel still delays the end of a process that has a
-thread in an uninterruptible wait.
+**Fix** It leaves a job to its thread after 5 s. The daemon then closes its sockets, logs the failure and calls `exit`.
+
+**What remains** The kernel does not end a process while one of its threads is in an uninterruptible wait, not even on
+`SIGKILL`. Only writing from another process would avoid that, and the directory would have to stay locked even then.
 
 **Cost** The directory stays locked until that job ends.
 
-**Tests** `StalledExecutorTest`.
+**Tests** `StalledExecutorTest`. `tests/reproductions/store/stop_waits_for_frozen_disk.py` is expected to fail.

@@ -1,6 +1,6 @@
 # K408: A bulk coflow with many local flows stops the repairs to its lead for as long as it runs
 
-Status: open
+Status: partly fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the core.
@@ -13,4 +13,11 @@ receiver's disk. `unrepaired_flows` counts them meanwhile.
 front, and `AdvanceWork` starts them up to 512 tasks, but starts a repair only below 64. The first copies of local flows all go to the
 lead, so a repair for which `ChooseHolder` picks that host never starts while they have a backlog.
 
-**Tests.** `history/local_flows_block_repair`, expected to fail.
+**Fix.** First copies and repairs have separate queues and counts of tasks.
+
+**What remains.** In three runs of the script on a busy machine, the repair always ended in time. In two of them, the `Read` after
+the second disk loss had neither returned nor failed within 30 s. That is undiagnosed; it may wait behind the recovery of the bulk flows.
+
+**Cost.** None.
+
+**Tests.** `LostCopyTest.FirstCopiesOfLocalFlowsDoNotDelayARepair`, `tests/reproductions/history/local_flows_block_repair.py`.

@@ -1,6 +1,6 @@
 # K443: A full disk fails every coflow, but `CoflowDiskFailing` never fires, and `doctor` exits with 0
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of operations.
@@ -11,4 +11,10 @@ attempts `/health` returns 200, and `doctor` prints `ok` for `daemon` and only w
 
 **Cause.** The write error ends when the failed blob or backlog is dropped, not when space returns. The rule tests the instant value.
 
-**Tests.** `operations/full_disk_alert_never_fires`.
+**Fix.** A daemon also reports a full disk while its file system has under 1 MiB free, whether or not it writes. With more, only
+large flows fail and the gauge still alternates, so the alert also fires if it was set for 30% of five minutes.
+
+**Cost.** The alert can outlast the fault by up to 3.5 minutes.
+
+**Tests.** `test_full_disk_is_reported_without_a_write`, "intermittent write errors" in `packaging/prometheus/alerts_test.yml`,
+`operations/full_disk_alert_never_fires`.

@@ -1,6 +1,6 @@
 # K482: With little free space, a damaged flow is never rebuilt and cannot be read, although its copy fits
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows.
@@ -13,4 +13,9 @@ The senders also mirror all 80 copies. 0.5.0 repairs the flow at once. Flows fil
 **Cause.** The headroom of `SpaceMonitor` also applies to a host's own missing flows: `CopyReceiver::HandleOffer` refuses them on
 `GetFlowWriteError`, and `SinkPool` and `BlobStore` pause them. But a blob is rewritten in place, so its repair needs no further space.
 
-**Tests.** `history/low_disk_blocks_repair`.
+**Fix.** A repair may use the headroom if no other host can take it: a receiver's own flow, or a copy that the other
+candidates have refused.
+
+**Cost.** Such repairs can fill the disk, and small flows of running coflows are not paused meanwhile.
+
+**Tests.** `LowSpaceTest`, `history/low_disk_blocks_repair`.

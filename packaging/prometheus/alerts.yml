@@ -44,8 +44,9 @@ groups:
         annotations:
           summary: The node is stopped or stalled. See its log.
 
+      # On a nearly full disk, only the writes of large flows fail, so the gauge alternates.
       - alert: CoflowDiskFailing
-        expr: coflow_store_is_failing == 1
+        expr: coflow_store_is_failing == 1 or avg_over_time(coflow_store_is_failing[5m]) > 0.3
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -142,6 +142,19 @@ tests:
           - exp_labels: {severity: critical, instance: restarted}
             exp_annotations: *data_lost
 
+  - name: intermittent write errors
+    interval: 1m
+    input_series:
+      - {series: 'coflow_store_is_failing{instance="once"}', values: 0+0x7 1 0 0}
+      - {series: 'coflow_store_is_failing{instance="often"}', values: 0 1 0 1 0 1 0 1 0 1 0}
+    alert_rule_test:
+      - alertname: CoflowDiskFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: often}
+            exp_annotations:
+              summary: The node cannot write. `coflow status` on the host names the cause.
+
   - name: redundancy
     interval: 1m
     input_series:

@@ -13,6 +13,8 @@ namespace coflow {
 namespace {
 
 constexpr std::chrono::seconds kReportedStallTime{2};
+// No blob fits in less, and the log soon needs more.
+constexpr uint64_t kMinAvailableBytes = 1 << 20;
 
 DirectoryIdentity BuildDirectoryIdentity(const HostConfig& host, const Keyring& keyring) {
   return {host.id, host.name, ListKeyFingerprints(keyring)};
@@ -64,9 +66,14 @@ void StoreHealthLogger::LogChanges(const DiskStore& store) {
 
 std::optional<std::string> DescribeStoreProblem(const DiskStore& store) {
   if (const std::optional<Error> error = store.GetFlowWriteError()) return error->message;
-  if (store.GetStallTime() < kReportedStallTime) return std::nullopt;
-  return fmt::format("a write has not finished after {} s: the disk is stalled",
-                     kReportedStallTime.count());
+  if (store.GetStallTime() >= kReportedStallTime) {
+    return fmt::format("a write has not finished after {} s: the disk is stalled",
+                       kReportedStallTime.count());
+  }
+  // A write error ends when the write is dropped, although the next one would fail too.
+  if (store.GetAvailableBytes() >= kMinAvailableBytes) return std::nullopt;
+  return fmt::format("No space left: the data directory has under {} bytes free",
+                     kMinAvailableBytes);
 }
 
 uint64_t ChooseSegmentSize(const std::filesystem::path& directory) {

@@ -235,7 +235,7 @@ Time NodeRuntime::CheckDisk() {
     store_->StartDiskCheck();
     return disk_check_time_;
   }
-  const bool is_suspect = store_->GetStallTime() > Duration::zero() || store_->GetWriteError();
+  const bool is_suspect = store_->GetStallTime() > Duration::zero() || GetStoreProblem();
   return is_suspect ? disk_check_time_ : kNever;
 }
 
@@ -312,10 +312,18 @@ Result<> NodeRuntime::ShutDown(int abort_descriptor) {
   return {};
 }
 
+bool NodeRuntime::ShouldDefer(const GatherRequest& gather) {
+  if (stop_phase_ == StopPhase::kRunning) return false;
+  if (stop_phase_ != StopPhase::kFinishingCalls)
+    return gather.deadline >= node_->GetLatestGatherDeadline();
+  // The exit would end the gather, so it runs on the side of it that leaves it more time.
+  return !node_->HasUnfinishedCalls() && reply_deadline_ != kNever &&
+         gather.deadline - stop_deadline_ > stop_deadline_ - now_;
+}
+
 void NodeRuntime::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
   if (const auto* gather = std::get_if<GatherRequest>(&request);
-      gather != nullptr && stop_phase_ >= StopPhase::kFinishingGathers &&
-      gather->deadline >= node_->GetLatestGatherDeadline()) {
+      gather != nullptr && ShouldDefer(*gather)) {
     return deferred_gathers_.push_back({handle, uid, std::move(request)});
   }
   if (std::holds_alternative<StopRequest>(request))

@@ -134,6 +134,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Time CheckDisk();
   // The same.
   Time AdvanceStopPhase();
+  // Whether a stop leaves the gather to the next incarnation.
+  bool ShouldDefer(const GatherRequest& gather);
 
   // node_runtime_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,

@@ -49,6 +49,7 @@ struct BlobStore::Stream {
   bool is_busy = false;  // A job is in flight or awaits a retry.
   bool is_file_open = false;
   bool needs_syncs = true;
+  bool can_use_headroom = false;
 };
 
 // Reads `byte_count` bytes of the prefix, or writes `chunks`.
@@ -81,6 +82,8 @@ class BlobStore::Writer final : public BlobWriter {
     stream_->needs_syncs = false;
     if (stream_->file) stream_->file->DisableSyncs();
   }
+
+  void AllowHeadroom() override { stream_->can_use_headroom = true; }
 
   void Append(PayloadRef chunk) override {
     if (!stream_->file) return;
@@ -222,7 +225,7 @@ void BlobStore::AddMetrics(StoreMetrics& metrics) const {
 
 void BlobStore::StartNextWrite(const StreamRef& stream) {
   if (!stream->file || stream->is_busy || IsDropPending(stream->id.group)) return;
-  if (sync_error_ || space_monitor_->IsLow()) {
+  if (sync_error_ || (space_monitor_->IsLow() && !stream->can_use_headroom)) {
     has_waiting_writes_ = true;
     return;
   }

@@ -90,6 +90,9 @@ class LogAndBlobStore final : public DiskStore {
                      write_timeout_ / std::chrono::seconds(1))
         .value();
   }
+  [[nodiscard]] uint64_t GetAvailableBytes() const override {
+    return space_monitor_.GetAvailableBytes();
+  }
   void StartDiskCheck() override {
     log_.StartDiskCheck();
     space_monitor_.StartCheck();

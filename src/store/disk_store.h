@@ -57,6 +57,8 @@ class DiskStore : public Store {
   // How long the oldest current write has been running. For the log, it is rounded down to a
   // multiple of `flush_delay`.
   [[nodiscard]] virtual Duration GetStallTime() const = 0;
+  // The free space of the file system, as of the last check.
+  [[nodiscard]] virtual uint64_t GetAvailableBytes() const = 0;
   // Checks in the background that the device responds and that the log's files are in place, and
   // syncs an idle log's marker. Call it about once a second. GetWriteError shows the result.
   virtual void StartDiskCheck() = 0;

@@ -76,7 +76,7 @@ class FileSystem {
   // Passes each segment that another process seems to have written, as of the last sync or
   // CheckSegments, to `verifier`. A segment that fails is passed again in the next call.
   virtual Result<> VerifyModifiedSegments(const SegmentVerifier& /*verifier*/) { return {}; }
-  // The free space for an unprivileged user; the largest value if it is unknown.
+  // The free space for this process; the largest value if it is unknown.
   [[nodiscard]] virtual uint64_t GetAvailableBytes() const { return UINT64_MAX; }
   // For messages.
   [[nodiscard]] virtual std::string GetPath(const std::string& name) const = 0;

@@ -285,7 +285,12 @@ class PosixFileSystem final : public FileSystem {
   [[nodiscard]] uint64_t GetAvailableBytes() const override {
     struct statvfs status {};
     const bool is_known = fstatvfs(GetDirectoryDescriptor(), &status) == 0 && status.f_blocks > 0;
-    return is_known ? status.f_bavail * status.f_frsize : UINT64_MAX;
+    if (!is_known) return UINT64_MAX;
+    // Root can use the reserved blocks too, but for up to this many that ext4 keeps for itself.
+    constexpr uint64_t kMaxInternalBlockCount = 4096;
+    const uint64_t root_block_count =
+        status.f_bfree - std::min(status.f_bfree, kMaxInternalBlockCount);
+    return std::max(status.f_bavail, geteuid() == 0 ? root_block_count : 0) * status.f_frsize;
   }
 
   [[nodiscard]] std::string GetPath(const std::string& name) const override {

@@ -54,6 +54,7 @@ void SpaceMonitor::StartCheck() {
 }
 
 void SpaceMonitor::ApplySample(uint64_t available_bytes) {
+  available_bytes_ = available_bytes;
   headroom_bytes_ =
       std::min(get_usage_().stored_bytes / kStoredBytesPerHeadroomByte, kMaxHeadroomBytes);
   if (headroom_bytes_ < kMinHeadroomBytes) headroom_bytes_ = 0;

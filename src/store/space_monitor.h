@@ -23,6 +23,8 @@ class SpaceMonitor {
   void StartCheck();
 
   [[nodiscard]] bool IsLow() const { return headroom_bytes_ > 0 && written_bytes_ >= flow_bytes_; }
+  // As of the last check.
+  [[nodiscard]] uint64_t GetAvailableBytes() const { return available_bytes_; }
   // Set while IsLow.
   [[nodiscard]] std::optional<Error> GetError() const;
 
@@ -34,6 +36,7 @@ class SpaceMonitor {
   Duration poll_interval_;
   std::function<Usage()> get_usage_;
   std::function<void()> on_space_;
+  uint64_t available_bytes_ = 0;
   uint64_t headroom_bytes_ = 0;
   uint64_t flow_bytes_ = 0;     // The free space beyond the headroom, at the last sample.
   uint64_t written_bytes_ = 0;  // Since that sample.

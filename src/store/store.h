@@ -42,6 +42,8 @@ class BlobWriter {
   virtual ~BlobWriter() = default;
   // Call before the first Append. Written bytes then count as durable, but a crash can lose them.
   virtual void DisableSyncs() = 0;
+  // Call before the first Append. The blob then does not wait for Store::GetFlowWriteError to end.
+  virtual void AllowHeadroom() {}
   virtual void Append(PayloadRef chunk) = 0;
   [[nodiscard]] virtual BlobState GetState() const = 0;
 };

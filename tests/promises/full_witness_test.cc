@@ -1,5 +1,5 @@
 // Flows never take the space that a restart and a release need.
-#include "core/scenario.h"
+#include "promises/rebuild_fixture.h"
 
 namespace coflow {
 namespace {
@@ -41,6 +41,31 @@ TEST_P(FullWitnessTest, RestartedReceiverReadsAndReleasesTheFlowsThatFillItsWitn
   }
   cluster->RunFor(5s);
   for (HostId sender = 1; sender < kHostCount; ++sender) EXPECT_TRUE(StoreFlow(sender, GetParam()));
+}
+
+using LowSpaceTest = RebuildFixture;
+
+TEST_F(LowSpaceTest, RepairsUseTheSpaceThatNewFlowsMustLeave) {
+  for (const HostId damaged_host : {kReceiverHost, kHolderHost}) {
+    for (const uint64_t size : {uint64_t{500'000}, kBlobBytes}) {
+      Start({.host_count = 2, .fabric = {.link_mbps = 10'000}});
+      std::vector<ExpectedFlow> flows(60'000'000 / size, {0, kReceiverHost, kHolderHost});
+      for (size_t index = 0; index < flows.size(); ++index) flows[index].id = index;
+      stored = Launch(kReceiverHost, {.timeout = 60s, .flows = flows}, flow_size = size);
+      ExpectOnTime(stored);
+      cluster->RunFor(30s);
+      SimulatedHost& host = GetHost(damaged_host);
+      Restart(damaged_host);  // Removes the spare segments.
+      host.GetFileSystem().SetCapacity(host.GetFileSystem().GetUsedBytes() + 3'000'000);
+      InvertFlowByte(damaged_host, 1);
+      Restart(damaged_host);
+      ASSERT_TRUE(host.GetDiskStore()->GetFlowWriteError());
+      cluster->RunFor(50s);
+      const NodeMetrics metrics = host.GetMetrics();
+      EXPECT_GT(metrics.flows_recovered + metrics.copies_rebuilt, 0) << damaged_host << " " << size;
+      EXPECT_EQ(ReadVerified(stored, kReceiverHost, size).size(), flows.size());
+    }
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Copies that are hard to find or to open.
+// Copies that are hard to find, to open or to rebuild.
 #include "promises/rebuild_fixture.h"
 
 namespace coflow {
@@ -44,6 +44,19 @@ TEST_F(LostCopyTest, FlowIsNotLostWhileAMirrorThatFollowedTheSearchIsOnItsWay) {
   EXPECT_EQ(GetHost(kReceiverHost).GetMetrics().flows_lost, 0);
   cluster->GetFabric().SetFilter(nullptr);
   EXPECT_THAT(ReadVerified(stored, kReceiverHost, flow_size), testing::ElementsAre(0));
+}
+
+TEST_F(LostCopyTest, FirstCopiesOfLocalFlowsDoNotDelayARepair) {
+  Start({.host_count = 5, .fabric = {.link_mbps = 10}});
+  StoreFlows(20, 1000);
+  std::vector<ExpectedFlow> flows(3000, {0, kReceiverHost, kReceiverHost});
+  for (size_t index = 0; index < flows.size(); ++index) flows[index].id = index;
+  const Coflow bulk = Launch(kLeadHost, {.timeout = 600s, .flows = flows}, 20'000);
+  cluster->RunFor(5s);
+  LoseDisk(kHolderHost);
+  WaitForRepair(kReceiverHost, 15s);
+  ASSERT_FALSE(bulk.watch->is_finished);
+  ExpectFlowsAfterDiskLoss(kReceiverHost);
 }
 
 TEST_F(LostCopyTest, BlobThatCannotBeOpenedIsRebuilt) {

@@ -1,6 +1,7 @@
 """A data directory that is another host's, is changed from outside, or is on a failing disk."""
 
 import contextlib
+import json
 import os
 import pathlib
 import random
@@ -8,6 +9,7 @@ import re
 import shutil
 import socket
 import subprocess
+import time
 
 import pytest
 from conftest import wait_until
@@ -172,6 +174,20 @@ def test_damaged_directory_is_reported_without_a_write(cluster, damage_directory
     wait_until(lambda: "a restart would not find" in cluster.run_cli(0, "status").stdout, 30)
 
 
+def test_deleted_segments_of_an_idle_log_are_reported(cluster):
+    def get_metrics():
+        return json.loads(cluster.run_cli(0, "metrics", "--json").stdout)
+
+    def is_log_idle():
+        written_bytes = get_metrics()["store"]["log_written_bytes"]
+        time.sleep(7)  # A watermark is saved within 6 s.
+        return get_metrics()["store"]["log_written_bytes"] == written_bytes
+
+    wait_until(is_log_idle)
+    delete_segments(cluster.get_data_directory(0))
+    wait_until(lambda: get_metrics()["write_error"], 60)
+
+
 def test_writes_resume_when_the_directory_is_renamed_back(cluster, lead, senders):
     directory = cluster.get_data_directory(0)
     rename_directory(directory)
@@ -332,6 +348,22 @@ def test_releases_free_a_disk_that_another_process_filled(
             cluster.run_cli(0, "release", str(specs[-1])).check_returncode()
             wait_until(lambda: "cannot write" not in cluster.run_cli(0, "doctor").stdout)
             assert lead.read(store_flow(lead, senders[0], SMALL_DATA)).flows[0] == SMALL_DATA
+
+
+def test_full_disk_is_reported_without_a_write(cluster, cluster_directory):
+    def get_problem():
+        return json.loads(cluster.run_cli(0, "metrics", "--json").stdout)["write_error"]
+
+    with mount_new_disk(cluster_directory, "ext4", 64 << 20) as disk:
+        cluster.restart_host(0, "--data-directory", disk / "data")
+        assert not get_problem()
+        fill_disk(disk)
+        wait_until(lambda: "under 1048576 bytes free" in (get_problem() or ""))
+        for path in disk.iterdir():
+            if path.is_file():
+                path.unlink()
+        wait_until(lambda: not get_problem())
+        cluster.stop_host(0)
 
 
 def test_slow_start_extends_the_timeout_and_ends_on_sigterm(

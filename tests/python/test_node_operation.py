@@ -100,10 +100,10 @@ def test_drain_waits_for_a_gather_that_the_host_leads(
     assert cluster.run_cli(0, "drain").returncode == 0
 
 
-def test_gathers_run_while_a_stop_waits_for_a_suspended_client(
-    cluster: Cluster, cluster_directory: Path, start_process: Any, senders: list[coflow.Client]
-) -> None:
-    cluster.restart_host(0, "--drain-timeout-ms", "300000")
+def start_suspended_reader(
+    cluster: Cluster, cluster_directory: Path, start_process: Any, server: coflow.Client
+) -> Any:
+    """Returns a stopped client of host 0 with an unread reply from `server`, a client of host 1."""
     is_called, can_reply = threading.Event(), threading.Event()
 
     def handle_request(request: coflow.Request) -> bytes:
@@ -111,8 +111,7 @@ def test_gathers_run_while_a_stop_waits_for_a_suspended_client(
         can_reply.wait(100)
         return bytes(8 << 20)
 
-    senders[0].serve("large", handle_request)
-    senders[1].serve("echo", lambda request: b"reply")
+    server.serve("large", handle_request)
     reader = start_process(
         [cluster.cli_path, "gather", "large", "1", "-t", "55s", "-o", cluster_directory / "output"],
         env={**os.environ, "COFLOW_SOCKET": cluster.get_socket_path(0)},
@@ -126,6 +125,15 @@ def test_gathers_run_while_a_stop_waits_for_a_suspended_client(
         return metrics["node"]["running_gathers"] == 0
 
     wait_until(has_no_gather)
+    return reader
+
+
+def test_gathers_run_while_a_stop_waits_for_a_suspended_client(
+    cluster: Cluster, cluster_directory: Path, start_process: Any, senders: list[coflow.Client]
+) -> None:
+    cluster.restart_host(0, "--drain-timeout-ms", "300000")
+    senders[1].serve("echo", lambda request: b"reply")
+    reader = start_suspended_reader(cluster, cluster_directory, start_process, senders[0])
     daemon = cluster.get_process(0)
     with coflow.Client(cluster.get_socket_path(0)) as lead:
         daemon.terminate()
@@ -134,6 +142,25 @@ def test_gathers_run_while_a_stop_waits_for_a_suspended_client(
     reader.send_signal(signal.SIGCONT)
     assert reader.wait(100) == 0
     assert daemon.wait(100) == 0
+
+
+def test_stop_that_waits_for_a_suspended_client_defers_a_gather_that_it_would_end(
+    cluster: Cluster, cluster_directory: Path, start_process: Any, senders: list[coflow.Client]
+) -> None:
+    cluster.restart_host(0, "--drain-timeout-ms", "5000")
+    has_restarted = threading.Event()
+    senders[0].serve("slow", lambda request: b"reply")
+    senders[1].serve("slow", lambda request: b"reply" if has_restarted.wait(100) else b"")
+    start_suspended_reader(cluster, cluster_directory, start_process, senders[0])
+    daemon = cluster.get_process(0)
+    with coflow.Client(cluster.get_socket_path(0)) as lead:
+        daemon.terminate()
+        time.sleep(2)
+        gather = lead.gather("slow", [1, 2], timeout=55)
+        daemon.wait(100)
+        cluster.start_host(0)
+        has_restarted.set()
+        assert gather.wait().status == "complete"
 
 
 def test_reload_reports_a_new_address_of_the_hosts_name(
@@ -167,20 +194,22 @@ def test_long_call_does_not_end_the_gathers_of_a_stopping_daemon(
         return b"reply"
 
     def handle_short_request(request: coflow.Request) -> bytes:
-        time.sleep(0.005)
+        time.sleep(0.05)
         return b"reply"
 
     daemon = cluster.get_process(0)
     with coflow.Client(cluster.get_socket_path(0)) as lead:
         lead.serve("long", handle_long_request)
         senders[1].serve("short", handle_short_request)
+        # The client repeats a gather that has no reply yet.
+        senders[0].serve("short", lambda request: b"reply")
         senders[0].gather("long", [0], timeout=55)
         assert is_called.wait(100)
         results = []
 
         def run_gathers() -> None:
             while not can_reply.is_set():
-                results.append(lead.gather("short", [2], timeout=55).wait().status)
+                results.append(lead.gather("short", [1, 2], timeout=55).wait().status)
 
         thread = threading.Thread(target=run_gathers)
         thread.start()

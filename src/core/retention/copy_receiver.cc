@@ -52,12 +52,16 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (offer.is_handover && is_draining) return respond(CopyResult::kRefused);
   const CopyId id = MakeCopyId(key, offer.receiver, attempt);
   const bool is_own = IsOwnFlow(offer);
+  // A repair that no other host can take matters more than the space that is kept for releases.
+  const bool can_use_headroom = is_own || (!offer.time_left && !offer.has_alternative);
+  const Store& store = log_.GetStore();
+  const bool is_full =
+      (can_use_headroom ? store.GetWriteError() : store.GetFlowWriteError()).has_value();
   if (Sink* sink = FindSink(key, attempt.flow_id)) {
     const bool is_repeated = sink->source == peer && sink->offer.receiver == offer.receiver &&
                              sink->offer.attempt == attempt;
     // Another host can take the copy, and its bytes would keep this disk full.
-    if (is_repeated && !is_own && log_.GetStore().GetFlowWriteError() &&
-        copies_.GetState(id) != CopyState::kSynced) {
+    if (is_repeated && !is_own && is_full && copies_.GetState(id) != CopyState::kSynced) {
       if (copies_.GetState(id) == CopyState::kUnsynced) copies_.EraseCopy(id);
       return FinishCopy(*sink, CopyResult::kRefused);
     }
@@ -72,7 +76,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   copies_.NoteSource(id, peer);
   if (is_own ? FindMissingFlow(key, attempt) == nullptr : state == CopyState::kSynced)
     return respond(CopyResult::kStored);
-  if (log_.GetStore().GetFlowWriteError()) return respond(CopyResult::kRefused);
+  if (is_full) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
   if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative))) {
@@ -88,6 +92,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   copy.sink =
       std::make_unique<Sink>(*this, *group, key, offer,
                              is_own ? MakeGroup(key, GroupKind::kInbound) : copies_.CreateGroup());
+  if (can_use_headroom) copy.sink->AllowHeadroom();
   copy.sink->source = peer;
   copy.sink->idle_timer.Set(now + kCopyIdleTimeout);
   copy.sink->Start(peer, 0);

@@ -28,8 +28,9 @@ void SinkPool::Poll() {
   }
   buffers_.drain.SetBacklog(services_, store_.GetUnsyncedBytes());
   // Failing writes raise the backlog, but those into the last free space would succeed.
-  buffers_.is_paused = store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes ||
-                       (store_.GetFlowWriteError() && !store_.GetWriteError());
+  buffers_.is_paused =
+      store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes ||
+      (headroom_sink_count_ == 0 && store_.GetFlowWriteError() && !store_.GetWriteError());
   buffers_.is_streaming_paused = buffered_blob_bytes_ >= kMaxBufferedBlobBytes;
   if (buffers_.allocated_bytes >= buffers_.quota_bytes)
     eviction_timer_.SetIfEarlier(services_.now + kStalledBufferTimeout / 2);
@@ -46,6 +47,7 @@ void SinkPool::FreeStalledBuffers() {
 void FlowSink::OpenBlob(uint64_t resume_offset) {
   blob_ = pool_.store_.OpenBlob(blob_group_, GetFlowId(), GetSize(), resume_offset);
   if (!needs_syncs_) blob_->DisableSyncs();
+  if (can_use_headroom_) blob_->AllowHeadroom();
   blob_number_ = ++pool_.blob_count_;
   reported_size_ = resume_offset;
   pool_.blob_sinks_.emplace(blob_number_, this);

@@ -41,6 +41,7 @@ class SinkPool {
   std::optional<uint64_t> polled_blob_version_;
   uint64_t buffered_blob_bytes_ = 0;
   std::list<FlowSink*> sinks_;
+  size_t headroom_sink_count_ = 0;
   Timer eviction_timer_;
 };
 
@@ -57,9 +58,12 @@ class FlowSink : public InboundTransfer {
         pool_entry_(pool.sinks_.insert(pool.sinks_.end(), this)) {}
   virtual ~FlowSink() {
     CloseBlob();
+    pool_.headroom_sink_count_ -= can_use_headroom_;
     pool_.sinks_.erase(pool_entry_);
   }
 
+  // Lets the flow take the space that the store keeps free. Call it before the first bytes.
+  void AllowHeadroom() { pool_.headroom_sink_count_ += !std::exchange(can_use_headroom_, true); }
   // Keeps the first `durable_size` bytes of the blob.
   void ResumeBlob(uint64_t durable_size);
   // Takes bytes from the sender. An empty flow needs one call too. It may destroy the sink.
@@ -86,6 +90,7 @@ class FlowSink : public InboundTransfer {
   const Group blob_group_;
   const bool needs_syncs_;
   const std::list<FlowSink*>::iterator pool_entry_;
+  bool can_use_headroom_ = false;
   uint8_t checksum_failure_count_ = 0;
   std::unique_ptr<BlobWriter> blob_;
   uint64_t blob_number_ = 0;

@@ -83,21 +83,22 @@ std::pair<Holding*, const ManifestFlow*> Repairer::FindFlow(Id id) const {
 void Repairer::AdvanceWork() {
   if (sweep_.is_holder_lost.empty() && can_sweep_) sweep_ = std::exchange(next_sweep_, {});
   if (!sweep_.is_holder_lost.empty()) SweepSlice();
-  for (size_t count = 0; count < kSliceSize / 8 && !ready_holders_.empty(); ++count) {
-    const HostId holder = *ready_holders_.begin();
-    HolderQueue& queue = queues_[holder];
-    if (queue.flows.empty() || queue.task_count >= (uncopied_flows_.contains(queue.flows.front().id)
-                                                        ? RepairTuning::kMaxFirstCopyTaskCount
-                                                        : RepairTuning::kMaxTaskCount)) {
-      ready_holders_.erase(holder);
-      if (queue.task_count == 0) queues_.erase(holder);
+  for (size_t count = 0; count < kSliceSize / 8 && !ready_queues_.empty(); ++count) {
+    const QueueId queue_id = *ready_queues_.begin();
+    const auto [holder, is_first_copy] = queue_id;
+    HolderQueue& queue = queues_[queue_id];
+    if (queue.flows.empty() ||
+        queue.task_count >=
+            (is_first_copy ? RepairTuning::kMaxFirstCopyTaskCount : RepairTuning::kMaxTaskCount)) {
+      ready_queues_.erase(queue_id);
+      if (queue.task_count == 0) queues_.erase(queue_id);
       continue;
     }
     const QueuedFlow flow = queue.flows.front();
     queue.flows.pop_front();
     StartTask(holder, flow);
   }
-  if (!ready_holders_.empty() || !sweep_.is_holder_lost.empty() ||
+  if (!ready_queues_.empty() || !sweep_.is_holder_lost.empty() ||
       (can_sweep_ && !next_sweep_.is_holder_lost.empty())) {
     timer_.Set(services_.now + kSliceInterval);
   }
@@ -148,7 +149,7 @@ void Repairer::AdvanceRoutineSweep() {
       if (++flow_count > RepairTuning::kRoutineSweepSliceSize) return;
       const ManifestFlow& flow = flows[sweep.flow_index];
       const Id id{sweep.key, flow.attempt.flow_id};
-      const auto queue = queues_.find(flow.holder);
+      const auto queue = queues_.find({flow.holder, false});
       if (flow.state != FlowState::kStored || flow.holder == services_.options.host ||
           tasks_.contains(id) || uncopied_flows_.contains(id) ||
           (queue != queues_.end() && queue->second.task_count >= RepairTuning::kMaxTaskCount)) {
@@ -296,9 +297,10 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
 }
 
 void Repairer::EnqueueFlow(HostId holder, QueuedFlow flow) {
-  std::deque<QueuedFlow>& flows = queues_[holder].flows;
-  flows.insert(uncopied_flows_.contains(flow.id) ? flows.begin() : flows.end(), flow);
-  ready_holders_.insert(holder);
+  const bool is_first_copy = uncopied_flows_.contains(flow.id);
+  std::deque<QueuedFlow>& flows = queues_[{holder, is_first_copy}].flows;
+  flows.insert(is_first_copy ? flows.begin() : flows.end(), flow);
+  ready_queues_.emplace(holder, is_first_copy);
   if (!timer_.IsSet()) timer_.Set(services_.now);
 }
 
@@ -307,7 +309,8 @@ Repairer::Task& Repairer::CreateTask(Id id, HostId holder, uint32_t refusal_coun
   Task& task = tasks_.try_emplace(id, *this, id).first->second;
   task.holder = holder;
   task.refusal_count = refusal_count;
-  ++queues_[holder].task_count;
+  task.is_first_copy = uncopied_flows_.contains(id);
+  ++queues_[{holder, task.is_first_copy}].task_count;
   return task;
 }
 
@@ -419,10 +422,11 @@ void Repairer::FinishTask(CoflowKey key, FlowId flow_id) {
   const auto found = tasks_.find({key, flow_id});
   if (found == tasks_.end()) return;
   const HostId holder = found->second.holder;
+  const QueueId queue_id{holder, found->second.is_first_copy};
   tasks_.erase(found);
   copy_sender_.CancelCopy(holder, services_.options.host, key, flow_id);
-  --queues_[holder].task_count;
-  ready_holders_.insert(holder);
+  --queues_[queue_id].task_count;
+  ready_queues_.insert(queue_id);
   if (!timer_.IsSet()) timer_.Set(services_.now);
 }
 
@@ -468,9 +472,7 @@ size_t Repairer::CountUnrepairedFlows() const {
       count += holder_monitor_.GetReferenceCount(holder);
     }
   }
-  for (const auto& [holder, queue] : queues_) {
-    count += queue.flows.end() - std::ranges::find_if(queue.flows, is_repair, &QueuedFlow::id);
-  }
+  for (const auto& [queue_id, queue] : queues_) count += queue_id.second ? 0 : queue.flows.size();
   return count;
 }
 

@@ -64,6 +64,8 @@ class Repairer {
     uint32_t refusal_count = 0;
     bool is_new_holder = false;
   };
+  // First copies and repairs have separate queues and limits, so neither can starve the other.
+  using QueueId = std::pair<HostId, bool>;  // The holder, and whether it is for first copies.
   struct HolderQueue {
     std::deque<QueuedFlow> flows;
     size_t task_count = 0;
@@ -78,6 +80,7 @@ class Repairer {
         : retry(repairer.peers_, [&repairer, id] { repairer.HandleTimeout(id); }) {}
 
     HostId holder = kUnknownHost;
+    bool is_first_copy = false;
     uint32_t refusal_count = 0;
     bool is_routine = false;           // Nothing suggests that the holder lacks its copy.
     std::optional<Handover> handover;  // `holder` is then not yet in the manifest.
@@ -129,8 +132,8 @@ class Repairer {
   Sweep routine_sweep_;
   Sweep sweep_;
   Sweep next_sweep_;
-  std::map<HostId, HolderQueue> queues_;
-  absl::btree_set<HostId> ready_holders_;  // Their queues may be able to start a task.
+  std::map<QueueId, HolderQueue> queues_;
+  absl::btree_set<QueueId> ready_queues_;  // They may be able to start a task.
   std::map<Id, Task> tasks_;
   absl::btree_set<Id> uncopied_flows_;              // Those of RequireCopy.
   std::deque<std::pair<Time, Id>> awaited_copies_;  // Until their holders are asked.

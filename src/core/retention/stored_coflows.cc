@@ -292,7 +292,7 @@ bool StoredCoflows::NeedsMirror(std::span<const CoflowKey> keys) const {
   }
   return inventory_.IsRecovered() &&
          (search_.HasAbsentFlows() || copy_receiver_.GetUnsyncedFlowCount() > 0) &&
-         log_.GetStore().GetFlowWriteError();
+         log_.GetStore().GetWriteError();
 }
 
 bool StoredCoflows::AreCopiesObsolete(CoflowKey key) const {

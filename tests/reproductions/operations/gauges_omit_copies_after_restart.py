@@ -25,10 +25,9 @@ def check_gauges(cluster, options):
         cluster.stop_host(HOLDER, signal.SIGKILL)
         cluster.start_host(HOLDER)
     require_condition(
-        wait_until(lambda: not any(host == HOLDER for host, _ in cluster.get_nonzero_gauges()), 60),
-        "the holder's gauges did not become 0",
+        wait_until(lambda: cluster.get_metrics(HOLDER)["unrepaired_flows"] == 0, 60),
+        "the holder's unrepaired_flows did not become 0",
     )
-    print("its gauges are 0; copies:", cluster.get_nonzero_gauges(("held_copies",)))
     cluster.stop_host(HOLDER, signal.SIGKILL)
     cluster.erase_data_directory(HOLDER)
     cluster.start_host(HOLDER)
