@@ -35,12 +35,16 @@ Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
                      index, first_host);
   }
   if (gathers_.size() >= options.max_coflow_count ||
-      shard_count_ + request.shards.size() > options.max_flow_count) {
+      shard_counts_.GetTotal() + request.shards.size() > options.max_flow_count) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "host {} already runs {} gathers of {} shards; the limits are {} and {}",
-                     options.host, gathers_.size(), shard_count_, options.max_coflow_count,
-                     options.max_flow_count);
+                     options.host, gathers_.size(), shard_counts_.GetTotal(),
+                     options.max_coflow_count, options.max_flow_count);
   }
+  if (auto share = gather_counts_.CheckShare(options, uid, options.max_coflow_count); !share)
+    return share;
+  if (auto share = shard_counts_.CheckShare(options, uid, options.max_flow_count); !share)
+    return share;
   if (const auto usage = request_bytes_by_uid_.find(uid);
       usage != request_bytes_by_uid_.end() &&
       usage->second / kRequestQuotaMultiple >= options.memory_quota_bytes) {
@@ -95,7 +99,8 @@ Result<> GatherLead::Start(RequestHandle handle, uint32_t uid, GatherRequest req
   request.parent_call_id = parent != nullptr ? parent->call_id : 0;
   if (parent != nullptr) request.is_hedge = parent->spare_reason == SpareReason::kHedge;
   request.sibling_count = parent != nullptr ? parent->tree_call_count : 1;
-  shard_count_ += request.shards.size();
+  gather_counts_.Add(uid);
+  shard_counts_.Add(uid, request.shards.size());
   resources_.model.hedge_budget.AddRequests(request.shards.size());
   auto history = GetHistory({request.service_owner_uid.value_or(uid), request.service});
   auto gather = std::make_unique<Gather>(resources_, id, handle, query, std::move(request),
@@ -168,7 +173,8 @@ bool GatherLead::Poll() {
     const auto found = gathers_.find(key);
     Gather& gather = *found->second;
     if (gather.Poll()) continue;
-    shard_count_ -= gather.GetShardCount();
+    gather_counts_.Remove(gather.GetCallerUid());
+    shard_counts_.Remove(gather.GetCallerUid(), gather.GetShardCount());
     request_bytes_by_uid_[gather.GetCallerUid()] -= gather.SumRequestBytes();
     gathers_by_handle_.erase({gather.GetHandle().client, gather.GetHandle().request_id});
     waiting_gathers_.erase({gather.GetDeadline(), key});

@@ -7,6 +7,7 @@
 
 #include "core/gather/gather.h"
 #include "core/gather/service_name.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -51,7 +52,8 @@ class GatherLead {
   absl::btree_set<std::pair<uint64_t, CoflowKey>> nested_gathers_;  // By their parent's call id.
   absl::flat_hash_map<uint32_t, uint64_t> request_bytes_by_uid_;
   absl::flat_hash_map<ClientId, Time> first_gather_times_;
-  uint64_t shard_count_ = 0;
+  UserCounts gather_counts_{"running gathers"};
+  UserCounts shard_counts_{"shards of running gathers"};
   uint64_t last_sequence_ = 0;
 };
 

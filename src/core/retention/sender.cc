@@ -21,6 +21,7 @@ void Sender::UpdateCoflow(CoflowKey key, Action action) {
   action(found->second);
   if (found->second.HasFlows()) return;
   RememberOutcome(key, found->second.GetOutcome());
+  coflow_counts_.Remove(found->second.spec.owner_uid);
   coflows_.erase(found);
 }
 
@@ -43,7 +44,7 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   const NodeOptions& options = services_.options;
   const uint64_t pinned_bytes =
       services_.metrics.copy_memory_bytes + log_.GetStore().GetUnsyncedBytes();
-  if (flow_count_ >= options.max_flow_count ||
+  if (flow_counts_.GetTotal() >= options.max_flow_count ||
       (flow == nullptr && copies_.IsFull() && !request.spec.recomputable) ||
       (found == coflows_.end() && coflows_.size() >= options.max_coflow_count) ||
       pinned_bytes > kRefusalQuotaMultiple * options.memory_quota_bytes) {
@@ -51,7 +52,14 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
         ErrorCode::kResourceExhausted,
         "this host holds too many unreleased flows: {} unfinished flows of {} coflows, "
         "{} copies, and {} bytes in memory",
-        flow_count_, coflows_.size(), services_.metrics.held_copies, pinned_bytes);
+        flow_counts_.GetTotal(), coflows_.size(), services_.metrics.held_copies, pinned_bytes);
+  }
+  const uint32_t uid = request.spec.owner_uid;
+  if (auto share = flow_counts_.CheckShare(options, uid, options.max_flow_count); !share)
+    return share;
+  if (found == coflows_.end()) {
+    if (auto share = coflow_counts_.CheckShare(options, uid, options.max_coflow_count); !share)
+      return share;
   }
   if (flow != nullptr) {
     flow->AddRequest(handle, request);
@@ -60,6 +68,7 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   if (CanShed(request.spec)) ports_.GetShedder().RecordFlows(request.spec.owner_uid, 1);
   ++services_.metrics.flows_sent;
   const bool is_new = coflows_.try_emplace(key, *this, request.spec, key).second;
+  if (is_new) coflow_counts_.Add(uid);
   UpdateCoflow(key, [&](SentCoflow& coflow) {
     for (const auto& outcomes : recent_outcomes_) {
       const auto outcome = is_new ? outcomes.find(key) : outcomes.end();

@@ -9,6 +9,7 @@
 #include "core/retention/copy_writer.h"
 #include "core/retention/sent_coflow.h"
 #include "core/status/lead.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -81,8 +82,9 @@ class Sender {
   // receiver has restarted or is lost.
   PeerMonitor receiver_monitor_;
   OutboundEvents events_;
+  UserCounts coflow_counts_{"coflows with unfinished sends"};
+  UserCounts flow_counts_{"unfinished sends"};
   std::map<CoflowKey, SentCoflow> coflows_;
-  size_t flow_count_ = 0;
   CoflowKey spill_key_ = 0;
   Timer spill_timer_{services_.timers, [this] { SpillSlice(); }};
   // Of recent coflows with the demoted priority, so that a later Send does not raise it again. The

@@ -45,13 +45,13 @@ void SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
   coflow.progress_time_ = coflow.services_.now;
   if (CanShareSource(request)) return handles.push_back(handle);
   queued_sends.push_back({handle, request});
-  ++coflow.sender_.flow_count_;
+  coflow.sender_.flow_counts_.Add(coflow.spec.owner_uid);
   coflow.services_.metrics.copy_memory_bytes += GetPinnedSize(request);
 }
 
 std::vector<QueuedSend> SentFlow::TakeQueuedSends() {
   for (const QueuedSend& send : queued_sends) {
-    --coflow.sender_.flow_count_;
+    coflow.sender_.flow_counts_.Remove(coflow.spec.owner_uid);
     coflow.services_.metrics.copy_memory_bytes -= GetPinnedSize(send.request);
   }
   return std::exchange(queued_sends, {});
@@ -109,7 +109,7 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   SentFlow& flow =
       *(flows_[{request.receiver, request.flow_id}] = std::make_unique<SentFlow>(*this, request));
   flow.handles.push_back(handle);
-  ++sender_.flow_count_;
+  sender_.flow_counts_.Add(spec.owner_uid);
   total_size_ += flow.GetSize();
   progress_time_ = services_.now;
   if (flow.is_in_memory) services_.metrics.copy_memory_bytes += flow.GetSize();
@@ -512,7 +512,7 @@ void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_c
   sender_.copy_writer_.CancelCopy(flow.GetCopyId());
   if (!keeps_copy || spec.recomputable) sender_.copies_.EraseCopy(flow.GetCopyId());
   if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());
-  --sender_.flow_count_;
+  sender_.flow_counts_.Remove(spec.owner_uid);
   total_size_ -= flow.GetSize();
   flows_.erase(FlowKey(flow.GetReceiver(), flow.GetFlowId()));
 }

@@ -43,8 +43,13 @@ LedCoflow* Lead::FindCoflow(CoflowKey key) {
   return found == coflows_.end() ? nullptr : &found->second;
 }
 
-bool Lead::IsFull() const {
-  return coflows_.size() >= kIdleCoflowMultiple * services_.options.max_coflow_count;
+Result<> Lead::CheckRoom(uint32_t uid) const {
+  const uint64_t max_count = kIdleCoflowMultiple * services_.options.max_coflow_count;
+  if (coflows_.size() < max_count)
+    return coflow_counts_.CheckShare(services_.options, uid, max_count);
+  return MakeError(ErrorCode::kResourceExhausted,
+                   "host {} remembers {} coflows that it led, which is {} times max_coflow_count",
+                   services_.options.host, coflows_.size(), kIdleCoflowMultiple);
 }
 
 // Within the retry period, the absence of a coflow proves that this incarnation never opened it.
@@ -55,7 +60,8 @@ bool Lead::CanCreateCoflow(const CoflowSpec& spec) const {
 
 LedCoflow* Lead::FindOrCreateCoflow(const CoflowSpec& spec, CoflowKey key) {
   if (LedCoflow* coflow = FindCoflow(key)) return coflow;
-  if (!CanCreateCoflow(spec) || IsFull()) return nullptr;
+  if (!CanCreateCoflow(spec) || !CheckRoom(spec.owner_uid)) return nullptr;
+  coflow_counts_.Add(spec.owner_uid);
   return &coflows_.try_emplace(key, *this, spec, key).first->second;
 }
 
@@ -63,6 +69,7 @@ void Lead::ForgetCoflow(CoflowKey key) {
   if (CanResume(coflows_.at(key).GetSpec())) EraseFlowList(facts_, key);
   facts_.ClaimFacts(key, FactKind::kLead);
   facts_.EraseFacts(key, FactKind::kLead);
+  coflow_counts_.Remove(coflows_.at(key).GetSpec().owner_uid);
   coflows_.erase(key);
 }
 
@@ -194,9 +201,7 @@ Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, ListSource source,
   }
   ++services_.metrics.coflows_refused;
   refusal_watermark_ = std::max(refusal_watermark_, GetCreationTime(spec));
-  return MakeError(ErrorCode::kResourceExhausted,
-                   "host {} remembers {} coflows that it led, which is {} times max_coflow_count",
-                   spec.lead, coflows_.size(), kIdleCoflowMultiple);
+  return tl::unexpected(CheckRoom(spec.owner_uid).error());
 }
 
 void Lead::MoveReceiver(const CoflowSpec& spec, ReceiverMove move, ResultCallback on_result) {
@@ -377,7 +382,7 @@ void Lead::RestoreList(FlowListBuilder builder, ListSource source) {
 }
 
 void Lead::RestoreCoflow(const LeadFact& fact, CoflowKey key) {
-  coflows_.try_emplace(key, *this, fact, key);
+  if (coflows_.try_emplace(key, *this, fact, key).second) coflow_counts_.Add(fact.spec.owner_uid);
   const auto logged_list = restored_lists_.extract(key);
   if (CanResume(fact.spec) && fact.flow_list_digest != 0 && !fact.outcome.IsSuccess()) {
     // An incomplete list belongs to an Open that had not succeeded, which its client repeats.

@@ -4,6 +4,7 @@
 #include "core/port/load_shedder.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/led_coflow.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -68,8 +69,9 @@ class Lead {
   // Null if this incarnation cannot decide about the coflow, or the table is full.
   LedCoflow* FindOrCreateCoflow(const CoflowSpec& spec, CoflowKey key);
   [[nodiscard]] bool CanCreateCoflow(const CoflowSpec& spec) const;
-  [[nodiscard]] bool IsFull() const;
   void StartOpen(FlowListBuilder builder, std::optional<Error> refusal, ResultCallback on_result);
+  // Fails if the table has no room for a further coflow of `uid`.
+  [[nodiscard]] Result<> CheckRoom(uint32_t uid) const;
   Result<bool> AdvanceOpen(FlowListBuilder& builder, ListSource source,
                            const std::optional<Error>& refusal);
   void AddWaitingOpen(CoflowKey key, WaitingOpen open);
@@ -99,6 +101,7 @@ class Lead {
   PeerMonitor receiver_monitor_;
   absl::btree_set<CoflowKey> running_keys_;  // Of the coflows that are not finished.
   std::map<CoflowKey, LedCoflow> coflows_;
+  UserCounts coflow_counts_{"running or recent coflows"};
   // The latest creation time of a spec whose Open was refused because coflows_ was full.
   Time refusal_watermark_ = Time::min();
   std::vector<CoflowKey> ended_keys_;

@@ -1,0 +1,73 @@
+// One user cannot fill the tables of a lead or a sender.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+class UserShareTest : public ScenarioTest {
+ protected:
+  static constexpr uint32_t kHeavyUid = 1;
+  static constexpr uint32_t kLightUid = 2;
+
+  // `submit` adds an entry to a table of host 0 for the current user. The entry ends by itself.
+  void ExpectShare(const std::function<Log()>& submit) {
+    const auto is_refused = [&](uint32_t uid) {
+      for (const HostId host : {0, 1}) GetHost(host).SetUid(uid);
+      const Log log = submit();
+      cluster->RunFor(1ms);
+      const auto* error = log->GetLast<Error>();
+      return error != nullptr && error->code == ErrorCode::kResourceExhausted;
+    };
+    cluster->RunFor(1s);
+    for (int round = 0; round < 2; ++round) {
+      int accepted_count = 0;
+      while (accepted_count < 400 && !is_refused(kHeavyUid)) ++accepted_count;
+      EXPECT_GE(accepted_count, 6);
+      EXPECT_LT(accepted_count, 400);
+      EXPECT_FALSE(is_refused(kLightUid));
+      cluster->RunFor(10min);
+    }
+  }
+  Log StartGather() {
+    return GetHost(0).Submit(GatherRequest{.service = "search",
+                                           .deadline = GetHost(0).GetLocalTime() + 1s,
+                                           .timeout = 1s,
+                                           .shards = {{2}},
+                                           .requests = {MemoryPayload::Copy({})}});
+  }
+  Log StartSend() {
+    Coflow coflow = Create(1, {.timeout = 1s, .flows = MakeFanIn(2, 0, 1)});
+    return Send(coflow, coflow.flows[0], 100);
+  }
+};
+
+TEST_F(UserShareTest, CoflowsOfALead) {
+  Start({.host_count = 8, .node = {.max_coflow_count = 8}});
+  HostId receiver = 0;
+  ExpectShare([&] {
+    Coflow coflow = Create(0, {.timeout = 1s, .flows = MakeFanIn(1 + receiver++ % 7, 0, 1)});
+    Open(coflow);
+    return coflow.watch;
+  });
+}
+
+TEST_F(UserShareTest, GathersAndShardsOfALead) {
+  for (const NodeOptions& options :
+       {NodeOptions{.max_coflow_count = 8}, NodeOptions{.max_flow_count = 8}}) {
+    Start({.host_count = 8, .node = options});
+    GetHost(2).Pause();
+    ExpectShare([&] { return StartGather(); });
+  }
+}
+
+TEST_F(UserShareTest, CoflowsAndFlowsOfASender) {
+  for (const NodeOptions& options :
+       {NodeOptions{.max_coflow_count = 8}, NodeOptions{.max_flow_count = 8}}) {
+    Start({.host_count = 8, .node = options});
+    GetHost(2).Pause();
+    ExpectShare([&] { return StartSend(); });
+  }
+}
+
+}  // namespace
+}  // namespace coflow
