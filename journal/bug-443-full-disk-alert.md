@@ -14,6 +14,8 @@ attempts `/health` returns 200, and `doctor` prints `ok` for `daemon` and only w
 **Fix.** A daemon also reports a full disk while its file system has under 1 MiB free, whether or not it writes. With more, only
 large flows fail and the gauge still alternates, so the alert also fires if it was set for 30% of five minutes.
 
+**What failed.** Counting only the blocks that any user may take reported a daemon that runs as root as full for good.
+
 **Cost.** The alert can outlast the fault by up to 3.5 minutes.
 
 **Tests.** `test_full_disk_is_reported_without_a_write`, "intermittent write errors" in `packaging/prometheus/alerts_test.yml`,
