@@ -8,12 +8,13 @@ Severity: crash
 
 **Symptom**: The kernel killed a job with a limit of 128 MiB that read 256 MiB.
 
-**Cause**: The estimate of the available memory read only cgroup v2. It also ignored shared memory, and the other
-`Read`s in progress.
+**Cause**: The estimate of the available memory read only cgroup v2, and ignored shared memory.
 
-**Fix**: It reads both versions and counts shared memory as used. A `Read` of large flows reserves their size while it
-copies them.
+**Fix**: It reads both versions and counts shared memory as used.
 
-**Cost**: Concurrent `Read`s near the limit are refused somewhat early, because copied bytes count twice meanwhile.
+**What failed**: From the code, concurrent `Read`s can each pass the check against the same free memory. A reservation
+for them refused `Read`s that fit (K503), and was undone.
+
+**Cost**: None.
 
 **Tests**: `AvailableMemoryTest`. The script is `tests/reproductions/clients/read_ignores_cgroup_v1_limit.py`.

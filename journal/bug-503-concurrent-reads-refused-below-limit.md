@@ -1,18 +1,18 @@
-# K503: A `Read` that fits is refused beside another `Read`, and for good in a child forked during one
+# K503: a `Read` that fitted in memory was refused beside another, or after a fork
 
-Status: open
+Status: fixed
 
 Severity: other
 
-**Found by** the independent, model-run test of the fixes to Dask, the clients and the commands.
+**Found by** the independent, model-run test of the fixes of Dask and of the clients.
 
-**Symptom**: Under an `RLIMIT_DATA` of 700 MiB, two overlapping `Read`s of 256 MiB fit, but the second gets
-`kResourceExhausted` and is told of 92 MiB. A child that was forked during a `Read` and has reconnected is refused
-256 MiB with 400 MiB free, although no `Read` runs in it. 0.5.0 serves both. docs/api.md#limits refuses a `Read` only
-"if the flows exceed the available memory" (A26), and A20 lets a child reconnect.
+**Symptom**: It failed with `resource_exhausted`, for good in a child that was forked during a `Read`.
 
-**Cause**: The fix of K420. A `MemoryReservation` keeps its full size until `TakeFlows` returns, while the rlimits count
-each buffer from its allocation, so the earlier `Read` counts twice. K420 names that as a cost, but the user documents
-do not. In a child, `reserved_bytes` keeps the reservations of the parent's threads, which nothing ever subtracts.
+**Cause**: The fix of K420 reserved the size of each running `Read`, which counted its copied bytes twice and was
+inherited by a child.
 
-**Tests**: `clients/concurrent_reads_refused_below_limit`.
+**Fix**: The reservation is removed.
+
+**Cost**: Concurrent `Read`s are again checked separately, as in 0.5.0.
+
+**Tests**: Only the script, `tests/reproductions/clients/concurrent_reads_refused_below_limit.py`.

@@ -1,18 +1,19 @@
-# K504: Retiring an idle Dask worker during a later query replaces a persisted result, or raises `DataLossError`
+# K504: retiring an idle Dask worker during a later query replaced a persisted result
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
-**Found by** the independent, model-run test of the fixes to Dask, the clients and the commands.
+**Found by** the independent, model-run test of the fixes of Dask and of the clients.
 
-**Symptom**: The input has a column with the time of its loading. Two partitions of the shuffle are persisted. While a
-query of a third loads its input, a worker that never ran a task is retired, as on an adaptive cluster. Nothing is lost,
-but the persisted partitions get other rows (`--without-count`), or, if the client has called `len` on them, the later
-query raises `DataLossError`. 0.5.0 and P2P keep the rows and answer. docs/dask.md#failures promises that if an input
-"differs for a later query of the same frame", "each query has the rows of its own computation".
+**Symptom**: With an input that differs when it is computed again, the earlier result was replaced, or the query raised
+`DataLossError`.
 
-**Cause**: `LineageTable.handle_worker_loss` clears `is_new_query` of every lineage when any worker leaves, even if it
-held no result. The barrier then takes the new query for the replacement of a lost result.
+**Cause**: Any worker that left made the new run count as the repair of a loss.
 
-**Tests**: `connectors/dask_idle_worker_exit_fails_query`.
+**Fix**: It counts as one only if a task of an earlier query has to run afterwards.
+
+**Cost**: None.
+
+**Tests**: `test_retired_worker_does_not_replace_an_earlier_result`. The script is
+`tests/reproductions/connectors/dask_idle_worker_exit_fails_query.py`.

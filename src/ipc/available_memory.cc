@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -11,8 +10,6 @@
 
 namespace coflow::ipc {
 namespace {
-
-std::atomic<uint64_t> reserved_bytes = 0;
 
 // The number after the word `name`, or the first word if `name` is empty.
 std::optional<uint64_t> ReadStatistic(const std::filesystem::path& path, std::string_view name) {
@@ -72,16 +69,6 @@ uint64_t EstimateAvailableMemory() {
     size = std::min(size, limit.rlim_cur - std::min(limit.rlim_cur, used_size));
   }
   return std::min(size, EstimateCgroupMemory("/proc/self/cgroup", "/sys/fs/cgroup"));
-}
-
-MemoryReservation::MemoryReservation(uint64_t size)
-    : size_(size), earlier_size_(reserved_bytes.fetch_add(size)) {}
-
-MemoryReservation::~MemoryReservation() { reserved_bytes -= size_; }
-
-uint64_t MemoryReservation::EstimateLimit() const {
-  const uint64_t available_size = EstimateAvailableMemory();
-  return available_size - std::min(available_size, earlier_size_);
 }
 
 }  // namespace coflow::ipc

@@ -14,20 +14,4 @@ uint64_t EstimateAvailableMemory();
 uint64_t EstimateCgroupMemory(const std::filesystem::path& membership_path,
                               const std::filesystem::path& mount_path);
 
-// Memory that a thread is about to fill, and that the kernel does not yet count as used.
-class MemoryReservation {
- public:
-  explicit MemoryReservation(uint64_t size);
-  MemoryReservation(const MemoryReservation&) = delete;
-  MemoryReservation& operator=(const MemoryReservation&) = delete;
-  ~MemoryReservation();
-
-  // EstimateAvailableMemory, less the reservations that preceded this one.
-  [[nodiscard]] uint64_t EstimateLimit() const;
-
- private:
-  const uint64_t size_;
-  const uint64_t earlier_size_;
-};
-
 }  // namespace coflow::ipc

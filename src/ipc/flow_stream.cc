@@ -236,9 +236,8 @@ Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& 
   for (const auto& [flow, is_file_mapping] : large_flows_) {
     if (is_file_mapping && !keeps_mappings_) copy_size += flow.payload->GetSize();
   }
-  const MemoryReservation reservation(copy_size);
   if (const uint64_t limit =
-          copy_size < kMemoryCheckIntervalBytes ? copy_size : reservation.EstimateLimit();
+          copy_size < kMemoryCheckIntervalBytes ? copy_size : EstimateAvailableMemory();
       copy_size > limit) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "the flows have {} bytes, and the job has {} bytes of memory available; pass "

@@ -28,14 +28,5 @@ TEST(AvailableMemoryTest, RespectsTheLimitsOfBothCgroupVersions) {
   std::filesystem::remove_all(root);
 }
 
-TEST(AvailableMemoryTest, ConcurrentReservationsDoNotShareTheSameMemory) {
-  {
-    const ipc::MemoryReservation first(UINT64_MAX / 2);
-    EXPECT_GT(first.EstimateLimit(), 0);
-    EXPECT_EQ(ipc::MemoryReservation(1).EstimateLimit(), 0);
-  }
-  EXPECT_GT(ipc::MemoryReservation(1).EstimateLimit(), 0);
-}
-
 }  // namespace
 }  // namespace coflow

@@ -585,6 +585,22 @@ def test_queries_of_single_partitions_keep_each_others_results(dask_client):
     assert_partitions_equal(dask_client.gather(futures), expected)
 
 
+def test_retired_worker_does_not_replace_an_earlier_result(dask_client, cluster_directory):
+    frame = block_last_partition(create_randomly_keyed_frame(), cluster_directory)
+    frame = frame.shuffle("key", npartitions=12, shuffle_method="coflow")
+    idle_worker, *workers = dask_client.nthreads()
+    (cluster_directory / "resume").touch()
+    first = dask_client.persist(frame.map_partitions(lambda rows: rows.copy()), workers=workers)
+    expected = dask_client.gather(distributed.futures_of(first))
+    (cluster_directory / "resume").unlink()
+    second = dask_client.persist(frame.map_partitions(lambda rows: rows[:]), workers=workers)
+    wait_until(lambda: count_splits(dask_client) == INPUT_COUNT - 1)
+    dask_client.retire_workers([idle_worker])
+    (cluster_directory / "resume").touch()
+    assert list_rows(dask_client, second) == list(range(ROW_COUNT))
+    assert_partitions_equal(dask_client.gather(distributed.futures_of(first)), expected)
+
+
 def test_earlier_query_is_not_completed_from_a_later_run(dask_client):
     frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
     first = frame.map_partitions(lambda rows: rows.copy()).persist()

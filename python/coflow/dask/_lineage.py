@@ -31,6 +31,8 @@ class Lineage:
     """The worker of each bucket in the latest run."""
     is_new_query: bool = False
     """The next run is for a graph that a client has submitted, and replaces no lost result."""
+    earlier_keys: set[Any] = dataclasses.field(default_factory=set)
+    """The tasks after the barrier that had started when that graph arrived."""
     outdated_keys: set[Any] = dataclasses.field(default_factory=set)
     """The tasks of earlier queries, whose results have other rows than the latest run."""
     result_keys: set[Any] = dataclasses.field(default_factory=set)
@@ -120,7 +122,10 @@ class LineageTable:
         if not self._lineage_by_barrier and not self._barriers_by_task:
             return
         if finish == "waiting" and key in self._lineage_by_barrier:
-            self._lineage_by_barrier[key].is_new_query = stimulus_id.startswith("update-graph")
+            lineage = self._lineage_by_barrier[key]
+            lineage.is_new_query = stimulus_id.startswith("update-graph")
+            tasks = _list_descendants(self._scheduler.tasks[key].dependents)
+            lineage.earlier_keys = {task.key for task in tasks if task.state in _STARTED_STATES}
         elif finish == "memory":
             self._record_result(self._scheduler.tasks[key])
         elif finish == "forgotten":
@@ -133,8 +138,10 @@ class LineageTable:
     def handle_worker_loss(self) -> None:
         """Dask computes a lost part of an earlier query from the latest run, so all parts must."""
         for lineage in list(self._lineage_by_barrier.values()):
-            lineage.is_new_query = False
             task_by_key = self._scheduler.tasks
+            earlier_keys = lineage.earlier_keys & task_by_key.keys()
+            if any(task_by_key[key].state in _PENDING_STATES for key in earlier_keys):
+                lineage.is_new_query = False
             tasks = [task_by_key[key] for key in lineage.outdated_keys if key in task_by_key]
             if any(task.state in _PENDING_STATES for task in tasks):
                 lineage.outdated_keys.clear()
