@@ -83,6 +83,22 @@ TEST_F(LostLeadTest, WitnessesKeepTheSuccessUntilEveryReceiverHasIt) {
   EXPECT_EQ(GetHost(2).GetMetrics().witness_facts, 0U);
 }
 
+TEST_F(LostLeadTest, DrainedLeadLeavesItsWitnessesNoSuccessToKeep) {
+  coflow = Launch(0, {.timeout = 30s, .flows = {{0, receiver, 1}}}, kFlowSize);
+  ExpectOnTime(coflow);
+  const auto drain_host = [&](HostId host) {
+    GetHost(host).SetDraining(true);
+    return cluster->RunUntil([&] { return CountDrainWork(GetHost(host).GetMetrics()) == 0; }, 60s);
+  };
+  ASSERT_EQ(GetError(GetHost(receiver).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  ASSERT_TRUE(drain_host(0));
+  GetHost(0).Kill();
+  GetHost(receiver).Kill();
+  cluster->OmitMembers({0});
+  Restart(2);
+  EXPECT_TRUE(drain_host(2));
+}
+
 TEST_F(LostLeadTest, UndecidedCoflowStaysUnknown) {
   SyncFirstFlow(900ms);
   GetHost(0).Kill();

@@ -589,6 +589,7 @@ void StoredCoflows::HandleEgressEvents() {
 
 void StoredCoflows::SetDraining(bool is_draining) {
   receiver_.GetLimits().SetDraining(is_draining);
+  lead_.SetDraining(is_draining);
   witness_.SetDraining(is_draining);
   facts_.SetDraining(is_draining);
   mirror_.SetDraining(is_draining);
@@ -615,7 +616,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.required_copies =
       mirror_.CountRequiredCopies() + copy_receiver_.GetTransferCount() + pending_response_count_;
   metrics.unrecorded_outcomes =
-      lead_.CountUncommittedCoflows() + announcer_.CountUnacknowledgedSuccesses();
+      lead_.CountUncommittedCoflows() +
+      std::max(announcer_.CountUnacknowledgedSuccesses(), lead_.CountUnwrittenAcknowledgements());
   metrics.unrepaired_flows = repairer_.CountUnrepairedFlows() + mirror_.CountUnmirroredCopies() +
                              loss_reporter_.GetReportCount() + copies_.GetSuspects().size() +
                              copy_receiver_.GetUnsyncedFlowCount();

@@ -401,6 +401,25 @@ std::vector<ExpectedFlow> Lead::ListLateFlows(CoflowKey key) const {
                                  : found->second.ListLateFlows(kMaxFlowCount);
 }
 
+void Lead::SetDraining(bool is_draining) {
+  if (std::exchange(is_draining_, is_draining) || !is_draining || coflows_.empty()) return;
+  for (auto& [key, coflow] : coflows_) coflow.HandleDrain();
+  CommitIfDraining();
+}
+
+void Lead::CommitIfDraining() {
+  if (!is_draining_) return;
+  ++drain_commit_count_;
+  facts_.WaitUntilCommitted(0s, [this] { --drain_commit_count_; });
+}
+
+size_t Lead::CountUnwrittenAcknowledgements() const {
+  if (!is_draining_) return 0;
+  return drain_commit_count_ + std::ranges::count_if(coflows_, [](const auto& entry) {
+           return entry.second.IsSuccess() && entry.second.HasUnwrittenAcknowledgement();
+         });
+}
+
 size_t Lead::CountUncommittedCoflows() const {
   return std::ranges::count_if(running_keys_, [&](CoflowKey key) {
     const LeadState state = coflows_.at(key).GetState();

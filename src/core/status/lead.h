@@ -45,6 +45,10 @@ class Lead {
   void Describe(CoflowListing& listing) const;
   // Those whose outcome, or whose resumption after a restart, waits for a commit.
   [[nodiscard]] size_t CountUncommittedCoflows() const;
+  // The witnesses keep an absent lead's success until they know that the receivers have it, so a
+  // draining lead must commit that.
+  void SetDraining(bool is_draining);
+  [[nodiscard]] size_t CountUnwrittenAcknowledgements() const;
   [[nodiscard]] size_t GetCoflowCount() const { return coflows_.size(); }
 
  private:
@@ -80,6 +84,7 @@ class Lead {
   Result<bool> AdvanceMove(const CoflowSpec& spec, ReceiverMove move, Time expiry);
   void AdvanceOperation(Operation operation);
   void StartDeferredOpens();
+  void CommitIfDraining();
   void RecoverSlice();
   void RestoreList(FlowListBuilder builder, ListSource source);
   void RestoreCoflow(const LeadFact& fact, CoflowKey key);
@@ -109,6 +114,8 @@ class Lead {
   Timer operation_timer_;
   std::deque<Operation> deferred_opens_;
   Timer deferral_timer_;
+  bool is_draining_ = false;
+  size_t drain_commit_count_ = 0;  // The commits of CommitIfDraining that have not ended.
   std::multimap<CoflowKey, WaitingOpen> waiting_opens_;
   Timer open_timer_{services_.timers, [this] { ExpireOpens(); }};
   CoflowKey clock_cursor_ = 0;

@@ -634,6 +634,16 @@ Time LedCoflow::GetResumptionEnd() const {
   return deadline_ - spec_.timeout + Scale(span, 1 + kClockRateTolerance);
 }
 
+bool LedCoflow::HasUnwrittenAcknowledgement() const {
+  return state_ == LeadState::kFinished && !is_acknowledged_ && !spec_.recomputable &&
+         (!moves_.empty() ||
+          (announced_.IsSuccess() && list_.receivers.size() > list_.receivers.count(spec_.lead)));
+}
+
+void LedCoflow::HandleDrain() {
+  if (HasUnwrittenAcknowledgement()) timer_.SetIfEarlier(GetServices().now);
+}
+
 void LedCoflow::HandleTimeout() {
   if (state_ == LeadState::kCommitting) {
     if (!decided_.IsSuccess() && !lead_.facts_.GetFencingError()) AnnounceOutcome(decided_);
@@ -645,13 +655,18 @@ void LedCoflow::HandleTimeout() {
   }
   const NodeServices& services = GetServices();
   const bool needs_acks = (announced_.IsSuccess() || !moves_.empty()) && !is_acknowledged_;
-  if (needs_acks && lead_.announcer_.IsAnnouncing(key_)) {
-    return timer_.Set(RoundUpToSecond(services.now + services.options.retry_period / 4));
+  if (needs_acks && lead_.announcer_.IsAwaitingReceiver(key_)) {
+    const Duration interval = lead_.is_draining_ ? Duration(1s) : services.options.retry_period / 4;
+    return timer_.Set(RoundUpToSecond(services.now + interval));
   }
   if (services.now >= expiry_) return lead_.ForgetCoflow(key_);
   if (needs_acks) {
+    const bool needs_fact = HasUnwrittenAcknowledgement();
     is_acknowledged_ = true;
-    if (list_.receivers.size() > list_.receivers.count(spec_.lead) || !moves_.empty()) WriteFact();
+    if (needs_fact) {
+      WriteFact();
+      lead_.CommitIfDraining();
+    }
   }
   timer_.Set(expiry_);
 }

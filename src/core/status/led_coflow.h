@@ -69,8 +69,12 @@ class LedCoflow {
   void HandleClockChange();
   // Sends the start of the list, unless `receiver` has had it.
   void ContactReceiver(HostId receiver);
+  void HandleDrain();
   void RecordEnding();
 
+  // Whether LeadFact::is_acknowledged has yet to be written.
+  [[nodiscard]] bool HasUnwrittenAcknowledgement() const;
+  [[nodiscard]] bool IsSuccess() const { return announced_.IsSuccess(); }
   [[nodiscard]] LeadState GetState() const { return state_; }
   [[nodiscard]] const CoflowSpec& GetSpec() const { return spec_; }
   [[nodiscard]] std::vector<ExpectedFlow> ListLateFlows(size_t max_count) const;

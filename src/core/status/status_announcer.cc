@@ -66,9 +66,10 @@ size_t StatusAnnouncer::CountUnacknowledgedSuccesses() const {
   });
 }
 
-bool StatusAnnouncer::IsAnnouncing(CoflowKey key) const {
-  const auto next = announcements_.lower_bound({key, 0});
-  return next != announcements_.end() && next->first.first == key;
+bool StatusAnnouncer::IsAwaitingReceiver(CoflowKey key) const {
+  return std::any_of(announcements_.lower_bound({key, 0}),
+                     announcements_.upper_bound({key, kUnknownHost}),
+                     [](const auto& entry) { return entry.second.expiry == kNever; });
 }
 
 }  // namespace coflow

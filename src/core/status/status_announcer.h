@@ -33,7 +33,7 @@ class StatusAnnouncer {
   // The announcements that never expire: a success to its receivers, and any final outcome to
   // the receivers that were moved.
   [[nodiscard]] size_t CountUnacknowledgedSuccesses() const;
-  [[nodiscard]] bool IsAnnouncing(CoflowKey key) const;
+  [[nodiscard]] bool IsAwaitingReceiver(CoflowKey key) const;
 
  private:
   using Id = std::pair<CoflowKey, HostId>;
