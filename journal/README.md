@@ -9,6 +9,8 @@ The [documentation](../README.md#documentation) describes the current product.
 Each `bug-NNN-*.md` records one bug: who found it, how it showed, its cause, its fix and cost, and its tests. Its `Status` line says
 whether it is fixed. The README lists the [open ones](../README.md#known-issues).
 
+- [A campaign of long, overlapping faults](durability-campaign.md)
+
 ## Gathers
 
 - [Scheduling the shards' workers](worker-scheduling.md)

@@ -155,6 +155,24 @@ TEST_F(RecoveryTest, ReceiverWithAnEmptyDiskPullsAcknowledgedFlowsBack) {
               ElementsAre(Status::kComplete));
 }
 
+TEST_F(RecoveryTest, ReceiverThatWasCutOffForLongCompletesCoflowsAtOnce) {
+  std::vector<ExpectedFlow> flows(24, {0, 0, 1});
+  for (FlowId id = 0; id < flows.size(); ++id) flows[id].id = id;
+  ExpectOnTime(Launch(0, {.timeout = 500ms, .flows = flows}, 3000));
+  cluster->GetFabric().Partition({0});
+  cluster->RunFor(1200s);
+  cluster->GetFabric().HealPartitions();
+  cluster->RunFor(3s);
+  int write_count = 0;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    write_count += HasFrame<WitnessWriteFrame>(datagram);
+    return true;
+  });
+  ExpectOnTime(Launch(0, {.timeout = 100ms, .flows = MakeFanIn(0, 1, 2)}, 3000));
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_LT(write_count, 50);
+}
+
 // No host can take over the copies, and each attempt to name one would queue a change of a fact.
 TEST_F(RecoveryTest, ReceiverThatIsCutOffChangesEachHolderLessThanOnceASecond) {
   constexpr int kOutageSeconds = 120;

@@ -286,7 +286,13 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
   if (uncopied_flows_.contains(id) && refusal_count == 0) holder = ChooseFirstHolder(holding, flow);
   if (!holder) holder = ChooseHolder(id, flow.holder, refusal_count);
   // Each new holder is a change of a fact. A host that is cut off would queue them without end.
-  if (refusal_count > 0 && holder && peers_.IsUnreachable(*holder))
+  const auto& links = facts_.GetWitnessGroup().GetLinks();
+  const bool is_cut_off =
+      !links.empty() && std::ranges::all_of(links, [&](const WitnessLink& link) {
+        return link.silent_tick_count >= WitnessTicks::kStall;
+      });
+  if ((refusal_count > 0 && holder && peers_.IsUnreachable(*holder)) ||
+      (is_cut_off && flow.holder != services_.options.host))
     return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
   holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
   if (holding.state != HoldingState::kRestored)
