@@ -16,3 +16,6 @@ Status: fixed
 **Tests**: `test_spilled_bucket_has_the_rows_and_the_order_of_p2p` checks the rows, and
 `test_readers_keep_no_pages_of_a_flow_resident` the pages. Only the script checks a worker's whole memory. The script is
 `tests/reproductions/connectors/dask_paused_workers_hang.py`.
+
+At a load average above 100 on 32 CPUs, that script held in 2 of 4 runs. The other two, and its control, reached its limit
+of 90 s with both workers running below 250 MiB. It was not run on an idle machine after the fix of K92.
