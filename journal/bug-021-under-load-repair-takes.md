@@ -14,4 +14,4 @@ writes account for about 1 s, and strict priority at busy holders probably for t
 when the queries ask for more than the port has.
 
 **Tests** `RepairTimeTest` checks the guarantee. `lab/benchmarks/repair/repair_time.py --link-mbps 200 --load 0.7 --stored-mb 60` measures the
-time; no test asserts the target, because it depends on the machine's speed.
+time, and `gather/repair_misses_its_target` runs it and is expected to fail.

@@ -3,6 +3,8 @@
 Status: partly fixed
 Severity: lost data
 
+Remaining: Beside a shuffle of local flows, a `Read` after a disk loss sometimes takes over 30 s. The repair itself now ends
+
 **Found by** the independent, model-run test of the core.
 
 **Symptom.** Promises S3 and S4; 0.5.0 does the same. A host sends 6,000 flows of 200 KB to itself, as in a shuffle. The holder of

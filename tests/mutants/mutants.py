@@ -135,7 +135,7 @@ MUTANTS = [
     Mutant(
         "hide-moved-receivers",
         "P4/moved-success",
-        [(LED_COFLOW, "outcome.moved_receivers.push_back(move.from);", "std::ignore = move;")],
+        [(LED_COFLOW, '#include "core/status/led_coflow.h"', r"\g<0>" + "\n#define DescribeMoves(moves) Outcome()")],
     ),
     Mutant(
         "hand-over-without-a-copy",
@@ -330,7 +330,7 @@ MUTANTS = [
         [
             insert_before(
                 CALL_SERVER,
-                "const auto found = calls_.find(key);",
+                "auto found = calls_.find(key);",
                 "if (frame.is_retry && calls_.contains(key)) EraseCall(calls_.at(key));",
             )
         ],
@@ -386,6 +386,6 @@ MUTANTS = [
     Mutant(
         "keep-facts",
         "leak",
-        [(INVENTORY, "facts_.EraseFacts(holding.key, FactKind::kReceiver);", "")],
+        [(INVENTORY, "if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);", "")],
     ),
 ]
