@@ -135,7 +135,13 @@ MUTANTS = [
     Mutant(
         "hide-moved-receivers",
         "P4/moved-success",
-        [(LED_COFLOW, '#include "core/status/led_coflow.h"', r"\g<0>" + "\n#define DescribeMoves(moves) Outcome()")],
+        [
+            (
+                LED_COFLOW,
+                '#include "core/status/led_coflow.h"',
+                r"\g<0>" + "\n#define DescribeMoves(moves) Outcome()",
+            )
+        ],
     ),
     Mutant(
         "hand-over-without-a-copy",
@@ -386,6 +392,12 @@ MUTANTS = [
     Mutant(
         "keep-facts",
         "leak",
-        [(INVENTORY, "if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);", "")],
+        [
+            (
+                INVENTORY,
+                "if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);",
+                "",
+            )
+        ],
     ),
 ]
