@@ -395,7 +395,8 @@ MUTANTS = [
         [
             (
                 INVENTORY,
-                "if (!holding.spec.recomputable) facts_.EraseFacts(holding.key, FactKind::kReceiver);",
+                "if (!holding.spec.recomputable) "
+                "facts_.EraseFacts(holding.key, FactKind::kReceiver);",
                 "",
             )
         ],
