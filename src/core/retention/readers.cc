@@ -109,6 +109,11 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
       !view.IsMoved(services_.options.host))
     return std::nullopt;
+  // Only the lead's flow count distinguishes a host that receives nothing from one without a
+  // record.
+  const bool is_awaiting_flow_count = holding == nullptr && operation.kind < Kind::kRelease &&
+                                      operation.flow_ids.empty() &&
+                                      operation.view->QueryFlowCount();
   const bool may_be_in_other_history = holding == nullptr && !facts_.IsOnlyHistory() &&
                                        !view.spec.recomputable && view.GetFlowCount() != 0U &&
                                        !view.GetOutcome().IsFailure(view.spec);
@@ -121,6 +126,8 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
                                          view.spec.id)
                                    .value());
   }
+  if (is_awaiting_flow_count && KeepWaiting(operation, 2 * services_.options.outcome_timeout))
+    return std::nullopt;
   // The receiver is still recording the outcome.
   if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
     return std::nullopt;

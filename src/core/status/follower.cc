@@ -75,6 +75,15 @@ void CoflowView::QueryLeadAfter(Duration delay) {
   retry_.Start(spec.lead, delay, GetUrgency(spec, deadline_));
 }
 
+bool CoflowView::QueryFlowCount() {
+  if (!outcome_.IsSuccess() || has_lead_outcome_ || flow_count_ == 0U) return false;
+  if (!retry_.IsRunning()) {
+    AwaitResponse(follower_.timing_.GetRetransmissionTimeout());
+    SendQuery();
+  }
+  return true;
+}
+
 void CoflowView::SendQuery() {
   last_query_time_ = std::max(follower_.services_.now, change_time_);
   first_query_time_ = std::min(first_query_time_, last_query_time_);
@@ -141,6 +150,10 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   if ((frame.flow_count == 0U && frame.outcome.IsMoved(follower_.services_.options.host)) ||
       (flow_count_ != 0U && frame.flow_count > flow_count_))
     flow_count_ = frame.flow_count;
+  if (frame.outcome.is_unknown || frame.outcome.IsFinal(spec)) {
+    has_lead_outcome_ = true;
+    if (state_ == ViewState::kFinished) retry_.Stop();
+  }
   // A lead that cannot decide, because it is catching up or cannot commit, sends no time_left.
   const bool is_decisive =
       frame.time_left || frame.outcome.is_unknown || frame.outcome.IsFinal(spec);

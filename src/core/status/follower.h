@@ -54,6 +54,9 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   void QueryLead();
   void ReportLazily();
   void QueryLeadAfter(Duration delay);
+  // A relayed success lacks the flow count, so this queries the lead until it sends its own
+  // outcome. Returns false if there is no such response to wait for.
+  bool QueryFlowCount();
   // Cancels the effect of QueryLeadAfter.
   void ScheduleNextQuery();
   // For a receiver that awaits bytes from other hosts than the lead. A restart of the lead demotes
@@ -83,6 +86,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   Time deadline_;
   std::optional<Time> safe_deadline_;
   std::optional<uint32_t> flow_count_;
+  bool has_lead_outcome_ = false;  // The lead itself has sent a final or unknown outcome.
   std::optional<HostId> unreachable_receiver_;
   Time first_query_time_ = Time::max();
   Time last_query_time_ = Time::min();
