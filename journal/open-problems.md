@@ -26,6 +26,16 @@ Its figures were measured on 0.5.0 or earlier.
 - The campaign does not upgrade hosts, because the simulator runs only the current release. `ReleasedDataDirectoryTest`
   covers lost and restored directories of earlier releases.
 
+## Checks that are weaker than they should be
+
+An independent, model-run review of the tests found these.
+
+- `WorkerTest.SampleRevealsAnExpensiveGatherWithoutAHint` needed 350 complete gathers until b0af6ce, and needs 320 since. It had 347 when last measured.
+- Since db9c067, `P2/late-complete` judges a gather by its last reply callback alone. After a notice, a `complete` may therefore be arbitrarily late.
+- The simulator's helpers list every removed host in `removed_host_ids`, so the `membership` mix never removes a drained host without a declaration.
+- `many-disks` still disables five checks (K2), a further fault still restarts the window of exempt losses, and the audit counts a busy loop as a stall.
+- The `durability` mix [does not find K27](durability-campaign.md).
+
 ## The independent check
 
 - It last ran on 0.5.0, at commit 2040451, where seed 33 passed on 16 machines with power loss. It has not run on later commits, the first of which reverts that commit's change.
