@@ -1,18 +1,18 @@
-# K505: A disk that stalls for 40 s fails a Dask shuffle that has 600 s
+# K505: a disk that stalled for 40 s failed a Dask shuffle that had 600 s
 
-Status: open
+Status: fixed
 
 Severity: other
 
 **Found by** the independent, model-run test of the fixes to Dask, the clients and the commands.
 
-**Symptom**: The file system of one of three daemons is frozen for 40 s. It has space, and no write fails. After 27 s the
-computation raises `ResourceExhaustedError: a write has not finished after 10 s: the disk is stalled`. 0.5.0 delivers
-all rows as soon as the disk resumes, also after 80 s. By D4 a shuffle has its `timeout` and then continues, and
-docs/dask.md#failures lists only a full quota or disk and a daemon that stays down as reasons for an error.
+**Symptom**: The computation raised `ResourceExhaustedError` after 27 s.
 
-**Cause**: The daemon now takes a stall of 10 s for a disk failure, and answers with `kResourceExhausted` at once. The
-five attempts of `_retry_transfer` have only 7.6 s of delay between them, so they end long before the deadline. By its
-code, `DaemonMonitor` also takes the `write_error` of a stall of 2 s for a full disk, and ends an attempt 5 s later.
+**Cause**: The daemon reports a stall with the code of a full disk, and the five attempts of a transfer span 7.6 s.
 
-**Tests**: `connectors/dask_stalled_disk_fails_shuffle`.
+**Fix**: A stall ends no wait, and uses up no attempt until the shuffle's `timeout` has passed.
+
+**Cost**: The connector recognizes a stall by the daemon's message.
+
+**Tests**: `test_stalled_disk_uses_up_no_attempt`. The script is
+`tests/reproductions/connectors/dask_stalled_disk_fails_shuffle.py`.

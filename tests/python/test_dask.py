@@ -628,6 +628,37 @@ def test_slices_of_a_shuffle_have_the_rows_of_one_computation(dask_client):
     assert list_rows(dask_client, parts) == list(range(ROW_COUNT))
 
 
+def test_slices_with_different_columns_are_not_mixed(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    first_part = frame.partitions[:6][["row"]].repartition(npartitions=1)
+    second_part = frame.partitions[6:].map_partitions(lambda rows: rows[["row"]])
+    futures = distributed.futures_of(dask.dataframe.concat([first_part, second_part]).persist())
+    distributed.wait(futures, timeout=120)
+    holders = dask_client.who_has(futures)
+    first_holders = set(holders[futures[0].key])
+    kill_holder(
+        dask_client, next(item for item in futures if holders[item.key][0] not in first_holders)
+    )
+    error = dask_client.submit(pandas.concat, futures).exception(timeout=120)
+    assert isinstance(error, coflow.DataLossError)
+
+
+def test_stalled_disk_uses_up_no_attempt(dask_client):
+    def refuse_sends_for(seconds):
+        send_file, end_time = coflow.Client.send_file, time.monotonic() + seconds
+
+        def send_or_refuse(*arguments, **options):
+            if time.monotonic() < end_time:
+                raise coflow.ResourceExhaustedError("a write has not finished: the disk is stalled")
+            return send_file(*arguments, **options)
+
+        coflow.Client.send_file = send_or_refuse
+
+    dask_client.run(refuse_sends_for, 20)
+    future = dask_client.compute(create_dask_frame().shuffle("key", shuffle_method="coflow"))
+    assert_eq(future.result(timeout=120), create_frame())
+
+
 def test_changed_input_fails_after_the_client_has_consumed_a_partition(dask_client):
     frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
     frame = frame.persist()

@@ -15,6 +15,11 @@ _UNAVAILABLE_TIMEOUT_SECONDS = 30
 _FULL_DISK_TIMEOUT_SECONDS = 5
 
 
+def is_disk_stall(error: Exception) -> bool:
+    """The daemon has one error code for a full disk and for a stalled one, which can resume."""
+    return isinstance(error, ResourceExhaustedError) and "the disk is stalled" in str(error)
+
+
 class DaemonMonitor:
     """Watches this worker's daemon during one wait."""
 
@@ -31,6 +36,9 @@ class DaemonMonitor:
         try:
             wait_for_reply(get_coflow_client()._connection.check_storage())
         except (UnavailableError, ResourceExhaustedError) as error:
+            if is_disk_stall(error):
+                self._error_class = None
+                return
             if self._error_class is not type(error):
                 self._error_class, self._first_error_time = type(error), time.monotonic()
             if time.monotonic() - self._first_error_time >= self._timeout_by_error[type(error)]:

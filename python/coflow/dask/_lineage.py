@@ -56,6 +56,16 @@ def _list_descendants(tasks: Iterable[Any]) -> list[Any]:
     return list(sorter.static_order())
 
 
+def _find_ancestors(task: Any) -> set[Any]:
+    ancestors: set[Any] = set()
+    pending = [task]
+    while pending:
+        dependencies = pending.pop().dependencies - ancestors
+        ancestors |= dependencies
+        pending += dependencies
+    return ancestors
+
+
 def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
     stimulus_id = "coflow-input-changed"
     # A task that is released before its dependencies would start again, with their old results.
@@ -108,7 +118,10 @@ class LineageTable:
         if lineage.is_new_query:
             lineage.outdated_keys.update(task.key for task in old_tasks)
             return []
-        if reason := _explain_irreplaceable_results(lineage, barrier, tasks):
+        reason = _explain_irreplaceable_results(lineage, barrier, tasks)
+        if not reason and (sibling_key := self._find_sibling_with_results(barrier, tasks)):
+            reason = f"shuffle {sibling_key} had produced results from the same input"
+        if reason:
             raise DataLossError(
                 f"shuffle {barrier.key} had to compute its input again and got other rows, after "
                 f"{reason}; compute all partitions again, or make the input deterministic"
@@ -150,6 +163,23 @@ class LineageTable:
     def clear(self) -> None:
         self._lineage_by_barrier.clear()
         self._barriers_by_task.clear()
+
+    def _find_sibling_with_results(self, barrier: Any, descendants: list[Any]) -> str | None:
+        """Dask makes several shuffles of one if their queries select different columns.
+
+        Releasing the other's results would compute the input a third time, with other rows again.
+        """
+        ancestors = _find_ancestors(barrier)
+        chained_tasks = ancestors.union(descendants, [barrier])
+        for key, lineage in self._lineage_by_barrier.items():
+            other = self._scheduler.tasks[key]
+            if other in chained_tasks or ancestors.isdisjoint(_find_ancestors(other)):
+                continue
+            if lineage.has_consumed_results or any(
+                task.state in _STARTED_STATES for task in _list_descendants(other.dependents)
+            ):
+                return key
+        return None
 
     def _list_lineages(self, barrier_keys: Iterable[str]) -> list[Lineage]:
         return list(filter(None, map(self.find_lineage, barrier_keys)))

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import functools
 import hashlib
+import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -12,6 +13,7 @@ from distributed import Reschedule, get_worker
 
 from coflow import CoflowError, InvalidArgumentError, MissedError
 from coflow.dask._coordinator import Coordinator
+from coflow.dask._daemon_monitor import CHECK_INTERVAL_SECONDS, is_disk_stall
 from coflow.dask._frames import DataFrame, split_frame
 from coflow.dask._transfer import start_transfers
 from coflow.dask._values import Routing, ShufflePlan, SplitResult
@@ -54,13 +56,16 @@ def _call_coordinator(method: Callable[..., Any], *arguments: Any) -> Any:
 def _retry_transfer(local_run: LocalRun, operation: Callable[[], Any]) -> Any:
     """Repeats `operation` after a daemon or a connection between workers has failed."""
     delays = iter(_RETRY_DELAYS_SECONDS)
+    deadline = time.monotonic() + local_run.run.plan.options.timeout
     while not local_run.ended.done():
         try:
             return operation()
         except RunEndedError:
             break
         except (CoflowError, OSError) as error:
-            delay = None if isinstance(error, MissedError) else next(delays, None)
+            delay: float | None = CHECK_INTERVAL_SECONDS
+            if not is_disk_stall(error) or time.monotonic() >= deadline:
+                delay = None if isinstance(error, MissedError) else next(delays, None)
             if delay is None and not local_run.ended.done():
                 raise
             concurrent.futures.wait([local_run.ended], delay)
