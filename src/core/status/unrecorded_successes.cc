@@ -1,5 +1,7 @@
 #include "core/status/unrecorded_successes.h"
 
+#include "core/status/timing.h"
+
 namespace coflow {
 namespace {
 
