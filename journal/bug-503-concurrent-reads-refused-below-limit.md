@@ -15,4 +15,5 @@ inherited by a child.
 
 **Cost**: Concurrent `Read`s are again checked separately, as in 0.5.0.
 
-**Tests**: Only the script, `tests/reproductions/clients/concurrent_reads_refused_below_limit.py`.
+**Tests**: `test_running_read_counts_once_against_the_memory_limit`, which failed in three of three runs with the
+reservation restored. Only the script covers the fork: `tests/reproductions/clients/concurrent_reads_refused_below_limit.py`.

@@ -79,6 +79,30 @@ def test_read_of_small_flows_respects_the_memory_limit(lead, senders, start_job)
     assert job.communicate(timeout=60)[0] == "10\n"
 
 
+def test_running_read_counts_once_against_the_memory_limit(lead, senders, start_job):
+    spec = store_flows(lead, senders[0], [bytes(128 << 20)] * 2)
+    job = start_job(
+        """
+        import concurrent.futures
+
+        def get_data_size():
+            return int(re.search(r"VmData:\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+
+        spec = coflow.Spec(sys.argv[2])
+        initial_size = get_data_size()
+        first_read = concurrent.futures.ThreadPoolExecutor().submit(client.read, spec, [0])
+        # The second Read starts as soon as the first has allocated its buffer.
+        while get_data_size() < initial_size + (128 << 20) and not first_read.done():
+            pass
+        limit = get_data_size() + (224 << 20)
+        resource.setrlimit(resource.RLIMIT_DATA, (limit, limit))
+        print(len(client.read(spec, [1]).flows), len(first_read.result().flows))
+        """,
+        spec,
+    )
+    assert job.communicate(timeout=60)[0] == "1 1\n"
+
+
 def test_ended_gathers_count_as_queued_bytes(cluster, lead):
     lead.serve("echo", lambda request: b"reply")
     cluster.get_process(0).send_signal(signal.SIGSTOP)
