@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "config/key_file.h"
 #include "runtime/log.h"
 #include "store/directory_identity.h"
