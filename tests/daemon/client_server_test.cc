@@ -75,6 +75,8 @@ TEST_F(ClientServerLimitTest, RefusesClientsUntilItHasReadItsClockOffset) {
   const ipc::Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  // UBSan opens a pipe the first time that it checks a dynamic type, so one refusal comes earlier.
+  ClientServer({}, nullptr, epoll.Get(), *this).AddConnection(ipc::Descriptor(dup(epoll.Get())));
   const rlimit no_descriptors{0, limit.rlim_max};
   setrlimit(RLIMIT_NOFILE, &no_descriptors);
   ClientServer server({}, nullptr, epoll.Get(), *this);

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "ipc/descriptor.h"
 #include "ipc/test_data.h"
 
 namespace coflow {
@@ -11,6 +12,8 @@ TEST(TimeNamespaceTest, LackOfDescriptorsIsAnError) {
   EXPECT_TRUE(ipc::ReadTimeNamespaceOffset());
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  // UBSan opens a pipe the first time that it checks the type of the error's category.
+  std::ignore = ipc::MakeSystemError(EMFILE, "");
   const rlimit no_descriptors{0, limit.rlim_max};
   setrlimit(RLIMIT_NOFILE, &no_descriptors);
   const Result<Duration> offset = ipc::ReadTimeNamespaceOffset();
