@@ -3,7 +3,8 @@
 // Every method is thread-safe. Callbacks never overlap. They run on the client's I/O thread, except
 // that a standby thread delivers an at_risk with which that thread is late. They may call the
 // asynchronous methods but must not block. After a daemon restart the client reconnects and repeats
-// every unfinished request. AllowConcurrentNotices lets an at_risk overlap other callbacks.
+// every unfinished request, except that a crash ends its gathers with MissReason::kNodeLost.
+// AllowConcurrentNotices lets an at_risk overlap other callbacks.
 #pragma once
 
 #include <cstddef>
@@ -83,7 +84,7 @@ class FlowReader {
   Result<> ReadBytes(uint64_t offset, std::span<std::byte> destination) const;
 
  private:
-  ReceivedFlow flow_;  // Its bytes can be a mapped file, which only the kernel may access.
+  ReceivedFlow flow_;  // Can be a mapped file, from which only the kernel copies.
 };
 
 struct ReadOptions {

@@ -132,8 +132,9 @@ typedef struct coflow_report_list {
   size_t report_count;
 } coflow_report_list;
 
-/* Runs on a thread of the client, never during another callback, and must not block. `update` is
- * NULL unless `error` is COFLOW_OK. The last call has an error or `is_final`. */
+/* Runs on a thread of the client, and must not block. It overlaps another callback only after
+ * coflow_allow_concurrent_notices. `update` is NULL unless `error` is COFLOW_OK. The last call has
+ * an error or `is_final`. */
 typedef void (*coflow_update_callback)(void* context, coflow_error error,
                                        const coflow_update* update);
 
@@ -269,7 +270,8 @@ coflow_error coflow_run_at(coflow_client* client, int64_t time_ns, coflow_callba
                            void* context);
 
 /* Registers `handler` for the requests to `service` on this host. `options` may be NULL. `context`
- * must stay valid until coflow_stop_serving or coflow_close_client returns. */
+ * must stay valid until coflow_stop_serving or coflow_close_client returns to a caller that is
+ * neither a callback nor a handler. */
 coflow_error coflow_serve(coflow_client* client, const char* service, coflow_handler handler,
                           void* context, const coflow_serve_options* options);
 /* The same for a job that answers from its own threads, and can work on `concurrency` requests at

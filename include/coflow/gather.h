@@ -120,7 +120,8 @@ struct ServeOptions {
   uint32_t thread_count = 1;
   // For a job that answers from its own threads: how many requests may be unanswered at once. The
   // node then plans with that many workers, and a request holds one until its answer. With 0 the
-  // workers are the `thread_count` threads, and a handler frees its worker when it returns.
+  // workers are the `thread_count` threads, and a handler frees its worker when it answers or
+  // returns.
   uint32_t concurrency = 0;
 };
 

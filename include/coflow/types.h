@@ -59,7 +59,7 @@ enum class MissReason : uint8_t {
   kDeadline,
   kCancelled,
   kFlowFailed,  // With finish_late: a flow was still absent copy_retention after the deadline.
-  kRefused,     // A receiver's quota or disk is full.
+  kRefused,     // A receiver is full or draining, or the lead shed the coflow.
   // The remaining reasons apply only to gathers.
   kEnoughReplies,  // The gather stopped at its min_reply_count.
   kShardFailed,    // Every shard has a result, and at least one result is an error.
