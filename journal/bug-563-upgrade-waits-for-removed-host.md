@@ -1,0 +1,17 @@
+# K563: If 0.5.0 has recently lost and removed a host, the rolling upgrade never gets its gauges to 0
+
+Status: open
+
+Severity: other
+
+**Found by** the independent, model-run test of operations.
+
+**Symptom**: Under 0.5.0, a receiver with an unreleased flow is lost and deleted from the cluster file, and the gauges return to 0.
+The upgrade starts within `copy_retention` of that. After the first of its witnesses is upgraded, that host's `lagging_witnesses` stays 1,
+also after twice `copy_retention`. The procedure in `docs/operations.md` and `CHANGELOG.md` waits for 0 after each host, and sets
+`removed_host_ids` only after the last, so it cannot go on (O5, O12).
+
+**Cause**: `Witness::IsNeeded` keeps the replica of an omitted owner with unreleased flows until `removed_host_ids` lists it, and counts
+it as lagging. The procedure would have to set that key on each host at its upgrade.
+
+**Tests**: `operations/rolling_upgrade_after_host_removal`, which needs `--previous-build-directory` with a build of 0.5.0.
