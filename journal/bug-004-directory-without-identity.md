@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+Remaining: A host that is upgraded on another's directory of 0.3.0 serves its flows if that host led no coflow and no sender with a copy responds
+
 **Found by** the project, as a limit in [data-directory.md](data-directory.md).
 
 **Symptom** A host on another's directory serves that host's flows as its own, with the status `complete`.
@@ -12,11 +14,17 @@ after a new key.
 **Fix** Each segment header names its host. A directory of 0.3.0 or earlier is refused if it has the record of a coflow that
 another host led. Both checks precede any change of the directory.
 
-**What remains** The directory of 0.3.0 of a host that remembers no coflow as its lead has the same bytes whichever host
-received its flows, so no check can tell whose it is. Refusing it would stop every such upgrade.
+Otherwise the senders decide, since their copies name each flow's receiver. A sender contradicts a host that offers it another
+receiver's flow. That host then quarantines all coflows of the directory: their `Read` fails with `data_loss`, and `allow_unknown_status` returns
+the bytes. The first `Read`s wait up to twice `outcome_timeout` for a sender.
 
-**Cost** Disk format 5, which 0.5.0 refuses.
+**What remains** The directory of a host that led no coflow has the same bytes whichever host received its flows. If every
+sender is silent or has lost its copies, the run equals an ordinary upgrade with a lost sender, where P1 requires the `Read` to succeed. So no
+check can refuse it.
 
-**Tests** `DiskFailureTest.LogOfAnotherHostIsRefused`, `test_another_hosts_directory_is_refused` and
-`test_another_hosts_directory_without_an_identity_is_refused`.
-`tests/reproductions/operations/upgrade_adopts_swapped_directory.py` shows what remains, and is expected to fail.
+**Cost** Disk format 5, which 0.5.0 refuses. The first `Read` after an upgrade from 0.3.0 can take 4 s longer.
+
+**Tests** `DiskFailureTest.LogOfAnotherHostIsRefused`, `test_another_hosts_directory_is_refused`,
+`test_another_hosts_directory_without_an_identity_is_refused`, `ConversionTest.FlowsInAnotherHostsDirectoryAreNotReadAsComplete` and
+`ConversionTest.OwnDirectoryReplacesTheFlowsOfAnotherHost`. `operations/upgrade_adopts_swapped_directory` holds;
+`tests/reproductions/operations/upgrade_adopts_directory_without_senders.py` shows what remains, and is expected to fail.

@@ -1,6 +1,7 @@
 # K301: An upgrade after a partial rollback discards flows
 
-Status: partly fixed
+Status: fixed
+Severity: lost data
 
 **Found by** the independent, model-run test of operations.
 
@@ -10,15 +11,20 @@ flows that were received in between.
 **Cause.** The remaining replica has a real watermark, so the owner's records of 0.3.0 count as an old disk
 and are not converted.
 
-**Fix.** A conversion writes a lasting fact with its keys and the last sequence of the log. A backup is a prefix of that log, so a
-coflow with a later sequence is from after a rollback, and is converted.
+**Fix.** A conversion writes a lasting fact with its keys, the last sequence of the log, and its oldest coflow. A backup is a prefix of that
+log. A coflow with a later sequence, or in a directory that cannot be such a prefix, is therefore from after a rollback, and is converted.
 
-**Still open.** After a rollback to an older backup, or to an empty directory, new coflows reuse those sequences. The disk then
-looks like a backup whose coflows were released before the upgrade, which must not return. The same holds if 0.4.0 or 0.5.0 made the first
-conversion. The manual therefore requires a rollback of every host.
+For any other coflow, no rule can decide. Release 0.3.0 keeps no lasting record of a release, so "received after a rollback to an older
+directory" and "in a backup, and released before the upgrade" can leave the same bytes on every disk. The first must be delivered, and the second
+must not. Such a coflow is now converted and quarantined: it keeps two copies, and its `Read` fails with an error that names the remedy.
+The operator knows which case it is, and either starts `coflowd --confirm-rollback` or releases it.
 
-**Cost.** About 10 bytes for each converted coflow, for good, on the host and its witnesses.
+**What failed.** The sequence alone discarded the flows after a rollback to an empty directory. A holder's copy was rejected as proof,
+because a holder that was down during the release has one too.
 
-**Tests.** `ConversionTest.CoflowsFromAfterARollbackAreConverted`, `ConversionTest.OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrade`.
-`tests/reproductions/operations/second_upgrade_discards_flows.py` holds;
-`tests/reproductions/operations/upgrade_after_rollback_to_empty_directory.py` is expected to fail.
+**Cost.** About 10 bytes for each converted coflow, for good, on the host and its witnesses. A restored backup of 0.3.0 holds
+storage for its quarantined coflows until they are released.
+
+**Tests.** `ConversionTest.CoflowsFromAfterARollback*`, `ConversionTest.CoflowThatMayBeFromABackupIsKeptUntilTheRollbackIsConfirmed`,
+`ConversionTest.OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrade`. Scripts: `operations/second_upgrade_discards_flows`,
+`operations/upgrade_after_rollback_to_empty_directory`.

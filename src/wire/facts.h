@@ -85,6 +85,13 @@ struct ManifestDigest {
   }
 };
 
+// Why flows from a data directory of a release up to 0.3.0 are kept, but not delivered.
+enum class Quarantine : uint8_t {
+  kNone,
+  kMayBeReleased,  // The directory is either a backup or from after a rollback.
+  kOtherReceiver,  // The directory was another host's.
+};
+
 // FactKind::kReceiver, index 0. The later indexes are the manifest: the attempts that the receiver
 // stored, each index as a std::vector<ManifestEntry>.
 struct ReceiverFact {
@@ -99,6 +106,7 @@ struct ReceiverFact {
   bool is_moved = false;
   // The length of this receiver's flow list after the last move of which it knows; otherwise 0.
   uint32_t assigned_flow_count = 0;
+  Quarantine quarantine = Quarantine::kNone;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -108,24 +116,34 @@ struct ReceiverFact {
       if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
       return is_set;
     };
-    if (is_present(is_moved || assigned_flow_count > 0)) codec(is_moved);
-    if (is_present(assigned_flow_count > 0)) codec(assigned_flow_count);
-    codec.Require(ValidateSpec(spec).has_value());
+    const bool is_quarantined = quarantine != Quarantine::kNone;
+    if (is_present(is_moved || assigned_flow_count > 0 || is_quarantined)) codec(is_moved);
+    if (is_present(assigned_flow_count > 0 || is_quarantined)) codec(assigned_flow_count);
+    if (is_present(is_quarantined)) codec(quarantine);
+    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kOtherReceiver);
   }
 };
 
 // The key of a host's ConversionFacts, which have FactKind::kReceiver and the indexes from 1.
 inline constexpr CoflowKey kConversionKey = 0;
 
+// What distinguishes a backup of a converted log, which is a prefix of it, from any other log.
+struct ConvertedLog {
+  uint64_t last_sequence = 0;
+  // The oldest coflow that the log still had, and its first sequence; 0 if it had none.
+  CoflowKey oldest_key = 0;
+  uint64_t oldest_sequence = 0;
+};
+
 // A part of what the host has taken over from releases up to 0.3.0. It is never erased.
 struct ConversionFact {
-  // The last sequence of the log that was converted; 0 if `keys` came from holders.
-  uint64_t log_sequence = 0;
+  ConvertedLog log;  // Set only in the last part of a log's conversion.
   std::vector<CoflowKey> keys;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(log_sequence, keys);
+    codec(log.last_sequence, keys);
+    SerializeTrailingFields(codec, log.oldest_key, log.oldest_sequence);
   }
 };
 

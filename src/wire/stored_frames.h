@@ -337,11 +337,13 @@ struct LegacyCopiesFrame {
   std::optional<ManifestDigest> digest;
   std::vector<Attempt> attempts;  // None in the echo.
   bool is_ack = false;
+  // Only in a response to a CopyOffer, which is not echoed: `attempts` were sent to this host.
+  std::optional<HostId> other_receiver;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
-    codec(spec, outcome, digest, attempts, is_ack);
-    codec.Require(ValidateSpec(spec).has_value() && outcome.IsSuccess());
+    codec(spec, outcome, digest, attempts, is_ack, other_receiver);
+    codec.Require(ValidateSpec(spec).has_value() && (outcome.IsSuccess() || other_receiver));
   }
 };
 

@@ -97,6 +97,11 @@ class ConversionTest : public ScenarioTest {
     cluster->RunFor(duration);
   }
   bool IsReadable(const Coflow& coflow) { return ReadVerified(coflow, 0, kFlowBytes).size() == 2; }
+  std::optional<ErrorCode> GetReadError(const Coflow& coflow, HostId host,
+                                        bool allows_unknown_status = false) {
+    return GetError(GetHost(host).Submit(
+        ReadRequest{.spec = coflow.spec, .allow_unknown_status = allows_unknown_status}));
+  }
   void ReleaseCoflow(const Coflow& coflow) {
     ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
     cluster->RunFor(90s);
@@ -155,6 +160,60 @@ TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrad
   InstallLog(0, MakeReceiverLog({first}));
   RunAllHosts(5s);
   EXPECT_FALSE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, CoflowsFromAfterARollbackToAnEmptyDirectoryAreConverted) {
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(5s);
+  InstallLog(0, MakeReceiverLog({second}));
+  RunAllHosts(5s);
+  EXPECT_TRUE(IsReadable(second));
+}
+
+TEST_F(ConversionTest, CoflowThatMayBeFromABackupIsKeptUntilTheRollbackIsConfirmed) {
+  LegacyLog log = MakeReceiverLog({first});
+  log.push_back({log.front().group});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  InstallLog(0, MakeReceiverLog({second}));
+  InstallCopies(second);
+  RunAllHosts(300s);
+  Restart(0, /*wipe_disk=*/true);
+  for (const bool allows_unknown_status : {false, true})
+    EXPECT_EQ(GetReadError(second, 0, allows_unknown_status), ErrorCode::kUnavailable);
+  GetHost(0).SetRollbackConfirmed(true);
+  Restart(0);
+  EXPECT_TRUE(IsReadable(second));
+  cluster->RunFor(5s);
+  GetHost(0).SetRollbackConfirmed(false);
+  Restart(0);
+  EXPECT_TRUE(IsReadable(second));
+}
+
+TEST_F(ConversionTest, FlowsInAnotherHostsDirectoryAreNotReadAsComplete) {
+  InstallLog(3, MakeReceiverLog({first, second}));
+  InstallCopies(first);
+  RunAllHosts(0s);
+  EXPECT_EQ(GetReadError(second, 3), ErrorCode::kDataLoss);
+  cluster->RunFor(5s);
+  Restart(3);
+  EXPECT_EQ(GetReadError(first, 3), ErrorCode::kDataLoss);
+  EXPECT_EQ(GetReadError(first, 3, /*allows_unknown_status=*/true), std::nullopt);
+  EXPECT_TRUE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, OwnDirectoryReplacesTheFlowsOfAnotherHost) {
+  Coflow other_part = first;
+  other_part.flows.resize(1);
+  other_part.flows[0].id = 100;
+  InstallLog(0, MakeReceiverLog({other_part}));
+  InstallCopies(first);
+  RunAllHosts(0s);
+  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kDataLoss);
+  cluster->RunFor(5s);
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(5s);
+  EXPECT_TRUE(IsReadable(first));
 }
 
 }  // namespace

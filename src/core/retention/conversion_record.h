@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/status/fact_log.h"
+#include "wire/facts.h"
 
 namespace coflow {
 
@@ -13,16 +14,15 @@ class ConversionRecord {
 
   // False if a release before 0.6.0, which kept no record, can have converted a log of this host.
   [[nodiscard]] bool IsComplete() const;
-  // The last sequence of the logs that were converted, or 0 if none was.
-  [[nodiscard]] LogSequence GetLogSequence() const { return log_sequence_; }
+  [[nodiscard]] const std::vector<ConvertedLog>& GetLogs() const { return logs_; }
   [[nodiscard]] bool Contains(CoflowKey key) const { return keys_.contains(key); }
-  // Write the facts of these coflows first. `log_sequence` is 0 unless they are from a log.
-  void AddKeys(std::span<const CoflowKey> keys, LogSequence log_sequence);
+  // Write the facts of these coflows first. `log` is set if they are the rest of that log.
+  void AddKeys(std::span<const CoflowKey> keys, const ConvertedLog& log = {});
 
  private:
   FactLog& facts_;
   absl::btree_set<CoflowKey> keys_;
-  LogSequence log_sequence_ = 0;
+  std::vector<ConvertedLog> logs_;
   uint32_t next_index_ = 1;
 };
 

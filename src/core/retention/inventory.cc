@@ -4,6 +4,23 @@
 
 namespace coflow {
 
+Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine) {
+  if (quarantine == Quarantine::kOtherReceiver) {
+    return MakeError(ErrorCode::kDataLoss,
+                     "the stored flows of coflow {} were sent to another host, whose data "
+                     "directory this host used at the upgrade from 0.3.0; allow_unknown_status "
+                     "reads them",
+                     spec.id)
+        .value();
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "coflow {} is from a data directory of 0.3.0 that may be a backup from before "
+                   "its release. If so, release it again; after a rollback, restart coflowd with "
+                   "--confirm-rollback",
+                   spec.id)
+      .value();
+}
+
 Holding::Holding(Inventory& inventory, const CoflowSpec& coflow_spec, CoflowKey coflow_key)
     : key(coflow_key),
       spec(coflow_spec),
@@ -230,6 +247,14 @@ void Inventory::MarkMoved(CoflowKey key) {
   ReleaseHolding(holding->spec, key, {});
 }
 
+void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
+  // An unsealed holding takes only the flows that the lead lists for this host.
+  if (holding.state < HoldingState::kSealed || holding.quarantine == quarantine) return;
+  holding.quarantine = quarantine;
+  WriteFact(holding);
+  NoteChange(holding.key);
+}
+
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
@@ -250,7 +275,7 @@ void Inventory::WriteFact(const Holding& holding) {
   facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
                    ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
                                 holding.state == HoldingState::kReleased, std::move(end_time),
-                                holding.is_moved, holding.assigned_flow_count});
+                                holding.is_moved, holding.assigned_flow_count, holding.quarantine});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {

@@ -33,6 +33,9 @@ inline uint64_t GetUserLimit(const NodeOptions& options, uint64_t limit) {
   return static_cast<uint64_t>(std::ceil(options.user_quota_share * static_cast<double>(limit)));
 }
 
+// The error of a Read, which names the remedy.
+Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine);
+
 class Inventory;
 
 struct Holding {
@@ -65,6 +68,7 @@ struct Holding {
   bool was_sealed = false;                                // As ReceiverFact::is_sealed.
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
+  Quarantine quarantine = Quarantine::kNone;
   ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
@@ -123,6 +127,7 @@ class Inventory {
   void ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome);
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
+  void SetQuarantine(Holding& holding, Quarantine quarantine);
 
   // The final result of `attempt`, for a holding that has an outcome or is released.
   [[nodiscard]] ReceiptFrame MakeReceipt(const Holding& holding, const Attempt& attempt) const;

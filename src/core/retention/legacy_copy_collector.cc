@@ -11,7 +11,7 @@ constexpr Duration kLegacyManifestDelay = 100ms;
 bool LegacyCopyCollector::MayCollect(CoflowKey key) {
   const ConversionRecord& record = GetRecord();
   return inventory_.FindHolding(key) == nullptr && record.IsComplete() &&
-         record.GetLogSequence() == 0 && !record.Contains(key);
+         record.GetLogs().empty() && !record.Contains(key);
 }
 
 void LegacyCopyCollector::HandleReport(HostId holder, const LegacyCopiesFrame& frame) {
@@ -71,7 +71,7 @@ void LegacyCopyCollector::WriteManifests() {
   }
   if (keys.empty()) return;
   for (const CoflowKey key : keys) collections_.erase(key);
-  GetRecord().AddKeys(keys, 0);
+  GetRecord().AddKeys(keys);
   load_holdings_();
 }
 

@@ -12,6 +12,7 @@ constexpr Duration kLegacyPassInterval = 1s;
 }  // namespace
 
 void LegacyCopyReporter::Restore(const legacy::CopyRecord& record, const Attempt& attempt) {
+  if (record.was_stored) receivers_[{ComputeKey(record.spec), record.flow_id}] = record.receiver;
   if (!record.outcome.IsSuccess() || record.receiver == services_.options.host) return;
   LegacyCopiesFrame& report = reports_[{ComputeKey(record.spec), record.receiver}];
   report.spec = record.spec;
@@ -19,6 +20,14 @@ void LegacyCopyReporter::Restore(const legacy::CopyRecord& record, const Attempt
   if (record.manifest) report.digest = record.manifest;
   report.attempts.push_back(attempt);
   timer_.Set(services_.now);
+}
+
+void LegacyCopyReporter::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& frame) {
+  const auto found = receivers_.find({key, frame.attempt.flow_id});
+  if (found == receivers_.end() || frame.receiver != peer || found->second == peer) return;
+  transmitter_.Post(peer, LegacyCopiesFrame{.spec = frame.spec,
+                                            .attempts = {frame.attempt},
+                                            .other_receiver = found->second});
 }
 
 bool LegacyCopyReporter::IsReporting(CoflowKey key) const {

@@ -19,6 +19,8 @@ class LegacyCopyReporter {
   void HandleAck(HostId receiver, const LegacyCopiesFrame& frame) {
     reports_.erase({ComputeKey(frame.spec), receiver});
   }
+  // Tells a host that claims to be the receiver of a flow if another host has stored that flow.
+  void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& frame);
   // Whether a receiver may not know the coflow yet, so that it must not be asked about the copies.
   [[nodiscard]] bool IsReporting(CoflowKey key) const;
 
@@ -31,6 +33,7 @@ class LegacyCopyReporter {
   Transmitter& transmitter_;
   CopyStore& copies_;
   std::map<Id, LegacyCopiesFrame> reports_;
+  absl::btree_map<std::pair<CoflowKey, FlowId>, HostId> receivers_;
   Id next_id_;
   size_t next_index_ = 0;  // In the attempts of that report.
   Timer timer_;

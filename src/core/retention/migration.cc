@@ -47,20 +47,68 @@ bool Migration::HasFact(CoflowKey key, FactKind kind) const {
   return facts_.GetTable().GetFacts().contains({key, kind, 0});
 }
 
-// A backup is a prefix of the log that was converted, so a coflow that the record lacks was
-// released in between. A later one is from a return to the earlier release.
+ConvertedLog Migration::DescribeLog() const {
+  if (coflows_.empty()) return {last_sequence_};
+  const auto& [key, coflow] = *std::ranges::min_element(
+      coflows_, {}, [](const auto& entry) { return entry.second.first_sequence; });
+  return {last_sequence_, key, coflow.first_sequence};
+}
+
+// A backup is a prefix of a converted log. One that reaches that log's oldest coflow contains it.
+LogSequence Migration::FindBackupLimit(const ConversionRecord& record) const {
+  LogSequence newest_sequence = 0;
+  for (const auto& [key, coflow] : coflows_)
+    newest_sequence = std::max(newest_sequence, coflow.first_sequence);
+  LogSequence limit = 0;
+  for (const ConvertedLog& log : record.GetLogs()) {
+    if (log.oldest_sequence == 0 || newest_sequence < log.oldest_sequence ||
+        coflows_.contains(log.oldest_key)) {
+      limit = std::max(limit, log.last_sequence);
+    }
+  }
+  return limit;
+}
+
+bool Migration::ReplacesOtherReceiver(CoflowKey key, const Coflow& coflow) const {
+  const auto fact = facts_.ReadFact<ReceiverFact>({key, FactKind::kReceiver, 0});
+  const Holding* holding = inventory_.FindHolding(key);
+  return fact && fact->quarantine == Quarantine::kOtherReceiver && !fact->is_released &&
+         !coflow.tombstone && holding != nullptr && holding->manifest->GetDigest() != fact->digest;
+}
+
 void Migration::WriteFacts(bool is_first_merge) {
   // Later formats always keep a record of the witness set.
   if (coflows_.empty() && (last_sequence_ == 0 || has_new_record_)) return;
   ConversionRecord record(facts_);
-  if (!is_first_merge && !record.IsComplete()) return;
+  const bool is_record_complete = is_first_merge || record.IsComplete();
+  const LogSequence backup_limit = is_record_complete ? FindBackupLimit(record) : UINT64_MAX;
   std::vector<CoflowKey> keys;
   for (const auto& [key, coflow] : coflows_) {
-    if (record.Contains(key) || coflow.first_sequence <= record.GetLogSequence()) continue;
-    WriteCoflowFacts(key, coflow);
+    if (coflow.inbound && ReplacesOtherReceiver(key, coflow)) {
+      WriteReceiverFacts(key, *coflow.inbound, coflow, Quarantine::kNone);
+    } else if (record.Contains(key)) {
+      continue;
+    } else if (coflow.first_sequence > backup_limit) {
+      WriteCoflowFacts(key, coflow);
+    } else {
+      if (has_caught_up_ || !coflow.inbound || coflow.tombstone ||
+          HasFact(key, FactKind::kReceiver)) {
+        continue;
+      }
+      WriteReceiverFacts(key, *coflow.inbound, coflow, Quarantine::kMayBeReleased);
+      services_.environment.LogWarning(
+          MakeQuarantineError(coflow.inbound->spec, Quarantine::kMayBeReleased).message);
+    }
     keys.push_back(key);
   }
-  if (!keys.empty() || record.GetLogSequence() == 0) record.AddKeys(keys, last_sequence_);
+  // The runtime refuses a log with another lead's record, so any such record identifies the host.
+  if (!keys.empty() &&
+      std::ranges::none_of(coflows_, [](const auto& entry) { return entry.second.lead.has_value(); })) {
+    owner_check_.DeferReads();
+  }
+  const bool is_new_log = record.GetLogs().empty() || !has_new_record_;
+  if (!keys.empty() || (is_record_complete && is_new_log))
+    record.AddKeys(keys, is_record_complete ? DescribeLog() : ConvertedLog{});
 }
 
 void Migration::WriteCoflowFacts(CoflowKey key, const Coflow& coflow) {
@@ -73,7 +121,7 @@ void Migration::WriteCoflowFacts(CoflowKey key, const Coflow& coflow) {
         {key, FactKind::kReceiver, 0},
         ReceiverFact{.spec = spec, .outcome = coflow.tombstone->outcome, .is_released = true});
   } else if (coflow.inbound) {
-    WriteReceiverFacts(key, *coflow.inbound, coflow);
+    WriteReceiverFacts(key, *coflow.inbound, coflow, Quarantine::kNone);
   }
 }
 
@@ -100,7 +148,7 @@ void Migration::WriteLeadFacts(CoflowKey key, const legacy::LeadRecord& record,
 }
 
 void Migration::WriteReceiverFacts(CoflowKey key, const legacy::InboundRecord& record,
-                                   const Coflow& coflow) {
+                                   const Coflow& coflow, Quarantine quarantine) {
   Holding& holding = *inventory_.FindHolding(key);
   if (holding.state != HoldingState::kRestored) return;
   // The lead's own flows are described by its record, which follows them in the log.
@@ -124,8 +172,8 @@ void Migration::WriteReceiverFacts(CoflowKey key, const legacy::InboundRecord& r
   }
   facts_.WriteFact(
       {key, FactKind::kReceiver, 0},
-      ReceiverFact{record.spec, outcome.GetStatuses(), digest.value_or(manifest.GetDigest()),
-                   /*is_sealed=*/digest.has_value(), /*is_released=*/is_replica});
+      ReceiverFact{.spec = record.spec, .outcome = outcome.GetStatuses(), .digest = digest.value_or(manifest.GetDigest()),
+ .is_sealed = digest.has_value(), .is_released = is_replica, .quarantine = quarantine});
 }
 
 }  // namespace coflow

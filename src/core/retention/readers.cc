@@ -132,6 +132,7 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   if (holding != nullptr && !has_ended && view.GetState() == ViewState::kFinished)
     return std::nullopt;
   if (operation.kind >= Kind::kRelease) return AdvanceRelease(handle, operation);
+  if (owner_check_.DefersRead(view.key)) return std::nullopt;
   if (holding != nullptr && holding->state == HoldingState::kSealed) {
     if (!std::exchange(operation.has_searched_outcome, true)) outcome_search_.StartSearch(*holding);
     if (outcome_search_.IsSearching(view.key)) return std::nullopt;
@@ -256,7 +257,10 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
                      "the flows of coflow {} were released, or their retention has ended", spec.id)
         .value();
   }
-  if (outcome.IsFinal(spec)) {
+  if (holding != nullptr && holding->quarantine != Quarantine::kNone) {
+    if (holding->quarantine == Quarantine::kMayBeReleased || operation.kind != Kind::kReadAnyStatus)
+      return MakeQuarantineError(spec, holding->quarantine);
+  } else if (outcome.IsFinal(spec)) {
     operation.data.status = outcome.ending;
   } else if (operation.kind != Kind::kReadAnyStatus) {
     return facts_.ExplainError(MakeUnknownOutcomeError(spec));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/retention/copy_search.h"
+#include "core/retention/directory_owner_check.h"
 #include "core/retention/outcome_search.h"
 #include "core/retention/scrubber.h"
 #include "core/status/follower.h"
@@ -14,14 +15,14 @@ namespace coflow {
 class Readers {
  public:
   Readers(NodeServices& services, FactLog& facts, const Lead& lead, Inventory& inventory,
-          Scrubber& scrubber, const CopySearch& search, OutcomeSearch& outcome_search)
+          Scrubber& scrubber, const CopySearch& search, OutcomeSearch& outcome_search, const DirectoryOwnerCheck& owner_check)
       : services_(services),
         facts_(facts),
         lead_(lead),
         inventory_(inventory),
         scrubber_(scrubber),
         search_(search),
-        outcome_search_(outcome_search) {}
+        outcome_search_(outcome_search), owner_check_(owner_check) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);
@@ -75,6 +76,7 @@ class Readers {
   Scrubber& scrubber_;
   const CopySearch& search_;
   OutcomeSearch& outcome_search_;
+  const DirectoryOwnerCheck& owner_check_;
   RequestTable<Operation> operations_;
   std::vector<CoflowKey> changed_keys_;
   absl::btree_set<CoflowKey> unrecovered_keys_;

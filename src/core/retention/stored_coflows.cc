@@ -36,7 +36,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                       [this](HostId holder) { repairer_.ReplaceHolder(holder); }),
       inventory_(services_, log_, facts_, holder_monitor_),
       loader_(inventory_),
-      migration_(services_, log_, facts_, lead_, inventory_),
+      migration_(services_, log_, facts_, lead_, inventory_, owner_check_),
       receiver_monitor_(services_, peers_, GetSilenceLimit(services_),
                         [this](HostId host) { mirror_.HandleSilence(host); }),
       copies_(services_, transmitter_, log_, receiver_monitor_,
@@ -54,7 +54,7 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                 std::bind_front(&StoredCoflows::HandleVerdict, this)),
       search_(services_, transmitter_, peers_, holder_monitor_, inventory_),
       outcome_search_(services_, transmitter_, facts_, follower_, inventory_),
-      readers_(services_, facts_, lead_, inventory_, scrubber_, search_, outcome_search_),
+      readers_(services_, facts_, lead_, inventory_, scrubber_, search_, outcome_search_, owner_check_),
       receipts_(services_, transmitter_, timing_, inventory_),
       sinks_(services_, store),
       copy_sender_(ports, follower_, std::bind_front(&StoredCoflows::HandleCopyResult, this)),
@@ -136,6 +136,7 @@ void StoredCoflows::ReplayLog() {
   });
   copies_.FinishReplay();
   loader_.FinishReplay();
+  migration_.FinishReplay();
 }
 
 void StoredCoflows::HandleCaughtUp() {
@@ -153,6 +154,7 @@ void StoredCoflows::LoadHoldings() {
     readers_.HandleRecovery();
     list_requests_.HandleRecovery();
     repairer_.Start();
+    owner_check_.StartTimeout();
   });
 }
 
@@ -218,8 +220,15 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   }
 }
 
+void StoredCoflows::HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
+  if (frame.is_ack) return legacy_reporter_.HandleAck(peer, frame);
+  owner_check_.HandleReport(peer, frame);
+  if (!frame.other_receiver) legacy_collector_.HandleReport(peer, frame);
+}
+
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {
   const CoflowKey key = ComputeKey(frame.spec);
+  legacy_reporter_.HandleOffer(peer, key, frame);
   copy_receiver_.HandleOffer(peer, key, frame,
                              sender_.FinishCopy(MakeCopyId(key, frame.receiver, frame.attempt)),
                              receiver_.GetLimits().IsDraining());

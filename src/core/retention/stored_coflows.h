@@ -56,10 +56,7 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const CopySearchFrame& frame) {
     frame.is_ack ? search_.HandleAck(peer, frame) : returner_.HandleSearch(peer, frame);
   }
-  void HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
-    frame.is_ack ? legacy_reporter_.HandleAck(peer, frame)
-                 : legacy_collector_.HandleReport(peer, frame);
-  }
+  void HandleFrame(HostId peer, const LegacyCopiesFrame& frame);
   void HandleFrame(HostId peer, const HeldCopiesFrame& frame);
   void HandleFrame(HostId peer, const ObsoleteCopiesFrame& frame) {
     copies_.HandleObsoleteCopies(peer, frame);
@@ -135,6 +132,7 @@ class StoredCoflows {
   PeerMonitor holder_monitor_;
   Inventory inventory_;
   InventoryLoader loader_;
+  DirectoryOwnerCheck owner_check_{services_, inventory_};
   Migration migration_;
   PeerMonitor receiver_monitor_;
   CopyStore copies_;

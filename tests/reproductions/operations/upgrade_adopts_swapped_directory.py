@@ -39,6 +39,8 @@ def check_upgrade(cluster, options):
         cluster.stop_host(host)
 
     cluster.build_directory = new_build_directory
+    if options.erase_sender:
+        cluster.erase_data_directory(LEAD)
     if not options.control:
         first, second = (cluster.get_path(host, "data") for host in RECEIVERS)
         temporary = first.rename(cluster.directory / "swapped")
@@ -58,8 +60,9 @@ def check_upgrade(cluster, options):
     return None
 
 
-run_scenario(
-    check_upgrade,
-    __doc__,
-    add_options=lambda parser: parser.add_argument("--old-build-directory", type=Path),
-)
+def add_options(parser) -> None:
+    parser.add_argument("--old-build-directory", type=Path)
+    parser.add_argument("--erase-sender", action="store_true", help="host 0 loses its disk")
+
+
+run_scenario(check_upgrade, __doc__, add_options=add_options)

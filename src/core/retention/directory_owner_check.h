@@ -1,0 +1,37 @@
+// Finds out whether a data directory of a release up to 0.3.0, which does not name its host, is
+// another host's. The holders know, because each of their copies names the flow's receiver.
+#pragma once
+
+#include "core/retention/inventory.h"
+
+namespace coflow {
+
+class DirectoryOwnerCheck {
+ public:
+  DirectoryOwnerCheck(NodeServices& services, Inventory& inventory)
+      : services_(services),
+        inventory_(inventory),
+        timer_(services.timers, [this] { ResumeReads(); }) {}
+
+  // For the replay of the log: such a release has received flows of this coflow.
+  void AddCoflow(CoflowKey key, std::optional<ManifestDigest> digest) { digests_[key] = digest; }
+  // Reads of those coflows then wait for a holder's report, or for the timeout.
+  void DeferReads() { defers_reads_ = true; }
+  // Call once the inventory is recovered, when the holders are offered the flows.
+  void StartTimeout();
+  void HandleReport(HostId holder, const LegacyCopiesFrame& frame);
+  [[nodiscard]] bool DefersRead(CoflowKey key) const {
+    return defers_reads_ && digests_.contains(key);
+  }
+
+ private:
+  void ResumeReads();
+
+  NodeServices& services_;
+  Inventory& inventory_;
+  std::map<CoflowKey, std::optional<ManifestDigest>> digests_;
+  bool defers_reads_ = false;
+  Timer timer_;
+};
+
+}  // namespace coflow
