@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "store/blob_file.h"
 #include "store/blob_store.h"
 #include "store/log.h"
 #include "store/try.h"
@@ -137,6 +138,21 @@ Result<> ValidateOptions(const StoreOptions& options) {
   return {};
 }
 
+// The files of a directory that was just copied can exist only in the page cache.
+Result<> SyncExistingFiles(FileSystem& file_system, const std::vector<FileInfo>& files) {
+  // Each sync can flush the device, but SyncAllFiles also waits for other processes' writes.
+  constexpr size_t kMaxSingleSyncCount = 256;
+  if (files.size() > kMaxSingleSyncCount && file_system.SyncAllFiles()) return {};
+  for (const FileInfo& info : files) {
+    // Whatever needs a file that cannot be opened reports that, and the scrubber replaces a blob
+    // that has not reached the device.
+    const Result<FileRef> file = file_system.Open(info.name, OpenMode::kRead);
+    if (!file) continue;
+    if (Result<> synced = (*file)->Sync(); !synced && !ParseBlobName(info.name)) return synced;
+  }
+  return {};
+}
+
 }  // namespace
 
 uint64_t ComputeMaxSegmentBytes(uint64_t file_system_bytes) {
@@ -153,6 +169,7 @@ Result<std::unique_ptr<DiskStore>> OpenStore(const std::shared_ptr<FileSystem>& 
   COFLOW_STORE_TRY(files);
   Result<RecoveredLog> log = RecoverLog(file_system, *files, options);
   COFLOW_STORE_TRY(log);
+  COFLOW_STORE_TRY(SyncExistingFiles(*file_system, *files));
   BlobStore blobs(file_system, executor, options.flush_delay);
   blobs.RecoverBlobs(*files, [&](Group group) { return log->index.HasGroup(group); });
   return std::make_unique<LogAndBlobStore>(file_system, executor, options, std::move(*log),

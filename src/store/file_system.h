@@ -71,6 +71,8 @@ class FileSystem {
   // Succeeds if the file is missing.
   virtual Result<> Remove(const std::string& name) = 0;
   virtual Result<> SyncDirectory() = 0;
+  // Makes every file durable in one call. Returns false if that is not supported, or has failed.
+  virtual bool SyncAllFiles() { return false; }
   // Fails with kDataLoss if another process has removed, replaced or truncated a log segment.
   virtual Result<> CheckSegments() { return {}; }
   // Passes each segment that another process seems to have written, as of the last sync or

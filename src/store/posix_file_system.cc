@@ -1,11 +1,13 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -209,6 +211,18 @@ Result<> CreateDirectory(const std::filesystem::path& path) {
   });
 }
 
+// A restore can have created or renamed `path` and its ancestors. The daemon's user need not be
+// able to read them.
+void SyncAncestors(std::filesystem::path path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return;
+  for (const dev_t device = status.st_dev; path.has_relative_path();) {
+    path = path.parent_path();
+    if (stat(path.c_str(), &status) != 0 || status.st_dev != device) return;
+    if (const auto directory = OpenDirectory(path)) std::ignore = SyncMetadata(*directory, path);
+  }
+}
+
 // Names are resolved in the locked directory, never in another one that has taken over its path.
 class PosixFileSystem final : public FileSystem {
  public:
@@ -276,6 +290,13 @@ class PosixFileSystem final : public FileSystem {
 
   Result<> SyncDirectory() override { return SyncMetadata(directory_, path_); }
 
+  // On FUSE, syncfs does not reach the server.
+  bool SyncAllFiles() override {
+    struct statfs status {};
+    return fstatfs(GetDirectoryDescriptor(), &status) == 0 && status.f_type != FUSE_SUPER_MAGIC &&
+           syncfs(GetDirectoryDescriptor()) == 0;
+  }
+
   Result<> CheckSegments() override { return monitor_->CheckSegments(); }
   Result<> VerifyModifiedSegments(const SegmentVerifier& verifier) override {
     return monitor_->VerifyModifiedSegments(verifier);
@@ -320,6 +341,7 @@ Result<std::shared_ptr<FileSystem>> OpenPosixFileSystem(const std::string& direc
     return MakeError(ErrorCode::kUnavailable, "data directory {} is locked by another process",
                      path.string());
   }
+  SyncAncestors(std::filesystem::canonical(path, error));
   DisableCopyOnWrite(dirfd(handle->get()));
   return std::make_shared<PosixFileSystem>(path, *handle);
 }
