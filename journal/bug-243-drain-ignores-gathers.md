@@ -11,6 +11,6 @@ Severity: wrong answer
 
 **Fix** It also waits for `running_gathers`.
 
-**Cost** While jobs keep starting gathers on the host, the command can run until its timeout.
+**Cost** The command then never ended on a busy lead, which is K620.
 
 **Tests** `test_drain_waits_for_a_gather_that_the_host_leads`.

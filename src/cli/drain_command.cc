@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "cli/admin.h"
@@ -26,9 +27,11 @@ struct HeldWork {
   uint64_t catching_up = 0;  // Until then, the host does not know what it holds.
   uint64_t running_gathers = 0;
   uint64_t unanswered_calls = 0;
+  bool awaits_gathers = true;
 
+  [[nodiscard]] uint64_t CountNonGatherItems() const { return CountDrainWork(*this) + unanswered_calls; }
   [[nodiscard]] uint64_t CountItems() const {
-    return CountDrainWork(*this) + running_gathers + unanswered_calls;
+    return CountNonGatherItems() + (awaits_gathers ? running_gathers : 0);
   }
   [[nodiscard]] std::string Describe() const {
     if (catching_up != 0) return "has not caught up with its witnesses";
@@ -69,6 +72,7 @@ class DrainCommand final : public DaemonCommand {
     ProgressDisplay progress(output);
     uint64_t max_count = 0;
     HeldWork work;
+    int64_t cutoff_uptime_ns = INT64_MAX;
     while (true) {
       // The hosts that have taken over may have failed since, so the last sample confirms them.
       const bool is_confirmed = work.CountItems() == 0;
@@ -80,6 +84,12 @@ class DrainCommand final : public DaemonCommand {
         work.unanswered_calls += service.at("running_calls").get<uint64_t>() +
                                  service.at("queued_calls").get<uint64_t>();
       }
+      // Jobs may start gathers without a pause, so only those count that started before the other
+      // work had ended. The daemon's stop finishes the later ones.
+      if (work.CountNonGatherItems() == 0)
+        cutoff_uptime_ns = std::min(cutoff_uptime_ns, sample->at("uptime_ns").get<int64_t>());
+      work.awaits_gathers =
+          sample->value("earliest_gather_start_ns", INT64_MAX) <= cutoff_uptime_ns;
       if (work.CountItems() == 0 ? is_confirmed : Clock::now() >= deadline) break;
       max_count = std::max(max_count, work.CountItems());
       progress.Update(1 - static_cast<double>(work.CountItems()) / static_cast<double>(max_count),

@@ -205,6 +205,10 @@ std::optional<Time> Node::GetLatestGatherDeadline() const {
   return impl_->gathers.GetLatestGatherDeadline();
 }
 
+Time Node::GetEarliestGatherStartTime() const {
+  return impl_->gathers.GetEarliestGatherStartTime();
+}
+
 void Node::PrepareShutdown(Time now) {
   impl_->services.now = now;
   if (impl_->stored) impl_->stored->PrepareShutdown();

@@ -59,6 +59,8 @@ class Node {
   [[nodiscard]] bool HasUnfinishedCalls();
   // Absent if no gather is running.
   [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const;
+  // kNever if no gather is running.
+  [[nodiscard]] Time GetEarliestGatherStartTime() const;
   // Appends the copies that are only in memory and requests a sync. Call before a clean exit, then
   // wait until the store is durable.
   void PrepareShutdown(Time now);

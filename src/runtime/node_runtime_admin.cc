@@ -137,6 +137,9 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
     info[name] = {{"upper_bounds", histogram.GetUpperBounds()}, {"counts", histogram.GetCounts()}};
   }
   for (const Metric& metric : CollectMetrics()) info[metric.section][metric.name] = metric.value;
+  // On the scale of uptime_ns.
+  if (const Time start_time = node_->GetEarliestGatherStartTime(); start_time != kNever)
+    info["earliest_gather_start_ns"] = (start_time - start_time_).count();
   nlohmann::json& services = info["services"] = nlohmann::json::array();
   for (const ServiceReport& service : node_->ListServices()) {
     if (uid != 0 && uid != geteuid() && uid != service.owner_uid) continue;

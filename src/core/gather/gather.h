@@ -58,6 +58,7 @@ class Gather final : private InboundGroup {
   // once the gather has ended; it must then be destroyed.
   bool Poll();
 
+  [[nodiscard]] Time GetStartTime() const { return request_.deadline - request_.timeout; }
   [[nodiscard]] Time GetDeadline() const { return request_.deadline; }
   [[nodiscard]] RequestHandle GetHandle() const { return handle_; }
   [[nodiscard]] uint64_t GetParentCallId() const { return request_.parent_call_id; }

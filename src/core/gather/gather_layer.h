@@ -28,6 +28,7 @@ class GatherLayer {
   // A draining host refuses new calls. It still leads gathers.
   void SetDraining(bool is_draining) { server_.SetDraining(is_draining); }
   [[nodiscard]] bool HasUnfinishedCalls() { return server_.HasUnfinishedCalls(); }
+  [[nodiscard]] Time GetEarliestGatherStartTime() const { return lead_.GetEarliestStartTime(); }
   [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const {
     return lead_.GetLatestDeadline();
   }

@@ -162,6 +162,12 @@ std::optional<Time> GatherLead::GetLatestDeadline() const {
   return latest;
 }
 
+Time GatherLead::GetEarliestStartTime() const {
+  Time earliest = kNever;
+  for (const auto& [key, gather] : gathers_) earliest = std::min(earliest, gather->GetStartTime());
+  return earliest;
+}
+
 bool GatherLead::Poll() {
   for (Proposal& proposal : resources_.proposals) {
     Gather& gather = *gathers_.at(proposal.key);

@@ -33,6 +33,7 @@ class GatherLead {
 
   [[nodiscard]] size_t GetGatherCount() const { return gathers_.size(); }
   [[nodiscard]] std::optional<Time> GetLatestDeadline() const;
+  [[nodiscard]] Time GetEarliestStartTime() const;
 
  private:
   // Also removes the replicas that are not in the cluster.
