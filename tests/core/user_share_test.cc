@@ -69,5 +69,35 @@ TEST_F(UserShareTest, CoflowsAndFlowsOfASender) {
   }
 }
 
+TEST_F(UserShareTest, SourcesInASendersMemory) {
+  Start({.host_count = 8, .node = {.memory_quota_bytes = 1 << 20}});
+  GetHost(2).Pause();
+  ExpectShare([&] {
+    Coflow coflow = Create(1, {.timeout = 1s, .flows = MakeFanIn(2, 0, 1), .recomputable = true});
+    return Send(coflow, coflow.flows[0], 500'000);
+  });
+}
+
+TEST_F(UserShareTest, SecondCopiesOfASender) {
+  for (const NodeOptions& options :
+       {NodeOptions{.storage_quota_bytes = 80'000}, NodeOptions{.max_flow_count = 8}}) {
+    Start({.host_count = 8, .node = options});
+    std::vector<Coflow> coflows;
+    const auto store_flow = [&](uint32_t uid) {
+      const HostId receiver = 1 + coflows.size() % 7;
+      for (const HostId host : {HostId{0}, receiver}) GetHost(host).SetUid(uid);
+      coflows.push_back(Launch(receiver, {.timeout = 1s, .flows = MakeFanIn(receiver, 0, 1)}, 1000));
+      return GetError(coflows.back().sends[0]);
+    };
+    cluster->RunFor(1s);
+    for (int count = 0; count < 60; ++count) ASSERT_EQ(store_flow(kHeavyUid), std::nullopt);
+    EXPECT_EQ(store_flow(kHeavyUid), ErrorCode::kResourceExhausted);
+    EXPECT_EQ(store_flow(kLightUid), std::nullopt);
+    ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{coflows[0].spec})), std::nullopt);
+    cluster->RunFor(5s);
+    EXPECT_EQ(store_flow(kHeavyUid), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace coflow

@@ -79,7 +79,8 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (is_full) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
-  if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative))) {
+  if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative) ||
+                  (!can_use_headroom && !copies_.CheckShare(offer.spec.owner_uid)))) {
     return respond(CopyResult::kRefused);
   }
   const CoflowKey transfer_key = offer.GetTransferKey();

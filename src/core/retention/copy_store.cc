@@ -47,6 +47,8 @@ void CopyStore::InsertCopy(CoflowKey key, const CopyRecord& record, Copy copy) {
     services_.metrics.held_copy_bytes += copy.size;
     ++copy_counts_[id.receiver];
     ++services_.metrics.held_copies;
+    user_copy_counts_.Add(set.spec.owner_uid);
+    user_byte_counts_.Add(set.spec.owner_uid, copy.size);
   } else {
     suspects_.erase(id);
     blobs_.erase(id);
@@ -238,6 +240,8 @@ void CopyStore::EraseCopy(const CopyId& id) {
   if (!copy.payload) blobs_.erase(id);
   if (--copy_counts_[receiver] == 0) copy_counts_.erase(receiver);
   --services_.metrics.held_copies;
+  user_copy_counts_.Remove(set->spec.owner_uid);
+  user_byte_counts_.Remove(set->spec.owner_uid, copy.size);
   services_.metrics.held_copy_bytes -= copy.size;
   set->total_size -= copy.size;
   if (!set->copies.empty()) return;
@@ -334,6 +338,13 @@ bool CopyStore::EraseSets(HostId receiver, std::span<const CoflowKey> keys, Time
 bool CopyStore::IsFull() const {
   return services_.metrics.held_copy_bytes >= services_.options.storage_quota_bytes ||
          services_.metrics.held_copies >= kIdleCoflowMultiple * services_.options.max_flow_count;
+}
+
+Result<> CopyStore::CheckShare(uint32_t uid) const {
+  const NodeOptions& options = services_.options;
+  return user_byte_counts_.CheckShare(options, uid, options.storage_quota_bytes).and_then([&] {
+    return user_copy_counts_.CheckShare(options, uid, kIdleCoflowMultiple * options.max_flow_count);
+  });
 }
 
 void CopyStore::Describe(CoflowListing& listing) const {

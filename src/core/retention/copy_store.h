@@ -11,6 +11,7 @@
 #include "core/status/coflow_listing.h"
 #include "core/status/log_writer.h"
 #include "core/status/peer_monitor.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -111,6 +112,8 @@ class CopyStore {
   // See HeldCopiesFrame::needs_mirror.
   [[nodiscard]] bool IsMirrorRequested(HostId receiver) const;
   [[nodiscard]] bool IsFull() const;
+  // Fails if the copies of `uid` have reached its share of what IsFull allows.
+  [[nodiscard]] Result<> CheckShare(uint32_t uid) const;
   [[nodiscard]] bool HasCoflow(CoflowKey key) const { return sets_.contains(key); }
   [[nodiscard]] size_t GetCoflowCount() const { return sets_.size(); }
   void Describe(CoflowListing& listing) const;
@@ -173,6 +176,8 @@ class CopyStore {
   absl::btree_set<CopyId> blobs_;
   absl::btree_set<CopyId> suspects_;
   std::map<HostId, uint64_t> copy_counts_;
+  UserCounts user_copy_counts_{"second copies"};
+  UserCounts user_byte_counts_{"bytes of second copies"};
   absl::flat_hash_map<HostId, uint64_t> addition_counts_;
   absl::flat_hash_map<uint64_t, uint32_t> batch_copy_counts_;  // By the key of the group.
   uint64_t group_count_ = 0;

@@ -61,10 +61,14 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     if (auto share = coflow_counts_.CheckShare(options, uid, options.max_coflow_count); !share)
       return share;
   }
+  if (auto share = source_byte_counts_.CheckShare(options, uid, kRefusalQuotaMultiple * options.memory_quota_bytes); !share) {
+    return share;
+  }
   if (flow != nullptr) {
     flow->AddRequest(handle, request);
     return {};
   }
+  if (auto share = copies_.CheckShare(uid); !share && !request.spec.recomputable) return share;
   if (CanShed(request.spec)) ports_.GetShedder().RecordFlows(request.spec.owner_uid, 1);
   ++services_.metrics.flows_sent;
   const bool is_new = coflows_.try_emplace(key, *this, request.spec, key).second;
@@ -80,9 +84,22 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
   return {};
 }
 
+void Sender::AddSourceBytes(uint32_t uid, uint64_t size) {
+  source_byte_counts_.Add(uid, size);
+  services_.metrics.copy_memory_bytes += size;
+}
+
+void Sender::RemoveSourceBytes(uint32_t uid, uint64_t size) {
+  source_byte_counts_.Remove(uid, size);
+  services_.metrics.copy_memory_bytes -= size;
+}
+
+// With a small user_quota_share, sources must still move to the disk before a user is refused.
 bool Sender::IsShortOfMemory() const {
-  return services_.metrics.copy_memory_bytes >
-         kSpillQuotaMultiple * services_.options.memory_quota_bytes;
+  constexpr double kSpillShareOfUserLimit = 2.0 / 3;
+  const NodeOptions& options = services_.options;
+  const double multiple = std::min<double>(kSpillQuotaMultiple, kSpillShareOfUserLimit * options.user_quota_share * kRefusalQuotaMultiple);
+  return static_cast<double>(services_.metrics.copy_memory_bytes) > multiple * static_cast<double>(options.memory_quota_bytes);
 }
 
 void Sender::SpillSlice() {

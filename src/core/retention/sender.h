@@ -65,6 +65,8 @@ class Sender {
   void HandleCopyEnd(const CopyId& id);
   void RememberOutcome(CoflowKey key, const Outcome& outcome);
   void HandleSilentReceiver(HostId receiver);
+  void AddSourceBytes(uint32_t uid, uint64_t size);
+  void RemoveSourceBytes(uint32_t uid, uint64_t size);
   [[nodiscard]] bool IsShortOfMemory() const;
   // Visits the flows in turn, for as long as memory is short.
   void SpillSlice();
@@ -84,6 +86,7 @@ class Sender {
   OutboundEvents events_;
   UserCounts coflow_counts_{"coflows with unfinished sends"};
   UserCounts flow_counts_{"unfinished sends"};
+  UserCounts source_byte_counts_{"bytes of sources in memory"};
   std::map<CoflowKey, SentCoflow> coflows_;
   CoflowKey spill_key_ = 0;
   Timer spill_timer_{services_.timers, [this] { SpillSlice(); }};

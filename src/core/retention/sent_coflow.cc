@@ -46,13 +46,13 @@ void SentFlow::AddRequest(RequestHandle handle, const SendRequest& request) {
   if (CanShareSource(request)) return handles.push_back(handle);
   queued_sends.push_back({handle, request});
   coflow.sender_.flow_counts_.Add(coflow.spec.owner_uid);
-  coflow.services_.metrics.copy_memory_bytes += GetPinnedSize(request);
+  coflow.sender_.AddSourceBytes(coflow.spec.owner_uid, GetPinnedSize(request));
 }
 
 std::vector<QueuedSend> SentFlow::TakeQueuedSends() {
   for (const QueuedSend& send : queued_sends) {
     coflow.sender_.flow_counts_.Remove(coflow.spec.owner_uid);
-    coflow.services_.metrics.copy_memory_bytes -= GetPinnedSize(send.request);
+    coflow.sender_.RemoveSourceBytes(coflow.spec.owner_uid, GetPinnedSize(send.request));
   }
   return std::exchange(queued_sends, {});
 }
@@ -112,7 +112,7 @@ void SentCoflow::AddFlow(RequestHandle handle, const SendRequest& request) {
   sender_.flow_counts_.Add(spec.owner_uid);
   total_size_ += flow.GetSize();
   progress_time_ = services_.now;
-  if (flow.is_in_memory) services_.metrics.copy_memory_bytes += flow.GetSize();
+  if (flow.is_in_memory) sender_.AddSourceBytes(spec.owner_uid, flow.GetSize());
   flow.is_copy_shared = sender_.copies_.RenewCopy(flow.GetCopyId()) != CopyState::kAbsent;
   // The second copy of a flow within this host is on another one, to which the receiver sends it.
   flow.is_copy_pending =
@@ -159,7 +159,7 @@ void SentCoflow::SpillFlow(SentFlow& flow) {
   if (!payload) return;
   flow.is_in_memory = false;
   flow.is_spilled = true;
-  services_.metrics.copy_memory_bytes -= flow.GetSize();
+  sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   flow.SetPayload(std::move(payload));
 }
 
@@ -508,7 +508,7 @@ void SentCoflow::AnswerRequests(SentFlow& flow, const NodeReply& reply) {
 
 void SentCoflow::RemoveFlow(SentFlow& flow, const NodeReply& reply, bool keeps_copy) {
   AnswerRequests(flow, reply);
-  if (flow.is_in_memory) services_.metrics.copy_memory_bytes -= flow.GetSize();
+  if (flow.is_in_memory) sender_.RemoveSourceBytes(spec.owner_uid, flow.GetSize());
   sender_.copy_writer_.CancelCopy(flow.GetCopyId());
   if (!keeps_copy || spec.recomputable) sender_.copies_.EraseCopy(flow.GetCopyId());
   if (MonitorsReceivers()) sender_.receiver_monitor_.RemoveHost(flow.GetReceiver());
