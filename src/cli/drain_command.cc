@@ -29,7 +29,9 @@ struct HeldWork {
   uint64_t unanswered_calls = 0;
   bool awaits_gathers = true;
 
-  [[nodiscard]] uint64_t CountNonGatherItems() const { return CountDrainWork(*this) + unanswered_calls; }
+  [[nodiscard]] uint64_t CountNonGatherItems() const {
+    return CountDrainWork(*this) + unanswered_calls;
+  }
   [[nodiscard]] uint64_t CountItems() const {
     return CountNonGatherItems() + (awaits_gathers ? running_gathers : 0);
   }

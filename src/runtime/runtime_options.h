@@ -15,7 +15,7 @@ struct RuntimeOptions {
   // grows without bound; turn it on in fault tests. See journal/threading.md.
   std::string stamp_log;
   bool is_rollback_confirmed = false;  // As in NodeOptions.
-  bool is_embedded = false;  // The node shares its process with a job.
+  bool is_embedded = false;            // The node shares its process with a job.
 };
 
 }  // namespace coflow

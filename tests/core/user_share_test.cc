@@ -86,7 +86,8 @@ TEST_F(UserShareTest, SecondCopiesOfASender) {
     const auto store_flow = [&](uint32_t uid) {
       const HostId receiver = 1 + coflows.size() % 7;
       for (const HostId host : {HostId{0}, receiver}) GetHost(host).SetUid(uid);
-      coflows.push_back(Launch(receiver, {.timeout = 1s, .flows = MakeFanIn(receiver, 0, 1)}, 1000));
+      coflows.push_back(
+          Launch(receiver, {.timeout = 1s, .flows = MakeFanIn(receiver, 0, 1)}, 1000));
       return GetError(coflows.back().sends[0]);
     };
     cluster->RunFor(1s);

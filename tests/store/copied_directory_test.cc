@@ -26,7 +26,8 @@ TEST_F(CopiedDirectoryTest, StartMakesSegmentsAndBlobsDurable) {
   for (const FileInfo& info : files) {
     std::vector<std::byte> bytes(info.size);
     ASSERT_TRUE(disk->Open(info.name, OpenMode::kRead).value()->Read(0, bytes));
-    ASSERT_TRUE(copy->Open(info.name, OpenMode::kCreate).value()->Write(0, std::array{Bytes(bytes)}));
+    ASSERT_TRUE(
+        copy->Open(info.name, OpenMode::kCreate).value()->Write(0, std::array{Bytes(bytes)}));
   }
   disk = copy;
   ASSERT_EQ(Restart(), "");

@@ -25,8 +25,9 @@ void ConversionRecord::AddKeys(std::span<const CoflowKey> keys, const ConvertedL
   do {
     const auto part = keys.first(std::min(keys.size(), kKeysPerFact));
     keys = keys.subspan(part.size());
-    facts_.WriteFact({kConversionKey, FactKind::kReceiver, next_index_++},
-                     ConversionFact{keys.empty() ? log : ConvertedLog{}, {part.begin(), part.end()}});
+    facts_.WriteFact(
+        {kConversionKey, FactKind::kReceiver, next_index_++},
+        ConversionFact{keys.empty() ? log : ConvertedLog{}, {part.begin(), part.end()}});
   } while (!keys.empty());
 }
 

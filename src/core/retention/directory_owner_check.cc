@@ -17,8 +17,8 @@ void DirectoryOwnerCheck::HandleReport(HostId holder, const LegacyCopiesFrame& f
   const bool has_flow = std::ranges::any_of(frame.attempts, [&](const Attempt& attempt) {
     return reported->manifest->FindFlow(attempt.flow_id) != nullptr;
   });
-  const bool has_other_digest = reported->outcome.IsSuccess() &&
-                                frame.digest.value_or(reported->digest) != reported->digest;
+  const bool has_other_digest =
+      reported->outcome.IsSuccess() && frame.digest.value_or(reported->digest) != reported->digest;
   if (!(frame.other_receiver ? has_flow : has_other_digest)) {
     if (has_flow) ResumeReads();
     return;

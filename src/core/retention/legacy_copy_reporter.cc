@@ -25,9 +25,9 @@ void LegacyCopyReporter::Restore(const legacy::CopyRecord& record, const Attempt
 void LegacyCopyReporter::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& frame) {
   const auto found = receivers_.find({key, frame.attempt.flow_id});
   if (found == receivers_.end() || frame.receiver != peer || found->second == peer) return;
-  transmitter_.Post(peer, LegacyCopiesFrame{.spec = frame.spec,
-                                            .attempts = {frame.attempt},
-                                            .other_receiver = found->second});
+  transmitter_.Post(
+      peer, LegacyCopiesFrame{
+                .spec = frame.spec, .attempts = {frame.attempt}, .other_receiver = found->second});
 }
 
 bool LegacyCopyReporter::IsReporting(CoflowKey key) const {

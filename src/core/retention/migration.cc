@@ -102,8 +102,9 @@ void Migration::WriteFacts(bool is_first_merge) {
     keys.push_back(key);
   }
   // The runtime refuses a log with another lead's record, so any such record identifies the host.
-  if (!keys.empty() &&
-      std::ranges::none_of(coflows_, [](const auto& entry) { return entry.second.lead.has_value(); })) {
+  if (!keys.empty() && std::ranges::none_of(coflows_, [](const auto& entry) {
+        return entry.second.lead.has_value();
+      })) {
     owner_check_.DeferReads();
   }
   const bool is_new_log = record.GetLogs().empty() || !has_new_record_;
@@ -170,10 +171,13 @@ void Migration::WriteReceiverFacts(CoflowKey key, const legacy::InboundRecord& r
   }
   while (!manifest.WriteParts(/*includes_last_part=*/true)) {
   }
-  facts_.WriteFact(
-      {key, FactKind::kReceiver, 0},
-      ReceiverFact{.spec = record.spec, .outcome = outcome.GetStatuses(), .digest = digest.value_or(manifest.GetDigest()),
- .is_sealed = digest.has_value(), .is_released = is_replica, .quarantine = quarantine});
+  facts_.WriteFact({key, FactKind::kReceiver, 0},
+                   ReceiverFact{.spec = record.spec,
+                                .outcome = outcome.GetStatuses(),
+                                .digest = digest.value_or(manifest.GetDigest()),
+                                .is_sealed = digest.has_value(),
+                                .is_released = is_replica,
+                                .quarantine = quarantine});
 }
 
 }  // namespace coflow

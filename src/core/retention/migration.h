@@ -13,7 +13,12 @@ class Migration {
  public:
   Migration(NodeServices& services, LogWriter& log, FactLog& facts, const Lead& lead,
             Inventory& inventory, DirectoryOwnerCheck& owner_check)
-      : services_(services), log_(log), facts_(facts), lead_(lead), inventory_(inventory), owner_check_(owner_check) {}
+      : services_(services),
+        log_(log),
+        facts_(facts),
+        lead_(lead),
+        inventory_(inventory),
+        owner_check_(owner_check) {}
 
   // For the replay of the log.
   void NoteRecord(Bytes record);  // Of any type.
@@ -28,7 +33,8 @@ class Migration {
   void FinishReplay() { has_caught_up_ = facts_.GetTable().GetWatermark().epoch > 0; }
 
   // Converts the coflows that no incarnation has converted, and quarantines those that may have
-  // been released. Call once the facts are merged. `is_first_merge`: no incarnation has caught up before.
+  // been released. Call once the facts are merged. `is_first_merge`: no incarnation has caught up
+  // before.
   void WriteFacts(bool is_first_merge);
   // Call once this host has caught up.
   void DropRecords();
@@ -51,7 +57,8 @@ class Migration {
   [[nodiscard]] bool ReplacesOtherReceiver(CoflowKey key, const Coflow& coflow) const;
   void WriteCoflowFacts(CoflowKey key, const Coflow& coflow);
   void WriteLeadFacts(CoflowKey key, const legacy::LeadRecord& record, const Coflow& coflow);
-  void WriteReceiverFacts(CoflowKey key, const legacy::InboundRecord& record, const Coflow& coflow, Quarantine quarantine);
+  void WriteReceiverFacts(CoflowKey key, const legacy::InboundRecord& record, const Coflow& coflow,
+                          Quarantine quarantine);
   [[nodiscard]] bool HasFact(CoflowKey key, FactKind kind) const;
 
   NodeServices& services_;
@@ -62,7 +69,7 @@ class Migration {
   DirectoryOwnerCheck& owner_check_;
   const LogSequence last_sequence_ = log_.GetStore().GetAppendedSequence();  // At the start.
   bool has_new_record_ = false;  // Of a type that formats 1 and 2 lack.
-  bool has_caught_up_ = false;  // With this log, whose coflows were considered then.
+  bool has_caught_up_ = false;   // With this log, whose coflows were considered then.
   std::map<CoflowKey, Coflow> coflows_;
   absl::btree_set<Group> obsolete_groups_;
 };

@@ -15,14 +15,16 @@ namespace coflow {
 class Readers {
  public:
   Readers(NodeServices& services, FactLog& facts, const Lead& lead, Inventory& inventory,
-          Scrubber& scrubber, const CopySearch& search, OutcomeSearch& outcome_search, const DirectoryOwnerCheck& owner_check)
+          Scrubber& scrubber, const CopySearch& search, OutcomeSearch& outcome_search,
+          const DirectoryOwnerCheck& owner_check)
       : services_(services),
         facts_(facts),
         lead_(lead),
         inventory_(inventory),
         scrubber_(scrubber),
         search_(search),
-        outcome_search_(outcome_search), owner_check_(owner_check) {}
+        outcome_search_(outcome_search),
+        owner_check_(owner_check) {}
 
   void HandleRead(RequestHandle handle, ReadRequest request, const ViewRef& view);
   void HandleRelease(RequestHandle handle, ReleaseRequest request, const ViewRef& view);

@@ -61,7 +61,9 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     if (auto share = coflow_counts_.CheckShare(options, uid, options.max_coflow_count); !share)
       return share;
   }
-  if (auto share = source_byte_counts_.CheckShare(options, uid, kRefusalQuotaMultiple * options.memory_quota_bytes); !share) {
+  if (auto share = source_byte_counts_.CheckShare(
+          options, uid, kRefusalQuotaMultiple * options.memory_quota_bytes);
+      !share) {
     return share;
   }
   if (flow != nullptr) {
@@ -98,8 +100,11 @@ void Sender::RemoveSourceBytes(uint32_t uid, uint64_t size) {
 bool Sender::IsShortOfMemory() const {
   constexpr double kSpillShareOfUserLimit = 2.0 / 3;
   const NodeOptions& options = services_.options;
-  const double multiple = std::min<double>(kSpillQuotaMultiple, kSpillShareOfUserLimit * options.user_quota_share * kRefusalQuotaMultiple);
-  return static_cast<double>(services_.metrics.copy_memory_bytes) > multiple * static_cast<double>(options.memory_quota_bytes);
+  const double multiple =
+      std::min<double>(kSpillQuotaMultiple,
+                       kSpillShareOfUserLimit * options.user_quota_share * kRefusalQuotaMultiple);
+  return static_cast<double>(services_.metrics.copy_memory_bytes) >
+         multiple * static_cast<double>(options.memory_quota_bytes);
 }
 
 void Sender::SpillSlice() {
