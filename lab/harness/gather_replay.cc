@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "harness/preemption_meter.h"
 #include "harness/random.h"
 
 namespace coflow {
@@ -70,6 +71,7 @@ struct GatherCaller::Progress {
   uint32_t verified_count = 0;
   Duration last_reply_time{};  // Set once every shard has a verified reply.
   uint16_t flags = 0;          // kWrongBytesFlag and kDuplicateFlag.
+  std::optional<PreemptionMeter> preemption_meter;  // Started at `last_reply_time`.
   // A standby thread can deliver the notice before StartGather has recorded the gather. Each of the
   // two threads sets this flag, and the second to do so records `early_notice`.
   std::atomic<bool> has_start_or_notice = false;
@@ -192,6 +194,7 @@ void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
       FlowContent::Select(options_.seed, progress.coflow, shard_index, flows[shard_index].bytes);
   if (result->size() == content.size && content.MatchesBytes(0, *result)) {
     if (++progress.verified_count == flows.size()) {
+      progress.preemption_meter.emplace();
       progress.last_reply_time = client_.GetTime() - origin_;
     }
   } else {
@@ -199,11 +202,27 @@ void GatherCaller::VerifyResult(Progress& progress, uint32_t shard_index,
   }
 }
 
+// A thread can lose its CPU after the library has read the clock. No simulated time passes then.
+void GatherCaller::RecordPreemption(const Progress& progress, Duration update_time) {
+  if (!progress.preemption_meter || update_time == progress.last_reply_time ||
+      update_time <= trace_.coflows[progress.coflow].GetDeadline()) {
+    return;
+  }
+  const Duration time = progress.preemption_meter->MeasurePreemptedTime();
+  sink_.Record({.time = update_time,
+                .kind = EventKind::kStall,
+                .host = host_,
+                .coflow = progress.coflow,
+                .value = static_cast<uint64_t>(time.count()),
+                .flags = kFinalFlag});
+}
+
 void GatherCaller::RecordUpdate(Progress& progress, const Result<GatherUpdate>& update) {
   Event event{client_.GetTime() - origin_, EventKind::kUpdate, host_, progress.coflow};
   DescribeUpdate(update, event);
   if (event.status == Status::kComplete) {
     event.value = static_cast<uint64_t>(progress.last_reply_time.count());
+    RecordPreemption(progress, event.time);
   }
   if (!progress.has_start_or_notice && !event.HasFlag(kFinalFlag)) {
     progress.early_notice = event;

@@ -74,6 +74,7 @@ class GatherCaller {
   std::shared_ptr<Progress> PrepareGather(CoflowIndex coflow);
   void SubmitGather(const std::shared_ptr<Progress>& progress, Callback<GatherUpdate> on_update);
   void VerifyResult(Progress& progress, uint32_t shard_index, const Result<Bytes>& result) const;
+  void RecordPreemption(const Progress& progress, Duration update_time);
   void RecordUpdate(Progress& progress, const Result<GatherUpdate>& update);
 
   const Trace& trace_;

@@ -45,7 +45,9 @@ enum class EventKind : uint8_t {
   kCopyStamp,  // `host` is the destination of the copy.
   kArrivalStamp,
   kDaemonStop,  // The daemon died. Must be in order with the host's stamps.
-  kStall,       // The whole job on `host` (kUnknownHost: all) was stopped for `value` ns.
+  // The whole job on `host` (kUnknownHost: all) was stopped for `value` ns. With kFinalFlag, only
+  // the thread that delivers the completion of the gather `coflow` was, after its last reply.
+  kStall,
   kFault,       // `value`: the FaultKind. One event for each host of the fault.
   kHeal,
 };

@@ -109,15 +109,13 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
   // The announcement of a stored coflow's completion waits for syncs, so it can be late.
   const bool is_complete_gather =
       status == Status::kComplete && trace_.coflows[event.coflow].is_gather;
-  if (is_complete_gather && event.value != 0) {
+  if (is_complete_gather && Duration(event.value) >= watcher.deadline) {
     // The library reads its clock after the last reply callback, so no stall exempts that one.
-    if (Duration(event.value) >= watcher.deadline) {
-      summary_.violations.Add("P2/late-complete", event,
+    summary_.violations.Add("P2/late-complete", event,
                               "the last reply callback returned after the deadline");
-    }
   } else if ((status == Status::kDemoted || is_complete_gather) && event.time > watcher.deadline) {
     summary_.late_notices.push_back(
-        {event.coflow, event.host, watcher.deadline, event.time, status});
+        {event.coflow, event.host, watcher.deadline, event.time, status, watcher.preempted_time});
   }
   // A watch takes effect at some time before its first update, which may be after the coflow's end.
   const bool has_contact = watcher.has_update || event.host == trace_.coflows[event.coflow].lead;
@@ -163,6 +161,12 @@ void WatchLedger::RecordNotice(Watcher& watcher, const Event& event) {
 }
 
 void WatchLedger::RecordStall(const Event& event) {
+  if (event.HasFlag(kFinalFlag) && event.host != kUnknownHost) {
+    auto& watchers = hosts_[event.host].watchers;
+    if (const auto entry = watchers.find({event.coflow, event.detail}); entry != watchers.end())
+      entry->second.preempted_time = Duration(event.value);
+    return;
+  }
   (event.host == kUnknownHost ? process_stalls_ : hosts_[event.host].stalls)
       .push_back({event.time - Duration(event.value), event.time});
 }
@@ -181,7 +185,7 @@ void WatchLedger::MeasureStalls() {
     std::vector<Interval> stalls = hosts_[notice.host].stalls;
     stalls.insert(stalls.end(), process_stalls_.begin(), process_stalls_.end());
     notice.stall =
-        MeasureCoverage(std::move(stalls), {notice.due_time - kStallWindow, notice.time});
+        std::max(notice.stall, MeasureCoverage(std::move(stalls), {notice.due_time - kStallWindow, notice.time}));
   }
 }
 

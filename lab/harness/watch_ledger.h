@@ -33,6 +33,7 @@ class WatchLedger {
     Duration start{};
     Duration deadline{};
     Duration notice_due_time{};
+    Duration preempted_time{};  // Between a gather's last reply callback and its completion.
     Status status = Status::kPending;
     bool is_lead = false;
     bool started_after_end = false;  // Some client had already seen a terminal status.

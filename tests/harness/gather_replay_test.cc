@@ -73,14 +73,27 @@ TEST_F(GatherReplayTest, RightRepliesAreOnTime) {
 }
 
 // The deadline is at 60 ms.
-TEST_F(GatherReplayTest, CompleteIsJudgedByTheLastReplyCallback) {
+TEST_F(GatherReplayTest, LateCompleteAfterTimelyRepliesIsAViolation) {
   on_update_(GatherUpdate{.status = Status::kDemoted, .at_risk = true});
   now_ = Time(59ms);
   for (const uint32_t shard_index : {0, 1}) on_result_(shard_index, MakeReply(shard_index));
-  now_ = Time(61ms);
+  now_ = Time(10min);  // No preemption of this test can explain it.
   const auto result = CompleteGather();
-  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["violations_by_check"].value("P2/late-complete", 0), 1);
   EXPECT_EQ(result["on_time"], 0);
+}
+
+TEST_F(GatherReplayTest, PreemptionExemptsOnlyItsOwnLengthOfALateComplete) {
+  for (const Duration preempted_time : {999us, 1001us}) {
+    Ledger ledger(trace_);
+    const auto convert_time = [](Duration time) { return static_cast<uint64_t>(time.count()); };
+    ledger.Record({10ms, EventKind::kGather, 0, 0, convert_time(60ms)});
+    ledger.Record({50ms, EventKind::kUpdate, 0, 0, 0, Status::kDemoted});
+    ledger.Record({61ms, EventKind::kStall, 0, 0, convert_time(preempted_time), {}, {}, kFinalFlag});
+    ledger.Record({61ms, EventKind::kUpdate, 0, 0, convert_time(59ms), Status::kComplete, {}, kFinalFlag});
+    const auto result = BuildResult({}, trace_, ledger.Finish(1s), {});
+    EXPECT_EQ(result["violations_by_check"].contains("P2/late-complete"), preempted_time < 1ms);
+  }
 }
 
 TEST_F(GatherReplayTest, CompleteAfterALateReplyCallbackIsAViolation) {
