@@ -30,7 +30,6 @@ Its figures were measured on 0.5.0 or earlier.
 
 An independent, model-run review of the tests found these.
 
-- `WorkerTest.SampleRevealsAnExpensiveGatherWithoutAHint` needed 350 complete gathers until b0af6ce, and needs 320 since. It had 347 when last measured.
 - The simulator's helpers list every removed host in `removed_host_ids`, so the `membership` mix never removes a drained host without a declaration.
 - `many-disks` still disables five checks (K2), a further fault still restarts the window of exempt losses, and the audit counts a busy loop as a stall.
 - The `durability` mix [does not find K27](durability-campaign.md).

@@ -90,7 +90,7 @@ TEST_F(WorkerTest, SampleRevealsAnExpensiveGatherWithoutAHint) {
   cluster->RunFor(200ms);
   // The workers are offered 160% of their time, and the cheap gathers need 60%. Victims that are
   // chosen without the cost leave at most 225 cheap ones.
-  EXPECT_GE(std::ranges::count_if(cheap, IsComplete), 320);
+  EXPECT_GE(std::ranges::count_if(cheap, IsComplete), 350);
   EXPECT_GE(std::ranges::count_if(expensive, IsComplete), 5);
 }
 

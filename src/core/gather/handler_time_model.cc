@@ -1,5 +1,6 @@
 #include "core/gather/handler_time_model.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "core/gather/gather_tuning.h"
@@ -16,6 +17,8 @@ double ComputeSignal(HandlerCost cost, Duration timeout) {
 }  // namespace
 
 void HandlerTimeModel::Regression::Add(double x, double y, double prior_slope) {
+  min_x = sample_count == 0 ? x : std::min(min_x, x);
+  max_x = sample_count == 0 ? x : std::max(max_x, x);
   sample_count = std::min(sample_count + 1, kGatherTuning.model.regression_window);
   const double gain = 1.0 / sample_count;
   const double delta_x = x - mean_x;
@@ -43,7 +46,12 @@ void HandlerTimeModel::AddSample(HandlerCost cost, Duration timeout, Duration ha
 HandlerTimePrediction HandlerTimeModel::Predict(HandlerCost cost, Duration timeout) const {
   const Regression& regression = regressions_[static_cast<size_t>(cost.source)];
   if (regression.sample_count == 0) return {.mean = cost.GetTime(), .high = cost.GetTime()};
-  const double median = std::exp(regression.PredictLog(ComputeSignal(cost, timeout)));
+  const double x = ComputeSignal(cost, timeout);
+  // A lead sends its estimate mostly for expensive gathers, and its noise flattens the slope. It is
+  // a measured time, so outside the range of the samples the prediction is proportional to it.
+  const double sampled_x = cost.source == CostSource::kReplies
+                               ? std::clamp(x, regression.min_x, regression.max_x) : x;
+  const double median = std::exp(regression.PredictLog(sampled_x) + (x - sampled_x));
   const auto convert = [&](double nanoseconds) {
     return Duration(static_cast<int64_t>(std::min<double>(nanoseconds, timeout.count())));
   };

@@ -31,6 +31,8 @@ class HandlerTimeModel {
     [[nodiscard]] double PredictLog(double x) const { return mean_y + slope * (x - mean_x); }
 
     int sample_count = 0;
+    double min_x = 0;
+    double max_x = 0;
     double mean_x = 0;
     double mean_y = 0;
     double variance_x = 0;
