@@ -69,8 +69,8 @@ struct GatherCaller::Progress {
   CoflowIndex coflow = 0;
   std::vector<bool> has_result;  // By shard.
   uint32_t verified_count = 0;
-  Duration last_reply_time{};  // Set once every shard has a verified reply.
-  uint16_t flags = 0;          // kWrongBytesFlag and kDuplicateFlag.
+  Duration last_reply_time{};                       // Set once every shard has a verified reply.
+  uint16_t flags = 0;                               // kWrongBytesFlag and kDuplicateFlag.
   std::optional<PreemptionMeter> preemption_meter;  // Started at `last_reply_time`.
   // A standby thread can deliver the notice before StartGather has recorded the gather. Each of the
   // two threads sets this flag, and the second to do so records `early_notice`.

@@ -112,7 +112,7 @@ void WatchLedger::CheckStatus(Watcher& watcher, const Event& event, Status statu
   if (is_complete_gather && Duration(event.value) >= watcher.deadline) {
     // The library reads its clock after the last reply callback, so no stall exempts that one.
     summary_.violations.Add("P2/late-complete", event,
-                              "the last reply callback returned after the deadline");
+                            "the last reply callback returned after the deadline");
   } else if ((status == Status::kDemoted || is_complete_gather) && event.time > watcher.deadline) {
     summary_.late_notices.push_back(
         {event.coflow, event.host, watcher.deadline, event.time, status, watcher.preempted_time});
@@ -185,7 +185,8 @@ void WatchLedger::MeasureStalls() {
     std::vector<Interval> stalls = hosts_[notice.host].stalls;
     stalls.insert(stalls.end(), process_stalls_.begin(), process_stalls_.end());
     notice.stall =
-        std::max(notice.stall, MeasureCoverage(std::move(stalls), {notice.due_time - kStallWindow, notice.time}));
+        std::max(notice.stall,
+                 MeasureCoverage(std::move(stalls), {notice.due_time - kStallWindow, notice.time}));
   }
 }
 

@@ -38,6 +38,9 @@ struct Node::Impl {
           peers.HandlePong(origin, frame);
           ports.HandlePong(frame);
         },
+        [&](const ShutdownFrame& /*frame*/) {
+          if (peers.HandleShutdown(peer)) gathers.HandleShutdown(peer);
+        },
         [&](const ThresholdFrame& frame) { ports.GetShedder().HandleThreshold(peer, frame); },
         [&](const QueueProbeFrame& frame) { ports.HandleQueueProbe(peer, frame); },
         [&](const DataFrame& frame) {
@@ -212,6 +215,7 @@ Time Node::GetEarliestGatherStartTime() const {
 void Node::PrepareShutdown(Time now) {
   impl_->services.now = now;
   if (impl_->stored) impl_->stored->PrepareShutdown();
+  impl_->peers.AnnounceShutdown();
 }
 
 std::vector<ServiceReport> Node::ListServices() const { return impl_->gathers.ListServices(); }

@@ -61,8 +61,8 @@ class Node {
   [[nodiscard]] std::optional<Time> GetLatestGatherDeadline() const;
   // kNever if no gather is running.
   [[nodiscard]] Time GetEarliestGatherStartTime() const;
-  // Appends the copies that are only in memory and requests a sync. Call before a clean exit, then
-  // wait until the store is durable.
+  // Requests a sync, and tells the peers of the exit. Call before a clean exit, then send the
+  // datagrams and wait until the store is durable.
   void PrepareShutdown(Time now);
 
   [[nodiscard]] NodeMetrics GetMetrics() const;

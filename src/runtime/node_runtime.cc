@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "client/session.h"
 #include "config/key_file.h"
 #include "runtime/log.h"
@@ -19,6 +21,7 @@ constexpr Duration kTimeSlice = std::chrono::microseconds(350);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(30);
 constexpr Duration kStalledJobTimeout = std::chrono::seconds(5);
 constexpr Duration kDiskCheckInterval = std::chrono::seconds(1);
+constexpr Duration kShutdownFlushTimeout = std::chrono::milliseconds(20);
 constexpr int kShutdownPollMilliseconds = 1000;
 // The end of a stop's time is left to the gathers that started while it waited for others.
 constexpr Duration kMaxFinalGatherTime = std::chrono::milliseconds(500);
@@ -293,7 +296,13 @@ Result<> NodeRuntime::ShutDown(int abort_descriptor) {
   clients_->AnnounceRestart();
   clients_.reset();  // They repeat their requests to the next incarnation.
   node_->PrepareShutdown(Clock::now());
-  link_->Flush(Clock::now());
+  // A shaped link holds datagrams for their time on the wire.
+  const Time flush_deadline = Clock::now() + kShutdownFlushTimeout;
+  for (Time now = Clock::now(); now < flush_deadline; now = Clock::now()) {
+    const Time flush_time = link_->Flush(now);
+    if (flush_time <= now || flush_time > flush_deadline) break;
+    std::this_thread::sleep_for(flush_time - now);
+  }
 
   if (options_.data_directory.empty()) return {};
   std::array descriptors{pollfd{abort_descriptor, POLLIN}, pollfd{tasks_.GetDescriptor(), POLLIN}};

@@ -46,4 +46,10 @@ struct PongFrame {
   }
 };
 
+// The source's incarnation is exiting, and reads no further datagram.
+struct ShutdownFrame {
+  template <typename Codec>
+  void Serialize(Codec& /*codec*/) {}
+};
+
 }  // namespace coflow

@@ -25,6 +25,14 @@ TEST(AddressRecoveryTest, HandshakesContinueUntilThePeerResponds) {
   EXPECT_THAT(node.ListOutput(), IsEmpty());
 }
 
+TEST(AddressRecoveryTest, HandshakesResumeAfterAPeerHasShutDown) {
+  Transcript node({.host_count = 2, .store_kind = StoreKind::kNone});
+  node.Feed(1, ShutdownFrame{});
+  node.RunFor(10min);
+  node.RunFor(5s);
+  EXPECT_THAT(node.ListFrames<PingFrame>(1), testing::SizeIs(testing::AnyOf(1, 2)));
+}
+
 // Host 0, with a peer whose address has been adopted from a handshake.
 class AdoptedAddressTest : public testing::Test, public Environment {
  protected:

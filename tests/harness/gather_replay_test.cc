@@ -89,8 +89,10 @@ TEST_F(GatherReplayTest, PreemptionExemptsOnlyItsOwnLengthOfALateComplete) {
     const auto convert_time = [](Duration time) { return static_cast<uint64_t>(time.count()); };
     ledger.Record({10ms, EventKind::kGather, 0, 0, convert_time(60ms)});
     ledger.Record({50ms, EventKind::kUpdate, 0, 0, 0, Status::kDemoted});
-    ledger.Record({61ms, EventKind::kStall, 0, 0, convert_time(preempted_time), {}, {}, kFinalFlag});
-    ledger.Record({61ms, EventKind::kUpdate, 0, 0, convert_time(59ms), Status::kComplete, {}, kFinalFlag});
+    ledger.Record(
+        {61ms, EventKind::kStall, 0, 0, convert_time(preempted_time), {}, {}, kFinalFlag});
+    ledger.Record(
+        {61ms, EventKind::kUpdate, 0, 0, convert_time(59ms), Status::kComplete, {}, kFinalFlag});
     const auto result = BuildResult({}, trace_, ledger.Finish(1s), {});
     EXPECT_EQ(result["violations_by_check"].contains("P2/late-complete"), preempted_time < 1ms);
   }

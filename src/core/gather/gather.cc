@@ -294,6 +294,7 @@ void Gather::AddResult(Shard& shard, HostId host, uint64_t checksum, Result<Payl
     dropped_count_ -= std::exchange(shard.is_dropped, false) ? 1 : 0;
     switcher_.HandleReply(shard, host);
   }
+  switcher_.CancelOtherCalls(shard, host);
   progress_.results.push_back({shard.index, host, checksum, std::move(result)});
   UpdateDemand();
   RequestPoll();
@@ -346,6 +347,20 @@ void Gather::HandleOverrun(HostId peer, const HandlerOverrunFrame& frame) {
   if (FindUnfinishedShard(frame.shard_index, peer) == nullptr) return;
   cost_.AddOverrun(frame.shard_index, frame.handler_time_us * 1us);
   RequestPoll();
+}
+
+// The ShutdownFrame can overtake a reply, so a shard without another replica does not fail.
+void Gather::HandleShutdown(HostId peer) {
+  if (phase_ == Phase::kEnded) return;
+  for (Shard& shard : table_.GetShards()) {
+    if (shard.HasResult()) continue;
+    const bool needs_request = shard.host == peer
+                                   ? switcher_.LeaveSilentHost(shard)
+                                   : std::ranges::count(shard.relays, peer) > 0 && !shard.receiver;
+    if (!needs_request || shard.state == ShardState::kHeld) continue;
+    monitor_.RepeatRequest(shard);
+    RequestPoll();
+  }
 }
 
 // A reply whose grant has expired needs another round trip. That matters only near the deadline, so

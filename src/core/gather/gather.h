@@ -41,6 +41,8 @@ class Gather final : private InboundGroup {
   void HandleData(HostId peer, const DataFrame& frame);
   void HandleProgress(HostId peer, const CallProgressFrame& frame);
   void HandleOverrun(HostId peer, const HandlerOverrunFrame& frame);
+  // Sends the requests that `peer` had not answered or relayed to other hosts.
+  void HandleShutdown(HostId peer);
   // Reconciles a sender's proposal: corrects the sender's cost, moves the call to another replica,
   // does without the shard, or else demotes the gather.
   void HandleProposal(HostId peer, const GatherProposalFrame& frame);

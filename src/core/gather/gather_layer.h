@@ -24,6 +24,7 @@ class GatherLayer {
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, DeferRequest request);
   Result<> HandleRequest(RequestHandle handle, uint32_t uid, RetireRequest request);
   void HandleDisconnect(ClientId client);
+  void HandleShutdown(HostId peer) { lead_.HandleShutdown(peer); }
   void SetClientSlow(ClientId client, bool is_slow) { lead_.SetClientSlow(client, is_slow); }
   // A draining host refuses new calls. It still leads gathers.
   void SetDraining(bool is_draining) { server_.SetDraining(is_draining); }

@@ -154,6 +154,10 @@ void GatherLead::SetClientSlow(ClientId client, bool is_slow) {
                 [](const auto& entry) { entry.second->RequestPoll(); });
 }
 
+void GatherLead::HandleShutdown(HostId peer) {
+  for (const auto& [handle, gather] : gathers_by_handle_) gather->HandleShutdown(peer);
+}
+
 std::optional<Time> GatherLead::GetLatestDeadline() const {
   std::optional<Time> latest;
   for (const auto& [key, gather] : gathers_) {

@@ -24,6 +24,7 @@ class GatherLead {
   // Cancels one gather of `client`, or all of them when it disconnects.
   void Cancel(ClientId client, std::optional<uint64_t> request_id);
   void SetClientSlow(ClientId client, bool is_slow);
+  void HandleShutdown(HostId peer);
   Gather* Find(CoflowKey key) {
     const auto found = gathers_.find(key);
     return found == gathers_.end() ? nullptr : found->second.get();

@@ -49,8 +49,8 @@ HandlerTimePrediction HandlerTimeModel::Predict(HandlerCost cost, Duration timeo
   const double x = ComputeSignal(cost, timeout);
   // A lead sends its estimate mostly for expensive gathers, and its noise flattens the slope. It is
   // a measured time, so outside the range of the samples the prediction is proportional to it.
-  const double sampled_x = cost.source == CostSource::kReplies
-                               ? std::clamp(x, regression.min_x, regression.max_x) : x;
+  const double sampled_x =
+      cost.source == CostSource::kReplies ? std::clamp(x, regression.min_x, regression.max_x) : x;
   const double median = std::exp(regression.PredictLog(sampled_x) + (x - sampled_x));
   const auto convert = [&](double nanoseconds) {
     return Duration(static_cast<int64_t>(std::min<double>(nanoseconds, timeout.count())));

@@ -76,7 +76,8 @@ ReplicaSelector::HostRecord& ReplicaSelector::GetHostRecord(HostId host) {
 
 bool ReplicaSelector::IsSilent(HostId host) {
   HostRecord& record = GetHostRecord(host);
-  record.is_silent = record.is_silent && peers_.GetLastDatagramTime(host) < record.sample_time;
+  record.is_silent = peers_.HasShutDown(host) ||
+                     (record.is_silent && peers_.GetLastDatagramTime(host) < record.sample_time);
   if (record.is_silent) peers_.ProbePeer(host, kGatherTuning.replicas.silent_host_probe_interval);
   return record.is_silent;
 }

@@ -2,8 +2,8 @@
 //
 // Replicas take turns, so equal ones share the load equally. A lead's knowledge of a host is too
 // old to balance load by it; senders do that, by rejecting calls. The lead only skips a host that
-// is silent, and, for a bounded share of its turns, one whose calls of the service other replicas
-// have had to answer. See journal/replica-choice.md.
+// is silent or has shut down, and, for a bounded share of its turns, one whose calls of the service
+// other replicas have had to answer. See journal/replica-choice.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -37,6 +37,11 @@ class ReplicaSelector {
   // How much later than other hosts `host` is expected to forward a frame; very large if it is
   // silent. Relays are chosen by it.
   Duration GetPenalty(HostId host);
+  // A restarted host drops datagrams from hosts with which it has had no handshake, and they drop
+  // its datagrams.
+  [[nodiscard]] bool NeedsDirectFrames(HostId host) const {
+    return peers_.HasRecentlyRestarted(host);
+  }
   // The network delayed a response of `host` by `lateness` more than those of other hosts.
   void RecordResponse(HostId host, Duration lateness);
   // `host` is avoided until it is heard from.

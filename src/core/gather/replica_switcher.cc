@@ -64,10 +64,12 @@ bool ReplicaSwitcher::TryFailOver(Shard& shard, HostId host, ErrorCode code) {
 }
 
 // The host is dead or cut off, so another replica adds no load.
-void ReplicaSwitcher::LeaveSilentHost(Shard& shard) {
+bool ReplicaSwitcher::LeaveSilentHost(Shard& shard) {
   selector_.RecordSilence(shard.host);
-  services_.metrics.requests_failed_over +=
+  const bool has_switched =
       table_.SwitchReplica(shard, shard.failed_replicas | table_.GetReplicaSet(shard, shard.host));
+  services_.metrics.requests_failed_over += has_switched;
+  return has_switched;
 }
 
 void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
@@ -79,12 +81,16 @@ void ReplicaSwitcher::HandleReply(const Shard& shard, HostId host) {
     const ReplicaSet replica = table_.GetReplicaSet(shard, loser);
     if ((replica & shard.failed_replicas) != 0) {
       selector_.RecordLoss(service, loser, kGatherTuning.replicas.failure_weight);
-      continue;
-    }
-    writer_.SendStatus({{{loser, shard.index}}}, Status::kMissed);
-    if (loser == shard.first_host)
+    } else if (loser == shard.first_host) {
       selector_.RecordLoss(service, loser, kGatherTuning.replicas.lateness_weight);
+    }
   }
+}
+
+void ReplicaSwitcher::CancelOtherCalls(const Shard& shard, HostId host) {
+  const ReplicaSet finished = shard.failed_replicas | table_.GetReplicaSet(shard, host);
+  for (const HostId replica : table_.ListReplicas(shard, shard.chosen_replicas & ~finished))
+    writer_.SendStatus({{{replica, shard.index}}}, Status::kMissed);
 }
 
 }  // namespace coflow

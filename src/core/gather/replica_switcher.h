@@ -29,11 +29,14 @@ class ReplicaSwitcher {
   bool TryMove(Shard& shard);
   // `host` has returned an error. If this returns false, that is the shard's result.
   bool TryFailOver(Shard& shard, HostId host, ErrorCode code);
-  // The shard's host has ignored a retry. The caller sends the next one.
-  void LeaveSilentHost(Shard& shard);
+  // The shard's host has ignored a retry, or has shut down. Returns true if the shard has another
+  // host now. The caller sends the next request.
+  bool LeaveSilentHost(Shard& shard);
 
   // `host` has delivered the shard's reply.
   void HandleReply(const Shard& shard, HostId host);
+  // The reply or the error of `host` is the shard's result.
+  void CancelOtherCalls(const Shard& shard, HostId host);
 
   [[nodiscard]] uint32_t GetHedgeCount() const { return hedge_count_; }
 

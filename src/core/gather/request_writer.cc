@@ -42,6 +42,9 @@ CoflowSpec RequestWriter::MakeSpec() const { return MakeGatherSpec(id_, body_, r
 
 size_t RequestWriter::CountGroup(std::span<const CallTarget> targets) const {
   size_t count = std::min(targets.size(), relay_group_size_);
+  for (size_t index = 0; index < count; ++index) {
+    if (selector_.NeedsDirectFrames(targets[index].host)) count = std::max<size_t>(index, 1);
+  }
   while (count < std::min(targets.size(), kMaxTargetCount) &&
          targets[count].host == targets[count - 1].host) {
     ++count;
@@ -98,6 +101,7 @@ void RequestWriter::SendRequests(std::span<Shard* const> shards, const ReplyGran
     const HostId relay = SendFrame(frame, has_body);
     for (Shard* shard : shards.last(rest.size()).first(frame.targets.size())) {
       shard->group_index = rest.front().shard_index;
+      shard->relays[has_body ? 0 : 1] = relay;
       shard->is_relayed = shard->host != relay;
     }
   }

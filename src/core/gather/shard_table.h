@@ -41,6 +41,8 @@ struct Shard {
   HostId host = kUnknownHost;  // The replica that gets the next request, or sends the reply.
   ShardState state = ShardState::kHeld;
   HostId first_host = kUnknownHost;
+  // The destinations of the first frame with the body, and of a separate first grant.
+  std::array<HostId, 2> relays{kUnknownHost, kUnknownHost};
   ReplicaSet chosen_replicas = 0;     // All that have been `host`, or have had a hedge.
   ReplicaSet rejecting_replicas = 0;  // Those whose plan has rejected the call.
   bool is_hedged = false;

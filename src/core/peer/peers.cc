@@ -13,6 +13,8 @@ constexpr int kPingsBeforeAddressRefresh = 3;
 constexpr size_t kMaxHeldDatagramCount = 1024;
 constexpr Duration kDuplicateReportInterval = 10s;
 constexpr Duration kDiskNoticeInterval = 1s;
+// An exiting node cannot wait for acknowledgements, so it repeats its ShutdownFrame.
+constexpr int kShutdownFrameCount = 3;
 
 }  // namespace
 
@@ -171,6 +173,31 @@ void Peers::ProbePeer(HostId peer, Duration interval) {
   transmitter_.PostProbe(peer, MakePing(peer));
 }
 
+bool Peers::HasRecentlyRestarted(HostId peer) const {
+  if (services_.now >= last_handshake_end_time_) return false;
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && services_.now < found->second.handshake_end_time;
+}
+
+bool Peers::HandleShutdown(HostId peer) {
+  Peer& entry = GetPeer(peer);
+  if (std::exchange(entry.has_shut_down, true)) return false;
+  // The next incarnation will not know an address of this host that this one had adopted.
+  entry.state = HandshakeState::kVerified;
+  StartHandshakes();
+  return true;
+}
+
+void Peers::AnnounceShutdown() {
+  const size_t host_count = services_.options.membership->link_mbps.size();
+  for (size_t index = 0; index < kShutdownFrameCount * host_count; ++index) {
+    const auto peer = static_cast<HostId>(index % host_count);
+    if (peer == services_.options.host || GetBootId(peer) == 0 || HasShutDown(peer)) continue;
+    transmitter_.Post(peer, ShutdownFrame{});
+    transmitter_.FlushPosted();
+  }
+}
+
 void Peers::RequestConfirmation(HostId peer) {
   if (peer == services_.options.host) return;
   GetPeer(peer).confirmation_time = services_.now;
@@ -269,6 +296,14 @@ void Peers::AdoptIncarnation(const DatagramOrigin& origin, const PongFrame& fram
   entry.previous_boot_id = std::exchange(entry.boot_id, origin.boot_id);
   entry.window = ReplayWindow(frame.is_first_contact && !has_returned ? 0 : origin.sequence);
   entry.last_datagram_time = services_.now;
+  entry.has_shut_down = false;
+  if (entry.previous_boot_id != 0) {
+    const HandshakeOptions& options = services_.options.handshake;
+    const auto batch_count =
+        static_cast<int64_t>(services_.options.membership->link_mbps.size() / options.window_size);
+    last_handshake_end_time_ = entry.handshake_end_time =
+        services_.now + options.timeout + options.interval * batch_count;
+  }
   entry.clock = {};
   // A new nonce keeps this Pong, and any from an earlier incarnation, from counting again.
   entry.nonce = 0;

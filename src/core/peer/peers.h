@@ -39,7 +39,11 @@ class Peers final : private HandshakePacer::Delegate {
   std::optional<HeldDatagram> TakeAcceptedDatagram();
   void HandlePing(const DatagramOrigin& origin, const PingFrame& frame);
   void HandlePong(const DatagramOrigin& origin, const PongFrame& frame);
+  // Returns false if the frame is a repetition.
+  bool HandleShutdown(HostId peer);
 
+  // Sends a ShutdownFrame to every verified peer.
+  void AnnounceShutdown();
   // Tells every peer that does not know this incarnation about it.
   void StartHandshakes() { handshake_pacer_.Start(); }
   // Full datagrams to `peer` keep getting lost: finds out whether their size is the cause.
@@ -66,6 +70,13 @@ class Peers final : private HandshakePacer::Delegate {
     const auto found = peers_.find(peer);
     return found != peers_.end() && found->second.previous_boot_id == boot_id;
   }
+  // True from the ShutdownFrame of `peer` until its next incarnation is verified.
+  [[nodiscard]] bool HasShutDown(HostId peer) const {
+    const auto found = peers_.find(peer);
+    return found != peers_.end() && found->second.has_shut_down;
+  }
+  // Whether `peer` has restarted so recently that other hosts may lack a handshake with it.
+  [[nodiscard]] bool HasRecentlyRestarted(HostId peer) const;
   // The clock of incarnation `boot_id` has reached `peer_time`. Ignored unless that is current.
   void NoteClock(HostId peer, BootId boot_id, Time peer_time);
   // The same, if that clock showed `peer_time` no earlier than the local `start_time`.
@@ -111,6 +122,7 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_heard_time;
     Time last_datagram_time;
     bool has_failed_disk = false;
+    bool has_shut_down = false;
     PeerClock clock;
     BootId previous_boot_id = 0;
     BootId first_answered_boot_id = 0;  // The first incarnation that got a Pong from this node.
@@ -118,6 +130,7 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_probe_time = Time::min();
     Time silence_start_time;  // Of the first Ping since a datagram arrived.
     Time last_ping_time;
+    Time handshake_end_time = Time::min();   // See HasRecentlyRestarted.
     std::optional<Time> address_probe_time;  // Of the first unanswered Ping to both addresses.
     Time last_disk_notice_time = Time::min();
     Time confirmation_time = Time::min();  // Of the last RequestConfirmation.
@@ -152,7 +165,8 @@ class Peers final : private HandshakePacer::Delegate {
   PathMtuProber path_mtu_prober_;
   HandshakePacer handshake_pacer_;
   bool has_failed_disk_ = false;
-  std::deque<HostId> unprobed_peers_;  // Of RequestConfirmation.
+  Time last_handshake_end_time_ = Time::min();  // Of all peers.
+  std::deque<HostId> unprobed_peers_;           // Of RequestConfirmation.
   Timer confirmation_timer_{services_.timers, [this] { SendConfirmationProbes(); }};
 };
 

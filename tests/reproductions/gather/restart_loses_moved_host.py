@@ -13,7 +13,7 @@ import support
 RECOVERY_TIMEOUT = 40
 
 
-def check_promise(arguments):
+def check_promise(arguments, stop_signal=signal.SIGTERM):
     with support.Cluster(arguments.build_directory, 2) as cluster:
         cluster.start_server(1)
         caller = cluster.connect(0)
@@ -22,7 +22,7 @@ def check_promise(arguments):
             new_file.write(old_file.read().replace(f":{support.FIRST_PORT + 1}", ":24050"))
 
         def restart_daemon(host):
-            cluster.stop_daemon(host, signal.SIGTERM)
+            cluster.stop_daemon(host, stop_signal)
             cluster.cluster_file = cluster_files[host]
             cluster.start_daemon(host)
             time.sleep(2)
@@ -41,4 +41,5 @@ def check_promise(arguments):
         return True, f"host 0 did not reach host 1 for {RECOVERY_TIMEOUT} s"
 
 
-support.run_reproduction(check_promise, __doc__)
+if __name__ == "__main__":
+    support.run_reproduction(check_promise, __doc__)
