@@ -1,18 +1,19 @@
 # K561: After the restore of a backup that lacks blobs, the gauges are 0, and the next restore loses flows
 
-Status: open
-
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of operations.
 
-**Symptom**: `tar` archives the directory of a running receiver, and a flow above 1 MiB completes meanwhile. The archive
-has the flow's record but not its blob; `tar` only warns that the directory changed. The receiver and then the sender are
-restored as `docs/operations.md` says, with the three gauges at 0 on every host in between. `Read` fails with `data_loss`,
-in 4 of 4 runs. This breaks B4 and O15. The docs do not say how to take a backup, or that the daemon must be stopped for it.
+**Symptom.** An archive of a running daemon's directory has a flow's record but not its blob. The receiver and then
+the sender are restored, with all gauges at 0 in between, and `Read` fails with `data_loss` (B4, O15).
 
-**Cause**: A starting host counts each flow and copy in its log as stored. `BlobStore::RecoverBlobs` already has the name
-and size of every file, but nothing compares them with the records. Only the scrubber finds a missing or short blob, after
-about 1 s plus 1 s for each 256 blobs, and `unrepaired_flows` is 0 until then. An interrupted restore leaves the same state.
+**Cause.** A starting host counted each flow and copy in its log as stored. Only the scrubber found a missing or short
+blob, seconds or minutes later.
 
-**Tests**: `operations/live_backups_lose_flow`. With its two blobs, `--delay 0.5` fails and `--delay 2` passes.
+**Fix.** The replay compares each record with the size of its blob. A missing or short one counts as a failed read
+before any gauge can be 0, and is rebuilt.
+
+**Cost.** None.
+
+**Tests.** `RestoreWithoutBlobTest`. Script: `operations/live_backups_lose_flow`.

@@ -162,6 +162,13 @@ PayloadRef BlobStore::GetBlob(Group group, uint64_t name, uint64_t size) {
   return MakeBlobPayload(std::move(file), size);
 }
 
+uint64_t BlobStore::GetFileSize(Group group, uint64_t name) const {
+  const auto blobs = groups_.find(group);
+  if (blobs == groups_.end()) return 0;
+  const auto blob = blobs->second.find(name);
+  return blob == blobs->second.end() ? 0 : blob->second.file_size;
+}
+
 std::optional<Error> BlobStore::GetWriteError() const {
   return sync_error_ || failed_streams_.empty() ? sync_error_ : failed_streams_.front()->error;
 }

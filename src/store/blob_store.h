@@ -24,6 +24,8 @@ class BlobStore {
   std::unique_ptr<BlobWriter> OpenBlob(Group group, uint64_t name, uint64_t size,
                                        uint64_t resume_offset);
   PayloadRef GetBlob(Group group, uint64_t name, uint64_t size);
+  // 0 if the blob has no file.
+  [[nodiscard]] uint64_t GetFileSize(Group group, uint64_t name) const;
   [[nodiscard]] uint64_t GetVersion() const { return version_; }
   // See Store::SetBlobsYielding.
   void SetYielding(bool is_yielding) { is_yielding_ = is_yielding; }

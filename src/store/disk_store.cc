@@ -67,6 +67,9 @@ class LogAndBlobStore final : public DiskStore {
   PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) override {
     return blobs_.GetBlob(group, name, size);
   }
+  [[nodiscard]] bool IsBlobMissing(Group group, uint64_t name, uint64_t size) const override {
+    return blobs_.GetFileSize(group, name) < size;
+  }
   [[nodiscard]] uint64_t GetBlobVersion() const override { return blobs_.GetVersion(); }
   void SetBlobsYielding(bool is_yielding) override { blobs_.SetYielding(is_yielding); }
 

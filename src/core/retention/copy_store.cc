@@ -112,6 +112,16 @@ void CopyStore::FinishReplay() {
   for (const Group group : std::exchange(duplicate_groups_, {})) log_.GetStore().Drop(group);
 }
 
+std::vector<CopyId> CopyStore::ListMissingBlobs() {
+  std::vector<CopyId> ids;
+  for (const CopyId& id : blobs_) {
+    const Copy& copy = *FindCopy(id);
+    const Group group = MakeGroup(copy.group_key, GroupKind::kCopy);
+    if (log_.GetStore().IsBlobMissing(group, id.flow_id, copy.size)) ids.push_back(id);
+  }
+  return ids;
+}
+
 Group CopyStore::CreateGroup() {
   return MakeGroup(ComputeFingerprint(++group_count_, services_.options.boot_id), GroupKind::kCopy);
 }

@@ -65,6 +65,8 @@ class CopyStore {
   void RestoreCopy(const CopyRecord& record, Group group, PayloadRef payload);
   void RestoreBatch(const CopyBatchRecord& record, Group group, const PayloadRef& payload);
   void FinishReplay();
+  // The restored copies for which Store::IsBlobMissing.
+  [[nodiscard]] std::vector<CopyId> ListMissingBlobs();
 
   // A group for one new copy, so that two writers of the same attempt never share a blob.
   Group CreateGroup();

@@ -116,6 +116,11 @@ void Scrubber::AddSuspect(const CopyId& id) {
   if (const std::optional<uint64_t> version = FindVersion(id)) GetSuspect(id, *version);
 }
 
+void Scrubber::MarkUnreadable(const CopyId& id) {
+  if (const std::optional<uint64_t> version = FindVersion(id))
+    HandleResult(id, *version, CheckResult::kUnreadable);
+}
+
 void Scrubber::VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,
                            std::function<void()> on_finished) {
   std::vector<Range> ranges;

@@ -29,6 +29,8 @@ class Scrubber {
   // A transfer of the flow or copy has failed. Verifies it within a second, and reports the
   // verdict.
   void AddSuspect(const CopyId& id);
+  // Has the effect of a failed read.
+  void MarkUnreadable(const CopyId& id);
 
   // Compares `flows` of coflow `key` with their checksums. `on_finished` runs later, from a timer.
   void VerifyFlows(CoflowKey key, const std::vector<StoredFlow>& flows,

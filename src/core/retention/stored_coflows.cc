@@ -96,6 +96,11 @@ void StoredCoflows::ReplayLog() {
             [&](const SpecRecord& record) { loader_.RestoreSpec(key, record.spec); },
             [&](const FlowRecord& record) {
               loader_.RestoreFlows(key, {&record, 1}, payload);
+              const Attempt& attempt = record.attempt;
+              if (!payload && record.durable_size == attempt.size &&
+                  log_.GetStore().IsBlobMissing(group, attempt.flow_id, attempt.size)) {
+                flows_without_blobs_.insert(MakeCopyId(key, services_.options.host, attempt));
+              }
             },
             [&](const FlowBatchRecord& record) {
               loader_.RestoreFlows(key, record.flows, payload);
@@ -136,6 +141,7 @@ void StoredCoflows::ReplayLog() {
     }
   });
   copies_.FinishReplay();
+  for (const CopyId& id : copies_.ListMissingBlobs()) scrubber_.MarkUnreadable(id);
   loader_.FinishReplay();
   migration_.FinishReplay();
 }
@@ -155,6 +161,7 @@ void StoredCoflows::LoadHoldings() {
     readers_.HandleRecovery();
     list_requests_.HandleRecovery();
     repairer_.Start();
+    for (const CopyId& id : std::exchange(flows_without_blobs_, {})) scrubber_.MarkUnreadable(id);
     owner_check_.StartTimeout();
   });
 }

@@ -153,6 +153,7 @@ class StoredCoflows {
   Repairer repairer_;
   Sender sender_;
   Receiver receiver_;
+  absl::btree_set<CopyId> flows_without_blobs_;  // From the replay until the holdings are loaded.
   std::map<HostId, HeldCopiesFrame> last_heartbeats_;  // Of each holder.
   size_t pending_response_count_ = 0;                  // Of AnswerHeartbeatsIfDrained.
   ListRequests list_requests_{services_, facts_,
