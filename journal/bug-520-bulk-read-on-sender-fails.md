@@ -1,15 +1,18 @@
 # K520: With no fault, a waiting `Read` on a host that only sends still reports `outcome_unknown` for a bulk or `finish_late` fan-in
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** S8. It is the scenario of K486 with a timeout of 30 s, or with `finish_late`. The lead is the receiver, and the coflow completes
-within 300 ms of the `Read`. 20 of 20 reads of each kind fail at once: "coflow 1 has succeeded, but neither host 1 nor its witnesses have a record
-of flows that it received". A host that sends nothing gets `complete` with no flows.
+**Symptom.** The scenario of K486 with a timeout of 30 s, or with `finish_late`: 20 of 20 reads failed (S8).
 
-**Cause.** For these coflows `ReceivedCoflow::CloseSlice` calls `RelayStatus`, whose Status has no `flow_count`. The receiver is also the lead's host, so
-`Follower::HandleStatus` passes that frame to `HandleLeadStatus`, which sets `has_lead_outcome_`. `QueryFlowCount` then sends no query.
+**Cause.** The receiver of such a coflow relays the success to its senders, without a flow count. If it ran on the
+lead's host, the sender took that frame for the lead's own, and sent no query.
 
-**Tests.** `history/bulk_read_on_sender_fails`.
+**Fix.** Only a final status with a flow count, or a response to a query, ends the query.
+
+**Cost.** One more round trip for such a `Read`.
+
+**Tests.** `ReadOnSenderTest.StatusThatTheLeadsReceiverRelaysDoesNotEndTheQuery`. Script:
+`history/bulk_read_on_sender_fails`.

@@ -9,11 +9,11 @@ class ReadOnSenderTest : public ScenarioTest {
   static constexpr HostId kLead = 0;
   static constexpr HostId kSender = 1;
 
-  Log LaunchWithPendingRead(bool is_recomputable = false) {
+  Log LaunchWithPendingRead(bool is_recomputable = false, Duration timeout = 500ms) {
     cluster->RunFor(1s);
     Coflow coflow = Create(
         kLead,
-        {.timeout = 500ms, .flows = MakeFanIn(kLead, kSender, 1), .recomputable = is_recomputable});
+        {.timeout = timeout, .flows = MakeFanIn(kLead, kSender, 1), .recomputable = is_recomputable});
     Log read = GetHost(kSender).Submit(ReadRequest{coflow.spec});
     cluster->RunFor(10ms);
     Open(coflow);
@@ -37,6 +37,11 @@ TEST_F(ReadOnSenderTest, ReturnsNoFlows) { ExpectEmptySuccess(LaunchWithPendingR
 
 TEST_F(ReadOnSenderTest, ReturnsNoFlowsOfRecomputableCoflow) {
   ExpectEmptySuccess(LaunchWithPendingRead(/*is_recomputable=*/true));
+}
+
+TEST_F(ReadOnSenderTest, StatusThatTheLeadsReceiverRelaysDoesNotEndTheQuery) {
+  DropFlowCounts(3);
+  ExpectEmptySuccess(LaunchWithPendingRead(/*is_recomputable=*/false, /*timeout=*/30s));
 }
 
 TEST_F(ReadOnSenderTest, RepeatsQueryAfterLostResponses) {

@@ -150,7 +150,9 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
   if ((frame.flow_count == 0U && frame.outcome.IsMoved(follower_.services_.options.host)) ||
       (flow_count_ != 0U && frame.flow_count > flow_count_))
     flow_count_ = frame.flow_count;
-  if (frame.outcome.is_unknown || frame.outcome.IsFinal(spec)) {
+  // A receiver on the lead's host relays the outcome with neither a count nor a query's time.
+  if (frame.outcome.is_unknown ||
+      (frame.outcome.IsFinal(spec) && (frame.flow_count || frame.query_time))) {
     has_lead_outcome_ = true;
     if (state_ == ViewState::kFinished) retry_.Stop();
   }
