@@ -1,19 +1,19 @@
 # K562: A sender's restart late in a large flow has the whole flow sent again, and the coflow misses
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of operations.
 
-**Symptom**: The sender's daemon gets a planned restart at 95% of a flow. After 50 s, both the receiver and the sender have
-synced the whole flow. The coflow still misses its timeout of 60 s, because the receiver is sending all of the flow to a third
-host. 0.5.0 completes the same run after 50 s, so this is a regression. It breaks S18: "A sender's restart resends only what
-was in flight". With default settings and no throttling, a restart at 4.5 GB of a 4.7 GB flow also made the receiver send 4.7 GB.
+**Symptom.** The sender's daemon restarts at 95% of a flow. The receiver then sends all of it to a third host, and the
+coflow misses (S18). Release 0.5.0 completes the same run.
 
-**Cause**: The restarted sender writes its second copy again from offset 0. Meanwhile it does not answer the receiver's CopyOffer
-(`is_copying` in `CopyReceiver::HandleOffer`). After 7.5 s, `CopySender::CheckDestination` takes that for a stall, and the receiver
-assigns another holder. `Repairer::ConfirmCopy` then ignores the sender's confirmation. Every flow that the sender's disk needs over
-7.5 s to write is affected.
+**Cause.** The restarted sender writes its second copy again, and meanwhile does not answer the receiver's CopyOffer.
+The new timeout of copies took that for a stall after 7.5 s.
 
-**Tests**: `operations/sender_restart_resends_whole_flow`.
+**Fix.** That timeout applies to a blob's sender only once it has granted bytes. The sender detects its own stalls: it
+takes the receiver's bytes if its source stalls, and refuses the copy if its disk has failed.
+
+**Cost.** A stalled disk of such a sender is replaced after 10 s instead of 7.5 s.
+
+**Tests.** `SlowSenderCopyTest`. Script: `operations/sender_restart_resends_whole_flow`.

@@ -25,9 +25,9 @@ void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
 }
 
 void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
-                           PayloadRef payload, IfUnreachable if_unreachable) {
+                           PayloadRef payload, IfUnreachable if_unreachable, bool is_destination_sender) {
   const Id id = MakeId(key, offer.attempt.flow_id, destination);
-  Request request{key, offer, std::move(payload), if_unreachable};
+  Request request{key, offer, std::move(payload), if_unreachable, is_destination_sender};
   const auto found = copies_.find(id);
   if (found == copies_.end()) return SendOffer(id, std::move(request), {});
   const auto is_same = [&](const Request& other) {
@@ -72,7 +72,7 @@ void CopySender::CheckDestination(const Id& id) {
   const HostId destination = std::get<HostId>(id);
   const NodeServices& services = ports_.GetServices();
   // A copy that follows stalled ones needs only the time for a response.
-  const bool is_stalled =
+  const bool is_stalled = (copy.transfer || !copy.is_destination_sender) &&
       services.now >=
       std::max(UpdateProgress(destination, copy).progress_time + 2 * GetRepairDelay(services),
                copy.start_time + 4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());

@@ -28,9 +28,10 @@ class CopySender {
       : ports_(ports), follower_(follower), on_result_(std::move(on_result)) {}
 
   // Does nothing if the same copy is under way. Grants name only the flow, so a copy of another
-  // attempt, or for another receiver, waits for the one before it.
+  // attempt, or for another receiver, waits for the one before it. A flow's sender can take long to
+  // write its own copy, so with `is_destination_sender` a stall counts only from its first grant.
   void StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer, PayloadRef payload,
-                 IfUnreachable if_unreachable);
+                 IfUnreachable if_unreachable, bool is_destination_sender = false);
   void CancelCopy(HostId destination, HostId receiver, CoflowKey key, FlowId flow_id);
   // Whether `destination` lacks a copy of the flow, and has granted its bytes.
   [[nodiscard]] bool IsTransferring(HostId destination, CoflowKey key, FlowId flow_id) const;
@@ -63,6 +64,7 @@ class CopySender {
     CopyOfferFrame offer;
     PayloadRef payload;
     IfUnreachable if_unreachable = IfUnreachable::kWait;
+    bool is_destination_sender = false;
   };
   struct Copy : Request {
     Copy(CopySender& sender, const Id& id, Request request)

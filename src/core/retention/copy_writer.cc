@@ -73,6 +73,13 @@ void CopyWriter::CancelCopy(const CopyId& id) {
   polled_blob_version_.reset();
 }
 
+bool CopyWriter::IsStalledSince(const CopyId& id, Time time) const {
+  const auto job = jobs_.find(id);
+  return job != jobs_.end() && std::ranges::any_of(reads_, [&](const SourceRead& pending) {
+           return pending.queue_key == GetQueueKey(job->second) && pending.start_time <= time;
+         });
+}
+
 void CopyWriter::FailCopy(const CopyId& id) {
   CancelCopy(id);
   on_finished_(id);
@@ -193,7 +200,7 @@ uint64_t CopyWriter::StartChunk(const CopyId& id, Job& job) {
   read->on_completion = [this] { poll_timer_.Set(services_.now); };
   job.is_reading = true;
   ++queues_[GetQueueKey(job)].read_count;
-  reads_.push_back({id, job.group, GetQueueKey(job), read});
+  reads_.push_back({id, job.group, GetQueueKey(job), read, services_.now});
   services_.environment.StartPayloadRead(read);
   return size;
 }

@@ -22,6 +22,8 @@ class CopyWriter {
                   uint64_t granted_size, Time deadline);
   // Releases the source. A copy that is already in the copy store stays there.
   void CancelCopy(const CopyId& id);
+  // Whether a read from the device of the copy's source has been running since `time`.
+  [[nodiscard]] bool IsStalledSince(const CopyId& id, Time time) const;
   // Call once in each iteration of the event loop, so that its copies share a sync.
   void Poll();
 
@@ -53,6 +55,7 @@ class CopyWriter {
     Group group;  // Tells a cancelled job from its successor.
     QueueKey queue_key;
     std::shared_ptr<PayloadRead> read;
+    Time start_time;
   };
   // Consecutive small copies for one receiver, which share a record.
   struct SharedRecord {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/retention/repair_tuning.h"
+#include "core/transfer/reassembly.h"
 
 namespace coflow {
 namespace {
@@ -332,7 +333,8 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   const bool can_replace = offer.time_left || (queued.is_new_holder && offer.has_alternative);
   PayloadSlicer slicer(1);
   copy_sender_.StartCopy(holder, holding->key, offer, holding->storage.GetPayload(*flow, slicer),
-                         can_replace ? IfUnreachable::kRefuse : IfUnreachable::kWait);
+                         can_replace ? IfUnreachable::kRefuse : IfUnreachable::kWait,
+ /*is_destination_sender=*/offer.time_left && !queued.is_new_holder && flow->attempt.size > kMaxLoggedFlowBytes);
 }
 
 void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {
