@@ -1,20 +1,23 @@
 # K138: After one job's Send from a mount that then stalls, its daemon cannot restart
 
-Status: open
+Status: partly fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
+Remaining: A stalled FUSE source still blocks a restart of the daemon if its client is of 0.5.0 or has no temporary space
 
-**Symptom.** A15, O10, O11: after one job's Send from a mount that then stalls, its daemon cannot restart. The daemon holds the job's descriptor, and closing it waits for the FUSE server. Host 1 gets SIGKILL, and a new daemon must start. Host 2 gets SIGTERM, and must exit within 40 s. The control does not stall the mount.
+**Found by** the independent, model-run test of the clients.
 
-**Cause.** The kernel closes a process's descriptors before it frees any of its locks and sockets, and the close of a FUSE
-file waits for the server's response to a flush.
+**Symptom.** A job sends a file on FUSE, and the mount stalls. After `SIGKILL` no new daemon can start, and after
+`SIGTERM` the old one does not exit (A15, O10, O11).
 
-**Fix.** None has landed. These were considered, and not built:
+**Cause.** The kernel closes a process's descriptors before it frees its locks and sockets, and the close of a FUSE
+file waits for the server's response to a flush. So a daemon can hang once it has received such a descriptor, whatever
+it does with it. That rules out a mapping, and a helper process to which the daemon passes the file.
 
-| Option | Problem |
-|---|---|
-| Map the file and close the descriptor | A page fault on a stalled mount can hold the lock that every `mmap` of the process needs, which would stall the event loop |
-| Threads with descriptor tables of their own | A new daemon could start, but the old process still could not end |
-| A helper process that holds such files and reads them | It would work, and is a new component with a protocol of its own |
+**Fix.** The client copies a source on FUSE to an unlinked temporary file while it computes the checksum, and passes
+that file.
 
-**Tests.** `tests/reproductions/clients/stalled_source_blocks_daemon_restart.py`, expected to fail.
+**Cost.** Such a source is written to `$TMPDIR` or `/var/tmp` once more.
+
+**Tests.** `test_daemon_restarts_while_the_mount_of_a_source_is_stalled`.
+`tests/reproductions/clients/stalled_source_without_temporary_space.py` shows what remains, and is expected to fail.
+Script: `clients/stalled_source_blocks_daemon_restart`.

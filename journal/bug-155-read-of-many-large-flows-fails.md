@@ -1,15 +1,17 @@
 # K155: A Read needs one mapping for each flow above 1 MiB, so it cannot exceed vm.max_map_count
 
-Status: open
+Status: fixed
 
-**Found by** the independent, model-run test whose scripts are in `tests/reproductions/stress`.
+**Found by** the independent, model-run stress test.
 
-**Symptom.** A Read needs one mapping for each flow above 1 MiB, so it cannot exceed vm.max_map_count. A host receives 66,000 flows of 1 MiB plus one byte (69 GB), and the job reads them with use_readers. The flows are zeros, and the script punches holes into the received files, which keeps their contents and saves the space. The control has 2,000 flows. It runs for about 2 minutes.
+**Symptom.** A `Read` of 66,000 flows of 1 MiB plus one byte failed, also with `use_readers`.
 
-**Cause.** By the code, `FlowAssembler::HandleFile` maps each flow's file as it arrives. A reader stays valid after `Release`, so it
-needs a mapping or a descriptor for each file, and both are limited. The `Read` fails with an error; nothing is lost, and `flow_ids`
-reads a part.
+**Cause.** `FlowAssembler::HandleFile` mapped each flow's file. A reader stays valid after `Release`, so it needs a
+mapping or a descriptor, and both are limited.
 
-**No fix was tried.** The daemon would have to keep a released flow's file for as long as a client has its reader, and pass it on demand.
+**Fix.** From three quarters of the limit on, the client copies further flows to unlinked temporary files of at least
+256 MiB, and maps each of those once.
 
-**Tests.** `tests/reproductions/stress/read_of_many_large_flows_fails.py`, expected to fail.
+**Cost.** Those flows need temporary space, and the client's I/O thread copies them.
+
+**Tests.** `FlowMapperTest`. Script: `stress/read_of_many_large_flows_fails`.

@@ -9,6 +9,7 @@
 #include "client/flow_source.h"
 #include "ipc/file_payload.h"
 #include "ipc/parallel_checksum.h"
+#include "ipc/spool_file.h"
 
 namespace coflow {
 namespace {
@@ -102,31 +103,43 @@ Result<FlowSource::Impl> CopyWholeFile(const OpenedFile& file) {
       .map([&] { return source; });
 }
 
-Result<uint64_t> ComputeFileChecksum(const OpenedFile& file, uint64_t offset, uint64_t size) {
+// Closing a FUSE file waits for its server, even in a killed process, whose locks and sockets stay
+// open meanwhile. So the daemon should get a copy of such a file.
+std::optional<ipc::SpoolRange> AllocateCopyIfOnFuse(const OpenedFile& file, uint64_t size) {
+  struct statfs status {};
+  if (fstatfs(file.descriptor.Get(), &status) != 0 || status.f_type != FUSE_SUPER_MAGIC)
+    return std::nullopt;
+  const Result<ipc::SpoolRange> range = ipc::AllocateSpoolRange(size);
+  return range ? std::optional(*range) : std::nullopt;
+}
+
+Result<FlowSource::Impl> ReferToFile(OpenedFile file, uint64_t offset, uint64_t size,
+                                     bool is_whole_file) {
   if (size > kMaxFlowBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "the flow size must be at most {}, got {}",
                      kMaxFlowBytes, size);
   }
-  return ipc::ComputeChecksumInParallel(size, [&](uint64_t block_offset, MutableBytes buffer) {
+  const std::optional<ipc::SpoolRange> copy = AllocateCopyIfOnFuse(file, size);
+  const Result<uint64_t> checksum = ipc::ComputeChecksumInParallel(size, [&](uint64_t block_offset,
+                                                                             MutableBytes buffer) {
     return ipc::ReadFileRange(file.descriptor.Get(), offset + block_offset, buffer, offset + size)
+        .and_then([&] { return copy ? copy->WriteBytes(block_offset, buffer) : Result<>(); })
         .map([&] { return Bytes(buffer); });
   });
-}
-
-FlowSource::Impl ReferToFile(OpenedFile file, uint64_t offset, uint64_t size, uint64_t checksum) {
+  if (!checksum) return tl::unexpected(checksum.error());
+  if (auto unchanged = is_whole_file ? CheckStatusIsUnchanged(file) : Result<>(); !unchanged)
+    return tl::unexpected(unchanged.error());
+  if (copy)
+    return FlowSource::Impl{ipc::MakeFilePayload(copy->file, copy->offset, size), *checksum};
   ipc::SourceFileRef shared_file = ipc::ShareSourceFile(
       {.descriptor = std::move(file.descriptor), .device = file.status.device}, file.status, 0);
-  return {ipc::MakeFilePayload(std::move(shared_file), offset, size), checksum};
+  return FlowSource::Impl{ipc::MakeFilePayload(std::move(shared_file), offset, size), *checksum};
 }
 
 Result<FlowSource::Impl> LoadWholeFile(OpenedFile file) {
-  const ipc::FileStatus before = file.status;
-  if (before.size <= kMaxCopiedFileBytes) return CopyWholeFile(file);
-  const Result<uint64_t> checksum = ComputeFileChecksum(file, 0, before.size);
-  if (!checksum) return tl::unexpected(checksum.error());
-  if (auto unchanged = CheckStatusIsUnchanged(file); !unchanged)
-    return tl::unexpected(unchanged.error());
-  return ReferToFile(std::move(file), 0, before.size, *checksum);
+  const uint64_t size = file.status.size;
+  if (size <= kMaxCopiedFileBytes) return CopyWholeFile(file);
+  return ReferToFile(std::move(file), 0, size, /*is_whole_file=*/true);
 }
 
 // The rest of the file may change meanwhile: a job can send one range while it appends the next.
@@ -136,11 +149,8 @@ Result<FlowSource::Impl> LoadFileRange(OpenedFile file, uint64_t offset, uint64_
                      "offset {} and size {} exceed the file's {} bytes", offset, size,
                      file.status.size);
   }
-  if (size > kMaxCopiedFileBytes) {
-    return ComputeFileChecksum(file, offset, size).map([&](uint64_t checksum) {
-      return ReferToFile(std::move(file), offset, size, checksum);
-    });
-  }
+  if (size > kMaxCopiedFileBytes)
+    return ReferToFile(std::move(file), offset, size, /*is_whole_file=*/false);
   const auto copy = MemoryPayload::Allocate(size);
   return ipc::ReadFileRange(file.descriptor.Get(), offset, copy->GetMutableBytes(), offset + size)
       .and_then([&] { return CheckBytesAreUnchanged(file, offset, copy->GetResidentBytes()); })

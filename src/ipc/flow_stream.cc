@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
 
 #include "ipc/available_memory.h"
 #include "ipc/parallel_checksum.h"
@@ -14,9 +16,21 @@ namespace coflow::ipc {
 namespace {
 
 constexpr size_t kFrameTargetBytes = 192 << 10;
-// The available memory is read once for this many bytes. A smaller copy is too quick to be worth
-// it.
+// The available memory is checked at intervals that double between these sizes.
+constexpr uint64_t kMinMemoryCheckIntervalBytes = 256 << 10;
 constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
+
+// An estimate takes longer than a small Read, so a recent and ample one is used again.
+bool HasAmpleMemory() {
+  constexpr uint64_t kAmpleBytes = uint64_t{1} << 30;
+  constexpr Duration kEstimateLifetime = std::chrono::milliseconds(100);
+  static std::atomic<Time> expiry = Time::min();
+  const Time now = Clock::now();
+  if (now < expiry.load()) return true;
+  if (EstimateAvailableMemory() < kAmpleBytes) return false;
+  expiry = now + kEstimateLifetime;
+  return true;
+}
 
 // Returns a read-only descriptor if the payload has a file to itself. A file that holds anything
 // else, such as a log segment, must never reach a client.
@@ -118,12 +132,13 @@ Result<> FlowAssembler::HandleFrame(Frame& frame) {
 // as much again for the frames that are still to be received and dropped.
 void FlowAssembler::ChargeChunkBytes(uint64_t size) {
   const uint64_t previous_size = std::exchange(chunk_bytes_, chunk_bytes_ + size);
-  if (error_ ||
-      chunk_bytes_ / kMemoryCheckIntervalBytes == previous_size / kMemoryCheckIntervalBytes)
-    return;
+  const uint64_t interval = std::clamp(std::bit_floor(chunk_bytes_), kMinMemoryCheckIntervalBytes,
+                                       kMemoryCheckIntervalBytes);
+  if (error_ || chunk_bytes_ / interval == previous_size / interval) return;
+  if (interval < kMemoryCheckIntervalBytes && HasAmpleMemory()) return;
   memory_limit_ =
       std::min(memory_limit_, chunk_bytes_ + std::min(EstimateAvailableMemory(), UINT64_MAX / 2));
-  if (chunk_bytes_ + 2 * kMemoryCheckIntervalBytes <= memory_limit_) return;
+  if (chunk_bytes_ + 2 * interval <= memory_limit_) return;
   Fail(MakeError(ErrorCode::kResourceExhausted,
                  "the flows of up to 1 MiB have at least {} bytes, and the job has {} bytes of "
                  "memory available; pass flow_ids (--only) to read fewer",
@@ -186,7 +201,7 @@ Result<> FlowAssembler::HandleFile(Frame& frame) {
     if (file < 0) return MakeSystemError(EMFILE, "cannot receive its descriptor");
     const uint64_t actual_size =
         GetFileStatus(file, StatusSource::kKernelCache).value_or(FileStatus{}).size;
-    if (actual_size >= size) return MapFile(file, size);
+    if (actual_size >= size) return mapper_.MapFlow(file, size);
     return MakeError(ErrorCode::kDataLoss, "expected {} bytes, found {}", size, actual_size);
   }();
   if (payload) {
@@ -237,7 +252,9 @@ Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& 
     if (is_file_mapping && !keeps_mappings_) copy_size += flow.payload->GetSize();
   }
   if (const uint64_t limit =
-          copy_size < kMemoryCheckIntervalBytes ? copy_size : EstimateAvailableMemory();
+          copy_size == 0 || (copy_size < kMemoryCheckIntervalBytes && HasAmpleMemory())
+              ? copy_size
+              : EstimateAvailableMemory();
       copy_size > limit) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "the flows have {} bytes, and the job has {} bytes of memory available; pass "

@@ -6,6 +6,7 @@
 
 #include <stop_token>
 
+#include "ipc/flow_mapper.h"
 #include "ipc/messages.h"
 
 namespace coflow::ipc {
@@ -67,6 +68,7 @@ class FlowAssembler {
   void Fail(Error error);
   void ChargeChunkBytes(uint64_t size);
 
+  FlowMapper mapper_;
   std::vector<StoredFlow> flows_;
   std::vector<LargeFlow> large_flows_;  // Not yet verified.
   std::optional<Error> error_;

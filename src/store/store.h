@@ -80,7 +80,10 @@ class Store {
   // A finished blob. If its file is missing or short, reads fail with kDataLoss.
   virtual PayloadRef GetBlob(Group group, uint64_t name, uint64_t size) = 0;
   // For the visitor of Replay: whether the start found no file of at least `size` bytes.
-  [[nodiscard]] virtual bool IsBlobMissing(Group /*group*/, uint64_t /*name*/, uint64_t /*size*/) const { return false; }
+  [[nodiscard]] virtual bool IsBlobMissing(Group /*group*/, uint64_t /*name*/,
+                                           uint64_t /*size*/) const {
+    return false;
+  }
   // Changes whenever the state of any blob writer does.
   [[nodiscard]] virtual uint64_t GetBlobVersion() const = 0;
   // While set, blobs are written and synced in parts of about kYieldingBlobWriteBytes. That costs

@@ -11,9 +11,9 @@ class ReadOnSenderTest : public ScenarioTest {
 
   Log LaunchWithPendingRead(bool is_recomputable = false, Duration timeout = 500ms) {
     cluster->RunFor(1s);
-    Coflow coflow = Create(
-        kLead,
-        {.timeout = timeout, .flows = MakeFanIn(kLead, kSender, 1), .recomputable = is_recomputable});
+    Coflow coflow = Create(kLead, {.timeout = timeout,
+                                   .flows = MakeFanIn(kLead, kSender, 1),
+                                   .recomputable = is_recomputable});
     Log read = GetHost(kSender).Submit(ReadRequest{coflow.spec});
     cluster->RunFor(10ms);
     Open(coflow);

@@ -79,6 +79,24 @@ def test_read_of_small_flows_respects_the_memory_limit(lead, senders, start_job)
     assert job.communicate(timeout=60)[0] == "10\n"
 
 
+def test_read_below_16_mib_respects_the_memory_limit(lead, senders, start_job):
+    spec = store_flows(lead, senders[0], [bytes(1 << 20)] * 15)
+    job = start_job(
+        """
+        status = open("/proc/self/status").read()
+        limit = (int(re.search(r"VmData:\\s*(\\d+)", status)[1]) << 10) + (8 << 20)
+        resource.setrlimit(resource.RLIMIT_DATA, (limit, resource.RLIM_INFINITY))
+        try:
+            client.read(coflow.Spec(sys.argv[2]))
+        except coflow.ResourceExhaustedError:
+            resource.setrlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+            print(len(client.read(coflow.Spec(sys.argv[2])).flows))
+        """,
+        spec,
+    )
+    assert job.communicate(timeout=60)[0] == "15\n"
+
+
 def test_running_read_counts_once_against_the_memory_limit(lead, senders, start_job):
     spec = store_flows(lead, senders[0], [bytes(128 << 20)] * 2)
     job = start_job(

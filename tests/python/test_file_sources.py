@@ -54,6 +54,30 @@ def test_growing_file_is_refused(lead, senders, cluster_directory):
         appender.join()
 
 
+@pytest.fixture
+def without_temporary_directory(monkeypatch):
+    """The client then passes the descriptor of a source on FUSE, instead of a copy."""
+    monkeypatch.setenv("TMPDIR", "/nonexistent")
+
+
+def test_daemon_restarts_while_the_mount_of_a_source_is_stalled(
+    cluster, cluster_directory, lead, senders
+):
+    with FaultyMount(cluster_directory) as mount:
+        (mount.path / "source").write_bytes(DATA)
+        spec = open_coflow(lead, 2, timeout=300)
+        send = senders[0].send_file(spec, 0, mount.path / "source")
+        store_flow(lead, senders[0], b"the daemon has received the descriptor")
+        with mount.inject_fault("stall"):
+            cluster.get_process(1).kill()
+            cluster.get_process(1).wait(30)
+            cluster.restart_host(1)
+            senders[0].send(spec, 1, DATA).wait(120)
+            send.wait(120)
+        assert all(flow == DATA for flow in lead.read(spec).flows.values())
+
+
+@pytest.mark.usefixtures("without_temporary_directory")
 def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lead, senders):
     healthy_path = cluster_directory / "healthy"
     healthy_path.write_bytes(DATA)
@@ -81,6 +105,7 @@ def test_stalled_mount_delays_only_its_own_flows(cluster, cluster_directory, lea
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root to run a daemon in another group")
+@pytest.mark.usefixtures("without_temporary_directory")
 def test_file_on_a_mount_that_the_daemon_cannot_access_is_sent(cluster, cluster_directory, lead):
     with FaultyMount(cluster_directory) as mount:
         # FUSE compares the group as well as the user, and another group needs no other files.

@@ -25,7 +25,8 @@ void ScheduleCopy(Demand& demand, const CopyOfferFrame& offer, Time now) {
 }
 
 void CopySender::StartCopy(HostId destination, CoflowKey key, const CopyOfferFrame& offer,
-                           PayloadRef payload, IfUnreachable if_unreachable, bool is_destination_sender) {
+                           PayloadRef payload, IfUnreachable if_unreachable,
+                           bool is_destination_sender) {
   const Id id = MakeId(key, offer.attempt.flow_id, destination);
   Request request{key, offer, std::move(payload), if_unreachable, is_destination_sender};
   const auto found = copies_.find(id);
@@ -72,10 +73,12 @@ void CopySender::CheckDestination(const Id& id) {
   const HostId destination = std::get<HostId>(id);
   const NodeServices& services = ports_.GetServices();
   // A copy that follows stalled ones needs only the time for a response.
-  const bool is_stalled = (copy.transfer || !copy.is_destination_sender) &&
+  const bool is_stalled =
+      (copy.transfer || !copy.is_destination_sender) &&
       services.now >=
-      std::max(UpdateProgress(destination, copy).progress_time + 2 * GetRepairDelay(services),
-               copy.start_time + 4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
+          std::max(
+              UpdateProgress(destination, copy).progress_time + 2 * GetRepairDelay(services),
+              copy.start_time + 4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
   if (is_stalled || (copy.if_unreachable == IfUnreachable::kRefuse &&
                      ports_.GetPeers().IsUnreachable(destination))) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});

@@ -334,7 +334,8 @@ void Repairer::StartTask(HostId holder, QueuedFlow queued) {
   PayloadSlicer slicer(1);
   copy_sender_.StartCopy(holder, holding->key, offer, holding->storage.GetPayload(*flow, slicer),
                          can_replace ? IfUnreachable::kRefuse : IfUnreachable::kWait,
- /*is_destination_sender=*/offer.time_left && !queued.is_new_holder && flow->attempt.size > kMaxLoggedFlowBytes);
+                         /*is_destination_sender=*/offer.time_left && !queued.is_new_holder &&
+                             flow->attempt.size > kMaxLoggedFlowBytes);
 }
 
 void Repairer::HandOverCopy(HostId source, const CopyHandoverFrame& frame) {

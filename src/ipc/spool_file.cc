@@ -1,0 +1,90 @@
+#include "ipc/spool_file.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <mutex>
+
+#include "base/process_local.h"
+
+namespace coflow::ipc {
+namespace {
+
+constexpr uint64_t kMinSpoolFileBytes = 256 << 20;
+
+class SpoolAllocator {
+ public:
+  Result<SpoolRange> ReserveRange(uint64_t size) {
+    const auto page_size = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+    size = (size + page_size - 1) / page_size * page_size;
+    const std::lock_guard lock(mutex_);
+    SourceFileRef file = current_file_.lock();
+    if (!file || size > file_size_ - next_offset_) {
+      const uint64_t file_size = std::max(size, kMinSpoolFileBytes);
+      const Result<SourceFileRef> created = CreateFile(file_size);
+      if (!created) return tl::unexpected(created.error());
+      current_file_ = file = *created;
+      file_size_ = file_size;
+      next_offset_ = 0;
+    }
+    return SpoolRange{file, file_size_, std::exchange(next_offset_, next_offset_ + size)};
+  }
+
+ private:
+  Result<SourceFileRef> CreateFile(uint64_t size) {
+    const char* variable = std::getenv("TMPDIR");
+    const char* directory = variable != nullptr && *variable != 0 ? variable : "/var/tmp";
+    const std::string operation =
+        fmt::format("cannot create a temporary file of {} bytes in {}", size, directory);
+    // Exceeding this limit would raise SIGXFSZ.
+    if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur)
+      return MakeSystemError(EFBIG, operation);
+    Descriptor file(open(directory, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+    struct statvfs status {};
+    if (!file.IsOpen() || fstatvfs(file.Get(), &status) != 0 ||
+        ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
+      return MakeSystemError(errno, operation);
+    }
+    if (status.f_bavail * status.f_frsize < 2 * total_size_ + 3 * size)
+      return MakeSystemError(ENOSPC, operation);
+    total_size_ += size;
+    const auto refund_size = [size](SpoolAllocator* allocator) { allocator->total_size_ -= size; };
+    return MakeSourceFile({.descriptor = std::move(file), .owner = {this, refund_size}});
+  }
+
+  std::mutex mutex_;
+  std::weak_ptr<const SourceFile> current_file_;
+  uint64_t file_size_ = 0;
+  uint64_t next_offset_ = 0;
+  std::atomic<uint64_t> total_size_ = 0;
+};
+
+}  // namespace
+
+Result<> SpoolRange::WriteBytes(uint64_t relative_offset, Bytes bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(pwrite(file->descriptor.Get(), bytes.data(), bytes.size(),
+                                  static_cast<off_t>(offset + relative_offset)));
+    if (size < 0) return MakeSystemError(errno, "cannot write to a temporary file");
+    bytes = bytes.subspan(size);
+    relative_offset += size;
+  }
+  return {};
+}
+
+Result<SpoolRange> AllocateSpoolRange(uint64_t size) {
+  Result<SpoolRange> range = GetProcessLocal<SpoolAllocator>().ReserveRange(size);
+  if (!range) return range;
+  const int error_number = posix_fallocate(
+      range->file->descriptor.Get(), static_cast<off_t>(range->offset), static_cast<off_t>(size));
+  if (error_number != 0) return MakeSystemError(error_number, "cannot extend a temporary file");
+  return range;
+}
+
+}  // namespace coflow::ipc
