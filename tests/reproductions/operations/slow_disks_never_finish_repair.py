@@ -2,7 +2,7 @@
 """S3, S4, B4: on slow but working disks, the rebuild of a large flow never ends.
 
 Each host has an ext4 file system on a loop device, and a new child of the script's blkio cgroup (v1).
-After a flow of 80 MB is complete, writes are limited to 3.5 MB/s, so a rebuild needs 23 s. The sender
+After a flow of 160 MB is complete, writes are limited to 3 MB/s, so a rebuild needs 53 s. The sender
 is lost, and 100 s later the receiver loses its disk. With --control, the limit is 20 MB/s.
 --daemon-build-directory runs the daemons of another build, such as 0.5.0.
 """
@@ -17,12 +17,12 @@ from support import SetupError, require_condition, run_scenario
 
 HOSTS = range(6)
 LEAD, SENDER, RECEIVER = 0, 1, 2
-FLOW_BYTES = 80_000_000
+FLOW_BYTES = 160_000_000
 
 
 def add_options(parser):
     parser.add_argument("--daemon-build-directory", type=Path)
-    parser.add_argument("--bytes-per-second", type=int, default=3_500_000)
+    parser.add_argument("--bytes-per-second", type=int, default=3_000_000)
 
 
 def find_own_blkio_cgroup():
@@ -50,7 +50,8 @@ def check_repair(cluster, options, cgroup):
     set_write_limit(20_000_000 if options.control else options.bytes_per_second)
     cluster.stop_host(SENDER, signal.SIGKILL)
     print("the repair has ended:", cluster.wait_for_repair(100))
-    print("bytes that the receiver sent:", cluster.get_metrics(RECEIVER)["payload_bytes_sent"])
+    sent_bytes = cluster.get_metrics(RECEIVER)["payload_bytes_sent"]
+    print("bytes that the receiver sent:", sent_bytes)
     print("copies:", sum(cluster.get_metrics(host)["held_copies"] for host in cluster.processes))
     cluster.stop_host(RECEIVER, signal.SIGKILL)
     set_write_limit(0)
@@ -60,7 +61,7 @@ def check_repair(cluster, options, cgroup):
     cluster.start_host(SENDER)
     if error := cluster.check_flow(RECEIVER, spec, payload):
         return f"an acknowledged flow is lost: {error}"
-    return None
+    return f"the rebuild took {sent_bytes} bytes" if sent_bytes > 3 * FLOW_BYTES else None
 
 
 def check_repair_on_disks(cluster, options):
