@@ -628,10 +628,73 @@ def test_slices_of_a_shuffle_have_the_rows_of_one_computation(dask_client):
     assert list_rows(dask_client, parts) == list(range(ROW_COUNT))
 
 
-def test_slices_with_different_columns_are_not_mixed(dask_client):
+def slice_by_columns(frame):
+    return frame.partitions[:6][["row"]], frame.partitions[6:]
+
+
+def slice_after_repartition(frame):
+    frame = frame[frame.row >= 0]
+    return frame.repartition(npartitions=2).partitions[0], frame.partitions[6:]
+
+
+@pytest.mark.parametrize("slice_frame", [slice_by_columns, slice_after_repartition])
+@pytest.mark.parametrize("is_loss_early", [False, True])
+def test_slices_with_different_columns_are_not_mixed(
+    dask_client, cluster_directory, slice_frame, is_loss_early
+):
+    def kill_worker_at_last_barrier(barrier_count):
+        """The kill follows the end of the other barriers, and precedes any record of this one."""
+        call_coordinator = coflow.dask._tasks._call_coordinator
+
+        def call_or_exit(method, *arguments):
+            if method is Coordinator.release_outdated_results:
+                with open(cluster_directory / "barriers", "ab", buffering=0) as counter:
+                    counter.write(b".")
+                    if counter.tell() == barrier_count:
+                        if barrier_count > 1:
+                            wait_until((cluster_directory / "consumed").exists)
+                        os.kill(os.getpid(), signal.SIGKILL)
+            return call_coordinator(method, *arguments)
+
+        coflow.dask._tasks._call_coordinator = call_or_exit
+
     frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
-    first_part = frame.partitions[:6][["row"]].repartition(npartitions=1)
-    second_part = frame.partitions[6:].map_partitions(lambda rows: rows[["row"]])
+    parts = [part.map_partitions(lambda rows: rows[["row"]]) for part in slice_frame(frame)]
+    query = dask.dataframe.concat([part.repartition(npartitions=1) for part in parts])
+    if is_loss_early:
+        barrier_count = sum("coflow-barrier" in str(key) for key in query.optimize().dask)
+        dask_client.run(kill_worker_at_last_barrier, barrier_count)
+    dask_client.amm.stop()  # It would drop the replicas.
+    futures = distributed.futures_of(query.persist())
+    finished = distributed.wait(futures, timeout=120, return_when="FIRST_COMPLETED").done.pop()
+    dask_client.replicate([finished])
+    (cluster_directory / "consumed").touch()
+    distributed.wait(futures, timeout=120)
+    if not is_loss_early:
+        kill_holder(dask_client, next(item for item in futures if item.key != finished.key))
+    result = dask_client.submit(pandas.concat, futures).result(timeout=120)
+    assert sorted(result.row) == list(range(ROW_COUNT))
+    assert len(dask_client.nthreads()) == len(WORKER_HOSTS) - 1
+
+
+@pytest.mark.parametrize("slice_frame", [slice_by_columns, slice_after_repartition])
+def test_reductions_of_slices_count_only_their_rows(dask_client, slice_frame):
+    frame = create_dask_frame()[["key", "row"]]
+    parts = slice_frame(frame.shuffle("row", npartitions=12, shuffle_method="coflow"))
+    for part, expected in zip(parts, dask.compute(*parts)):
+        assert 0 < len(part) == len(expected) < ROW_COUNT
+        assert_eq(part.sum().compute(), expected.sum())
+        assert part.row.count().compute() == len(expected)
+
+
+def test_two_shuffles_of_a_changed_input_are_not_mixed(dask_client):
+    frame = create_randomly_keyed_frame()
+    first_shuffle, second_shuffle = (
+        rows.shuffle("key", npartitions=12, shuffle_method="coflow")
+        for rows in (frame[["key", "row"]], frame)
+    )
+    first_part = first_shuffle.partitions[:6][["row"]].repartition(npartitions=1)
+    second_part = second_shuffle.partitions[6:].map_partitions(lambda rows: rows[["row"]])
     futures = distributed.futures_of(dask.dataframe.concat([first_part, second_part]).persist())
     distributed.wait(futures, timeout=120)
     holders = dask_client.who_has(futures)
@@ -866,6 +929,41 @@ def test_inputs_with_different_categories_are_combined(inputs, is_ordered):
         assert actual == inputs[0] + inputs[1]
         assert column.ordered == is_ordered
         assert not is_ordered or column.categories.is_monotonic_increasing
+
+
+def shuffle_ordered_categories(category_lists):
+    """Input `index` has a row for each of its categories, with each key from 0 to `index`."""
+
+    def create_partition(index):
+        categories = category_lists[index]
+        column = pandas.Categorical(categories * (index + 1), categories, ordered=True)
+        keys = numpy.arange(index + 1).repeat(len(categories))
+        return pandas.DataFrame({"key": keys, "level": column}, index=column)
+
+    meta = dask.dataframe.utils.clear_known_categories(create_partition(0)[:0])
+    frame = dask.dataframe.from_map(create_partition, range(len(category_lists)), meta=meta)
+    return compute_partitions(frame.shuffle("key", npartitions=16, shuffle_method="coflow"))
+
+
+def test_every_output_has_the_order_of_the_inputs_categories(dask_client):
+    expected = ["low", "medium", "high"]
+    for category_lists in (
+        [["low", "high"], expected],
+        [["medium", "high"], ["low", "medium"]],
+        [expected, ["low"], ["high"]],
+    ):
+        for partition in shuffle_ordered_categories(category_lists):
+            for column in (partition.level.array, partition.index.array):
+                assert column.ordered and column.categories.tolist() == expected
+            for key, rows in partition.groupby("key"):
+                assert rows.level.tolist() == rows.index.tolist() == sum(category_lists[key:], [])
+
+
+def test_categories_without_one_order_are_rejected(dask_client):
+    with pytest.raises(TypeError, match="contradict"):
+        shuffle_ordered_categories([["low", "high"], ["high", "low"]])
+    with pytest.raises(TypeError, match="no input partition orders"):
+        shuffle_ordered_categories([["low", "high"], ["medium", "high"]])
 
 
 def test_invalid_options_are_rejected():

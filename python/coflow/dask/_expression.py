@@ -1,9 +1,13 @@
 """The shuffle as a node of Dask's expression tree, and the patches that make Dask choose it."""
 
+import collections
 import functools
+import itertools
+from collections.abc import Iterable
 from typing import Any
 
 import dask
+import dask._expr
 import dask.bag.core
 from dask.dataframe.dask_expr._merge import Merge
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
@@ -35,10 +39,19 @@ class CoflowShuffle(SimpleShuffle):
     def _meta(self) -> Any:
         return self.frame._meta.drop(columns=self.partitioning_index)
 
+    @functools.cached_property
+    def shuffle_token(self) -> str:
+        """Dask makes a separate expression of each slice, which is a selection of outputs.
+
+        Slices share this token, and so the splits, the barrier and one computation of the input.
+        """
+        return str(self.substitute_parameters({"_partitions": None}).deterministic_token)
+
+    def _simplify_up(self, parent: Any, dependents: Any) -> None:
+        """Dask's rules would push a projection or a filter into the input of only one slice."""
+
     def _layer(self) -> dict[Any, Any]:
-        # Dask makes a separate expression of each selection of outputs. They share the splits and
-        # the barrier, so that they have the rows of one computation of the input.
-        token = self.substitute_parameters({"_partitions": None}).deterministic_token
+        token = self.shuffle_token
         plan = ShufflePlan(get_barrier_key(token), self.npartitions_out, self.options)
         splits = [
             Task(
@@ -83,6 +96,47 @@ def _patch_shuffle() -> None:
     Shuffle._lower = lower_shuffle
 
 
+def _group_shuffles(expression: Any) -> dict[str, dict[str, CoflowShuffle]]:
+    """Returns one slice of each shuffle, by its key columns and then by its token."""
+    groups: dict[str, dict[str, CoflowShuffle]] = collections.defaultdict(dict)
+    for shuffle in expression.find_operations(CoflowShuffle):
+        groups[str(shuffle.original_partitioning_index)][shuffle.shuffle_token] = shuffle
+    return groups
+
+
+def _has_shared_input(shuffles: Iterable[CoflowShuffle]) -> bool:
+    name_sets = [{node._name for node in shuffle.walk()} for shuffle in shuffles]
+    return any(first & second for first, second in itertools.combinations(name_sets, 2))
+
+
+def _has_duplicated_shuffle(original: Any, optimized: Any) -> bool:
+    # Lowering can compute the quantiles of a sort, so it is the last condition.
+    return any(
+        _has_shared_input(shuffles.values())
+        and len(shuffles) > len(_group_shuffles(original.lower_completely())[columns])
+        for columns, shuffles in _group_shuffles(optimized).items()
+    )
+
+
+def _patch_optimizer() -> None:
+    """Dask can push a filter or a projection below a shuffle for only some of its consumers.
+
+    That makes two shuffles, which can read different computations of the input after a loss. Such
+    a query is lowered before it is simplified, because nothing is pushed below a CoflowShuffle.
+    """
+    optimize_builtin = dask._expr.optimize_until
+
+    def optimize_until(expression: Any, stage: str) -> Any:
+        if stage not in ("simplified-physical", "fused"):
+            return optimize_builtin(expression, stage)
+        optimized = optimize_builtin(expression, "simplified-physical")
+        if _has_duplicated_shuffle(expression, optimized):
+            optimized = expression.lower_completely().simplify().lower_completely()
+        return optimized.fuse() if stage == "fused" else optimized
+
+    dask._expr.optimize_until = optimize_until
+
+
 def _patch_broadcast_join() -> None:
     """Dask considers a broadcast join only for the methods that it knows."""
     builtin_property = Merge.is_broadcast_join
@@ -107,5 +161,6 @@ def _patch_bag() -> None:
 def register_shuffle_method() -> None:
     """Wraps each function of Dask that interprets the method's name, as Dask has no registry."""
     _patch_shuffle()
+    _patch_optimizer()
     _patch_broadcast_join()
     _patch_bag()

@@ -17,6 +17,7 @@ import pyarrow
 from dask.dataframe.methods import concat
 
 from coflow._native import scatter_strings
+from coflow.dask._categories import adopt_category_dtypes
 
 DataFrame = Any
 Array = Any
@@ -186,45 +187,6 @@ def _build_frame(template: _Template, array_lists: list[list[Array]]) -> DataFra
     return empty_frame._constructor(frame).__finalize__(empty_frame)
 
 
-def _unite_category_dtypes(dtypes: Sequence[Any]) -> Any:
-    """Returns None unless all of `dtypes` are categorical."""
-    if not all(isinstance(dtype, pandas.CategoricalDtype) for dtype in dtypes):
-        return None
-    # An empty list of categories has an arbitrary dtype.
-    lists = [dtype.categories for dtype in dtypes if len(dtype.categories)] or [
-        dtypes[0].categories
-    ]
-    categories = lists[0].append(lists[1:])
-    if any(item.dtype != categories.dtype for item in lists):
-        values = [value for item in lists for value in item.tolist()]
-        if categories.tolist() != values:  # A float has rounded an integer.
-            categories = pandas.Index(values, dtype=object)
-    categories = categories.unique()
-    is_ordered = all(dtype.ordered for dtype in dtypes)
-    if is_ordered and all(item.is_monotonic_increasing for item in lists):
-        categories = categories.sort_values()
-    return pandas.CategoricalDtype(categories, is_ordered)
-
-
-def _convert_categories(values: Any, dtype: Any) -> Any:
-    new_codes = dtype.categories.astype(object).get_indexer(values.categories.astype(object))
-    # The code of a null is -1, and so selects the appended element.
-    return pandas.Categorical.from_codes(numpy.append(new_codes, -1)[values.codes], dtype=dtype)
-
-
-def _adopt_category_dtypes(frames: list[DataFrame]) -> None:
-    """pandas unites only unordered categories that have one dtype."""
-    for column_index, dtypes in enumerate(zip(*(frame.dtypes for frame in frames))):
-        if (dtype := _unite_category_dtypes(dtypes)) is not None:
-            for frame in frames:
-                values = frame.iloc[:, column_index].array
-                frame.isetitem(column_index, _convert_categories(values, dtype))
-    if (dtype := _unite_category_dtypes([frame.index.dtype for frame in frames])) is not None:
-        for frame in frames:
-            values = _convert_categories(frame.index.array, dtype)
-            frame.index = pandas.CategoricalIndex(values, name=frame.index.name)
-
-
 def _select_rows(
     segments: list[tuple[bytes, Segment]], index: int
 ) -> Iterator[tuple[bytes, list[list[Array]]]]:
@@ -260,5 +222,5 @@ def join_segments(
     ] or [pickle.loads(default_template).empty_frame]
     if len(frames) == 1:
         return frames[0]
-    _adopt_category_dtypes(frames)
+    adopt_category_dtypes(frames)
     return concat(frames, uniform=True).__finalize__(frames[0])

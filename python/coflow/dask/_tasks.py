@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import dataclasses
 import functools
 import hashlib
 import time
@@ -12,6 +13,7 @@ from typing import Any, TypeVar
 from distributed import Reschedule, get_worker
 
 from coflow import CoflowError, InvalidArgumentError, MissedError
+from coflow.dask._categories import list_ordered_dtypes, set_category_dtypes, unite_ordered_dtypes
 from coflow.dask._coordinator import Coordinator
 from coflow.dask._daemon_monitor import CHECK_INTERVAL_SECONDS, is_disk_stall
 from coflow.dask._frames import DataFrame, split_frame
@@ -90,7 +92,7 @@ def split_partition(
         if local_run.ended.done():  # The spool was deleted.
             raise Reschedule from None
         raise
-    return SplitResult(run.id, local_run.worker.address, split_id, bucket_sizes, digest)
+    return SplitResult(run.id, local_run.worker.address, split_id, bucket_sizes, digest, list_ordered_dtypes(frame))
 
 
 def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
@@ -100,6 +102,7 @@ def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
         reason = "a partition was split for an earlier run"
         _call_coordinator(Coordinator.restart_shuffle, plan.barrier_key, reason)
         raise Reschedule
+    ordered_dtypes = unite_ordered_dtypes([split.ordered_dtypes for split in splits if any(split.bucket_sizes)])
     split_ids_by_sender = defaultdict(list)
     for split in splits:
         split_ids_by_sender[split.worker].append(split.split_id)
@@ -118,7 +121,7 @@ def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
     routing, buckets = result
     transfer = functools.partial(start_transfers, local_run, routing, buckets, split_ids_by_sender)
     _retry_transfer(local_run, lambda: local_run.wait_for_coroutine(transfer()))
-    return routing
+    return dataclasses.replace(routing, ordered_dtypes=ordered_dtypes)
 
 
 def receive_partition(routing: Routing, output_index: int) -> DataFrame:
@@ -136,7 +139,9 @@ def receive_partition(routing: Routing, output_index: int) -> DataFrame:
     def start_transfer(bucket: int) -> None:
         local_run.wait_for_coroutine(start_transfers(local_run, routing, [bucket], {}))
 
-    return _retry_transfer(
+    frame = _retry_transfer(
         local_run,
         lambda: local_run.inbox.read_output(output_index, len(routing.senders), start_transfer),
     )
+    set_category_dtypes(frame, routing.ordered_dtypes)
+    return frame

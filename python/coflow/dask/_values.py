@@ -1,8 +1,10 @@
 """The values that the Dask client, scheduler and workers exchange about a shuffle."""
 
 import dataclasses
+from typing import Any
 
 from coflow._values import check_integer, encode_timeout
+from coflow.dask._categories import Field
 
 
 @dataclasses.dataclass(frozen=True)
@@ -61,6 +63,7 @@ class SplitResult:
     bucket_sizes: list[int]
     digest: bytes
     """Equal for two executions only if they put the same rows in each output."""
+    ordered_dtypes: dict[Field, Any]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -72,3 +75,5 @@ class Routing:
     """A worker's index here is the id of its flow in each coflow."""
     receivers: tuple[str, ...]
     """The worker of each bucket."""
+    ordered_dtypes: dict[Field, Any] = dataclasses.field(default_factory=dict, compare=False)
+    """The outputs' dtype for each field whose ordered categories differ between the inputs."""
