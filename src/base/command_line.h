@@ -49,19 +49,42 @@ inline CLI::Option* AddArgumentList(CLI::App& app, const std::string& name,
       ->allow_extra_args(false);
 }
 
+// True if CLI11 takes the argument after `argument` as an option's value, whatever its text.
+inline bool TakesNextArgument(const CLI::App& command, const std::string& argument) {
+  const auto takes_value = [&](const std::string& name) {
+    const CLI::Option* option = command.get_option_no_throw(name);
+    return option != nullptr && option->get_items_expected_min() > 0;
+  };
+  if (argument.starts_with("--")) return takes_value(argument);
+  if (!argument.starts_with('-')) return false;
+  for (size_t index = 1; index < argument.size(); ++index) {
+    if (takes_value({'-', argument[index]})) return index + 1 == argument.size();
+  }
+  return false;
+}
+
 // Replaces CLI::App::parse, and throws the same exceptions.
 inline void ParseCommandLine(CLI::App& app, int argc, const char* const* argv) {
   RequireDecimalIntegers(app);
   std::vector<std::string> arguments;
+  const CLI::App* command = &app;
   bool is_after_separator = false;
   for (int index = 1; index < argc; ++index) {
-    std::string& argument = arguments.emplace_back(argv[index]);
+    const std::string argument = arguments.emplace_back(argv[index]);
     is_after_separator |= argument == "--";
-    // For "--name=", CLI11 would take the next argument as the value.
-    if (!is_after_separator && argument.starts_with("--") &&
-        argument.find('=') == argument.size() - 1) {
-      argument.pop_back();
+    if (is_after_separator) continue;
+    if (TakesNextArgument(*command, argument) && index + 1 < argc) {
+      arguments.emplace_back(argv[++index]);
+    } else if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      // For "--name=", CLI11 would take the next argument as the value.
+      arguments.back().pop_back();
       arguments.emplace_back();
+    } else if (argument == "++") {  // CLI11 would drop it, as the end of the subcommand.
+      throw CLI::ValidationError("the argument ++ must follow --");
+    } else {
+      for (const CLI::App* subcommand : command->get_subcommands({})) {
+        if (subcommand->check_name(argument)) command = subcommand;
+      }
     }
   }
   app.parse(std::vector(arguments.rbegin(), arguments.rend()));

@@ -42,5 +42,26 @@ TEST_F(CliLiteralArgumentsTest, PassesArgumentsAndPaddedNumbersUnchanged) {
   EXPECT_EQ(RunOn(0, {"open", "--flows", "010", "--json"}).ParseJson()["flow_count"], 10);
 }
 
+TEST_F(CliLiteralArgumentsTest, AcceptsValuesThatLookLikeOptions) {
+  CliProcess service(directory_, {"serve", "test", "--socket", cluster_->GetSocketPath(1)});
+  service.WaitForFirstLine();
+  for (const char* request : {"--x=", "--request=", "--", "++", "-r", "--json", "-h", "%%"}) {
+    for (const char* option : {"-r", "--request"}) {
+      EXPECT_EQ(RunOn(0, {"gather", "test", option, request, "1", "-o", "-", "-t", "60s"}).output,
+                request);
+    }
+  }
+  EXPECT_EQ(RunOn(0, {"gather", "test", "-r", "--", "--request=", "1", "1", "-o-", "-t60s"}).output,
+            "--");
+  EXPECT_EQ(RunOn(0, {"gather", "test", "-r-r", "--request=", "1", "1", "-o-", "-t60s"}).output,
+            "-r");
+}
+
+TEST_F(CliLiteralArgumentsTest, DoesNotDropAPositionalOfTwoPlusSigns) {
+  EXPECT_THAT(RunCli({"gather", "--socket", cluster_->GetSocketPath(0), "test", "1", "++"}),
+              FailsWith(ExitCode::kUsage, "++"));
+  EXPECT_THAT(RunCli({"key", "generate", "--", "++"}), Succeeds());
+}
+
 }  // namespace
 }  // namespace coflow
