@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/error.h"
 #include "cli/admin.h"
 #include "cli/connection.h"
-#include "config/cluster_config.h"
-#include "config/key_file.h"
 #include "doctor/checks.h"
 
 namespace coflow {
@@ -35,29 +34,6 @@ ExitCode PrintFindings(const std::vector<Finding>& findings, const Output& outpu
   return worst == Severity::kFailure ? ExitCode::kCheckFailed : ExitCode::kSuccess;
 }
 
-// Compares the file with the hosts that the daemon has loaded, and keeps in `hosts` those in both.
-Finding CheckClusterFile(const std::string& path, std::vector<HostInfo>& hosts) {
-  const Result<ClusterConfig> config = LoadClusterConfig(path);
-  const Result<Keyring> keyring = config.and_then(
-      [](const ClusterConfig& loaded) { return LoadKeyFile(loaded.GetKeyFilePath()); });
-  if (!keyring) {
-    hosts.clear();
-    return {"cluster_file", Severity::kFailure, keyring.error().message,
-            "Correct it before the next reload or restart."};
-  }
-  const size_t loaded_count = hosts.size();
-  std::map<HostId, std::string> names;
-  for (const HostConfig& host : config->hosts) names[host.id] = host.name;
-  std::erase_if(hosts, [&](const HostInfo& host) { return names[host.id] != host.name; });
-  if (hosts.size() != loaded_count || hosts.size() != config->hosts.size()) {
-    return {"cluster_file", Severity::kWarning,
-            fmt::format("{} lists {} hosts and the daemon has loaded {}; {} are in both", path,
-                        config->hosts.size(), loaded_count, hosts.size()),
-            "Run `coflow reload`."};
-  }
-  return {"cluster_file", Severity::kOk, path + " is valid and lists the daemon's hosts"};
-}
-
 class DoctorCommand final : public DaemonCommand {
   void AddOptions(CLI::App& app) override {
     app.add_option("-c,--cluster", cluster_file_,
@@ -76,12 +52,16 @@ class DoctorCommand final : public DaemonCommand {
 
   Result<std::vector<HostInfo>> SelectPeers(AdminClient& admin, HostId local_host,
                                             std::vector<Finding>& findings) const {
-    const auto listing = ExecuteAdmin(admin, AdminCommand::kListHosts);
+    const auto listing = ExecuteAdmin(admin, AdminCommand::kListHosts, {{"with_configuration", true}});
     if (!listing) return tl::unexpected(listing.error());
     std::vector<HostInfo> hosts;
     for (const auto& host : listing->at("hosts")) hosts.push_back({host.at("id"), host.at("name")});
     const HostNames names(hosts);
-    if (!cluster_file_.empty()) findings.push_back(CheckClusterFile(cluster_file_, hosts));
+    if (!cluster_file_.empty()) {
+const auto local = ExecuteAdmin(admin, AdminCommand::kProbe, ProbeRequest{});
+if (!local) return tl::unexpected(local.error());
+findings.push_back(CheckClusterFile(cluster_file_, *listing, local->get<ProbeResult>().settings, hosts));
+}
     std::set<HostId> selected;
     for (const std::string& name : peers_) {
       const Result<HostId> host = names.Resolve(name);

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-coflow_add_library(coflow_doctor coflow_base coflow_net nlohmann_json::nlohmann_json)
+coflow_add_library(coflow_doctor coflow_base coflow_config coflow_net nlohmann_json::nlohmann_json)

@@ -26,6 +26,11 @@ using ProbeFunction = std::function<Result<ProbeResult>(const ProbeRequest&)>;
 Result<std::vector<Finding>> CheckPeers(std::span<const HostInfo> peers, const ProbeFunction& probe,
                                         Duration timeout);
 
+// Compares the cluster file at `path` and its keys with what the daemon has loaded: `settings`, and
+// `listing` from AdminCommand::kListHosts. Keeps in `hosts` only those that the file lists too.
+Finding CheckClusterFile(const std::string& path, const nlohmann::json& listing,
+                         const HostSettings& settings, std::vector<HostInfo>& hosts);
+
 // The daemon's state and socket buffers, from the result of AdminCommand::kGetInfo.
 std::vector<Finding> CheckDaemon(const nlohmann::json& info);
 

@@ -42,6 +42,18 @@ void SendMessage(Link& link, HostId peer, const ProbeMessage& message, size_t mi
 
 }  // namespace
 
+void HostSettings::SetKeys(const Keyring& keyring) {
+  key_mask = 0;
+  active_key_id = keyring.active_id;
+  key_fingerprints.clear();
+  for (uint8_t id = 0; id < kKeyIdCount; ++id) {
+    const ClusterKey* key = keyring.FindKey(id);
+    if (key == nullptr) continue;
+    key_mask |= 1U << id;
+    key_fingerprints.push_back(ComputeKeyFingerprint(*key));
+  }
+}
+
 void Prober::Configure(const LinkOptions& options) {
   const uint32_t extra_bytes = GetExtraIpHeaderBytes(options.bind_address);
   overhead_bytes_ = kIpUdpBytes + extra_bytes + kEnvelopeBytes;
@@ -52,15 +64,8 @@ void Prober::Configure(const LinkOptions& options) {
 }
 
 void Prober::SetPeers(const LinkPeers& peers) {
-  settings_.host_count = settings_.key_mask = 0;
-  settings_.active_key_id = peers.keyring.active_id;
-  settings_.key_fingerprints.clear();
-  for (uint8_t id = 0; id < kKeyIdCount; ++id) {
-    const ClusterKey* key = peers.keyring.FindKey(id);
-    if (key == nullptr) continue;
-    settings_.key_mask |= 1U << id;
-    settings_.key_fingerprints.push_back(ComputeKeyFingerprint(*key));
-  }
+  settings_.SetKeys(peers.keyring);
+  settings_.host_count = 0;
   is_member_.clear();
   for (const auto& address : peers.addresses) {
     is_member_.push_back(address.has_value());

@@ -21,6 +21,7 @@ struct HostSettings {
   // Of the keys in `key_mask`, by ascending id. Empty for a host that runs 0.5.0.
   std::vector<uint64_t> key_fingerprints;
 
+  void SetKeys(const Keyring& keyring);
   bool operator==(const HostSettings&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostSettings, mtu, host_count, key_mask,

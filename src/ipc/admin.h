@@ -17,7 +17,9 @@ enum class AdminCommand : uint8_t {
   // It also has "services": [{"name", "owner_uid", ...}], of which only root and the daemon's user
   // see those of other users.
   kGetInfo,
-  // Result: {"hosts": [{"id", "name"}]}.
+  // Result: {"hosts": [{"id", "name"}]}. If root or the daemon's user sets the argument
+  // "with_configuration", it also has "configuration", the loaded settings as a cluster file, and
+  // "has_changed_host", true if a reload has changed this host's entry. 0.5.0 omits both.
   kListHosts,
   // Reads the cluster file again. After an error the old configuration stays.
   // Result: {"needs_restart"}.

@@ -51,7 +51,13 @@ Result<nlohmann::json> NodeRuntime::ExecuteAdminCommand(uint32_t uid, AdminComma
       for (const HostInfo& host : ListHosts()) {
         hosts.push_back({{"id", host.id}, {"name", host.name}});
       }
-      return nlohmann::json{{"hosts", std::move(hosts)}};
+      nlohmann::json listing{{"hosts", std::move(hosts)}};
+      if ((uid == 0 || uid == geteuid()) &&
+          nlohmann::json::parse(arguments_json, nullptr, false).contains("with_configuration")) {
+        listing["configuration"] = FormatClusterConfig(config_);
+        listing["has_changed_host"] = config_.GetEffectiveHost(host_.id).value_or(host_) != host_;
+      }
+      return listing;
     }
     case AdminCommand::kListOutcomes:
       return outcome_history_.ListOutcomes(Clock::now(), uid,

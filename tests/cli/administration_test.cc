@@ -96,6 +96,39 @@ TEST_F(CliAdministrationTest, DoctorPassesAHealthyCluster) {
   EXPECT_EQ(RunOn(1, {"metrics", "--json"}).ParseJson()["node"]["malformed_datagrams"], 0);
 }
 
+TEST_F(CliAdministrationTest, DoctorNamesEverySettingThatTheDaemonHasNotLoaded) {
+  const auto check_file = [&] {
+    return RunDoctor("cluster_file", {"--cluster", cluster_->GetClusterFile(), "--peer", "host0"});
+  };
+  const auto expect_warning = [&](const ClusterConfig& config, const char* text, bool can_reload) {
+    ASSERT_TRUE(SaveClusterConfig(config, cluster_->GetClusterFile()));
+    EXPECT_THAT(check_file(), testing::AllOf(testing::StartsWith("warning"), HasSubstr(text)));
+    EXPECT_THAT(RunOn(0, {"reload"}), Succeeds());
+    EXPECT_THAT(check_file(), testing::StartsWith(can_reload ? "ok" : "warning")) << text;
+  };
+  ClusterConfig config = LoadConfig();
+  std::swap(config.hosts[1].address, config.hosts[2].address);
+  expect_warning(config, "address of id 2", true);
+  config.removed_host_ids.insert(7);
+  expect_warning(config, "removed_host_ids", true);
+
+  const std::string key_path = config.GetKeyFilePath();
+  const std::string other_key_path = key_path + ".other";
+  std::filesystem::copy_file(key_path, other_key_path);
+  const auto key_id = RunCli({"key", "add", key_path, "--json"}).ParseJson()["added_id"].dump();
+  expect_warning(config, "the key ids", true);
+  EXPECT_THAT(RunCli({"key", "add", other_key_path}), Succeeds());
+  std::filesystem::rename(other_key_path, key_path);
+  expect_warning(config, "the secrets", true);
+  EXPECT_THAT(RunCli({"key", "activate", key_path, key_id}), Succeeds());
+  expect_warning(config, "the active key", true);
+
+  config.hosts[0].link_mbps = 123;
+  expect_warning(config, "link_mbps of id 0", false);
+  config.node.mtu = 1400;
+  expect_warning(config, "mtu", false);
+}
+
 TEST_F(CliAdministrationTest, DoctorNamesAStoppedPeer) {
   cluster_->KillHost(2);
   EXPECT_THAT(RunOn(0, {"doctor"}), ExitsWith(ExitCode::kCheckFailed));
