@@ -20,7 +20,8 @@ results, it raises `DataLossError`.
 **What failed**: Comparing digests at a restart missed a shuffle that restarts before its first barrier. Disabling only
 the rules of the lowered shuffle still left two shuffles where one consumer repartitions a filtered frame.
 
-**Cost**: A selection of columns after `partitions[...]` no longer narrows the shuffle. A query whose shuffle would be
+**Cost**: A selection of columns after `partitions[...]` no longer narrows the shuffle, and `shuffle` always moves
+its key columns. A query whose shuffle would be
 duplicated moves all columns and rows. One with two shuffles of one input by the same key is lowered twice, which can
 repeat the quantile pass of a sort.
 

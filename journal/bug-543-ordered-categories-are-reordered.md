@@ -1,17 +1,21 @@
-# K543: A Dask shuffle changes the order of an ordered categorical whose inputs have different levels
+# K543: A Dask shuffle changed the order of ordered categories
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: One Parquet file has the levels low < high, and another low < medium < high. After a shuffle the order is
-low < high < medium, and the maximum of every key is "medium" instead of "high". This breaks D1. Release 0.5.0 and the
-method `"tasks"` raise `TypeError`. P2P gave the right answer in one of two runs.
+**Symptom**: If the inputs had different ordered categories, such as `low < high` and `low < medium < high`, the outputs
+had different orders, and contradictory inputs raised no error.
 
-**Cause**: Since the fix of K424, `_unite_category_dtypes` appends the lists of categories and keeps `ordered`, without
-a check that the result has each input's order. From the code, it also sorts by value whenever each list happens to be
-sorted, so low < medium and a lone high become high < low < medium.
+**Cause**: The fix of K424 appended the lists of the inputs that had rows in one output, or sorted them by value.
 
-**Tests**: `connectors/dask_ordered_categories_are_reordered`.
+**Fix**: The barrier merges the orders of all inputs that have rows, and every output gets the result. If the inputs
+contradict each other, or leave two categories unordered and are not all sorted numbers or times, it raises `TypeError`.
+
+**Cost**: The ordered categories of each input travel to the barrier's worker.
+
+**Tests**: `test_every_output_has_the_order_of_the_inputs_categories` and
+`test_categories_without_one_order_are_rejected`.
+The script is `tests/reproductions/connectors/dask_ordered_categories_are_reordered.py`.

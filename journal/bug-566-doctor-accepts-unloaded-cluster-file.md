@@ -1,14 +1,20 @@
-# K566: `doctor --cluster` says `ok` for a file whose changes the daemon has not loaded
+# K566: `doctor --cluster` accepted a file that the daemon had not loaded
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
 **Found by** the independent, model-run test of operations.
 
-**Symptom**: `docs/operations.md` says that `--cluster FILE` "compares it with what the daemon has loaded" (O20). With another address of a
-peer, a new `removed_host_ids`, another `mtu` or an added key, and no reload, `cluster_file`, `peers`, `settings` and `keys` are all `ok`.
+**Symptom**: The check `cluster_file` was `ok` although the file had other addresses, keys or `removed_host_ids` than
+the daemon.
 
-**Cause**: `CheckClusterFile` in `src/cli/doctor_command.cc` compares only the ids and names of the hosts.
+**Cause**: It compared only the hosts' ids and names.
 
-**Tests**: `operations/doctor_accepts_unloaded_cluster_file`.
+**Fix**: The daemon reports its loaded settings to root and to its own user. `doctor` compares all of them and the keys'
+fingerprints, and names the differences, also those that await a restart.
+
+**Cost**: With a daemon of 0.5.0 the check warns that it cannot compare the settings.
+
+**Tests**: `CliAdministrationTest.DoctorNamesEverySettingThatTheDaemonHasNotLoaded`.
+The script is `tests/reproductions/operations/doctor_accepts_unloaded_cluster_file.py`.

@@ -52,16 +52,18 @@ class DoctorCommand final : public DaemonCommand {
 
   Result<std::vector<HostInfo>> SelectPeers(AdminClient& admin, HostId local_host,
                                             std::vector<Finding>& findings) const {
-    const auto listing = ExecuteAdmin(admin, AdminCommand::kListHosts, {{"with_configuration", true}});
+    const auto listing =
+        ExecuteAdmin(admin, AdminCommand::kListHosts, {{"with_configuration", true}});
     if (!listing) return tl::unexpected(listing.error());
     std::vector<HostInfo> hosts;
     for (const auto& host : listing->at("hosts")) hosts.push_back({host.at("id"), host.at("name")});
     const HostNames names(hosts);
     if (!cluster_file_.empty()) {
-const auto local = ExecuteAdmin(admin, AdminCommand::kProbe, ProbeRequest{});
-if (!local) return tl::unexpected(local.error());
-findings.push_back(CheckClusterFile(cluster_file_, *listing, local->get<ProbeResult>().settings, hosts));
-}
+      const auto local = ExecuteAdmin(admin, AdminCommand::kProbe, ProbeRequest{});
+      if (!local) return tl::unexpected(local.error());
+      findings.push_back(
+          CheckClusterFile(cluster_file_, *listing, local->get<ProbeResult>().settings, hosts));
+    }
     std::set<HostId> selected;
     for (const std::string& name : peers_) {
       const Result<HostId> host = names.Resolve(name);

@@ -96,7 +96,8 @@ Finding CheckClusterFile(const std::string& path, const nlohmann::json& listing,
       ListDifferences(*config, *keyring, listing.at("configuration"), settings);
   if (listing.at("has_changed_host")) differences.emplace_back("this host's entry");
   if (differences.empty()) {
-    return {"cluster_file", Severity::kOk, path + " is valid and has the daemon's hosts, settings and keys"};
+    return {"cluster_file", Severity::kOk,
+            path + " is valid and has the daemon's hosts, settings and keys"};
   }
   if (const size_t count = differences.size(); count > kMaxListedDifferenceCount) {
     differences.resize(kMaxListedDifferenceCount);

@@ -964,6 +964,8 @@ def test_categories_without_one_order_are_rejected(dask_client):
         shuffle_ordered_categories([["low", "high"], ["high", "low"]])
     with pytest.raises(TypeError, match="no input partition orders"):
         shuffle_ordered_categories([["low", "high"], ["medium", "high"]])
+    with pytest.raises(TypeError, match="no input partition orders"):
+        shuffle_ordered_categories([["low", "medium"], ["high"]])
 
 
 def test_invalid_options_are_rejected():

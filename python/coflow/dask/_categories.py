@@ -65,7 +65,9 @@ def _find_codes(categories: Any, values: Any) -> Any:
 def _merge_category_orders(field: Field, dtypes: Sequence[Any]) -> Any:
     """Returns the categories in the only order that agrees with each of `dtypes`."""
     categories = _unite_categories(dtypes)
-    if all(map(_is_ordered_by_value, dtypes)):
+    # Names such as "low" and "medium" can be in alphabetical order by chance.
+    has_names = pandas.api.types.is_string_dtype(categories)
+    if not has_names and all(map(_is_ordered_by_value, dtypes)):
         return categories
     sorter: graphlib.TopologicalSorter[int] = graphlib.TopologicalSorter()
     for dtype in dtypes:

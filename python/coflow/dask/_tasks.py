@@ -92,7 +92,9 @@ def split_partition(
         if local_run.ended.done():  # The spool was deleted.
             raise Reschedule from None
         raise
-    return SplitResult(run.id, local_run.worker.address, split_id, bucket_sizes, digest, list_ordered_dtypes(frame))
+    return SplitResult(
+        run.id, local_run.worker.address, split_id, bucket_sizes, digest, list_ordered_dtypes(frame)
+    )
 
 
 def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
@@ -102,7 +104,9 @@ def start_shuffle(plan: ShufflePlan, *splits: SplitResult) -> Routing:
         reason = "a partition was split for an earlier run"
         _call_coordinator(Coordinator.restart_shuffle, plan.barrier_key, reason)
         raise Reschedule
-    ordered_dtypes = unite_ordered_dtypes([split.ordered_dtypes for split in splits if any(split.bucket_sizes)])
+    ordered_dtypes = unite_ordered_dtypes(
+        [split.ordered_dtypes for split in splits if any(split.bucket_sizes)]
+    )
     split_ids_by_sender = defaultdict(list)
     for split in splits:
         split_ids_by_sender[split.worker].append(split.split_id)

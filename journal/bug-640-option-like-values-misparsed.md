@@ -1,4 +1,4 @@
-# K641: An option's value that looked like an option was changed
+# K640: An option's value that looked like an option was changed
 
 Status: fixed
 
