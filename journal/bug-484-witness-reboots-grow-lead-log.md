@@ -1,6 +1,6 @@
 # K484: Each reboot of a witness adds about 7 KB of memory for every running bulk coflow, on four hosts
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows.
@@ -12,4 +12,10 @@ After four reboots the lead has 46 MB of live log and 250 MB of memory, and its 
 **Cause.** `LedCoflow::HandleClockChange` restarts the measurement, so `CorrectDeadline` runs at doubling intervals from `kLazyDelay` on, and writes the
 fact twice each time. `FactTable::ApplyChange` appends every version to the coflow's group, which is dropped only when the coflow is forgotten.
 
-**Tests.** `history/witness_reboots_grow_lead_log`.
+**Fix.** The table tells the store which record each new version replaces, also during a replay. Once the new record is durable, the old one
+leaves the index, and compaction omits it. The last record of a fact already counted, so the format is unchanged. That frees the versions of every
+fact, such as a manifest whose holders change.
+
+**Cost.** 8 bytes of memory for each fact. The corrections are still written.
+
+**Tests.** `QuorumTest.WitnessRebootsDoNotGrowTheLiveLog`, `ReplacedRecordTest`, `history/witness_reboots_grow_lead_log`.

@@ -325,6 +325,7 @@ void Log::CommitUnsynced() {
   durable_sequence_ = queue_.empty() ? appended_sequence_ : queue_.front().sequence - 1;
   for (const auto& [drop_sequence, first_sequence] : first_discarded_sequences_)
     durable_sequence_ = std::min(durable_sequence_, first_sequence - 1);
+  index_.RemoveReplacedRecords(durable_sequence_);
   last_commit_tick_ = tick_;
   ++segment_sync_count_;
   ++counters_.log_sync_count;

@@ -48,6 +48,26 @@ void LogIndex::DropGroup(Group group, LogSequence sequence, uint64_t segment_ind
   if (state.records.empty()) groups_.erase(found);
 }
 
+// The group's range of segments stays, because its drop must also cover the dead records.
+void LogIndex::RemoveReplacedRecords(LogSequence durable_sequence) {
+  absl::btree_map<Group, std::vector<LogSequence>> sequences_by_group;
+  for (; !replacements_.empty() && replacements_.front().replacement_sequence <= durable_sequence;
+       replacements_.pop_front()) {
+    sequences_by_group[replacements_.front().group].push_back(replacements_.front().sequence);
+  }
+  for (auto& [group, sequences] : sequences_by_group) {
+    const auto found = groups_.find(group);
+    if (found == groups_.end()) continue;
+    std::ranges::sort(sequences);
+    std::erase_if(found->second.records, [this, &sequences = sequences](const RecordRef& record) {
+      if (!std::ranges::binary_search(sequences, record->GetSequence())) return false;
+      EvictSource(*record);
+      RemoveFromSegment(*record);
+      return true;
+    });
+  }
+}
+
 void LogIndex::PruneDrops(uint64_t segment_index) {
   std::erase_if(segments_.at(segment_index).drops, [&](const DropEntry& drop) {
     const uint64_t oldest = segments_.lower_bound(drop.first_segment)->first;

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -44,6 +45,12 @@ class LogIndex {
                  uint64_t block_seed);
   // Deletes the group's records that precede `sequence`.
   void DropGroup(Group group, LogSequence sequence, uint64_t segment_index);
+  // The record at `sequence` is dead once the log is durable up to `replacement_sequence`.
+  void MarkReplaced(Group group, LogSequence sequence, LogSequence replacement_sequence) {
+    replacements_.push_back({group, sequence, replacement_sequence});
+  }
+  // Call while no relocation is unsynced, because that would add its record again.
+  void RemoveReplacedRecords(LogSequence durable_sequence);
   // Forgets the segment's drop entries that are no longer needed.
   void PruneDrops(uint64_t segment_index);
 
@@ -69,6 +76,12 @@ class LogIndex {
     uint64_t last_segment = 0;
   };
 
+  struct Replacement {
+    Group group;
+    LogSequence sequence = 0;
+    LogSequence replacement_sequence = 0;
+  };
+
   void RemoveFromSegment(LogRecord& record);
   Cache& SelectCache(const LogRecord& record);
   void CacheSource(LogRecord& record);
@@ -76,6 +89,7 @@ class LogIndex {
 
   std::map<uint64_t, Segment> segments_;
   absl::btree_map<Group, GroupState> groups_;
+  std::deque<Replacement> replacements_;
   Cache small_cache_;
   Cache large_cache_;
   uint64_t cache_limit_;

@@ -56,7 +56,7 @@ class Store {
   virtual ~Store() = default;
 
   // Visits the live records of earlier incarnations, each group's in the order of Append. Called
-  // once, first. The visitor may call GetBlob, but nothing that writes.
+  // once, first. The visitor may call GetBlob and MarkReplaced, but nothing that writes.
   virtual void Replay(const RecordVisitor& visitor) = 0;
   // For the visitor: the sequence of the record that it is visiting.
   [[nodiscard]] virtual LogSequence GetReplaySequence() const { return 0; }
@@ -68,6 +68,9 @@ class Store {
   virtual PayloadRef Append(Group group, Bytes record, PayloadRef payload) = 0;
   // Deletes the group's records and blobs. It takes a log sequence, like Append.
   virtual void Drop(Group group) = 0;
+  // The last record that was appended or visited replaces the record at `sequence`, in the same
+  // `group`. Once it is durable the store frees the earlier one, which a Replay may still visit.
+  virtual void MarkReplaced(Group /*group*/, LogSequence /*sequence*/) {}
   // Starts a group commit of everything appended. Without it, writes are durable within 1 s.
   virtual void RequestSync() = 0;
   [[nodiscard]] virtual LogSequence GetAppendedSequence() const = 0;

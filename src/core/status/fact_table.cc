@@ -29,7 +29,14 @@ void FactTable::Restore(const FactRecord& record, const PayloadRef& payload) {
   if (!payload) return void(EraseFromMemory(record.id));
   const Result<PayloadRef> value = LoadPayload(payload);
   if (!value) read_error_ = value.error();
-  facts_[record.id] = {record.version, value.value_or(nullptr)};
+  ReplaceEntry(record.id, facts_[record.id],
+               {record.version, value.value_or(nullptr), log_.GetStore().GetReplaySequence()});
+}
+
+void FactTable::ReplaceEntry(const FactId& id, Entry& entry, Entry replacement) {
+  if (entry.log_sequence != 0)
+    log_.GetStore().MarkReplaced(GetFactGroup(record_.owner, id), entry.log_sequence);
+  entry = std::move(replacement);
 }
 
 // The facts of one coflow depend on each other, so they are discarded together. Under the
@@ -86,8 +93,6 @@ bool FactTable::EraseFromMemory(const FactId& id) {
   return facts_.size() < count;
 }
 
-// A replaced value stays in its group. Dropping it would be unsafe on a full disk, where a drop can
-// become durable before the record that precedes it.
 void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef value) {
   const Group group = GetFactGroup(record_.owner, id);
   const FactRecord record{record_.owner, id, version};
@@ -95,7 +100,7 @@ void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef va
     Entry& entry = facts_[id];
     if (entry.value && entry.version == version) return;
     log_.AppendRecord(group, record, value);
-    entry = {version, std::move(value)};
+    ReplaceEntry(id, entry, {version, std::move(value), log_.GetStore().GetAppendedSequence()});
   } else if (EraseFromMemory(id)) {
     if (HasFacts(id.key, id.kind)) {
       log_.AppendRecord(group, record);

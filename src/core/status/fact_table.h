@@ -28,6 +28,7 @@ class FactTable {
   struct Entry {
     FactVersion version;
     PayloadRef value;  // Resident.
+    LogSequence log_sequence = 0;  // Of its record.
   };
   using Map = absl::btree_map<FactId, Entry>;
 
@@ -80,6 +81,7 @@ class FactTable {
   [[nodiscard]] bool HasFacts(CoflowKey key, FactKind kind) const;
   // Returns true if there was one.
   bool EraseFromMemory(const FactId& id);
+  void ReplaceEntry(const FactId& id, Entry& entry, Entry replacement);
   void AppendReplicaRecord();
   void SaveWatermark();
 
