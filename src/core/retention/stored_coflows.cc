@@ -256,6 +256,8 @@ void StoredCoflows::HandleFrame(HostId peer, const CopyRequestFrame& frame) {
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyResultFrame& frame) {
   if (frame.result == CopyResult::kAbsent) return repairer_.HandleResult(peer, frame);
+  // A holder that runs without its store may have left a copy on another host.
+  if (frame.result == CopyResult::kRefused && search_.HasAbsentFlows()) search_.Start();
   if (frame.result == CopyResult::kStored && frame.IsForReceiver(services_.options.host))
     receiver_.ConfirmCopy(peer, frame.key, frame.attempt);
   copy_sender_.HandleResult(peer, frame);

@@ -23,8 +23,9 @@ void RefuseStoredFrame(Transmitter& transmitter, HostId peer, const Message& fra
     transmitter.Post(peer,
                      CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kRefused});
   } else if constexpr (std::is_same_v<Message, CopyRequestFrame>) {
+    // The copy is in a data directory that this host had before, and may have again.
     transmitter.Post(peer,
-                     CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kAbsent});
+                     CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kRefused});
   } else if constexpr (std::is_same_v<Message, HeldCopiesFrame>) {
     transmitter.Post(peer, ObsoleteCopiesFrame{{frame.time, {}, /*needs_mirror=*/true}});
   } else if constexpr (std::is_same_v<Message, CopyLossFrame>) {

@@ -67,7 +67,7 @@ FactVersion FactLog::GetCompleteVersion() const {
 }
 
 void FactLog::ApplyChange(const FactId& id, PayloadRef value) {
-  if (has_caught_up_) ClaimFacts(id.key, id.kind);
+  if (has_merged_) ClaimFacts(id.key, id.kind);
   COFLOW_CHECK(state_ != CatchUpState::kMerging || claims_.contains({id.key, id.kind}));
   COFLOW_CHECK(!value || value->GetSize() <= kMaxFactBytes);
   if (group_.GetEpoch() == 0 || !deferred_calls_.empty()) {
@@ -277,6 +277,7 @@ void FactLog::AdvanceCatchUp() {
     group_.StartFencing();
     may_have_lost_commits_ = group_.MayHaveLostCommits();
     claims_.clear();
+    has_merged_ = true;
     merged_sequence_ = last_sequence_;
     for (const FactId& id : std::exchange(differing_ids_, {}))
       rewrites_.push_back(table_.GetCurrentValue(id));
@@ -305,7 +306,6 @@ void FactLog::AdvanceCatchUp() {
     return progress_timer_.SetIfEarlier(services_.now + kWriteErrorPollInterval);
   }
   SetState(state_, CatchUpState::kCaughtUp);
-  has_caught_up_ = true;
   ApplyChange(kEndFactId, nullptr);  // Gives the replicas their first watermark.
   if (NeedsHeartbeats(table_, group_.GetWitnessSet())) {
     for (WitnessLink& link : group_.GetLinks()) {

@@ -149,7 +149,7 @@ class FactLog final : private WitnessGroup::Delegate {
   absl::btree_set<FactId> differing_ids_;
   std::vector<FactChange> rewrites_;  // The next one is last.
   bool has_history_ = false;          // A merged replica had a watermark.
-  bool has_caught_up_ = false;        // In any history.
+  bool has_merged_ = false;  // In any history. That ends the claims of the running coflows.
   bool may_have_lost_commits_ = false;
   bool is_draining_ = false;
   uint64_t merged_sequence_ = 0;

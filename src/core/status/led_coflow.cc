@@ -348,7 +348,7 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   }
   if (!frame.query) return;
   StatusFrame response = MakeStatusFrame(peer);
-  response.query_time = frame.query->time;
+  if (!IsFlowCountPending(peer)) response.query_time = frame.query->time;
   lead_.transmitter_.Post(peer, response);
   if (state.list_index) SendList(peer, *state.list_index);
 }
@@ -570,6 +570,11 @@ void LedCoflow::AnnounceTo(HostId host) {
        .expiry = is_essential ? kNever : expiry});
 }
 
+bool LedCoflow::IsFlowCountPending(HostId host) const {
+  return (uncommitted_move_count_ > 0 || state_ != LeadState::kRunning) &&
+         state_ != LeadState::kFinished && std::ranges::count(moves_, host, &ReceiverMove::to) > 0;
+}
+
 StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   const NodeServices& services = GetServices();
   StatusFrame frame{.key = key_, .outcome = announced_};
@@ -583,7 +588,7 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   if (announced_.HasEnded())
     frame.time_since_end = end_time_ ? services.now - *end_time_ : kMaxTimeout;
   if (const auto found = participants_.find(host);
-      found != participants_.end() && found->second.is_watching) {
+      found != participants_.end() && found->second.is_watching && !IsFlowCountPending(host)) {
     frame.query_time = found->second.query_time;
   }
   // A count of 0 makes the host release its flows, so it must hold however late the frame arrives.

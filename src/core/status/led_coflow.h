@@ -129,6 +129,9 @@ class LedCoflow {
   void AnnounceMoves();
   void AnnounceToWatchers();
   void AnnounceTo(HostId host);
+  // Whether flows were moved to `host`, and a StatusFrame cannot have their count yet. It then
+  // answers no query, because `host` would take its shorter list for the current one.
+  [[nodiscard]] bool IsFlowCountPending(HostId host) const;
   [[nodiscard]] StatusFrame MakeStatusFrame(HostId host) const;
   // After this time no later incarnation can decide on a success, so a miss needs no commit.
   [[nodiscard]] Time GetResumptionEnd() const;

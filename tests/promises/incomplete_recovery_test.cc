@@ -1,0 +1,93 @@
+// A host that has not finished a commit or a recovery causes no crash and no final error.
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+TEST_F(QuorumTest, HistoryChangeBeforeTheFirstCatchUpKeepsARunningCoflow) {
+  StartCluster(6, {1, 2, 3, 4});
+  const Coflow earlier = StoreCoflow();
+  cluster->RunFor(2s);
+  LoseHost(0);
+  GetHost(5).Kill();
+  AddHosts({0, 1, 2, 3, 4});
+  for (HostId host = 0; host < 5; ++host) cluster->OmitMembersAt(host, {5});
+  cluster->RunFor(5s);
+  sender = 4;
+  StoreCoflow();
+  cluster->RunFor(2s);
+
+  // Host 0 merges its second history, and cannot commit the result.
+  DropFrames<WitnessAckFrame>(INT_MAX, [](const auto& frame) { return frame.owner == 0; });
+  Restart(0, /*wipe_disk=*/true);
+  cluster->RunFor(1s);
+  Coflow running = Create(4, {.timeout = 60s, .flows = {{0, 0, 4}}});
+  Open(running);
+  cluster->RunFor(500ms);
+  ASSERT_EQ(GetHost(0).GetMetrics().catching_up, 1U);
+  cluster->GetFabric().SetFilter([](const SimulatedDatagram& datagram) {
+    return datagram.destination != 0 ||
+           !(HasFrame<WitnessAckFrame>(datagram) || HasFrame<WitnessPageFrame>(datagram));
+  });
+  for (HostId host = 0; host < 5; ++host) cluster->OmitMembersAt(host, {});
+  StartHosts({5});
+  cluster->RunFor(1s);
+  const Log send = Send(running, running.flows[0], kFlowBytes);
+  cluster->RunFor(1s);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(GetError(send), std::nullopt);
+  EXPECT_TRUE(IsReadable(running));
+  EXPECT_TRUE(IsReadable(earlier));
+}
+
+TEST_F(QuorumTest, SendAfterACommittedMoveWaitsForTheCommitOfAnother) {
+  StartCluster(9);
+  Coflow coflow = Create(0, {.timeout = 60s, .flows = {{0, 4, 8}, {1, 5, 8}, {2, 6, 8}}});
+  Open(coflow);
+  cluster->RunFor(1s);
+  bool can_commit = true;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.destination != 5) return can_commit || !HasFrame<WitnessAckFrame>(datagram);
+    return !HasFrame<FlowListFrame>(datagram) &&
+           !HasFrame<StatusFrame>(datagram, [](const auto& frame) { return frame.needs_ack; });
+  });
+  GetHost(0).Submit(MoveRequest{coflow.spec, 4, 5});
+  cluster->RunFor(200ms);
+  can_commit = false;
+  GetHost(0).Submit(MoveRequest{coflow.spec, 6, 7});
+  Send(coflow, {0, 5, 8}, kFlowBytes);
+  cluster->RunFor(500ms);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(GetError(GetHost(8).Submit(MakeSendRequest(coflow.spec, 9, MakeContent(9, 10), 5))),
+            ErrorCode::kInvalidArgument);
+  Send(coflow, {1, 5, 8}, kFlowBytes);
+  Send(coflow, {2, 7, 8}, kFlowBytes);
+  for (const Log& send : coflow.sends) EXPECT_EQ(GetError(send), std::nullopt);
+}
+
+TEST_F(QuorumTest, FlowIsNotLostWhileItsHolderRunsWithoutItsDataDirectory) {
+  for (const bool is_copy_lost : {false, true}) {
+    SCOPED_TRACE(is_copy_lost);
+    StartCluster(6);
+    const Coflow coflow = StoreCoflow();
+    cluster->RunFor(2s);
+    for (const HostId host : {4, 5}) {
+      GetHost(host).SetStoreKind(StoreKind::kNone);
+      Restart(host);
+    }
+    Restart(0, /*wipe_disk=*/true);
+    for (const Duration delay : {1s, 60s}) {
+      cluster->RunFor(delay);
+      ExpectUnavailableRead(coflow, "host 5, which may have a copy");
+    }
+    EXPECT_EQ(GetHost(0).GetMetrics().flows_lost, 0U);
+    GetHost(sender).SetStoreKind(StoreKind::kDisk);
+    Restart(sender, /*wipe_disk=*/is_copy_lost);
+    cluster->RunFor(2s);
+    EXPECT_EQ(GetError(GetHost(0).Submit(ReadRequest{coflow.spec})),
+              is_copy_lost ? std::optional(ErrorCode::kDataLoss) : std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace coflow
