@@ -10,7 +10,8 @@ Status: fixed
 voter's `erased_version`.
 
 **Fix.** They keep the ballot, so the new host knows that the earlier history has ended. Its own history has
-another id (K52), so no version of the removed host covers its facts.
+another id (K52), so no version of the removed host covers its facts. The fix of K446 replaced this: the voters keep the whole
+set, and the new host continues that history.
 
 **Cost.** One small record for each removed host at each of its voters.
 

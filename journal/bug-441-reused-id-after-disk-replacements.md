@@ -16,6 +16,6 @@ disks, and presumably also when they are removed. The new host then starts at ep
 **Fix.** The new host starts its own history (K52), so no version of the removed host supersedes its facts. It merges what the
 restored voter knows, as it would after a lost disk.
 
-**Cost.** If every voter has lost the record of the removal, a restored voter can bring back manifests of the removed host.
+**Cost.** If every voter has lost the record of the removal, a restored voter could bring back manifests of the removed host, until the fix of K446.
 
 **Tests.** `QuorumTest.RestoredVoterOfARemovedHostDoesNotOverruleTheNewHostWithItsId`, `operations/reused_host_id_after_disk_replacements`.

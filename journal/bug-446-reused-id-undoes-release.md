@@ -1,6 +1,6 @@
 # K446: After its voters' disks were replaced, a reused host id delivers a released flow when another host's backup is restored
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of operations.
@@ -9,11 +9,18 @@ Severity: wrong answer
 afterwards. After the restore, the new host with the removed one's id returns that flow from a plain `Read`. Each step
 started with all gauges at 0.
 
-**Cause.** Only the removed host's voters know that its history has ended, and that record ends with their disks. The fix of K441 then merges the
-backup's replica as another history, and the new host recovers the flow from the restored copy. This comes from reading `docs/state-machines.md#histories`.
+**Cause.** No deputy ran for an owner outside the cluster file, so its watermark ended with its voters' disks. The backup's replica
+was then the newest. For the same reason, a new host with that id never caught up if two of the old witnesses had since been drained and removed
+without a declaration.
 
-**Not fixed.** The same disks and messages arise if host 2 lost its disk while the others ran on empty directories, and the flow must then be
-delivered. A lasting mark of each removal on every host would tell the two apart, but would make a later history of the new host look
-obsolete too, and lose its flows. Before the merge these steps lost flows (K441), so it stays. The manual says never to reuse an id.
+**Fix.** A removed owner is treated as a lost one: a deputy refills and replaces its witnesses, and the gauges and drains wait for that. After
+`copy_retention` a declared owner's facts are erased under its watermark. A reused id is then a host with an empty disk, and needs no rule of its own.
 
-**Tests.** `operations/reused_host_id_undoes_release`.
+**What failed.** Two designs were rejected. Refusing a removed id needs a record of the removal, which ends with the same disks. Discarding a
+history that no host showed at the first search would lose every flow of a cluster that once started on unmounted directories.
+
+**Cost.** Each unused id that has had facts keeps its seven heartbeats every 3 s. A host that returns with its disk `copy_retention` after
+it was wrongly declared keeps its flows only if it had stored its last watermark, which takes 6 s without a change.
+
+**Tests.** `ReusedIdTest`, `QuorumTest.EveryHostCanWitnessARemovedHostWithTheHighestId`, `operations/reused_host_id_undoes_release`.
+`QuorumTest.WitnessesKeepTheManifestsOfAnOmittedReceiver` now lets a witness drain once another has replaced it.

@@ -1,6 +1,6 @@
 # K563: If 0.5.0 has recently lost and removed a host, the rolling upgrade never gets its gauges to 0
 
-Status: open
+Status: fixed
 
 Severity: other
 
@@ -14,4 +14,11 @@ also after twice `copy_retention`. The procedure in `docs/operations.md` and `CH
 **Cause**: `Witness::IsNeeded` keeps the replica of an omitted owner with unreleased flows until `removed_host_ids` lists it, and counts
 it as lagging. The procedure would have to set that key on each host at its upgrade.
 
-**Tests**: `operations/rolling_upgrade_after_host_removal`, which needs `--previous-build-directory` with a build of 0.5.0.
+**Fix**: The procedure was wrong, and now sets the key on each host at its upgrade. The daemon cannot do that by itself: 0.5.0 records no
+removal, so its directory is the same as after an outdated cluster file, where the replica is needed (K36). Hosts of 0.5.0 ignore the deputy of
+a removed owner, so no gauge waits for a deputy of such an owner that finds no quorum.
+
+**Cost**: The cluster files differ during the upgrade.
+
+**Tests**: `operations/rolling_upgrade_after_host_removal`, which needs `--previous-build-directory` with a build of 0.5.0. It follows the
+new procedure; with the earlier one the gauge still stays 1.

@@ -567,9 +567,12 @@ TEST_F(QuorumTest, WitnessesKeepTheManifestsOfAnOmittedReceiver) {
   cluster->OmitMembers({0});
   cluster->RunFor(cluster->GetOptions().node.copy_retention + 10s);
   EXPECT_EQ(cluster->SumMetrics().witness_facts, fact_count);
-  EXPECT_FALSE(DrainHost(1));
+  // Hosts 4 and 5 take the facts over, and must then both stay.
+  for (const HostId host : {1, 2, 3}) EXPECT_TRUE(DrainHost(host));
+  RemoveHosts({1, 2, 3});
+  EXPECT_FALSE(DrainHost(4));
   AddHosts({0});
-  EXPECT_TRUE(DrainHost(1));
+  EXPECT_TRUE(DrainHost(4));
   EXPECT_TRUE(IsReadable(coflow));
 }
 

@@ -1,4 +1,4 @@
-// Coordinates the witnesses of a silent owner, on one of those witnesses.
+// Coordinates the witnesses of a silent or removed owner, on one of those witnesses.
 //
 // A deputy writes no fact and no version of its own. It merges the other replicas into this host's
 // and sends the result to them, so each replica stays one that the owner could have left behind.
@@ -7,6 +7,9 @@
 #include "core/status/witness_group.h"
 
 namespace coflow {
+
+// Whether `owner` has left the cluster file, and no job's flows depend on its facts in `table`.
+bool HasLeftWithoutFlows(const Membership& membership, HostId owner, const FactTable& table);
 
 class Deputy final : private WitnessGroup::Delegate {
  public:
@@ -24,13 +27,18 @@ class Deputy final : private WitnessGroup::Delegate {
   void HandleResignation() override { on_resigned_(); }
   void HandleElection() override { is_caught_up_ = false; }
   [[nodiscard]] bool IsCaughtUp() const override { return is_caught_up_; }
+  [[nodiscard]] bool IsOwnerWithoutFlows() const override {
+    return HasLeftWithoutFlows(*options_.membership, owner_, table_);
+  }
   [[nodiscard]] FactVersion GetCompleteVersion() const override {
     return is_caught_up_ ? table_.GetWatermark() : FactVersion{};
   }
 
   void SendValues(WitnessLink& link, std::vector<FactChange> changes);
 
+  const NodeOptions& options_;
   HostId host_;
+  HostId owner_;
   FactTable& table_;
   std::function<void()> on_resigned_;
   WitnessGroup group_;

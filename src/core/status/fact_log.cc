@@ -222,6 +222,10 @@ void FactLog::HandleSession(WitnessLink& link) {
 // A status depends on the facts before it, so a replica is merged whole or not at all.
 void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) {
   std::optional<FactId> last_merged_id;
+  // The table has every erasure up to its own watermark. A witness lacks such a fact only if it has
+  // freed it, because this host was declared removed.
+  const FactVersion watermark =
+      link.response.watermark > table_.GetWatermark() ? link.response.watermark : FactVersion{};
   for (const FactChange& change : differences) {
     if (state_ != CatchUpState::kMerging) {
       link.stream.AppendChange(table_.GetCurrentValue(change.id));
@@ -229,7 +233,7 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
     }
     differing_ids_.insert(change.id);
     if (claims_.contains({change.id.key, change.id.kind})) continue;
-    if (table_.MergeFact(change, GetErasedVersion(change.id, link), link.response.watermark))
+    if (table_.MergeFact(change, GetErasedVersion(change.id, link), watermark))
       last_merged_id = std::max(last_merged_id.value_or(change.id), change.id);
   }
   // A page that is in flight can confirm the digest of a range from before this merge.

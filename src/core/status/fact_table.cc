@@ -174,10 +174,6 @@ void FactTable::ResetWatermark() {
   AppendReplicaRecord();
 }
 
-void FactTable::ForgetWitnesses() {
-  if (std::exchange(record_.witnesses, {}).version != FactVersion{}) AppendReplicaRecord();
-}
-
 void FactTable::ReplaceHistory(const WitnessSet& witnesses) {
   watermark_timer_.Stop();
   record_.watermark = watermark_ = {};

@@ -68,9 +68,6 @@ class FactTable {
   void StoreVote(const Ballot& ballot, const WitnessSet& witnesses);
   // Once this is durable, facts may be erased although their owner has not erased them.
   void ResetWatermark();
-  // For a removed owner. The ballot stays, so that a new host with its id knows that this history
-  // has ended.
-  void ForgetWitnesses();
   // Replaces the ballot, the set and the watermark with those of a replica that has only learned of
   // `witnesses`, which is of another history.
   void ReplaceHistory(const WitnessSet& witnesses);

@@ -19,6 +19,8 @@ class UnrecordedSuccesses {
 
   // Call after each change of the membership, with the replica of `lead`.
   void UpdateLead(HostId lead, const FactTable& table);
+  // The replica may have gained facts, so the next UpdateLead must read it again.
+  void InvalidateLead(HostId lead) { absent_leads_.erase(lead); }
   void HandleAck(HostId peer, const OutcomeCheckFrame& frame) {
     entries_.erase({frame.lead, peer, frame.key});
   }

@@ -26,12 +26,14 @@ std::vector<Fact> ReadPage(const FactTable::Map& table, size_t capacity, const F
   return facts;
 }
 
-bool HasUnreleasedFlows(const FactTable& table) {
-  return std::ranges::any_of(table.GetFacts(), [](const auto& entry) {
-    if (entry.first.kind != FactKind::kReceiver || entry.first.index != 0) return false;
-    const auto fact = DecodeValue<ReceiverFact>(entry.second.value->GetResidentBytes());
-    return !fact || !fact->is_released;
-  });
+// Returns true if facts remain.
+bool EraseFactSlice(FactTable& table) {
+  const FactTable::Map& facts = table.GetFacts();
+  for (size_t count = 0; count < kSliceSize && !facts.empty(); ++count) {
+    const FactId id = facts.begin()->first;
+    table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
+  }
+  return !facts.empty();
 }
 
 }  // namespace
@@ -80,13 +82,20 @@ Duration Witness::ConvertTicks(int tick_count) const {
   return tick_count * GetWitnessTickInterval(services_.options);
 }
 
+// If a removed owner has had facts, a new host with its id depends on the watermark.
 bool Witness::IsNeeded(const Replica& replica) const {
   const FactTable& table = replica.table;
-  const Membership& membership = *services_.options.membership;
-  if (membership.Contains(replica.owner))
-    return !table.GetFacts().empty() || table.GetWatermark() != FactVersion{};
-  // An owner that has drained needs no entry in removed_host_ids.
-  return !membership.IsRemoved(replica.owner) && HasUnreleasedFlows(table);
+  return (!table.GetFacts().empty() || table.GetWatermark() != FactVersion{}) &&
+         (services_.options.membership->Contains(replica.owner) ||
+          NeedsHeartbeats(table, table.GetWitnesses()));
+}
+
+// The other voters have left the cluster too, or run release 0.5.0, which ignores such an owner.
+bool Witness::IsAbandoned(const Replica& replica) const {
+  return replica.deputy &&
+         replica.deputy->GetWitnessGroup().GetState() < CoordinatorState::kElected &&
+         services_.now > replica.takeover_time + ConvertTicks(WitnessTicks::kStall) &&
+         HasLeftWithoutFlows(*services_.options.membership, replica.owner, replica.table);
 }
 
 WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
@@ -99,7 +108,7 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   if (replica == nullptr) return frame;
   frame.is_verified = replica->is_verified;
   frame.has_other_coordinator =
-      replica->coordinator != peer &&
+      replica->coordinator != peer && services_.options.membership->Contains(replica->coordinator) &&
       services_.now < replica->contact_time + ConvertTicks(WitnessTicks::kCoordinator);
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();
@@ -143,7 +152,7 @@ bool Witness::MayVote(const Replica& replica, const WitnessOpenFrame& request) {
 
 void Witness::HandleFrame(HostId peer, const WitnessOpenFrame& frame) {
   const HostId host = services_.options.host;
-  if (frame.owner == host || !services_.options.membership->Contains(frame.owner)) return;
+  if (frame.owner == host || frame.owner == kUnknownHost) return;
   const auto found = replicas_.find(frame.owner);
   const Replica* known = found == replicas_.end() ? nullptr : &found->second;
   if (frame.ballot.epoch == 0) return AnswerSearch(known, peer, frame);
@@ -219,7 +228,11 @@ void Witness::AcknowledgeWrite(Replica& replica, const Session& written) {
   if (written.watermark != FactVersion{} && !session.has_durable_watermark) {
     replica.table.StoreWatermark(written.watermark);
     return log_.WaitUntilDurable(0s, [this, &replica, written] {
-      replica.session.has_durable_watermark |= replica.session.id == written.id;
+      if (replica.session.id == written.id &&
+          !std::exchange(replica.session.has_durable_watermark, true)) {
+        successes_.InvalidateLead(replica.owner);
+        UpdateRemoval(replica);
+      }
       AcknowledgeWrite(replica, written);
     });
   }
@@ -281,17 +294,17 @@ void Witness::RequestReview(Replica& replica) {
 // A coordinator sends heartbeats once there have been facts, and responds to a notice.
 void Witness::HandleTakeoverTimeout(Replica& replica) {
   const bool must_leave = is_draining_ && IsNeeded(replica);
-  if (!services_.options.membership->Contains(replica.owner) ||
-      (!ExpectsHeartbeats(replica) && !replica.needs_review && !must_leave)) {
-    return;
-  }
+  if (!ExpectsHeartbeats(replica) && !replica.needs_review && !must_leave) return;
   replica.takeover_timer.Set(services_.now + ConvertTicks(1));
   transmitter_.Post(replica.owner, WitnessNoticeFrame{replica.owner});
   if (replica.coordinator != replica.owner)
     transmitter_.Post(replica.coordinator, WitnessNoticeFrame{replica.owner});
   const std::vector<HostId>& witnesses = replica.table.GetWitnesses().current.witnesses;
   const auto index = std::ranges::find(witnesses, services_.options.host) - witnesses.begin();
-  if (replica.deputy || ++replica.notice_count <= kNoticesBeforeTakeover + index) return;
+  const int min_notice_count =
+      services_.options.membership->Contains(replica.coordinator) ? kNoticesBeforeTakeover : 0;
+  if (replica.deputy || ++replica.notice_count <= min_notice_count + index) return;
+  replica.takeover_time = services_.now;
   replica.deputy =
       std::make_unique<Deputy>(services_, transmitter_, peers_, log_, replica.owner, replica.table,
                                [this, &replica] { replica.resignation_timer.Set(services_.now); });
@@ -312,9 +325,18 @@ void Witness::HandleResignation(Replica& replica) {
   StartDiscard(replica);
 }
 
+// The cluster file may be wrong, so the facts of a removed owner are not freed at once.
+void Witness::UpdateRemoval(Replica& replica) {
+  successes_.UpdateLead(replica.owner, replica.table);
+  if (!services_.options.membership->IsRemoved(replica.owner)) return replica.removal_timer.Stop();
+  replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
+}
+
+// The watermark stays, so no old disk restores the facts. A deputy can restore those above it.
 void Witness::HandleRemovalTimeout(Replica& replica) {
-  if (!successes_.IsAwaited(replica.owner)) return StartDiscard(replica);
-  replica.removal_timer.Set(services_.now + services_.options.copy_retention);
+  const bool has_next_slice = !successes_.IsAwaited(replica.owner) && EraseFactSlice(replica.table);
+  replica.removal_timer.Set(services_.now +
+                            (has_next_slice ? kSliceInterval : services_.options.copy_retention));
 }
 
 void Witness::StartDiscard(Replica& replica) {
@@ -330,14 +352,7 @@ void Witness::StartDiscard(Replica& replica) {
 }
 
 void Witness::DiscardSlice(Replica& replica) {
-  const FactTable::Map& facts = replica.table.GetFacts();
-  for (size_t count = 0; count < kSliceSize && !facts.empty(); ++count) {
-    const FactId id = facts.begin()->first;
-    replica.table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
-  }
-  if (!facts.empty()) return replica.discard_timer.Set(services_.now + kSliceInterval);
-  if (services_.options.membership->IsRemoved(replica.owner) && !replica.removal_timer.IsSet())
-    replica.table.ForgetWitnesses();
+  if (EraseFactSlice(replica.table)) replica.discard_timer.Set(services_.now + kSliceInterval);
 }
 
 void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
@@ -352,7 +367,6 @@ void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
   }
 }
 
-// The cluster file may be wrong, so the facts of a removed owner are not freed at once.
 void Witness::HandleMembership() {
   const auto previous = std::exchange(membership_, services_.options.membership);
   for (size_t index = 0; index < membership_->link_mbps.size(); ++index) {
@@ -361,26 +375,16 @@ void Witness::HandleMembership() {
   }
   for (auto& [owner, replica] : replicas_) {
     replica.table.DiscardUnreadableFacts();
-    successes_.UpdateLead(owner, replica.table);
-    if (membership_->IsRemoved(owner)) {
-      replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
-    } else {
-      replica.removal_timer.Stop();
-    }
-    if (membership_->Contains(owner)) {
-      replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership()
-                     : RequestReview(replica);
-    } else {
-      replica.deputy.reset();
-      replica.may_leave = false;
-    }
+    UpdateRemoval(replica);
+    // The owner has counted its own table among the remaining replicas.
+    if (!membership_->Contains(owner) && replica.coordinator == owner) replica.may_leave = false;
+    replica.deputy ? replica.deputy->GetWitnessGroup().HandleMembership() : RequestReview(replica);
   }
 }
 
 void Witness::SetDraining(bool is_draining) {
   if (std::exchange(is_draining_, is_draining) == is_draining) return;
   for (auto& [owner, replica] : replicas_) {
-    if (!services_.options.membership->Contains(owner)) continue;
     transmitter_.Post(replica.coordinator, WitnessNoticeFrame{owner});
     RequestReview(replica);
   }
@@ -397,7 +401,7 @@ void Witness::ConfirmCoordinators() {
 void Witness::AddGauges(NodeMetrics& metrics) const {
   for (const auto& [owner, replica] : replicas_) {
     metrics.witness_facts += replica.table.GetFacts().size();
-    if (!IsNeeded(replica)) {
+    if (!IsNeeded(replica) || IsAbandoned(replica)) {
       metrics.witnessed_hosts += successes_.IsAwaited(owner);
       continue;
     }

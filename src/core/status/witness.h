@@ -68,6 +68,7 @@ class Witness {
     bool needs_review = false;
     int notice_count = 0;  // Since then.
     std::unique_ptr<Deputy> deputy;
+    Time takeover_time;  // When `deputy` was created.
     Timer ack_timer;  // Lets the writes of one sync share an acknowledgement.
     Timer takeover_timer;
     Timer resignation_timer;
@@ -87,6 +88,8 @@ class Witness {
   [[nodiscard]] static bool MayVote(const Replica& replica, const WitnessOpenFrame& request);
   // Whether the owner's facts or its watermark depend on this replica.
   [[nodiscard]] bool IsNeeded(const Replica& replica) const;
+  // Whether the owner has left without flows, and its deputy finds no quorum. No gauge counts that.
+  [[nodiscard]] bool IsAbandoned(const Replica& replica) const;
   [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {
     return IsNeeded(replica) && NeedsHeartbeats(replica.table, replica.table.GetWitnesses());
   }
@@ -97,6 +100,8 @@ class Witness {
   void RequestReview(Replica& replica);
   void HandleTakeoverTimeout(Replica& replica);
   void HandleResignation(Replica& replica);
+  // Call after a change of the membership, and after a coordinator has filled `replica`.
+  void UpdateRemoval(Replica& replica);
   void HandleRemovalTimeout(Replica& replica);
   void StartDiscard(Replica& replica);
   void DiscardSlice(Replica& replica);

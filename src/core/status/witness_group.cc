@@ -196,7 +196,7 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
            link->silent_tick_count > 2 ||
            (NeedsHeartbeats(table_, GetWitnessSet()) && !coordination_.peers.IsConfirmed(host));
   });
-  const bool is_deputy_unsafe = !IsOwner() && (!delegate_.IsCaughtUp() || witnesses.size() < 2);
+  const bool is_deputy_unsafe = !IsOwner() && (!delegate_.IsCaughtUp() || (witnesses.size() < 2 && !delegate_.IsOwnerWithoutFlows()));
   return std::max<size_t>(count, target_.witnesses != witnesses || is_deputy_unsafe);
 }
 
@@ -262,14 +262,11 @@ void WitnessGroup::Update() {
 }
 
 void WitnessGroup::HandleSearchResponse(HostId peer, const WitnessStateFrame& frame) {
-  if (frame.witnesses.version != FactVersion{}) informed_hosts_.insert(peer);
+  if (frame.witnesses.version == FactVersion{}) return;
+  informed_hosts_.insert(peer);
   if (state_ != CoordinatorState::kSearching) return;
-  if (frame.witnesses.version != FactVersion{}) {
-    has_had_facts_ |= frame.has_had_facts;
-    coordination_.ballot.epoch = std::max(coordination_.ballot.epoch, frame.ballot.epoch);
-  } else if (frame.ballot.epoch != 0) {
-    AddHistory(ended_histories_, GetHistoryId(frame.ballot.epoch));
-  }
+  has_had_facts_ |= frame.has_had_facts;
+  coordination_.ballot.epoch = std::max(coordination_.ballot.epoch, frame.ballot.epoch);
 }
 
 bool WitnessGroup::IsSetForgotten() const {

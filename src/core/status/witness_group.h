@@ -199,7 +199,6 @@ class WitnessGroup {
   std::optional<WitnessSet> other_set_;  // See HasOtherHistory.
   // These store another history, and so nothing of this one.
   absl::btree_set<HostId> foreign_hosts_;
-  std::vector<HistoryId> ended_histories_;  // Of removed hosts that had this id.
   bool has_had_facts_ = false;              // In this history, as far as the search has shown.
   LogSequence switch_sequence_ = 0;         // Of the record of the last SwitchHistory.
   bool has_warned_ = false;                 // That the search waits for silent hosts.

@@ -27,8 +27,7 @@ void WitnessGroup::StartHistory() {
   set.version = {GetBallot().epoch + 1, 0};
   first_epoch_ = set.version.epoch + 1;
   set.lineage = {.is_provisional = search_ && !search_->HasAllResponses() &&
-                                   !services_.options.get_verified_boot_id,
-                 .merged_histories = ended_histories_};
+                                   !services_.options.get_verified_boot_id};
 }
 
 bool WitnessGroup::HandleOtherHistory(HostId peer, const WitnessStateFrame& frame, bool is_search) {

@@ -83,7 +83,7 @@ void WitnessSearch::SendBatch() {
                                 ? transmitter_.GetRtt().GetRetransmissionTimeout()
                                 : options.interval;
   const Time batch_time = services_.now + interval;
-  timer_.Set(offset_ < membership.link_mbps.size() || retry_count > options.burst_size ? batch_time
+  timer_.Set(offset_ < GetRingSize(membership, owner_) || retry_count > options.burst_size ? batch_time
                                                                                        : next_time);
   on_progress_();
 }
@@ -91,7 +91,7 @@ void WitnessSearch::SendBatch() {
 bool WitnessSearch::HasAllResponses() const {
   const Membership& membership = *services_.options.membership;
   return VisitRing(membership, owner_, 1, [&](HostId host) { return HasResponded(host); }) >=
-         membership.link_mbps.size();
+         GetRingSize(membership, owner_);
 }
 
 bool WitnessSearch::IsAwaited(HostId host) const {
@@ -109,7 +109,7 @@ size_t WitnessSearch::CountAwaitedHosts() const {
 }
 
 bool WitnessSearch::IsFinished() const {
-  if (offset_ < services_.options.membership->link_mbps.size()) return false;
+  if (offset_ < GetRingSize(*services_.options.membership, owner_)) return false;
   return queries_.size() <= 1 ||
          (CountAwaitedHosts() == 0 && (queries_.size() < kWitnessCount || HasTimedOut()));
 }

@@ -16,11 +16,16 @@ inline size_t GetRingDistance(HostId owner, HostId host) {
   return static_cast<HostId>(host - owner);
 }
 
+// The number of ids. A removed owner can have a higher one than every member.
+inline size_t GetRingSize(const Membership& membership, HostId owner) {
+  return std::max(membership.link_mbps.size(), size_t{owner} + 1);
+}
+
 // Calls `visit` for the other members in that order, from `offset` ids after `owner`, until it
-// returns false. Returns the offset of that host, or the number of ids.
+// returns false. Returns the offset of that host, or GetRingSize.
 template <typename Visitor>
 size_t VisitRing(const Membership& membership, HostId owner, size_t offset, Visitor visit) {
-  const size_t id_count = membership.link_mbps.size();
+  const size_t id_count = GetRingSize(membership, owner);
   for (; offset < id_count; ++offset) {
     const auto host = static_cast<HostId>((owner + offset) % id_count);
     if (membership.Contains(host) && !visit(host)) break;

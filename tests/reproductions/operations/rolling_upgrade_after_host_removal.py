@@ -40,6 +40,9 @@ def check_upgrade(cluster, options):
     for host in hosts:
         cluster.run_command(host, "drain", "--timeout", "3s")
         cluster.stop_host(host)
+        if not options.control:
+            declaration = f"{cluster.settings}\nremoved_host_ids = [{RECEIVER}]"
+            cluster.write_cluster_file(host, hosts, declaration)
         cluster.start_host(host)
         if not cluster.wait_for_repair(2 * COPY_RETENTION):
             return (
