@@ -51,7 +51,9 @@ class LogAndBlobStore final : public DiskStore {
     return payload;
   }
   void Drop(Group group) override { blobs_.BeginDrop(group, log_.Drop(group)); }
-  void MarkReplaced(Group group, LogSequence sequence) override { log_.MarkReplaced(group, sequence); }
+  void MarkReplaced(Group group, LogSequence sequence) override {
+    log_.MarkReplaced(group, sequence);
+  }
   void RequestSync() override { log_.RequestSync(); }
   [[nodiscard]] LogSequence GetAppendedSequence() const override {
     return log_.GetAppendedSequence();

@@ -24,7 +24,9 @@ class Log {
   // As in Store.
   PayloadRef Append(Group group, Bytes record, PayloadRef payload);
   LogSequence Drop(Group group);
-  void MarkReplaced(Group group, LogSequence sequence) { index_.MarkReplaced(group, sequence, appended_sequence_); }
+  void MarkReplaced(Group group, LogSequence sequence) {
+    index_.MarkReplaced(group, sequence, appended_sequence_);
+  }
   void RequestSync();
   [[nodiscard]] LogSequence GetAppendedSequence() const { return appended_sequence_; }
   [[nodiscard]] LogSequence GetDurableSequence() const { return durable_sequence_; }

@@ -116,6 +116,7 @@ struct HostState {
   // After a miss: the flows that had not arrived, sorted, if they fit in a frame.
   std::optional<std::vector<FlowId>> late_flows;
   std::optional<FlowStage> late_stage;  // After a miss; see LateReceiver.
+  uint32_t assigned_flow_count = 0;     // See ReceiverFact. ReportFrame encodes it.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -152,6 +153,8 @@ struct ReportFrame {
     codec(Fixed64{key}, state, query);
     if (query) SerializeTrailingFields(codec, outcome);
     SerializeTrailingFields(codec, has_late_offer);
+    if (Codec::kIsDecoder || state.assigned_flow_count > 0)
+      SerializeTrailingFields(codec, state.assigned_flow_count);
     codec.Require(!query || (ValidateSpec(query->spec) && ComputeKey(query->spec) == key));
   }
 };
@@ -180,10 +183,14 @@ struct StatusAckFrame {
   CoflowKey key = 0;
   Outcome outcome;
   std::optional<uint32_t> flow_count;
+  // For a lead that sent no time_left: what the receiver knows beyond `outcome`.
+  Outcome known_outcome;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, outcome, flow_count);
+    if (Codec::kIsDecoder || known_outcome != Outcome{})
+      SerializeTrailingFields(codec, known_outcome);
   }
 };
 

@@ -68,9 +68,12 @@ TEST_F(UndoneMoveTest, FlowThatArrivedAtTheNewReceiverIsDelivered) {
   MoveFlow(8);
   Send(coflow, {0, 8, 9}, kFlowSize);
   cluster->RunFor(1s);
+  // Any host that knows of the move would prevent the success.
+  cluster->GetFabric().Partition({8, 9});
   RestoreDisks();
   Send(coflow, coflow.flows[1], kFlowSize);
   EXPECT_EQ(SendToOldReceiver(), std::nullopt);
+  cluster->GetFabric().HealPartitions();
   EXPECT_THAT(ReadVerified(coflow, 8, kFlowSize), ElementsAre(0));
 }
 

@@ -180,6 +180,7 @@ void ReceivedCoflow::HandleChange() {
   const Holding* holding = inventory.FindHolding(GetKey());
   const CoflowSpec& spec = view_->spec;
   if (holding_) holding_->deadline = view_->GetDeadline();
+  if (holding != nullptr) view_->host_state.assigned_flow_count = holding->assigned_flow_count;
   if (inventory.IsKnown(GetKey())) {
     if (view_->IsMoved(services_.options.host)) inventory.MarkMoved(GetKey());
     // Without this host's manifest, and past the deadline, the coflow cannot have succeeded.

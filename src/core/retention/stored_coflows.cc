@@ -187,6 +187,16 @@ void StoredCoflows::HandleFrame(HostId peer, const WithdrawFrame& frame) {
   copy_receiver_.HandleWithdraw(peer, frame);
 }
 
+// Even an old disk has only outcomes that were announced, so this needs no catch-up.
+Outcome StoredCoflows::FindLaterOutcome(const StatusFrame& frame) {
+  if (frame.time_left || frame.outcome.IsSuccess()) return {};
+  const CoflowView* view = follower_.FindView(frame.key);
+  Outcome outcome = view != nullptr ? view->GetOutcome().GetStatuses() : Outcome{};
+  if (const auto fact = facts_.ReadFact<ReceiverFact>({frame.key, FactKind::kReceiver, 0}))
+    outcome.Merge(fact->outcome.GetStatuses());
+  return frame.outcome.Covers(outcome) ? Outcome{} : outcome;
+}
+
 void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   follower_.HandleStatus(peer, frame);
   receiver_.HandleStatus(peer, frame);
@@ -195,10 +205,11 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   const bool is_moved = frame.outcome.IsMoved(services_.options.host);
   if (is_moved) inventory_.MarkMoved(frame.key);
   if (!frame.needs_ack) return;
-  const auto acknowledge = [this, peer,
-                            ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count}] {
-    transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
-  };
+  const auto acknowledge =
+      [this, peer,
+       ack = StatusAckFrame{frame.key, frame.outcome, frame.flow_count, FindLaterOutcome(frame)}] {
+        transmitter_.Post(peer, ack, ack.outcome.HasEnded() ? kLazyDelay : 0s);
+      };
   // MoveReceiver succeeds with the new receiver's acknowledgement, so it commits the move first.
   if (holding != nullptr && peer == holding->spec.lead && !holding->spec.recomputable &&
       frame.flow_count > 0U && !frame.outcome.IsFinal(holding->spec)) {

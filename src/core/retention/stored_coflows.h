@@ -92,6 +92,8 @@ class StoredCoflows {
 
  private:
   void ReplayLog();
+  // See StatusAckFrame::known_outcome.
+  Outcome FindLaterOutcome(const StatusFrame& frame);
   void HandleCaughtUp();
   void LoadHoldings();
   void AnswerHeartbeatsIfDrained();

@@ -7,18 +7,19 @@ namespace coflow {
 bool HasLeftWithoutFlows(const Membership& membership, HostId owner, const FactTable& table) {
   if (membership.Contains(owner)) return false;
   // An owner that has drained needs no entry in removed_host_ids.
-  return membership.IsRemoved(owner) || std::ranges::all_of(table.GetFacts(), [](const auto& entry) {
-    if (entry.first.kind != FactKind::kReceiver || entry.first.index != 0) return true;
-    const auto fact = DecodeValue<ReceiverFact>(entry.second.value->GetResidentBytes());
-    return fact && fact->is_released;
-  });
+  return membership.IsRemoved(owner) ||
+         std::ranges::all_of(table.GetFacts(), [](const auto& entry) {
+           if (entry.first.kind != FactKind::kReceiver || entry.first.index != 0) return true;
+           const auto fact = DecodeValue<ReceiverFact>(entry.second.value->GetResidentBytes());
+           return fact && fact->is_released;
+         });
 }
 
 Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
                HostId owner, FactTable& table, std::function<void()> on_resigned)
     : options_(services.options),
- host_(services.options.host),
- owner_(owner),
+      host_(services.options.host),
+      owner_(owner),
       table_(table),
       on_resigned_(std::move(on_resigned)),
       group_(services, transmitter, peers, log, owner, table, *this) {

@@ -27,7 +27,7 @@ class FactTable {
  public:
   struct Entry {
     FactVersion version;
-    PayloadRef value;  // Resident.
+    PayloadRef value;              // Resident.
     LogSequence log_sequence = 0;  // Of its record.
   };
   using Map = absl::btree_map<FactId, Entry>;

@@ -88,10 +88,7 @@ void CoflowView::SendQuery() {
   last_query_time_ = std::max(follower_.services_.now, change_time_);
   first_query_time_ = std::min(first_query_time_, last_query_time_);
   follower_.transmitter_.Post(
-      spec.lead, ReportFrame{key,
-                             host_state,
-                             {{spec, last_query_time_}},
-                             {outcome_.decision, outcome_.ending, outcome_.miss_reason}});
+      spec.lead, ReportFrame{key, host_state, {{spec, last_query_time_}}, outcome_.GetStatuses()});
 }
 
 void CoflowView::ScheduleNextQuery() {

@@ -261,9 +261,17 @@ void Lead::RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& repor
   Outcome known = report.outcome;
   const auto fact = facts_.ReadFact<LeadFact>({report.key, FactKind::kLead, 0});
   if (fact && fact->is_demotion_announced) known.Merge({.decision = Status::kDemoted});
-  if (known.HasLowPriority() && !known.IsFinal(spec) &&
-      reported_outcomes_.size() < services_.options.max_coflow_count &&
-      reported_outcomes_.try_emplace(report.key, known.GetStatuses()).second) {
+  if (!reported_outcomes_.contains(report.key) &&
+      (known == Outcome{} || reported_outcomes_.size() >= services_.options.max_coflow_count)) {
+    return;
+  }
+  Outcome& reported = reported_outcomes_[report.key];
+  const bool was_relayed = reported.HasLowPriority();
+  reported.Merge(known.GetStatuses());
+  // A final outcome needs each receiver's flow_count.
+  if (!reported.HasLowPriority() || reported.IsFinal(spec)) return;
+  outcome.Merge(reported);
+  if (!was_relayed) {
     // The list on this disk can be old or absent, but each receiver also sends a Report.
     absl::btree_set<HostId> receivers;
     const auto flows = ReadFlowList(facts_, report.key, spec.flow_count);
@@ -271,17 +279,14 @@ void Lead::RelayReportedOutcome(const CoflowSpec& spec, const ReportFrame& repor
       receivers.insert((*flows)[index].receiver);
     receivers.erase(kUnknownHost);
     for (const HostId receiver : receivers) {
-      announcer_.AnnounceStatus(receiver, {report.key, known.GetStatuses()},
+      announcer_.AnnounceStatus(receiver, {report.key, reported},
                                 {.expiry = services_.now + services_.options.retry_period});
     }
   }
-  if (const auto found = reported_outcomes_.find(report.key); found != reported_outcomes_.end())
-    outcome.Merge(found->second);
 }
 
 void Lead::HandleAck(HostId peer, const StatusAckFrame& frame) {
-  LedCoflow* coflow = frame.outcome.IsMoved(peer) ? FindCoflow(frame.key) : nullptr;
-  if (coflow != nullptr) coflow->HandleRecordedMove(peer);
+  if (LedCoflow* coflow = FindCoflow(frame.key)) coflow->HandleAck(peer, frame);
 }
 
 void Lead::HandleRestart(HostId peer) {
@@ -392,6 +397,10 @@ void Lead::RestoreCoflow(const LeadFact& fact, CoflowKey key) {
       RestoreList({fact.spec, std::move(logged_list.mapped())}, ListSource::kRequest);
     }
   }
+  LedCoflow& coflow = coflows_.at(key);
+  if (const auto reported = reported_outcomes_.extract(key))
+    coflow.MergeReportedOutcome(reported.mapped());
+  coflow.PollReceivers();
   ResumeOpens(key);
 }
 

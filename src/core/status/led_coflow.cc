@@ -41,17 +41,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   recorded_move_mask_ = fact.recorded_move_mask;
   announced_.Merge(DescribeMoves(moves_));
   if (!announced_.IsFinal(spec_) && IsResumable()) {
-    // The new version supersedes any decision that the earlier incarnation left uncommitted.
-    state_ = LeadState::kResuming;
-    ScheduleDeadlineCorrection();
-    decided_.Merge({.decision = Status::kDemoted});
-    WriteFact();
-    AwaitCommit([](LedCoflow& coflow) {
-      SetState(coflow.state_, LeadState::kUnopened);
-      coflow.AnnounceOutcome(coflow.decided_);
-      if (!coflow.list_.receivers.empty()) coflow.StartRunning();
-      coflow.Decide();
-    });
+    state_ = LeadState::kPolling;
     return;
   }
   state_ = LeadState::kCommitting;
@@ -313,6 +303,8 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
         list_.GetFlows(peer).size() > kMaxFlowsPerFrame / 2) {
       lead_.peers_.CheckPathMtu(peer);
     }
+    participant.assigned_flow_count =
+        std::max(participant.assigned_flow_count, state.assigned_flow_count);
     participant.is_watching |= state.is_watching;
     participant.is_ready |= state.is_ingress_ready || state.synced_flow_count > 0;
     std::tie(participant.revocation_count, participant.synced_flow_count) =
@@ -336,6 +328,7 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
       SampleMiss(BuildOutcomeRecord(slow_flows));
     }
   }
+  MergeReportedOutcome(frame.outcome);
   if (state_ == LeadState::kUnopened || state_ == LeadState::kRunning) {
     const bool is_obsolete = state.failure == MissReason::kRefused &&
                              std::ranges::count(moves_, peer, &ReceiverMove::from) > 0;
@@ -399,11 +392,12 @@ bool LedCoflow::ConfirmReceivers() {
 
 void LedCoflow::Decide() {
   if (state_ != LeadState::kUnopened && state_ != LeadState::kRunning) return;
+  AdoptReportedEnding();
   const NodeServices& services = GetServices();
   const Time now = services.now;
   const bool is_running = state_ == LeadState::kRunning;
   if (unsynced_count_ > 0) sync_time_ = kNever;
-  const bool is_synced = is_running && unsynced_count_ == 0 && ConfirmReceivers();
+  const bool is_synced = is_running && unsynced_count_ == 0 && !HasLostMove() && ConfirmReceivers();
   // A decision to complete must leave time for its commit. But only the true deadline makes a
   // coflow that is already synced late.
   const Time cutoff = deadline_ - lead_.timing_.GetAnnouncementDelay(spec_);
@@ -580,7 +574,8 @@ StatusFrame LedCoflow::MakeStatusFrame(HostId host) const {
   StatusFrame frame{.key = key_, .outcome = announced_};
   const bool is_deciding = state_ == LeadState::kFinished
                                ? IsCurrentLead(services, spec_) || finished_after_
-                               : state_ != LeadState::kResuming &&
+                               : state_ > LeadState::kResuming &&
+                                     (announced_.HasEnded() || !reported_.HasEnded()) &&
                                      (services.now < deadline_ || announced_.Covers(decided_) ||
                                       lead_.facts_.IsBacklogged());
   if (is_deciding) frame.time_left = deadline_ - services.now;
@@ -650,6 +645,7 @@ void LedCoflow::HandleDrain() {
 }
 
 void LedCoflow::HandleTimeout() {
+  if (state_ == LeadState::kPolling) return CommitResumption();
   if (state_ == LeadState::kCommitting) {
     if (!decided_.IsSuccess() && !lead_.facts_.GetFencingError()) AnnounceOutcome(decided_);
     return;

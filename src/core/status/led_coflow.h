@@ -9,6 +9,8 @@
 //   - No later incarnation knows of a recomputable coflow, so nothing about it is written.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "core/outcome_record.h"
 #include "core/port/load_shedder.h"
 #include "core/status/deadline_record.h"
@@ -23,6 +25,7 @@ namespace coflow {
 class Lead;
 
 enum class LeadState : uint8_t {
+  kPolling,     // This incarnation asks the receivers what an earlier one has announced.
   kResuming,    // This incarnation is committing its own version of an earlier one's fact.
   kUnopened,    // The flow list is not known yet.
   kRunning,     // Receivers get their lists, and their reports count.
@@ -32,7 +35,8 @@ enum class LeadState : uint8_t {
 
 constexpr bool IsValidTransition(LeadState from, LeadState to) {
   return static_cast<int>(to) == static_cast<int>(from) + 1 ||
-         (from == LeadState::kUnopened && to == LeadState::kCommitting);
+         ((from == LeadState::kResuming || from == LeadState::kUnopened) &&
+          to == LeadState::kCommitting);
 }
 
 class LedCoflow {
@@ -60,8 +64,11 @@ class LedCoflow {
     return std::ranges::count(moves_, move) > 0;
   }
   void HandleReport(HostId peer, const ReportFrame& frame);
-  // `receiver` has committed that its flows were moved.
-  void HandleRecordedMove(HostId receiver);
+  void HandleAck(HostId peer, const StatusAckFrame& frame);
+  // `outcome` is what some host knows of the announcements of any incarnation.
+  void MergeReportedOutcome(const Outcome& outcome);
+  // Call once the list of an earlier incarnation's coflow is restored.
+  void PollReceivers();
   void HandleRestart(HostId peer);
   // `receiver` has become silent, still is, or responds again.
   void UpdateReachability(HostId receiver);
@@ -87,6 +94,7 @@ class LedCoflow {
     std::optional<uint32_t> list_index;  // Of its last request for the list.
     uint32_t synced_flow_count = 0;
     uint32_t revocation_count = 0;
+    uint32_t assigned_flow_count = 0;
     bool is_watching = false;
     bool is_ready = false;  // Its ingress port agrees to admission.
     std::optional<std::vector<FlowId>> late_flows;
@@ -100,6 +108,12 @@ class LedCoflow {
   [[nodiscard]] uint32_t GetUnrecordedMoveMask(HostId receiver) const;
   [[nodiscard]] bool IsSynced(HostId receiver) const;
   [[nodiscard]] bool IsReady(HostId receiver) const;
+  void CommitResumption();
+  void AdoptReportedEnding();
+  // Whether a host knows of a move that `moves_` lacks. The coflow cannot succeed without it.
+  [[nodiscard]] bool HasLostMove() const;
+  // `receiver` has committed that its flows were moved.
+  void HandleRecordedMove(HostId receiver);
   void ScheduleDeadlineCorrection();
   void CorrectDeadline();
   void CountReceivers();
@@ -148,8 +162,10 @@ class LedCoflow {
   Time deadline_;
   Outcome decided_;
   Outcome announced_;
-  bool is_acknowledged_ = false;        // See LeadFact.
-  bool is_demotion_announced_ = false;  // See LeadFact.
+  Outcome reported_;                          // See MergeReportedOutcome.
+  absl::btree_set<HostId> polled_receivers_;  // That have not responded.
+  bool is_acknowledged_ = false;              // See LeadFact.
+  bool is_demotion_announced_ = false;        // See LeadFact.
 
   FlowList list_;  // After a success it names only the receivers.
   std::vector<ReceiverMove> moves_;

@@ -108,7 +108,8 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
   if (replica == nullptr) return frame;
   frame.is_verified = replica->is_verified;
   frame.has_other_coordinator =
-      replica->coordinator != peer && services_.options.membership->Contains(replica->coordinator) &&
+      replica->coordinator != peer &&
+      services_.options.membership->Contains(replica->coordinator) &&
       services_.now < replica->contact_time + ConvertTicks(WitnessTicks::kCoordinator);
   frame.ballot = replica->table.GetBallot();
   frame.witnesses = replica->table.GetWitnesses();

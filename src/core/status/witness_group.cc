@@ -196,7 +196,9 @@ size_t WitnessGroup::CountLaggingWitnesses() const {
            link->silent_tick_count > 2 ||
            (NeedsHeartbeats(table_, GetWitnessSet()) && !coordination_.peers.IsConfirmed(host));
   });
-  const bool is_deputy_unsafe = !IsOwner() && (!delegate_.IsCaughtUp() || (witnesses.size() < 2 && !delegate_.IsOwnerWithoutFlows()));
+  const bool is_deputy_unsafe =
+      !IsOwner() &&
+      (!delegate_.IsCaughtUp() || (witnesses.size() < 2 && !delegate_.IsOwnerWithoutFlows()));
   return std::max<size_t>(count, target_.witnesses != witnesses || is_deputy_unsafe);
 }
 

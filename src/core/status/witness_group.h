@@ -199,10 +199,10 @@ class WitnessGroup {
   std::optional<WitnessSet> other_set_;  // See HasOtherHistory.
   // These store another history, and so nothing of this one.
   absl::btree_set<HostId> foreign_hosts_;
-  bool has_had_facts_ = false;              // In this history, as far as the search has shown.
-  LogSequence switch_sequence_ = 0;         // Of the record of the last SwitchHistory.
-  bool has_warned_ = false;                 // That the search waits for silent hosts.
-  uint64_t durable_epoch_ = 0;              // On the owner's disk.
+  bool has_had_facts_ = false;       // In this history, as far as the search has shown.
+  LogSequence switch_sequence_ = 0;  // Of the record of the last SwitchHistory.
+  bool has_warned_ = false;          // That the search waits for silent hosts.
+  uint64_t durable_epoch_ = 0;       // On the owner's disk.
   uint64_t epoch_ = 0;
   uint64_t first_epoch_ = 0;  // Of the history, if this coordinator has started it.
   int loss_tick_count_ = WitnessTicks::kLoss;

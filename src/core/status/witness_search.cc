@@ -83,8 +83,9 @@ void WitnessSearch::SendBatch() {
                                 ? transmitter_.GetRtt().GetRetransmissionTimeout()
                                 : options.interval;
   const Time batch_time = services_.now + interval;
-  timer_.Set(offset_ < GetRingSize(membership, owner_) || retry_count > options.burst_size ? batch_time
-                                                                                       : next_time);
+  timer_.Set(offset_ < GetRingSize(membership, owner_) || retry_count > options.burst_size
+                 ? batch_time
+                 : next_time);
   on_progress_();
 }
 

@@ -1,0 +1,93 @@
+// Beyond the fault model: a lead and all its witnesses return to old disks, but other hosts still
+// know what the lead has announced since.
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+// Host 0 leads, and hosts 1 to 3 are its witnesses. Hosts 4 and 5 receive, and host 6 sends.
+class RestoredLeadTest : public QuorumTest {
+ protected:
+  void OpenAndBackUp() {
+    StartCluster(9);
+    coflow = Create(0, {.timeout = 30s, .flows = {{0, 4, 6}, {1, 5, 6}}});
+    Open(coflow);
+    cluster->RunFor(1s);
+    for (const HostId host : {0, 1, 2, 3})
+      backups[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+  }
+  void RestoreBackups() {
+    for (const auto& [host, backup] : backups) GetHost(host).Kill();
+    RestoreSnapshots(backups);
+  }
+  std::optional<Status> GetStatus() {
+    const Log log = GetHost(0).Submit(StatusRequest{coflow.spec});
+    const auto* update = Finish(log).GetLast<StatusUpdate>();
+    return update == nullptr ? std::nullopt : std::optional(update->status);
+  }
+
+  Coflow coflow;
+  Snapshots backups;
+};
+
+TEST_F(RestoredLeadTest, SuccessIsNotFollowedByAMiss) {
+  for (const Duration delay : {3s, 40s}) {
+    SCOPED_TRACE(delay / 1s);
+    OpenAndBackUp();
+    for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, kFlowBytes);
+    cluster->RunFor(delay);
+    ASSERT_EQ(GetStatus(), Status::kComplete);
+    GetHost(4).Kill();
+    Restart(5);
+    RestoreBackups();
+    EXPECT_NE(GetStatus(), Status::kDemoted);
+    cluster->RunFor(30s);
+    EXPECT_EQ(GetStatus(), Status::kComplete);
+  }
+}
+
+TEST_F(RestoredLeadTest, CancelledCoflowDoesNotResume) {
+  OpenAndBackUp();
+  Finish(GetHost(0).Submit(CancelRequest{coflow.spec}));
+  cluster->RunFor(1s);
+  RestoreBackups();
+  EXPECT_EQ(GetStatus(), Status::kMissed);
+}
+
+TEST_F(RestoredLeadTest, AdmissionIsNotFollowedByADemotion) {
+  OpenAndBackUp();
+  DropFrames<DataFrame>(INT_MAX, [](const auto& frame) { return frame.offset > 500'000; });
+  for (const ExpectedFlow& flow : coflow.flows) Send(coflow, flow, 1'000'000);
+  cluster->RunFor(1s);
+  ASSERT_EQ(GetStatus(), Status::kAdmitted);
+  RestoreBackups();
+  EXPECT_EQ(GetStatus(), Status::kAdmitted);
+}
+
+TEST_F(RestoredLeadTest, OldReceiverDoesNotAcceptAMovedFlow) {
+  for (const bool restarts : {false, true}) {
+    for (const bool repeats_move : {false, true}) {
+      SCOPED_TRACE(testing::Message() << restarts << " " << repeats_move);
+      OpenAndBackUp();
+      GetHost(4).Kill();
+      const MoveRequest move{coflow.spec, 4, 7};
+      ASSERT_EQ(GetError(GetHost(0).Submit(move)), std::nullopt);
+      cluster->RunFor(1s);
+      RestoreBackups();
+      if (restarts) Restart(7);
+      StartHosts({4});
+      cluster->RunFor(2s);
+      const Log old_send = Send(coflow, {0, 4, 8}, kFlowBytes);
+      Send(coflow, coflow.flows[1], kFlowBytes);
+      cluster->RunFor(2s);
+      if (repeats_move) {
+        EXPECT_EQ(GetError(GetHost(0).Submit(move)), std::nullopt);
+        EXPECT_EQ(GetError(Send(coflow, {0, 7, 6}, kFlowBytes)), std::nullopt);
+      }
+      EXPECT_EQ(GetError(old_send), repeats_move ? ErrorCode::kConflict : ErrorCode::kMissed);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coflow
