@@ -1,19 +1,20 @@
-# K540: After a lost worker, the next query of a persisted Dask shuffle clears its `DataLossError` and mixes two computations
+# K540: After a lost worker, the next query of a persisted Dask shuffle cleared its `DataLossError`
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: The key is random, and a worker that holds only consumed partitions is killed during `itertuples`. The
-barrier raises `DataLossError`, but the client never sees it. In about half of the runs the iteration ends with 8% of
-the rows missing and 8% duplicated, and the persisted frame stays mixed for later queries. This breaks D5 and the fix of
-K426.
+**Symptom**: With a random key and a worker killed during `itertuples`, 8% of the rows were missing and 8% duplicated,
+without an error.
 
-**Cause**: When a graph uses a finished task whose dependency has failed, Dask moves that task from `memory` to `erred`,
-and then runs it and the failed barrier again. Those transitions have an `update-graph` stimulus, so
-`LineageTable.handle_transition` sets `is_new_query`, and the run releases nothing and raises nothing. The scheduler's
-transition log shows this sequence.
+**Cause**: When a graph uses a finished task whose dependency has failed, Dask discards that result and runs the failed
+barrier again. That run counted as a new query's, which releases and raises nothing.
 
-**Tests**: `connectors/dask_query_revives_failed_barrier`.
+**Fix**: A lost result is recorded until a run has replaced it, whatever starts that run.
+
+**Cost**: Queries of that shuffle fail until the client has dropped its futures, as the error says.
+
+**Tests**: `test_later_query_does_not_clear_a_data_loss`. The script is
+`tests/reproductions/connectors/dask_query_revives_failed_barrier.py`.

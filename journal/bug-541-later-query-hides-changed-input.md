@@ -1,17 +1,20 @@
-# K541: After another query of a changed input, a lost worker makes Dask's `itertuples` mix two computations
+# K541: After another query of a changed input, a lost worker made Dask's `itertuples` mix two computations
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: The source changes once during `itertuples` of a persisted shuffle, the client persists a slice of the same
-shuffle, and a worker is killed. 22% of the rows are missing and 22% duplicated, without an error. Without the second
-query, the iteration raises `DataLossError`. This breaks D5.
+**Symptom**: 22% of the rows were missing and 22% duplicated, without an error.
 
-**Cause**: The second query replaces `Lineage.digest`. After the loss, `handle_worker_loss` releases the outdated tasks
-without `_explain_irreplaceable_results`, and the new run has the latest digest, so `has_consumed_results` is never
-checked.
+**Cause**: The second query replaced the shuffle's digest. After the loss, the first query's results were replaced
+without a check for consumed ones.
 
-**Tests**: `connectors/dask_later_query_hides_changed_input`.
+**Fix**: Each result of an earlier query keeps its own digest. If one is lost and they cannot all be replaced, the
+barrier runs again and raises `DataLossError` unless it gets that digest.
+
+**Cost**: Outputs of the later query from which the lost result would be computed fail too.
+
+**Tests**: `test_later_query_does_not_hide_a_changed_input`. The script is
+`tests/reproductions/connectors/dask_later_query_hides_changed_input.py`.

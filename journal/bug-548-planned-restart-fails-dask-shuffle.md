@@ -1,15 +1,18 @@
-# K548: The documented drain before a restart fails a Dask shuffle
+# K548: The documented drain before a restart failed a Dask shuffle
 
-Status: open
+Status: fixed
 
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: The operator follows docs/operations.md#restart-or-upgrade: `coflow drain --timeout 30s`, and then a
-restart. A shuffle with 600 s that starts meanwhile raises `UnavailableError` ("host 1 is draining") after 12 s. D5
-promises that it survives a restart, and D6 that only a full disk or a dead daemon fails it.
+**Symptom**: A shuffle raised `UnavailableError` ("host 1 is draining") after 12 s.
 
-**Cause**: A draining host refuses `Open` at once, so `_retry_transfer` uses up its five attempts in 7.6 s.
+**Cause**: A draining host refuses `Open` at once, so five attempts took 7.6 s.
 
-**Tests**: `connectors/dask_planned_restart_fails_shuffle`.
+**Fix**: That refusal uses up no attempt before the shuffle's `timeout`.
+
+**Cost**: If the host keeps draining, the error comes only after `timeout`.
+
+**Tests**: `test_shuffle_waits_for_a_draining_host`. The script is
+`tests/reproductions/connectors/dask_planned_restart_fails_shuffle.py`.

@@ -1,15 +1,18 @@
-# K549: A daemon restart of 20 s fails a worker's first Dask shuffle
+# K549: A daemon restart of 20 s failed a worker's first Dask shuffle
 
-Status: open
+Status: fixed
 
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: The shuffle raises `UnavailableError` ("cannot connect to coflowd") after 12 s. docs/dask.md says that each
-of five attempts lasts 30 s without a daemon (D5, D6). Workers that have run a shuffle before survive the same restart.
+**Symptom**: The shuffle raised `UnavailableError` ("cannot connect to coflowd") after 12 s.
 
-**Cause**: The fix of K159 needs a connected client. `get_coflow_client` connects at the first use and fails at once
-without a daemon, so the five attempts span 7.6 s.
+**Cause**: Only a connected client waited for its daemon.
 
-**Tests**: `connectors/dask_first_shuffle_fails_during_restart`.
+**Fix**: A worker retries its first connection for 30 s.
+
+**Cost**: A wrong socket path fails only after five such attempts.
+
+**Tests**: `test_barrier_waits_for_a_daemon_that_restarts`. The script is
+`tests/reproductions/connectors/dask_first_shuffle_fails_during_restart.py`.

@@ -1,16 +1,20 @@
-# K550: If a Dask client keeps an aggregate of a shuffle, a lost worker mixes the partitions that it consumes
+# K550: If a Dask client kept an aggregate of a shuffle, a lost worker mixed the partitions that it consumed
 
-Status: open
+Status: fixed
 
 Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: The key is random. The client fetches the partitions in turn and drops each future, but keeps the future of
-a count of all rows. After a worker is killed, 22% of the rows that it gets are missing and 22% duplicated, without an
-error. Without the count it gets `DataLossError`, as docs/dask.md promises once a future was dropped (D5, K59).
+**Symptom**: With a random key, 22% of the rows were missing and 22% duplicated, without an error.
 
-**Cause**: `_explain_irreplaceable_results` sees a dropped future only when Dask forgets its task. A task that has a
-dependent is only released, so it stays among the barrier's dependents, and `has_consumed_results` stays false.
+**Cause**: A future counted as dropped only once Dask had forgotten its task, and Dask keeps a task that has a
+dependent.
 
-**Tests**: `connectors/dask_kept_aggregate_hides_consumed_rows`.
+**Fix**: A finished result counts as consumed as soon as no client wants it.
+
+**Cost**: With a changed input, a loss after the client has dropped an intermediate future now raises `DataLossError`,
+even if it never fetched that future.
+
+**Tests**: `test_kept_aggregate_does_not_hide_a_consumed_output`. The script is
+`tests/reproductions/connectors/dask_kept_aggregate_hides_consumed_rows.py`.

@@ -725,13 +725,106 @@ def test_stalled_disk_uses_up_no_attempt(dask_client):
 def test_changed_input_fails_after_the_client_has_consumed_a_partition(dask_client):
     frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
     frame = frame.persist()
-    distributed.wait(frame, timeout=120)
-    task_count = dask_client.run_on_scheduler(count_tasks)
-    frame.get_partition(0).compute()
-    wait_until(lambda: dask_client.run_on_scheduler(count_tasks) == task_count)
+    consume_first_partition(dask_client, frame)
     last_output = distributed.futures_of(frame)[-1]
     kill_holder(dask_client, last_output)
     future = dask_client.submit(len, last_output)
+    assert isinstance(future.exception(timeout=120), coflow.DataLossError)
+
+
+def consume_first_partition(client, frame):
+    distributed.wait(frame, timeout=120)
+    task_count = client.run_on_scheduler(count_tasks)
+    frame.get_partition(0).compute()
+    wait_until(lambda: client.run_on_scheduler(count_tasks) == task_count)
+
+
+def assert_query_succeeds_after_cancel(client, futures, frame):
+    client.cancel(futures)
+    wait_until(lambda: client.run_on_scheduler(count_tasks) == 0)
+    assert list_rows(client, frame) == list(range(ROW_COUNT))
+
+
+def test_later_query_does_not_clear_a_data_loss(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    persisted = frame.persist()
+    consume_first_partition(dask_client, persisted)
+    outputs = distributed.futures_of(persisted)
+    kill_holder(dask_client, outputs[0])
+    wait_until(lambda: outputs[0].status == "error")
+    # Dask discards each surviving output that a graph uses, and then runs the barrier again.
+    holders = dask_client.who_has(outputs)
+    survivor = next(output for output in outputs if holders[output.key])
+    future = dask_client.submit(len, survivor)
+    distributed.wait(future, timeout=120)
+
+    def is_idle(dask_scheduler):
+        states = {task.state for task in dask_scheduler.tasks.values()}
+        return states <= {"memory", "released", "erred"}
+
+    wait_until(lambda: dask_client.run_on_scheduler(is_idle))
+    assert not dask_client.who_has([survivor])[survivor.key]
+    assert_query_succeeds_after_cancel(dask_client, [future, *outputs], frame)
+
+
+@pytest.mark.parametrize("keeps_later_outputs", [False, True])
+def test_later_query_does_not_hide_a_changed_input(
+    dask_client, cluster_directory, keeps_later_outputs
+):
+    def assign_keys(partition):
+        return partition.assign(key=partition.row + (cluster_directory / "changed").exists())
+
+    frame = create_dask_frame().map_partitions(assign_keys)
+    frame = frame.shuffle("key", npartitions=12, shuffle_method="coflow")
+    first = frame.map_partitions(lambda rows: rows.copy()).persist()
+    consume_first_partition(dask_client, first)
+    (cluster_directory / "changed").touch()
+    second = distributed.futures_of(
+        (frame if keeps_later_outputs else frame.partitions[:2]).persist()
+    )
+    distributed.wait(second, timeout=120)
+    dask_client.amm.stop()  # It would drop the replicas.
+    dask_client.replicate(second)
+    outputs = distributed.futures_of(first)
+    kill_holder(dask_client, outputs[-1])
+    future = dask_client.submit(len, outputs[-1])
+    assert isinstance(future.exception(timeout=120), coflow.DataLossError)
+    assert_query_succeeds_after_cancel(dask_client, [future, *outputs, *second], frame)
+
+
+@pytest.mark.parametrize("is_deterministic", [False, True])
+@pytest.mark.parametrize("earlier_query_count", [1, 2])
+def test_query_that_includes_earlier_results(dask_client, is_deterministic, earlier_query_count):
+    frame = create_dask_frame() if is_deterministic else create_randomly_keyed_frame()
+    frame = frame.shuffle("key", shuffle_method="coflow")
+    outputs, futures = frame.to_delayed(), []
+    for query in [outputs[:3], outputs[3:]][:earlier_query_count]:
+        futures += dask_client.compute(query)
+        expected = dask_client.gather(futures)
+    task_count = dask_client.run_on_scheduler(count_tasks)
+    if earlier_query_count == 2:
+        outputs = [dask.delayed(pandas.concat)(outputs)]
+    if is_deterministic:
+        assert sorted(pandas.concat(dask.compute(*outputs)).row) == list(range(ROW_COUNT))
+    else:
+        with pytest.raises(coflow.DataLossError, match="earlier query"):
+            dask.compute(*outputs)
+    if earlier_query_count == 1:
+        wait_until(lambda: dask_client.run_on_scheduler(count_tasks) == task_count)
+        assert_partitions_equal(dask_client.submit(list, futures).result(timeout=120), expected)
+    assert_query_succeeds_after_cancel(dask_client, futures, frame)
+
+
+def test_kept_aggregate_does_not_hide_a_consumed_output(dask_client):
+    frame = create_randomly_keyed_frame().shuffle("key", npartitions=12, shuffle_method="coflow")
+    outputs = distributed.futures_of(dask_client.persist(frame))
+    aggregate = dask_client.submit(len, outputs)
+    assert aggregate.result(timeout=120) == len(outputs)
+    key = outputs[0].key
+    outputs.pop(0).release()
+    wait_until(lambda: all(key not in keys for keys in dask_client.has_what().values()))
+    kill_holder(dask_client, outputs[0])
+    future = dask_client.submit(len, outputs[0])
     assert isinstance(future.exception(timeout=120), coflow.DataLossError)
 
 
@@ -772,8 +865,21 @@ def test_array_of_one_output_partition(dask_client):
     assert actual[:, 0].tolist() == create_frame().sort_values("row").key[10:21].tolist()
 
 
-def test_barrier_waits_for_a_daemon_that_restarts(dask_client, cluster):
-    dask_client.compute(create_dask_frame(2).shuffle("key", shuffle_method="coflow")).result(120)
+def test_shuffle_waits_for_a_draining_host(dask_client, cluster, build_directory):
+    command = [build_directory / "bin/coflow", "drain", "--timeout=0"]
+    assert subprocess.call([*command, "--socket", cluster.get_socket_path(1)]) in (0, 11)
+    future = dask_client.compute(create_dask_frame().shuffle("row", shuffle_method="coflow"))
+    time.sleep(15)  # Longer than the delays between the five attempts of a transfer.
+    assert not future.done()
+    cluster.kill_host(1)
+    cluster.start_host(1)
+    assert_eq(future.result(timeout=120), create_frame())
+
+
+@pytest.mark.parametrize("is_first_shuffle", [False, True])
+def test_barrier_waits_for_a_daemon_that_restarts(dask_client, cluster, is_first_shuffle):
+    method = "tasks" if is_first_shuffle else "coflow"
+    dask_client.compute(create_dask_frame(2).shuffle("key", shuffle_method=method)).result(120)
     cluster.kill_host(1)
     future = dask_client.compute(create_dask_frame().shuffle("key", shuffle_method="coflow"))
     time.sleep(11)  # Longer than the delays between the five attempts of a transfer.

@@ -166,17 +166,23 @@ class Coordinator(SchedulerPlugin):
             {task.key: "released" for task in tasks if task.state != "erred"}, stimulus_id
         )
         self._scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
+        self._lineages.handle_lost_results()
+
+    def update_graph(
+        self, scheduler: Any, *, keys: set[Any], tasks: list[Any], **kwargs: Any
+    ) -> None:
+        self._lineages.handle_query(keys, tasks)
 
     def transition(self, key: Any, start: str, finish: str, *args: Any, **kwargs: Any) -> None:
         if finish in ("released", "erred", "forgotten"):
             self._discard_run(key)
-        self._lineages.handle_transition(key, finish, kwargs["stimulus_id"])
+        self._lineages.handle_transition(key, start, finish, kwargs["stimulus_id"])
 
     def remove_worker(self, scheduler: Any, worker: str, **kwargs: Any) -> None:
         for barrier_key, state in list(self._state_by_barrier.items()):
             if worker in state.list_participants():
                 self.restart_shuffle(barrier_key, f"worker {worker} left")
-        self._lineages.handle_worker_loss()
+        self._lineages.handle_lost_results()
 
     def valid_workers_downscaling(self, scheduler: Any, workers: list[Any]) -> list[Any]:
         """An adaptive cluster keeps the workers of a run, which look idle but hold its spools."""

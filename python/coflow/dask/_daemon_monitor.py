@@ -20,6 +20,11 @@ def is_disk_stall(error: Exception) -> bool:
     return isinstance(error, ResourceExhaustedError) and "the disk is stalled" in str(error)
 
 
+def is_host_draining(error: Exception) -> bool:
+    """A drain precedes a planned restart, and has the error code of a daemon that is down."""
+    return isinstance(error, UnavailableError) and "is draining" in str(error)
+
+
 class DaemonMonitor:
     """Watches this worker's daemon during one wait."""
 

@@ -8,7 +8,7 @@ outputs together have it twice or not at all. The functions here run on the sche
 import dataclasses
 import graphlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 
 from coflow import DataLossError
@@ -29,16 +29,26 @@ class Lineage:
     output_keys: set[Any] = dataclasses.field(default_factory=set)
     receivers: tuple[str, ...] = ()
     """The worker of each bucket in the latest run."""
-    is_new_query: bool = False
-    """The next run is for a graph that a client has submitted, and replaces no lost result."""
+    is_routed: bool = False
+    """The latest run has passed its checks, and can still produce outputs."""
+    has_lost_result: bool = False
+    """The next run replaces lost results. Otherwise it only serves a new query."""
     earlier_keys: set[Any] = dataclasses.field(default_factory=set)
-    """The tasks after the barrier that had started when that graph arrived."""
-    outdated_keys: set[Any] = dataclasses.field(default_factory=set)
-    """The tasks of earlier queries, whose results have other rows than the latest run."""
+    """The tasks after the barrier that had started when that run became necessary."""
+    outdated_digests: dict[Any, bytes] = dataclasses.field(default_factory=dict)
+    """By the key of each task of an earlier query, whose rows are not those of the latest run."""
+    reused_digests: dict[Any, set[bytes]] = dataclasses.field(default_factory=dict)
+    """By each key that a query requests: the digests of the earlier results that it includes."""
     result_keys: set[Any] = dataclasses.field(default_factory=set)
     """The tasks after the barrier whose results a client could fetch."""
     has_consumed_results: bool = False
-    """Dask has forgotten one of those, so it cannot replace what the client has seen."""
+    """Dask has freed one of those, so it cannot replace what the client has seen."""
+
+    def has_dropped_future(self, barrier: Any) -> bool:
+        return self.has_consumed_results or any(
+            task.key in self.result_keys and not task.who_wants
+            for task in _list_descendants([barrier])
+        )
 
 
 def _list_descendants(tasks: Iterable[Any]) -> list[Any]:
@@ -56,14 +66,32 @@ def _list_descendants(tasks: Iterable[Any]) -> list[Any]:
     return list(sorter.static_order())
 
 
-def _find_ancestors(task: Any) -> set[Any]:
+def _find_ancestors(*tasks: Any) -> set[Any]:
     ancestors: set[Any] = set()
-    pending = [task]
+    pending = list(tasks)
     while pending:
         dependencies = pending.pop().dependencies - ancestors
         ancestors |= dependencies
         pending += dependencies
     return ancestors
+
+
+def _find_needed_tasks(requested_tasks: Iterable[Any]) -> set[Any]:
+    """Returns the tasks that Dask will run for a query, and the started ones that it reuses."""
+    needed_tasks = set(requested_tasks)
+    pending = list(needed_tasks)
+    while pending:
+        if (task := pending.pop()).state not in _STARTED_STATES:
+            pending += task.dependencies - needed_tasks
+            needed_tasks |= task.dependencies
+    return needed_tasks
+
+
+def _make_changed_input_error(barrier: Any, reason: str) -> DataLossError:
+    return DataLossError(
+        f"shuffle {barrier.key} had to compute its input again and got other rows, after {reason}; "
+        "drop its futures and compute all partitions again, or make the input deterministic"
+    )
 
 
 def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
@@ -78,7 +106,7 @@ def _release_tasks(scheduler: Any, tasks: list[Any]) -> None:
 def _explain_irreplaceable_results(lineage: Lineage, barrier: Any, tasks: list[Any]) -> str | None:
     if forgotten_keys := lineage.output_keys - {task.key for task in barrier.dependents}:
         return f"the client had dropped the futures of {len(forgotten_keys)} output partitions"
-    if lineage.has_consumed_results:
+    if lineage.has_dropped_future(barrier):
         return "the client had computed a result from the earlier rows and dropped its future"
     if any(task.has_lost_dependencies for task in tasks):
         return "the client had dropped scattered data that a finished task needs to run again"
@@ -91,8 +119,9 @@ class LineageTable:
     def __init__(self, scheduler: Any) -> None:
         self._scheduler = scheduler
         self._lineage_by_barrier: dict[str, Lineage] = {}
-        # The barriers before each task that has finished.
+        # The barriers before each task that has started.
         self._barriers_by_task: dict[Any, set[str]] = {}
+        self._is_release_scheduled = False
 
     def find_lineage(self, barrier_key: str) -> Lineage | None:
         return self._lineage_by_barrier.get(barrier_key)
@@ -100,69 +129,162 @@ class LineageTable:
     def record_run(self, barrier: Any, digest: bytes, receivers: tuple[str, ...]) -> None:
         lineage = self._lineage_by_barrier.setdefault(barrier.key, Lineage(digest))
         lineage.digest, lineage.receivers = digest, receivers
+        lineage.is_routed, lineage.has_lost_result = True, False
         lineage.output_keys.update(task.key for task in barrier.dependents)
         self._barriers_by_task[barrier.key] = {barrier.key}
 
     def release_outdated_results(self, barrier: Any, digest: bytes) -> list[Any]:
         """Has Dask compute the tasks after `barrier` again if it must. Returns their keys."""
         lineage = self.find_lineage(barrier.key)
-        if lineage is None or (lineage.digest == digest and not lineage.is_new_query):
+        if lineage is None:
             return []
         tasks = _list_descendants(barrier.dependents)
+        self._check_earlier_queries(lineage, barrier, tasks, digest)
         old_tasks = [task for task in tasks if task.state in _STARTED_STATES]
-        if lineage.is_new_query and not old_tasks:
+        if not lineage.has_lost_result and not old_tasks:
             del self._lineage_by_barrier[barrier.key]
             return []
         if lineage.digest == digest:
             return []
-        if lineage.is_new_query:
-            lineage.outdated_keys.update(task.key for task in old_tasks)
+        if not lineage.has_lost_result:
+            for task in old_tasks:
+                lineage.outdated_digests.setdefault(task.key, lineage.digest)
             return []
         reason = _explain_irreplaceable_results(lineage, barrier, tasks)
         if not reason and (sibling_key := self._find_sibling_with_results(barrier, tasks)):
             reason = f"shuffle {sibling_key} had produced results from the same input"
         if reason:
-            raise DataLossError(
-                f"shuffle {barrier.key} had to compute its input again and got other rows, after "
-                f"{reason}; compute all partitions again, or make the input deterministic"
-            )
+            raise _make_changed_input_error(barrier, reason)
         _logger.warning("the input of shuffle %s changed; releasing its results", barrier.key)
-        lineage.outdated_keys.clear()
+        lineage.outdated_digests.clear()
         _release_tasks(self._scheduler, tasks)
         return [task.key for task in tasks]
 
-    def handle_transition(self, key: Any, finish: str, stimulus_id: str) -> None:
+    def handle_query(self, requested_keys: Collection[Any], graph_keys: Iterable[Any]) -> None:
+        """Records the results of earlier queries that Dask reuses, because their keys are equal."""
+        task_by_key = self._scheduler.tasks
+        finished_keys = [key for key in requested_keys if task_by_key[key].state == "memory"]
+        for key in finished_keys:
+            for lineage in self._list_lineages(self._barriers_by_task.get(key, ())):
+                lineage.result_keys.add(key)
+        if len(finished_keys) == len(requested_keys):
+            return  # The client fetches its finished futures without waiting for the scheduler.
+        for barrier_key in self._lineage_by_barrier.keys() & graph_keys:
+            lineage, barrier = self._lineage_by_barrier[barrier_key], task_by_key[barrier_key]
+            needed_tasks = _find_needed_tasks(task_by_key[key] for key in requested_keys)
+            reused_tasks = [
+                task
+                for task in _list_descendants([barrier])
+                if task in needed_tasks
+                and (lineage.is_routed if task is barrier else task.state in _STARTED_STATES)
+            ]
+            digests = {
+                lineage.outdated_digests.get(task.key, lineage.digest) for task in reused_tasks
+            }
+            if len(digests) > 1 or (digests and barrier in needed_tasks and not lineage.is_routed):
+                lineage.reused_digests.update(dict.fromkeys(requested_keys, digests))
+            if len(digests) > 1:
+                self._repeat_barrier(barrier, reused_tasks)
+
+    def handle_transition(self, key: Any, start: str, finish: str, stimulus_id: str) -> None:
         if not self._lineage_by_barrier and not self._barriers_by_task:
             return
-        if finish == "waiting" and key in self._lineage_by_barrier:
-            lineage = self._lineage_by_barrier[key]
-            lineage.is_new_query = stimulus_id.startswith("update-graph")
-            tasks = _list_descendants(self._scheduler.tasks[key].dependents)
-            lineage.earlier_keys = {task.key for task in tasks if task.state in _STARTED_STATES}
-        elif finish == "memory":
-            self._record_result(self._scheduler.tasks[key])
+        task = self._scheduler.tasks.get(key)
+        if finish in ("waiting", "released", "erred") and (lineage := self.find_lineage(key)):
+            lineage.is_routed = False
+            if finish == "waiting":
+                lineage.has_lost_result |= not stimulus_id.startswith("update-graph")
+                tasks = _list_descendants(task.dependents)
+                lineage.earlier_keys = {task.key for task in tasks if task.state in _STARTED_STATES}
+        elif finish in _STARTED_STATES:
+            self._record_result(task)
         elif finish == "forgotten":
             self._lineage_by_barrier.pop(key, None)
-            for lineage in self._list_lineages(self._barriers_by_task.pop(key, ())):
+            self._barriers_by_task.pop(key, None)
+            for lineage in self._lineage_by_barrier.values():
                 lineage.has_consumed_results |= key in lineage.result_keys
                 lineage.result_keys.discard(key)
-                lineage.outdated_keys.discard(key)
+                lineage.outdated_digests.pop(key, None)
+                lineage.reused_digests.pop(key, None)
+        elif start == "memory":
+            for lineage in self._list_lineages(self._barriers_by_task.get(key, ())):
+                # Dask discards a result if a graph uses it after its dependency has failed.
+                lineage.has_lost_result |= finish == "erred"
+                if not task.who_wants and not task.waiters:
+                    lineage.has_consumed_results |= key in lineage.result_keys
+                    lineage.outdated_digests.pop(key, None)
+        if start == "erred" and not self._is_release_scheduled:
+            self._is_release_scheduled = True
+            self._scheduler.loop.add_callback(self._release_failed_barriers)
 
-    def handle_worker_loss(self) -> None:
+    def handle_lost_results(self) -> None:
         """Dask computes a lost part of an earlier query from the latest run, so all parts must."""
-        for lineage in list(self._lineage_by_barrier.values()):
-            task_by_key = self._scheduler.tasks
+        task_by_key = self._scheduler.tasks
+        for barrier_key, lineage in list(self._lineage_by_barrier.items()):
             earlier_keys = lineage.earlier_keys & task_by_key.keys()
             if any(task_by_key[key].state in _PENDING_STATES for key in earlier_keys):
-                lineage.is_new_query = False
-            tasks = [task_by_key[key] for key in lineage.outdated_keys if key in task_by_key]
-            if any(task.state in _PENDING_STATES for task in tasks):
-                lineage.outdated_keys.clear()
-                _release_tasks(self._scheduler, _list_descendants(tasks))
+                lineage.has_lost_result |= (
+                    not lineage.is_routed and task_by_key[barrier_key].state in _PENDING_STATES
+                )
+            if not (lost_tasks := self._list_lost_outdated_tasks(lineage, barrier_key)):
+                continue
+            barrier = task_by_key[barrier_key]
+            tasks = _list_descendants(task_by_key[key] for key in lineage.outdated_digests)
+            if _explain_irreplaceable_results(lineage, barrier, tasks):
+                self._repeat_barrier(barrier, lost_tasks)
+            else:
+                lineage.outdated_digests.clear()
+                _release_tasks(self._scheduler, tasks)
 
     def clear(self) -> None:
         self._lineage_by_barrier.clear()
         self._barriers_by_task.clear()
+
+    def _check_earlier_queries(
+        self, lineage: Lineage, barrier: Any, tasks: list[Any], digest: bytes
+    ) -> None:
+        """Raises DataLossError if a run with `digest` would complete results that have another."""
+        for key, digests in lineage.reused_digests.items():
+            if digests != {digest} and self._scheduler.tasks[key].state in _PENDING_STATES:
+                reason = "an earlier query had computed results that this query includes"
+                raise _make_changed_input_error(barrier, reason)
+        lost_tasks = self._list_lost_outdated_tasks(lineage, barrier.key)
+        if any(lineage.outdated_digests[task.key] != digest for task in lost_tasks):
+            raise _make_changed_input_error(
+                barrier,
+                _explain_irreplaceable_results(lineage, barrier, tasks)
+                or "a part of an earlier query was lost",
+            )
+
+    def _list_lost_outdated_tasks(self, lineage: Lineage, barrier_key: str) -> list[Any]:
+        """Returns the tasks of earlier queries that Dask is about to run on a later run's rows."""
+        return [
+            task
+            for key in lineage.outdated_digests
+            if (task := self._scheduler.tasks[key]).state in _PENDING_STATES
+            and any(
+                barrier_key in self._barriers_by_task.get(dependency.key, ())
+                and dependency.key not in lineage.outdated_digests
+                for dependency in task.dependencies
+            )
+        ]
+
+    def _repeat_barrier(self, barrier: Any, tasks: list[Any]) -> None:
+        """Makes `tasks` wait for another run, because only a barrier can raise the error."""
+        path = _find_ancestors(*tasks).union(tasks)
+        _release_tasks(
+            self._scheduler, [task for task in _list_descendants([barrier]) if task in path]
+        )
+
+    def _release_failed_barriers(self) -> None:
+        """Dask would keep the error of a dropped query, and pass it to the results of others."""
+        self._is_release_scheduled = False
+        for key in list(self._lineage_by_barrier):
+            barrier = self._scheduler.tasks.get(key)
+            if barrier is None or barrier.state != "erred":
+                continue
+            if all(task.state != "erred" for task in barrier.dependents):
+                self._scheduler.transitions({key: "released"}, "coflow-failed-query-dropped")
 
     def _find_sibling_with_results(self, barrier: Any, descendants: list[Any]) -> str | None:
         """Dask makes several shuffles of one if their queries select different columns.
@@ -175,7 +297,7 @@ class LineageTable:
             other = self._scheduler.tasks[key]
             if other in chained_tasks or ancestors.isdisjoint(_find_ancestors(other)):
                 continue
-            if lineage.has_consumed_results or any(
+            if lineage.has_dropped_future(other) or any(
                 task.state in _STARTED_STATES for task in _list_descendants(other.dependents)
             ):
                 return key
@@ -191,6 +313,12 @@ class LineageTable:
         if not barrier_keys:
             return
         self._barriers_by_task[task.key] = barrier_keys
-        if task.who_wants:
-            for lineage in self._list_lineages(barrier_keys):
-                lineage.result_keys.add(task.key)
+        for lineage in self._list_lineages(barrier_keys):
+            if task.state == "memory":
+                lineage.reused_digests.pop(task.key, None)
+                lineage.outdated_digests.pop(task.key, None)
+                if task.who_wants:
+                    lineage.result_keys.add(task.key)
+            for dependency in task.dependencies:
+                if digest := lineage.outdated_digests.get(dependency.key):
+                    lineage.outdated_digests[task.key] = digest

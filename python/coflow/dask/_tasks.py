@@ -15,7 +15,7 @@ from distributed import Reschedule, get_worker
 from coflow import CoflowError, InvalidArgumentError, MissedError
 from coflow.dask._categories import list_ordered_dtypes, set_category_dtypes, unite_ordered_dtypes
 from coflow.dask._coordinator import Coordinator
-from coflow.dask._daemon_monitor import CHECK_INTERVAL_SECONDS, is_disk_stall
+from coflow.dask._daemon_monitor import CHECK_INTERVAL_SECONDS, is_disk_stall, is_host_draining
 from coflow.dask._frames import DataFrame, split_frame
 from coflow.dask._transfer import start_transfers
 from coflow.dask._values import Routing, ShufflePlan, SplitResult
@@ -66,7 +66,8 @@ def _retry_transfer(local_run: LocalRun, operation: Callable[[], Any]) -> Any:
             break
         except (CoflowError, OSError) as error:
             delay: float | None = CHECK_INTERVAL_SECONDS
-            if not is_disk_stall(error) or time.monotonic() >= deadline:
+            is_temporary = is_disk_stall(error) or is_host_draining(error)
+            if not is_temporary or time.monotonic() >= deadline:
                 delay = None if isinstance(error, MissedError) else next(delays, None)
             if delay is None and not local_run.ended.done():
                 raise

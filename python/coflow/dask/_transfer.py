@@ -56,14 +56,18 @@ async def _send_flows(local_run: LocalRun, routing: Routing, specs: list[tuple[i
     sends: dict[tuple[int, Spec], SendHandle | Exception] = {}
 
     def start_sends() -> None:
+        client = get_coflow_client()
         for bucket, spec in specs:
             try:
                 path, size = local_run.spool.finish_flow(bucket)
-                sends[bucket, spec] = get_coflow_client().send_file(spec, flow_id, path, size=size)
+                sends[bucket, spec] = client.send_file(spec, flow_id, path, size=size)
             except (CoflowError, OSError) as error:
                 sends[bucket, spec] = error
 
-    await asyncio.to_thread(start_sends)
+    try:
+        await asyncio.to_thread(start_sends)
+    except CoflowError as error:
+        sends.update(dict.fromkeys(specs, error))
     monitor, check_time = DaemonMonitor(needs_storage=False), time.monotonic()
     while sends:
         await asyncio.sleep(_SEND_POLL_SECONDS)
