@@ -15,4 +15,6 @@ To check the mix, each of three fixes was removed in turn:
 | K25: only a declared removal waives a vote | 300 | 17 |
 | K27: a deputy catches up after each election | 1,500 | **0** |
 
-K27 needs five faults in one order, and a heal within a narrow window. Only its directed test finds it.
+K27 needs five faults in one order, and a heal within a narrow window. So clusters of five or more got a fourth round with that order, and with
+random hosts, delays and requests. Seeds 1 to 1,000 now have 5 failures without that fix (18, 279, 441, 583 and 974), and none with it. The round
+was written for K27, so it does not show that the mix finds other bugs of that depth.

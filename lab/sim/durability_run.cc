@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "sim/acknowledgement_checker.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {
@@ -32,6 +33,7 @@ class DurabilityRun {
     cluster_.RunFor(1s);
     for (const HostId host : members_) TakeBackup(host);
     for (int round = 0; round < kDurabilityRoundCount && IsValid(); ++round) RunRound();
+    if (IsValid() && members_.size() > kWitnessCount + 1) RunTakeoverRound();
     report_.coflow_count = checker_.GetCoflowCount();
     for (size_t index = 0; index < report_.coflow_count; ++index)
       report_.complete_count += checker_.IsComplete(index) ? 1 : 0;
@@ -87,12 +89,67 @@ class DurabilityRun {
     SubmitRequests();
     cluster_.RunFor(DrawDelay());
     for (uint64_t step = 1; step <= step_count; ++step) {
-      step == loss_step ? LoseDisk() : ApplyFault();
+      step == loss_step ? LoseDisk(DrawTarget(0.6)) : ApplyFault();
       ++report_.fault_count;
       cluster_.RunFor(DrawDelay());
       SubmitRequests();
       cluster_.RunFor(ToDuration(sampler_.DrawLogUniform(1e-3, 2)));
     }
+    FinishRound();
+  }
+
+  // A deputy takes over and is cut off, and the target commits without it and loses its disk.
+  // Independent faults almost never occur in that order.
+  void RunTakeoverRound() {
+    std::vector<HostId> ring = members_;
+    std::rotate(ring.begin(), std::ranges::find(ring, target_), ring.end());
+    std::set<HostId> isolated_hosts;
+    const auto isolate_host = [&](HostId id) {
+      Log(fmt::format("host {} is isolated", id));
+      isolated_hosts.insert(id);
+      ++report_.fault_count;
+    };
+    Fabric& fabric = cluster_.GetFabric();
+    fabric.SetFilter([&](const SimulatedDatagram& datagram) {
+      return !isolated_hosts.contains(datagram.source) &&
+             !isolated_hosts.contains(datagram.destination);
+    });
+    for (size_t index = 2; index <= kWitnessCount; ++index) {
+      if (DrawChance(0.8)) isolate_host(ring[index]);
+    }
+    cluster_.RunFor(ToDuration(sampler_.DrawUniform(5, 25)));
+    Log(fmt::format("host {} is paused", target_));
+    cluster_.GetHost(target_).Pause();
+    cluster_.RunFor(ToDuration(sampler_.DrawUniform(8, 20)));
+    isolate_host(ring[1]);
+    StartHost(target_);
+    for (int count = 0; count < 2; ++count) {
+      SubmitRequests();
+      cluster_.RunFor(ToDuration(sampler_.DrawLogUniform(0.1, 6)));
+    }
+    LoseDisk(target_);
+    cluster_.RunFor(ToDuration(sampler_.DrawUniform(0, 12)));
+    Log("the isolation ends");
+    DelayScans({ring.begin() + static_cast<ptrdiff_t>(1 + sampler_.DrawIndex(ring.size() - 1)), ring.end()});
+    cluster_.RunFor(DrawDelay());
+    FinishRound();
+  }
+
+  // The comparison with the replicas of `hosts` takes seconds, as it does for large tables.
+  void DelayScans(const std::set<HostId>& hosts) {
+    Log(fmt::format("the scans of hosts {} are delayed", fmt::join(hosts, ", ")));
+    cluster_.GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+      bool has_page = false;
+      DecodeFrames(datagram.GetPlaintext(), [&]<typename Message>(const Message& /*frame*/) {
+        has_page |= std::is_same_v<Message, WitnessPageFrame>;
+      });
+      return !has_page || !hosts.contains(datagram.source);
+    });
+    cluster_.RunFor(ToDuration(sampler_.DrawUniform(1, 10)));
+    cluster_.GetFabric().SetFilter(nullptr);
+  }
+
+  void FinishRound() {
     HealFaults();
     WaitForGauges();
     checker_.AuditCoflows();
@@ -127,8 +184,7 @@ class DurabilityRun {
       report_.violations.Add("progress", fmt::format("host {}: {}", id, started.error().message));
   }
 
-  void LoseDisk() {
-    const HostId id = DrawTarget(0.6);
+  void LoseDisk(HostId id) {
     SimulatedHost& host = cluster_.GetHost(id);
     const bool is_empty = DrawChance(0.6);
     Log(fmt::format("host {} stops with an {} disk", id, is_empty ? "empty" : "old"));

@@ -28,6 +28,7 @@ class MembershipGenerator {
 
   std::vector<ProgressCheck> Generate() {
     DrawHosts();
+    scenario_.declares_every_removal = scenario_.cluster.seed % 4 != 2;
     if (DrawChance(0.7)) LoseHost(target_);
     for (uint64_t count = 3 + sampler_.DrawIndex(6); count > 0; --count) {
       DrawStep();

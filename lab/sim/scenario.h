@@ -101,6 +101,8 @@ struct Scenario {
   std::vector<Drain> drains;
   std::vector<HostId> initially_absent_hosts;  // Not in the cluster file.
   std::vector<MembershipChange> membership_changes;
+  // If false, removed_host_ids omits each host that has drained while no other had a fault.
+  bool declares_every_removal = true;
   Duration last_heal{};  // Of the first phase.
   Duration audit_time{};
   Duration repair_time{};  // The limit for rebuilding a lost copy.

@@ -486,6 +486,13 @@ TEST(DurabilitySeedTest, EarlierFailuresPass) {
         << seed;
 }
 
+// These seeds fail if a deputy counts as caught up after another election.
+TEST(DurabilitySeedTest, IsolatedDeputyLosesNothing) {
+  for (const uint64_t seed : {18, 279, 441, 583, 974})
+    EXPECT_THAT(RunSeed(seed, FaultMix::kDurability).violations.examples, testing::IsEmpty())
+        << seed;
+}
+
 TEST_F(QuorumTest, ObsoleteCopiesAreFreedOnAWitnessThatCannotWrite) {
   for (const Duration outage : {2s, 100s}) {
     StartCluster(2);
