@@ -1,6 +1,6 @@
 # K527: If its one notice to a busy owner is lost, a witness's drain never ends
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows, in a load with faults on 20 hosts.
@@ -11,4 +11,8 @@ Severity: other
 **Cause.** `Witness::SetDraining` posts one WitnessNotice. Only `takeover_timer` repeats it, and `RecordContact` postpones that timer at every write of the owner.
 A WitnessAck does not carry `is_draining`, so the owner never learns of the drain.
 
-**Tests.** `history/lost_notice_blocks_drain`.
+**Fix.** A witness repeats the notice at a frame of its coordinator, at most once a second, until it is replaced or may leave. The same holds for an `undrain` after that permission.
+
+**Cost.** That notice and its responses, while a drain waits.
+
+**Tests.** `QuorumTest.DrainEndsAlthoughItsNoticeIsLost`, `history/lost_notice_blocks_drain`.

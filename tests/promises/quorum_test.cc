@@ -407,6 +407,17 @@ TEST_F(QuorumTest, RestoredVoterOfARemovedHostDoesNotOverruleTheNewHostWithItsId
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+TEST_F(QuorumTest, DrainEndsAlthoughItsNoticeIsLost) {
+  StoreCoflow();
+  cluster->RunFor(2s);
+  DropFrames<WitnessNoticeFrame>(1, [](const auto& frame) { return frame.owner == 0; });
+  GetHost(1).SetDraining(true);
+  cluster->RunFor(100ms);
+  ASSERT_EQ(dropped_count, 1);
+  StoreCoflow();
+  EXPECT_TRUE(DrainHost(1));
+}
+
 TEST_F(QuorumTest, UnfinishedDrainWaivesNoVote) {
   StartCluster(2);
   const Coflow coflow = StoreCoflow();

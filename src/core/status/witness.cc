@@ -284,6 +284,16 @@ void Witness::RecordContact(Replica& replica, HostId coordinator) {
   replica.contact_time = services_.now;
   replica.notice_count = 0;
   replica.takeover_timer.Set(services_.now + ConvertTicks(WitnessTicks::kTakeover));
+  // The notice of SetDraining can be lost, so it is repeated until the coordinator has acted on it.
+  if (replica.may_leave != is_draining_ && IsNeeded(replica) &&
+      services_.now >= replica.drain_notice_time + ConvertTicks(1)) {
+    SendDrainNotice(replica);
+  }
+}
+
+void Witness::SendDrainNotice(Replica& replica) {
+  replica.drain_notice_time = services_.now;
+  transmitter_.Post(replica.coordinator, WitnessNoticeFrame{replica.owner});
 }
 
 void Witness::RequestReview(Replica& replica) {
@@ -386,7 +396,7 @@ void Witness::HandleMembership() {
 void Witness::SetDraining(bool is_draining) {
   if (std::exchange(is_draining_, is_draining) == is_draining) return;
   for (auto& [owner, replica] : replicas_) {
-    transmitter_.Post(replica.coordinator, WitnessNoticeFrame{owner});
+    SendDrainNotice(replica);
     RequestReview(replica);
   }
 }

@@ -67,6 +67,7 @@ class Witness {
     // Since then, the voters may have changed. Even a replica without facts has a watermark.
     bool needs_review = false;
     int notice_count = 0;  // Since then.
+    Time drain_notice_time;
     std::unique_ptr<Deputy> deputy;
     Time takeover_time;  // When `deputy` was created.
     Timer ack_timer;     // Lets the writes of one sync share an acknowledgement.
@@ -97,6 +98,7 @@ class Witness {
 
   void AcknowledgeWrite(Replica& replica, const Session& written);
   void RecordContact(Replica& replica, HostId coordinator);
+  void SendDrainNotice(Replica& replica);
   void RequestReview(Replica& replica);
   void HandleTakeoverTimeout(Replica& replica);
   void HandleResignation(Replica& replica);
