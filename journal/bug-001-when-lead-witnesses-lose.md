@@ -1,6 +1,7 @@
 # K1: If a lead and all its witnesses return to old disks, a `MoveReceiver` is undone
 
 Status: partly fixed
+Remaining: The move is still undone if every host that knows of it is down or cut off until the old receiver has completed the coflow.
 
 **Found by** the checks of release 0.5.0.
 
@@ -15,10 +16,14 @@ as complete, so the coflow misses unless the job repeats the move. If it was no 
 without it. Its `Read` then returns the flows if they all arrived, and otherwise fails with `data_loss`. A host with a
 holding never answers as one that receives nothing.
 
-**Remains**: No host that the lead asks still knows of the move, so it is undone; that is part of K2. A new receiver
-that never got its flow list has nothing to record.
+Reports now also name the moved receivers and that recorded length. A resumed lead completes no coflow while they show a move that it
+lacks, so the old receiver accepts nothing. The job can repeat the move.
 
-**Cost**: `MoveReceiver` waits for a commit of the new receiver. The receiver's fact has a new trailing field.
+**Remains**: If no such Report arrives, the lead's disks and messages are those of a run in which power failed before the move was requested. P4
+requires that run to resume. The target of a move can be any host, so only waiting for every host of the cluster would tell the runs apart, and
+one unrelated dead host would then make every resumed coflow miss.
 
-**Tests**: `UndoneMoveTest`. `tests/reproductions/history/old_disks_undo_move.py` is expected to fail, because the old
-receiver accepts the moved flow.
+**Cost**: `MoveReceiver` waits for a commit of the new receiver. The receiver's fact and the Report have a new trailing field.
+
+**Tests**: `UndoneMoveTest`, `RestoredLeadTest.OldReceiverDoesNotAcceptAMovedFlow`, `history/old_disks_undo_move`.
+`tests/reproductions/history/old_disks_undo_unreported_move.py` is expected to fail.

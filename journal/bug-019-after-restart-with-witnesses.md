@@ -14,5 +14,12 @@ delivering the flow would undo a release.
 **Fix.** None is possible within that model. A mark of a clean stop is in a backup too. The part about a host that never had a fact
 is smaller: the first election of three hosts again needs only two.
 
+**Rejected designs.** Neither was built.
+
+| Design | Why not |
+|---|---|
+| A mark outside the data directory, such as in `/run`, shows that the disk is the last one that this machine used | A replacement daemon on another machine can have released the flow meanwhile. A reboot also erases the mark. |
+| `Release` waits for every witness, so that any one of them can answer for it | One silent witness then fails the releases of running hosts, in a cluster of three until it returns. A host whose witnesses are all down still waits. |
+
 **Tests.** `QuorumTest.OnlyADeclaredRemovalWaivesAVote` shows the remedy.
 `tests/reproductions/operations/restart_without_witnesses.py` is expected to fail.

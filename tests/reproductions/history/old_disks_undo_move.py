@@ -14,7 +14,7 @@ import support
 RESTORED_HOSTS = range(4)
 
 
-async def run_scenario(cluster, options):
+async def run_scenario(cluster, options, stops_informed_hosts: bool = False):
     await cluster.start_cluster(8)
     coflow = await cluster.create_coflow(0, 1, [[0, 4, 6], [1, 5, 6]], timeout=25)
     support.require("error" not in await coflow.start_call(0, "open"), "open failed")
@@ -24,11 +24,14 @@ async def run_scenario(cluster, options):
     snapshots = [await cluster.save_snapshot(host) for host in RESTORED_HOSTS]
     move = await coflow.start_call(0, "move_receiver", from_host=4, to_host=7)
     support.require("error" not in move, support.describe_result(move))
+    if stops_informed_hosts:
+        for host in (5, 6, 7):
+            await cluster.stop_node(host)
     for host in RESTORED_HOSTS:
         await cluster.stop_node(host)
         if not options.control:
             cluster.replace_disk(host, snapshots[host])
-    for host in [*RESTORED_HOSTS, 4]:
+    for host in range(7 if stops_informed_hosts else 5):
         await cluster.start_node(host)
     await asyncio.sleep(3)
 
@@ -36,6 +39,8 @@ async def run_scenario(cluster, options):
     send = await support.wait_for_call(coflow.start_send(5, 0, 4), 30)
     if "error" not in send:
         violations.append("the old receiver accepts the moved flow")
+    if stops_informed_hosts:
+        await cluster.start_node(7)
     read = await support.wait_for_call(coflow.start_call(7, "read"), 40)
     print("read on host 7:", support.describe_result(read))
     if "error" not in read and read["result"]["status"] == "complete":
@@ -43,4 +48,5 @@ async def run_scenario(cluster, options):
     return violations
 
 
-support.run_scenario(run_scenario, support.create_parser(__doc__))
+if __name__ == "__main__":
+    support.run_scenario(run_scenario, support.create_parser(__doc__))
