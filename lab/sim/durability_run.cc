@@ -130,7 +130,8 @@ class DurabilityRun {
     LoseDisk(target_);
     cluster_.RunFor(ToDuration(sampler_.DrawUniform(0, 12)));
     Log("the isolation ends");
-    DelayScans({ring.begin() + static_cast<ptrdiff_t>(1 + sampler_.DrawIndex(ring.size() - 1)), ring.end()});
+    DelayScans({ring.begin() + static_cast<ptrdiff_t>(1 + sampler_.DrawIndex(ring.size() - 1)),
+                ring.end()});
     cluster_.RunFor(DrawDelay());
     FinishRound();
   }

@@ -75,7 +75,8 @@ void MembershipOperator::DrainHosts(std::span<const HostId> hosts, std::optional
 
 bool MembershipOperator::HasFaultSince(Time start_time) const {
   return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
-    return Time(fault.start) <= cluster_.GetTime() && start_time < Time(fault.start + fault.duration);
+    return Time(fault.start) <= cluster_.GetTime() &&
+           start_time < Time(fault.start + fault.duration);
   });
 }
 
