@@ -1,16 +1,21 @@
-# K521: Just after a restart, a lead that is also the receiver names no absent flow of most missed coflows
+# K521: Just after a restart, a lead that was also the receiver named no absent flow of most missed coflows
 
-Status: open
+Status: fixed
 Severity: wrong answer
 
 **Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** S19, and `docs/api.md`: "After a restart of the lead, `late_flows` names every flow of a missed bulk coflow". It is what remains of K483.
-A lead receives 30 bulk coflows of 400 flows, which miss. A `GetStatus` of each reaches the restarted daemon before its catch-up ends.
-20 of the 30 return `missed` with empty `late_flows`. Calls 3 s later name every flow.
+**Symptom.** S19; it is what remained of K483. A lead received 30 bulk coflows of 400 flows, which missed. Of the
+calls of `GetStatus` that reached the restarted daemon before its catch-up ended, 20 returned `missed` with empty
+`late_flows`.
 
-**Cause.** `HandleCaughtUp` starts the lead's recovery and `LoadHoldings` together, and each works in slices. The loader is faster, because it counts only
-the flows that arrived. `PropagateChanges` merges a loaded holding's outcome into the view, and `Watchers::MakeUpdate` calls `Lead::ListLateFlows`
-before `RestoreCoflow` has reached that key.
+**Cause.** The receiver's recovery learned of the miss before the lead's recovery had restored the list of flows.
 
-**Tests.** `history/recovering_lead_names_no_late_flow`.
+**Fix.** Whichever role learns of the miss of a bulk coflow, its lead reports it only once it has restored that
+coflow, or has finished its recovery.
+
+**Cost.** While a restarted lead cannot catch up, such a watch waits, and `GetStatus` and `Cancel` fail with
+`unavailable`.
+
+**Tests.** `LeadRecoveryTest.LeadThatIsAlsoTheReceiverNamesLateFlowsDuringItsRecovery`. Script:
+`history/recovering_lead_names_no_late_flow`.

@@ -151,6 +151,30 @@ TEST_F(LeadRecoveryTest, FirstStatusAfterARestartNamesEveryFlowOfALongList) {
   EXPECT_EQ(Finish(status).GetLast<StatusUpdate>()->late_flows.size(), options.flows.size());
 }
 
+TEST_F(LeadRecoveryTest, LeadThatIsAlsoTheReceiverNamesLateFlowsDuringItsRecovery) {
+  constexpr FlowId kFlowCount = 400;
+  std::vector<Coflow> coflows;
+  for (int index = 0; index < 30; ++index) {
+    CoflowOptions options{.timeout = 2s};
+    for (FlowId id = 0; id < kFlowCount; ++id) options.flows.push_back({id, 0, 2});
+    Coflow& coflow = coflows.emplace_back(Create(0, options));
+    Open(coflow);
+    Send(coflow, coflow.flows[0], 100);
+  }
+  cluster->RunFor(3s);
+  Restart(0);
+  std::vector<Log> requests;
+  for (const Coflow& coflow : coflows) {
+    requests.push_back(GetHost(0).Submit(StatusRequest{coflow.spec}));
+    requests.push_back(GetHost(0).Submit(WatchRequest{coflow.spec}));
+  }
+  for (const Log& request : requests) {
+    ASSERT_EQ(GetError(request), std::nullopt);
+    // A restarted lead may also name the flow that has arrived.
+    EXPECT_GE(Finish(request).GetLast<StatusUpdate>()->late_flows.size(), kFlowCount - 1);
+  }
+}
+
 TEST_F(LeadRecoveryTest, DeadlineSurvivesARebootAfterTheWitnessesWereReplaced) {
   Start({.host_count = 7});
   cluster->SetMemberCount(4);

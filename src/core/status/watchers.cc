@@ -56,6 +56,9 @@ void Watchers::HandleDisconnect(ClientId client) {
 }
 
 void Watchers::SendUpdates() {
+  if (lead_.IsRecovered()) {
+    for (const CoflowKey key : std::exchange(deferred_keys_, {})) NoteChange(key);
+  }
   for (const CoflowKey key : changed_keys_) {
     watchers_.EraseIf(key, [&](RequestHandle handle, Watcher& watcher) {
       return watcher.kind == Kind::kWatch ? UpdateWatch(handle, watcher)
@@ -63,6 +66,16 @@ void Watchers::SendUpdates() {
     });
   }
   changed_keys_.clear();
+}
+
+// Another role can know of a miss before the lead has restored the list that names the late flows.
+bool Watchers::DeferUpdate(const CoflowView& view) {
+  if (view.GetOutcome().GetStatus() != Status::kMissed || !CanResume(view.spec) ||
+      !lead_.AwaitsRecovery(view.spec)) {
+    return false;
+  }
+  deferred_keys_.insert(view.key);
+  return true;
 }
 
 StatusUpdate Watchers::MakeUpdate(const CoflowView& view) const {
@@ -84,10 +97,12 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
     environment.SendReply(handle, facts_.ExplainError(MakeUnknownOutcomeError(view.spec)));
     return true;
   }
-  if (!outcome.HasEnded() && !view.GetSafeDeadline() && services_.now >= watcher.notice_time) {
+  const bool is_deferred = DeferUpdate(view);
+  if ((is_deferred || (!outcome.HasEnded() && !view.GetSafeDeadline())) && services_.now >= watcher.notice_time) {
     watcher.notice_time = kNever;
     environment.SendReply(handle, StatusUpdate{.at_risk = true});
   }
+  if (is_deferred) return false;
   // Without a deciding lead, an unfinished status may be older than one already announced.
   if (!outcome.HasEnded() && (!view.GetSafeDeadline() || outcome.is_lead_lost)) return false;
   if (view.GetResponseTime() >= watcher.query_time || outcome.HasEnded())
@@ -138,8 +153,8 @@ bool Watchers::AnswerRequest(RequestHandle handle, const Watcher& watcher) {
   // A missed coflow with finish_late still runs, so its status does not confirm a cancellation.
   if (outcome.is_unknown && (!outcome.HasEnded() || watcher.kind == Kind::kCancel)) {
     reply = facts_.ExplainError(MakeUnknownOutcomeError(view.spec));
-  } else if (outcome.is_unknown || outcome.IsFinal(view.spec) ||
-             (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) {
+  } else if ((outcome.is_unknown || outcome.IsFinal(view.spec) ||
+             (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) && !DeferUpdate(view)) {
     reply = MakeUpdate(view);
   } else if (!watcher.timer.IsSet()) {
     reply = facts_.ExplainError(MakeError(ErrorCode::kUnavailable,

@@ -1,6 +1,8 @@
 // Answers the clients' Watch, Cancel and GetStatus requests from this host's views.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "core/status/follower.h"
 #include "core/status/lead.h"
 #include "core/status/request_table.h"
@@ -43,6 +45,8 @@ class Watchers {
   };
 
   void ScheduleNotice(Watcher& watcher);
+  // Returns true if the update must wait for the lead's recovery.
+  bool DeferUpdate(const CoflowView& view);
   // These return true if the request has ended.
   bool UpdateWatch(RequestHandle handle, Watcher& watcher);
   bool AnswerRequest(RequestHandle handle, const Watcher& watcher);
@@ -54,6 +58,7 @@ class Watchers {
   const Lead& lead_;
   RequestTable<Watcher> watchers_;
   std::vector<CoflowKey> changed_keys_;
+  absl::btree_set<CoflowKey> deferred_keys_;
 };
 
 }  // namespace coflow
