@@ -1,15 +1,19 @@
-# K522: One user's refused `Open` makes another user's early `Send`, `Read` and `Watch` fail with `outcome_unknown`
+# K522: One user's refused `Open` made another user's early `Send`, `Read` and `Watch` fail with `outcome_unknown`
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** R2, S8. There is no fault. One uid has reached its `user_quota_share` of a lead's table, of which a quarter is free. Another uid's
-`finish_late` coflow is created but not yet open. Its `Send`, `Read` and `Watch` fail at once: "lead 0 or a receiver restarted, is unreachable,
-or no longer has a record of it". Its `Open` then succeeds, and the coflow completes if the job repeats the `Send`.
+**Symptom.** R2 and S8, with no fault. One uid had reached its `user_quota_share` of a lead's table. The requests for
+another uid's `finish_late` coflow, which was created but not yet open, failed at once.
 
-**Cause.** Since 17bb62d, a refusal for one uid's share also raises `Lead::refusal_watermark_`, which all uids share. `Lead::HandleReport` answers
-`is_unknown` for every unopened `finish_late` spec that was created before it.
+**Cause.** The lead remembers the creation time of the latest spec whose `Open` it has refused, so that requests do
+not wait an hour for it. All uids shared that time, and the fix of K18 refuses one uid while the table has room.
 
-**Tests.** `history/user_share_fails_other_users_requests`.
+**Fix.** The lead keeps that time for each uid.
+
+**Cost.** 16 bytes for each uid that has been refused.
+
+**Tests.** `UserShareTest.RefusalOfOneUserFailsNoEarlySendOfAnother`. Script:
+`history/user_share_fails_other_users_requests`.

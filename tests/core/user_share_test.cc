@@ -41,6 +41,29 @@ class UserShareTest : public ScenarioTest {
   }
 };
 
+TEST_F(UserShareTest, RefusalOfOneUserFailsNoEarlySendOfAnother) {
+  Start({.host_count = 8, .node = {.max_coflow_count = 8}});
+  cluster->RunFor(1s);
+  for (const HostId host : {0, 1}) GetHost(host).SetUid(kLightUid);
+  CoflowOptions options{.timeout = 10s, .flows = MakeFanIn(2, 1, 1)};
+  options.finish_late = true;
+  Coflow coflow = Create(0, options);
+
+  GetHost(0).SetUid(kHeavyUid);
+  std::optional<ErrorCode> error;
+  for (int count = 0; count < 400 && !error; ++count) {
+    const Coflow other = Create(0, {.timeout = 1s});
+    error = GetError(GetHost(0).Submit(OpenRequest{other.spec, other.flows}));
+  }
+  ASSERT_EQ(error, ErrorCode::kResourceExhausted);
+
+  GetHost(0).SetUid(kLightUid);
+  const Log send = Send(coflow, coflow.flows[0], 100);
+  cluster->RunFor(500ms);
+  Open(coflow);
+  EXPECT_EQ(GetError(send), std::nullopt);
+}
+
 TEST_F(UserShareTest, CoflowsOfALead) {
   Start({.host_count = 8, .node = {.max_coflow_count = 8}});
   HostId receiver = 0;

@@ -200,7 +200,8 @@ Result<bool> Lead::AdvanceOpen(FlowListBuilder& builder, ListSource source,
         .map([] { return true; });
   }
   ++services_.metrics.coflows_refused;
-  refusal_watermark_ = std::max(refusal_watermark_, GetCreationTime(spec));
+  Time& watermark = refusal_watermarks_.try_emplace(spec.owner_uid, Time::min()).first->second;
+  watermark = std::max(watermark, GetCreationTime(spec));
   return tl::unexpected(CheckRoom(spec.owner_uid).error());
 }
 
@@ -244,7 +245,8 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
   const CoflowSpec& spec = frame.query->spec;
   if (spec.lead != services_.options.host) return;
   // With finish_late, a new entry would wait for copy_retention for an Open that was refused.
-  const bool may_be_refused = spec.finish_late && GetCreationTime(spec) <= refusal_watermark_;
+  const auto watermark = refusal_watermarks_.find(spec.owner_uid);
+  const bool may_be_refused = spec.finish_late && watermark != refusal_watermarks_.end() && GetCreationTime(spec) <= watermark->second;
   LedCoflow* coflow = may_be_refused ? FindCoflow(frame.key) : FindOrCreateCoflow(spec, frame.key);
   if (coflow != nullptr) return coflow->HandleReport(peer, frame);
   // While this host recovers, a short coflow may yet prove to have ended, and a bulk one resume.

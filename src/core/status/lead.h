@@ -1,6 +1,7 @@
 // The table of the stored coflows that this host leads; see led_coflow.h.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include "core/port/load_shedder.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/led_coflow.h"
@@ -107,8 +108,8 @@ class Lead {
   absl::btree_set<CoflowKey> running_keys_;  // Of the coflows that are not finished.
   std::map<CoflowKey, LedCoflow> coflows_;
   UserCounts coflow_counts_{"running or recent coflows"};
-  // The latest creation time of a spec whose Open was refused because coflows_ was full.
-  Time refusal_watermark_ = Time::min();
+  // For each uid, the latest creation time of a spec whose Open CheckRoom has refused.
+  absl::flat_hash_map<uint32_t, Time> refusal_watermarks_;
   std::vector<CoflowKey> ended_keys_;
   std::deque<Operation> operations_;
   Timer operation_timer_;
