@@ -32,6 +32,21 @@ TEST_P(UnsentFlowTest, ShedsNothing) {
   EXPECT_EQ(GetHost(GetParam()).GetMetrics().coflows_completed, 40);
 }
 
+TEST_P(UnsentFlowTest, ShedsNothingIfAnotherReceiverHasAllOfItsFlows) {
+  cluster->RunFor(1s);
+  for (int index = 0; index < 200; ++index) {
+    Coflow& coflow = coflows.emplace_back(
+        Create(GetParam(), {.timeout = 800ms, .flows = {{0, 0, 1}, {1, 4, 2}}}));
+    Open(coflow);
+    Send(coflow, coflow.flows[0], 1000);
+    if (index % 50 >= 40) Send(coflow, coflow.flows[1], 1000);
+    cluster->RunFor(40ms);
+  }
+  EXPECT_EQ(GetHost(GetParam()).GetMetrics().coflows_shed, 0);
+  cluster->RunFor(1s);
+  EXPECT_EQ(GetHost(GetParam()).GetMetrics().coflows_completed, 40);
+}
+
 // The thread starts with a backlog, so no coflow completes until some are shed.
 TEST_P(UnsentFlowTest, OverloadedThreadOfAJobIsShed) {
   constexpr Duration kServiceTime = 5ms;
