@@ -70,9 +70,7 @@ NodeReply StoredShedder::AnswerRequest(const ClientRequest& request) {
                  [](const SendRequest& send) -> NodeReply { return MakeShedError(send.spec); },
                  [](const MoveRequest& move) -> NodeReply { return MakeShedError(move.spec); },
                  [](const ReadRequest& read) -> NodeReply {
-                   if (read.flow_ids.empty() && !read.allow_unknown_status) {
-                     return MakeShedError(read.spec);
-                   }
+                   if (read.flow_ids.empty()) return MakeShedError(read.spec);
                    return FlowData{.status = Status::kMissed, .missing_flows = read.flow_ids};
                  },
                  [](const ReleaseRequest& /*release*/) -> NodeReply { return Done{}; },
