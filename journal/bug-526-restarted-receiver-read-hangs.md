@@ -1,15 +1,20 @@
-# K526: On a restarted lead without a quorum, `Read` and `Release` of a complete coflow wait for its whole timeout
+# K526: On a restarted lead without a quorum, `Read` and `Release` of a complete coflow waited for its whole timeout
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** S7: such a host's "requests fail with `unavailable`". Host 0 of three leads and receives a complete coflow with a timeout of 1 h, and
-restarts while host 2 is down. Neither call has a result after 45 s, so the job never gets the error that names the silent witness.
-With a timeout of 2 s both fail with that error. 0.5.0 does the same.
+**Symptom.** S7: host 0 of three led and received a complete coflow with a timeout of 1 h, and restarted while host 2
+was down. Neither call had a result after 45 s.
 
-**Cause.** A new `CoflowView` assumes the deadline `now + spec.timeout`, and reaches `kLeadSilent` only after it. `Readers::AdvanceOperation` waits
-for that state before it starts its limit for a holding that is not yet known.
+**Cause.** A request waited for the outcome, at most until the assumed deadline, before its limit for the catch-up
+started. But this host's own catch-up was the only source of that outcome.
 
-**Tests.** `history/restarted_receiver_read_hangs`.
+**Fix.** On a restarted lead, the limit starts at once.
+
+**Cost.** A `Read` of a coflow that still runs also fails with `unavailable` after 10 s without a quorum, and the job
+repeats it.
+
+**Tests.** `RecoveringReceiverTest.LeadWithoutAQuorumFailsReadsLongBeforeTheirTimeout`. Script:
+`history/restarted_receiver_read_hangs`.

@@ -106,9 +106,13 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   const CoflowView& view = *operation.view;
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
+  // A restarted lead cannot learn the outcome before its own catch-up, so that limits the wait.
+  const bool is_recovering_lead = view.spec.lead == services_.options.host && !IsCurrentLead(services_, view.spec) && !inventory_.IsKnown(view.key);
   if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
-      !view.IsMoved(services_.options.host))
+      !view.IsMoved(services_.options.host) && !is_recovering_lead) {
+    operation.expiry = kNever;
     return std::nullopt;
+  }
   // Only the lead's flow count distinguishes a host that receives nothing from one without a
   // record.
   const bool is_awaiting_flow_count = holding == nullptr && operation.kind < Kind::kRelease &&
