@@ -107,7 +107,9 @@ std::optional<NodeReply> Readers::AdvanceOperation(RequestHandle handle, Operati
   Holding* holding = inventory_.FindHolding(view.key);
   const bool has_ended = holding != nullptr && holding->HasOutcome();
   // A restarted lead cannot learn the outcome before its own catch-up, so that limits the wait.
-  const bool is_recovering_lead = view.spec.lead == services_.options.host && !IsCurrentLead(services_, view.spec) && !inventory_.IsKnown(view.key);
+  const bool is_recovering_lead = view.spec.lead == services_.options.host &&
+                                  !IsCurrentLead(services_, view.spec) &&
+                                  !inventory_.IsKnown(view.key);
   if (!has_ended && view.GetState() < ViewState::kLeadSilent &&
       !view.IsMoved(services_.options.host) && !is_recovering_lead) {
     operation.expiry = kNever;

@@ -246,7 +246,8 @@ void Lead::HandleReport(HostId peer, const ReportFrame& frame) {
   if (spec.lead != services_.options.host) return;
   // With finish_late, a new entry would wait for copy_retention for an Open that was refused.
   const auto watermark = refusal_watermarks_.find(spec.owner_uid);
-  const bool may_be_refused = spec.finish_late && watermark != refusal_watermarks_.end() && GetCreationTime(spec) <= watermark->second;
+  const bool may_be_refused = spec.finish_late && watermark != refusal_watermarks_.end() &&
+                              GetCreationTime(spec) <= watermark->second;
   LedCoflow* coflow = may_be_refused ? FindCoflow(frame.key) : FindOrCreateCoflow(spec, frame.key);
   if (coflow != nullptr) return coflow->HandleReport(peer, frame);
   // While this host recovers, a short coflow may yet prove to have ended, and a bulk one resume.

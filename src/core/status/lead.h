@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+
 #include "core/port/load_shedder.h"
 #include "core/status/coflow_listing.h"
 #include "core/status/led_coflow.h"

@@ -321,7 +321,8 @@ void LedCoflow::HandleReport(HostId peer, const ReportFrame& frame) {
   if (state.late_stage && list_.receivers.contains(peer))
     participants_[peer].late_stage = state.late_stage;
   if (frame.has_late_offer ||
-      (state.late_stage.value_or(FlowStage::kNoResponse) != FlowStage::kNoResponse && !IsSynced(peer))) {
+      (state.late_stage.value_or(FlowStage::kNoResponse) != FlowStage::kNoResponse &&
+       !IsSynced(peer))) {
     has_delayed_flow_ = true;
     if (std::exchange(is_sample_deferred_, false)) {
       std::vector<SlowFlow> slow_flows;

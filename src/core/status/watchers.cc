@@ -98,7 +98,8 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
     return true;
   }
   const bool is_deferred = DeferUpdate(view);
-  if ((is_deferred || (!outcome.HasEnded() && !view.GetSafeDeadline())) && services_.now >= watcher.notice_time) {
+  if ((is_deferred || (!outcome.HasEnded() && !view.GetSafeDeadline())) &&
+      services_.now >= watcher.notice_time) {
     watcher.notice_time = kNever;
     environment.SendReply(handle, StatusUpdate{.at_risk = true});
   }
@@ -154,7 +155,8 @@ bool Watchers::AnswerRequest(RequestHandle handle, const Watcher& watcher) {
   if (outcome.is_unknown && (!outcome.HasEnded() || watcher.kind == Kind::kCancel)) {
     reply = facts_.ExplainError(MakeUnknownOutcomeError(view.spec));
   } else if ((outcome.is_unknown || outcome.IsFinal(view.spec) ||
-             (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) && !DeferUpdate(view)) {
+              (watcher.kind == Kind::kStatus && view.GetResponseTime() >= watcher.start_time)) &&
+             !DeferUpdate(view)) {
     reply = MakeUpdate(view);
   } else if (!watcher.timer.IsSet()) {
     reply = facts_.ExplainError(MakeError(ErrorCode::kUnavailable,
