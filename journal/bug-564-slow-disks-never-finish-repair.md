@@ -1,18 +1,20 @@
 # K564: On slow disks, the rebuild of a large flow never ends
 
-Status: open
-
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of operations.
 
-**Symptom**: A blkio cgroup limits each disk to 3 MB/s, and the sender of a complete flow of 160 MB is lost. The rebuild needs 53 s.
-After 100 s the receiver has sent over 700 MB, and no host has a copy, so the loss of its disk then loses the flow, in 3 of 3 runs. 0.5.0
-rebuilds it with one transfer, so this is a regression. A flow of 80 MB sometimes arrives after several attempts; at 5 MB/s it was sent
-four times and left three copies. Slow disks are in the fault model; this breaks S3, S4 and B4.
+**Symptom.** With disks of 3.5 MB/s, the receiver of a flow of 80 MB had sent 758 MB after 100 s, and no host had a
+copy (S3, S4). Release 0.5.0 needs one transfer.
 
-**Cause**: `CopySender::CheckDestination` takes 7.5 s without a higher grant for a stall. A destination grants nothing while its 32 MiB
-of buffers wait for a sync of 28 MiB, nor during the last writes and their sync. Each destination is therefore abandoned and drops its
-partial blob, and the next starts at offset 0 with the same timeout. K562 has the same timeout as its cause.
+**Cause.** The source takes 7.5 s without a higher grant for a stall. A destination grants nothing during a sync of 28
+MiB, nor while it writes its last 32 MiB. Each one was abandoned, and the next started at offset 0 with the same
+timeout.
 
-**Tests**: `operations/slow_disks_never_finish_repair`.
+**Fix.** A destination syncs every 4 MiB, which also keeps it within the store's own timeout of a write. The source
+doubles its timeout each time that it abandons a responding destination after some progress.
+
+**Cost.** More syncs for such copies. Below about 4.5 MB/s, the first attempt is still abandoned.
+
+**Tests.** `SlowDiskRepairTest`. Script: `operations/slow_disks_never_finish_repair`.

@@ -14,6 +14,7 @@ namespace {
 // Per job, so that blobs and segment preparation share the lane.
 constexpr uint64_t kMaxJobBytes = uint64_t{8} << 20;
 constexpr uint64_t kSyncIntervalBytes = uint64_t{28} << 20;
+constexpr uint64_t kSmallWriteBytes = uint64_t{4} << 20;
 // A chunk of up to this size was just assembled, so it is hashed at once, from the CPU's cache.
 constexpr uint64_t kMaxHashAheadBytes = uint64_t{256} << 10;
 // While few files are open, a large blob's chunks wait for one another up to this size: each job
@@ -50,6 +51,7 @@ struct BlobStore::Stream {
   bool is_file_open = false;
   bool needs_syncs = true;
   bool can_use_headroom = false;
+  uint64_t sync_interval_bytes = kSyncIntervalBytes;
 };
 
 // Reads `byte_count` bytes of the prefix, or writes `chunks`.
@@ -84,6 +86,7 @@ class BlobStore::Writer final : public BlobWriter {
   }
 
   void AllowHeadroom() override { stream_->can_use_headroom = true; }
+  void UseSmallWrites() override { stream_->sync_interval_bytes = kSmallWriteBytes; }
 
   void Append(PayloadRef chunk) override {
     if (!stream_->file) return;
@@ -255,15 +258,16 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
   if (is_prefix) {
     task->byte_count = std::min(kMaxJobBytes, stream->resume_offset - stream->offset);
   } else {
+    const uint64_t max_job_bytes = std::min(kMaxJobBytes, stream->sync_interval_bytes);
     for (const PayloadRef& chunk : stream->chunks) {
-      if (task->byte_count >= (is_yielding_ ? kYieldingBlobWriteBytes : kMaxJobBytes)) break;
+      if (task->byte_count >= (is_yielding_ ? kYieldingBlobWriteBytes : max_job_bytes)) break;
       task->byte_count += chunk->GetSize();
       task->chunks.push_back(chunk);
     }
     const uint64_t end = stream->offset + task->byte_count;
     task->should_sync = end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
                         end - stream->state.durable_bytes >=
-                            (is_yielding_ ? kYieldingBlobWriteBytes / 2 : kSyncIntervalBytes);
+                            (is_yielding_ ? kYieldingBlobWriteBytes / 2 : stream->sync_interval_bytes);
   }
   const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
   stream->is_busy = true;

@@ -44,6 +44,8 @@ class BlobWriter {
   virtual void DisableSyncs() = 0;
   // Call before the first Append. The blob then does not wait for Store::GetFlowWriteError to end.
   virtual void AllowHeadroom() {}
+  // Call before the first Append. No write or sync then takes long, even on a slow disk.
+  virtual void UseSmallWrites() {}
   virtual void Append(PayloadRef chunk) = 0;
   [[nodiscard]] virtual BlobState GetState() const = 0;
 };

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kLivenessInterval = 20ms;
 // After this long without a copy, a destination that had stalled gets the whole timeout again.
 constexpr Duration kStallExpiry = 2s;
+// After this long without any copy, the timeout is no longer doubled.
+constexpr Duration kStallDoublingExpiry = 60s;
+constexpr int kMaxStallDoublingCount = 8;
 
 }  // namespace
 
@@ -45,6 +48,8 @@ void CopySender::SendOffer(const Id& id, Request&& request, std::list<Request> s
   const Time now = ports_.GetServices().now;
   copy.successors = std::move(successors);
   copy.start_time = now;
+  if (copies_.size() == 1 && last_finish_time_ < now - kStallDoublingExpiry) doubling_count_ = 0;
+  copy.doubling_count = doubling_count_;
   copy.retry.AwaitAnswer(destination, ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
                          Urgency{now + kBulkTimeout / 4});
   // A flow that returns to its receiver has no other destination.
@@ -72,15 +77,21 @@ void CopySender::CheckDestination(const Id& id) {
   Copy& copy = copies_.at(id);
   const HostId destination = std::get<HostId>(id);
   const NodeServices& services = ports_.GetServices();
+  const bool is_unreachable = ports_.GetPeers().IsUnreachable(destination);
+  const int doubling_count = is_unreachable ? 0 : copy.doubling_count;
   // A copy that follows stalled ones needs only the time for a response.
   const bool is_stalled =
       (copy.transfer || !copy.is_destination_sender) &&
       services.now >=
           std::max(
-              UpdateProgress(destination, copy).progress_time + 2 * GetRepairDelay(services),
+              UpdateProgress(destination, copy).progress_time + (2 << doubling_count) * GetRepairDelay(services),
               copy.start_time + 4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
+  if (is_stalled && copy.granted_size > copy.first_granted_size &&
+      !is_unreachable) {
+    doubling_count_ = std::clamp(copy.doubling_count + 1, doubling_count_, kMaxStallDoublingCount);
+  }
   if (is_stalled || (copy.if_unreachable == IfUnreachable::kRefuse &&
-                     ports_.GetPeers().IsUnreachable(destination))) {
+                     is_unreachable)) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
   }
   copy.liveness_timer.SetLazily(ports_.GetServices().now + kLivenessInterval);
@@ -100,6 +111,7 @@ void CopySender::FinishCopy(const Id& id) {
   const std::weak_ptr<Group> group = found->second.group;
   std::list<Request> successors = std::move(found->second.successors);
   copies_.erase(found);
+  last_finish_time_ = ports_.GetServices().now;
   if (group.use_count() == 1) groups_.erase(group.lock()->GetKey());
   if (successors.empty()) return;
   Request next = std::move(successors.front());
@@ -123,6 +135,7 @@ bool CopySender::HandleGrant(HostId peer, const GrantFrame& frame) {
     ScheduleCopy(*group, copy.offer, copy.start_time);
     UpdatePriority(copy.key);
     copy.group = group;
+    copy.first_granted_size = frame.range.end;
     copy.transfer.emplace(*group, frame.flow_id, peer, std::move(copy.payload));
   }
   if (frame.key != copy.group->GetKey()) return true;

@@ -75,6 +75,8 @@ class CopySender {
 
     std::list<Request> successors;
     Time start_time;
+    int doubling_count = 0;  // Of its stall timeout.
+    uint64_t first_granted_size = 0;
     uint64_t granted_size = 0;
     // These exist from the first grant, because the destination usually has the copy already.
     std::shared_ptr<Group> group;
@@ -105,6 +107,10 @@ class CopySender {
   std::map<CoflowKey, std::shared_ptr<Group>> groups_;  // By the transfer's key.
   std::map<Id, Copy> copies_;
   std::map<std::pair<HostId, bool>, Progress> progress_;
+  // Every destination may be slow instead of stalled, so each transfer that is abandoned after some
+  // progress doubles the timeout of later ones.
+  int doubling_count_ = 0;
+  Time last_finish_time_ = Time::min();
 };
 
 }  // namespace coflow

@@ -48,6 +48,7 @@ void FlowSink::OpenBlob(uint64_t resume_offset) {
   blob_ = pool_.store_.OpenBlob(blob_group_, GetFlowId(), GetSize(), resume_offset);
   if (!needs_syncs_) blob_->DisableSyncs();
   if (can_use_headroom_) blob_->AllowHeadroom();
+  if (uses_small_writes_) blob_->UseSmallWrites();
   blob_number_ = ++pool_.blob_count_;
   reported_size_ = resume_offset;
   pool_.blob_sinks_.emplace(blob_number_, this);

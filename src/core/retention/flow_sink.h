@@ -64,6 +64,8 @@ class FlowSink : public InboundTransfer {
 
   // Lets the flow take the space that the store keeps free. Call it before the first bytes.
   void AllowHeadroom() { pool_.headroom_sink_count_ += !std::exchange(can_use_headroom_, true); }
+  // As in BlobWriter. Call it before the first bytes.
+  void UseSmallWrites() { uses_small_writes_ = true; }
   // Keeps the first `durable_size` bytes of the blob.
   void ResumeBlob(uint64_t durable_size);
   // Takes bytes from the sender. An empty flow needs one call too. It may destroy the sink.
@@ -91,6 +93,7 @@ class FlowSink : public InboundTransfer {
   const bool needs_syncs_;
   const std::list<FlowSink*>::iterator pool_entry_;
   bool can_use_headroom_ = false;
+  bool uses_small_writes_ = false;
   uint8_t checksum_failure_count_ = 0;
   std::unique_ptr<BlobWriter> blob_;
   uint64_t blob_number_ = 0;
