@@ -1,16 +1,20 @@
 # K523: A repair fills the witnesses' disks, and a restarted receiver can then neither read nor release
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** O18, O4. The fix of K482 brings K127 back. A holder of 480 MB of flows of 60 KB is down for 25 s, and returns with its disk. The other
-two hosts have 200 MiB free each, and the repair takes all of it. After a restart of the receiver, all four hosts run, but no `Read`, `Release` or
-new coflow there succeeds. Nothing frees the copies, so only space from outside the daemons can end this. Without that restart, releases recover.
-Three hosts with one small disk (`--disk-mebibytes 900 900 300`) fail in the same way.
+**Symptom.** A holder is down for 25 s, and the repair takes all free space of two witnesses. After a restart of the
+receiver, no `Read`, `Release` or new coflow there succeeds (O18).
 
-**Cause.** After four refusals `has_alternative` is false, so `CopyReceiver::HandleOffer` lets every remaining copy use the headroom, down to 0 bytes.
-The full witnesses ignore the restarted owner's ballot. It never catches up, and a release needs the catch-up.
+**Cause.** Since the fix of K482, a copy that other hosts have refused could use the whole headroom. Full witnesses do
+not vote, and a release needs the catch-up.
 
-**Tests.** `history/repair_fills_witness_disks`.
+**Fix.** Such a copy is accepted only if it and the other copies in progress leave an eighth of the headroom, and at
+least 256 KiB.
+
+**Cost.** A repair that needs that last space waits for a release.
+
+**Tests.** `LowSpaceTest.RepairsLeaveTheWitnessesSpaceForARestartAndARelease`. Script:
+`history/repair_fills_witness_disks`.

@@ -85,6 +85,9 @@ class LogAndBlobStore final : public DiskStore {
     if (std::optional<Error> error = GetWriteError()) return error;
     return space_monitor_.GetError();
   }
+  [[nodiscard]] bool HasRepairSpace(uint64_t byte_count) const override {
+    return space_monitor_.HasRepairSpace(byte_count);
+  }
   [[nodiscard]] std::optional<Error> GetDiskFailure() const override {
     if (marked_failure_) return marked_failure_;
     for (const std::optional<Error>& error :

@@ -68,5 +68,21 @@ TEST_F(LowSpaceTest, RepairsUseTheSpaceThatNewFlowsMustLeave) {
   }
 }
 
+TEST_F(LowSpaceTest, RepairsLeaveTheWitnessesSpaceForARestartAndARelease) {
+  Start({.host_count = 4});
+  for (const HostId host : {2, 3}) {
+    GetHost(host).GetFileSystem().SetCapacity(16 << 20);
+    Restart(host);
+  }
+  StoreFlows(700, 60'000);
+  GetHost(kHolderHost).Kill();
+  cluster->RunFor(40s);
+  ASSERT_TRUE(GetHost(kHolderHost).Start());
+  cluster->RunFor(10s);
+  Restart(kReceiverHost);
+  EXPECT_EQ(ReadVerified(stored, kReceiverHost, flow_size).size(), stored.flows.size());
+  EXPECT_EQ(GetError(GetHost(kReceiverHost).Submit(ReleaseRequest{stored.spec})), std::nullopt);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -83,6 +83,10 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
                   (!can_use_headroom && !copies_.CheckShare(offer.spec.owner_uid)))) {
     return respond(CopyResult::kRefused);
   }
+  // A full witness could not vote, and no receiver could then restart and release these copies.
+  if (!is_own && can_use_headroom && !store.HasRepairSpace(inbound_bytes_ + attempt.size))
+    return respond(CopyResult::kRefused);
+  inbound_bytes_ += attempt.size;
   const CoflowKey transfer_key = offer.GetTransferKey();
   std::shared_ptr<InboundGroup>& group = groups_[transfer_key];
   if (!group)
@@ -180,6 +184,7 @@ void CopyReceiver::FinishCopy(Sink& sink, std::optional<CopyResult> result) {
       !sink.is_verified && !IsOwnFlow(sink.offer) && sink.GetSize() > kMaxLoggedFlowBytes;
   const auto found = inbound_copies_.find({sink.key | 1, sink.GetFlowId()});
   const std::weak_ptr<InboundGroup> group = found->second.group;
+  inbound_bytes_ -= sink.GetSize();
   inbound_copies_.erase(found);
   if (group.use_count() == 1) groups_.erase(group.lock()->GetKey());
   if (leaves_blob) log_.GetStore().Drop(store_group);

@@ -87,6 +87,7 @@ class CopyReceiver {
   std::vector<Proposal> proposals_;
   std::map<CoflowKey, std::shared_ptr<InboundGroup>> groups_;  // By the transfer's key.
   std::map<Id, Copy> inbound_copies_;
+  uint64_t inbound_bytes_ = 0;  // The total size of `inbound_copies_`.
   size_t unsynced_flow_count_ = 0;
 };
 
