@@ -1,16 +1,17 @@
 # K565: A `Send` to a lead that is declared removed runs until its deadline, and blocks its host's drain
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of operations.
 
-**Symptom**: The lead of a coflow with a timeout of 1 h is also its receiver. It is lost, and every host lists it in `removed_host_ids`.
-70 s later the `Send` has neither resumed nor failed (B9). `coflow cancel` fails with `outcome_unknown`, and `coflow drain` on the sender
-exits with 11 and "sends 1". With `finish_late`, the flow blocks the drain even after its `Send` has failed.
+**Symptom.** The lead and receiver of a coflow with a timeout of 1 h is lost and listed in `removed_host_ids`. The
+`Send` neither resumes nor fails (B9), and `coflow drain` on the sender exits with 11.
 
-**Cause**: `StoredCoflows::HandleMembership` does not tell the sender, and `SentCoflow::MergeOutcome` discards `is_unknown`. So the flow
-lasts until `SentCoflow::GetExpiry`: the deadline, plus `copy_retention` with `finish_late`.
+**Cause.** The sender was not told of changes of the cluster file, and ended a flow only at its expiry.
 
-**Tests**: `operations/send_to_removed_lead_blocks_drain`.
+**Fix.** A flow whose lead and receiver are both declared removed fails with `outcome_unknown`.
+
+**Cost.** None.
+
+**Tests.** `RemovedLeadSendTest`. Script: `operations/send_to_removed_lead_blocks_drain`.

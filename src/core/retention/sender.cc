@@ -155,6 +155,10 @@ void Sender::HandleIncarnation(HostId peer) {
   for (auto& [key, coflow] : coflows_) coflow.HandleIncarnation(peer);
 }
 
+void Sender::HandleMembership() {
+  for (auto& [key, coflow] : coflows_) coflow.HandleMembership();
+}
+
 void Sender::HandlePortEvents() {
   for (Proposal& proposal : std::exchange(events_.proposals, {})) {
     UpdateCoflow(proposal.key,

@@ -39,6 +39,7 @@ class Sender {
   void MergeOutcome(CoflowKey key, const Outcome& outcome);
   void HandleViewChange(const CoflowView& view);
   void HandleIncarnation(HostId peer);
+  void HandleMembership();
   // Call after each Poll of the egress port.
   void HandlePortEvents();
 

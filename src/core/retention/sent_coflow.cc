@@ -277,6 +277,11 @@ void SentCoflow::CheckFlow(SentFlow& flow) {
     return RemoveFlow(flow, flow.MakeFlowError(ErrorCode::kConflict, kMovedCause),
                       /*keeps_copy=*/false);
   }
+  // No host is left that could accept the flow, or move it to another receiver.
+  if (const Membership& membership = *services_.options.membership;
+      membership.IsRemoved(spec.lead) && membership.IsRemoved(flow.GetReceiver())) {
+    return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
+  }
   if (services_.now >= GetResultDeadline()) {
     if (IsOver()) return RemoveFlow(flow, MakeUnknownOutcomeError(spec), /*keeps_copy=*/true);
     // The receiver may return, and the flow then goes on without its job.
@@ -458,6 +463,10 @@ void SentCoflow::HandleIncarnation(HostId peer) {
     UpdateDemand();
   }
   if (HasFlowTo(peer)) StartSweep();
+}
+
+void SentCoflow::HandleMembership() {
+  if (services_.options.membership->IsRemoved(spec.lead)) StartSweep();
 }
 
 void SentCoflow::WatchLead() {

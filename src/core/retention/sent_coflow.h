@@ -77,6 +77,7 @@ class SentCoflow final : public OutboundGroup {
   void HandleGrant(SentFlow& flow, const GrantFrame& frame);
   void HandleReceipt(SentFlow& flow, const ReceiptFrame& frame);
   void HandleIncarnation(HostId peer);
+  void HandleMembership();
   // Has the lead announce the outcome to this host, because a silent receiver does not relay it.
   void WatchLead();
   void HandleProposal(Proposal proposal);

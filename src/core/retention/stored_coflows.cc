@@ -561,6 +561,7 @@ void StoredCoflows::HandleMembership() {
   follower_.HandleMembership();
   repairer_.HandleMembership();
   search_.HandleMembership();
+  sender_.HandleMembership();
 }
 
 bool StoredCoflows::PropagateChanges() {
