@@ -180,11 +180,7 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
         });
   }
 
-  static const std::shared_ptr<const void> kNoToken;
-  const bool has_capacity =
-      static_cast<size_t>(descriptor_token_.use_count()) <= options_.max_payload_descriptor_count;
-  auto message =
-      ipc::DecodeRequest(frame, has_capacity ? descriptor_token_ : kNoToken, connection.uid);
+  auto message = ipc::DecodeRequest(frame, frame.descriptor ? GetDescriptorToken(connection.uid) : nullptr, connection.uid);
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
   Result<ClientRequest>& request = message->request;
@@ -210,6 +206,20 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
       connection.read_pacer.RecordWork();
     }
   });
+}
+
+std::shared_ptr<const void> ClientServer::GetDescriptorToken(uint32_t uid) {
+  size_t total_count = 0;
+  absl::erase_if(descriptor_tokens_, [&](const auto& entry) {
+    const size_t payload_count = entry.second.use_count() - 1;
+    total_count += payload_count;
+    return payload_count == 0;
+  });
+  const auto& token = descriptor_tokens_.try_emplace(uid, std::make_shared<char>()).first->second;
+  const size_t user_limit = options_.max_payload_descriptor_count;
+  const bool has_capacity = static_cast<size_t>(token.use_count()) <= user_limit &&
+                            total_count < user_limit + user_limit / 3;
+  return has_capacity ? token : nullptr;
 }
 
 void ClientServer::HandleNextAdminRequest(Connection& connection) {

@@ -31,7 +31,7 @@ struct ClientServerOptions {
   BootId boot_id = 0;
   // One user may have half of the connections. Root and the daemon's user can always have a few.
   size_t max_connection_count = 4096;
-  // Files and shared memory that flows hold.
+  // Files and shared memory that one user's flows hold. All users together get a third more.
   size_t max_payload_descriptor_count = 16'384;
   size_t max_request_count = 2'000'000;  // Unanswered, for each user.
   // Of one user's large frames that have arrived in part. A further one is not read meanwhile.
@@ -123,6 +123,8 @@ class ClientServer {
 
   void AcceptConnections();
   Result<> HandleFrame(Connection& connection, ipc::Frame& frame);
+  // Null if `uid` may pass no further descriptor.
+  std::shared_ptr<const void> GetDescriptorToken(uint32_t uid);
   void ChargePartialFrame(Connection& connection);
   void ReleasePartialFrame(Connection& connection);
   void HandleNextAdminRequest(Connection& connection);
@@ -151,8 +153,8 @@ class ClientServer {
   std::vector<ClientId> dirty_clients_;
   absl::flat_hash_set<ClientId> descriptor_limited_clients_;  // Written at `write_retry_time_`.
   Time write_retry_time_ = kNever;
-  // Each payload that holds a descriptor or a mapping holds a reference.
-  std::shared_ptr<const void> descriptor_token_ = std::make_shared<char>();
+  // Each payload that holds a descriptor or a mapping holds a reference to its user's.
+  absl::flat_hash_map<uint32_t, std::shared_ptr<const void>> descriptor_tokens_;
   // Bounds what one client adds to an iteration.
   MemoryPayload scratch_{64 << 10};
   LoadMeter read_load_{Duration::zero()};
