@@ -1,17 +1,20 @@
 # K546: Beside one long gather, a planned restart fails gathers that started 9 s after `SIGTERM`
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: One job's gather takes 20 s of a timeout of 60 s. Another job's take 1.5 s of 30 s, and every shard has two
-replicas. A planned restart ends seven of those as `node_lost`. They started 8.6 to 9.8 s after `SIGTERM`, so O10 and
-Q14 promise that they wait for the next daemon.
+**Symptom.** One job's gather takes 20 s. A planned restart ends seven gathers of another job as `node_lost`, although
+they had most of their 30 s left (O10, Q14).
 
-**Cause**: In `kFinishingGathers`, `NodeRuntime::ShouldDefer` starts every gather whose deadline precedes the latest
-running one's, up to the moment of the exit. The rule of the fix of K465 applies only while the stop waits for a
-suspended client. From the code, it does not apply beside a long call either (K140).
+**Cause.** The stop started every gather whose deadline preceded the latest running one's, up to the exit. The rule of
+K465 applied only beside a suspended client.
 
-**Tests**: `clients/long_gather_fails_others_at_restart`.
+**Fix.** A gather with more of its timeout after the end of the stop than before it is now also deferred beside a
+gather. Beside a call, that holds in the second half of the stop, unless the gather is nested.
+
+**Cost.** Such a gather waits for up to 10 s.
+
+**Tests.** `test_stop_beside_a_long_gather_defers_a_gather_that_it_would_end`. Script:
+`clients/long_gather_fails_others_at_restart`.

@@ -1,17 +1,20 @@
 # K547: A planned restart ends the waiting gathers of a job that is reading stored flows
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: Four threads of a job read a coflow of 50 MB repeatedly, and the same client runs gathers of about a
-millisecond. Nothing is suspended. A planned restart takes 9.6 s and ends about 105 gathers as `node_lost`, although
-they have seconds left. This breaks O10 and Q14. Release 0.5.0 fails more of them.
+**Symptom.** A job has overlapping `Read`s. A planned restart takes 9.6 s, and ends about 105 of its gathers as
+`node_lost` (O10, Q14).
 
-**Cause**: From the code: `ClientServer::AnnounceRestart` skips a connection whose output the executor is writing, and
-otherwise queues the notice behind unwritten replies. The client then takes the exit for a crash. Since the fix of K465,
-the gathers that the stop has deferred for that same client are among those that it ends.
+**Cause.** The connection always had unwritten flows, so the notice of the restart was not sent, and the client took
+the exit for a crash.
 
-**Tests**: `clients/reading_job_misses_restart_notice`.
+**Fix.** Once the stop waits only for clients, or half of its time is over, new `Read`s are left to the next daemon.
+So are later `Release`s of the same client.
+
+**Cost.** Such a `Read` waits for the restart.
+
+**Tests.** `test_client_that_keeps_reading_is_told_of_the_restart`. Script:
+`clients/reading_job_misses_restart_notice`.

@@ -261,6 +261,7 @@ void NodeRuntime::StartStopping(Time deadline) {
   stop_phase_ = StopPhase::kFinishingCalls;
   stop_deadline_ = deadline;
   const Duration stop_time = std::max(deadline - Clock::now(), Duration::zero());
+  stop_midpoint_ = deadline - stop_time / 2;
   call_deadline_ =
       deadline - std::min(stop_time / kStopTimePerFinalGatherTime, kMaxFinalGatherTime);
   node_->RefuseNewCalls();
@@ -324,11 +325,24 @@ Result<> NodeRuntime::ShutDown(int abort_descriptor) {
 
 bool NodeRuntime::ShouldDefer(const GatherRequest& gather) {
   if (stop_phase_ == StopPhase::kRunning) return false;
-  if (stop_phase_ != StopPhase::kFinishingCalls)
-    return gather.deadline >= node_->GetLatestGatherDeadline();
   // The exit would end the gather, so it runs on the side of it that leaves it more time.
-  return !node_->HasUnfinishedCalls() && reply_deadline_ != kNever &&
-         gather.deadline - stop_deadline_ > stop_deadline_ - now_;
+  const bool has_more_time_later = gather.deadline - stop_deadline_ > stop_deadline_ - now_;
+  if (stop_phase_ != StopPhase::kFinishingCalls)
+    return has_more_time_later || gather.deadline >= node_->GetLatestGatherDeadline();
+  if (!node_->HasUnfinishedCalls()) return has_more_time_later && reply_deadline_ != kNever;
+  // A call can be waiting for the gather, even without naming itself as the parent.
+  return has_more_time_later && gather.parent_call_id == 0 && now_ >= stop_midpoint_;
+}
+
+// The flows of further Reads would keep the notice of the restart from their client. A Release
+// must not overtake such a Read.
+bool NodeRuntime::ShouldLeaveUnanswered(ClientId client, const ClientRequest& request) {
+  if (stop_phase_ == StopPhase::kRunning || client == kLocalClientId) return false;
+  const bool is_read = std::holds_alternative<ReadRequest>(request);
+  if (is_read && (reply_deadline_ != kNever || now_ >= stop_midpoint_))
+    clients_with_deferred_reads_.insert(client);
+  return (is_read || std::holds_alternative<ReleaseRequest>(request)) &&
+         clients_with_deferred_reads_.contains(client);
 }
 
 void NodeRuntime::HandleRequest(RequestHandle handle, uint32_t uid, ClientRequest request) {
@@ -336,6 +350,7 @@ void NodeRuntime::HandleRequest(RequestHandle handle, uint32_t uid, ClientReques
       gather != nullptr && ShouldDefer(*gather)) {
     return deferred_gathers_.push_back({handle, uid, std::move(request)});
   }
+  if (ShouldLeaveUnanswered(handle.client, request)) return;
   if (std::holds_alternative<StopRequest>(request))
     std::erase_if(deferred_gathers_, [&](const auto& gather) { return gather.handle == handle; });
   // The spec can be newer than the start of the iteration.

@@ -3,6 +3,7 @@
 // client (embedded_node.cc). Any one thread may use it at a time. See journal/threading.md.
 #pragma once
 
+#include <set>
 #include <sys/epoll.h>
 
 #include <future>
@@ -136,6 +137,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   Time AdvanceStopPhase();
   // Whether a stop leaves the gather to the next incarnation.
   bool ShouldDefer(const GatherRequest& gather);
+  // Whether `request` is a Read or a Release that only the next incarnation should answer.
+  bool ShouldLeaveUnanswered(ClientId client, const ClientRequest& request);
 
   // node_runtime_admin.cc
   void HandleAdminRequest(RequestHandle handle, uint32_t uid, AdminCommand command,
@@ -164,6 +167,8 @@ class NodeRuntime final : private Environment, private RequestHandler {
   IterationMeter iterations_;
   bool is_draining_ = false;
   StopPhase stop_phase_ = StopPhase::kRunning;
+  Time stop_midpoint_ = kNever;
+  std::set<ClientId> clients_with_deferred_reads_;
   Time stop_deadline_ = kNever;
   Time call_deadline_ = kNever;   // Of kFinishingCalls.
   Time reply_deadline_ = kNever;  // Set once only unwritten replies have delayed the stop.
