@@ -655,6 +655,8 @@ void StoredCoflows::AddGauges(NodeMetrics& metrics) const {
   metrics.sync_latency_ns = log_.GetSyncLatency().count();
   witness_.AddGauges(metrics);
   facts_.AddGauges(metrics);
+  // The other gauges count only the coflows that have been loaded from the facts.
+  if (!inventory_.IsRecovered() || !lead_.IsRecovered()) metrics.catching_up = 1;
 }
 
 }  // namespace coflow
