@@ -1,15 +1,16 @@
 # K567: A `Read` within 2 MiB of the cgroup's limit gets the job killed
 
-Status: open
-
+Status: fixed
 Severity: crash
 
 **Found by** the independent, model-run test of operations.
 
-**Symptom**: A job reads a flow of 500 MiB. Under memory limits of up to 511 MiB it gets `kResourceExhausted`, and at 514 MiB it succeeds.
-At 512 and 513 MiB the kernel kills it (A26).
+**Symptom.** The kernel kills a job that reads a flow of 500 MiB under a limit of 512 or 513 MiB (A26).
 
-**Cause**: `FlowAssembler::TakeFlows` compares the size with the estimate without a margin. The estimate counts only anonymous and shared
-memory, while the cgroup is also charged for page tables and other kernel memory.
+**Cause.** The check left no margin for page tables and for the buffers of the verification.
 
-**Tests**: `operations/read_near_cgroup_limit_kills_job`.
+**Fix.** It requires 4 MiB and 1/128 of the size to spare.
+
+**Cost.** A `Read` within that margin is refused.
+
+**Tests.** `test_read_near_the_limit[rising_limit]`. Script: `operations/read_near_cgroup_limit_kills_job`.

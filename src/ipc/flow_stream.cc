@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <bit>
+#include <optional>
 
 #include "ipc/available_memory.h"
 #include "ipc/parallel_checksum.h"
@@ -16,20 +16,30 @@ namespace coflow::ipc {
 namespace {
 
 constexpr size_t kFrameTargetBytes = 192 << 10;
-// The available memory is checked at intervals that double between these sizes.
-constexpr uint64_t kMinMemoryCheckIntervalBytes = 256 << 10;
+constexpr uint64_t kMinCheckedChunkBytes = 256 << 10;
+// Of all the Reads of the process together.
 constexpr uint64_t kMemoryCheckIntervalBytes = 16 << 20;
 
-// An estimate takes longer than a small Read, so a recent and ample one is used again.
-bool HasAmpleMemory() {
-  constexpr uint64_t kAmpleBytes = uint64_t{1} << 30;
+// An estimate takes longer than a small Read. Returns nothing if a recent one leaves ample memory
+// for `size` more bytes.
+std::optional<uint64_t> EstimateMemoryIfDue(uint64_t size) {
   constexpr Duration kEstimateLifetime = std::chrono::milliseconds(100);
   static std::atomic<Time> expiry = Time::min();
+  static std::atomic<uint64_t> unchecked_size = 0;
   const Time now = Clock::now();
-  if (now < expiry.load()) return true;
-  if (EstimateAvailableMemory() < kAmpleBytes) return false;
-  expiry = now + kEstimateLifetime;
-  return true;
+  if ((unchecked_size += size) < kMemoryCheckIntervalBytes && now < expiry.load()) return std::nullopt;
+  unchecked_size = 0;
+  const uint64_t available_size = EstimateAvailableMemory();
+  const bool is_ample = available_size >= size + 4 * kMemoryCheckIntervalBytes;
+  expiry = is_ample ? now + kEstimateLifetime : Time::min();
+  return available_size;
+}
+
+// A copy also needs page tables, which a cgroup counts, and the verification needs buffers.
+uint64_t AddCopyOverhead(uint64_t size) {
+  constexpr uint64_t kBufferBytes = 4 << 20;
+  constexpr uint64_t kCopiedBytesPerPageTableByte = 128;
+  return size + size / kCopiedBytesPerPageTableByte + kBufferBytes;
 }
 
 // Returns a read-only descriptor if the payload has a file to itself. A file that holds anything
@@ -128,17 +138,15 @@ Result<> FlowAssembler::HandleFrame(Frame& frame) {
   return frame.type == FrameType::kFlowFile ? HandleFile(frame) : HandleChunks(frame);
 }
 
-// The total size is unknown until the last frame, so each check covers the next interval. It leaves
-// as much again for the frames that are still to be received and dropped.
+// The total size is unknown until the last frame, so the margin covers the next interval, and the
+// frames that are still to be received and dropped.
 void FlowAssembler::ChargeChunkBytes(uint64_t size) {
-  const uint64_t previous_size = std::exchange(chunk_bytes_, chunk_bytes_ + size);
-  const uint64_t interval = std::clamp(std::bit_floor(chunk_bytes_), kMinMemoryCheckIntervalBytes,
-                                       kMemoryCheckIntervalBytes);
-  if (error_ || chunk_bytes_ / interval == previous_size / interval) return;
-  if (interval < kMemoryCheckIntervalBytes && HasAmpleMemory()) return;
-  memory_limit_ =
-      std::min(memory_limit_, chunk_bytes_ + std::min(EstimateAvailableMemory(), UINT64_MAX / 2));
-  if (chunk_bytes_ + 2 * interval <= memory_limit_) return;
+  chunk_bytes_ += size;
+  if (error_ || chunk_bytes_ < kMinCheckedChunkBytes) return;
+  const std::optional<uint64_t> available_size = EstimateMemoryIfDue(size);
+  if (!available_size) return;
+  memory_limit_ = std::min(memory_limit_, chunk_bytes_ + std::min(*available_size, UINT64_MAX / 2));
+  if (chunk_bytes_ + 2 * std::min(chunk_bytes_, kMemoryCheckIntervalBytes) <= memory_limit_) return;
   Fail(MakeError(ErrorCode::kResourceExhausted,
                  "the flows of up to 1 MiB have at least {} bytes, and the job has {} bytes of "
                  "memory available; pass flow_ids (--only) to read fewer",
@@ -251,15 +259,12 @@ Result<std::vector<StoredFlow>> FlowAssembler::TakeFlows(const std::stop_token& 
   for (const auto& [flow, is_file_mapping] : large_flows_) {
     if (is_file_mapping && !keeps_mappings_) copy_size += flow.payload->GetSize();
   }
-  if (const uint64_t limit =
-          copy_size == 0 || (copy_size < kMemoryCheckIntervalBytes && HasAmpleMemory())
-              ? copy_size
-              : EstimateAvailableMemory();
-      copy_size > limit) {
+  if (const auto limit = copy_size == 0 ? std::nullopt : EstimateMemoryIfDue(copy_size);
+      limit && AddCopyOverhead(copy_size) > *limit) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "the flows have {} bytes, and the job has {} bytes of memory available; pass "
                      "flow_ids to read fewer, or set use_readers",
-                     copy_size, limit);
+                     copy_size, *limit);
   }
   for (auto& [flow, is_file_mapping] : std::exchange(large_flows_, {})) {
     if (!error_) VerifyLargeFlow(std::move(flow), is_file_mapping, stop);

@@ -93,7 +93,7 @@ Result<uint64_t> ComputeChecksumInParallel(uint64_t size, BlockLoader load_block
     while (threads.size() + 1 < std::min(size / kChecksumBytesPerThread, kMaxChecksumThreadCount)) {
       threads.emplace_back(hash_blocks, MemoryPayload::Allocate(kChecksumBlockBytes));
     }
-  } catch (const std::system_error&) {  // Fewer threads only take longer.
+  } catch (const std::exception&) {  // Fewer threads only take longer.
   }
   hash_blocks(buffer);
   threads.clear();

@@ -1,0 +1,50 @@
+"""Reads near the memory limit of a job succeed or fail with an error, and never end the job."""
+
+import subprocess
+import sys
+
+import pytest
+from host_support import open_coflow
+
+JOB_SOURCE = r"""
+import asyncio, re, resource, sys
+import coflow
+
+async def read_flows(client):
+    try:
+        await client.read(coflow.Spec(sys.argv[2]))
+        return True
+    except coflow.ResourceExhaustedError:
+        return False
+
+async def main():
+    client = await coflow.AsyncClient.connect(sys.argv[1])
+    read_count, first_size, last_size = map(int, sys.argv[3:])
+    used_size = int(re.search(r"VmData:\s*(\d+)", open("/proc/self/status").read())[1]) << 10
+    results = set()
+    for size in range(first_size, last_size + 1, 256 << 10):
+        resource.setrlimit(resource.RLIMIT_DATA, (used_size + size, resource.RLIM_INFINITY))
+        results.update(await asyncio.gather(*(read_flows(client) for _ in range(read_count))))
+        if True in results:
+            break
+    print(sorted(results))
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize(
+    "flow_sizes, job_arguments, expected_results",
+    [
+        ([1 << 20] * 200, (8, 200 << 20, 200 << 20), [False]),
+        ([20 << 20], (1, 20 << 20, 120 << 20), [False, True]),
+    ],
+    ids=["concurrent_reads", "rising_limit"],
+)
+def test_read_near_the_limit(cluster, lead, senders, flow_sizes, job_arguments, expected_results):
+    spec = open_coflow(lead, len(flow_sizes), timeout=300)
+    for send in [senders[0].send(spec, index, bytes(size)) for index, size in enumerate(flow_sizes)]:
+        send.wait(300)
+    arguments = map(str, (cluster.get_socket_path(0), spec, *job_arguments))
+    output = subprocess.check_output([sys.executable, "-c", JOB_SOURCE, *arguments], timeout=300)
+    assert output.decode().strip() == str(expected_results)
