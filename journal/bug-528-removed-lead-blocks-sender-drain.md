@@ -1,14 +1,17 @@
 # K528: A `finish_late` flow to a lead that is declared removed blocks its sender's drain
 
-Status: open
+Status: fixed
 Severity: other
 
-**Found by** the independent, model-run test of stored coflows, in a load with lost hosts.
+**Found by** the independent, model-run test of stored coflows.
 
-**Symptom.** O1, O4. The lead and receiver of a `finish_late` coflow is lost, and listed in `removed_host_ids`. The `Send` has failed, and `Cancel` fails too.
-The sender's drain stays at "sends 1" and exits with 11 after 60 s. Without `finish_late` it ends. It is K126 on the sender's side.
+**Symptom.** The lead and receiver of a `finish_late` coflow is declared removed. The `Send` has failed, but the drain
+of its host stays at "sends 1" (O1).
 
-**Cause.** `SentCoflow::CheckFlow` keeps the flow, and its memory, until `copy_retention` (1 h) after the deadline, because "the receiver may return".
-It does not check `Membership::IsRemoved`, and `SentCoflow::MergeOutcome` discards the view's `is_unknown`.
+**Cause.** That of K565: the sender kept the flow until `copy_retention` after the deadline.
 
-**Tests.** `history/removed_lead_blocks_sender_drain`.
+**Fix.** That of K565.
+
+**Cost.** None.
+
+**Tests.** `RemovedLeadSendTest`. Script: `history/removed_lead_blocks_sender_drain`.

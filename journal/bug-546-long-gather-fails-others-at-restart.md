@@ -11,10 +11,10 @@ they had most of their 30 s left (O10, Q14).
 **Cause.** The stop started every gather whose deadline preceded the latest running one's, up to the exit. The rule of
 K465 applied only beside a suspended client.
 
-**Fix.** A gather with more of its timeout after the end of the stop than before it is now also deferred beside a
-gather. Beside a call, that holds in the second half of the stop, unless the gather is nested.
+**Fix.** In the second half of the stop, a gather with more of its timeout after the end of the stop than before it is
+also deferred beside a gather or a call. A nested gather of a running call still starts.
 
-**Cost.** Such a gather waits for up to 10 s.
+**Cost.** Such a gather waits for up to 5 s. One that starts earlier has at least 5 s.
 
 **Tests.** `test_stop_beside_a_long_gather_defers_a_gather_that_it_would_end`. Script:
 `clients/long_gather_fails_others_at_restart`.

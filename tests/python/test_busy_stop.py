@@ -28,7 +28,7 @@ def test_stop_beside_a_long_gather_defers_a_gather_that_it_would_end(
         long_gather = lead.gather("slow", [2], timeout=60)
         assert is_called.wait(100)
         daemon.terminate()
-        time.sleep(2)
+        time.sleep(4)
         gather = lead.gather("slow", [1, 2], timeout=50)
         daemon.wait(100)
         cluster.start_host(0)

@@ -17,8 +17,9 @@ def test_file_sends_of_one_user_leave_descriptors_for_another(cluster, cluster_d
         1, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (400, 400))
     )
     cluster_directory.chmod(0o755)
-    path = cluster_directory / "source"
-    path.write_bytes(bytes(2 << 20))
+    paths = [cluster_directory / f"source-{index}" for index in range(101)]
+    for path in paths:
+        path.write_bytes(bytes(100_000))
     os.seteuid(OTHER_UID)
     try:
         other_client = coflow.Client(cluster.get_socket_path(1))
@@ -26,7 +27,7 @@ def test_file_sends_of_one_user_leave_descriptors_for_another(cluster, cluster_d
         os.seteuid(0)
     with other_client, coflow.Client(cluster.get_socket_path(1)) as sender:
         spec = lead.create_spec(1, range(101), timeout=300)
-        sends = [sender.send_file(spec, flow_id, path) for flow_id in range(101)]
+        sends = [sender.send_file(spec, flow_id, path) for flow_id, path in enumerate(paths)]
         with pytest.raises(coflow.ResourceExhaustedError):
             sends[-1].wait(60)
-        other_client.send_file(open_coflow(other_client), 0, path).wait(60)
+        other_client.send_file(open_coflow(other_client), 0, paths[0]).wait(60)
