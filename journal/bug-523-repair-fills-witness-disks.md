@@ -11,8 +11,10 @@ receiver, no `Read`, `Release` or new coflow there succeeds (O18).
 **Cause.** Since the fix of K482, a copy that other hosts have refused could use the whole headroom. Full witnesses do
 not vote, and a release needs the catch-up.
 
-**Fix.** Such a copy is accepted only if it and the other copies in progress leave an eighth of the headroom, and at
+**Fix.** Such a copy is accepted only if it and the other copies in progress leave a fifth of the headroom, and at
 least 256 KiB.
+
+The facts of K525 had also filled that space.
 
 **Cost.** A repair that needs that last space waits for a release.
 

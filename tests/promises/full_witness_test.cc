@@ -84,5 +84,23 @@ TEST_F(LowSpaceTest, RepairsLeaveTheWitnessesSpaceForARestartAndARelease) {
   EXPECT_EQ(GetError(GetHost(kReceiverHost).Submit(ReleaseRequest{stored.spec})), std::nullopt);
 }
 
+TEST_F(LowSpaceTest, RefusedRepairsWriteNoFactsAndEndOnceAHostHasSpace) {
+  Start({.host_count = 4});
+  for (const HostId host : {2, 3}) {
+    GetHost(host).GetFileSystem().SetCapacity(16 << 20);
+    Restart(host);
+  }
+  StoreFlows(700, 60'000);
+  LoseDisk(kHolderHost);
+  cluster->RunFor(40s);
+  const DiskStore& store = *GetHost(kReceiverHost).GetDiskStore();
+  const LogSequence sequence = store.GetAppendedSequence();
+  cluster->RunFor(20s);
+  EXPECT_LT(store.GetAppendedSequence(), sequence + 100);
+  EXPECT_GT(CountUnrepairedFlows(kReceiverHost), 0U);
+  GetHost(3).GetFileSystem().SetCapacity(MemoryFileSystem::kUnlimited);
+  WaitForRepair(kReceiverHost, 20s);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -296,7 +296,8 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
       (is_cut_off && flow.holder != services_.options.host))
     return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
   holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
-  if (holding.state != HoldingState::kRestored)
+  // Every host may go on refusing a repair, so a later candidate is recorded only with its copy.
+  if (holding.state != HoldingState::kRestored && (refusal_count == 0 || !holder || uncopied_flows_.contains(id)))
     holding.manifest->WriteParts(/*includes_last_part=*/false);
   if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
   // The only host with a data directory keeps one copy.
@@ -417,6 +418,8 @@ void Repairer::HandleResult(HostId peer, const CopyResultFrame& frame) {
   } else if (frame.result == CopyResult::kCorrupt) {
     return task.retry.Start(peer, RepairTuning::kCorruptionBackoff, Urgency::kBackground);
   } else if (!task.handover) {
+    if (flow != nullptr && task.refusal_count > 0 && holding->state != HoldingState::kRestored)
+      holding->manifest->WriteParts(/*includes_last_part=*/false);
     ConfirmCopy(peer, frame.key, frame.attempt);
   } else if (flow != nullptr && flow->attempt == frame.attempt &&
              flow->state == FlowState::kStored) {
