@@ -1,17 +1,17 @@
 # K551: A connection or command that coincides with a planned restart fails with `invalid_argument`
 
-Status: open
-
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: At the daemon's exit, `Client()` and `list_hosts` can raise `InvalidArgumentError`, with "client protocol
-version must be 3, got 0" or "expected a well-formed frame of type 5". Two busy threads got 26 to 28 of those in 40
-restarts. `coflow reload` exits with 2. A5 and L10 promise `unavailable`, on which a job can retry. From the code, a
-starting `coflow-grpc` then exits with 2, after which its unit is not restarted.
+**Symptom.** At a daemon's exit, `Client()` and `list_hosts` could raise `InvalidArgumentError` instead of
+`unavailable` (A5, L10).
 
-**Cause**: `AnnounceRestart` writes its notice to every connection. `BlockingChannel::Exchange` passes each received
-frame to its handler, which decodes the notice as a second hello or as an administrative reply.
+**Cause.** The client decoded the notice of the restart as a hello or as an administrative reply.
 
-**Tests**: `clients/planned_restart_gives_invalid_argument`.
+**Fix.** That notice now fails such an exchange with `unavailable`, and the daemon sends none before its hello.
+
+**Cost.** None.
+
+**Tests.** `RestartNoticeTest`. Script: `clients/planned_restart_gives_invalid_argument`.

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include "base/gather_requests.h"
+
 namespace coflow {
 
 Result<BlockingChannel> BlockingChannel::Connect(const std::filesystem::path& socket_path,
@@ -35,8 +37,12 @@ Result<> BlockingChannel::Exchange(Duration timeout, ipc::FrameReader::Handler h
     auto result =
         ipc::WaitForSocket(socket.Get(), is_writing ? POLLIN | POLLOUT : POLLIN, deadline);
     if (!result) return result;
-    result = reader.Receive(socket.Get(), scratch, [&](ipc::Frame& frame) {
+    result = reader.Receive(socket.Get(), scratch, [&](ipc::Frame& frame) -> Result<> {
       has_frame = true;
+      uint64_t request_id = 0;
+      Decoder{frame.body}(request_id);
+      if (frame.type == ipc::FrameType::kReply && request_id == kRestartNoticeId)
+        return MakeError(ErrorCode::kUnavailable, "coflowd is restarting");
       return handler(frame);
     });
     if (!result) return result;
