@@ -19,7 +19,7 @@ lead, so a repair for which `ChooseHolder` picks that host never starts while th
 
 **What remains.** In three runs of the script on a busy machine, the repair always ended in time. In two of them, the `Read` after
 the second disk loss had neither returned nor failed within 30 s. That is undiagnosed; it may wait behind the recovery of the bulk flows.
-In three later runs, with added output and a longer wait, it returned within 30 ms.
+In three later runs, with added output and a longer wait, it returned within 30 ms. Six more runs held. Three of them shared one CPU, and their `Read`s took 1.5 s.
 
 **Cost.** None.
 

@@ -27,7 +27,8 @@ std::optional<uint64_t> EstimateMemoryIfDue(uint64_t size) {
   static std::atomic<Time> expiry = Time::min();
   static std::atomic<uint64_t> unchecked_size = 0;
   const Time now = Clock::now();
-  if ((unchecked_size += size) < kMemoryCheckIntervalBytes && now < expiry.load()) return std::nullopt;
+  if ((unchecked_size += size) < kMemoryCheckIntervalBytes && now < expiry.load())
+    return std::nullopt;
   unchecked_size = 0;
   const uint64_t available_size = EstimateAvailableMemory();
   const bool is_ample = available_size >= size + 4 * kMemoryCheckIntervalBytes;

@@ -180,7 +180,8 @@ Result<> ClientServer::HandleFrame(Connection& connection, ipc::Frame& frame) {
         });
   }
 
-  auto message = ipc::DecodeRequest(frame, frame.descriptor ? GetDescriptorToken(connection.uid) : nullptr, connection.uid);
+  auto message = ipc::DecodeRequest(
+      frame, frame.descriptor ? GetDescriptorToken(connection.uid) : nullptr, connection.uid);
   if (!message) return tl::unexpected(message.error());
   const RequestHandle handle{connection.id, message->request_id};
   Result<ClientRequest>& request = message->request;

@@ -328,7 +328,8 @@ bool NodeRuntime::ShouldDefer(const GatherRequest& gather) {
   // The exit would end the gather, so it runs on the side of it that leaves it more time.
   const bool has_more_time_later = gather.deadline - stop_deadline_ > stop_deadline_ - now_;
   if (stop_phase_ != StopPhase::kFinishingCalls)
-    return (has_more_time_later && now_ >= stop_midpoint_) || gather.deadline >= node_->GetLatestGatherDeadline();
+    return (has_more_time_later && now_ >= stop_midpoint_) ||
+           gather.deadline >= node_->GetLatestGatherDeadline();
   if (!node_->HasUnfinishedCalls()) return has_more_time_later && reply_deadline_ != kNever;
   // A call can be waiting for the gather, even without naming itself as the parent.
   return has_more_time_later && gather.parent_call_id == 0 && now_ >= stop_midpoint_;

@@ -3,11 +3,11 @@
 // client (embedded_node.cc). Any one thread may use it at a time. See journal/threading.md.
 #pragma once
 
-#include <set>
 #include <sys/epoll.h>
 
 #include <future>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "core/node.h"

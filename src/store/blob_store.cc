@@ -265,9 +265,10 @@ void BlobStore::StartNextWrite(const StreamRef& stream) {
       task->chunks.push_back(chunk);
     }
     const uint64_t end = stream->offset + task->byte_count;
-    task->should_sync = end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
-                        end - stream->state.durable_bytes >=
-                            (is_yielding_ ? kYieldingBlobWriteBytes / 2 : stream->sync_interval_bytes);
+    task->should_sync =
+        end >= stream->size || open_file_count_ > kMaxOpenFileCount ||
+        end - stream->state.durable_bytes >=
+            (is_yielding_ ? kYieldingBlobWriteBytes / 2 : stream->sync_interval_bytes);
   }
   const bool syncs_directory = stream->state.durable_bytes == stream->resume_offset;
   stream->is_busy = true;

@@ -70,7 +70,8 @@ void SpaceMonitor::ApplySample(uint64_t available_bytes) {
 
 bool SpaceMonitor::HasRepairSpace(uint64_t byte_count) const {
   constexpr uint64_t kHeadroomBytesPerKeptByte = 5;
-  const uint64_t kept_bytes = std::max(headroom_bytes_ / kHeadroomBytesPerKeptByte, kMinHeadroomBytes);
+  const uint64_t kept_bytes =
+      std::max(headroom_bytes_ / kHeadroomBytesPerKeptByte, kMinHeadroomBytes);
   return written_bytes_ + byte_count + kept_bytes <= available_bytes_;
 }
 

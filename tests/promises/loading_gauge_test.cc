@@ -10,8 +10,12 @@ TEST_F(LoadingGaugeTest, CatchingUpLastsUntilEveryHoldingIsLoaded) {
   Start({.host_count = 5});
   StoreFlows(1, 1000);
   for (int count = 0; count < 2000; ++count) {
-    const Coflow coflow = Launch(kReceiverHost, {.timeout = 1s, .flows = MakeFanIn(kReceiverHost, kHolderHost, 1)}, 10);
-    ASSERT_EQ(GetError(GetHost(kReceiverHost).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true})), std::nullopt);
+    const Coflow coflow = Launch(
+        kReceiverHost, {.timeout = 1s, .flows = MakeFanIn(kReceiverHost, kHolderHost, 1)}, 10);
+    ASSERT_EQ(
+        GetError(
+            GetHost(kReceiverHost).Submit(ReleaseRequest{.spec = coflow.spec, .force_sync = true})),
+        std::nullopt);
   }
   LoseDisk(kReceiverHost);
   ASSERT_TRUE(GetHost(kReceiverHost).Start());

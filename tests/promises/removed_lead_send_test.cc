@@ -8,7 +8,8 @@ using RemovedLeadSendTest = ScenarioTest;
 TEST_F(RemovedLeadSendTest, SendEndsOnceItsLeadAndReceiverAreDeclaredRemoved) {
   for (const bool finish_late : {false, true}) {
     Start({.host_count = 6});
-    Coflow coflow = Create(0, {.timeout = 1h, .finish_late = finish_late, .flows = MakeFanIn(0, 1, 2)});
+    Coflow coflow =
+        Create(0, {.timeout = 1h, .finish_late = finish_late, .flows = MakeFanIn(0, 1, 2)});
     Open(coflow);
     const Log send = Send(coflow, coflow.flows[0], 1000);
     cluster->RunFor(1s);

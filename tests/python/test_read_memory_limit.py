@@ -43,7 +43,9 @@ asyncio.run(main())
 )
 def test_read_near_the_limit(cluster, lead, senders, flow_sizes, job_arguments, expected_results):
     spec = open_coflow(lead, len(flow_sizes), timeout=300)
-    for send in [senders[0].send(spec, index, bytes(size)) for index, size in enumerate(flow_sizes)]:
+    for send in [
+        senders[0].send(spec, index, bytes(size)) for index, size in enumerate(flow_sizes)
+    ]:
         send.wait(300)
     arguments = map(str, (cluster.get_socket_path(0), spec, *job_arguments))
     output = subprocess.check_output([sys.executable, "-c", JOB_SOURCE, *arguments], timeout=300)

@@ -82,16 +82,14 @@ void CopySender::CheckDestination(const Id& id) {
   // A copy that follows stalled ones needs only the time for a response.
   const bool is_stalled =
       (copy.transfer || !copy.is_destination_sender) &&
-      services.now >=
-          std::max(
-              UpdateProgress(destination, copy).progress_time + (2 << doubling_count) * GetRepairDelay(services),
-              copy.start_time + 4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
-  if (is_stalled && copy.granted_size > copy.first_granted_size &&
-      !is_unreachable) {
+      services.now >= std::max(UpdateProgress(destination, copy).progress_time +
+                                   (2 << doubling_count) * GetRepairDelay(services),
+                               copy.start_time +
+                                   4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
+  if (is_stalled && copy.granted_size > copy.first_granted_size && !is_unreachable) {
     doubling_count_ = std::clamp(copy.doubling_count + 1, doubling_count_, kMaxStallDoublingCount);
   }
-  if (is_stalled || (copy.if_unreachable == IfUnreachable::kRefuse &&
-                     is_unreachable)) {
+  if (is_stalled || (copy.if_unreachable == IfUnreachable::kRefuse && is_unreachable)) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
   }
   copy.liveness_timer.SetLazily(ports_.GetServices().now + kLivenessInterval);

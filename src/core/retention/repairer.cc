@@ -297,7 +297,8 @@ void Repairer::AssignHolder(Holding& holding, const ManifestFlow& flow, uint32_t
     return EnqueueFlow(flow.holder, {id, refusal_count, /*is_new_holder=*/true});
   holding.manifest->SetHolder(flow, holder.value_or(services_.options.host));
   // Every host may go on refusing a repair, so a later candidate is recorded only with its copy.
-  if (holding.state != HoldingState::kRestored && (refusal_count == 0 || !holder || uncopied_flows_.contains(id)))
+  if (holding.state != HoldingState::kRestored &&
+      (refusal_count == 0 || !holder || uncopied_flows_.contains(id)))
     holding.manifest->WriteParts(/*includes_last_part=*/false);
   if (holder) return EnqueueFlow(*holder, {id, refusal_count, /*is_new_holder=*/true});
   // The only host with a data directory keeps one copy.

@@ -1,0 +1,15 @@
+# K622: A host cannot finish a restart while other processes have filled its witnesses' disks
+
+Status: open
+Severity: other
+
+**Found by** a model-run reading of the manual, where it is a limit. It is what K127 and K523 leave.
+
+**Symptom.** O18. The restarted host fails each `Read` and `Release` with `unavailable` until space is freed outside the daemons. Nothing is lost.
+
+**Cause.** The host needs its witnesses' synced votes to tell its disk from an old one. The headroom is only free space, so another process can take it.
+
+**No fix was built.** A vote that is not synced would let two daemons of one host commit. The log's allocated reserve could hold a few votes,
+but they would have to overtake blocked records, and the core counts only a prefix of the log as durable.
+
+**Tests.** `tests/reproductions/history/filled_witnesses_block_restart.py`, expected to fail.
