@@ -1,17 +1,21 @@
-# K552: The digest of a Dask column of dictionaries gets a worker killed for its memory
+# K552: The digest of a Dask column of dictionaries got a worker killed for its memory
 
-Status: open
+Status: fixed
 
 Severity: crash
 
 **Found by** the independent, model-run test of the clients and connectors.
 
-**Symptom**: With no fault, a partition of 410 MB, which has 130,000 dictionaries of 100 fields, is shuffled by a key
-that its rows share. A worker with 3 GB exceeds its limit after 60 s, and its nanny kills it. Release 0.5.0 finishes the
-shuffle in 12 s. This breaks D1.
+**Symptom**: A worker with 3 GB exceeded its limit on a partition of 410 MB, which had 130,000 dictionaries of 100
+fields.
 
-**Cause**: Since the fix of K500, `_ValueHasher` keeps an entry for every object that it has hashed, including the
-temporary pair of each item of a dictionary. For 20,000 such rows in 63 MB, the digest took 522 MB and 10.7 s, and the
-pickle 0.06 s.
+**Cause**: Since the fix of K500, the digest cached every object, including the temporary pair of each item of a
+dictionary.
 
-**Tests**: `connectors/dask_digest_of_records_exhausts_memory`.
+**Fix**: It caches only objects that serialize to 1 KiB or more, and serializes a dictionary or a set as one sorted
+list.
+
+**Cost**: A smaller object that rows share is hashed for each row.
+
+**Tests**: `test_digest_needs_less_memory_than_its_records`. The script is
+`tests/reproductions/connectors/dask_digest_of_records_exhausts_memory.py`.

@@ -1,5 +1,6 @@
 """coflow.dask on real daemons and `distributed` worker processes. `make test-dask` runs it."""
 
+import hashlib
 import json
 import os
 import pathlib
@@ -1007,6 +1008,18 @@ def test_digest_needs_no_copy_of_a_shared_object_for_each_row(tmp_path):
     try:
         compute_digest(tmp_path, [[bytes(1 << 20)]] * 200)
         assert tracemalloc.get_traced_memory()[1] < 50 << 20
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.mark.parametrize("record_type", [dict, set, list])
+def test_digest_needs_less_memory_than_its_records(tmp_path, record_type):
+    tracemalloc.start()
+    try:
+        records = [record_type((index, row) for index in range(100)) for row in range(500)]
+        record_size = tracemalloc.get_traced_memory()[0]
+        coflow.dask._digest.add_array(hashlib.sha256(), pandas.Series(records).to_numpy())
+        assert tracemalloc.get_traced_memory()[1] < 2 * record_size
     finally:
         tracemalloc.stop()
 

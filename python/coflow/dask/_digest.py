@@ -7,6 +7,7 @@ bytes that hold no value.
 import hashlib
 import io
 import pickle
+from collections.abc import Collection
 from typing import Any
 
 import numpy
@@ -21,6 +22,8 @@ _MASKED_ARRAY_TYPES = (
 )
 _NUMBER_TYPES = frozenset({int, float, bool, type(None)})
 _MAX_INLINE_LENGTH = 64
+# The serialized bytes of an object and its parts, from which a cache entry is small beside it.
+_MIN_CACHED_SIZE = 1024
 
 
 def _is_long_double(value: Any) -> bool:
@@ -57,23 +60,34 @@ class _ShallowPickler(pickle.Pickler):
 
 
 class _ValueHasher:
-    """Hashes an object once, however many rows refer to it."""
+    """Hashes a large object once, however many rows refer to it."""
 
     def __init__(self) -> None:
         # An entry keeps its object alive, so that no other gets the same id.
         self._entry_by_id: dict[int, tuple[Any, bytes]] = {}
+        self._hashed_size = 0
 
     def hash_value(self, value: Any) -> bytes:
-        if id(value) not in self._entry_by_id:
-            digest = hashlib.sha1(self._serialize_value(value), usedforsecurity=False).digest()
+        if entry := self._entry_by_id.get(id(value)):
+            return entry[1]
+        initial_size = self._hashed_size
+        serialized = self._serialize_value(value)
+        self._hashed_size += len(serialized)
+        digest = hashlib.sha1(serialized, usedforsecurity=False).digest()
+        if self._hashed_size - initial_size >= _MIN_CACHED_SIZE:
             self._entry_by_id[id(value)] = value, digest
-        return self._entry_by_id[id(value)][1]
+        return digest
+
+    def _sort_keys(self, keys: Collection[Any]) -> list[Any]:
+        has_total_order = set(map(type, keys)) in ({str}, {int})
+        return sorted(keys) if has_total_order else sorted(keys, key=self.hash_value)
 
     def _serialize_value(self, value: Any) -> bytes:
         if isinstance(value, (set, frozenset)):
-            return b"set" + b"".join(sorted(map(self.hash_value, value)))
+            return b"set" + self._serialize_value(self._sort_keys(value))
         if type(value) is dict:
-            return b"dict" + b"".join(sorted(map(self.hash_value, value.items())))
+            keys = self._sort_keys(value)
+            return b"dict" + self._serialize_value(keys + [value[key] for key in keys])
         output = io.BytesIO()
         _ShallowPickler(output, self).dump(
             _convert_long_doubles(value) if _is_long_double(value) else value
