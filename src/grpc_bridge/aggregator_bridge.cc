@@ -1,12 +1,14 @@
 #include "grpc_bridge/aggregator_bridge.h"
 
-#include <fcntl.h>
 #include <grpcpp/server_builder.h>
 #include <grpcpp/server_posix.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <array>
+#include <system_error>
 
 #include "grpc_bridge/gather_call.h"
 #include "runtime/log.h"
@@ -59,11 +61,15 @@ AggregatorBridge::~AggregatorBridge() {
   shutdown(listener_->GetDescriptor(), SHUT_RDWR);  // It wakes the thread.
   accept_thread_.join();
   listener_.reset();
+  const Time deadline = Clock::now() + kMaxGatherTimeout;
   // Shutdown with a deadline would also wait for idle clients to acknowledge its GOAWAY frame.
   calls_.Close(kMaxGatherTimeout);
   // Shutdown answers the calls that arrive during it with CANCELLED. A client that reads the end of
   // the stream first reports UNAVAILABLE.
-  for (const ipc::Descriptor& socket : sockets_) shutdown(socket.Get(), SHUT_WR);
+  for (const ConnectionRelay& relay : relays_) relay.EndServerOutput();
+  for (const ConnectionRelay& relay : relays_) {
+    if (!relay.WaitUntilEnded(deadline)) break;
+  }
   server_->Shutdown(std::chrono::system_clock::now());
   // The calls that Shutdown cancelled must end before the queue does.
   last_request_failed_.get_future().wait();
@@ -74,9 +80,9 @@ AggregatorBridge::~AggregatorBridge() {
 void AggregatorBridge::AcceptConnections(const std::stop_token& stop) {
   while (true) {
     pollfd event{.fd = listener_->GetDescriptor(), .events = POLLIN};
-    poll(&event, 1, sockets_.empty() ? -1 : kSocketCleanupIntervalMs);
+    poll(&event, 1, relays_.empty() ? -1 : kSocketCleanupIntervalMs);
     if (stop.stop_requested()) return;
-    RemoveClosedSockets();
+    relays_.remove_if([](const ConnectionRelay& relay) { return relay.WaitUntilEnded(Time()); });
     if (event.revents == 0) continue;
     if (const auto accepted = AcceptConnection(); !accepted) {
       LogEvent(spdlog::level::warn, "connection_refused", accepted.error().message);
@@ -85,27 +91,22 @@ void AggregatorBridge::AcceptConnections(const std::stop_token& stop) {
   }
 }
 
-void AggregatorBridge::RemoveClosedSockets() {
-  std::vector<pollfd> events;
-  events.reserve(sockets_.size());
-  for (const ipc::Descriptor& socket : sockets_) events.push_back({.fd = socket.Get()});
-  if (poll(events.data(), events.size(), 0) <= 0) return;
-  for (size_t index = 0; index < events.size(); ++index) {
-    if ((events[index].revents & POLLHUP) != 0) sockets_[index].Close();
-  }
-  std::erase_if(sockets_, [](const ipc::Descriptor& socket) { return !socket.IsOpen(); });
-}
-
 Result<> AggregatorBridge::AcceptConnection() {
   ipc::Descriptor socket(
       accept4(listener_->GetDescriptor(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
   if (!socket.IsOpen()) return ipc::MakeSystemError(errno, "cannot accept a connection");
   const Result<uint32_t> uid = authenticator_.GetPeerUid(socket.Get());
   if (uid == geteuid()) {
-    const int duplicate = fcntl(socket.Get(), F_DUPFD_CLOEXEC, 0);
-    if (duplicate < 0) return ipc::MakeSystemError(errno, "cannot accept a connection");
-    grpc::AddInsecureChannelFromFd(server_.get(), duplicate);
-    sockets_.push_back(std::move(socket));
+    std::array<int, 2> pair{};
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, pair.data()) != 0) {
+      return ipc::MakeSystemError(errno, "cannot accept a connection");
+    }
+    grpc::AddInsecureChannelFromFd(server_.get(), pair[0]);
+    try {
+      relays_.emplace_back(std::move(socket), ipc::Descriptor(pair[1]));
+    } catch (const std::system_error& error) {
+      return ipc::MakeSystemError(error.code().value(), "cannot start a connection's thread");
+    }
     return {};
   }
   if (!uid) return tl::unexpected(uid.error());

@@ -7,11 +7,13 @@
 #include <grpcpp/server.h>
 
 #include <future>
+#include <list>
 
 #include "coflow/client.h"
 #include "coflow_gather.grpc.pb.h"
 #include "grpc_bridge/call_counter.h"
 #include "grpc_bridge/completion_loop.h"
+#include "grpc_bridge/connection_relay.h"
 #include "runtime/credentials.h"
 #include "runtime/listener.h"
 
@@ -31,7 +33,6 @@ class AggregatorBridge {
 
   void AcceptConnections(const std::stop_token& stop);
   Result<> AcceptConnection();
-  void RemoveClosedSockets();
   void RequestCall();
   void StartCall(IncomingCall& call);
 
@@ -45,7 +46,7 @@ class AggregatorBridge {
   std::optional<CompletionLoop> loop_;
   std::unique_ptr<grpc::Server> server_;
   std::promise<void> last_request_failed_;
-  std::vector<ipc::Descriptor> sockets_;  // Duplicates of those that the server owns.
+  std::list<ConnectionRelay> relays_;
   std::jthread accept_thread_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "grpc_bridge/call_metadata.h"
+#include "grpc_bridge/trace_key_filter.h"
 
 namespace coflow {
 namespace {
@@ -89,8 +90,9 @@ Result<GatherOptions> BuildGatherOptions(v1::GatherRequest& request,
     if (auto valid = ValidateMethod(request.method()); !valid) return tl::unexpected(valid.error());
     options.metadata.emplace_back(kMethodKey, request.method());
   }
-  for (const auto& [key, value] : context.client_metadata()) {
-    if (!IsForwardedKey({key.data(), key.size()})) continue;
+  for (const auto& [alias, value] : context.client_metadata()) {
+    const std::string_view key = RestoreTraceKey({alias.data(), alias.size()});
+    if (!IsForwardedKey(key)) continue;
     options.metadata.emplace_back(std::string(key.begin(), key.end()),
                                   std::string(value.begin(), value.end()));
   }

@@ -448,6 +448,22 @@ def test_embedded_node_replaces_the_daemon(deployment: Deployment) -> None:
     assert deployment.cluster.run_cli(1, "status").returncode == 0
 
 
+def test_trace_metadata_reaches_the_shard(deployment: Deployment, lead: coflow.Client) -> None:
+    received: queue.Queue = queue.Queue()
+
+    def record_metadata(request: Any) -> bytes:
+        received.put(
+            {key: value.encode(errors="surrogateescape") for key, value in request.metadata_items}
+        )
+        return b""
+
+    lead.serve("native", record_metadata)
+    for value in (b"\x00\xff", b"\x00\xff", b"grpc-trace-bin"):
+        expected = {"grpc-trace-bin": value, "grpc-tags-bin": value * 100}
+        deployment.gather([[0]], service="native", method="", metadata=list(expected.items()))
+        assert received.get(timeout=TIMEOUT) == expected
+
+
 def test_gather_reaches_a_native_service(deployment: Deployment, lead: coflow.Client) -> None:
     lead.serve("native", lambda request: b"hits")
     assert deployment.gather([[0]], service="native", method="")[0][0].reply == b"hits"
