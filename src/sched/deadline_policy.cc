@@ -126,6 +126,10 @@ class DeadlinePolicy final : public Policy {
       if (job.status == Status::kDemoted || !CanFinishAlone(job, now) ||
           (!is_bulk && IsTooLargeForUplink(job))) {
         RejectJob(job, now);
+      } else if (job.is_blocked && job.status == Status::kPending) {
+        job.service_class = service_class;
+        job.order = job.deadline.time_since_epoch().count();
+        plan.expiry = std::min(plan.expiry, job.deadline - job.remaining_work);
       } else {
         job.service_class = service_class;
         selected_jobs_.push_back(&job);

@@ -32,6 +32,9 @@ struct PortJob {
   Status status = Status::kPending;  // Pending, admitted or demoted.
 
   bool has_silent_peers = false;  // Progress depends on an overdue Offer, payload or Grant.
+  // All remaining work depends on peers that have stopped responding. Unless the job is admitted,
+  // it takes no port time from others until they resume.
+  bool is_blocked = false;
   // The share of the port that control traffic and first datagrams of later coflows are expected to
   // leave.
   double available_share = 1;

@@ -53,6 +53,7 @@ struct DemandSize {
   PortWork estimated;  // The part of `remaining` for flows whose size is not yet known.
   // Progress depends on an overdue datagram, so the coflow must not be admitted.
   bool has_silent_peers = false;
+  bool is_blocked = false;            // See PortJob.
   const DrainMeter* drain = nullptr;  // Of the consumer of the received bytes, if any.
 };
 

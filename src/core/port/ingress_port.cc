@@ -164,7 +164,9 @@ void IngressPort::Poll() {
   capacity_.SetUplinkSlowdown(uplink_monitor_.GetSlowdown());
   UpdatePacer();
   const double overload_level = uplink_monitor_.GetOverloadLevel();
-  if (planner_.HasRecentQueries()) {
+  if (uplink_monitor_.TakeProbeRequest()) {
+    capacity_.SendProbe(received_bytes_, kQueryQueue);
+  } else if (planner_.HasRecentQueries()) {
     capacity_.ProbeIfDue(received_bytes_, kQueryQueue,
                          overload_level > 0 ? kPortTuning.ingress.overloaded_probe_spacing
                                             : kPortTuning.ingress.query_probe_spacing);
@@ -207,13 +209,8 @@ bool IngressPort::ServeClass(ServiceClass service_class) {
 
 std::optional<int64_t> IngressPort::FindNextFlowOrder(IngressDemand& demand,
                                                       ServiceClass service_class) {
-  if (IsDemotedQuery(demand)) {
-    if (!demoted_window_.HasRoom()) return std::nullopt;
-    if (uplink_monitor_.GetOverloadLevel() > kPortTuning.ingress.max_demoted_service_level) {
-      pacer_timer_.SetIfEarlier(uplink_monitor_.GetLevelExpiry());
-      return std::nullopt;
-    }
-  }
+  if (IsDemotedQuery(demand) && !(demoted_window_.HasRoom() && uplink_monitor_.CheckDemotedRoom()))
+    return std::nullopt;
   const std::optional<int64_t> flow_order = demand.GetNextFlowOrder(service_class);
   return flow_order && planner_.CheckBulkRoom(demand, service_class) ? flow_order : std::nullopt;
 }

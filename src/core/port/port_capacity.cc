@@ -38,6 +38,10 @@ Bottleneck PortCapacity::GetBottleneck(PortWork work) const {
 void PortCapacity::ProbeIfDue(uint64_t byte_count, uint8_t queue, uint64_t max_spacing) {
   if (!path_.StartProbe(byte_count, max_spacing, cpu_.IsBusy())) return;
   base_rtt_.RequestSample();
+  SendProbe(byte_count, queue);
+}
+
+void PortCapacity::SendProbe(uint64_t byte_count, uint8_t queue) {
   ProbeRandomPeer(services_, transmitter_,
                   {.side = side_, .queue = queue, .byte_count = byte_count});
 }

@@ -39,6 +39,7 @@ class PortCapacity {
   // Sends a probe of switch queue `queue`, if one is due. See PathEstimator for the other
   // parameters.
   void ProbeIfDue(uint64_t byte_count, uint8_t queue, uint64_t max_spacing = UINT64_MAX);
+  void SendProbe(uint64_t byte_count, uint8_t queue);
   void HandleProbeResponse(const QueueProbeFrame& frame, uint64_t byte_count) {
     path_.HandleResponse(frame, byte_count, cpu_.IsBusy());
   }

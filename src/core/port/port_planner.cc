@@ -127,6 +127,7 @@ PortJob PortPlanner::DescribeJob(Demand& demand) {
           .announced_work = get_time(size.remaining - size.estimated),
           .status = std::min(terms.status, Status::kDemoted),
           .has_silent_peers = size.has_silent_peers,
+          .is_blocked = size.is_blocked,
           .drain_work = drain != nullptr ? drain->GetTime(size.remaining.wire_bytes) : Duration(),
           .user = &user,
           .max_user_share = is_bulk ? user_loads_.ComputeMaxShare(user) : 1,

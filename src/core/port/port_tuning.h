@@ -83,6 +83,8 @@ struct PortTuning {
     double loss_fill_multiple = 3;
     // A reference that is later than this has waited for a paused host.
     Duration max_jitter = 10ms;
+    // The largest of a few delays underestimates the jitter, so a queue must exceed this multiple.
+    int jitter_multiple = 2;
     double max_overload_level = 8;
     double fill_sample_weight = 0.3;
     // The level rises above this fill of the upstream buffer, and falls below it...
@@ -221,6 +223,8 @@ struct PortTuning {
     Duration max_sustained_step = 20ms;
     size_t max_planned_bulk_count = 256;  // For each user.
     Duration bulk_rotation_interval = 20ms;
+    // A demand is blocked once its peers have been silent for this long; see PortJob::is_blocked.
+    Duration peer_silence_timeout = 1s;
     int protected_time_per_query_credit = 10;
     double max_overhead_share = 0.9;
     Duration protected_burst = 1ms;

@@ -23,21 +23,21 @@ void UplinkMonitor::HandleResponse(const QueueProbeFrame& frame, uint64_t receiv
   if (first == first_copies_.end()) {
     return first_copies_.push_back({frame.sent_time, now, received_bytes, is_reference});
   }
+  const Duration delay = now - first->arrival_time - services_.GetWakeUpAllowance();
   const Duration upstream_delay =
-      now - first->arrival_time - services_.GetWakeUpAllowance() -
-      capacity_.GetPathTime({received_bytes - first->received_bytes, 0});
+      delay - capacity_.GetPathTime({received_bytes - first->received_bytes, 0});
   first_copies_.erase(first);
   // Random reordering delays either copy as often. That cancels out in a mean, but the level cannot
-  // fall below zero. So only a delay beyond those of recent references counts as a queue.
+  // fall below zero. So only a delay beyond those of recent references counts as a queue. A
+  // reference precedes all payload, so its whole delay is jitter, even if this port was busy.
   jitter_ = Scale(
       jitter_, 1 / (1 + 1.0 * std::min(now - sample_time_, kPortTuning.uplink.max_fill_sample_age) /
                             kPortTuning.uplink.sample_lifetime));
-  if (is_reference)
-    jitter_ = std::max(jitter_, std::min(upstream_delay, kPortTuning.uplink.max_jitter));
-  const double fill =
-      std::clamp((upstream_delay - (is_reference ? Duration() : jitter_)) / buffer_time -
-                     kPortTuning.uplink.ignored_fill,
-                 0.0, 1.0);
+  if (is_reference) jitter_ = std::max(jitter_, std::min(delay, kPortTuning.uplink.max_jitter));
+  const Duration tolerance =
+      is_reference ? Duration() : kPortTuning.uplink.jitter_multiple * jitter_;
+  const double fill = std::clamp(
+      (upstream_delay - tolerance) / buffer_time - kPortTuning.uplink.ignored_fill, 0.0, 1.0);
   AddSample(is_reference ? -fill : fill);
 }
 
@@ -63,12 +63,28 @@ void UplinkMonitor::AddSample(double fill) {
   level_ = std::clamp(level_ + kPortTuning.uplink.level_gain *
                                    (fill - kPortTuning.uplink.target_fill) * elapsed.count(),
                       0.0, kPortTuning.uplink.max_overload_level);
+  if (fill > kPortTuning.uplink.target_fill) queue_time_ = services_.now;
 }
 
 double UplinkMonitor::GetOverloadLevel() const {
   if (level_ == 0 || services_.now > sample_time_ + kPortTuning.uplink.sample_lifetime) return 0;
   const std::chrono::duration<double> elapsed = services_.now - sample_time_;
   return level_ * std::max(0.0, 1 - elapsed.count() / kPortTuning.uplink.level_seconds);
+}
+
+bool UplinkMonitor::CheckDemotedRoom() {
+  const Time now = services_.now;
+  if (GetOverloadLevel() <= kPortTuning.ingress.max_demoted_service_level ||
+      now > queue_time_ + kPortTuning.uplink.sample_lifetime) {
+    return true;
+  }
+  if (!probe_timer_.IsSet()) probe_timer_.Set(now + kPortTuning.uplink.max_fill_sample_age);
+  return false;
+}
+
+bool UplinkMonitor::TakeProbeRequest() {
+  return std::exchange(is_probe_due_, false) && jitter_ > Duration::zero() &&
+         services_.now >= sample_time_ + kPortTuning.uplink.max_fill_sample_age / 2;
 }
 
 double UplinkMonitor::GetSlowdown() const {

@@ -23,8 +23,10 @@ namespace coflow {
 
 class UplinkMonitor {
  public:
-  UplinkMonitor(const NodeServices& services, const PortCapacity& capacity)
-      : services_(services), capacity_(capacity) {}
+  UplinkMonitor(NodeServices& services, const PortCapacity& capacity)
+      : services_(services),
+        capacity_(capacity),
+        probe_timer_(services.timers, [this] { is_probe_due_ = true; }) {}
 
   // Call for either copy. `received_bytes` is the port's total.
   void HandleResponse(const QueueProbeFrame& frame, uint64_t received_bytes);
@@ -36,10 +38,11 @@ class UplinkMonitor {
   // The multiple of its usual time that the pacer allows for each byte.
   [[nodiscard]] double GetSlowdown() const;
 
-  // When the level returns to zero, unless there is another sample.
-  [[nodiscard]] Time GetLevelExpiry() const {
-    return sample_time_ + kPortTuning.uplink.sample_lifetime + 1ns;
-  }
+  // Whether the uplink has bandwidth left for demoted queries; if not, schedules a Poll.
+  bool CheckDemotedRoom();
+  // Probes are spaced by received bytes, so a port that withholds its grants gets no samples, and
+  // would keep a level that only jitter has caused. Returns true if it must therefore probe now.
+  bool TakeProbeRequest();
 
  private:
   // A probe whose second copy has not yet arrived.
@@ -55,12 +58,15 @@ class UplinkMonitor {
 
   const NodeServices& services_;
   const PortCapacity& capacity_;
+  Timer probe_timer_;
+  bool is_probe_due_ = false;
   absl::InlinedVector<FirstCopy, 8> first_copies_;
   std::array<double, 2> last_fills_{};
   double mean_fill_ = 0;
   Duration jitter_{};  // A decaying maximum of the delays of the references.
   double level_ = 0;
   Time sample_time_;
+  Time queue_time_;                       // Of the last sample that raised the level.
   Time long_queue_expiry_ = Time::min();  // Resends count until then.
   // Sums with exponential forgetting, as of `grant_time_`.
   double granted_bytes_ = 0;

@@ -99,7 +99,13 @@ DemandSize InboundGroup::MeasureSize() const {
           .remaining = remaining_work_ + estimated,
           .estimated = IsEstimateReliable() ? PortWork{} : estimated,
           .has_silent_peers = HasSilentSenders(),
+          .is_blocked = IsBlocked(),
           .drain = &buffers_.drain};
+}
+
+bool InboundGroup::IsBlocked() const {
+  return unannounced_count_ == 0 && receiving_count_ == 0 &&
+         ports_.GetServices().now > activity_time_ + kPortTuning.plan.peer_silence_timeout;
 }
 
 std::optional<HostId> InboundGroup::GetSoleSender() const {

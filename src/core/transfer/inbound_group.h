@@ -79,6 +79,7 @@ class InboundGroup : public IngressDemand {
   // The flow order of the next grant, and its transfer; null for the unannounced flows.
   std::optional<std::pair<int64_t, InboundTransfer*>> SelectNext(ServiceClass service_class);
   [[nodiscard]] const TransferQueue& SelectQueue() const;
+  [[nodiscard]] bool IsBlocked() const;
   [[nodiscard]] size_t GetBulkWorkingSetSize() const;
   // The most bytes that a flow with `remaining_work` may have outstanding.
   [[nodiscard]] uint64_t ComputeFlowLimit(PortWork remaining_work,
@@ -99,8 +100,11 @@ class InboundGroup : public IngressDemand {
   uint32_t unannounced_count_ = 0;
   uint32_t unreceived_count_ = 0;
   uint32_t probed_count_ = 0;
+  uint32_t receiving_count_ = 0;  // The transfers in the state kReceiving.
   uint64_t reserved_bytes_ = 0;  // With keeps_whole_flows: the sizes of the flows that are granted.
   HostId last_sender_ = kUnknownHost;
+  // When a transfer was last in the state kReceiving, or its sender reported queued bytes.
+  Time activity_time_ = ports_.GetServices().now;
   Duration sender_timeout_{};
   Time sender_timeout_expiry_;
   PortWork announced_work_;

@@ -44,12 +44,21 @@ void InboundTransfer::UpdateRemainingWork() {
   COFLOW_CHECK(group_.remaining_work_.Covers(previous));
   group_.remaining_work_ += work - previous;
   if (work.wire_bytes == 0) {
-    SetState(state_, InboundTransferState::kReceived);
+    ChangeState(InboundTransferState::kReceived);
     Dequeue();
   }
   if ((work.wire_bytes > 0) == (previous.wire_bytes > 0)) return;
   group_.unreceived_count_ += work.wire_bytes > 0 ? 1 : -1;
   if (work.wire_bytes > 0 || group_.unreceived_count_ == 0) group_.UpdateHasWork();
+}
+
+void InboundTransfer::ChangeState(InboundTransferState state) {
+  if (state_ == InboundTransferState::kReceiving) {
+    --group_.receiving_count_;
+    group_.activity_time_ = GetServices().now;
+  }
+  SetState(state_, state);
+  if (state_ == InboundTransferState::kReceiving) ++group_.receiving_count_;
 }
 
 void InboundTransfer::SetProbe(Probe probe) {
@@ -74,11 +83,11 @@ void InboundTransfer::Detach() {
   if (IsReceived()) return;
   StopAwaiting();
   Dequeue();
-  SetState(state_, InboundTransferState::kDetached);
+  ChangeState(InboundTransferState::kDetached);
 }
 
 void InboundTransfer::Reset(uint64_t prefix_size) {
-  SetState(state_, InboundTransferState::kDetached);
+  ChangeState(InboundTransferState::kDetached);
   Detach();
   reassembly_.Reset(prefix_size);
   granted_size_ = prefix_size;
@@ -100,7 +109,7 @@ void InboundTransfer::FreeBuffersIfStalled(Duration timeout) {
 void InboundTransfer::Start(HostId sender, uint64_t granted_size) {
   if (IsReceived()) return;
   Detach();
-  SetState(state_, InboundTransferState::kReceiving);
+  ChangeState(InboundTransferState::kReceiving);
   sender_ = group_.last_sender_ = sender;
   if (GetOutstandingSize() > 0) resend_range_ = {0, granted_size_};
   granted_size_ = std::max(granted_size_, std::min({granted_size, size_, kMaxSpanBytes}));
@@ -176,7 +185,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   }
   data_time_ = services.now;
   if (has_advanced) advance_time_ = services.now;
-  SetState(state_, InboundTransferState::kReceiving);
+  ChangeState(InboundTransferState::kReceiving);
   if (probe_ == Probe::kSent) SetProbe(Probe::kAnswered);
   if (GetOutstandingSize() == 0) {
     StopAwaiting();
@@ -195,6 +204,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
 void InboundTransfer::HandleSenderQueue() {
   if (probe_ != Probe::kSent) return;
   SetProbe(Probe::kNone);
+  group_.activity_time_ = GetServices().now;
   group_.RecordSenderDelay(GetServices().now - advance_time_);
   retry_.Start(sender_, group_.GetSenderTimeout(), Urgency::kUrgent);
 }
@@ -317,7 +327,7 @@ void InboundTransfer::HandleTimeout() {
   const Time loss_time =
       advance_time_ + (is_overtaken ? stall_timeout / 2 : stall_timeout + response_timeout);
   if (now >= stall_time && state_ == InboundTransferState::kReceiving) {
-    SetState(state_, InboundTransferState::kStalled);
+    ChangeState(InboundTransferState::kStalled);
     GetPort().Uncharge(charge_);
     Dequeue();
     sample_.reset();
@@ -334,7 +344,7 @@ void InboundTransfer::HandleTimeout() {
     StopAwaiting();
     // While data still arrives, the bytes after the last one are in flight.
     resend_range_ = {0, is_stalled ? granted_size_ : reassembly_.GetRanges().GetEnd()};
-    SetState(state_, InboundTransferState::kReceiving);
+    ChangeState(InboundTransferState::kReceiving);
     return Enqueue();
   }
   // The sender may only be busy or cut off: one datagram tests that without risking an incast.

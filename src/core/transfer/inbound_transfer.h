@@ -78,6 +78,7 @@ class InboundTransfer {
   // A query lacks bytes before others that have arrived, so it should not wait for a timeout.
   [[nodiscard]] bool HasUrgentGap() const;
   void UpdateRemainingWork();
+  void ChangeState(InboundTransferState state);
   void SetProbe(Probe probe);
   // See ReceiveBuffers::keeps_whole_flows.
   void SetReservation(bool has_reservation);

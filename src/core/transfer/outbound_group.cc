@@ -1,5 +1,7 @@
 #include "core/transfer/outbound_group.h"
 
+#include <algorithm>
+
 #include "core/transfer/outbound_transfer.h"
 
 namespace coflow {
@@ -11,7 +13,21 @@ DemandSize OutboundGroup::MeasureSize() const {
   return {.flow_count = flow_count_,
           .total = total_work_,
           .remaining = remaining_work_,
-          .has_silent_peers = queue_.empty()};
+          .has_silent_peers = queue_.empty(),
+          .is_blocked = IsBlocked()};
+}
+
+// The absence of grants alone proves nothing: the flows may await their turns at a busy receiver.
+bool OutboundGroup::IsBlocked() const {
+  const Time silence_start_time = ports_.GetServices().now - kPortTuning.plan.peer_silence_timeout;
+  if (turn_time_ > silence_start_time) return false;
+  return std::ranges::all_of(unfinished_counts_, [&](const auto& entry) {
+    const HostId receiver = entry.first;
+    if (receiver == ports_.GetServices().options.host) return false;
+    Peers& peers = ports_.GetPeers();
+    return peers.GetLastDatagramTime(receiver) < silence_start_time ||
+           (receiver == GetSpec().lead && peers.GetBootId(receiver) != GetSpec().lead_boot_id);
+  });
 }
 
 void OutboundGroup::UpdateNextTurn() {

@@ -52,12 +52,15 @@ class OutboundGroup : public EgressDemand {
   void SendNext() final;
   void HandleScheduleChange() final { UpdateNextTurn(); }
   void UpdateNextTurn();
+  [[nodiscard]] bool IsBlocked() const;
 
   Ports& ports_;
   OutboundEvents& events_;
   TransferQueue queue_;
   uint32_t flow_count_ = 0;
   uint32_t unfinished_count_ = 0;
+  absl::btree_map<HostId, uint32_t> unfinished_counts_;  // The same, by receiver.
+  Time turn_time_ = ports_.GetServices().now;            // When a flow was last queued.
   PortWork total_work_;
   PortWork remaining_work_;
 };

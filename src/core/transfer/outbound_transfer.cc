@@ -48,6 +48,9 @@ void OutboundTransfer::CountWork(bool is_unfinished) {
   }
   if (is_unfinished == was_unfinished) return;
   group_.unfinished_count_ += is_unfinished ? 1 : -1;
+  uint32_t& receiver_count = group_.unfinished_counts_[receiver_];
+  receiver_count += is_unfinished ? 1 : -1;
+  if (receiver_count == 0) group_.unfinished_counts_.erase(receiver_);
   if (is_unfinished || group_.unfinished_count_ == 0) group_.SetHasWork(is_unfinished);
 }
 
@@ -85,6 +88,7 @@ void OutboundTransfer::Enqueue(bool keeps_position) {
                 position};
   if (is_urgent) queued_class.reset();
   group_.queue_.emplace(queue_key_, this);
+  group_.turn_time_ = GetServices().now;
   group_.UpdateNextTurn();
 }
 
