@@ -38,7 +38,7 @@ def run_script(name: str, options: argparse.Namespace) -> str:
     command = ["timeout", "--kill-after=30", str(options.timeout), f"{ROOT_DIRECTORY / name}.py"]
     if options.control:
         command.append("--control")
-    if options.old_build_directory and re.match(r"operations/(second_)?upgrade_", name):
+    if options.old_build_directory and re.match(r"(operations|store)/(second_)?upgrade_", name):
         command += ["--old-build-directory", options.old_build_directory]
     log_path = options.log_directory / f"{name.replace('/', '-')}.log"
     start_time = time.monotonic()
