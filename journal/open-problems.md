@@ -30,9 +30,7 @@ Its figures were measured on 0.5.0 or earlier.
 
 An independent, model-run review of the tests found these.
 
-- The simulator's helpers list every removed host in `removed_host_ids`, so the `membership` mix never removes a drained host without a declaration.
 - `many-disks` still disables five checks (K2), a further fault still restarts the window of exempt losses, and the audit counts a busy loop as a stall.
-- The `durability` mix [does not find K27](durability-campaign.md).
 
 ## The independent check
 
@@ -90,6 +88,8 @@ An independent, model-run review of the tests found these.
   loop is saturated, and the controller sheds queries of the light user too.
 - On a shared disk, stored queries miss for about 2 s when a flow of 4 GB ends, which left 97% on time. The end of a coflow of a million flows had the
   same effect in most runs, in tmpfs. Most of those queries are shed after a shorter stall, which is undiagnosed.
+- With five runnable threads for each CPU, a path of a tenth of `link_mbps` took up to two minutes or more to be named as the bottleneck, as in 0.5.0.
+  `test_path_slower_than_link_mbps_is_named` then timed out in 2 of 24 runs.
 - `BulkThrottle` is slow beside a busy machine's delays: that flow of 4 GB took 21 to 51 s.
 - After a rate halves, stored coflows were 4.7 points below the right setting on one seed of three, and 3.6 with shedding off.
 - The agreement that `PathEstimator` requires of its samples has been run only in the simulator. So has the uplinks' slowdown for resends.
