@@ -1,6 +1,6 @@
 # K581: One user's queued calls make a shard host refuse all other users' calls
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes of gathers, shedding, restarts and memory.
@@ -12,4 +12,9 @@ requests expire. K18 and `docs/guarantees.md` name only second copies as exhaust
 **Cause.** `CallServer::EvictFinishedCalls` counts calls and `cached_bytes_` for all users together, and does not apply
 `user_quota_share`. Nor does `RequestRouter::StartDownload`.
 
-**Tests.** Script: `gather/one_user_fills_shard_calls`.
+**Fix.** `user_quota_share` applies to a caller's unanswered calls, to the bytes of its arriving requests, and, once
+nothing can be evicted, to the memory of its calls. Replies may use three quarters of the rest, so that accepted calls can finish.
+
+**Cost.** A sole user's calls are refused at three quarters of those limits, unless `user_quota_share` is 1.
+
+**Tests.** `CallShareTest`. Script: `gather/one_user_fills_shard_calls`.

@@ -1,6 +1,6 @@
 # K582: A peer whose source address accepts no datagrams stays unreachable, and `unreachable_peers` is 0
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes of gathers, shedding, restarts and memory.
@@ -13,4 +13,9 @@ there. The fix of K144 is incomplete.
 unreachable address again, and not the address at which the Ping arrived. The Pong also makes the peer count as
 reachable.
 
-**Tests.** Script: `gather/unreachable_source_address_is_adopted_again`.
+**Fix.** The Ping to the configured address has the complement of the nonce. A Pong with that value restores the
+configured address.
+
+**Cost.** None known.
+
+**Tests.** `AdoptedAddressTest.ResponseToTheConfiguredAddressRestoresIt`. Script: `gather/unreachable_source_address_is_adopted_again`.

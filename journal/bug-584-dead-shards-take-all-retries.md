@@ -1,6 +1,6 @@
 # K584: One dead host's shards take all retries, so healthy shards are not asked again
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the fixes of gathers, shedding, restarts and memory.
@@ -14,4 +14,8 @@ missed too. Release 0.5.0 also fails the script.
 backoff of a silent shard is capped, so with about a dozen of them, two are always due. Only running shards take turns
 (K97).
 
-**Tests.** Script: `gather/dead_shards_take_all_retries`.
+**Fix.** A round that retries a silent shard sends one further retry, to the overdue host that has had none for longest.
+
+**Cost.** Three retries in such a round instead of two. With many dead hosts, a live one waits one round for each.
+
+**Tests.** `DeadHostTest.LiveShardIsAskedAgain`. Script: `gather/dead_shards_take_all_retries`.

@@ -3,6 +3,7 @@
 #include "base/options.h"
 #include "core/environment.h"
 #include "sched/policy.h"
+#include "core/outcome_record.h"
 #include "sim/disk_model.h"
 #include "sim/fabric.h"
 #include "store/disk_store.h"
@@ -51,6 +52,7 @@ struct SimulatedClusterOptions {
   // Makes the policy that all nodes share; empty for the deadline policy. Hosts start afterwards.
   std::function<std::unique_ptr<Policy>(SimulatedCluster&)> create_policy;
   std::function<void(Time, HostId, const Stamp&)> on_stamp;
+  std::function<void(HostId, const OutcomeRecord&)> on_outcome;
   std::function<void(Time, HostId, std::string_view)> on_warning;
 };
 

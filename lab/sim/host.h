@@ -102,6 +102,9 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   void AdoptSourceAddress(HostId /*peer*/) override {}
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void LogWarning(std::string_view message) override;
+  void RecordOutcome(const OutcomeRecord& record) override {
+    if (options_.on_outcome) options_.on_outcome(id_, record);
+  }
   void SendRequest(uint64_t request_id, const ClientRequest& request) override;
   void Receive(SimulatedDatagram* datagram) override;
 

@@ -41,6 +41,8 @@ class Environment {
   // `peer` does not respond, so its name may have a new address. Called for each further Ping.
   // Returns true if its datagrams go to an adopted address that is not the configured one.
   virtual bool RefreshAddress(HostId /*peer*/) { return false; }
+  // `peer` has answered a challenge that went to its configured address.
+  virtual void RestoreConfiguredAddress(HostId /*peer*/) {}
 
   virtual void SendReply(RequestHandle handle, NodeReply reply) = 0;
 

@@ -21,6 +21,10 @@ class UserCounts {
     if ((counts_[uid] -= count) == 0) counts_.erase(uid);
     total_ -= count;
   }
+  [[nodiscard]] uint64_t GetCount(uint32_t uid) const {
+    const auto found = counts_.find(uid);
+    return found == counts_.end() ? 0 : found->second;
+  }
   [[nodiscard]] uint64_t GetTotal() const { return total_; }
 
   // Fails if `uid` already has its share of `limit`.

@@ -126,6 +126,7 @@ class Link {
   virtual MutableBytes ReserveDatagram() = 0;
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
   virtual void AdoptSourceAddress(HostId peer) = 0;
+  virtual void RestoreConfiguredAddress(HostId peer) = 0;
   virtual bool RefreshAddress(HostId peer) = 0;
 
   // Sends what was committed. Returns when the next iteration is due at the latest, or kNever.

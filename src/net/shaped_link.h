@@ -21,6 +21,7 @@ class ShapedLink final : public Link {
   MutableBytes ReserveDatagram() override { return reserved_; }
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
+  void RestoreConfiguredAddress(HostId peer) override { link_->RestoreConfiguredAddress(peer); }
   bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override { link_->SetPeers(std::move(peers)); }

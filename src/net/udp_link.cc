@@ -163,6 +163,12 @@ void UdpLink::AdoptSourceAddress(HostId peer) {
   if (peer < addresses_.size()) addresses_[peer].current = source_address_;
 }
 
+void UdpLink::RestoreConfiguredAddress(HostId peer) {
+  if (peer >= addresses_.size()) return;
+  auto& [configured, current] = addresses_[peer];
+  if (configured && configured->GetPort() != 0) current = *configured;
+}
+
 bool UdpLink::RefreshAddress(HostId peer) {
   if (resolver_) resolver_->Refresh(peer);
   if (peer >= addresses_.size()) return false;

@@ -16,6 +16,7 @@ class UdpLink final : public Link {
   MutableBytes ReserveDatagram() override;
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId peer) override;
+  void RestoreConfiguredAddress(HostId peer) override;
   bool RefreshAddress(HostId peer) override;
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override;

@@ -103,6 +103,7 @@ class NodeRuntime final : private Environment, private RequestHandler {
     link_->CommitDatagram(header, size);
   }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
+  void RestoreConfiguredAddress(HostId peer) override { link_->RestoreConfiguredAddress(peer); }
   bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void LogStamp(Time time, const Stamp& stamp);

@@ -201,11 +201,13 @@ struct CallProgressFrame {
   CallProgress progress = CallProgress::kUnknown;
   ErrorCode error_code = ErrorCode::kInternal;  // These two are present only for kFailed.
   Bytes error_message;
+  bool is_port_uncontended = false;  // For kQueued: the reply waits for no other coflow.
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(Fixed64{key}, shard_index, progress);
     if (progress == CallProgress::kFailed) codec(error_code, error_message);
+    if (progress == CallProgress::kQueued) SerializeTrailingFields(codec, is_port_uncontended);
     codec.Require(progress <= CallProgress::kWaiting && error_code >= ErrorCode::kInvalidArgument &&
                   error_code <= ErrorCode::kInternal &&
                   error_message.size() <= kMaxShardErrorBytes);

@@ -50,15 +50,23 @@ class AdoptedAddressTest : public testing::Test, public Environment {
   RttEstimator rtt_{services_};
   Transmitter transmitter_{services_, rtt_};
   Peers peers_{services_, transmitter_, [](HostId /*peer*/, bool /*has_restarted*/) {}};
+  PingFrame configured_ping_;
   int adoption_count_ = 0;
+  int restoration_count_ = 0;
   int configured_datagram_count_ = 0;
 
  private:
   MutableBytes ReserveDatagram() override { return buffer_; }
-  void CommitDatagram(const DatagramHeader& header, size_t /*size*/) override {
+  void CommitDatagram(const DatagramHeader& header, size_t size) override {
     configured_datagram_count_ += header.to_configured_address;
+    DecodeFrames(std::span(buffer_).first(size), [&]<typename Message>(const Message& frame) {
+      if constexpr (std::is_same_v<Message, PingFrame>) {
+        if (header.to_configured_address) configured_ping_ = frame;
+      }
+    });
   }
   void AdoptSourceAddress(HostId /*peer*/) override { ++adoption_count_; }
+  void RestoreConfiguredAddress(HostId /*peer*/) override { ++restoration_count_; }
   bool RefreshAddress(HostId /*peer*/) override { return true; }
   void SendReply(RequestHandle /*handle*/, NodeReply /*reply*/) override {}
   void StartPayloadRead(const std::shared_ptr<PayloadRead>& /*read*/) override {}
@@ -77,6 +85,16 @@ TEST_F(AdoptedAddressTest, ConfiguredAddressIsTriedAfterUnansweredPings) {
   EXPECT_EQ(adoption_count_, 1);
   for (int count = 0; count < 2; ++count) HandlePong(pong);
   EXPECT_EQ(adoption_count_, 2);
+  EXPECT_EQ(restoration_count_, 0);
+}
+
+TEST_F(AdoptedAddressTest, ResponseToTheConfiguredAddressRestoresIt) {
+  HandlePong(MakePong());
+  for (int count = 0; count < 4; ++count) MakePong();
+  for (int count = 0; count < 2; ++count)
+    HandlePong({.nonce = configured_ping_.nonce, .ping_time = configured_ping_.sent_time});
+  EXPECT_EQ(adoption_count_, 1);
+  EXPECT_EQ(restoration_count_, 1);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The queue of a service's workers, its plan, and the lead's decisions on its proposals.
 #include "core/gather/handler_time_model.h"
 #include "gather/gather_fixture.h"
+#include "wire/frame_codec.h"
 
 namespace coflow {
 namespace {

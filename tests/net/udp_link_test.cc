@@ -243,6 +243,8 @@ TEST_F(UdpLinkTest, ConfiguredAddressIsUsedOnRequestAfterAnAdoption) {
   EXPECT_TRUE(receiver.link->RefreshAddress(0));
   EXPECT_THAT(sender.TakeSequences(1), ElementsAre(1));
   EXPECT_THAT(moved.TakeSequences(1), ElementsAre(2));
+  receiver.link->RestoreConfiguredAddress(0);
+  EXPECT_FALSE(receiver.link->RefreshAddress(0));
 }
 
 TEST_F(UdpLinkTest, FullSendSocketIsReplacedOnTheSamePort) {

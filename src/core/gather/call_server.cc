@@ -19,6 +19,10 @@ constexpr double kRetainedQuotaShare = 0.75;
 constexpr uint64_t kMinSkippedCallCount = 64;
 constexpr uint64_t kBytesPerSkippedCall = kCallOverheadBytes / 4;
 
+uint64_t EstimateMemoryBytes(const PayloadRef& payload) {
+  return payload ? static_cast<uint64_t>(kPayloadMemoryFactor * payload->GetSize()) : 0;
+}
+
 }  // namespace
 
 CallServer::CallServer(Ports& ports, RequestRouter& router, MessageSender& sender)
@@ -173,7 +177,9 @@ void CallServer::RespondToRetry(Call& call) {
   const auto* message = sender_.Find(key, lead, shard_index);
   if (message != nullptr &&
       (call.grant.size == 0 || message->GetState() == OutboundTransferState::kQueued)) {
-    transmitter_.Post(lead, CallProgressFrame{key, shard_index, CallProgress::kQueued});
+    CallProgressFrame frame{key, shard_index, CallProgress::kQueued};
+    frame.is_port_uncontended = !ports_.GetEgress().HasOtherQueuedDemand(key);
+    transmitter_.Post(lead, frame);
     if (call.grant.size == 0) return;
   } else if (call.state == CallState::kAnnounced && ++call.retry_count == 2) {
     ports_.GetPeers().CheckPathMtu(lead);
@@ -189,14 +195,18 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
   if (!service) return tl::unexpected(service.error());
-  if (!EvictFinishedCalls(1, body.payload.size())) {
+  if (auto share = unanswered_counts_.CheckShare(services_.options, body.caller_uid, services_.options.max_coflow_count); !share)
+    return tl::unexpected(share.error());
+  if (!EvictFinishedCalls(body.caller_uid, 1, body.payload.size())) {
     return MakeError(ErrorCode::kResourceExhausted,
-                     "host {} already has {} unfinished calls with {} bytes",
-                     services_.options.host, calls_.size(), cached_bytes_);
+                     "host {} already has {} unfinished calls with {} bytes; those of uid {} take {} bytes of memory, and user_quota_share is {}",
+                     services_.options.host, calls_.size(), cached_bytes_, body.caller_uid, memory_bytes_.GetCount(body.caller_uid), services_.options.user_quota_share);
   }
   Call& call = calls_[key];
   call.key = key;
   call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
+  unanswered_counts_.Add(call.spec.owner_uid);
+  memory_bytes_.Add(call.spec.owner_uid, kCallOverheadBytes);
   call.deadline = deadline;
   call.status = sender_.MergeStatus(key.first, frame.status);
   call.spare_reason = frame.is_hedge ? SpareReason::kHedge : SpareReason::kNone;
@@ -280,7 +290,7 @@ bool CallServer::HasUnfinishedCalls() {
   return std::ranges::any_of(calls_, [&](const auto& entry) { return IsUnfinished(entry.second); });
 }
 
-bool CallServer::EvictFinishedCalls(size_t call_count, uint64_t size) {
+bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size) {
   const NodeOptions& options = services_.options;
   const auto fits = [&](double quota_share) {
     const size_t total_count = calls_.size() + call_count;
@@ -288,10 +298,12 @@ bool CallServer::EvictFinishedCalls(size_t call_count, uint64_t size) {
            kPayloadMemoryFactor * (cached_bytes_ + size) + total_count * kCallOverheadBytes <=
                quota_share * options.memory_quota_bytes;
   };
+  // The calls that were accepted up to the user's share need room for their replies.
+  const double user_share = call_count > 0 ? options.user_quota_share : (3 + options.user_quota_share) / 4;
   const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
   for (uint64_t skipped_count = 0; !fits(kRetainedQuotaShare);) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count))
-      return fits(1);
+      return fits(1) && memory_bytes_.GetCount(uid) < user_share * options.memory_quota_bytes;
     Call& call = *finished_calls_.front();
     if (IsUnfinished(call)) {
       ++skipped_count;
@@ -307,6 +319,7 @@ bool CallServer::EvictFinishedCalls(size_t call_count, uint64_t size) {
 void CallServer::FinishCall(Call& call, CallState state) {
   SetState(call.state, state);
   call.service = nullptr;
+  unanswered_counts_.Remove(call.spec.owner_uid);
   unanswered_calls_.erase({call.deadline, call.call_id});
   call.eviction_position = finished_calls_.insert(finished_calls_.end(), &call);
 }
@@ -319,7 +332,7 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return FailCall(call, reply.error());
-  if (const uint64_t size = (*reply)->GetSize(); !EvictFinishedCalls(0, size)) {
+  if (const uint64_t size = (*reply)->GetSize(); !EvictFinishedCalls(call.spec.owner_uid, 0, size)) {
     return FailCall(call, {ErrorCode::kResourceExhausted,
                            fmt::format("a reply of {} bytes exceeds what memory_quota leaves on "
                                        "host {}, which holds {} bytes of other calls",
@@ -333,6 +346,8 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
 
 void CallServer::SetPayload(Call& call, PayloadRef payload) {
   if (call.payload) cached_bytes_ -= call.payload->GetSize();
+  memory_bytes_.Add(call.spec.owner_uid, EstimateMemoryBytes(payload));
+  memory_bytes_.Remove(call.spec.owner_uid, EstimateMemoryBytes(call.payload));
   call.payload = std::move(payload);
   if (call.payload) cached_bytes_ += call.payload->GetSize();
 }
@@ -434,6 +449,7 @@ void CallServer::EraseCall(Call& call) {
   const CallKey key = call.key;
   finished_calls_.erase(call.eviction_position);
   calls_by_deadline_.erase({call.deadline, key});
+  memory_bytes_.Remove(call.spec.owner_uid, kCallOverheadBytes);
   calls_.erase(key);
 }
 

@@ -12,6 +12,7 @@
 #include "core/gather/expired_calls.h"
 #include "core/gather/request_router.h"
 #include "core/gather/service_table.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -58,8 +59,8 @@ class CallServer {
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                           PayloadRef& payload);
   // Frees calls whose replies have been sent, until the table has room for `call_count` more calls
-  // and `size` more bytes. Returns false if it cannot.
-  bool EvictFinishedCalls(size_t call_count, uint64_t size);
+  // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than `uid`.
+  bool EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size);
   // Applies what a frame says about the gather to a call that exists.
   void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);
   void SendProposal(const Call& call, std::vector<CoflowId> competitors);
@@ -90,6 +91,8 @@ class CallServer {
   std::vector<ParentUpdate> parent_updates_;
   uint64_t last_call_id_;
   uint64_t cached_bytes_ = 0;
+  UserCounts unanswered_counts_{"unanswered calls"};
+  UserCounts memory_bytes_{"bytes of calls"};
   bool is_draining_ = false;
   Timer expiry_timer_;
 };

@@ -220,7 +220,7 @@ void Gather::HandleData(HostId peer, const DataFrame& frame) {
 
 void Gather::AcceptData(Shard& shard, uint64_t offset, Bytes bytes) {
   InboundTransfer& transfer = shard.receiver->GetTransfer();
-  transfer.AcceptData(offset, bytes);
+  if (transfer.AcceptData(offset, bytes) > 0) shard.progress_stage = FlowStage::kTransferring;
   shard.host = transfer.GetSender();
   shard.wait_time = std::max(shard.wait_time, services_.now);
   if (shard.reservation != PortWork{}) {
@@ -270,7 +270,7 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
     const bool is_waiting = frame.progress == CallProgress::kWaiting;
     shard->progress_host = peer;
     shard->progress_stage = is_waiting                                ? FlowStage::kQueuedForWorker
-                            : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender
+                            : frame.is_port_uncontended ? FlowStage::kTransferring : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender
                                                                       : FlowStage::kHandlerRunning;
     return monitor_.HandleProgress(*shard, is_waiting ? CallProgress::kRunning : frame.progress);
   }

@@ -152,14 +152,18 @@ Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Ti
     EraseDownload(id);
   }
   const uint64_t size = frame.body->offer->size;
-  if (download_bytes_ + size > services_.options.memory_quota_bytes ||
+  if (download_bytes_.GetTotal() + size > services_.options.memory_quota_bytes ||
       downloads_.size() >= services_.options.max_coflow_count) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "host {} is already receiving {} requests of {} bytes in total",
-                     services_.options.host, downloads_.size(), download_bytes_);
+                     services_.options.host, downloads_.size(), download_bytes_.GetTotal());
   }
-  download_bytes_ += size;
+  const uint32_t uid = frame.body->caller_uid;
+  if (auto share = download_bytes_.CheckShare(services_.options, uid, services_.options.memory_quota_bytes); !share)
+    return share;
+  download_bytes_.Add(uid, size);
   Download& download = downloads_.try_emplace(id, *this, id, peer, frame).first->second;
+  download.caller_uid = uid;
   download.group.Schedule(MakeRequestSpec(frame), {.deadline = deadline, .status = frame.status});
   download.expiry_timer.Set(std::min(deadline, services_.now + kDownloadTimeout));
   return {};
@@ -170,7 +174,7 @@ void RequestRouter::HandleDownloadTimeout(DownloadId id) {
   const Time deadline = download.group.GetTerms().deadline;
   const bool has_new_frame = std::exchange(download.has_new_frame, false);
   const bool is_quota_short =
-      download_bytes_ > kIdleDownloadQuotaShare * services_.options.memory_quota_bytes;
+      download_bytes_.GetTotal() > kIdleDownloadQuotaShare * services_.options.memory_quota_bytes;
   if (services_.now >= deadline ||
       (is_quota_short && download.receiver.IsStalled() && !has_new_frame))
     return EraseDownload(id);
@@ -185,7 +189,9 @@ void RequestRouter::CancelDownload(CoflowKey key, uint16_t shard_index) {
 }
 
 void RequestRouter::EraseDownload(DownloadId id) {
-  download_bytes_ -= downloads_.extract(id).mapped().receiver.GetTransfer().GetSize();
+  const auto entry = downloads_.extract(id);
+  Download& download = entry.mapped();
+  download_bytes_.Remove(download.caller_uid, download.receiver.GetTransfer().GetSize());
 }
 
 bool RequestRouter::IsDownloading(CoflowKey key, uint16_t shard_index) const {

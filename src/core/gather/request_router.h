@@ -9,6 +9,7 @@
 
 #include "core/gather/message_receiver.h"
 #include "core/gather/message_sender.h"
+#include "core/user_counts.h"
 
 namespace coflow {
 
@@ -75,6 +76,7 @@ class RequestRouter {
     Download(RequestRouter& owner, DownloadId id, HostId peer, const RequestFrame& frame);
 
     ReceivedRequest request;
+    uint32_t caller_uid = 0;
     InboundGroup group;
     MessageReceiver receiver;
     bool has_new_frame = false;  // Since the timer last fired.
@@ -109,7 +111,7 @@ class RequestRouter {
   ReceiveBuffers buffers_;
   std::vector<Proposal> proposals_;
   std::map<DownloadId, Download> downloads_;
-  uint64_t download_bytes_ = 0;
+  UserCounts download_bytes_{"bytes of arriving requests"};
 };
 
 }  // namespace coflow

@@ -227,7 +227,13 @@ bool ShardMonitor::HasFewLateShards(const Timeouts& timeouts) const {
   return late_count <= 1 + kGatherTuning.monitor.max_late_share * response_count_;
 }
 
+std::pair<Time, Time> ShardMonitor::GetRetryOrder(const Shard& shard) const {
+  const auto found = last_retry_times_.find(shard.host);
+  return {found == last_retry_times_.end() ? Time::min() : found->second, shard.wait_time};
+}
+
 void ShardMonitor::Retry(Shard& shard) {
+  last_retry_times_[shard.host] = services_.now;
   if (shard.timeout_count == 0) shard.silence_time = services_.now;
   if (shard.timeout_count < UINT8_MAX) ++shard.timeout_count;
   model_.backoff.RecordRetry(shard.host, services_.now, shard.timeout_count);
@@ -296,6 +302,8 @@ void ShardMonitor::CheckShards() {
   Time next_time = kNever;
   has_silent_shards_ = false;
   std::vector<Shard*> running_shards;
+  Shard* starved_shard = nullptr;
+  bool has_retried_silent_shard = false;
   for (Shard& shard : table_.GetShards()) {
     if (shard.state == ShardState::kReceiving) {
       // The transfer recovers lost bytes itself, unless its sender has lost the reply.
@@ -322,8 +330,11 @@ void ShardMonitor::CheckShards() {
     if (retry_time > now) {
       next_time = std::min(next_time, retry_time);
     } else if (is_tail || TryTakeCredit(shard)) {
+      has_retried_silent_shard |= shard.timeout_count > 0;
       Retry(shard);
     } else {
+      if (starts_round && (starved_shard == nullptr || GetRetryOrder(shard) < GetRetryOrder(*starved_shard)))
+        starved_shard = &shard;
       lacks_credit_ = true;
       if (shard.state == ShardState::kRunning) running_shards.push_back(&shard);
       next_time = std::min(next_time, round_end);
@@ -331,6 +342,9 @@ void ShardMonitor::CheckShards() {
     has_silent_shards_ |= shard.timeout_count > 1;
   }
   if (starts_round) RetryRunningShards(running_shards);
+  // The same silent shards can take the credit of every round, so the hosts take turns for one more.
+  if (has_retried_silent_shard && starved_shard != nullptr && starved_shard->state != ShardState::kRetrying)
+    Retry(*starved_shard);
   silent_shard_count_ = std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
     return !shard.HasResult() &&
            (shard.timeout_count > 1 || ports_.GetPeers().IsUnreachable(shard.host));

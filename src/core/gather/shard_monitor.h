@@ -86,6 +86,8 @@ class ShardMonitor {
   bool TryTakeCredit(const Shard& shard);
   void Retry(Shard& shard);
   void RetryRunningShards(std::span<Shard*> shards);
+  // Orders the shards by the last retry to their host, and then by their own wait.
+  [[nodiscard]] std::pair<Time, Time> GetRetryOrder(const Shard& shard) const;
 
   Ports& ports_;
   NodeServices& services_;
@@ -102,6 +104,7 @@ class ShardMonitor {
   Duration first_delay_{};
   std::vector<std::optional<Duration>> group_delays_;
   Duration max_delay_{};
+  absl::flat_hash_map<HostId, Time> last_retry_times_;
   Time check_time_ = kNever;
   Time next_round_time_;  // When `probe_credit_` is renewed.
   // The retries that may still go to any late shard, and to hosts that ignored their last retry.

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <tuple>
 
 #include "core/port/port_planner.h"
@@ -67,6 +68,9 @@ class EgressPort {
 
   [[nodiscard]] Duration GetPortTime(PortWork work) const { return capacity_.GetTime(work); }
   [[nodiscard]] bool HasQueuedDemands() const { return !queue_.empty(); }
+  [[nodiscard]] bool HasOtherQueuedDemand(CoflowKey key) const {
+    return std::any_of(queue_.begin(), queue_.end(), [&](const auto& entry) { return entry.second->GetKey() != key; });
+  }
   PortCapacity& GetCapacity() { return capacity_; }
   PortPlanner& GetPlanner() { return planner_; }
 

@@ -65,6 +65,26 @@ void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
   squared_wire_bytes_ -= static_cast<double>(work.wire_bytes) * work.wire_bytes;
 }
 
+void InboundGroup::AddReservation(InboundTransfer& transfer) {
+  reserved_bytes_ += transfer.GetSize();
+  reserved_transfers_.insert(&transfer);
+  if (!reservation_timer_.IsSet()) reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
+}
+
+void InboundGroup::RemoveReservation(InboundTransfer& transfer) {
+  reserved_bytes_ -= transfer.GetSize();
+  reserved_transfers_.erase(&transfer);
+}
+
+// The timeouts of a flow do not run while its sender is unreachable; see RetryLimiter.
+void InboundGroup::ReleaseUnreachableReservations() {
+  for (auto next = reserved_transfers_.begin(); next != reserved_transfers_.end();) {
+    InboundTransfer& transfer = **next++;
+    transfer.SetReservation(!ports_.GetPeers().IsUnreachable(transfer.GetSender()));
+  }
+  if (!reserved_transfers_.empty()) reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
+}
+
 void InboundGroup::RecordSenderDelay(Duration delay) {
   const Duration timeout =
       std::min({kSenderTimeoutMultiple * delay, Scale(GetSpec().timeout, kMaxSenderTimeoutShare),

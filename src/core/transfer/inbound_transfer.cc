@@ -67,8 +67,8 @@ void InboundTransfer::SetProbe(Probe probe) {
 }
 
 void InboundTransfer::SetReservation(bool has_reservation) {
-  if (std::exchange(has_reservation_, has_reservation)) group_.reserved_bytes_ -= size_;
-  if (has_reservation) group_.reserved_bytes_ += size_;
+  if (std::exchange(has_reservation_, has_reservation) == has_reservation) return;
+  has_reservation ? group_.AddReservation(*this) : group_.RemoveReservation(*this);
 }
 
 void InboundTransfer::StopAwaiting() {
@@ -137,7 +137,7 @@ void InboundTransfer::Enqueue() {
        .sequence = sequence,
        .default_flow_order =
            is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
-  const bool is_started = group_.buffers_.keeps_whole_flows ? has_had_turn_ : granted_size_ > 0;
+  const bool is_started = group_.buffers_.keeps_whole_flows ? has_reservation_ : granted_size_ > 0;
   queue_ = is_started ? &group_.started_queue_ : &group_.unstarted_queue_;
   queue_key_ = {flow_order, sequence};
   queue_->emplace(queue_key_, this);
@@ -258,7 +258,7 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
   port.NoteGrant(size, is_resend);
   Dequeue();
   has_had_turn_ = true;
-  SetReservation(group_.buffers_.keeps_whole_flows);
+  SetReservation(group_.buffers_.keeps_whole_flows && !group_.ports_.GetPeers().IsUnreachable(sender_));
   if (outstanding_size == 0 || is_resend) data_time_ = advance_time_ = now;
   if (is_rtt_sample) sample_ = {granted_size_, now};
   if (CongestionControl* congestion = group_.FindCongestionControl(sender_)) {

@@ -1,0 +1,39 @@
+// Dead hosts with many shards must not take what the live shards of the gather need.
+#include "gather/gather_fixture.h"
+
+namespace coflow {
+namespace {
+
+using DeadHostTest = GatherTest;
+
+TEST_F(DeadHostTest, LiveShardIsAskedAgain) {
+  Start({.host_count = 4});
+  cluster->GetHost(1).Kill();
+  std::vector<ReplicaList> shards(400, ReplicaList{1});
+  shards.insert(shards.end(), {{2}, {3}});
+  cluster->GetFabric().SetFilter(
+      [](const SimulatedDatagram& datagram) { return datagram.destination != 3; });
+  Observation& seen = Launch({.timeout = 2s, .min_reply_count = 2, .shards = shards});
+  cluster->RunFor(1s);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(Finish(seen).updates.back().miss_reason, MissReason::kEnoughReplies);
+}
+
+// Only hosts 1 and 2 survive, and their replies come last.
+TEST_F(DeadHostTest, UnreachableSendersReserveNoMemory) {
+  constexpr HostId kLastHost = 12;
+  reply_size = 100'000;
+  handler = [this](HostId host, const ServiceCall& call) {
+    return Answer{MakeReply(call), host <= 2 ? 300ms : 0ms};
+  };
+  Start({.host_count = kLastHost + 1, .fabric = {.link_mbps = 10'000}, .node = {.memory_quota_bytes = 16 << 20}});
+  std::vector<ReplicaList> shards;
+  for (HostId host = 1; host <= kLastHost; ++host) shards.insert(shards.end(), 100, ReplicaList{host});
+  Observation& seen = Launch({.timeout = 1s, .min_reply_count = 200, .shards = shards});
+  ASSERT_TRUE(cluster->RunUntil([&] { return GetLeadMetrics().payload_bytes_received > 10'000'000; }));
+  for (HostId host = 3; host <= kLastHost; ++host) cluster->GetHost(host).Kill();
+  EXPECT_EQ(Finish(seen).updates.back().miss_reason, MissReason::kEnoughReplies);
+}
+
+}  // namespace
+}  // namespace coflow
