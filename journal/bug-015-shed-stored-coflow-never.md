@@ -17,6 +17,11 @@ lead's and its witnesses' disks were old, a complete coflow's flows would be era
 `allow_unknown_status`. The present error loses nothing and reports nothing false, so it was kept. Neither that design
 nor a commit before each short coflow was built.
 
+A third design needs no clock, and has not been compiled or run. Each incarnation keeps one fact with the highest rank of a
+success that it has forgotten, and commits it before it forgets. A later one commits a miss for an unknown coflow above that rank,
+but only if a read quorum of its witnesses has run since an earlier incarnation, which excludes restored backups. That miss has no
+decision, because either may have been announced.
+
 A shed coflow is missed when its spec is created, so every watch of it starts after its end, and such a watch gets only
 the ending for any coflow. A `demoted` could follow the `missed` that another process of the job has seen; see
 [shedding-in-the-spec.md](shedding-in-the-spec.md).

@@ -2,8 +2,8 @@
 
 #include "base/options.h"
 #include "core/environment.h"
-#include "sched/policy.h"
 #include "core/outcome_record.h"
+#include "sched/policy.h"
 #include "sim/disk_model.h"
 #include "sim/fabric.h"
 #include "store/disk_store.h"

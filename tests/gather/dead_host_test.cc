@@ -26,11 +26,15 @@ TEST_F(DeadHostTest, UnreachableSendersReserveNoMemory) {
   handler = [this](HostId host, const ServiceCall& call) {
     return Answer{MakeReply(call), host <= 2 ? 300ms : 0ms};
   };
-  Start({.host_count = kLastHost + 1, .fabric = {.link_mbps = 10'000}, .node = {.memory_quota_bytes = 16 << 20}});
+  Start({.host_count = kLastHost + 1,
+         .fabric = {.link_mbps = 10'000},
+         .node = {.memory_quota_bytes = 16 << 20}});
   std::vector<ReplicaList> shards;
-  for (HostId host = 1; host <= kLastHost; ++host) shards.insert(shards.end(), 100, ReplicaList{host});
+  for (HostId host = 1; host <= kLastHost; ++host)
+    shards.insert(shards.end(), 100, ReplicaList{host});
   Observation& seen = Launch({.timeout = 1s, .min_reply_count = 200, .shards = shards});
-  ASSERT_TRUE(cluster->RunUntil([&] { return GetLeadMetrics().payload_bytes_received > 10'000'000; }));
+  ASSERT_TRUE(
+      cluster->RunUntil([&] { return GetLeadMetrics().payload_bytes_received > 10'000'000; }));
   for (HostId host = 3; host <= kLastHost; ++host) cluster->GetHost(host).Kill();
   EXPECT_EQ(Finish(seen).updates.back().miss_reason, MissReason::kEnoughReplies);
 }

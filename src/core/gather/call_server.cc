@@ -195,12 +195,16 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
   const Result<Service*> service =
       service_table_.Authorize({body.service_owner_uid, AsText(body.service)}, body.caller_uid);
   if (!service) return tl::unexpected(service.error());
-  if (auto share = unanswered_counts_.CheckShare(services_.options, body.caller_uid, services_.options.max_coflow_count); !share)
+  if (auto share = unanswered_counts_.CheckShare(services_.options, body.caller_uid,
+                                                 services_.options.max_coflow_count);
+      !share)
     return tl::unexpected(share.error());
   if (!EvictFinishedCalls(body.caller_uid, 1, body.payload.size())) {
     return MakeError(ErrorCode::kResourceExhausted,
-                     "host {} already has {} unfinished calls with {} bytes; those of uid {} take {} bytes of memory, and user_quota_share is {}",
-                     services_.options.host, calls_.size(), cached_bytes_, body.caller_uid, memory_bytes_.GetCount(body.caller_uid), services_.options.user_quota_share);
+                     "host {} already has {} unfinished calls with {} bytes; those of uid {} take "
+                     "{} bytes of memory, and user_quota_share is {}",
+                     services_.options.host, calls_.size(), cached_bytes_, body.caller_uid,
+                     memory_bytes_.GetCount(body.caller_uid), services_.options.user_quota_share);
   }
   Call& call = calls_[key];
   call.key = key;
@@ -299,7 +303,8 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
                quota_share * options.memory_quota_bytes;
   };
   // The calls that were accepted up to the user's share need room for their replies.
-  const double user_share = call_count > 0 ? options.user_quota_share : (3 + options.user_quota_share) / 4;
+  const double user_share =
+      call_count > 0 ? options.user_quota_share : (3 + options.user_quota_share) / 4;
   const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
   for (uint64_t skipped_count = 0; !fits(kRetainedQuotaShare);) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count))
@@ -332,7 +337,8 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
   if (!reply) return FailCall(call, reply.error());
-  if (const uint64_t size = (*reply)->GetSize(); !EvictFinishedCalls(call.spec.owner_uid, 0, size)) {
+  if (const uint64_t size = (*reply)->GetSize();
+      !EvictFinishedCalls(call.spec.owner_uid, 0, size)) {
     return FailCall(call, {ErrorCode::kResourceExhausted,
                            fmt::format("a reply of {} bytes exceeds what memory_quota leaves on "
                                        "host {}, which holds {} bytes of other calls",

@@ -59,7 +59,8 @@ class CallServer {
   Result<Call*> StartCall(const RequestFrame& frame, CallKey key, Time deadline,
                           PayloadRef& payload);
   // Frees calls whose replies have been sent, until the table has room for `call_count` more calls
-  // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than `uid`.
+  // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than
+  // `uid`.
   bool EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size);
   // Applies what a frame says about the gather to a call that exists.
   void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);

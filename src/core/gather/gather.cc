@@ -270,7 +270,8 @@ void Gather::HandleProgress(HostId peer, const CallProgressFrame& frame) {
     const bool is_waiting = frame.progress == CallProgress::kWaiting;
     shard->progress_host = peer;
     shard->progress_stage = is_waiting                                ? FlowStage::kQueuedForWorker
-                            : frame.is_port_uncontended ? FlowStage::kTransferring : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender
+                            : frame.is_port_uncontended               ? FlowStage::kTransferring
+                            : frame.progress == CallProgress::kQueued ? FlowStage::kQueuedAtSender
                                                                       : FlowStage::kHandlerRunning;
     return monitor_.HandleProgress(*shard, is_waiting ? CallProgress::kRunning : frame.progress);
   }

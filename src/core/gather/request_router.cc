@@ -159,7 +159,9 @@ Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Ti
                      services_.options.host, downloads_.size(), download_bytes_.GetTotal());
   }
   const uint32_t uid = frame.body->caller_uid;
-  if (auto share = download_bytes_.CheckShare(services_.options, uid, services_.options.memory_quota_bytes); !share)
+  if (auto share =
+          download_bytes_.CheckShare(services_.options, uid, services_.options.memory_quota_bytes);
+      !share)
     return share;
   download_bytes_.Add(uid, size);
   Download& download = downloads_.try_emplace(id, *this, id, peer, frame).first->second;

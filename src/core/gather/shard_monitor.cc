@@ -333,7 +333,8 @@ void ShardMonitor::CheckShards() {
       has_retried_silent_shard |= shard.timeout_count > 0;
       Retry(shard);
     } else {
-      if (starts_round && (starved_shard == nullptr || GetRetryOrder(shard) < GetRetryOrder(*starved_shard)))
+      if (starts_round &&
+          (starved_shard == nullptr || GetRetryOrder(shard) < GetRetryOrder(*starved_shard)))
         starved_shard = &shard;
       lacks_credit_ = true;
       if (shard.state == ShardState::kRunning) running_shards.push_back(&shard);
@@ -342,8 +343,10 @@ void ShardMonitor::CheckShards() {
     has_silent_shards_ |= shard.timeout_count > 1;
   }
   if (starts_round) RetryRunningShards(running_shards);
-  // The same silent shards can take the credit of every round, so the hosts take turns for one more.
-  if (has_retried_silent_shard && starved_shard != nullptr && starved_shard->state != ShardState::kRetrying)
+  // The same silent shards can take the credit of every round, so the hosts take turns for one
+  // more.
+  if (has_retried_silent_shard && starved_shard != nullptr &&
+      starved_shard->state != ShardState::kRetrying)
     Retry(*starved_shard);
   silent_shard_count_ = std::ranges::count_if(table_.GetShards(), [&](const Shard& shard) {
     return !shard.HasResult() &&

@@ -8,7 +8,9 @@ namespace {
 
 FlowStage GetShardStage(const Shard& shard) {
   if (shard.receiver && shard.timeout_count <= 1) {
-    return shard.receiver->IsStalled() && shard.progress_stage == FlowStage::kQueuedAtSender ? FlowStage::kQueuedAtSender : FlowStage::kTransferring;
+    return shard.receiver->IsStalled() && shard.progress_stage == FlowStage::kQueuedAtSender
+               ? FlowStage::kQueuedAtSender
+               : FlowStage::kTransferring;
   }
   switch (shard.state) {
     case ShardState::kHeld:

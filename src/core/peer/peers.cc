@@ -262,14 +262,16 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
 void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   Peer& entry = GetPeer(origin.peer);
   const bool answers_configured_address = frame.nonce == ~entry.nonce;
-  const bool is_fresh = entry.nonce != 0 && (frame.nonce == entry.nonce || answers_configured_address);
+  const bool is_fresh =
+      entry.nonce != 0 && (frame.nonce == entry.nonce || answers_configured_address);
   const bool is_new_incarnation = entry.boot_id != origin.boot_id;
   if (is_new_incarnation && !is_fresh) return;
   const bool has_restarted = is_new_incarnation && entry.boot_id != 0;
   if (is_new_incarnation) AdoptIncarnation(origin, frame);
   if (is_fresh && entry.address_probe_time && frame.ping_time >= *entry.address_probe_time) {
     entry.address_probe_time.reset();
-    answers_configured_address ? services_.environment.RestoreConfiguredAddress(origin.peer) : services_.environment.AdoptSourceAddress(origin.peer);
+    answers_configured_address ? services_.environment.RestoreConfiguredAddress(origin.peer)
+                               : services_.environment.AdoptSourceAddress(origin.peer);
   }
   entry.state =
       frame.has_other_incarnation ? HandshakeState::kVerified : HandshakeState::kEstablished;

@@ -69,7 +69,8 @@ class EgressPort {
   [[nodiscard]] Duration GetPortTime(PortWork work) const { return capacity_.GetTime(work); }
   [[nodiscard]] bool HasQueuedDemands() const { return !queue_.empty(); }
   [[nodiscard]] bool HasOtherQueuedDemand(CoflowKey key) const {
-    return std::any_of(queue_.begin(), queue_.end(), [&](const auto& entry) { return entry.second->GetKey() != key; });
+    return std::any_of(queue_.begin(), queue_.end(),
+                       [&](const auto& entry) { return entry.second->GetKey() != key; });
   }
   PortCapacity& GetCapacity() { return capacity_; }
   PortPlanner& GetPlanner() { return planner_; }

@@ -68,7 +68,8 @@ void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
 void InboundGroup::AddReservation(InboundTransfer& transfer) {
   reserved_bytes_ += transfer.GetSize();
   reserved_transfers_.insert(&transfer);
-  if (!reservation_timer_.IsSet()) reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
+  if (!reservation_timer_.IsSet())
+    reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
 }
 
 void InboundGroup::RemoveReservation(InboundTransfer& transfer) {
@@ -82,7 +83,8 @@ void InboundGroup::ReleaseUnreachableReservations() {
     InboundTransfer& transfer = **next++;
     transfer.SetReservation(!ports_.GetPeers().IsUnreachable(transfer.GetSender()));
   }
-  if (!reserved_transfers_.empty()) reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
+  if (!reserved_transfers_.empty())
+    reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
 }
 
 void InboundGroup::RecordSenderDelay(Duration delay) {

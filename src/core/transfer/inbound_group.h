@@ -2,8 +2,8 @@
 // group sums their work, and chooses the flow for each of the demand's turns.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "core/port/ports.h"
 
@@ -107,7 +107,8 @@ class InboundGroup : public IngressDemand {
   uint32_t receiving_count_ = 0;  // The transfers in the state kReceiving.
   uint64_t reserved_bytes_ = 0;  // With keeps_whole_flows: the sizes of the flows that are granted.
   absl::flat_hash_set<InboundTransfer*> reserved_transfers_;
-  Timer reservation_timer_{ports_.GetServices().timers, [this] { ReleaseUnreachableReservations(); }};
+  Timer reservation_timer_{ports_.GetServices().timers,
+                           [this] { ReleaseUnreachableReservations(); }};
   HostId last_sender_ = kUnknownHost;
   // When a transfer was last in the state kReceiving, or its sender reported queued bytes.
   Time activity_time_ = ports_.GetServices().now;

@@ -258,7 +258,8 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
   port.NoteGrant(size, is_resend);
   Dequeue();
   has_had_turn_ = true;
-  SetReservation(group_.buffers_.keeps_whole_flows && !group_.ports_.GetPeers().IsUnreachable(sender_));
+  SetReservation(group_.buffers_.keeps_whole_flows &&
+                 !group_.ports_.GetPeers().IsUnreachable(sender_));
   if (outstanding_size == 0 || is_resend) data_time_ = advance_time_ = now;
   if (is_rtt_sample) sample_ = {granted_size_, now};
   if (CongestionControl* congestion = group_.FindCongestionControl(sender_)) {
