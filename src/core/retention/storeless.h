@@ -19,11 +19,9 @@ void RefuseStoredFrame(Transmitter& transmitter, HostId peer, const Message& fra
   } else if constexpr (std::is_same_v<Message, OfferFrame>) {
     transmitter.Post(peer, ReceiptFrame{frame.key, frame.attempt.flow_id, frame.attempt.checksum,
                                         AttemptResult::kNoStore});
-  } else if constexpr (std::is_same_v<Message, CopyOfferFrame>) {
-    transmitter.Post(peer,
-                     CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kRefused});
-  } else if constexpr (std::is_same_v<Message, CopyRequestFrame>) {
-    // The copy is in a data directory that this host had before, and may have again.
+  } else if constexpr (std::is_same_v<Message, CopyOfferFrame> ||
+                       std::is_same_v<Message, CopyRequestFrame>) {
+    // A requested copy is in a data directory that this host had before, and may have again.
     transmitter.Post(peer,
                      CopyResultFrame{ComputeKey(frame.spec), frame.attempt, CopyResult::kRefused});
   } else if constexpr (std::is_same_v<Message, HeldCopiesFrame>) {
