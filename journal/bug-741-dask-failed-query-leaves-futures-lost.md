@@ -1,17 +1,21 @@
-# K741: While a Dask client keeps a failed query, an earlier result that is lost stays lost without an error
+# K741: While a Dask client kept a failed query, an earlier result that was lost stayed lost without an error
 
-Status: open
+Status: fixed
 
 Severity: other
 
 **Found by** the independent, model-run test of the fixes to planned restarts, the clients and Dask.
 
-**Symptom**: The key is random. The client holds half of a shuffle's partitions, and a `persist` of all that has failed
-with the `DataLossError` of K542. After a worker is killed, two of the three earlier futures stay `lost`, and no task
-runs (observed for 30 s). D5 promises a restart or an error. Release 0.5.0 computes them again.
+**Symptom**: The client held half of a shuffle's partitions, and a `persist` that had failed with the `DataLossError` of
+K542. After a worker was killed, the lost futures neither ran nor failed. The test also saw further queries in that
+state raise `AttributeError` instead of `DataLossError`, and fail the finished futures; that was not examined.
 
-**Cause**: The barrier stays `erred` while the failed query is held. The lost tasks are then `released` or `waiting`
-behind it, and neither run nor get its error. Further queries in that state also raise `AttributeError` ("'NoneType'
-object has no attribute 'with_traceback'") instead of `DataLossError`, and a second `persist` fails the finished futures.
+**Cause**: The barrier stays failed while the failed query is held, and Dask leaves a lost task with a failed dependency
+released.
 
-**Tests**: `connectors/dask_failed_query_leaves_futures_lost`.
+**Fix**: After a loss, the plugin gives such tasks the barrier's error.
+
+**Cost**: They are not computed again until the client drops the futures and repeats the query.
+
+**Tests**: `test_result_that_is_lost_behind_a_failed_barrier_gets_its_error`. The script is
+`tests/reproductions/connectors/dask_failed_query_leaves_futures_lost.py`.

@@ -1087,6 +1087,43 @@ def test_categories_without_one_order_are_rejected(dask_client):
         shuffle_ordered_categories([["low", "medium"], ["high"]])
 
 
+def test_categories_that_only_some_inputs_order_are_rejected(dask_client):
+    def create_partition(categories):
+        column = pandas.Categorical([*categories, None], categories, ordered=bool(categories))
+        return pandas.DataFrame({"key": 0, "level": column})
+
+    frame = dask.dataframe.from_map(create_partition, [["low", "high"], ["low", "mid", "high"], []])
+    with pytest.raises(TypeError, match="only some input partitions"):
+        frame.shuffle("key", shuffle_method="coflow").compute()
+
+
+def test_head_and_tail_of_a_sort_span_partitions_beside_other_results(dask_client):
+    frame = create_dask_frame().map_partitions(lambda rows: rows[["key", "row", "value"]])
+    frame, count = frame.sort_values("row", shuffle_method="coflow"), ROW_COUNT // 2
+    selections = [select(count, compute=False) for select in (frame.head, frame.tail)]
+    head, tail, sizes, key_sum = dask.compute(
+        *selections, frame.map_partitions(len), frame.key.sum()
+    )
+    assert [*head.row, *tail.row] == list(range(ROW_COUNT))
+    assert (sizes.sum(), key_sum) == (ROW_COUNT, create_frame().key.sum())
+
+
+@pytest.mark.parametrize("is_consumed", [False, True])
+def test_result_that_is_lost_behind_a_failed_barrier_gets_its_error(dask_client, is_consumed):
+    frame = create_randomly_keyed_frame().shuffle("key", shuffle_method="coflow")
+    outputs = frame.to_delayed()
+    if is_consumed:
+        outputs = list(map(dask.delayed(len), outputs))
+    futures = dask_client.compute(outputs[:3])
+    distributed.wait(futures, timeout=120)
+    futures += dask_client.compute(outputs)
+    assert isinstance(futures[-1].exception(timeout=120), coflow.DataLossError)
+    kill_holder(dask_client, futures[0])
+    wait_until(lambda: futures[0].status == "error")
+    assert isinstance(futures[0].exception(), coflow.DataLossError)
+    assert_query_succeeds_after_cancel(dask_client, futures, frame)
+
+
 def test_invalid_options_are_rejected():
     with pytest.raises(coflow.InvalidArgumentError, match="timeout must be positive"):
         coflow.dask.configure_shuffles(timeout=-1)

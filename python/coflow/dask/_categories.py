@@ -98,6 +98,13 @@ def unite_ordered_dtypes(dtype_maps: Sequence[dict[Field, Any]]) -> dict[Field, 
 
     An output may lack the rows of the input that orders two categories, so the barrier calls this.
     """
+    description_sets = [{field.description for field in dtypes} for dtypes in dtype_maps]
+    for descriptions in description_sets:
+        if differences := descriptions ^ description_sets[0]:
+            raise TypeError(
+                f"{min(differences)} is an ordered categorical in only some input partitions; "
+                "convert it to one CategoricalDtype before the shuffle"
+            )
     return {
         field: pandas.CategoricalDtype(_merge_category_orders(field, dtypes), ordered=True)
         for field, dtypes in _group_dtypes(dtype_maps).items()

@@ -9,7 +9,9 @@ from typing import Any
 import dask
 import dask._expr
 import dask.bag.core
+from dask.dataframe.dask_expr._expr import Head, Tail
 from dask.dataframe.dask_expr._merge import Merge
+from dask.dataframe.dask_expr._reductions import NFirst, NLast
 from dask.dataframe.dask_expr._shuffle import Shuffle, SimpleShuffle
 from dask.task_spec import Task, TaskRef
 
@@ -118,6 +120,17 @@ def _has_duplicated_shuffle(original: Any, optimized: Any) -> bool:
     )
 
 
+def _simplify_sorted_selections(expression: Any) -> Any:
+    """`head` and `tail` of a sort span partitions only once Dask has made reductions of them."""
+    for selection in expression.find_operations((Head, Tail)):
+        simplified = selection.simplify()
+        if simplified._name != selection._name and list(
+            simplified.find_operations((NFirst, NLast))
+        ):
+            return _simplify_sorted_selections(expression.substitute(selection, simplified))
+    return expression
+
+
 def _patch_optimizer() -> None:
     """Dask can push a filter or a projection below a shuffle for only some of its consumers.
 
@@ -131,7 +144,8 @@ def _patch_optimizer() -> None:
             return optimize_builtin(expression, stage)
         optimized = optimize_builtin(expression, "simplified-physical")
         if _has_duplicated_shuffle(expression, optimized):
-            optimized = expression.lower_completely().simplify().lower_completely()
+            lowered = _simplify_sorted_selections(expression).lower_completely()
+            optimized = lowered.simplify().lower_completely()
         return optimized.fuse() if stage == "fused" else optimized
 
     dask._expr.optimize_until = optimize_until

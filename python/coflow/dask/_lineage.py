@@ -221,6 +221,7 @@ class LineageTable:
         """Dask computes a lost part of an earlier query from the latest run, so all parts must."""
         task_by_key = self._scheduler.tasks
         for barrier_key, lineage in list(self._lineage_by_barrier.items()):
+            self._propagate_barrier_error(task_by_key[barrier_key])
             earlier_keys = lineage.earlier_keys & task_by_key.keys()
             if any(task_by_key[key].state in _PENDING_STATES for key in earlier_keys):
                 lineage.has_lost_result |= (
@@ -275,6 +276,16 @@ class LineageTable:
         _release_tasks(
             self._scheduler, [task for task in _list_descendants([barrier]) if task in path]
         )
+
+    def _propagate_barrier_error(self, barrier: Any) -> None:
+        """Dask neither runs nor fails a lost task whose dependency has failed earlier."""
+        if barrier.state != "erred":
+            return
+        for task in _list_descendants(barrier.dependents):
+            is_lost = task.state in ("released", "waiting") and (task.who_wants or task.waiters)
+            if is_lost and any(dependency.state == "erred" for dependency in task.dependencies):
+                task.exception_blame = barrier.exception_blame
+                self._scheduler.transitions({task.key: "erred"}, "coflow-barrier-failed")
 
     def _release_failed_barriers(self) -> None:
         """Dask would keep the error of a dropped query, and pass it to the results of others."""
