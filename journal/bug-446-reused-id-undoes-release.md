@@ -21,7 +21,7 @@ history that no host showed at the first search would lose every flow of a clust
 
 **Cost.** Each unused id that has had facts keeps its seven heartbeats every 3 s. A host that returns with its disk `copy_retention` after
 it was wrongly declared keeps its flows only if it had stored its last watermark, which takes 6 s without a change. With an empty disk it gets none
-back, even if only one witness had that declaration.
+back. Since the fix of K700, both need that declaration on every voter.
 
 **Tests.** `ReusedIdTest`, `QuorumTest.EveryHostCanWitnessARemovedHostWithTheHighestId`, `operations/reused_host_id_undoes_release`.
 `QuorumTest.WitnessesKeepTheManifestsOfAnOmittedReceiver` now lets a witness drain once another has replaced it.

@@ -18,7 +18,8 @@ it as lagging. The procedure would have to set that key on each host at its upgr
 removal, so its directory is the same as after an outdated cluster file, where the replica is needed (K36). Hosts of 0.5.0 ignore the deputy of
 a removed owner, so no gauge waits for a deputy of such an owner that finds no quorum.
 
-**Cost**: The cluster files differ during the upgrade.
+**Cost**: The cluster files differ during the upgrade. O5 has a gap, also outside an upgrade: once the deputy of an owner that is declared, or omitted without
+unreleased flows, has found no quorum for 4 s, no gauge counts its replica. The gauges can then be 0 while that owner's watermark is on one host.
 
 **Tests**: `operations/rolling_upgrade_after_host_removal`, which needs `--previous-build-directory` with a build of 0.5.0. It follows the
 new procedure; with the earlier one the gauge still stays 1.

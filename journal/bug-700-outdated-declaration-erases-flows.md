@@ -1,6 +1,6 @@
 # K700: One host's outdated `removed_host_ids` erases all flows of a reused id, with no disk lost
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the fixes of facts and witnesses.
@@ -15,4 +15,12 @@ With a reload of host 0 instead of its restart, the one run held.
 to the other witnesses, whose files list host 5 as a member. The owner adopts it, because its stored watermark is older than theirs.
 `removal_timer` repeats from the old declaration, so it can also expire early in a shorter outage. K446 names this cost only for a wrong declaration.
 
-**Tests.** `history/outdated_declaration_erases_flows`.
+**Fix.** No witness erases a removed owner's facts alone. Each voter reports `may_erase_facts` once its own file has declared the owner for `copy_retention`.
+The elected deputy erases the facts only if all voters, and at least two, report it. One voter whose file has the owner is enough to keep them.
+
+**What failed.** Resetting the watermark with a local erasure was rejected, since that reopens K446.
+
+**Cost.** One flag in `WitnessState`, which 0.5.0 ignores. A declared host's remaining facts stay in memory while it has only one voter, or a voter is silent and cannot be replaced.
+A voter's restart delays the erasure by `copy_retention`.
+
+**Tests.** `QuorumTest.OneHostsDeclarationErasesNoFacts`, `history/outdated_declaration_erases_flows`.

@@ -73,8 +73,11 @@ void SimulatedCluster::OmitMembers(const std::vector<HostId>& hosts) {
   SetMembership(CopyMembershipWithout(hosts));
 }
 
-void SimulatedCluster::OmitMembersAt(HostId host, const std::vector<HostId>& omitted_hosts) {
-  GetHost(host).SetMembership(std::make_shared<Membership>(CopyMembershipWithout(omitted_hosts)));
+void SimulatedCluster::OmitMembersAt(HostId host, const std::vector<HostId>& omitted_hosts,
+                                     bool is_declared) {
+  auto membership = std::make_shared<Membership>(CopyMembershipWithout(omitted_hosts));
+  if (is_declared) membership->removed_hosts.insert(omitted_hosts.begin(), omitted_hosts.end());
+  GetHost(host).SetMembership(std::move(membership));
 }
 
 void SimulatedCluster::SetMembership(Membership membership) {

@@ -45,7 +45,9 @@ class SimulatedCluster {
   void OmitMembers(const std::vector<HostId>& hosts);
   // Gives `host` its own cluster file, which is the common one without `omitted_hosts`. That lasts
   // across restarts, until the next change of the common file.
-  void OmitMembersAt(HostId host, const std::vector<HostId>& omitted_hosts);
+  // With `is_declared`, it also lists them in `removed_host_ids`.
+  void OmitMembersAt(HostId host, const std::vector<HostId>& omitted_hosts,
+                     bool is_declared = false);
 
   void RunFor(Duration duration);
   // Tests `condition` after each event. Returns false if `timeout` passes first.

@@ -198,11 +198,14 @@ struct WitnessStateFrame {
   bool is_owner_new = false;
   std::vector<HostId> known_owners;  // Some of the hosts whose sets this host stores.
   bool has_had_facts = false;        // In the history of `witnesses`.
+  // This host's removed_host_ids has listed the owner for copy_retention, and no receiver lacks a
+  // success of this replica.
+  bool may_erase_facts = false;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     SerializeFlags(codec, has_store, is_draining, is_verified, has_other_coordinator, is_owner_new,
-                   has_had_facts);
+                   has_had_facts, may_erase_facts);
     codec(owner, Fixed64{request_id}, ballot, witnesses, watermark, Fixed64{session}, clock,
           known_owners);
     witnesses.lineage.SerializeIfSet(codec);

@@ -77,7 +77,8 @@ std::vector<std::byte> EncodeSampleOf050() {
   Message frame;
   FieldNumberer(/*has_trailing_fields=*/false)(frame);
   if constexpr (std::is_same_v<Message, PongFrame>) frame.has_failed_disk = false;
-  if constexpr (std::is_same_v<Message, WitnessStateFrame>) frame.has_had_facts = false;
+  if constexpr (std::is_same_v<Message, WitnessStateFrame>)
+    frame.has_had_facts = frame.may_erase_facts = false;
   std::vector<std::byte> bytes;
   EncodeFrame(bytes, frame);
   return bytes;

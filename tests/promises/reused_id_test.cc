@@ -104,5 +104,47 @@ TEST_F(QuorumTest, WronglyDeclaredHostKeepsTheFlowsOfItsCurrentDisk) {
   EXPECT_TRUE(IsReadable(coflow));
 }
 
+TEST_F(QuorumTest, OneHostsDeclarationErasesNoFacts) {
+  for (const auto& [host_count, declaring_host] :
+       {std::pair<size_t, HostId>{2, 1}, {3, 1}, {3, 2}, {6, 1}, {6, 2}, {6, 3}}) {
+    SCOPED_TRACE(testing::Message() << host_count << " " << declaring_host);
+    StartCluster(host_count);
+    const Coflow first = StoreCoflow();
+    cluster->RunFor(10s);
+    // The owner crashes before it has stored the watermark that its witnesses have.
+    const Coflow second = StoreCoflow();
+    cluster->RunFor(1s);
+    GetHost(0).Kill();
+    cluster->OmitMembersAt(declaring_host, {0}, /*is_declared=*/true);
+    cluster->RunFor(cluster->GetOptions().node.copy_retention + 30s);
+    cluster->OmitMembersAt(declaring_host, {});
+    Restart(declaring_host);
+    cluster->RunFor(30s);
+    StartHosts({0});
+    EXPECT_TRUE(IsReadable(first));
+    EXPECT_TRUE(IsReadable(second));
+  }
+}
+
+// Release 0.5.0 ignores each WitnessOpenFrame for an owner outside its cluster file.
+TEST_F(QuorumTest, RunningWitnessThatIgnoresARemovedOwnerIsNotLagging) {
+  StartCluster(4);
+  ASSERT_EQ(ReleaseCoflow(StoreCoflow()), std::nullopt);
+  ASSERT_TRUE(DrainHost(0));
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    return datagram.destination != 3 ||
+           !HasFrame<WitnessOpenFrame>(datagram,
+                                       [](const auto& frame) { return frame.owner == 0; });
+  });
+  RemoveHosts({0});
+  cluster->RunFor(2s);
+  Restart(3, /*wipe_disk=*/true);
+  cluster->RunFor(30s);
+  EXPECT_EQ(CountLaggingWitnesses(), 0U);
+  GetHost(3).Kill();
+  cluster->RunFor(1s);
+  EXPECT_GT(CountLaggingWitnesses(), 0U);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -26,6 +26,19 @@ Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, L
   group_.Start();
 }
 
+// The watermark stays, so that no old disk restores the facts. Every replica, even the owner's,
+// takes that for the owner's own erasure, so one host's cluster file must not decide it.
+void Deputy::EraseSliceIfAgreed() {
+  if (table_.GetFacts().empty() || !group_.HasErasureAgreement()) return;
+  const std::vector<FactId> ids = table_.EraseSlice();
+  for (WitnessLink& link : group_.GetLinks()) {
+    if (link.state != WitnessState::kScanned) continue;
+    for (const FactId& id : ids) link.stream.AppendChange({.id = id});
+    link.MarkFillIndex();  // The next slice waits for the acknowledgement.
+    link.stream.RequestSync(0s);
+  }
+}
+
 void Deputy::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& differences) {
   // Until this host has stored the ballot, its replica belongs to another coordinator's session.
   if (table_.GetBallot() != group_.GetBallot()) return link.Open(link.needs_session);
@@ -57,7 +70,8 @@ void Deputy::SendValues(WitnessLink& link, std::vector<FactChange> changes) {
 }
 
 void Deputy::HandleProgress() {
-  if (is_caught_up_ || !group_.HasReadQuorum()) return;
+  if (is_caught_up_) return EraseSliceIfAgreed();
+  if (!group_.HasReadQuorum()) return;
   is_caught_up_ = true;
   for (WitnessLink& link : group_.GetLinks()) {
     if (link.state == WitnessState::kScanned) SendValues(link, {});

@@ -2,6 +2,7 @@
 //
 // A deputy writes no fact and no version of its own. It merges the other replicas into this host's
 // and sends the result to them, so each replica stays one that the owner could have left behind.
+// It erases the facts of a removed owner once every voter agrees.
 #pragma once
 
 #include "core/status/witness_group.h"
@@ -34,6 +35,7 @@ class Deputy final : private WitnessGroup::Delegate {
     return is_caught_up_ ? table_.GetWatermark() : FactVersion{};
   }
 
+  void EraseSliceIfAgreed();
   void SendValues(WitnessLink& link, std::vector<FactChange> changes);
 
   const NodeOptions& options_;

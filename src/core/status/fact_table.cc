@@ -110,6 +110,16 @@ void FactTable::ApplyChange(const FactId& id, FactVersion version, PayloadRef va
   }
 }
 
+std::vector<FactId> FactTable::EraseSlice() {
+  std::vector<FactId> ids;
+  while (ids.size() < kSliceSize && !facts_.empty()) {
+    const FactId first = facts_.begin()->first;
+    ids.push_back({first.key, first.kind, FactId::kAllIndexes});
+    ApplyChange(ids.back(), {}, nullptr);
+  }
+  return ids;
+}
+
 FactChange FactTable::GetCurrentValue(const FactId& id) const {
   const auto found = facts_.find(id);
   if (found == facts_.end()) return {.id = id};

@@ -43,6 +43,8 @@ class FactTable {
 
   // Replaces the fact, or erases it if `value` is null.
   void ApplyChange(const FactId& id, FactVersion version, PayloadRef value);
+  // Erases the facts of the first kSliceSize keys and kinds. Returns the ids of those erasures.
+  std::vector<FactId> EraseSlice();
   [[nodiscard]] const Map& GetFacts() const { return facts_; }
   // The change that gives another replica this one's value of `id`, or erases it there.
   [[nodiscard]] FactChange GetCurrentValue(const FactId& id) const;

@@ -26,16 +26,6 @@ std::vector<Fact> ReadPage(const FactTable::Map& table, size_t capacity, const F
   return facts;
 }
 
-// Returns true if facts remain.
-bool EraseFactSlice(FactTable& table) {
-  const FactTable::Map& facts = table.GetFacts();
-  for (size_t count = 0; count < kSliceSize && !facts.empty(); ++count) {
-    const FactId id = facts.begin()->first;
-    table.ApplyChange({id.key, id.kind, FactId::kAllIndexes}, {}, nullptr);
-  }
-  return !facts.empty();
-}
-
 }  // namespace
 
 size_t BoundEncodedSize(const Fact& fact) {
@@ -105,6 +95,7 @@ WitnessStateFrame Witness::DescribeReplica(const Replica* replica, HostId peer,
                           .has_store = true,
                           .is_draining = is_draining_,
                           .clock = {services_.options.clock_id, services_.now}};
+  frame.may_erase_facts = MayEraseFacts(request.owner);
   if (replica == nullptr) return frame;
   frame.is_verified = replica->is_verified;
   frame.has_other_coordinator =
@@ -336,18 +327,25 @@ void Witness::HandleResignation(Replica& replica) {
   StartDiscard(replica);
 }
 
-// The cluster file may be wrong, so the facts of a removed owner are not freed at once.
-void Witness::UpdateRemoval(Replica& replica) {
-  successes_.UpdateLead(replica.owner, replica.table);
-  if (!services_.options.membership->IsRemoved(replica.owner)) return replica.removal_timer.Stop();
-  replica.removal_timer.SetIfEarlier(services_.now + services_.options.copy_retention);
+bool Witness::MayEraseFacts(HostId owner) const {
+  const auto expiry = removal_expiries_.find(owner);
+  return expiry != removal_expiries_.end() && services_.now >= expiry->second &&
+         !successes_.IsAwaited(owner);
 }
 
-// The watermark stays, so no old disk restores the facts. A deputy can restore those above it.
+void Witness::UpdateRemoval(Replica& replica) {
+  successes_.UpdateLead(replica.owner, replica.table);
+  const auto expiry = removal_expiries_.find(replica.owner);
+  if (expiry == removal_expiries_.end()) return replica.removal_timer.Stop();
+  replica.removal_timer.Set(std::max(services_.now, expiry->second));
+}
+
+// The notice makes the deputy request this host's state, which has may_erase_facts.
 void Witness::HandleRemovalTimeout(Replica& replica) {
-  const bool has_next_slice = !successes_.IsAwaited(replica.owner) && EraseFactSlice(replica.table);
-  replica.removal_timer.Set(services_.now +
-                            (has_next_slice ? kSliceInterval : services_.options.copy_retention));
+  if (MayEraseFacts(replica.owner))
+    transmitter_.Post(replica.coordinator, WitnessNoticeFrame{replica.owner});
+  if (!replica.table.GetFacts().empty())
+    replica.removal_timer.Set(services_.now + ConvertTicks(WitnessTicks::kHeartbeat));
 }
 
 void Witness::StartDiscard(Replica& replica) {
@@ -363,7 +361,8 @@ void Witness::StartDiscard(Replica& replica) {
 }
 
 void Witness::DiscardSlice(Replica& replica) {
-  if (EraseFactSlice(replica.table)) replica.discard_timer.Set(services_.now + kSliceInterval);
+  replica.table.EraseSlice();
+  if (!replica.table.GetFacts().empty()) replica.discard_timer.Set(services_.now + kSliceInterval);
 }
 
 void Witness::HandleIncarnation(HostId peer, bool has_restarted) {
@@ -384,6 +383,11 @@ void Witness::HandleMembership() {
     const auto host = static_cast<HostId>(index);
     if (membership_->Contains(host) && !previous->Contains(host)) added_hosts_[host].reset();
   }
+  // The cluster file may be wrong, so the facts of a removed owner are not freed at once.
+  std::erase_if(removal_expiries_,
+                [&](const auto& entry) { return !membership_->IsRemoved(entry.first); });
+  for (const HostId host : membership_->removed_hosts)
+    removal_expiries_.try_emplace(host, services_.now + services_.options.copy_retention);
   for (auto& [owner, replica] : replicas_) {
     replica.table.DiscardUnreadableFacts();
     UpdateRemoval(replica);

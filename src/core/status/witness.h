@@ -94,6 +94,8 @@ class Witness {
   [[nodiscard]] bool ExpectsHeartbeats(const Replica& replica) const {
     return IsNeeded(replica) && NeedsHeartbeats(replica.table, replica.table.GetWitnesses());
   }
+  // See WitnessStateFrame::may_erase_facts.
+  [[nodiscard]] bool MayEraseFacts(HostId owner) const;
   [[nodiscard]] Duration ConvertTicks(int tick_count) const;
 
   void AcknowledgeWrite(Replica& replica, const Session& written);
@@ -117,6 +119,8 @@ class Witness {
   std::shared_ptr<const Membership> membership_;  // At the last HandleMembership.
   // The hosts that were added while this node ran, with the request id of their first search.
   std::map<HostId, std::optional<uint64_t>> added_hosts_;
+  // For each id in removed_host_ids, copy_retention after this incarnation first saw it there.
+  std::map<HostId, Time> removal_expiries_;
   bool is_draining_ = false;
 };
 

@@ -188,10 +188,30 @@ bool WitnessGroup::IsOnlyStoringHost() const {
                    [&](HostId host) { return !IsEligible(host); }) >= membership.link_mbps.size();
 }
 
+bool WitnessGroup::HasErasureAgreement() const {
+  const std::vector<HostId> voters = ListVoters(GetWitnessSet().current);
+  const auto has_agreed = [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    return link != nullptr && link->HasStoredSet() && link->may_erase_facts;
+  };
+  const auto is_filling = [](const WitnessLink& link) {
+    return link.HasSession() && !link.IsFilled();
+  };
+  return state_ == CoordinatorState::kElected && !GetWitnessSet().next && voters.size() >= 2 &&
+         std::ranges::all_of(voters, has_agreed) && std::ranges::none_of(links_, is_filling);
+}
+
 size_t WitnessGroup::CountLaggingWitnesses() const {
   const std::vector<HostId>& witnesses = GetWitnesses();
   const size_t count = std::ranges::count_if(witnesses, [&](HostId host) {
     const WitnessLink* link = FindLink(host);
+    // Release 0.5.0 ignores a removed owner's deputy. If another host can replace such a witness,
+    // `target_` differs from the set until it has.
+    if (link != nullptr && !link->has_voted && IsLost(*link) &&
+        coordination_.peers.IsConfirmed(host) && !coordination_.peers.IsUnreachable(host) &&
+        delegate_.IsOwnerWithoutFlows()) {
+      return false;
+    }
     return link == nullptr || !link->IsFilled() || !link->HasStoredSet() ||
            link->silent_tick_count > 2 ||
            (NeedsHeartbeats(table_, GetWitnessSet()) && !coordination_.peers.IsConfirmed(host));
@@ -716,6 +736,9 @@ void WitnessGroup::HandleTick() {
       if (is_ready && table_.GetFacts().empty() && IsLost(link)) link.StopRetries();
     } else if (needs_heartbeat) {
       link.HasSession() ? link.stream.AppendChange({}) : link.RequestState();
+      // A reload of the witness's cluster file can clear may_erase_facts.
+      if (link.HasSession() && link.may_erase_facts && !table_.GetFacts().empty())
+        link.RequestState();
     }
   }
   if (is_active) {

@@ -120,6 +120,9 @@ class WitnessGroup {
   // Whether the owner has no witness, and every other host runs without a data directory.
   [[nodiscard]] bool IsOnlyStoringHost() const;
   [[nodiscard]] size_t CountLaggingWitnesses() const;
+  // Whether all voters, and at least two, have set WitnessStateFrame::may_erase_facts, and every
+  // session's replica is filled.
+  [[nodiscard]] bool HasErasureAgreement() const;
   // The hosts whose responses an election or a commit needs.
   [[nodiscard]] std::string DescribeQuorum() const;
 

@@ -70,7 +70,8 @@ class WitnessLink {
   bool needs_session = false;
   bool has_voted = false;  // For any ballot of this coordinator.
   bool is_draining = false;
-  bool may_leave = false;  // See WitnessOpenFrame.
+  bool may_erase_facts = false;  // See WitnessStateFrame.
+  bool may_leave = false;        // See WitnessOpenFrame.
   int silent_tick_count = 0;
   uint64_t request_id = 0;
   Time request_time;
