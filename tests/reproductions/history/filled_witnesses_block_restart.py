@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Promise O18: releases restore the service after a disk has filled.
 
-Another process fills the disks of hosts 1 and 2, which send flows to host 0 until their writes
-fail. Host 0 then restarts, and its job reads a coflow. --control omits the restart.
+Another process keeps filling the disks of hosts 1 and 2, which send flows to host 0.
+Host 0 then restarts, and its job reads a coflow. --control omits the restart.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ async def store_flow(cluster: support.Cluster, sender: int) -> support.StoredCof
         RECEIVER, next(cluster.call_ids), [[0, RECEIVER, sender]], timeout=2
     )
     coflow.start_call(RECEIVER, "open")
-    send = await support.wait_for_call(coflow.start_send(sender, 0, RECEIVER, 200_000), 3)
+    send = await support.wait_for_call(coflow.start_send(sender, 0, RECEIVER, 5000), 3)
     return None if "error" in send else coflow
 
 
@@ -30,13 +30,20 @@ async def run_scenario(cluster: support.Cluster, options) -> list[str]:
     await cluster.start_cluster(3)
     coflow = await store_flow(cluster, SENDERS[0])
     support.require(coflow, "the coflow failed before the fault")
-    for mount_point in mount_points:
-        subprocess.run(["cp", "--sparse=never", "/dev/zero", mount_point / "filler"])
-    await asyncio.gather(*(store_flow(cluster, sender) for sender in SENDERS * 5))
-    if not options.control:
-        await cluster.restart_node(RECEIVER)
-    read = await support.wait_for_call(coflow.start_call(RECEIVER, "read"), 30)
-    return [support.describe_result(read)] if "error" in read else []
+    script = 'while sleep 0.01; do cat /dev/zero >> "$0/filler"; done 2> /dev/null'
+    fillers = [subprocess.Popen(["sh", "-c", script, path]) for path in mount_points]
+    try:
+        for _ in range(5):
+            await asyncio.gather(*(store_flow(cluster, sender) for sender in SENDERS * 50))
+            if not options.control:
+                await cluster.restart_node(RECEIVER)
+            read = await support.wait_for_call(coflow.start_call(RECEIVER, "read"), 30)
+            if "error" in read:
+                return [support.describe_result(read)]
+        return []
+    finally:
+        for filler in fillers:
+            filler.kill()
 
 
 support.run_scenario(run_scenario, support.create_parser(__doc__))
