@@ -12,7 +12,7 @@ flows that were received in between.
 and are not converted.
 
 **Fix.** A conversion writes a lasting fact with its keys, the last sequence of the log, and its oldest coflow. A backup is a prefix of that
-log. A coflow with a later sequence, or in a directory that cannot be such a prefix, is therefore from after a rollback, and is converted.
+log. A coflow with a later sequence, in a directory with the same oldest coflow, is therefore from after a rollback, and is converted.
 
 For any other coflow, no rule can decide. Release 0.3.0 keeps no lasting record of a release, so "received after a rollback to an older
 directory" and "in a backup, and released before the upgrade" can leave the same bytes on every disk. The first must be delivered, and the second

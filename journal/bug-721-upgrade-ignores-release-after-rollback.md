@@ -1,15 +1,21 @@
 # K721: The upgrade after a rollback ignores a release that 0.3.0 confirmed in between
 
-Status: open
+Status: partly fixed
 Severity: wrong answer
+
+Remaining: After a partial rollback to 0.3.0, the next upgrade undoes a release there that was partial or whose tombstone has expired
 
 **Found by** the independent, model-run test of the store.
 
-**Symptom.** S9, B3. A coflow is converted. All hosts but its sender, which is down, return to 0.3.0 and their backups,
-as in K301. The job releases the coflow. After the next upgrade, with `--confirm-rollback`, `Read` delivers the flow
-again.
+**Symptom.** A converted coflow is released on 0.3.0 after a partial rollback. After the next upgrade it is read again
+(S9).
 
-**Cause.** `Migration::WriteFacts` skips every key that the conversion record contains, even if the log now has its
-tombstone or released flows. The old fact says that it is retained, and the sender returns its copy.
+**Cause.** The conversion skipped every key that it had converted before.
 
-**Tests.** `store/upgrade_ignores_release_after_rollback`.
+**Fix.** A tombstone now releases such a coflow. Once 0.3.0 has expired the tombstone, the directory equals one from
+before the coflow.
+
+**Cost.** None.
+
+**Tests.** `ConversionTest.ReleaseAfterARollbackIsConverted`. What remains has no script. Script:
+`store/upgrade_ignores_release_after_rollback`.

@@ -1,14 +1,17 @@
 # K724: A drain never ends if one user has its share of second copies on the other hosts
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the store.
 
-**Symptom.** O1. A draining host holds one copy of 1 KB. The two hosts that could take it are at 78% of
-`storage_quota_bytes`, all of one user. `coflow drain` exits with 11. Release 0.5.0 drains the host.
+**Symptom.** The hosts that could take a draining host's copy are at 78% of their quota, all of one user, and the
+drain does not end (O1).
 
-**Cause.** Since the fix of K18, `CopyReceiver::HandleOffer` applies the share to every offer with `has_alternative`.
-`Repairer::OfferHandover` always sets that flag, however often it was refused.
+**Cause.** The share of K18 applied to handovers.
 
-**Tests.** `store/share_of_copies_blocks_drain`.
+**Fix.** It does not, because a handover adds nothing to the user's copies in the cluster.
+
+**Cost.** None.
+
+**Tests.** Only a script. Script: `store/share_of_copies_blocks_drain`.

@@ -1,8 +1,9 @@
 #include "ipc/spool_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/resource.h>
-#include <sys/statvfs.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <mutex>
 
 #include "base/process_local.h"
+#include "ipc/available_memory.h"
 
 namespace coflow::ipc {
 namespace {
@@ -45,12 +47,15 @@ class SpoolAllocator {
     if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur)
       return MakeSystemError(EFBIG, operation);
     Descriptor file(open(directory, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-    struct statvfs status {};
-    if (!file.IsOpen() || fstatvfs(file.Get(), &status) != 0 ||
+    struct statfs status {};
+    if (!file.IsOpen() || fstatfs(file.Get(), &status) != 0 ||
         ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
       return MakeSystemError(errno, operation);
     }
-    if (status.f_bavail * status.f_frsize < 2 * total_size_ + 3 * size)
+    uint64_t free_size = status.f_bavail * status.f_frsize;
+    // The pages of tmpfs are charged to the job.
+    if (status.f_type == TMPFS_MAGIC) free_size = std::min(free_size, EstimateAvailableMemory());
+    if (free_size < 2 * total_size_ + 3 * size)
       return MakeSystemError(ENOSPC, operation);
     total_size_ += size;
     const auto refund_size = [size](SpoolAllocator* allocator) { allocator->total_size_ -= size; };

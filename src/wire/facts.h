@@ -127,7 +127,7 @@ struct ReceiverFact {
 // The key of a host's ConversionFacts, which have FactKind::kReceiver and the indexes from 1.
 inline constexpr CoflowKey kConversionKey = 0;
 
-// What distinguishes a backup of a converted log, which is a prefix of it, from any other log.
+// What identifies a log that continues a converted one.
 struct ConvertedLog {
   uint64_t last_sequence = 0;
   // The oldest coflow that the log still had, and its first sequence; 0 if it had none.

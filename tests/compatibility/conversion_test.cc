@@ -162,11 +162,26 @@ TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrad
   EXPECT_FALSE(IsReadable(first));
 }
 
-TEST_F(ConversionTest, CoflowsFromAfterARollbackToAnEmptyDirectoryAreConverted) {
+TEST_F(ConversionTest, ReleaseAfterARollbackIsConverted) {
+  LegacyLog log = MakeReceiverLog({first});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  AddRecord(log, MakeGroup(ComputeKey(first.spec), GroupKind::kLegacyTombstone),
+            legacy::TombstoneRecord{MakeSuccess()});
+  log.push_back({log.front().group});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  EXPECT_FALSE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, CoflowsOfAnUnrelatedLogNeedTheConfirmationOfARollback) {
   InstallLog(0, MakeReceiverLog({first}));
   RunAllHosts(5s);
   InstallLog(0, MakeReceiverLog({second}));
   RunAllHosts(5s);
+  EXPECT_EQ(GetReadError(second, 0), ErrorCode::kUnavailable);
+  GetHost(0).SetRollbackConfirmed(true);
+  Restart(0);
   EXPECT_TRUE(IsReadable(second));
 }
 

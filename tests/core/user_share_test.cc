@@ -116,6 +116,8 @@ TEST_F(UserShareTest, SecondCopiesOfASender) {
     cluster->RunFor(1s);
     for (int count = 0; count < 60; ++count) ASSERT_EQ(store_flow(kHeavyUid), std::nullopt);
     EXPECT_EQ(store_flow(kHeavyUid), ErrorCode::kResourceExhausted);
+    GetHost(0).SetUid(kHeavyUid);
+    EXPECT_EQ(GetError(Send(coflows[1], coflows[1].flows[0], 1000)), std::nullopt);
     EXPECT_EQ(store_flow(kLightUid), std::nullopt);
     ASSERT_EQ(GetError(GetHost(1).Submit(ReleaseRequest{coflows[0].spec})), std::nullopt);
     cluster->RunFor(5s);

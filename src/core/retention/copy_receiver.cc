@@ -80,7 +80,7 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
   if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative) ||
-                  (!can_use_headroom && !copies_.CheckShare(offer.spec.owner_uid)))) {
+                  (!can_use_headroom && !offer.is_handover && !copies_.CheckShare(offer.spec.owner_uid)))) {
     return respond(CopyResult::kRefused);
   }
   // A full witness could not vote, and no receiver could then restart and release these copies.

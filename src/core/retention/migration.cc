@@ -54,17 +54,15 @@ ConvertedLog Migration::DescribeLog() const {
   return {last_sequence_, key, coflow.first_sequence};
 }
 
-// A backup is a prefix of a converted log. One that reaches that log's oldest coflow contains it.
+// Only a log that continues every converted one is known to be no backup. Any other can be from an
+// earlier disk of this host.
 LogSequence Migration::FindBackupLimit(const ConversionRecord& record) const {
-  LogSequence newest_sequence = 0;
-  for (const auto& [key, coflow] : coflows_)
-    newest_sequence = std::max(newest_sequence, coflow.first_sequence);
   LogSequence limit = 0;
   for (const ConvertedLog& log : record.GetLogs()) {
-    if (log.oldest_sequence == 0 || newest_sequence < log.oldest_sequence ||
-        coflows_.contains(log.oldest_key)) {
-      limit = std::max(limit, log.last_sequence);
-    }
+    const auto oldest = coflows_.find(log.oldest_key);
+    if (oldest == coflows_.end() || oldest->second.first_sequence != log.oldest_sequence)
+      return UINT64_MAX;
+    limit = std::max(limit, log.last_sequence);
   }
   return limit;
 }
@@ -87,6 +85,10 @@ void Migration::WriteFacts(bool is_first_merge) {
     if (coflow.inbound && ReplacesOtherReceiver(key, coflow)) {
       WriteReceiverFacts(key, *coflow.inbound, coflow, Quarantine::kNone);
     } else if (record.Contains(key)) {
+      // The coflow was released after a rollback.
+      const FactId id{key, FactKind::kReceiver, 0};
+      auto fact = coflow.tombstone ? facts_.ReadFact<ReceiverFact>(id) : std::nullopt;
+      if (fact && !std::exchange(fact->is_released, true)) facts_.WriteFact(id, *fact);
       continue;
     } else if (coflow.first_sequence > backup_limit) {
       WriteCoflowFacts(key, coflow);

@@ -53,6 +53,11 @@ def check_upgrade(cluster, options) -> str | None:
     text, payload = store_coflow_by_cli(cluster, 6)
     switch_release(cluster, new_directory, reversed(HOSTS))
     error = cluster.check_flow(RECEIVER, coflow.Spec(text), payload)
+    if error and "--confirm-rollback" in str(error):
+        cluster.stop_host(RECEIVER)
+        script = 'exec "$@" --confirm-rollback'
+        cluster.start_host(RECEIVER, command_prefix=["sh", "-c", script, "sh"])
+        error = cluster.check_flow(RECEIVER, coflow.Spec(text), payload)
     return error and f"an acknowledged flow is lost: {error}"
 
 
