@@ -1,14 +1,16 @@
 # K726: `doctor` exits with 0 while a host refuses every `Send` of its only user
 
-Status: open
+Status: fixed
 Severity: other
 
 **Found by** the independent, model-run test of the store.
 
-**Symptom.** O20, as in K311. At 75% of the quota of second copies every `Send` of the only user fails, but `doctor`
-gives only the warning for a half-used quota. Its failure is never reached.
+**Symptom.** At 75% of the quota of second copies every `Send` of the only user fails, but `doctor` only warns (O20).
 
-**Cause.** Since the fix of K18, a sender refuses at `user_quota_share`. The quota check of `doctor` compares
-`held_copy_bytes` only with the whole and half of `storage_quota_bytes`, so with a share below 0.5 it would say `ok`.
+**Cause.** Its check did not know the share of K18.
 
-**Tests.** `store/doctor_omits_share_of_copies`.
+**Fix.** It fails once the copies reach `user_quota_share` of the quota.
+
+**Cost.** It also fails then if several users own the copies.
+
+**Tests.** Only a script. Script: `store/doctor_omits_share_of_copies`.

@@ -29,6 +29,11 @@ Finding CheckStorageQuota(const nlohmann::json& info, double free_bytes) {
   if (copy_bytes >= quota_bytes) {
     return {"quota", Severity::kFailure, usage + ", so new Sends are refused", kCopyRemedy};
   }
+  if (copy_bytes >= info.value("user_quota_share", 1.0) * quota_bytes) {
+    return {"quota", Severity::kFailure,
+            usage + ", so a user that owns all those copies is at its user_quota_share and cannot Send",
+            kCopyRemedy};
+  }
   if (2 * stored_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kPruneRemedy};
   if (2 * copy_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kCopyRemedy};
   if (quota_bytes - stored_bytes <= free_bytes) return {"quota", Severity::kOk, usage};

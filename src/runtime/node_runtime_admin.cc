@@ -133,6 +133,7 @@ nlohmann::json NodeRuntime::GetInfo(uint32_t uid) const {
       {"mtu", config_.node.mtu},
       {"data_directory", options_.data_directory},
       {"storage_quota_bytes", config_.node.storage_quota_bytes},
+      {"user_quota_share", config_.node.user_quota_share},
       {"max_coflow_count", config_.node.max_coflow_count},
       {"is_shaped", config_.shaping.enabled},
       {"socket_buffer_bytes", link_->GetReceiveCapacity()},
