@@ -162,6 +162,16 @@ TEST_F(ConversionTest, OlderBackupAndStaleCopiesUndoNoReleaseFromBeforeTheUpgrad
   EXPECT_FALSE(IsReadable(first));
 }
 
+TEST_F(ConversionTest, CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted) {
+  const LegacyLog log = MakeReceiverLog({first});
+  InstallLog(0, {log.front()});
+  RunAllHosts(300s);
+  InstallLog(0, log);
+  GetHost(0).SetRollbackConfirmed(true);
+  RunAllHosts(5s);
+  EXPECT_TRUE(IsReadable(first));
+}
+
 TEST_F(ConversionTest, ReleaseAfterARollbackIsConverted) {
   LegacyLog log = MakeReceiverLog({first});
   InstallLog(0, log);

@@ -98,8 +98,8 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
       std::make_unique<Sink>(*this, *group, key, offer,
                              is_own ? MakeGroup(key, GroupKind::kInbound) : copies_.CreateGroup());
   if (can_use_headroom) copy.sink->AllowHeadroom();
-  // The source takes a long pause of the grants for a stall. A deadline has no time for more syncs.
-  if (!is_own && !offer.time_left) copy.sink->UseSmallWrites();
+  // A long write counts as a stall, at the source and in the store. A deadline has no time for more syncs.
+  if (!offer.time_left) copy.sink->UseSmallWrites();
   copy.sink->source = peer;
   copy.sink->idle_timer.Set(now + kCopyIdleTimeout);
   copy.sink->Start(peer, 0);

@@ -98,10 +98,12 @@ void Migration::WriteFacts(bool is_first_merge) {
         continue;
       }
       WriteReceiverFacts(key, *coflow.inbound, coflow, Quarantine::kMayBeReleased);
+      if (!HasFact(key, FactKind::kReceiver)) continue;
       services_.environment.LogWarning(
           MakeQuarantineError(coflow.inbound->spec, Quarantine::kMayBeReleased).message);
     }
-    keys.push_back(key);
+    // A coflow that was still receiving can complete after a rollback, and is converted then.
+    if (!coflow.inbound || HasFact(key, FactKind::kReceiver)) keys.push_back(key);
   }
   // The runtime refuses a log with another lead's record, so any such record identifies the host.
   if (!keys.empty() && std::ranges::none_of(coflows_, [](const auto& entry) {
