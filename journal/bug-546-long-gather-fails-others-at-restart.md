@@ -1,7 +1,9 @@
 # K546: Beside one long gather, a planned restart fails gathers that started 9 s after `SIGTERM`
 
-Status: fixed
+Status: partly fixed
 Severity: other
+
+Remaining: Beside a longer gather or a call, the exit ends a gather that started in the first half of a stop and runs for over 5 s
 
 **Found by** the independent, model-run test of the clients and connectors.
 
@@ -18,3 +20,5 @@ also deferred beside a gather or a call. A nested gather of a running call still
 
 **Tests.** `test_stop_beside_a_long_gather_defers_a_gather_that_it_would_end`. Script:
 `clients/long_gather_fails_others_at_restart`.
+`tests/reproductions/clients/early_gather_outlasts_stop.py` shows what remains, and is expected to fail. `GracefulStopTest`
+requires that such an early gather starts.

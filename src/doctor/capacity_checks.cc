@@ -30,9 +30,10 @@ Finding CheckStorageQuota(const nlohmann::json& info, double free_bytes) {
     return {"quota", Severity::kFailure, usage + ", so new Sends are refused", kCopyRemedy};
   }
   if (copy_bytes >= info.value("user_quota_share", 1.0) * quota_bytes) {
-    return {"quota", Severity::kFailure,
-            usage + ", so a user that owns all those copies is at its user_quota_share and cannot Send",
-            kCopyRemedy};
+    return {
+        "quota", Severity::kFailure,
+        usage + ", so a user that owns all those copies is at its user_quota_share and cannot Send",
+        kCopyRemedy};
   }
   if (2 * stored_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kPruneRemedy};
   if (2 * copy_bytes >= quota_bytes) return {"quota", Severity::kWarning, usage, kCopyRemedy};

@@ -55,8 +55,7 @@ class SpoolAllocator {
     uint64_t free_size = status.f_bavail * status.f_frsize;
     // The pages of tmpfs are charged to the job.
     if (status.f_type == TMPFS_MAGIC) free_size = std::min(free_size, EstimateAvailableMemory());
-    if (free_size < 2 * total_size_ + 3 * size)
-      return MakeSystemError(ENOSPC, operation);
+    if (free_size < 2 * total_size_ + 3 * size) return MakeSystemError(ENOSPC, operation);
     total_size_ += size;
     const auto refund_size = [size](SpoolAllocator* allocator) { allocator->total_size_ -= size; };
     return MakeSourceFile({.descriptor = std::move(file), .owner = {this, refund_size}});

@@ -12,7 +12,6 @@ TEST_F(SlowDiskRepairTest, RebuildOfALargeFlowEnds) {
     StoreFlows(1, 50'000'000);
     LoseDisk(kHolderHost);
     ASSERT_NO_FATAL_FAILURE(WaitForRepair(kReceiverHost, bytes_per_second > 1e6 ? 60s : 240s));
-    GetHost(kReceiverHost).GetDisk().SetOptions({});
     ExpectFlowsAfterDiskLoss(kReceiverHost);
   }
 }

@@ -28,6 +28,14 @@ void CopyReceiver::Sink::HandleProgress(uint64_t durable_size) {
   owner_.inventory_.FindHolding(key)->storage.LogProgress(offer.attempt, source, 0);
 }
 
+// No bytes arrive while a slow disk writes the buffered ones, and a Read must wait for that too.
+void CopyReceiver::Sink::HandleBlobSync() {
+  Holding* holding = owner_.IsOwnFlow(offer) ? owner_.inventory_.FindHolding(key) : nullptr;
+  if (holding == nullptr) return;
+  holding->recovery_time = owner_.ports_.GetServices().now;
+  owner_.inventory_.NoteChange(key);
+}
+
 CopyReceiver::Sink* CopyReceiver::FindSink(CoflowKey key, FlowId flow_id) {
   const auto found = inbound_copies_.find({key | 1, flow_id});
   return found == inbound_copies_.end() ? nullptr : found->second.sink.get();
@@ -79,8 +87,9 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
   if (is_full) return respond(CopyResult::kRefused);
   if (state == CopyState::kUnsynced) return log_.GetStore().RequestSync();
   if (is_copying) return;
-  if (!is_own && (copies_.IsFull() || (is_draining && offer.has_alternative) ||
-                  (!can_use_headroom && !offer.is_handover && !copies_.CheckShare(offer.spec.owner_uid)))) {
+  if (!is_own &&
+      (copies_.IsFull() || (is_draining && offer.has_alternative) ||
+       (!can_use_headroom && !offer.is_handover && !copies_.CheckShare(offer.spec.owner_uid)))) {
     return respond(CopyResult::kRefused);
   }
   // A full witness could not vote, and no receiver could then restart and release these copies.
@@ -98,7 +107,8 @@ void CopyReceiver::HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame&
       std::make_unique<Sink>(*this, *group, key, offer,
                              is_own ? MakeGroup(key, GroupKind::kInbound) : copies_.CreateGroup());
   if (can_use_headroom) copy.sink->AllowHeadroom();
-  // A long write counts as a stall, at the source and in the store. A deadline has no time for more syncs.
+  // A long write counts as a stall, at the source and in the store. A deadline has no time for more
+  // syncs.
   if (!offer.time_left) copy.sink->UseSmallWrites();
   copy.sink->source = peer;
   copy.sink->idle_timer.Set(now + kCopyIdleTimeout);

@@ -57,6 +57,7 @@ class CopyReceiver {
       owner_.StoreCopy(*this, std::move(payload));
     }
     void HandleCorruption() override { owner_.FinishCopy(*this, CopyResult::kCorrupt); }
+    void HandleBlobSync() override;
     void HandleProgress(uint64_t durable_size) override;
 
     CopyReceiver& owner_;

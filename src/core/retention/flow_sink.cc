@@ -92,6 +92,7 @@ void FlowSink::AcceptBytes(uint64_t offset, Bytes bytes) {
 void FlowSink::PollBlob() {
   const BlobState state = blob_->GetState();
   pool_.buffered_blob_bytes_ += state.buffered_bytes;
+  if (std::exchange(synced_size_, state.durable_bytes) < state.durable_bytes) HandleBlobSync();
   if (state.is_lost || (state.checksum && *state.checksum != checksum_)) {
     ReceiveAgain(/*is_checksum_failure=*/!state.is_lost);
   } else if (state.checksum) {

@@ -77,6 +77,8 @@ class FlowSink : public InboundTransfer {
   virtual void HandleVerified(PayloadRef payload) = 0;
   // The bytes have failed the checksum several times.
   virtual void HandleCorruption() = 0;
+  // More of the blob has become durable.
+  virtual void HandleBlobSync() {}
   virtual void HandleProgress(uint64_t /*durable_size*/) {}
 
  private:
@@ -97,6 +99,7 @@ class FlowSink : public InboundTransfer {
   uint8_t checksum_failure_count_ = 0;
   std::unique_ptr<BlobWriter> blob_;
   uint64_t blob_number_ = 0;
+  uint64_t synced_size_ = 0;
   uint64_t reported_size_ = 0;
 };
 

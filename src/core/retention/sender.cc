@@ -42,12 +42,12 @@ Result<> Sender::HandleSend(RequestHandle handle, CoflowKey key, const SendReque
     return {};
   }
   const NodeOptions& options = services_.options;
-  const bool needs_copy = flow == nullptr && !request.spec.recomputable &&
+  const bool needs_copy =
+      flow == nullptr && !request.spec.recomputable &&
       !copies_.FindIntegrity({key, request.receiver, request.flow_id, request.checksum});
   const uint64_t pinned_bytes =
       services_.metrics.copy_memory_bytes + log_.GetStore().GetUnsyncedBytes();
-  if (flow_counts_.GetTotal() >= options.max_flow_count ||
-      (needs_copy && copies_.IsFull()) ||
+  if (flow_counts_.GetTotal() >= options.max_flow_count || (needs_copy && copies_.IsFull()) ||
       (found == coflows_.end() && coflows_.size() >= options.max_coflow_count) ||
       pinned_bytes > kRefusalQuotaMultiple * options.memory_quota_bytes) {
     return MakeError(

@@ -18,7 +18,7 @@ def handle_request(request):
     return b"reply"
 
 
-def run_scenario(cluster, is_control):
+def run_scenario(cluster, is_control, handler_seconds=b"1.5"):
     servers = [cluster.connect_client(host) for host in (1, 2)]
     for server in servers:
         for service in ("report", "search"):
@@ -29,7 +29,9 @@ def run_scenario(cluster, is_control):
 
     def start_gathers():
         while not stopped.wait(0.2):
-            gathers.append((time.monotonic(), client.gather("search", shards, b"1.5", timeout=30)))
+            gathers.append(
+                (time.monotonic(), client.gather("search", shards, handler_seconds, timeout=30))
+            )
 
     thread = threading.Thread(target=start_gathers)
     thread.start()
