@@ -1,17 +1,18 @@
 # K742: A planned restart fails a running call whose handler reads a flow or gathers 5 s after `SIGTERM`
 
-Status: open
-
+Status: fixed
 Severity: other
 
-**Found by** the independent, model-run test of the fixes to planned restarts, the clients and Dask.
+**Found by** the independent, model-run test of the fixes to planned restarts.
 
-**Symptom**: A handler works for 6 s, and then reads a stored flow of 5 bytes, or runs a gather of a millisecond without
-`parent`. If its daemon gets `SIGTERM` at the handler's start, the stop takes 9.5 s and the caller's gather misses. O11
-and Q13 promise that running calls are answered for 10 s. Release 0.5.0 answers both.
+**Symptom.** A handler works for 6 s after `SIGTERM`, and then reads a flow or gathers. The caller's gather misses
+(O11, Q13).
 
-**Cause**: In the second half of a stop, the fixes of K547 and K546 leave every `Read`, and gathers without a parent, to
-the next daemon. The stop meanwhile waits for the call that waits for them. `ShouldLeaveUnanswered` does so even if the
-client has no unwritten reply.
+**Cause.** The fixes of K546 and K547 left those requests to the next daemon, while the stop waited for their call.
 
-**Tests**: `clients/stop_blocks_running_handler`.
+**Fix.** Nothing is deferred while the stop waits for a call.
+
+**Cost.** K546 remains beside a call.
+
+**Tests.** `test_running_call_reads_and_gathers_in_the_second_half_of_a_stop`. Script:
+`clients/stop_blocks_running_handler`.

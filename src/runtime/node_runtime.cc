@@ -330,9 +330,8 @@ bool NodeRuntime::ShouldDefer(const GatherRequest& gather) {
   if (stop_phase_ != StopPhase::kFinishingCalls)
     return (has_more_time_later && now_ >= stop_midpoint_) ||
            gather.deadline >= node_->GetLatestGatherDeadline();
-  if (!node_->HasUnfinishedCalls()) return has_more_time_later && reply_deadline_ != kNever;
   // A call can be waiting for the gather, even without naming itself as the parent.
-  return has_more_time_later && gather.parent_call_id == 0 && now_ >= stop_midpoint_;
+  return has_more_time_later && reply_deadline_ != kNever && !node_->HasUnfinishedCalls();
 }
 
 // The flows of further Reads would keep the notice of the restart from their client. A Release
@@ -340,8 +339,10 @@ bool NodeRuntime::ShouldDefer(const GatherRequest& gather) {
 bool NodeRuntime::ShouldLeaveUnanswered(ClientId client, const ClientRequest& request) {
   if (stop_phase_ == StopPhase::kRunning || client == kLocalClientId) return false;
   const bool is_read = std::holds_alternative<ReadRequest>(request);
-  if (is_read && (reply_deadline_ != kNever || now_ >= stop_midpoint_))
+  if (is_read && (reply_deadline_ != kNever || now_ >= stop_midpoint_) &&
+      (stop_phase_ != StopPhase::kFinishingCalls || !node_->HasUnfinishedCalls())) {
     clients_with_deferred_reads_.insert(client);
+  }
   return (is_read || std::holds_alternative<ReleaseRequest>(request)) &&
          clients_with_deferred_reads_.contains(client);
 }

@@ -62,3 +62,26 @@ def test_client_that_keeps_reading_is_told_of_the_restart(
             has_restarted.set()
     assert [reader.exception() for reader in readers] == [None] * 4
     assert gather.wait().status == "complete"
+
+
+def test_running_call_reads_and_gathers_in_the_second_half_of_a_stop(
+    cluster: Cluster, senders: list[coflow.Client]
+) -> None:
+    cluster.restart_host(0, "--drain-timeout-ms", "20000")
+    lead = coflow.Client(cluster.get_socket_path(0))
+    spec = open_coflow(lead)
+    senders[0].send(spec, 0, b"flow").wait(60)
+    senders[1].serve("inner", lambda request: b"reply")
+
+    def handle_request(request: coflow.Request) -> bytes:
+        cluster.get_process(0).terminate()
+        time.sleep(11)
+        assert lead.gather("inner", [2], timeout=55).wait().status == "complete"
+        return bytes(lead.read(spec).flows[0])
+
+    with lead:
+        lead.serve("outer", handle_request)
+        status = senders[0].gather("outer", [0], timeout=25).wait().status
+        cluster.get_process(0).wait(100)
+        cluster.start_host(0)
+    assert status == "complete"
