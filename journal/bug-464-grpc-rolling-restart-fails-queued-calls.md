@@ -1,20 +1,25 @@
-# K464: Restarting two replicas' gRPC servers in turn fails queued calls
+# K464: Restarting two replicas' gRPC servers in turn failed queued calls
 
-Status: open
+Status: fixed
 
 Severity: other
 
 **Found by** the independent, model-run test of the gather fixes.
 
-**Symptom**: With graceful restarts, one host at a time, shards fail with "Connection refused" from a server that has
+**Symptom**: With graceful restarts, one host at a time, shards failed with "Connection refused" from a server that had
 been serving again for a second.
 
-**Cause**: The daemon retains the bridge's `unavailable`, and answers the lead's second pass with it.
+**Cause**: The daemon retained the bridge's `unavailable`, and answered the lead's second pass with it.
 
-**Fix**: None. The bridge needs a way to tell the daemon that a call never reached its server.
+**Fix**: The bridge passes a call to gRPC only while it is connected. Otherwise it answers with the new
+`Request::Decline`, whose error the daemon does not retain. A call that gRPC has got may have run, so its error is still
+retained.
 
-**What failed**: Running such a call again, at once or after a new registration, made the script pass. It also ran again
-a handler that had answered `unavailable` after doing work, which breaks the promise that a repeated request runs once
-on a host, so it was undone.
+**What failed**: Running every `unavailable` call again also repeated a handler that had done its work, which breaks the
+promise that a repeated request runs once on a host.
 
-**Tests**: `tests/reproductions/connectors/grpc_rolling_restart_fails_queued_calls.py`, expected to fail.
+**Cost**: A daemon of 0.5.0 takes a decline for an ordinary error.
+
+**Tests**: `test_queued_calls_survive_the_stop_of_each_server_in_turn` and
+`SenderTranscriptTest.RepeatedRequestRunsAgainOnlyAfterADecline`. The script is
+`tests/reproductions/connectors/grpc_rolling_restart_fails_queued_calls.py`.

@@ -103,6 +103,9 @@ class Request {
   void Reply(const Buffer& payload) const;
   // Answers with `error`, which becomes the shard's result unless another replica replies.
   void Fail(Error error) const;
+  // As Fail, for a request whose work has certainly not started. The node does not retain the
+  // error, so the handler gets the request again if the caller returns to this host.
+  void Decline(Error error) const;
 
  private:
   friend class ServiceRunner;

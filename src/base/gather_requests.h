@@ -99,7 +99,8 @@ struct AnswerRequest {
   Time start_time;
   uint64_t checksum = 0;
   Result<PayloadRef> result;
-  Time end_time;  // When the handler answered.
+  Time end_time;             // When the handler answered.
+  bool is_declined = false;  // Only with an error; see Request::Decline.
 };
 
 // Frees the worker of a call whose handler has returned without an answer. Only a registration with

@@ -73,6 +73,10 @@ void Request::Fail(Error error) const {
   state_->service->Answer(*state_, tl::unexpected(std::move(error)));
 }
 
+void Request::Decline(Error error) const {
+  state_->service->Answer(*state_, tl::unexpected(std::move(error)), /*is_declined=*/true);
+}
+
 uint64_t ServiceRunner::GetCallId(const Request& request) { return request.state_->call.call_id; }
 
 const ServiceCall& ServiceRunner::GetCall(const Request& request) { return request.state_->call; }
@@ -244,7 +248,7 @@ void ServiceRunner::RunHandler(Request request) try {
   request.Fail({ErrorCode::kInternal, "the handler threw an exception that is no std::exception"});
 }
 
-void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {
+void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result, bool is_declined) {
   std::vector<std::function<void()>> cancel_callbacks;  // Destroyed without the mutex.
   std::unique_lock lock(mutex_);
   if (std::exchange(call.is_answered, true)) return;
@@ -255,12 +259,13 @@ void ServiceRunner::Answer(Request::State& call, Result<PayloadRef> result) {
   if (concurrency_ != 0) WakeWorker();
   ++sending_count_;
   lock.unlock();
-  SendAnswer(call, std::move(result));
+  SendAnswer(call, std::move(result), is_declined);
   --sending_count_;
   StopIfDrained();
 }
 
-void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> result) const {
+void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> result,
+                               bool is_declined) const {
   if (!result) {
     Error& error = result.error();
     error.message.resize(std::min(error.message.size(), kMaxShardErrorBytes));
@@ -269,7 +274,8 @@ void ServiceRunner::SendAnswer(const Request::State& call, Result<PayloadRef> re
   AnswerRequest answer{.call_id = call.call.call_id,
                        .start_time = call.start_time,
                        .result = std::move(result),
-                       .end_time = Clock::now()};
+                       .end_time = Clock::now(),
+                       .is_declined = is_declined};
   if (auto valid = Validate(answer); !valid) answer.result = tl::unexpected(valid.error());
   if (answer.result) answer.checksum = ComputeChecksum((*answer.result)->GetResidentBytes());
   connection_->Continue(0, std::move(answer));

@@ -57,7 +57,7 @@ class ServiceRunner final : public BlockingTask,
   // frees the worker of a call that is still unanswered.
   void FinishHandler(uint64_t call_id);
   // Does nothing if `call` has been answered.
-  void Answer(Request::State& call, Result<PayloadRef> result);
+  void Answer(Request::State& call, Result<PayloadRef> result, bool is_declined = false);
   void AddCancelCallback(Request::State& call, std::function<void()> callback);
 
   // Asks the node for no further call. Stops once every delivered call is answered or cancelled,
@@ -83,7 +83,7 @@ class ServiceRunner final : public BlockingTask,
   // Runs the handler until no call can start.
   void Run() override;
   void RunHandler(Request request);
-  void SendAnswer(const Request::State& call, Result<PayloadRef> result) const;
+  void SendAnswer(const Request::State& call, Result<PayloadRef> result, bool is_declined) const;
   void StopIfDrained();
   void Stop();
 

@@ -15,6 +15,8 @@ namespace {
 
 constexpr int kReconnectIntervalMs = 100;
 constexpr int kConnectTimeoutMs = 2000;
+// A call that waits for a connection notices its cancellation after this long.
+constexpr auto kConnectionPollInterval = std::chrono::milliseconds(20);
 constexpr size_t kMaxStatusBytes = 64 << 10;
 // The most that gRPC accepts. Beyond its limit, it fails every call of the connection.
 constexpr int kMaxTrailerBytes = 16 << 20;
@@ -60,6 +62,7 @@ struct ShardBridge::BackendCall {
 
   std::shared_ptr<void> counter_token;
   const Request request;
+  std::string method;
   grpc::ClientContext context;
   std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
   grpc::ByteBuffer response;
@@ -136,16 +139,38 @@ void ShardBridge::RetireService() {
 void ShardBridge::StartCall(const Request& request) {
   const auto call = std::make_shared<BackendCall>(calls_.AddCall(), request);
   if (!call->counter_token)
-    return request.Fail({ErrorCode::kUnavailable, "the bridge has stopped"});
+    return request.Decline({ErrorCode::kUnavailable, "the bridge has stopped"});
   const Result<std::string> method =
       AddCallMetadata(request, call->context).and_then([&] { return GetMethod(request); });
   if (!method) return request.Fail(method.error());
+  call->method = *method;
+  SendCallOnceConnected(call);
+}
+
+// gRPC's UNAVAILABLE does not show whether the server has run a call, so the node must retain it.
+// A call that this function has never passed to gRPC can run once the server is back.
+void ShardBridge::SendCallOnceConnected(const std::shared_ptr<BackendCall>& call) {
+  const Request& request = call->request;
+  const grpc_connectivity_state state = channel_->GetState(/*try_to_connect=*/true);
+  if (state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING) {
+    return channel_->NotifyOnStateChange(
+        state, std::chrono::system_clock::now() + kConnectionPollInterval, loop_.GetQueue(),
+        MakeTag([this, call](bool /*has_changed*/) {
+          if (!call->request.IsCancelled()) SendCallOnceConnected(call);
+        }));
+  }
+  if (state != GRPC_CHANNEL_READY) {
+    return request.Decline(status_encoder_.EncodeStatus(
+        {grpc::UNAVAILABLE, "the shard's bridge cannot connect to its --backend"},
+        request.GetCallerUid(), request.GetDeadline()));
+  }
   call->context.set_deadline(
       std::chrono::system_clock::now() +
       (options_.ignores_cancellation ? kMaxGatherTimeout : request.GetDeadline() - Clock::now()));
   const std::string_view payload = request.GetPayload();
   const grpc::Slice slice(payload.data(), payload.size());
-  call->reader = stub_.PrepareUnaryCall(&call->context, *method, {&slice, 1}, loop_.GetQueue());
+  call->reader =
+      stub_.PrepareUnaryCall(&call->context, call->method, {&slice, 1}, loop_.GetQueue());
   call->reader->StartCall();
   call->reader->Finish(&call->response, &call->status,
                        MakeTag([this, call](bool /*is_ok*/) { AnswerCall(*call); }));

@@ -39,6 +39,7 @@ class ShardBridge {
 
   void RetireService();
   void StartCall(const Request& request);
+  void SendCallOnceConnected(const std::shared_ptr<BackendCall>& call);
   Result<std::string> GetMethod(const Request& request) const;
   void AnswerCall(BackendCall& call);
 

@@ -98,8 +98,15 @@ void SerializeBody(Codec& codec, ServeRequest& request) {
 
 template <typename Codec>
 void SerializeBody(Codec& codec, AnswerRequest& request) {
-  codec(Fixed64{request.call_id}, request.start_time, request.end_time);
+  // A declined call ends 1 ns before it starts, which a daemon of 0.5.0 takes for an ordinary
+  // error.
+  Time end_time = request.is_declined ? request.start_time - Duration(1) : request.end_time;
+  codec(Fixed64{request.call_id}, request.start_time, end_time);
   SerializeResult(codec, request.checksum, request.result);
+  if constexpr (Codec::kIsDecoder) {
+    request.end_time = end_time;
+    request.is_declined = !request.result && end_time == request.start_time - Duration(1);
+  }
 }
 
 template <typename Codec>

@@ -76,6 +76,22 @@ TEST_F(SenderTranscriptTest, RetriesGetProgressOrTheSameReplyFromOneRun) {
   EXPECT_EQ(calls.size(), 1);
 }
 
+TEST_F(SenderTranscriptTest, RepeatedRequestRunsAgainOnlyAfterADecline) {
+  SimulatedHost& host = transcript.GetHost();
+  transcript.Feed(kLead, MakeRequest());
+  for (const bool is_declined : {true, false}) {
+    host.Submit(AnswerRequest{.call_id = calls.back().call_id,
+                              .result = tl::unexpected(Error{ErrorCode::kUnavailable, "stopped"}),
+                              .is_declined = is_declined},
+                nullptr);
+    transcript.RunFor(1ms);
+    EXPECT_EQ(transcript.ListFrames<CallProgressFrame>(kLead).at(0).progress,
+              CallProgress::kFailed);
+    transcript.Feed(kLead, MakeRequest());
+    EXPECT_EQ(calls.size(), 2);
+  }
+}
+
 TEST_F(SenderTranscriptTest, CancelledRunCannotAnswerTheRequeuedCall) {
   SimulatedHost& host = transcript.GetHost();
   transcript.Feed(kLead, MakeRequest());

@@ -336,6 +336,24 @@ def test_service_is_registered_only_while_the_server_is_reachable(deployment: De
     deployment.wait_for_shard(1)
 
 
+def test_queued_calls_survive_the_stop_of_each_server_in_turn(deployment: Deployment) -> None:
+    handler = deployment.backends[1].handler = deployment.backends[2].handler = BlockingHandler()
+    blocking_stream = deployment.start_gather([[1], [1], [2], [2]])
+    for _ in range(4):
+        handler.started_calls.get(timeout=TIMEOUT)
+    stream = deployment.start_gather([[1, 2]] * 20, method="/test.Index/Echo")
+    deployment.gather([[1], [2]], service="unknown")  # It follows those calls to both hosts.
+    deployment.backends[1].stop()
+    deployment.wait_for_log(1, "backend_unreachable")
+    deployment.backends[1].start()
+    deployment.wait_for_shard(1)
+    deployment.backends[2].stop()
+    results, update = read_stream(stream)
+    assert update.reply_count == 20, results
+    assert read_stream(blocking_stream)[1].reply_count == 0
+    assert handler.started_calls.empty()
+
+
 def test_bridges_continue_after_their_daemons_restart(deployment: Deployment) -> None:
     for host in (0, 1):
         deployment.cluster.restart_host(host)

@@ -336,7 +336,11 @@ void CallServer::HandleAnswer(ClientId client, AnswerRequest answer) {
   SetPayload(call, nullptr);
   if (services_.now >= call.deadline) return FinishCall(call, CallState::kCancelled);
   Result<PayloadRef> reply = std::move(answer.result).and_then(MakeResident);
-  if (!reply) return FailCall(call, reply.error());
+  if (!reply) {
+    FailCall(call, reply.error());
+    if (answer.is_declined) EraseCall(call);
+    return;
+  }
   if (const uint64_t size = (*reply)->GetSize();
       !EvictFinishedCalls(call.spec.owner_uid, 0, size)) {
     return FailCall(call, {ErrorCode::kResourceExhausted,
