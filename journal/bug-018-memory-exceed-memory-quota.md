@@ -16,6 +16,7 @@ The same holds for a host's second copies, and for the sources in a sender's mem
 **Cost**: A single user reaches these limits at three quarters of their earlier values, unless `user_quota_share` is 1.
 
 **What remains**: `memory_quota_bytes` applies separately to retained replies, arriving requests and a lead's
-reassembly, so a host with all three can exceed it threefold. No fix of that has been attempted, and it has no script.
+reassembly, so a host with all three can exceed it threefold. No fix of that has been attempted.
 
 **Tests**: `UserShareTest`. The script `one_user_fills_senders_copies` holds.
+`gather/roles_exceed_memory_quota` is expected to fail: with a quota of 64 MiB, the daemon grew by 290 MiB.

@@ -2,6 +2,7 @@
 
 Status: partly fixed
 Remaining: On saturated CPUs, some large gathers of the script still miss, also in its control without jitter.
+
 Severity: other
 
 **Found by** the independent, model-run test of the fixes of gathers, shedding, restarts and memory.

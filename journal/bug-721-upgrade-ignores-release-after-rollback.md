@@ -17,5 +17,5 @@ before the coflow.
 
 **Cost.** None.
 
-**Tests.** `ConversionTest.ReleaseAfterARollbackIsConverted`. What remains has no script. Script:
+**Tests.** `ConversionTest.ReleaseAfterARollbackIsConverted`. `store/upgrade_undoes_partial_release` is expected to fail. Script:
 `store/upgrade_ignores_release_after_rollback`.

@@ -1,7 +1,9 @@
 # K727: A coflow that was open at the first upgrade and completed after the rollback is lost at the second
 
-Status: fixed
+Status: partly fixed
 Severity: lost data
+
+Remaining: After a partial rollback to 0.3.0, the next upgrade still loses a coflow that had no flow at the first (K760)
 
 **Found by** the independent, model-run test of the store.
 
@@ -15,5 +17,4 @@ upgrade it is unreadable (B4).
 
 **Cost.** None.
 
-**Tests.** `ConversionTest.CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted`. The one run of the
-script after the fix missed its trigger. Script: `store/upgrade_discards_coflow_completed_after_rollback`.
+**Tests.** `ConversionTest.CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted`. The script still fails. Script: `store/upgrade_discards_coflow_completed_after_rollback`.

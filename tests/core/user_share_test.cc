@@ -10,11 +10,11 @@ class UserShareTest : public ScenarioTest {
   static constexpr uint32_t kLightUid = 2;
 
   // `submit` adds an entry to a table of host 0 for the current user. The entry ends by itself.
-  void ExpectShare(const std::function<Log()>& submit) {
+  void ExpectShare(const std::function<Log()>& submit, Duration interval = 1ms) {
     const auto is_refused = [&](uint32_t uid) {
       for (const HostId host : {0, 1}) GetHost(host).SetUid(uid);
       const Log log = submit();
-      cluster->RunFor(1ms);
+      cluster->RunFor(interval);
       const auto* error = log->GetLast<Error>();
       return error != nullptr && error->code == ErrorCode::kResourceExhausted;
     };
@@ -95,10 +95,14 @@ TEST_F(UserShareTest, CoflowsAndFlowsOfASender) {
 TEST_F(UserShareTest, SourcesInASendersMemory) {
   Start({.host_count = 8, .node = {.memory_quota_bytes = 1 << 20}});
   GetHost(2).Pause();
-  ExpectShare([&] {
-    Coflow coflow = Create(1, {.timeout = 1s, .flows = MakeFanIn(2, 0, 1), .recomputable = true});
-    return Send(coflow, coflow.flows[0], 500'000);
-  });
+  // The short interval leaves no time to move sources to the disk, which would also make room.
+  ExpectShare(
+      [&] {
+        Coflow coflow =
+            Create(1, {.timeout = 1s, .flows = MakeFanIn(2, 0, 1), .recomputable = true});
+        return Send(coflow, coflow.flows[0], 500'000);
+      },
+      /*interval=*/10us);
 }
 
 TEST_F(UserShareTest, SecondCopiesOfASender) {
