@@ -32,6 +32,20 @@ An independent, model-run review of the tests found these.
 
 - `many-disks` still disables five checks (K2), a further fault still restarts the window of exempt losses, and the audit counts a busy loop as a stall.
 
+## Leads that are not reproduced
+
+The independent, model-run tests left these, most of them from reading the code.
+
+- `MayHaveLostCommits` may end a running coflow when one witness was never filled and another loses its disk.
+- The fix of K480 may trust an uncommitted acknowledgement of a receiver of 0.5.0.
+- A partial release followed by a disk loss may stall a `finish_late` coflow.
+- The wait of K562 has no timeout behind a one-way partition, the doubled timeout of K564 does not decay, and a restart ends the deferral of reads of K4.
+- A holder's drain waits for a running coflow whose receiver has lost its disk.
+- On a superseded daemon, `list` is empty and `doctor` exits with 0.
+- At a limit on processes, a starting daemon can abort. A `SIGHUP` in its first 70 ms has ended one.
+- Two Dask graphs that are optimized separately, as by two calls of `to_delayed`, can combine two computations of a changed input.
+- Across two graceful restarts of gRPC servers, one of six gathers lost 4 of 600 shards to `CANCELLED` (K464).
+
 ## The independent check
 
 - It last ran on 0.5.0, at commit 2040451, where seed 33 passed on 16 machines with power loss. It has not run on later commits, the first of which reverts that commit's change.

@@ -25,7 +25,7 @@ def check_upgrade(cluster, options):
     spec = run_checked(RECEIVER, "open", "--flows", 2, "--timeout", "10s")
     with ThreadPoolExecutor() as executor:
         other_send = executor.submit(run_checked, ABSENT_HOST, "send", spec, 1, __file__)
-        payload = upgrades.send_flow(spec, ABSENT_HOST)
+        upgrades.send_flow(spec, ABSENT_HOST)
         other_send.result()
     upgrades.create_backups(HOSTS)
     upgrades.start_new_release()
