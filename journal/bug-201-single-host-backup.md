@@ -1,6 +1,7 @@
 # K201: A backup from a cluster of one host erased newer flows
 
 Status: fixed
+Severity: lost data
 
 **Found by** the independent, model-run test of operations.
 

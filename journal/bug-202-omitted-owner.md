@@ -1,6 +1,7 @@
 # K202: Witnesses abandoned an owner that their file omitted
 
 Status: fixed
+Severity: lost data
 
 **Found by** a review of the code, after K25.
 

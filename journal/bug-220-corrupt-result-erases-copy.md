@@ -1,6 +1,7 @@
 # K220: a destination's checksum failure erases the source's copy
 
 Status: fixed
+Severity: lost data
 
 **Found by** a model's review of the code, and confirmed in the simulator.
 

@@ -1,6 +1,7 @@
 # K221: a restart keeps a damaged copy and drops its replacement
 
 Status: fixed
+Severity: lost data
 
 **Found by** a model's review of the code.
 

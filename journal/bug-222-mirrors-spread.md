@@ -1,6 +1,7 @@
 # K222: one cut link multiplies the copies of all holders
 
 Status: fixed
+Severity: other
 
 **Found by** an independent, model-run test, which saw 500 copies grow to 2,041, and confirmed in the simulator.
 

@@ -1,6 +1,7 @@
 # K223: nobody repairs for a receiver that responds but cannot catch up
 
 Status: fixed
+Severity: lost data
 
 **Found by** a model's review of the code, and confirmed in the simulator.
 

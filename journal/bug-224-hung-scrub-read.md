@@ -1,6 +1,7 @@
 # K224: one hung read stops the scrubber
 
 Status: fixed
+Severity: lost data
 
 **Found by** a model's review of the code, and confirmed in the simulator.
 

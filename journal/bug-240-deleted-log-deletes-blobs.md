@@ -1,6 +1,7 @@
 # K240: A start without log segments deleted every blob
 
 Status: fixed
+Severity: lost data
 
 **Found by** a review of the causes of lost data in 0.5.0.
 

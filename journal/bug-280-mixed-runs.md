@@ -1,6 +1,7 @@
 # K280: two runs of a handler gave a false `data_loss`
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** reading the code, after three checksum errors in the independent, model-run test of gathers.
 

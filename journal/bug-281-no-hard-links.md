@@ -1,6 +1,7 @@
 # K281: `recv` failed on a file system without hard links
 
 Status: fixed
+Severity: other
 
 **Found by** reading the code, in the independent, model-run test of the clients.
 

@@ -1,6 +1,7 @@
 # K282: a failed read of `timens_offsets` gave an offset of 0
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** reading the code, in the independent, model-run test of the clients.
 

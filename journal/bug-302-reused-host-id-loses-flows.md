@@ -1,6 +1,7 @@
 # K302: A new host with the id of a removed one lost its flows
 
 Status: fixed
+Severity: lost data
 
 **Found by** the independent, model-run test of operations.
 

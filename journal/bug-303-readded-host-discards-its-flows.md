@@ -1,6 +1,7 @@
 # K303: A host that was added again discarded its flows
 
 Status: fixed
+Severity: lost data
 
 **Found by** the independent, model-run test of histories.
 

@@ -1,6 +1,7 @@
 # K304: For 1 to 2 s after a holder's restart, the gauges are 0 although it has the only copies
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
 

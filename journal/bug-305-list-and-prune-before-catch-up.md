@@ -1,6 +1,7 @@
 # K305: `list` answered from a restored disk before the host had caught up, and `prune` did nothing
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
 

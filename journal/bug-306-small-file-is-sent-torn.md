@@ -1,6 +1,7 @@
 # K306: a small file that was modified while it was read was sent as a mixture
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients.
 

@@ -1,6 +1,7 @@
 # K307: `recv` of a coflow that finished late wrote no flow, with the usual exit status
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test of the clients.
 

@@ -1,6 +1,7 @@
 # K308: In a cluster that runs only gathers, `unreachable_peers` stays 0 during a partition
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
 

@@ -1,6 +1,7 @@
 # K309: CoflowDataLost never fires if the receiver's replacement has another metrics address
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/operations`.
 

@@ -1,6 +1,7 @@
 # K310: After a reboot, every restart of the daemon reset the age of a coflow
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test of operations.
 

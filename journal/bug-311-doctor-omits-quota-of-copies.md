@@ -1,6 +1,7 @@
 # K311: `doctor` said that a quota was ok while it refused every `Send`
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test of operations.
 

@@ -1,6 +1,7 @@
 # K312: `explain SPEC` described a later coflow with the same id
 
 Status: fixed
+Severity: wrong answer
 
 **Found by** the independent, model-run test of operations.
 

@@ -1,6 +1,7 @@
 # K313: Local or recomputable flows in memory blocked every `Send` of their host
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run check of clients' histories.
 

@@ -1,6 +1,7 @@
 # K314: A restarted sender refused the rest of a large shuffle
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run check of clients' histories.
 

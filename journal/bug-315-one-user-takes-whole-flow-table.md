@@ -1,6 +1,7 @@
 # K315: One user took a receiver's whole flow table, or its whole storage
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/history`.
 

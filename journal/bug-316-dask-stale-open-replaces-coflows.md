@@ -1,6 +1,7 @@
 # K316: a Dask shuffle stalled if one daemon restarted at the barrier while another was paused
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run test of the connectors.
 

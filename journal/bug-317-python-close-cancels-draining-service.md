@@ -1,6 +1,7 @@
 # K317: Python's `close` cancelled the requests of a service that was already stopping
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run test of the clients.
 

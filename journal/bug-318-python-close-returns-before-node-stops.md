@@ -1,6 +1,7 @@
 # K318: Python's `close` could return while the embedded node still ran
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run test of the clients.
 

@@ -1,6 +1,7 @@
 # K319: `ListHosts` blocked in a callback
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run test of the clients.
 

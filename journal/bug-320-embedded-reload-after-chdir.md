@@ -1,6 +1,7 @@
 # K320: After a chdir, an embedded node with a relative `cluster_file` cannot be reloaded
 
 Status: fixed
+Severity: other
 
 **Found by** the independent, model-run test whose scripts are in `tests/reproductions/clients`.
 
