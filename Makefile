@@ -33,7 +33,7 @@ SHELL_FILES = $(shell $(call list_files,'*.sh' .ci/run))
 .NOTPARALLEL:
 .PHONY: build demo build-tests test test-dask lint format sanitize-address sanitize-thread fuzz \
   build-sanitize-address build-sanitize-thread build-fuzz deb check-install check-alerts clean \
-  test-known-issues
+  build-releases test-known-issues
 
 build:
 	@$(INSTALL_PACKAGES) build
@@ -57,7 +57,16 @@ test-dask: build-tests $(DASK_PYTHON)
 	PYTHONPATH=$(CURDIR)/build/python COFLOW_BUILD_DIRECTORY=$(CURDIR)/build \
 	  $(DASK_PYTHON) -B -m pytest -q tests/python/test_dask.py
 
-# Needs root.
+# For the scripts that test upgrades. Without the Git history, those report that they cannot run.
+build-releases:
+	-$(MAKE) build-release-0.3.0/build/bin/coflowd COMMIT=deefd90
+	-$(MAKE) build-release-0.5.0/build/bin/coflowd COMMIT=d1e3741
+
+build-release-%/build/bin/coflowd:
+	git archive --prefix=build-release-$*/ $(COMMIT) | tar -x
+	$(MAKE) -C build-release-$* build
+
+# Needs root. The scripts that test upgrades also need `make build-releases`.
 test-known-issues: build-tests $(DASK_PYTHON)
 	@$(INSTALL_PACKAGES) reproductions
 	tests/reproductions/run_all.py --known-issues --jobs $$((($(JOBS) + 1) / 2)) --timeout 330
@@ -125,6 +134,7 @@ build-promtool/usr/bin/promtool:
 	cd build-promtool && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
 
 clean:
-	rm -rf build build-dask build-deb build-fuzz build-promtool build-sanitize-* build-wheel dist
+	rm -rf build build-dask build-deb build-fuzz build-promtool build-release-* build-sanitize-* \
+	  build-wheel dist
 
 COMMA := ,

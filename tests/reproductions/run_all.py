@@ -34,12 +34,22 @@ def list_scripts(patterns: list[str]) -> list[str]:
     return [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
 
 
+def select_release_options(name: str, options: argparse.Namespace) -> list[str]:
+    """Returns the options for the builds of earlier releases that the script `name` accepts."""
+    usage = subprocess.check_output([f"{ROOT_DIRECTORY / name}.py", "--help"], text=True)
+    directories = {
+        "--old-build-directory": options.old_build_directory,
+        "--previous-build-directory": options.previous_build_directory,
+    }
+    return [f"{key}={path}" for key, path in directories.items() if key in usage and path.is_dir()]
+
+
 def run_script(name: str, options: argparse.Namespace) -> str:
     command = ["timeout", "--kill-after=30", str(options.timeout), f"{ROOT_DIRECTORY / name}.py"]
     if options.control:
         command.append("--control")
-    if options.old_build_directory and re.match(r"(operations|store)/(second_)?upgrade_", name):
-        command += ["--old-build-directory", options.old_build_directory]
+    if "upgrade" in name:
+        command += select_release_options(name, options)
     log_path = options.log_directory / f"{name.replace('/', '-')}.log"
     start_time = time.monotonic()
     with log_path.open("w") as log:
@@ -58,7 +68,10 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument("--jobs", type=int, default=6)
     parser.add_argument("--timeout", type=int, default=600, help="seconds for each script")
-    parser.add_argument("--old-build-directory", help="a build of 0.3.0 (deefd90)")
+    parser.add_argument("--old-build-directory", type=Path, default="build-release-0.3.0/build")
+    parser.add_argument(
+        "--previous-build-directory", type=Path, default="build-release-0.5.0/build"
+    )
     parser.add_argument("--log-directory", type=Path)
     parser.add_argument(
         "--known-issues",
