@@ -1,9 +1,7 @@
 # K721: The upgrade after a rollback ignores a release that 0.3.0 confirmed in between
 
-Status: partly fixed
+Status: fixed
 Severity: wrong answer
-
-Remaining: After a partial rollback to 0.3.0, the next upgrade undoes a release there that was partial or whose tombstone has expired
 
 **Found by** the independent, model-run test of the store.
 
@@ -12,10 +10,20 @@ Remaining: After a partial rollback to 0.3.0, the next upgrade undoes a release 
 
 **Cause.** The conversion skipped every key that it had converted before.
 
-**Fix.** A tombstone now releases such a coflow. Once 0.3.0 has expired the tombstone, the directory equals one from
-before the coflow.
+**Fix.** The merge of [K760](bug-760-upgrade-skips-coflow-that-had-no-flow-yet.md) takes the whole and partial releases of both sides.
 
-**Cost.** None.
+Once 0.3.0 has expired the tombstone, its directory simply lacks the coflow. A converted fact therefore keeps the sequence of the coflow's first
+record. A log that ends before that is an older backup, and the flows are delivered. Any other log that lacks the coflow has either released
+it or never had it, and can have the same bytes in both cases. The flows are then quarantined: `Read` fails with `outcome_unknown`, and
+`allow_unknown_status` or `coflowd --confirm-unreleased` delivers them. A new log record keeps the end of the old log across restarts.
 
-**Tests.** `ConversionTest.ReleaseAfterARollbackIsConverted`. `store/upgrade_undoes_partial_release` is expected to fail. Script:
-`store/upgrade_ignores_release_after_rollback`.
+**What failed.** The first fix took every tombstone for a release. But 0.3.0 also writes one when a missed coflow expires, and that freed
+a coflow which had completed before the rollback. Such flows are now quarantined too.
+
+**Cost.** One option. A backup of 0.3.0 quarantines the converted coflows that it lacks if it is of an earlier disk and has a longer log, or if
+0.4.0 or 0.5.0 converted them.
+
+**Tests.** `ConversionTest.ReleaseAfterARollbackIsConverted`; `.PartialReleasesBeforeAndAfterARollbackAreBothKept`,
+`.CoflowThatALaterLogLacksIsKeptUntilItIsConfirmedAsUnreleased` and `.MissAfterARollbackDoesNotFreeACompleteCoflow` fail without the merge.
+`.CoflowThatIsNewerThanABackupStaysReadable` guards the reverse. Scripts: `store/upgrade_ignores_release_after_rollback`,
+`store/upgrade_undoes_partial_release` and `store/upgrade_undoes_release_with_expired_tombstone`.

@@ -1,9 +1,7 @@
 # K727: A coflow that was open at the first upgrade and completed after the rollback is lost at the second
 
-Status: partly fixed
+Status: fixed
 Severity: lost data
-
-Remaining: After a partial rollback to 0.3.0, the next upgrade still loses a coflow that had no flow at the first (K760)
 
 **Found by** the independent, model-run test of the store.
 
@@ -12,9 +10,8 @@ upgrade it is unreadable (B4).
 
 **Cause.** The first conversion recorded its key without writing a manifest, and the second skipped that key.
 
-**Fix.** A key is recorded only with its facts. The second conversion then quarantines the coflow until
-`--confirm-rollback`.
+**Fix.** The merge of [K760](bug-760-upgrade-skips-coflow-that-had-no-flow-yet.md). The coflow is quarantined until `--confirm-rollback`.
 
-**Cost.** None.
+**Cost.** See K760.
 
-**Tests.** `ConversionTest.CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted`. The script still fails. Script: `store/upgrade_discards_coflow_completed_after_rollback`.
+**Tests.** `ConversionTest.CoflowThatWasOpenAtTheUpgradeAndCompletedAfterARollbackIsConverted`. Script: `store/upgrade_discards_coflow_completed_after_rollback`.

@@ -1,6 +1,6 @@
 # K760: A coflow without flows at the first upgrade that completes after the rollback is still lost at the second
 
-Status: open
+Status: fixed
 Severity: lost data
 
 **Found by** the independent, model-run test of the latest fixes.
@@ -10,8 +10,18 @@ on 0.3.0 after a rollback of all hosts but one of the lead's witnesses. After th
 `outcome_unknown`. A `Read` of the lead's own flows fails likewise, and returns no flow with `allow_unknown_status`. Other receivers deliver theirs.
 It failed in 2 of 2 runs, and so does the script of K727. With all hosts rolled back it holds.
 
-**Cause.** From reading the code. At the first upgrade the lead's log has a `LeadRecord` and no `InboundRecord`. So `!coflow.inbound` in
-`Migration::WriteFacts` records the key, and the second conversion skips it at `record.Contains(key)`.
+**Cause.** A conversion decided once for each key: it skipped a coflow whose key it had recorded, or that had a fact. After a
+rollback, 0.3.0 continues such coflows, so the log can be ahead of the facts.
 
-**Tests.** `store/upgrade_misses_coflow_completed_after_rollback` and `store/upgrade_discards_coflow_completed_after_rollback`,
-which need `--old-build-directory` with a build of 0.3.0.
+**Fix.** The log is merged with the facts like a replica. At the lead and at the receiver, each coflow takes the later state of the two
+sides, and the releases of both. The lasting record lists what was converted (a manifest, a success, a release) instead of keys, so it only keeps
+a backup from repeating a change. Flows that one side has and the other may have released are quarantined. This also fixes K721 and K727.
+
+**What failed.** The earlier fixes of K721 and K727 each exempted one case from the skipping.
+
+**Cost.** Up to 20 more bytes for each converted coflow in the lasting record. The flows need `--confirm-rollback`, because an older backup
+can hold the same records. If the two releases ended a coflow differently, the success wins, since `Send`s have relied on it.
+
+**Tests.** `ConversionTest.SuccessAfterARollbackReplacesWhatTheLeadHadRecorded` and `.SuccessAfterARollbackReplacesAMissAtTheReceiver` fail without
+the fix. `.BackupFromBeforeTheSuccessUndoesNoRelease` guards the reverse. Scripts: `store/upgrade_misses_coflow_completed_after_rollback` and
+`store/upgrade_discards_coflow_completed_after_rollback`.

@@ -183,6 +183,7 @@ Result<> SimulatedHost::Start() {
   node_options.membership = membership_;
   node_options.boot_id = DrawRandom() | 1;
   node_options.is_rollback_confirmed = is_rollback_confirmed_;
+  node_options.is_unreleased_confirmed = is_unreleased_confirmed_;
   node_options.clock_id = clock_id_;
   if (boot_id_ == 0) {
     node_options.get_verified_boot_id = [seed = options_.seed,

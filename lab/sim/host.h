@@ -77,6 +77,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   // Applies from the next Start.
   void SetStoreKind(StoreKind kind) { store_kind_ = kind; }
   void SetRollbackConfirmed(bool is_confirmed) { is_rollback_confirmed_ = is_confirmed; }
+  void SetUnreleasedConfirmed(bool is_confirmed) { is_unreleased_confirmed_ = is_confirmed; }
   // Restore and Wipe require a stopped daemon.
   MemoryFileSystem& GetFileSystem() { return *file_system_; }
   // Null unless the daemon runs with StoreKind::kDisk.
@@ -125,6 +126,7 @@ class SimulatedHost final : private Environment, private SessionTransport, priva
   std::shared_ptr<const Membership> membership_ = options_.node.membership;
   StoreKind store_kind_ = options_.store_kind;
   bool is_rollback_confirmed_ = false;
+  bool is_unreleased_confirmed_ = false;
   EventQueue& queue_;
   Fabric& fabric_;
   Policy* policy_ = nullptr;

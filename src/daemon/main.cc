@@ -34,6 +34,8 @@ int RunDaemon(int argc, char** argv) {
       ->capture_default_str();
   app.add_flag("--confirm-rollback", options.is_rollback_confirmed,
                "Deliver the flows that were received after a rollback to 0.3.0");
+  app.add_flag("--confirm-unreleased", options.is_unreleased_confirmed,
+               "Deliver the flows that a restored data directory of 0.3.0 lacked");
   app.add_option("--log-level", log_level, "The least severe level that is logged")
       ->check(CLI::IsMember({"info", "warning", "error"}))
       ->capture_default_str();

@@ -143,6 +143,7 @@ Result<> NodeRuntime::OpenNetwork() {
   node_options->boot_id = boot_id_;
   node_options->clock_id = ComputeClockId(boot_id_);
   node_options->is_rollback_confirmed = options_.is_rollback_confirmed;
+  node_options->is_unreleased_confirmed = options_.is_unreleased_confirmed;
   node_options->socket_buffer_bytes = link_->GetReceiveCapacity();
   policy_ = CreateDeadlinePolicy();
   now_ = Clock::now();

@@ -90,6 +90,7 @@ enum class Quarantine : uint8_t {
   kNone,
   kMayBeReleased,  // The directory is either a backup or from after a rollback.
   kOtherReceiver,  // The directory was another host's.
+  kAbsent,         // A later directory lacked the flows, and may be from after their release.
 };
 
 // FactKind::kReceiver, index 0. The later indexes are the manifest: the attempts that the receiver
@@ -107,6 +108,14 @@ struct ReceiverFact {
   // The length of this receiver's flow list after the last move of which it knows; otherwise 0.
   uint32_t assigned_flow_count = 0;
   Quarantine quarantine = Quarantine::kNone;
+  // Of the coflow's first record in a log of format 1 or 2; 0 if no such log has had its flows.
+  uint64_t legacy_sequence = 0;
+
+  // A lower bound of `legacy_sequence`. Facts that 0.4.0 or 0.5.0 has converted, or that were
+  // rebuilt from copies, lack it. Only converted facts lack `end_time`.
+  [[nodiscard]] uint64_t GetLegacySequence() const {
+    return std::max<uint64_t>(legacy_sequence, end_time.empty() ? 1 : 0);
+  }
 
   template <typename Codec>
   void Serialize(Codec& codec) {
@@ -116,11 +125,12 @@ struct ReceiverFact {
       if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
       return is_set;
     };
-    const bool is_quarantined = quarantine != Quarantine::kNone;
-    if (is_present(is_moved || assigned_flow_count > 0 || is_quarantined)) codec(is_moved);
-    if (is_present(assigned_flow_count > 0 || is_quarantined)) codec(assigned_flow_count);
-    if (is_present(is_quarantined)) codec(quarantine);
-    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kOtherReceiver);
+    const bool is_converted = quarantine != Quarantine::kNone || legacy_sequence > 0;
+    if (is_present(is_moved || assigned_flow_count > 0 || is_converted)) codec(is_moved);
+    if (is_present(assigned_flow_count > 0 || is_converted)) codec(assigned_flow_count);
+    if (is_present(is_converted)) codec(quarantine);
+    if (is_present(legacy_sequence > 0)) codec(legacy_sequence);
+    codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kAbsent);
   }
 };
 
@@ -138,6 +148,9 @@ struct ConvertedLog {
 // A part of what the host has taken over from releases up to 0.3.0. It is never erased.
 struct ConversionFact {
   ConvertedLog log;  // Set only in the last part of a log's conversion.
+  // The key of each coflow whose success or release was converted. For a manifest without either,
+  // the fingerprint of the key and the manifest's digest. For a lead's success, the
+  // complement of the key.
   std::vector<CoflowKey> keys;
 
   template <typename Codec>

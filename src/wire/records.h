@@ -19,6 +19,7 @@ enum class GroupKind : uint8_t {
   kReceiverFacts,
   kReplica,
   kAlternateReplica,
+  kUpgrade,
 };
 
 constexpr Group MakeGroup(uint64_t key, GroupKind kind) {
@@ -120,11 +121,21 @@ struct ReplicaRecord {
   }
 };
 
+// kUpgrade: the log had format 1 or 2 up to `last_sequence`, and its conversion has not ended.
+struct UpgradeRecord {
+  LogSequence last_sequence = 0;
+
+  template <typename Codec>
+  void Serialize(Codec& codec) {
+    codec(last_sequence);
+  }
+};
+
 // The order is the disk format: append only.
 using Record =
     std::variant<legacy::InboundRecord, FlowRecord, legacy::ReleaseRecord, legacy::TombstoneRecord,
                  legacy::CopyRecord, legacy::LeadRecord, FlowListRecord, legacy::WitnessRecord,
                  legacy::RemovalRecord, FlowBatchRecord, SpecRecord, CopyRecord, FactRecord,
-                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord>;
+                 legacy::ReplicaRecord, ReplicaRecord, CopyBatchRecord, UpgradeRecord>;
 
 }  // namespace coflow

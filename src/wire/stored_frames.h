@@ -344,7 +344,7 @@ struct LegacyCopiesFrame {
   std::optional<ManifestDigest> digest;
   std::vector<Attempt> attempts;  // None in the echo.
   bool is_ack = false;
-  // Only in a response to a CopyOffer, which is not echoed: `attempts` were sent to this host.
+  // Only in a response to a CopyOffer: `attempts` were sent to this host.
   std::optional<HostId> other_receiver;
 
   template <typename Codec>

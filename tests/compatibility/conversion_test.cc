@@ -59,6 +59,14 @@ class ConversionTest : public ScenarioTest {
   static Outcome MakeSuccess() {
     return {.decision = Status::kAdmitted, .ending = Status::kComplete};
   }
+  // The record of host 4. A success names the manifest of `receiver`.
+  static void AddLeadRecord(LegacyLog& log, const Coflow& coflow, const Outcome& outcome,
+                            HostId receiver = 0) {
+    const std::vector<legacy::HostManifest> manifests{{receiver, ComputeDigest(coflow)}};
+    AddRecord(log, MakeGroup(ComputeKey(coflow.spec), GroupKind::kLegacyLead),
+              legacy::LeadRecord{.spec = coflow.spec, .decided = outcome, .announced = outcome},
+              outcome.IsSuccess() ? MemoryPayload::Copy(Encode(manifests)) : nullptr);
+  }
   void InstallCopies(const Coflow& coflow) {
     for (const ExpectedFlow& flow : coflow.flows) {
       LegacyLog log;
@@ -184,6 +192,127 @@ TEST_F(ConversionTest, ReleaseAfterARollbackIsConverted) {
   EXPECT_FALSE(IsReadable(first));
 }
 
+TEST_F(ConversionTest, SuccessAfterARollbackReplacesWhatTheLeadHadRecorded) {
+  // The lead still has its fact after the first delay, and has erased it after the second.
+  for (const Duration delay : {5s, 300s}) {
+    SetUp();
+    LegacyLog log;
+    AddLeadRecord(log, first, {.decision = Status::kAdmitted});
+    InstallLog(4, log);
+    RunAllHosts(delay);
+    std::ranges::copy(MakeReceiverLog({first}, /*outcome=*/{}), std::back_inserter(log));
+    AddLeadRecord(log, first, MakeSuccess(), /*receiver=*/4);
+    InstallLog(4, log);
+    RunAllHosts(1s);
+    EXPECT_THAT(GetStatuses(GetHost(3).Submit(StatusRequest{first.spec})),
+                testing::ElementsAre(Status::kComplete));
+    EXPECT_EQ(GetReadError(first, 4), ErrorCode::kUnavailable);
+    GetHost(4).SetRollbackConfirmed(true);
+    Restart(4);
+    EXPECT_THAT(ReadVerified(first, 4, kFlowBytes), testing::ElementsAre(0, 1));
+  }
+}
+
+TEST_F(ConversionTest, SuccessAfterARollbackReplacesAMissAtTheReceiver) {
+  // The missed holding is expiring, released and erased after these delays.
+  for (const Duration delay : {5s, 30s, 300s}) {
+    SetUp();
+    LegacyLog lead_log;
+    AddLeadRecord(lead_log, first, {Status::kDemoted, Status::kMissed, MissReason::kCancelled});
+    InstallLog(4, lead_log);
+    LegacyLog log = MakeReceiverLog({first}, /*outcome=*/{});
+    InstallLog(0, log);
+    RunAllHosts(delay);
+    log.push_back(MakeReceiverLog({first}).back());
+    InstallLog(0, log);
+    GetHost(0).SetRollbackConfirmed(true);
+    RunAllHosts(60s);
+    EXPECT_TRUE(IsReadable(first)) << delay / 1s;
+  }
+}
+
+TEST_F(ConversionTest, BackupFromBeforeTheSuccessUndoesNoRelease) {
+  const LegacyLog log = MakeReceiverLog({first}, /*outcome=*/{});
+  InstallLog(0, log);
+  InstallCopies(first);
+  RunAllHosts(5s);
+  ReleaseCoflow(first);
+  InstallLog(0, log);
+  GetHost(0).SetRollbackConfirmed(true);
+  RunAllHosts(300s);
+  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
+}
+
+TEST_F(ConversionTest, PartialReleasesBeforeAndAfterARollbackAreBothKept) {
+  first.flows = MakeFanIn(0, 1, 3);
+  first.spec.flow_count = 3;
+  LegacyLog log = MakeReceiverLog({first});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{first.spec, {0}})), std::nullopt);
+  AddRecord(log, log.front().group, legacy::ReleaseRecord{{1}});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  EXPECT_THAT(ReadVerified(first, 0, kFlowBytes), testing::ElementsAre(2));
+  AddRecord(log, log.front().group, legacy::ReleaseRecord{{2}});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kNotFound);
+  EXPECT_EQ(GetHost(0).GetMetrics().stored_bytes, 0U);
+}
+
+TEST_F(ConversionTest, CoflowThatALaterLogLacksIsKeptUntilItIsConfirmedAsUnreleased) {
+  LegacyLog log = MakeReceiverLog({first});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  log.push_back({log.front().group});
+  InstallLog(0, log);
+  // The first incarnation writes records of its own, but converts nothing.
+  DropFrames<WitnessPageFrame>(INT_MAX);
+  RunAllHosts(3s);
+  cluster->GetFabric().SetFilter(nullptr);
+  Restart(0);
+  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(GetReadError(first, 0, /*allows_unknown_status=*/true), std::nullopt);
+  Restart(0, /*wipe_disk=*/true);
+  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
+  GetHost(0).SetUnreleasedConfirmed(true);
+  Restart(0);
+  EXPECT_TRUE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, CoflowThatIsNewerThanABackupStaysReadable) {
+  InstallLog(0, MakeReceiverLog({first, second}));
+  RunAllHosts(5s);
+  InstallLog(0, MakeReceiverLog({first}));
+  DropFrames<WitnessPageFrame>(INT_MAX);
+  for (int count = 0; count < 8; ++count) {
+    RunAllHosts(2s);
+    GetHost(0).Kill();
+  }
+  cluster->GetFabric().SetFilter(nullptr);
+  RunAllHosts(5s);
+  EXPECT_TRUE(IsReadable(second));
+}
+
+TEST_F(ConversionTest, MissAfterARollbackDoesNotFreeACompleteCoflow) {
+  LegacyLog log = MakeReceiverLog({first}, /*outcome=*/{});
+  InstallLog(0, log);
+  InstallCopies(first);
+  RunAllHosts(5s);
+  ASSERT_TRUE(IsReadable(first));
+  AddRecord(log, MakeGroup(ComputeKey(first.spec), GroupKind::kLegacyTombstone),
+            legacy::TombstoneRecord{{Status::kAdmitted, Status::kMissed, MissReason::kDeadline},
+                                    /*was_whole=*/true});
+  log.push_back({log.front().group});
+  InstallLog(0, log);
+  RunAllHosts(5s);
+  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kOutcomeUnknown);
+  GetHost(0).SetUnreleasedConfirmed(true);
+  Restart(0);
+  EXPECT_TRUE(IsReadable(first));
+}
+
 TEST_F(ConversionTest, CoflowsOfAnUnrelatedLogNeedTheConfirmationOfARollback) {
   InstallLog(0, MakeReceiverLog({first}));
   RunAllHosts(5s);
@@ -225,6 +354,35 @@ TEST_F(ConversionTest, FlowsInAnotherHostsDirectoryAreNotReadAsComplete) {
   EXPECT_EQ(GetReadError(first, 3), ErrorCode::kDataLoss);
   EXPECT_EQ(GetReadError(first, 3, /*allows_unknown_status=*/true), std::nullopt);
   EXPECT_TRUE(IsReadable(first));
+}
+
+TEST_F(ConversionTest, ReadsStillWaitForASenderAfterARestart) {
+  InstallLog(3, MakeReceiverLog({first}));
+  InstallCopies(first);
+  DropFrames<LegacyCopiesFrame>(INT_MAX);
+  RunAllHosts(2s);
+  Restart(3);
+  const Log read = GetHost(3).Submit(ReadRequest{first.spec});
+  cluster->RunFor(1s);
+  EXPECT_THAT(read->replies, testing::IsEmpty());
+}
+
+TEST_F(ConversionTest, LostDenialOfASenderIsRepeated) {
+  InstallLog(3, MakeReceiverLog({first}));
+  InstallCopies(first);
+  DropFrames<LegacyCopiesFrame>(INT_MAX);
+  RunAllHosts(1s);
+  cluster->GetFabric().SetFilter(nullptr);
+  EXPECT_EQ(GetReadError(first, 3), ErrorCode::kDataLoss);
+}
+
+TEST_F(ConversionTest, RetentionDoesNotEndWhileReadsWaitForASender) {
+  first.spec.retention = 2s;
+  InstallLog(0, MakeReceiverLog({first}));
+  RunAllHosts(0s);
+  EXPECT_TRUE(IsReadable(first));
+  cluster->RunFor(5s);
+  EXPECT_EQ(GetReadError(first, 0), ErrorCode::kNotFound);
 }
 
 TEST_F(ConversionTest, OwnDirectoryReplacesTheFlowsOfAnotherHost) {

@@ -5,7 +5,12 @@
 namespace coflow {
 
 void DirectoryOwnerCheck::StartTimeout() {
-  if (defers_reads_) timer_.SetIfEarlier(services_.now + 2 * services_.options.outcome_timeout);
+  if (!defers_reads_ || timer_.IsSet()) return;
+  timer_.Set(services_.now + 2 * services_.options.outcome_timeout);
+  for (const auto& [key, digest] : digests_) {
+    if (Holding* holding = inventory_.FindHolding(key))
+      inventory_.DeferRetention(*holding, timer_.GetTime());
+  }
 }
 
 void DirectoryOwnerCheck::HandleReport(HostId holder, const LegacyCopiesFrame& frame) {
@@ -39,6 +44,7 @@ void DirectoryOwnerCheck::ResumeReads() {
   timer_.Stop();
   if (!std::exchange(defers_reads_, false)) return;
   for (const auto& [key, digest] : digests_) inventory_.NoteChange(key);
+  on_reads_resumed_();
 }
 
 }  // namespace coflow

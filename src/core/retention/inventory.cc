@@ -13,6 +13,14 @@ Error MakeQuarantineError(const CoflowSpec& spec, Quarantine quarantine) {
                      spec.id)
         .value();
   }
+  if (quarantine == Quarantine::kAbsent) {
+    return MakeError(ErrorCode::kOutcomeUnknown,
+                     "coflow {} may have been released after a rollback, because a data directory "
+                     "of 0.3.0 lacks it. If so, release it again; otherwise pass "
+                     "allow_unknown_status, or restart coflowd with --confirm-unreleased",
+                     spec.id)
+        .value();
+  }
   return MakeError(ErrorCode::kUnavailable,
                    "coflow {} is from a data directory of 0.3.0 that may be a backup from before "
                    "its release. If so, release it again; after a rollback, restart coflowd with "
@@ -255,6 +263,11 @@ void Inventory::SetQuarantine(Holding& holding, Quarantine quarantine) {
   NoteChange(holding.key);
 }
 
+void Inventory::DeferRetention(Holding& holding, Time start_time) {
+  holding.min_retention_start = start_time;
+  if (holding.expiry_timer.IsSet()) ScheduleExpiry(holding);
+}
+
 void Inventory::EnterState(Holding& holding, HoldingState state) {
   SetState(holding.state, state);
   if (!holding.NeedsCopies()) holding.manifest->StopMonitoring();
@@ -272,10 +285,11 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
 void Inventory::WriteFact(const Holding& holding) {
   if (holding.spec.recomputable) return;
   std::vector<ClockTime> end_time{{services_.options.clock_id, holding.end_time}};
-  facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
-                   ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
-                                holding.state == HoldingState::kReleased, std::move(end_time),
-                                holding.is_moved, holding.assigned_flow_count, holding.quarantine});
+  facts_.WriteFact(
+      {holding.key, FactKind::kReceiver, 0},
+      ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
+                   holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
+                   holding.assigned_flow_count, holding.quarantine, holding.legacy_sequence});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {
@@ -297,7 +311,8 @@ void Inventory::ScheduleExpiry(Holding& holding) {
         std::max(options.missed_retention, std::min(holding.spec.timeout, options.copy_retention));
   }
   if (retention > 0s && (holding.state != HoldingState::kSealed || holding.outcome.is_unknown)) {
-    holding.expiry_timer.Set(RoundUpToSecond(holding.end_time + retention));
+    holding.expiry_timer.Set(
+        RoundUpToSecond(std::max(holding.end_time, holding.min_retention_start) + retention));
   }
 }
 

@@ -69,7 +69,8 @@ struct Holding {
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
   Quarantine quarantine = Quarantine::kNone;
-  ManifestDigest digest;  // As last recorded. It outlasts `manifest`.
+  LogSequence legacy_sequence = 0;  // As in ReceiverFact.
+  ManifestDigest digest;            // As last recorded. It outlasts `manifest`.
   // Never null. A small one is emptied once the holders know of the release.
   std::unique_ptr<Manifest> manifest;
   FlowStorage storage;
@@ -79,8 +80,9 @@ struct Holding {
   uint64_t charged_bytes = 0;
   uint64_t charged_flow_count = 0;
   Time deadline;
-  Time recovery_time;  // When bytes of a missing flow last arrived.
-  Time end_time;       // See ReceiverFact.
+  Time recovery_time;                      // When bytes of a missing flow last arrived.
+  Time end_time;                           // See ReceiverFact.
+  Time min_retention_start = Time::min();  // See Inventory::DeferRetention.
   Timer expiry_timer;
   Timer trim_timer;  // See Inventory::EraseManifest.
 };
@@ -128,6 +130,8 @@ class Inventory {
   // Releases the holding, if there is one, because the job has moved its flows to another host.
   void MarkMoved(CoflowKey key);
   void SetQuarantine(Holding& holding, Quarantine quarantine);
+  // The retention of `holding` starts no earlier than `start_time`.
+  void DeferRetention(Holding& holding, Time start_time);
 
   // The final result of `attempt`, for a holding that has an outcome or is released.
   [[nodiscard]] ReceiptFrame MakeReceipt(const Holding& holding, const Attempt& attempt) const;

@@ -124,6 +124,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;
   holding->quarantine = fact->quarantine;
+  holding->legacy_sequence = fact->GetLegacySequence();
   // A reboot starts the retention again, since a conversion through other clocks can be early.
   const NodeServices& services = inventory_.services_;
   const auto end_time =
@@ -142,8 +143,10 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   // The age serves the retention, and the filters of `list` and `prune`.
   if (has_rebooted && (holding->expiry_timer.IsSet() || state == HoldingState::kRetained))
     inventory_.WriteFact(*holding);
-  if (services.options.is_rollback_confirmed && fact->quarantine == Quarantine::kMayBeReleased)
+  if ((services.options.is_rollback_confirmed && fact->quarantine == Quarantine::kMayBeReleased) ||
+      (services.options.is_unreleased_confirmed && fact->quarantine == Quarantine::kAbsent)) {
     inventory_.SetQuarantine(*holding, Quarantine::kNone);
+  }
   return true;
 }
 

@@ -17,6 +17,12 @@ bool LegacyCopyCollector::MayCollect(CoflowKey key) {
 void LegacyCopyCollector::HandleReport(HostId holder, const LegacyCopiesFrame& frame) {
   if (!inventory_.IsRecovered() || facts_.GetWriteError()) return;
   const CoflowKey key = ComputeKey(frame.spec);
+  // A restart before the commit of the resulting quarantine offers the flows again.
+  if (frame.other_receiver) {
+    return transmitter_.Post(
+        holder, LegacyCopiesFrame{
+                    .spec = frame.spec, .is_ack = true, .other_receiver = frame.other_receiver});
+  }
   if (MayCollect(key)) {
     // An earlier history may have converted the disk, and released the coflow.
     if (!facts_.IsOnlyHistory()) return;

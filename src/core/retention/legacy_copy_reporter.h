@@ -17,7 +17,7 @@ class LegacyCopyReporter {
   // For the replay of the log.
   void Restore(const legacy::CopyRecord& record, const Attempt& attempt);
   void HandleAck(HostId receiver, const LegacyCopiesFrame& frame) {
-    reports_.erase({ComputeKey(frame.spec), receiver});
+    reports_.erase({ComputeKey(frame.spec), receiver, frame.other_receiver ? kDenial : kSuccess});
   }
   // Tells a host that claims to be the receiver of a flow if another host has stored that flow.
   void HandleOffer(HostId peer, CoflowKey key, const CopyOfferFrame& frame);
@@ -25,7 +25,8 @@ class LegacyCopyReporter {
   [[nodiscard]] bool IsReporting(CoflowKey key) const;
 
  private:
-  using Id = std::pair<CoflowKey, HostId>;
+  enum ReportKind : uint8_t { kSuccess, kDenial };
+  using Id = std::tuple<CoflowKey, HostId, int>;  // With the destination and the ReportKind.
 
   void SendSlice();
 

@@ -22,7 +22,11 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                  loader_.ResetRecovery();
                  legacy_collector_.ResetRecord();
                },
-           .on_only_history = [this] { readers_.HandleRecovery(); },
+           .on_only_history =
+               [this] {
+                 migration_.DropRecords();
+                 readers_.HandleRecovery();
+               },
            .has_no_flows =
                [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
            .on_clock_change = [this] { lead_.HandleClockChange(); }}),
@@ -242,7 +246,7 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
 void StoredCoflows::HandleFrame(HostId peer, const LegacyCopiesFrame& frame) {
   if (frame.is_ack) return legacy_reporter_.HandleAck(peer, frame);
   owner_check_.HandleReport(peer, frame);
-  if (!frame.other_receiver) legacy_collector_.HandleReport(peer, frame);
+  legacy_collector_.HandleReport(peer, frame);
 }
 
 void StoredCoflows::HandleFrame(HostId peer, const CopyOfferFrame& frame) {

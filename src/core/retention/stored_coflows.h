@@ -134,7 +134,7 @@ class StoredCoflows {
   PeerMonitor holder_monitor_;
   Inventory inventory_;
   InventoryLoader loader_;
-  DirectoryOwnerCheck owner_check_{services_, inventory_};
+  DirectoryOwnerCheck owner_check_{services_, inventory_, [this] { migration_.DropRecords(); }};
   Migration migration_;
   PeerMonitor receiver_monitor_;
   CopyStore copies_;

@@ -3,7 +3,8 @@
 
 Five hosts complete coflows on 0.3.0 (--old-build-directory), and are upgraded. All but host 1, which is
 down, then return to 0.3.0 with empty directories. Host 0 receives a flow, and all hosts are upgraded
-again. With --control, host 1's directory is emptied too.
+again. The Read must be refused until host 0 starts with --confirm-rollback, and then succeed. With
+--control, host 1's directory is emptied too, and the Read must succeed at once.
 """
 
 import time
@@ -53,7 +54,9 @@ def check_upgrade(cluster, options) -> str | None:
     text, payload = store_coflow_by_cli(cluster, 6)
     switch_release(cluster, new_directory, reversed(HOSTS))
     error = cluster.check_flow(RECEIVER, coflow.Spec(text), payload)
-    if error and "--confirm-rollback" in str(error):
+    if not options.control:
+        if not (error and error.startswith("UnavailableError") and "--confirm-rollback" in error):
+            return f"Read must be refused before --confirm-rollback: {error or 'delivered'}"
         cluster.stop_host(RECEIVER)
         script = 'exec "$@" --confirm-rollback'
         cluster.start_host(RECEIVER, command_prefix=["sh", "-c", script, "sh"])

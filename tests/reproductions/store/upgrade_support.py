@@ -77,8 +77,8 @@ class Upgrades:
         return self.cluster.check_flow(receiver, coflow.Spec(spec), payload)
 
 
-def run_upgrade_scenario(scenario, description):
+def run_upgrade_scenario(scenario, description, settings=""):
     def add_options(parser):
         parser.add_argument("--old-build-directory", type=Path, help="a build of 0.3.0")
 
-    run_scenario(scenario, description, add_options=add_options)
+    run_scenario(scenario, description, settings=settings, add_options=add_options)
