@@ -1,8 +1,7 @@
 # K18: One user can fill a sender's copies, and memory can exceed `memory_quota_bytes`
 
-Status: partly fixed
-
-Remaining: `memory_quota_bytes` applies separately to retained replies, arriving requests and reassembly, so a host can exceed it threefold
+Status: fixed
+Severity: other
 
 **Found by** the checks of release 0.5.0.
 
@@ -15,8 +14,18 @@ The same holds for a host's second copies, and for the sources in a sender's mem
 
 **Cost**: A single user reaches these limits at three quarters of their earlier values, unless `user_quota_share` is 1.
 
-**What remains**: `memory_quota_bytes` applies separately to retained replies, arriving requests and a lead's
-reassembly, so a host with all three can exceed it threefold. No fix of that has been attempted.
+**Second cause**: Calls, arriving requests, relayed requests, and the reassembly of replies and of stored flows each had their own limit.
+With a quota of 64 MiB, a host that was both a shard and a lead grew by 290 MiB.
 
-**Tests**: `UserShareTest`. The script `one_user_fills_senders_copies` holds.
-`gather/roles_exceed_memory_quota` is expected to fail: with a quota of 64 MiB, the daemon grew by 290 MiB.
+**Second fix**: They share one `MemoryBudget`, and a user has one share for calls and arriving requests. Those two cannot wait, so they
+are refused at the quota. Reassembly can wait, and takes at most half of what they leave. A flow reserves its buffer with its first grant, and
+a coflow reserves no more than it leaves, so a more urgent one finds room. Unfinished calls can be waiting for a nested gather, and a reply
+can exceed a small quota. So one reply and one stored flow at a time need no room; a further one starts only if that has had no bytes for
+100 ms or is less urgent. A gather now frees the partial replies of dead senders when memory is short, as a stored coflow does (K132).
+
+**Its cost**: A coflow receives at most a quarter of the quota at once, instead of three times the quota. A host that is also reassembling evicts
+replies and refuses calls earlier, at half of the quota in the worst case. What the host's own jobs submit or leave unread keeps
+its separate limits: the sources of `Send`, the requests of their gathers, and replies that wait for a client's socket.
+
+**Tests**: `UserShareTest`, `SharedQuotaTest`. The five tests of the latter that measure the sum failed without the fix. Scripts:
+`one_user_fills_senders_copies`, and `gather/roles_exceed_memory_quota`, in which the daemon grew by 60 to 70 MiB in three runs.

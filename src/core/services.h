@@ -7,6 +7,7 @@
 #include "base/options.h"
 #include "core/counters.h"
 #include "core/environment.h"
+#include "core/memory_budget.h"
 #include "core/timer.h"
 
 namespace coflow {
@@ -47,6 +48,7 @@ struct NodeServices {
   Duration socket_delay{};    // For how long the datagram being handled waited in the socket.
   Duration busy_time{};       // For how long the driver's loop has run in total.
   NodeMetrics metrics;
+  MemoryBudget memory{.quota_bytes = options.memory_quota_bytes};
   std::mt19937_64 random;
 };
 

@@ -129,5 +129,28 @@ TEST_F(UserShareTest, SecondCopiesOfASender) {
   }
 }
 
+TEST_F(UserShareTest, OpensThatWaitForWitnesses) {
+  Start({.host_count = 3, .node = {.max_coflow_count = 8}});
+  cluster->RunFor(1s);
+  for (const HostId host : {1, 2}) GetHost(host).Pause();
+  const auto open = [&](const Coflow& coflow) {
+    GetHost(0).SetUid(coflow.spec.owner_uid);
+    Log log = GetHost(0).Submit(OpenRequest{coflow.spec, coflow.flows});
+    cluster->RunFor(1ms);
+    return log;
+  };
+  const CoflowOptions options{.timeout = 100s, .flows = MakeFanIn(1, 2, 1)};
+  GetHost(0).SetUid(kLightUid);
+  const Coflow light = Create(0, options);
+  GetHost(0).SetUid(kHeavyUid);
+  const Coflow heavy = Create(0, options);
+  for (int count = 0; count < 400; ++count) open(heavy);
+  EXPECT_EQ(GetError(open(heavy)), ErrorCode::kResourceExhausted);
+  const Log light_open = open(light);
+  for (const HostId host : {1, 2}) GetHost(host).Resume();
+  EXPECT_EQ(GetError(light_open), std::nullopt);
+  EXPECT_EQ(GetError(open(heavy)), std::nullopt);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -20,6 +20,25 @@ class IdlePortTest : public GatherTest {
     cluster->RunFor(500ms);
     cluster->GetHost(0).Kill();
   }
+  // The same gathers, for another client of `lead` that does not read their replies.
+  void StartGathersOfASlowCaller(HostId lead) {
+    constexpr ClientId kSlowClient = 1000;
+    reply_size = 1'000'000;
+    Start({.host_count = 3, .fabric = {.link_mbps = 100}});
+    SimulatedHost& host = cluster->GetHost(lead);
+    for (uint64_t request_id = 1; request_id <= 100; ++request_id) {
+      host.GetNode().HandleRequest(host.GetLocalTime(), {kSlowClient, request_id}, kSimulatedUid,
+                                   GatherRequest{.service = kTestService,
+                                                 .deadline = host.GetLocalTime() + 12s,
+                                                 .timeout = 12s,
+                                                 .shards = {{1}},
+                                                 .requests = {MakeTestPayload(0, 200)}});
+    }
+    host.Wake();
+    cluster->RunFor(500ms);
+    host.GetNode().SetClientSlow(kSlowClient, true);
+    host.Wake();
+  }
   // Host 2 runs one gather at a time, until the deadline of the abandoned ones has passed.
   int CountDemotedGathers(uint64_t request_size, size_t shard_count, Duration timeout) {
     cluster->RunFor(2s);
@@ -63,6 +82,16 @@ TEST_F(IdlePortTest, RepliesToARestartedLeadDemoteNoGather) {
   reply_size = 1'000'000;
   AbandonGathers(200);
   ASSERT_TRUE(cluster->GetHost(0).Start());
+  EXPECT_EQ(CountDemotedGathers(200, 8, 5s), 0);
+}
+
+TEST_F(IdlePortTest, RepliesForASlowCallerDemoteNoGatherOfAnotherLead) {
+  StartGathersOfASlowCaller(0);
+  EXPECT_EQ(CountDemotedGathers(200, 8, 5s), 0);
+}
+
+TEST_F(IdlePortTest, RepliesForASlowCallerDemoteNoGatherOfTheSameLead) {
+  StartGathersOfASlowCaller(2);
   EXPECT_EQ(CountDemotedGathers(200, 8, 5s), 0);
 }
 

@@ -16,5 +16,27 @@ TEST_F(SlowDiskRepairTest, RebuildOfALargeFlowEnds) {
   }
 }
 
+TEST_F(SlowDiskRepairTest, DoubledTimeoutExpiresWhileOtherCopiesContinue) {
+  Start({.host_count = 6, .disk = {.bytes_per_second = 3.5e6}});
+  StoreFlows(1, 50'000'000);
+  LoseDisk(kHolderHost);
+  ASSERT_NO_FATAL_FAILURE(WaitForRepair(kReceiverHost, 60s));
+  ASSERT_EQ(GetError(GetHost(kReceiverHost).Submit(ReleaseRequest{stored.spec})), std::nullopt);
+  const CoflowOptions options{.timeout = 12s, .flows = {{0, kReceiverHost, kReceiverHost}}};
+  for (int count = 0; count < 20; ++count) {
+    ExpectOnTime(Launch(kLeadHost, options, 100'000));
+    cluster->RunFor(30s);
+  }
+  // The first destination responds, but never gets the bytes.
+  std::optional<HostId> stalled_host;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (!HasFrame<DataFrame>(datagram)) return true;
+    stalled_host = stalled_host.value_or(datagram.destination);
+    return datagram.destination != stalled_host;
+  });
+  ExpectOnTime(Launch(kLeadHost, options, 100'000));
+  EXPECT_TRUE(stalled_host);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -19,5 +19,35 @@ TEST_F(SlowSenderCopyTest, ReceiverWaitsInsteadOfCopyingTheFlowToAThirdHost) {
   EXPECT_EQ(GetHost(0).GetMetrics().payload_bytes_sent, 0U);
 }
 
+// Only the CopyOffer would make the restarted sender write its copy.
+TEST_F(SlowSenderCopyTest, OneWayPartitionEndsTheWait) {
+  constexpr uint64_t kFlowBytes = 30'000'000;
+  Start({.host_count = 5, .fabric = {.link_mbps = 1000}, .disk = {.bytes_per_second = 14e6}});
+  const Coflow coflow = Launch(2, {.timeout = 30s, .flows = MakeFanIn(0, 1, 1)}, kFlowBytes);
+  while (GetHost(0).GetMetrics().payload_bytes_received < kFlowBytes) {
+    ASSERT_LT(cluster->GetTime(), coflow.deadline);
+    cluster->RunFor(10ms);
+  }
+  Restart(1);
+  bool is_partitioned = false;
+  cluster->GetFabric().SetFilter([&](const SimulatedDatagram& datagram) {
+    if (datagram.source != 0 || datagram.destination != 1) return true;
+    is_partitioned |= HasFrame<CopyOfferFrame>(datagram);
+    return !is_partitioned;
+  });
+  // The receiver keeps getting datagrams from the sender.
+  while (cluster->GetTime() < coflow.deadline) {
+    GetHost(1).Submit(GatherRequest{.service = "search",
+                                    .deadline = GetHost(1).GetLocalTime() + 20ms,
+                                    .timeout = 20ms,
+                                    .shards = {{0}},
+                                    .requests = {MemoryPayload::Copy({})}});
+    cluster->RunFor(1ms);
+  }
+  EXPECT_TRUE(is_partitioned);
+  cluster->GetFabric().SetFilter(nullptr);
+  ExpectOnTime(coflow);
+}
+
 }  // namespace
 }  // namespace coflow

@@ -14,6 +14,8 @@ constexpr uint64_t kCallOverheadBytes = 2048;
 constexpr double kPayloadMemoryFactor = 1.25;
 // Sent replies leave the rest of memory_quota to the rest of the process and to free heap pages.
 constexpr double kRetainedQuotaShare = 0.75;
+// Other roles do not displace this share while it fits, so that a lost reply can be sent again.
+constexpr double kMinRetainedQuotaShare = 0.125;
 // Bounds the work of EvictFinishedCalls when many replies are still being sent. It skips more calls
 // for more bytes, so that it has seen every call before the rest of the quota is used up.
 constexpr uint64_t kMinSkippedCallCount = 64;
@@ -99,7 +101,9 @@ void CallServer::HandleRequest(HostId peer, const RequestFrame& frame, PayloadRe
   if (frame.body && frame.body->offer) {
     // Any such host can be a relay, which may send nothing until a round trip dates its grants.
     if (grant_expiry == Time::min()) ports_.GetPeers().ProbePeer(gather.lead, kGrantLifetime);
-    download = router_.StartDownload(peer, frame, deadline);
+    download = router_.StartDownload(peer, frame, deadline, [&] {
+      return MakeRoomForCall(frame.body->caller_uid, frame.body->offer->size);
+    });
     if (download) return;
   } else if (peer == gather.lead) {
     router_.Forward(frame, payload, {deadline, grant_expiry});
@@ -199,13 +203,8 @@ Result<Call*> CallServer::StartCall(const RequestFrame& frame, CallKey key, Time
                                                  services_.options.max_coflow_count);
       !share)
     return tl::unexpected(share.error());
-  if (!EvictFinishedCalls(body.caller_uid, 1, body.payload.size())) {
-    return MakeError(ErrorCode::kResourceExhausted,
-                     "host {} already has {} unfinished calls with {} bytes; those of uid {} take "
-                     "{} bytes of memory, and user_quota_share is {}",
-                     services_.options.host, calls_.size(), cached_bytes_, body.caller_uid,
-                     memory_bytes_.GetCount(body.caller_uid), services_.options.user_quota_share);
-  }
+  if (auto room = MakeRoomForCall(body.caller_uid, body.payload.size()); !room)
+    return tl::unexpected(room.error());
   Call& call = calls_[key];
   call.key = key;
   call.spec = MakeGatherSpec(frame.gather, body, frame.issue_time + frame.time_left);
@@ -296,19 +295,26 @@ bool CallServer::HasUnfinishedCalls() {
 
 bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size) {
   const NodeOptions& options = services_.options;
-  const auto fits = [&](double quota_share) {
-    const size_t total_count = calls_.size() + call_count;
-    return total_count <= options.max_coflow_count &&
-           kPayloadMemoryFactor * (cached_bytes_ + size) + total_count * kCallOverheadBytes <=
-               quota_share * options.memory_quota_bytes;
+  const MemoryBudget& memory = services_.memory;
+  const uint64_t new_bytes =
+      static_cast<uint64_t>(kPayloadMemoryFactor * size) + call_count * kCallOverheadBytes;
+  const auto fits = [&] {
+    return calls_.size() + call_count <= options.max_coflow_count && memory.HasRoom(new_bytes);
+  };
+  const auto can_retain = [&] {
+    return memory.GetUsedBytes() + new_bytes <= kRetainedQuotaShare * memory.quota_bytes ||
+           memory.call_bytes + new_bytes <= kMinRetainedQuotaShare * memory.quota_bytes;
   };
   // The calls that were accepted up to the user's share need room for their replies.
   const double user_share =
       call_count > 0 ? options.user_quota_share : (3 + options.user_quota_share) / 4;
   const uint64_t max_skipped_count = kMinSkippedCallCount + size / kBytesPerSkippedCall;
-  for (uint64_t skipped_count = 0; !fits(kRetainedQuotaShare);) {
+  const auto is_within_share = [&](uint64_t call_bytes) {
+    return call_bytes + router_.GetDownloadBytes(uid) < user_share * memory.quota_bytes;
+  };
+  for (uint64_t skipped_count = 0; !fits() || !can_retain();) {
     if (skipped_count >= std::min<uint64_t>(finished_calls_.size(), max_skipped_count))
-      return fits(1) && memory_bytes_.GetCount(uid) < user_share * options.memory_quota_bytes;
+      return fits() && is_within_share(memory_bytes_.GetCount(uid));
     Call& call = *finished_calls_.front();
     if (IsUnfinished(call)) {
       ++skipped_count;
@@ -318,7 +324,19 @@ bool CallServer::EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t si
       EraseCall(call);
     }
   }
-  return true;
+  return is_within_share(0);
+}
+
+Result<> CallServer::MakeRoomForCall(uint32_t uid, uint64_t request_size) {
+  if (EvictFinishedCalls(uid, 1, request_size)) return {};
+  return MakeError(ErrorCode::kResourceExhausted,
+                   "host {} already has {} unfinished calls with {} bytes, and uses {} of "
+                   "memory_quota_bytes {}; the calls and requests of uid {} take {} bytes, and "
+                   "user_quota_share is {}",
+                   services_.options.host, calls_.size(), cached_bytes_,
+                   services_.memory.GetUsedBytes(), services_.memory.quota_bytes, uid,
+                   memory_bytes_.GetCount(uid) + router_.GetDownloadBytes(uid),
+                   services_.options.user_quota_share);
 }
 
 void CallServer::FinishCall(Call& call, CallState state) {
@@ -358,6 +376,7 @@ void CallServer::SetPayload(Call& call, PayloadRef payload) {
   if (call.payload) cached_bytes_ -= call.payload->GetSize();
   memory_bytes_.Add(call.spec.owner_uid, EstimateMemoryBytes(payload));
   memory_bytes_.Remove(call.spec.owner_uid, EstimateMemoryBytes(call.payload));
+  services_.memory.call_bytes = memory_bytes_.GetTotal();
   call.payload = std::move(payload);
   if (call.payload) cached_bytes_ += call.payload->GetSize();
 }
@@ -460,6 +479,7 @@ void CallServer::EraseCall(Call& call) {
   finished_calls_.erase(call.eviction_position);
   calls_by_deadline_.erase({call.deadline, key});
   memory_bytes_.Remove(call.spec.owner_uid, kCallOverheadBytes);
+  services_.memory.call_bytes = memory_bytes_.GetTotal();
   calls_.erase(key);
 }
 

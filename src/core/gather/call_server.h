@@ -62,6 +62,7 @@ class CallServer {
   // and `size` more bytes. Returns false if it cannot, or if the rest is for other users than
   // `uid`.
   bool EvictFinishedCalls(uint32_t uid, size_t call_count, uint64_t size);
+  Result<> MakeRoomForCall(uint32_t uid, uint64_t request_size);
   // Applies what a frame says about the gather to a call that exists.
   void UpdateCall(Call& call, Status status, HandlerCost cost, SpareReason spare_reason);
   void SendProposal(const Call& call, std::vector<CoflowId> competitors);

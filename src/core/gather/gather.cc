@@ -460,7 +460,12 @@ void Gather::HandleTimeout() {
   if (GetStatus() != Status::kDemoted && now >= scheduler_.ComputeReleaseTime()) {
     scheduler_.ReleaseHeldRequests();
   }
-  if (now >= monitor_.GetCheckTime()) monitor_.CheckShards();
+  if (now < monitor_.GetCheckTime()) return;
+  monitor_.CheckShards();
+  if (services_.memory.HasUnreservedRoom()) return;
+  for (Shard& shard : table_.GetShards()) {
+    if (shard.receiver) shard.receiver->GetTransfer().FreeBuffersIfStalled();
+  }
 }
 
 void Gather::SendInitialRequests() {

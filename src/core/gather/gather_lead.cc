@@ -18,7 +18,7 @@ GatherLead::GatherLead(Ports& ports, RequestRouter& router)
           ports,
           router,
           {ReplicaSelector(services_, ports.GetPeers()), HedgeBudget(services_.options.gather)},
-          {.quota_bytes = services_.options.memory_quota_bytes, .keeps_whole_flows = true}} {}
+          {.keeps_whole_flows = true}} {}
 
 Result<> GatherLead::CheckRequest(uint32_t uid, GatherRequest& request) const {
   const NodeOptions& options = services_.options;

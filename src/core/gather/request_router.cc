@@ -14,8 +14,7 @@ constexpr Duration kRelayRenewalInterval = kGrantLifetime / 3;
 // are freed after this time. The lead can send them again.
 constexpr Duration kIdleTimeout = 500ms;
 // The same for a download without a frame. Its bytes may only be queued at their sender, so it
-// stays while downloads take less than this share of the quota.
-constexpr double kIdleDownloadQuotaShare = 0.5;
+// stays while downloads take less memory than is free.
 constexpr Duration kDownloadTimeout = 2s;
 constexpr double kRelayQuotaShare = 0.25;
 
@@ -93,6 +92,7 @@ void RequestRouter::CountRelayedPayload(CoflowKey key, Uploads& uploads,
   if (std::ranges::count(uploads.relayed_payloads, payload) > 0) return;
   uploads.relayed_payloads.push_back(payload);
   relayed_bytes_ += payload->GetSize();
+  services_.memory.request_bytes += payload->GetSize();
   while (relayed_bytes_ > kRelayQuotaShare * services_.options.memory_quota_bytes &&
          relayed_keys_.front() != key) {
     StopUploads(relayed_keys_.front());
@@ -120,7 +120,10 @@ void RequestRouter::StopUploads(CoflowKey key) {
   if (entry.empty()) return;
   const Uploads& uploads = entry.mapped();
   if (!uploads.relayed_payloads.empty()) relayed_keys_.erase(uploads.relay_position);
-  for (const PayloadRef& payload : uploads.relayed_payloads) relayed_bytes_ -= payload->GetSize();
+  for (const PayloadRef& payload : uploads.relayed_payloads) {
+    relayed_bytes_ -= payload->GetSize();
+    services_.memory.request_bytes -= payload->GetSize();
+  }
   sender_.RemoveRequests(key);
 }
 
@@ -144,7 +147,8 @@ void RequestRouter::Forward(const GatherStatusFrame& frame) {
   });
 }
 
-Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Time deadline) {
+Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Time deadline,
+                                      absl::FunctionRef<Result<>()> reserve_memory) {
   const DownloadId id(frame.gather.GetKey(), GetRequestFlowId(frame));
   if (const auto found = downloads_.find(id); found != downloads_.end()) {
     const ReceivedRequest& request = found->second.request;
@@ -152,18 +156,15 @@ Result<> RequestRouter::StartDownload(HostId peer, const RequestFrame& frame, Ti
     EraseDownload(id);
   }
   const uint64_t size = frame.body->offer->size;
-  if (download_bytes_.GetTotal() + size > services_.options.memory_quota_bytes ||
-      downloads_.size() >= services_.options.max_coflow_count) {
+  if (downloads_.size() >= services_.options.max_coflow_count) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "host {} is already receiving {} requests of {} bytes in total",
                      services_.options.host, downloads_.size(), download_bytes_.GetTotal());
   }
   const uint32_t uid = frame.body->caller_uid;
-  if (auto share =
-          download_bytes_.CheckShare(services_.options, uid, services_.options.memory_quota_bytes);
-      !share)
-    return share;
+  if (auto reserved = reserve_memory(); !reserved) return reserved;
   download_bytes_.Add(uid, size);
+  services_.memory.request_bytes += size;
   Download& download = downloads_.try_emplace(id, *this, id, peer, frame).first->second;
   download.caller_uid = uid;
   download.group.Schedule(MakeRequestSpec(frame), {.deadline = deadline, .status = frame.status});
@@ -175,8 +176,7 @@ void RequestRouter::HandleDownloadTimeout(DownloadId id) {
   Download& download = downloads_.at(id);
   const Time deadline = download.group.GetTerms().deadline;
   const bool has_new_frame = std::exchange(download.has_new_frame, false);
-  const bool is_quota_short =
-      download_bytes_.GetTotal() > kIdleDownloadQuotaShare * services_.options.memory_quota_bytes;
+  const bool is_quota_short = !services_.memory.HasRoom(download_bytes_.GetTotal());
   if (services_.now >= deadline ||
       (is_quota_short && download.receiver.IsStalled() && !has_new_frame))
     return EraseDownload(id);
@@ -193,7 +193,9 @@ void RequestRouter::CancelDownload(CoflowKey key, uint16_t shard_index) {
 void RequestRouter::EraseDownload(DownloadId id) {
   const auto entry = downloads_.extract(id);
   Download& download = entry.mapped();
-  download_bytes_.Remove(download.caller_uid, download.receiver.GetTransfer().GetSize());
+  const uint64_t size = download.receiver.GetTransfer().GetSize();
+  download_bytes_.Remove(download.caller_uid, size);
+  services_.memory.request_bytes -= size;
 }
 
 bool RequestRouter::IsDownloading(CoflowKey key, uint16_t shard_index) const {

@@ -4,6 +4,8 @@
 // flow of its own. A relay receives such a payload once, and then offers it to its other targets.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <map>
 
@@ -52,8 +54,13 @@ class RequestRouter {
   // Stops sending the payloads of a gather before its deadline.
   void StopUploads(CoflowKey key);
 
-  // Starts to receive the payload that `frame` offers. Fails if too many bytes are arriving.
-  Result<> StartDownload(HostId peer, const RequestFrame& frame, Time deadline);
+  // Starts to receive the payload that `frame` offers. Fails if too many are arriving.
+  // Unless the frame is a repetition, `reserve_memory` must first make room for the payload.
+  Result<> StartDownload(HostId peer, const RequestFrame& frame, Time deadline,
+                         absl::FunctionRef<Result<>()> reserve_memory);
+  [[nodiscard]] uint64_t GetDownloadBytes(uint32_t uid) const {
+    return download_bytes_.GetCount(uid);
+  }
   // Frees the payload that is arriving for this call alone.
   void CancelDownload(CoflowKey key, uint16_t shard_index);
   // True if the payload for a call is arriving. A download that has stalled does not count.
@@ -108,7 +115,7 @@ class RequestRouter {
   std::map<CoflowKey, Uploads> uploads_;
   std::list<CoflowKey> relayed_keys_;  // Oldest first.
   uint64_t relayed_bytes_ = 0;
-  ReceiveBuffers buffers_;
+  ReceiveBuffers buffers_{.is_reserved_by_owner = true};
   std::vector<Proposal> proposals_;
   std::map<DownloadId, Download> downloads_;
   UserCounts download_bytes_{"bytes of arriving requests"};

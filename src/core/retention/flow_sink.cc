@@ -10,7 +10,7 @@ constexpr uint64_t kProgressIntervalBytes = 16 << 20;
 constexpr uint64_t kMaxBufferedBlobBytes = 32 << 20;
 constexpr uint64_t kMaxUnsyncedLogBytes = 64 << 20;
 constexpr int kMaxSinkChecksumFailures = 3;
-constexpr Duration kStalledBufferTimeout = 1s;
+constexpr Duration kStalledBufferCheckInterval = 500ms;
 
 }  // namespace
 
@@ -32,16 +32,12 @@ void SinkPool::Poll() {
       store_.GetUnsyncedBytes() >= kMaxUnsyncedLogBytes ||
       (headroom_sink_count_ == 0 && store_.GetFlowWriteError() && !store_.GetWriteError());
   buffers_.is_streaming_paused = buffered_blob_bytes_ >= kMaxBufferedBlobBytes;
-  if (buffers_.allocated_bytes >= buffers_.quota_bytes)
-    eviction_timer_.SetIfEarlier(services_.now + kStalledBufferTimeout / 2);
+  if (!sinks_.empty() && !services_.memory.HasUnreservedRoom())
+    eviction_timer_.SetIfEarlier(services_.now + kStalledBufferCheckInterval);
 }
 
 void SinkPool::FreeStalledBuffers() {
-  // Half of the quota leaves the other coflows room for their working sets.
-  for (FlowSink* sink : sinks_) {
-    if (buffers_.allocated_bytes < buffers_.quota_bytes / 2) return;
-    sink->FreeBuffersIfStalled(kStalledBufferTimeout);
-  }
+  for (FlowSink* sink : sinks_) sink->FreeBuffersIfStalled();
 }
 
 void FlowSink::OpenBlob(uint64_t resume_offset) {

@@ -19,7 +19,6 @@ class SinkPool {
   SinkPool(NodeServices& services, Store& store)
       : services_(services),
         store_(store),
-        buffers_{.quota_bytes = services.options.memory_quota_bytes},
         eviction_timer_(services.timers, [this] { FreeStalledBuffers(); }) {}
 
   // Call before each Poll of the ingress port.

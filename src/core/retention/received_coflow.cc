@@ -11,7 +11,7 @@ ReceivedCoflow::ReceivedCoflow(const ReceiverLayers& layers, ReceiveLimits& limi
       layers_(layers),
       limits_(limits),
       services_(layers.ports.GetServices()),
-      waiting_offers_(services_.options, limits.GetOfferUsage()),
+      waiting_offers_(services_, limits.GetOfferUsage()),
       expiry_(kNever),
       timer_(services_.timers, std::move(on_timeout)) {
   SetTimeout(expiry_, services_.now + services_.options.outcome_timeout);

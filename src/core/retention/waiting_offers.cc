@@ -7,7 +7,7 @@ namespace coflow {
 WaitingOffers::~WaitingOffers() {
   usage_.offer_count -= offers_.size();
   if (owner_count_ != nullptr) *owner_count_ -= offers_.size();
-  for (const auto& [key, offer] : offers_) usage_.byte_count -= offer.bytes.size();
+  for (const auto& [key, offer] : offers_) memory_.unreserved_bytes -= offer.bytes.size();
 }
 
 void WaitingOffers::SetOwner(size_t& owner_count, size_t max_owner_count) {
@@ -34,10 +34,8 @@ void WaitingOffers::AddOffer(HostId sender, BootId sender_boot_id, const OfferFr
   offer.is_copied = frame.is_copied;
   if (!is_new && offer.attempt == frame.attempt) return;
   offer.attempt = frame.attempt;
-  const Bytes bytes = keeps_payload && usage_.byte_count < options_.memory_quota_bytes / 4
-                          ? frame.payload
-                          : Bytes();
-  usage_.byte_count += bytes.size() - offer.bytes.size();
+  const Bytes bytes = keeps_payload && memory_.HasUnreservedRoom() ? frame.payload : Bytes();
+  memory_.unreserved_bytes += bytes.size() - offer.bytes.size();
   offer.bytes.assign(bytes.begin(), bytes.end());
 }
 
@@ -45,13 +43,12 @@ void WaitingOffers::AppendData(HostId sender, const DataFrame& frame) {
   const auto found = offers_.find({frame.flow_id, sender});
   if (found == offers_.end()) return;
   std::vector<std::byte>& bytes = found->second.bytes;
-  if (bytes.empty() || frame.offset != bytes.size() ||
-      usage_.byte_count >= options_.memory_quota_bytes / 4 ||
+  if (bytes.empty() || frame.offset != bytes.size() || !memory_.HasUnreservedRoom() ||
       bytes.size() + frame.payload.size() >
           std::min(found->second.attempt.size, kMaxLoggedFlowBytes)) {
     return;
   }
-  usage_.byte_count += frame.payload.size();
+  memory_.unreserved_bytes += frame.payload.size();
   bytes.insert(bytes.end(), frame.payload.begin(), frame.payload.end());
 }
 
@@ -69,7 +66,7 @@ std::optional<WaitingOffer> WaitingOffers::TakeOffer(Key key) {
   if (next == offers_.end()) return std::nullopt;
   --usage_.offer_count;
   if (owner_count_ != nullptr) --*owner_count_;
-  usage_.byte_count -= next->second.bytes.size();
+  memory_.unreserved_bytes -= next->second.bytes.size();
   return std::move(offers_.extract(next).mapped());
 }
 

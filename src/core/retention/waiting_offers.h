@@ -22,10 +22,10 @@ class WaitingOffers {
   // The totals of all coflows, which bound the table.
   struct Usage {
     size_t offer_count = 0;
-    uint64_t byte_count = 0;
   };
 
-  WaitingOffers(const NodeOptions& options, Usage& usage) : options_(options), usage_(usage) {}
+  WaitingOffers(NodeServices& services, Usage& usage)
+      : options_(services.options), memory_(services.memory), usage_(usage) {}
   WaitingOffers(const WaitingOffers&) = delete;
   WaitingOffers& operator=(const WaitingOffers&) = delete;
   ~WaitingOffers();
@@ -45,6 +45,7 @@ class WaitingOffers {
 
  private:
   const NodeOptions& options_;
+  MemoryBudget& memory_;
   Usage& usage_;
   size_t* owner_count_ = nullptr;
   size_t max_owner_count_ = 0;

@@ -11,9 +11,6 @@ namespace {
 // Demotion is final, so unannounced sizes are estimated this many standard errors below the mean.
 constexpr double kEstimateMargin = 0.5;
 constexpr size_t kMinEstimateSamples = 10;
-// The first bytes of waiting coflows can fill the quota, and must not block the one being served.
-// So only background classes stop at the quota, and others at this multiple of it.
-constexpr uint64_t kMaxQuotaMultiple = 3;
 constexpr uint32_t kShuffleFlowCount = 64;
 constexpr size_t kRepairFlowCount = 8;
 // Smaller grants would cost more CPU time than they gain.
@@ -65,24 +62,56 @@ void InboundGroup::RemoveAnnouncedFlow(uint64_t size) {
   squared_wire_bytes_ -= static_cast<double>(work.wire_bytes) * work.wire_bytes;
 }
 
+// A group takes no more than it leaves, so a more urgent one finds room. For the same reason,
+// background classes use only half of the limit.
+bool InboundGroup::HasMemoryFor(const InboundTransfer& transfer) const {
+  const MemoryBudget& memory = ports_.GetServices().memory;
+  return buffers_.is_reserved_by_owner ||
+         memory.GetReassemblyBytes() + reserved_bytes_ + 2 * transfer.GetReservationSize() <=
+             memory.GetReassemblyLimit() / (IsBackground(GetServiceClass()) ? 2 : 1);
+}
+
+// A flow can be larger than the quota, and the calls that fill the quota can be waiting for it. So
+// one flow at a time needs no room. Another one starts if that gets no bytes or is less urgent.
+bool InboundGroup::CanExceedQuota() const {
+  const auto precedes_this_group = [&](const InboundTransfer* transfer) {
+    const InboundGroup& other = transfer->group_;
+    if (ports_.GetServices().now >= transfer->data_time_ + kMaxUrgentBackoff) return false;
+    if (other.GetServiceClass() != GetServiceClass())
+      return other.GetServiceClass() < GetServiceClass();
+    // A whole flow ends soon, and would keep its bytes if it were preempted.
+    return buffers_.keeps_whole_flows || other.GetOrder() <= GetOrder();
+  };
+  return reserved_transfers_.empty() &&
+         std::ranges::none_of(buffers_.over_quota_transfers, precedes_this_group);
+}
+
 void InboundGroup::AddReservation(InboundTransfer& transfer) {
-  reserved_bytes_ += transfer.GetSize();
+  transfer.is_over_quota_ = !HasMemoryFor(transfer);
+  if (transfer.is_over_quota_) buffers_.over_quota_transfers.push_back(&transfer);
+  reserved_bytes_ += transfer.GetReservationSize();
   reserved_transfers_.insert(&transfer);
   if (!reservation_timer_.IsSet())
     reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
 }
 
 void InboundGroup::RemoveReservation(InboundTransfer& transfer) {
-  reserved_bytes_ -= transfer.GetSize();
+  if (std::exchange(transfer.is_over_quota_, false))
+    std::erase(buffers_.over_quota_transfers, &transfer);
+  reserved_bytes_ -= transfer.GetReservationSize();
   reserved_transfers_.erase(&transfer);
 }
 
 // The timeouts of a flow do not run while its sender is unreachable; see RetryLimiter.
-void InboundGroup::ReleaseUnreachableReservations() {
-  for (auto next = reserved_transfers_.begin(); next != reserved_transfers_.end();) {
-    InboundTransfer& transfer = **next++;
-    transfer.SetReservation(!ports_.GetPeers().IsUnreachable(transfer.GetSender()));
+void InboundGroup::ReleaseIdleReservations() {
+  std::vector<InboundTransfer*> transfers;
+  for (InboundTransfer* transfer : reserved_transfers_) {
+    if (IsPaused() || ports_.GetPeers().IsUnreachable(transfer->GetSender()))
+      transfers.push_back(transfer);
   }
+  // The order of the set depends on addresses, and that of the queue must not.
+  std::ranges::sort(transfers, {}, &InboundTransfer::GetFlowId);
+  for (InboundTransfer* transfer : transfers) transfer->SetReservation(false);
   if (!reserved_transfers_.empty())
     reservation_timer_.Set(ports_.GetServices().now + kMaxUrgentBackoff);
 }
@@ -148,12 +177,10 @@ size_t InboundGroup::GetBulkWorkingSetSize() const {
 // Flows advance together, so that the port never depends on a few senders. Bulk flows do so in
 // sets, which bounds the buffers and what a restart loses.
 const InboundGroup::TransferQueue& InboundGroup::SelectQueue() const {
-  const uint64_t max_bytes =
-      buffers_.quota_bytes * (IsBackground(GetServiceClass()) ? 1 : kMaxQuotaMultiple);
-  // Whole flows free nothing until one is complete, so each group may always start one.
-  const bool is_full = buffers_.allocated_bytes + reserved_bytes_ >= max_bytes &&
-                       (!buffers_.keeps_whole_flows || reserved_bytes_ > 0);
-  if (unstarted_queue_.empty() || is_full) return started_queue_;
+  if (unstarted_queue_.empty() ||
+      !(HasMemoryFor(*unstarted_queue_.begin()->second) || CanExceedQuota())) {
+    return started_queue_;
+  }
   const bool starts_flow =
       started_queue_.empty() ||
       (IsBulk(GetSpec()) ? started_queue_.size() <= GetBulkWorkingSetSize()

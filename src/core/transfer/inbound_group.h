@@ -12,16 +12,17 @@ namespace coflow {
 class InboundTransfer;
 
 // Where the received bytes of some groups wait for their consumer. The owner of the groups keeps it
-// up to date, and the groups grant less when it fills.
+// up to date. The buffers count in the node's MemoryBudget.
 struct ReceiveBuffers {
-  uint64_t allocated_bytes = 0;  // Transfers add their buffers; the owner may add its own.
-  uint64_t quota_bytes = UINT64_MAX / 4;
+  bool is_reserved_by_owner = false;  // It has counted the whole size of each flow in the budget.
   // The consumer takes a flow only when it is complete, so a started flow will need its whole size.
   bool keeps_whole_flows = false;
   bool is_paused = false;  // The consumer is behind, so nothing is granted.
   // The same, for the flows above kMaxLoggedFlowBytes only, which leave in several chunks.
   bool is_streaming_paused = false;
   DrainMeter drain;  // Has no effect unless the owner calls SetBacklog.
+  // The flows that were started although the budget had no room for them.
+  std::vector<const InboundTransfer*> over_quota_transfers;
 };
 
 // A flow is *unannounced* until its first datagram tells its size. After that it is either an
@@ -80,6 +81,8 @@ class InboundGroup : public IngressDemand {
   // The flow order of the next grant, and its transfer; null for the unannounced flows.
   std::optional<std::pair<int64_t, InboundTransfer*>> SelectNext(ServiceClass service_class);
   [[nodiscard]] const TransferQueue& SelectQueue() const;
+  [[nodiscard]] bool HasMemoryFor(const InboundTransfer& transfer) const;
+  [[nodiscard]] bool CanExceedQuota() const;
   [[nodiscard]] bool IsBlocked() const;
   [[nodiscard]] size_t GetBulkWorkingSetSize() const;
   // The most bytes that a flow with `remaining_work` may have outstanding.
@@ -93,7 +96,7 @@ class InboundGroup : public IngressDemand {
   void RemoveAnnouncedFlow(uint64_t size);
   void AddReservation(InboundTransfer& transfer);
   void RemoveReservation(InboundTransfer& transfer);
-  void ReleaseUnreachableReservations();
+  void ReleaseIdleReservations();
 
   Ports& ports_;
   ReceiveBuffers& buffers_;
@@ -105,10 +108,9 @@ class InboundGroup : public IngressDemand {
   uint32_t unreceived_count_ = 0;
   uint32_t probed_count_ = 0;
   uint32_t receiving_count_ = 0;  // The transfers in the state kReceiving.
-  uint64_t reserved_bytes_ = 0;  // With keeps_whole_flows: the sizes of the flows that are granted.
+  uint64_t reserved_bytes_ = 0;   // For the buffers of the flows that are being granted.
   absl::flat_hash_set<InboundTransfer*> reserved_transfers_;
-  Timer reservation_timer_{ports_.GetServices().timers,
-                           [this] { ReleaseUnreachableReservations(); }};
+  Timer reservation_timer_{ports_.GetServices().timers, [this] { ReleaseIdleReservations(); }};
   HostId last_sender_ = kUnknownHost;
   // When a transfer was last in the state kReceiving, or its sender reported queued bytes.
   Time activity_time_ = ports_.GetServices().now;

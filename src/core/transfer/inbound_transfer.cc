@@ -12,8 +12,7 @@ constexpr Duration kMaxShuffleResponseTimeout = 250ms;
 constexpr double kTailProbeTimeShare = 1.0 / 32;  // Of the time left.
 constexpr Duration kMaxSampledSocketDelay = 20ms;
 constexpr size_t kMaxResendRanges = 32;
-// Above this multiple of the quota, bytes that arrive outside the flow's turn get no buffer.
-constexpr uint64_t kMaxUnscheduledQuotaMultiple = 2;
+constexpr Duration kStalledBufferTimeout = 1s;
 
 }  // namespace
 
@@ -21,15 +20,18 @@ InboundTransfer::InboundTransfer(InboundGroup& group, FlowId flow_id, uint64_t s
     : group_(group),
       flow_id_(flow_id),
       size_(size),
-      reassembly_(size, group.buffers_.allocated_bytes),
+      reassembly_(size, allocated_bytes_),
       retry_(group.ports_.GetPeers(), [this] { HandleTimeout(); }) {
   group_.AddAnnouncedFlow(size);
   UpdateRemainingWork();
 }
 
 InboundTransfer::~InboundTransfer() {
-  SetReservation(false);
-  if (IsReceived()) return;
+  if (IsReceived()) {
+    reassembly_.Reset(size_);
+    UpdateMemoryBudget();
+    return;
+  }
   Reset(size_);
   group_.RemoveAnnouncedFlow(size_);
 }
@@ -46,6 +48,7 @@ void InboundTransfer::UpdateRemainingWork() {
   if (work.wire_bytes == 0) {
     ChangeState(InboundTransferState::kReceived);
     Dequeue();
+    SetReservation(false);
   }
   if ((work.wire_bytes > 0) == (previous.wire_bytes > 0)) return;
   group_.unreceived_count_ += work.wire_bytes > 0 ? 1 : -1;
@@ -66,9 +69,35 @@ void InboundTransfer::SetProbe(Probe probe) {
   probe_ = probe;
 }
 
+uint64_t InboundTransfer::GetReservationSize() const {
+  return group_.buffers_.keeps_whole_flows || size_ <= kMaxLoggedFlowBytes ? size_
+                                                                           : kBlobChunkBytes;
+}
+
 void InboundTransfer::SetReservation(bool has_reservation) {
   if (std::exchange(has_reservation_, has_reservation) == has_reservation) return;
   has_reservation ? group_.AddReservation(*this) : group_.RemoveReservation(*this);
+  UpdateMemoryBudget();
+  if (queue_ == nullptr) return;
+  Dequeue();
+  Enqueue();
+}
+
+void InboundTransfer::UpdateMemoryBudget() {
+  // A flow that exceeds the quota by itself must not stop the small flows of other groups.
+  const bool is_counted = !is_over_quota_ && !group_.buffers_.is_reserved_by_owner;
+  const uint64_t reserved_bytes =
+      is_counted && has_reservation_ ? std::max(allocated_bytes_, GetReservationSize()) : 0;
+  const uint64_t unreserved_bytes = is_counted && !has_reservation_ ? allocated_bytes_ : 0;
+  MemoryBudget& memory = GetServices().memory;
+  memory.reserved_bytes += reserved_bytes - std::exchange(reserved_bytes_, reserved_bytes);
+  memory.unreserved_bytes += unreserved_bytes - std::exchange(unreserved_bytes_, unreserved_bytes);
+}
+
+PayloadRef InboundTransfer::TakeChunk() {
+  PayloadRef chunk = reassembly_.TakeChunk();
+  if (chunk) UpdateMemoryBudget();
+  return chunk;
 }
 
 void InboundTransfer::StopAwaiting() {
@@ -83,6 +112,7 @@ void InboundTransfer::Detach() {
   if (IsReceived()) return;
   StopAwaiting();
   Dequeue();
+  SetReservation(false);
   ChangeState(InboundTransferState::kDetached);
 }
 
@@ -90,15 +120,16 @@ void InboundTransfer::Reset(uint64_t prefix_size) {
   ChangeState(InboundTransferState::kDetached);
   Detach();
   reassembly_.Reset(prefix_size);
+  UpdateMemoryBudget();
   granted_size_ = prefix_size;
   UpdateRemainingWork();
 }
 
-void InboundTransfer::FreeBuffersIfStalled(Duration timeout) {
-  const bool awaits_turn = state_ == InboundTransferState::kReceiving &&
+void InboundTransfer::FreeBuffersIfStalled() {
+  const bool awaits_turn = state_ == InboundTransferState::kReceiving && !group_.IsPaused() &&
                            !group_.ports_.GetPeers().IsUnreachable(sender_);
   if (IsReceived() || awaits_turn || !reassembly_.HasBuffers() ||
-      GetServices().now < data_time_ + timeout) {
+      GetServices().now < data_time_ + kStalledBufferTimeout) {
     return;
   }
   const bool has_sender = state_ != InboundTransferState::kDetached;
@@ -137,8 +168,7 @@ void InboundTransfer::Enqueue() {
        .sequence = sequence,
        .default_flow_order =
            is_random ? -static_cast<int64_t>(GetServices().random() >> 1) : sequence});
-  const bool is_started = group_.buffers_.keeps_whole_flows ? has_reservation_ : granted_size_ > 0;
-  queue_ = is_started ? &group_.started_queue_ : &group_.unstarted_queue_;
+  queue_ = has_reservation_ ? &group_.started_queue_ : &group_.unstarted_queue_;
   queue_key_ = {flow_order, sequence};
   queue_->emplace(queue_key_, this);
 }
@@ -163,7 +193,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   }
   const ReceiveBuffers& buffers = group_.buffers_;
   const bool is_full = buffers.is_paused ||
-                       buffers.allocated_bytes > kMaxUnscheduledQuotaMultiple * buffers.quota_bytes;
+                       !(buffers.is_reserved_by_owner || GetServices().memory.HasUnreservedRoom());
   if (is_full && !reassembly_.HasBuffers() && !has_had_turn_) {
     // The bytes are granted in their turn; the response to a probe would be dropped again.
     if (!resend_range_) Start(sender_, 0);
@@ -173,6 +203,7 @@ uint64_t InboundTransfer::AcceptData(uint64_t offset, Bytes bytes) {
   const bool had_gap = HasUrgentGap();
   const uint64_t new_size = reassembly_.Insert(offset, bytes, granted_size_);
   if (new_size == 0) return 0;
+  UpdateMemoryBudget();
   NodeServices& services = GetServices();
   services.metrics.payload_bytes_received += new_size;
   group_.buffers_.drain.NoteReceived(new_size);
@@ -258,7 +289,7 @@ bool InboundTransfer::Grant(ServiceClass service_class) {
   port.NoteGrant(size, is_resend);
   Dequeue();
   has_had_turn_ = true;
-  SetReservation(group_.buffers_.keeps_whole_flows &&
+  SetReservation(!group_.buffers_.is_reserved_by_owner &&
                  !group_.ports_.GetPeers().IsUnreachable(sender_));
   if (outstanding_size == 0 || is_resend) data_time_ = advance_time_ = now;
   if (is_rtt_sample) sample_ = {granted_size_, now};

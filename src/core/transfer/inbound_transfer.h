@@ -36,9 +36,9 @@ class InboundTransfer {
   void Detach();
   // Detaches and discards all bytes. The first `prefix_size` then count as received and taken.
   void Reset(uint64_t prefix_size = 0);
-  // If the sender has failed to deliver any bytes for `timeout`, frees the bytes that were not yet
-  // taken. They are requested again.
-  void FreeBuffersIfStalled(Duration timeout);
+  // If the sender or a paused consumer has stalled the flow for a second, frees the bytes that were
+  // not yet taken. They are requested again.
+  void FreeBuffersIfStalled();
 
   // Takes the payload of an announcement or a DataFrame from the sender. Returns how many bytes
   // were new; bytes that were not granted are ignored. No `bytes` at a positive `offset` mean that
@@ -46,7 +46,7 @@ class InboundTransfer {
   uint64_t AcceptData(uint64_t offset, Bytes bytes);
   // The next bytes in order, or null until they are complete. A flow of 1 to kMaxLoggedFlowBytes
   // bytes is one chunk.
-  PayloadRef TakeChunk() { return reassembly_.TakeChunk(); }
+  PayloadRef TakeChunk();
 
   [[nodiscard]] InboundTransferState GetState() const { return state_; }
   [[nodiscard]] bool IsReceived() const { return state_ == InboundTransferState::kReceived; }
@@ -80,8 +80,11 @@ class InboundTransfer {
   void UpdateRemainingWork();
   void ChangeState(InboundTransferState state);
   void SetProbe(Probe probe);
-  // See ReceiveBuffers::keeps_whole_flows.
+  // The memory that the flow needs from its first grant on.
+  [[nodiscard]] uint64_t GetReservationSize() const;
   void SetReservation(bool has_reservation);
+  // Call after the buffers or the reservation have changed.
+  void UpdateMemoryBudget();
   // The sender has responded that the probed bytes are still in its queue.
   void HandleSenderQueue();
   void StopAwaiting();
@@ -100,7 +103,12 @@ class InboundTransfer {
   Probe probe_ = Probe::kNone;
   bool has_had_turn_ = false;
   bool has_reservation_ = false;
+  bool is_over_quota_ = false;  // See ReceiveBuffers::over_quota_transfers.
 
+  uint64_t allocated_bytes_ = 0;
+  // This flow's parts of the counts in MemoryBudget.
+  uint64_t reserved_bytes_ = 0;
+  uint64_t unreserved_bytes_ = 0;
   Reassembly reassembly_;
   PortWork remaining_work_;
   uint64_t granted_size_ = 0;          // The prefix that the sender may send.

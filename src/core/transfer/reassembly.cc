@@ -3,11 +3,6 @@
 #include "base/prefetch.h"
 
 namespace coflow {
-namespace {
-
-constexpr uint64_t kBlobChunkBytes = 256 << 10;
-
-}  // namespace
 
 Reassembly::Reassembly(uint64_t size, uint64_t& allocated_bytes)
     : size_(size),

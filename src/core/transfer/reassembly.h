@@ -7,6 +7,7 @@ namespace coflow {
 
 // A flow up to this size is assembled in memory and logged whole; a larger one becomes a blob.
 inline constexpr uint64_t kMaxLoggedFlowBytes = 1 << 20;
+inline constexpr uint64_t kBlobChunkBytes = 256 << 10;
 
 // Collects the bytes of one flow, in any order, into chunks that leave in order.
 class Reassembly {
