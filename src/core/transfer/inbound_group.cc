@@ -155,6 +155,7 @@ DemandSize InboundGroup::MeasureSize() const {
 }
 
 bool InboundGroup::IsBlocked() const {
+  if (IsPaused()) return true;
   return unannounced_count_ == 0 && receiving_count_ == 0 &&
          ports_.GetServices().now > activity_time_ + kPortTuning.plan.peer_silence_timeout;
 }

@@ -17,10 +17,11 @@ DemandSize OutboundGroup::MeasureSize() const {
           .is_blocked = IsBlocked()};
 }
 
-// The absence of grants alone proves nothing: the flows may await their turns at a busy receiver.
+// Bulk flows can await their turns at a busy receiver for minutes, and must stay in the plan.
 bool OutboundGroup::IsBlocked() const {
   const Time silence_start_time = ports_.GetServices().now - kPortTuning.plan.peer_silence_timeout;
   if (turn_time_ > silence_start_time) return false;
+  if (!IsBulk(GetSpec()) && queue_.empty()) return true;
   return std::ranges::all_of(unfinished_counts_, [&](const auto& entry) {
     const HostId receiver = entry.first;
     if (receiver == ports_.GetServices().options.host) return false;
