@@ -36,13 +36,13 @@ TEST_F(SlowSenderCopyTest, OneWayPartitionEndsTheWait) {
     return !is_partitioned;
   });
   // The receiver keeps getting datagrams from the sender.
-  while (cluster->GetTime() < coflow.deadline) {
+  while (!cluster->RunUntilFinished(*coflow.watch, 1ms)) {
+    ASSERT_LT(cluster->GetTime(), coflow.deadline);
     GetHost(1).Submit(GatherRequest{.service = "search",
                                     .deadline = GetHost(1).GetLocalTime() + 20ms,
                                     .timeout = 20ms,
                                     .shards = {{0}},
                                     .requests = {MemoryPayload::Copy({})}});
-    cluster->RunFor(1ms);
   }
   EXPECT_TRUE(is_partitioned);
   cluster->GetFabric().SetFilter(nullptr);

@@ -102,6 +102,8 @@ class Peers final : private HandshakePacer::Delegate {
   [[nodiscard]] Time GetLastHeardTime(HostId peer) { return GetPeer(peer).last_heard_time; }
   // The same whatever the state of its disk, for work that needs none.
   [[nodiscard]] Time GetLastDatagramTime(HostId peer) { return GetPeer(peer).last_datagram_time; }
+  // Unlike other datagrams, a Pong shows that the path works in both directions.
+  [[nodiscard]] Time GetLastPongTime(HostId peer) { return GetPeer(peer).last_pong_time; }
   // Whether `peer` has sent a datagram after `time`, or after a recent Ping of ProbePeer.
   [[nodiscard]] bool IsResponsive(HostId peer, Time time);
   RetryLimiter& GetRetryLimiter() { return retry_limiter_; }
@@ -130,6 +132,7 @@ class Peers final : private HandshakePacer::Delegate {
     Time last_probe_time = Time::min();
     Time silence_start_time;  // Of the first Ping since a datagram arrived.
     Time last_ping_time;
+    Time last_pong_time;                     // Of a response to this host's Ping.
     Time handshake_end_time = Time::min();   // See HasRecentlyRestarted.
     std::optional<Time> address_probe_time;  // Of the first unanswered Ping to both addresses.
     Time last_disk_notice_time = Time::min();
@@ -137,6 +140,7 @@ class Peers final : private HandshakePacer::Delegate {
     uint8_t unanswered_ping_count = 0;
     HandshakeState state = HandshakeState::kUnverified;
     bool has_answered_other_incarnation = false;
+    bool has_other_address = false;  // See PongFrame.
   };
 
   [[nodiscard]] bool IsEstablished(HostId peer) const override;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kLivenessInterval = 20ms;
 // After this long without a copy, a destination that had stalled gets the whole timeout again.
 constexpr Duration kStallExpiry = 2s;
-// After this long without any copy, the timeout is no longer doubled.
+// After this long without a copy that needs it, the timeout is no longer doubled.
 constexpr Duration kStallDoublingExpiry = 60s;
 constexpr int kMaxStallDoublingCount = 8;
 
@@ -48,7 +48,12 @@ void CopySender::SendOffer(const Id& id, Request&& request, std::list<Request> s
   const Time now = ports_.GetServices().now;
   copy.successors = std::move(successors);
   copy.start_time = now;
-  if (copies_.size() == 1 && last_finish_time_ < now - kStallDoublingExpiry) doubling_count_ = 0;
+  // Two stalled destinations between two slow ones must not undo the doubling.
+  const Duration two_timeouts = (4 << doubling_count_) * GetRepairDelay(ports_.GetServices());
+  if (last_slow_time_ < now - kStallDoublingExpiry - two_timeouts ||
+      (copies_.size() == 1 && last_finish_time_ < now - kStallDoublingExpiry)) {
+    doubling_count_ = 0;
+  }
   copy.doubling_count = doubling_count_;
   copy.retry.AwaitAnswer(destination, ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout(),
                          Urgency{now + kBulkTimeout / 4});
@@ -79,17 +84,28 @@ void CopySender::CheckDestination(const Id& id) {
   const NodeServices& services = ports_.GetServices();
   const bool is_unreachable = ports_.GetPeers().IsUnreachable(destination);
   const int doubling_count = is_unreachable ? 0 : copy.doubling_count;
+  // The sender times its own copy, but only if the offers reach it.
+  const bool awaits_sender = !copy.transfer && copy.is_destination_sender;
+  const bool is_partitioned =
+      awaits_sender &&
+      services.now >= std::max(copy.start_time, ports_.GetPeers().GetLastPongTime(destination)) +
+                          2 * GetRepairDelay(services);
   // A copy that follows stalled ones needs only the time for a response.
   const bool is_stalled =
-      (copy.transfer || !copy.is_destination_sender) &&
+      !awaits_sender &&
       services.now >= std::max(UpdateProgress(destination, copy).progress_time +
                                    (2 << doubling_count) * GetRepairDelay(services),
                                copy.start_time +
                                    4 * ports_.GetTransmitter().GetRtt().GetRetransmissionTimeout());
-  if (is_stalled && copy.granted_size > copy.first_granted_size && !is_unreachable) {
+  const bool is_slow = copy.granted_size > copy.first_granted_size && !is_unreachable &&
+                       services.now >= UpdateProgress(destination, copy).progress_time +
+                                           2 * GetRepairDelay(services);
+  if (is_slow) last_slow_time_ = services.now;
+  if (is_stalled && is_slow) {
     doubling_count_ = std::clamp(copy.doubling_count + 1, doubling_count_, kMaxStallDoublingCount);
   }
-  if (is_stalled || (copy.if_unreachable == IfUnreachable::kRefuse && is_unreachable)) {
+  if (is_stalled || is_partitioned ||
+      (copy.if_unreachable == IfUnreachable::kRefuse && is_unreachable)) {
     return HandleResult(destination, {copy.key, copy.offer.attempt, CopyResult::kRefused});
   }
   copy.liveness_timer.SetLazily(ports_.GetServices().now + kLivenessInterval);

@@ -111,6 +111,7 @@ class CopySender {
   // progress doubles the timeout of later ones.
   int doubling_count_ = 0;
   Time last_finish_time_ = Time::min();
+  Time last_slow_time_ = Time::min();  // When such a transfer was last beyond the initial timeout.
 };
 
 }  // namespace coflow

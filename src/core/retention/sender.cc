@@ -182,7 +182,7 @@ bool Sender::FinishCopy(const CopyId& id) {
   SentFlow* flow = FindFlow(id);
   if (flow == nullptr) return false;
   flow->coflow.ExtendCopy(*flow, flow->GetSize());
-  // The receiver waits for this copy without a timeout, so its bytes must replace a stalled source.
+  // The receiver waits while this host responds, so its bytes must replace a stalled source.
   if (copy_writer_.IsStalledSince(id, services_.now - GetRepairDelay(services_))) {
     copy_writer_.CancelCopy(id);
     flow->coflow.HandleCopyEnd(*flow);
