@@ -92,27 +92,31 @@ void Lead::Open(OpenRequest request, std::optional<Error> refusal, ResultCallbac
   const CoflowSpec spec = request.spec;
   if (auto valid = CheckIsLead(services_, spec, "opened"); !valid) return on_result(valid);
   if (AwaitsRecovery(spec))
-    return AddWaitingOpen(ComputeKey(spec),
-                          {spec.id, std::move(request), services_.now, std::move(on_result)});
+    return AddWaitingOpen(ComputeKey(spec), {spec.id, spec.owner_uid, std::move(request),
+                                             services_.now, std::move(on_result)});
   if (!request.watch && CanResume(spec)) {
-    on_result = [this, id = spec.id, key = ComputeKey(spec),
+    on_result = [this, id = spec.id, uid = spec.owner_uid, key = ComputeKey(spec),
                  reply = std::move(on_result)](Result<> opened) {
       const LedCoflow* coflow = FindCoflow(key);
       if (!opened || coflow == nullptr || !coflow->GetUncommittedListTime())
         return reply(std::move(opened));
-      AddWaitingOpen(key, {id, std::nullopt, services_.now, reply});
+      AddWaitingOpen(key, {id, uid, std::nullopt, services_.now, reply});
     };
   }
   StartOpen({spec, std::move(request.flows)}, std::move(refusal), std::move(on_result));
 }
 
 void Lead::AddWaitingOpen(CoflowKey key, WaitingOpen open) {
-  if (waiting_opens_.size() >= kIdleCoflowMultiple * services_.options.max_coflow_count) {
+  const uint64_t max_count = kIdleCoflowMultiple * services_.options.max_coflow_count;
+  if (waiting_opens_.size() >= max_count) {
     return open.on_result(MakeError(
         ErrorCode::kResourceExhausted,
         "{} calls of Open wait for the witnesses of host {}, which is {} times max_coflow_count",
         waiting_opens_.size(), services_.options.host, kIdleCoflowMultiple));
   }
+  if (auto share = waiting_open_counts_.CheckShare(services_.options, open.uid, max_count); !share)
+    return open.on_result(share);
+  waiting_open_counts_.Add(open.uid);
   waiting_opens_.emplace(key, std::move(open));
   open_timer_.SetIfEarlier(services_.now + services_.options.outcome_timeout);
 }
@@ -123,6 +127,7 @@ void Lead::ResumeOpens(CoflowKey key) {
   for (auto entry = begin; entry != end; ++entry) opens.push_back(std::move(entry->second));
   waiting_opens_.erase(begin, end);
   for (WaitingOpen& open : opens) {
+    waiting_open_counts_.Remove(open.uid);
     if (open.request) {
       Open(std::move(*open.request), std::nullopt, std::move(open.on_result));
     } else {
@@ -141,6 +146,7 @@ void Lead::ExpireOpens() {
         services_.now < std::max(open.start_time, list_time.value_or(Time::min())) + timeout) {
       return false;
     }
+    waiting_open_counts_.Remove(open.uid);
     open.on_result(tl::unexpected(facts_.ExplainError(
         MakeError(ErrorCode::kUnavailable,
                   "the Open of coflow {} is not committed on host {}; repeat the call", open.id,

@@ -65,6 +65,7 @@ class Lead {
   // An Open that waits for the recovery, or, without a `request`, for the commit of its list.
   struct WaitingOpen {
     CoflowId id = 0;
+    uint32_t uid = 0;
     std::optional<OpenRequest> request;
     Time start_time;
     ResultCallback on_result;
@@ -119,6 +120,7 @@ class Lead {
   bool is_draining_ = false;
   size_t drain_commit_count_ = 0;  // The commits of CommitIfDraining that have not ended.
   std::multimap<CoflowKey, WaitingOpen> waiting_opens_;
+  UserCounts waiting_open_counts_{"uncommitted calls of Open"};
   Timer open_timer_{services_.timers, [this] { ExpireOpens(); }};
   CoflowKey clock_cursor_ = 0;
   Timer clock_timer_{services_.timers, [this] { UpdateClocksSlice(); }};
