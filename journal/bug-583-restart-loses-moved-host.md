@@ -1,8 +1,7 @@
 # K583: A daemon that restarts after a crash never finds a peer that it knew at a new address
 
-Status: partly fixed
+Status: fixed
 Severity: other
-Remaining: After a crash, a daemon whose cluster file has a peer's old address does not reach that peer until the peer sends to it, or the file is corrected.
 
 **Found by** the independent, model-run test of the fixes of gathers, shedding, restarts and memory.
 
@@ -13,9 +12,11 @@ with its unchanged cluster file, no gather reached host 1 (observed for 40 s). T
 established (K145), and did not learn of the restart.
 
 **Fix**: A peer that has announced its exit (K142) is no longer established, so it gets handshakes until it responds. A crash
-announces nothing. That case needs heartbeats between idle hosts, since a node need not have a disk, and was not attempted.
+announces nothing, and a node need not have a disk. So a Pong says whether its Ping came from another address than the cluster file has, and
+the moved host continues its handshakes with such a peer. A peer of 0.5.0 does not set that flag.
 
-**Cost**: Every peer sends a stopped host one Ping in 4 s, and eight more at first.
+**Cost**: Every peer sends a stopped host one Ping in 4 s, and eight more at first. A moved host does the same to each peer whose file has its
+old address, and so does a host whose source address a NAT changes.
 
-**Tests**: `AddressRecoveryTest.HandshakesResumeAfterAPeerHasShutDown`, `tests/reproductions/gather/restart_loses_moved_host.py`.
-`tests/reproductions/gather/crash_loses_moved_host.py` is expected to fail.
+**Tests**: `AddressRecoveryTest.HandshakesResumeAfterAPeerHasShutDown` and `HandshakesContinueWhileAPeerHasAnOldAddress`.
+Scripts: `gather/restart_loses_moved_host`, and `gather/crash_loses_moved_host`, which held in 3 of 3 runs.

@@ -138,8 +138,7 @@ The independent, model-run tests left these, most of them from reading the code.
   96% to 100% for the aggregator, but in three alternating runs with seed 11 on a quiet VM it had 34% to 63%, and a development build of 63d1eb5 had 45% to 55%.
 - Embedded nodes carried 1.95 times gRPC's flows of 1 KB per CPU-second, against a target of 2, which 0.4.0 met.
 - Gathers wait for a restarting daemon only as long as their timeout. A daemon that recovers a large log takes longer.
-- `memory_quota_bytes` applies separately to retained replies, arriving requests and a lead's reassembly, so a host with all three can exceed it.
-  Unfinished calls may fill all of it, and the process then has about 40 MiB more.
+- Unfinished calls may fill all of `memory_quota_bytes`, and the process then has about 40 MiB more.
 - Beside another user's overload (`heavy-user`), stored queries were 98.2% on time in one run, against a target of 99%. In `open-flood`, one
   iteration of the receiver's event loop took over 100 ms.
 

@@ -38,6 +38,8 @@ class Environment {
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
   // The datagram being handled answered a challenge: its source address is the peer's address.
   virtual void AdoptSourceAddress(HostId peer) = 0;
+  // Whether the datagram being handled came from the address that the cluster file has for `peer`.
+  [[nodiscard]] virtual bool IsFromConfiguredAddress(HostId /*peer*/) const { return true; }
   // `peer` does not respond, so its name may have a new address. Called for each further Ping.
   // Returns true if its datagrams go to an adopted address that is not the configured one.
   virtual bool RefreshAddress(HostId /*peer*/) { return false; }

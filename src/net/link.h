@@ -127,6 +127,7 @@ class Link {
   virtual void CommitDatagram(const DatagramHeader& header, size_t size) = 0;
   virtual void AdoptSourceAddress(HostId peer) = 0;
   virtual void RestoreConfiguredAddress(HostId peer) = 0;
+  [[nodiscard]] virtual bool IsFromConfiguredAddress(HostId peer) const = 0;
   virtual bool RefreshAddress(HostId peer) = 0;
 
   // Sends what was committed. Returns when the next iteration is due at the latest, or kNever.

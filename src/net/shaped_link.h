@@ -22,6 +22,9 @@ class ShapedLink final : public Link {
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
   void RestoreConfiguredAddress(HostId peer) override { link_->RestoreConfiguredAddress(peer); }
+  [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override {
+    return link_->IsFromConfiguredAddress(peer);
+  }
   bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override { link_->SetPeers(std::move(peers)); }

@@ -169,6 +169,10 @@ void UdpLink::RestoreConfiguredAddress(HostId peer) {
   if (configured && configured->GetPort() != 0) current = *configured;
 }
 
+bool UdpLink::IsFromConfiguredAddress(HostId peer) const {
+  return peer >= addresses_.size() || addresses_[peer].configured == source_address_;
+}
+
 bool UdpLink::RefreshAddress(HostId peer) {
   if (resolver_) resolver_->Refresh(peer);
   if (peer >= addresses_.size()) return false;

@@ -17,6 +17,7 @@ class UdpLink final : public Link {
   void CommitDatagram(const DatagramHeader& header, size_t size) override;
   void AdoptSourceAddress(HostId peer) override;
   void RestoreConfiguredAddress(HostId peer) override;
+  [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override;
   bool RefreshAddress(HostId peer) override;
   Time Flush(Time now) override;
   void SetPeers(LinkPeers peers) override;

@@ -104,6 +104,9 @@ class NodeRuntime final : private Environment, private RequestHandler {
   }
   void AdoptSourceAddress(HostId peer) override { link_->AdoptSourceAddress(peer); }
   void RestoreConfiguredAddress(HostId peer) override { link_->RestoreConfiguredAddress(peer); }
+  [[nodiscard]] bool IsFromConfiguredAddress(HostId peer) const override {
+    return link_->IsFromConfiguredAddress(peer);
+  }
   bool RefreshAddress(HostId peer) override { return link_->RefreshAddress(peer); }
   void SendReply(RequestHandle handle, NodeReply reply) override;
   void LogStamp(Time time, const Stamp& stamp);

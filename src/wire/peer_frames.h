@@ -32,6 +32,8 @@ struct PongFrame {
   bool is_host_duplicated = false;
   // What the responder has stored counts as lost. Such a Pong is also sent without a Ping.
   bool has_failed_disk = false;
+  // The Ping came from another address than the responder's cluster file has for the requester.
+  bool has_other_address = false;
   std::optional<PingFrame> ping;  // Continues the handshake in the other direction.
   Time sent_time;                 // On the responder's clock.
   Duration hold_time{};           // For how long the Ping waited in the responder's socket.
@@ -40,7 +42,7 @@ struct PongFrame {
   void Serialize(Codec& codec) {
     codec(Fixed64{nonce}, ping_time);
     SerializeFlags(codec, was_padded, is_first_contact, has_other_incarnation, is_host_duplicated,
-                   has_failed_disk);
+                   has_failed_disk, has_other_address);
     codec(ping, sent_time, hold_time);
     codec.Require(hold_time >= Duration::zero());
   }

@@ -33,6 +33,21 @@ TEST(AddressRecoveryTest, HandshakesResumeAfterAPeerHasShutDown) {
   EXPECT_THAT(node.ListFrames<PingFrame>(1), testing::SizeIs(testing::AnyOf(1, 2)));
 }
 
+TEST(AddressRecoveryTest, HandshakesContinueWhileAPeerHasAnOldAddress) {
+  Transcript node({.host_count = 2, .store_kind = StoreKind::kNone});
+  node.GetHost().Kill();
+  ASSERT_TRUE(node.GetHost().Start());
+  for (const bool has_other_address : {true, true, false}) {
+    node.RunFor(10min);
+    node.RunFor(5s);
+    const std::vector<PingFrame> pings = node.ListFrames<PingFrame>(1);
+    ASSERT_THAT(pings, testing::SizeIs(testing::AnyOf(1, 2)));
+    node.Feed(1, PongFrame{.nonce = pings.back().nonce, .has_other_address = has_other_address});
+  }
+  node.RunFor(1min);
+  EXPECT_THAT(node.ListOutput(), IsEmpty());
+}
+
 // Host 0, with a peer whose address has been adopted from a handshake.
 class AdoptedAddressTest : public testing::Test, public Environment {
  protected:

@@ -235,6 +235,7 @@ TEST_F(UdpLinkTest, ConfiguredAddressIsUsedOnRequestAfterAnAdoption) {
   moved.AddPeer(receiver);
   receiver.on_datagram = [&](const ReceivedDatagram&) {
     receiver.link->AdoptSourceAddress(0);
+    EXPECT_FALSE(receiver.link->IsFromConfiguredAddress(0));
     receiver.Commit({.peer = 0, .to_configured_address = true}, 1);
     receiver.Commit({0}, 2);
   };
@@ -245,6 +246,11 @@ TEST_F(UdpLinkTest, ConfiguredAddressIsUsedOnRequestAfterAnAdoption) {
   EXPECT_THAT(moved.TakeSequences(1), ElementsAre(2));
   receiver.link->RestoreConfiguredAddress(0);
   EXPECT_FALSE(receiver.link->RefreshAddress(0));
+  receiver.on_datagram = [&](const ReceivedDatagram&) {
+    EXPECT_TRUE(receiver.link->IsFromConfiguredAddress(0));
+  };
+  sender.SendSequence(1, 1);
+  receiver.TakeSequences(1);
 }
 
 TEST_F(UdpLinkTest, FullSendSocketIsReplacedOnTheSamePort) {

@@ -49,8 +49,9 @@ BootId Peers::GetBootId(HostId peer) const {
 
 bool Peers::IsEstablished(HostId peer) const {
   const auto found = peers_.find(peer);
-  return found == peers_.end() ? GetBootId(peer) != 0
-                               : found->second.state == HandshakeState::kEstablished;
+  if (found == peers_.end()) return GetBootId(peer) != 0;
+  // A peer that crashes forgets the address that it has adopted, so its handshakes continue.
+  return found->second.state == HandshakeState::kEstablished && !found->second.has_other_address;
 }
 
 bool Peers::AcceptDatagram(const DatagramOrigin& origin, Bytes plaintext) {
@@ -248,6 +249,7 @@ void Peers::HandlePing(const DatagramOrigin& origin, const PingFrame& frame) {
                  .has_other_incarnation = !is_verified && entry.boot_id != 0,
                  .is_host_duplicated = IsDuplicated(origin.peer),
                  .has_failed_disk = has_failed_disk_,
+                 .has_other_address = !services_.environment.IsFromConfiguredAddress(origin.peer),
                  .sent_time = services_.now,
                  .hold_time = services_.socket_delay};
   if (!is_verified || entry.state != HandshakeState::kEstablished) {
@@ -280,6 +282,9 @@ void Peers::HandlePong(const DatagramOrigin& origin, const PongFrame& frame) {
   if (!entry.has_failed_disk) entry.last_heard_time = services_.now;
   entry.clock.AddSample(services_.now, frame.sent_time);
   if (is_fresh) {
+    entry.last_pong_time = services_.now;
+    if (!std::exchange(entry.has_other_address, frame.has_other_address) && frame.has_other_address)
+      StartHandshakes();
     entry.clock.AddRoundTrip(frame.ping_time + Scale(frame.hold_time, 1 - kClockRateTolerance),
                              services_.now, frame.sent_time);
   }
