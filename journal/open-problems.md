@@ -40,7 +40,6 @@ The independent, model-run tests left these, most of them from reading the code.
 - `MayHaveLostCommits` may end a running coflow when one witness was never filled and another loses its disk.
 - The fix of K480 may trust an uncommitted acknowledgement of a receiver of 0.5.0.
 - A partial release followed by a disk loss may stall a `finish_late` coflow.
-- The wait of K562 has no timeout behind a one-way partition, and the doubled timeout of K564 does not decay.
 - A holder's drain waits for a running coflow whose receiver has lost its disk.
 - On a superseded daemon, `list` is empty and `doctor` exits with 0.
 - At a limit on processes, a starting daemon can abort. A `SIGHUP` in its first 70 ms has ended one.
