@@ -36,8 +36,6 @@ An independent, model-run review of the tests found these.
 
 The independent, model-run tests left these, most of them from reading the code.
 
-- Beyond the fault model, a `Read` reports a release that no job made: `coflow sim --campaign 71000332:1 --fault-mix many-disks`.
-- `MayHaveLostCommits` may end a running coflow when one witness was never filled and another loses its disk.
 - The fix of K480 may trust an uncommitted acknowledgement of a receiver of 0.5.0.
 - A partial release followed by a disk loss may stall a `finish_late` coflow.
 - A holder's drain waits for a running coflow whose receiver has lost its disk.

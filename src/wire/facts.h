@@ -55,14 +55,19 @@ struct LeadFact {
   bool is_demotion_announced = false;
   uint32_t recorded_move_mask =
       0;  // A bit for each of `moves` that its old receiver has committed.
+  // The witnesses that were lost or had no watermark. Set only while the coflow can resume.
+  std::vector<HostId> unfilled_witnesses;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(spec, outcome, Fixed64{flow_list_digest}, is_acknowledged, deadline, moves);
-    if (Codec::kIsDecoder || is_demotion_announced || recorded_move_mask != 0) {
+    if (Codec::kIsDecoder || is_demotion_announced || recorded_move_mask != 0 ||
+        !unfilled_witnesses.empty()) {
       SerializeTrailingFields(codec, is_demotion_announced);
       SerializeTrailingFields(codec, recorded_move_mask);
     }
+    if (Codec::kIsDecoder || !unfilled_witnesses.empty())
+      SerializeTrailingFields(codec, unfilled_witnesses);
     codec.Require(ValidateSpec(spec).has_value());
   }
 };
@@ -110,6 +115,8 @@ struct ReceiverFact {
   Quarantine quarantine = Quarantine::kNone;
   // Of the coflow's first record in a log of format 1 or 2; 0 if no such log has had its flows.
   uint64_t legacy_sequence = 0;
+  // With `is_released`: no job has released the holding. It was never sealed, and has expired.
+  bool has_expired_unsealed = false;
 
   // A lower bound of `legacy_sequence`. Facts that 0.4.0 or 0.5.0 has converted, or that were
   // rebuilt from copies, lack it. Only converted facts lack `end_time`.
@@ -125,11 +132,13 @@ struct ReceiverFact {
       if constexpr (Codec::kIsDecoder) return codec.GetRemainingSize() > 0;
       return is_set;
     };
-    const bool is_converted = quarantine != Quarantine::kNone || legacy_sequence > 0;
-    if (is_present(is_moved || assigned_flow_count > 0 || is_converted)) codec(is_moved);
-    if (is_present(assigned_flow_count > 0 || is_converted)) codec(assigned_flow_count);
-    if (is_present(is_converted)) codec(quarantine);
-    if (is_present(legacy_sequence > 0)) codec(legacy_sequence);
+    const bool has_suffix =
+        quarantine != Quarantine::kNone || legacy_sequence > 0 || has_expired_unsealed;
+    if (is_present(is_moved || assigned_flow_count > 0 || has_suffix)) codec(is_moved);
+    if (is_present(assigned_flow_count > 0 || has_suffix)) codec(assigned_flow_count);
+    if (is_present(has_suffix)) codec(quarantine);
+    if (is_present(legacy_sequence > 0 || has_expired_unsealed)) codec(legacy_sequence);
+    if (is_present(has_expired_unsealed)) codec(has_expired_unsealed);
     codec.Require(ValidateSpec(spec).has_value() && quarantine <= Quarantine::kAbsent);
   }
 };

@@ -228,10 +228,13 @@ struct OutcomeCheckFrame {
   HostId lead = kUnknownHost;
   CoflowKey key = 0;
   bool is_ack = false;
+  // Set if it is instead the receiver that has left. The lead then asks, and its deputy responds.
+  std::optional<HostId> absent_receiver;
 
   template <typename Codec>
   void Serialize(Codec& codec) {
     codec(lead, Fixed64{key}, is_ack);
+    SerializeTrailingFields(codec, absent_receiver);
   }
 };
 

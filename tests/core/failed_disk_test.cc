@@ -34,6 +34,21 @@ TEST_P(FailedDiskTest, FlowsGetAnotherCopy) {
   EXPECT_THAT(ReadVerified(coflow, 0, kFlowSize), testing::ElementsAre(0));
 }
 
+TEST_P(FailedDiskTest, AnotherWitnessBecomesTheDeputyOfARemovedHost) {
+  const auto removed_host = static_cast<HostId>((GetParam() + 7) % 8);
+  const Coflow coflow = Launch(2, {.timeout = 5s, .flows = MakeFanIn(removed_host, 3, 1)}, 100);
+  ASSERT_EQ(GetError(GetHost(removed_host).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+  cluster->RunFor(5s);
+  GetHost(removed_host).Kill();
+  cluster->SetMembers({removed_host}, false);
+  cluster->RunFor(10s);
+  FailDisk();
+  for (HostId host = 2; host < 7; ++host) GetHost(host).ConfirmPeers();
+  cluster->RunFor(100ms);
+  for (HostId host = 2; host < 7; ++host)
+    EXPECT_EQ(GetHost(host).GetMetrics().lagging_witnesses, 0) << "host " << host;
+}
+
 TEST_P(FailedDiskTest, HostReturnsOnceItsDiskWorks) {
   const Coflow coflow = StoreFlow();
   FailDisk();

@@ -185,6 +185,8 @@ void Inventory::RecordOutcome(Holding& holding, const Outcome& outcome) {
   holding.outcome = outcome;
   NoteChange(holding.key);
   if (holding.state <= HoldingState::kSealed) holding.end_time = services_.now;
+  if (holding.state == HoldingState::kSealed && holding.AreAllFlowsReleased())
+    return ReleaseHolding(holding.spec, holding.key, outcome);
   // The flows of a sealed manifest may have been acknowledged, so only their job frees them.
   if (holding.state == HoldingState::kSealed && outcome.is_unknown) return ScheduleExpiry(holding);
   if (holding.state < HoldingState::kSealed) {
@@ -222,8 +224,8 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
       manifest.SetFlowState(*flow, FlowState::kReleased);
     }
   }
-  if (holding.was_sealed &&
-      manifest.CountFlows(FlowState::kReleased) == holding.digest.flow_count) {
+  // A released holding would refuse the list of a restarted lead, and so fail a running coflow.
+  if (holding.AreAllFlowsReleased() && (!holding.spec.finish_late || holding.HasOutcome())) {
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
   while (!manifest.WriteParts(/*includes_last_part=*/true)) {
@@ -240,7 +242,10 @@ void Inventory::ReleaseFlows(Holding& holding, std::span<const FlowId> flow_ids)
 // The bytes are dropped before the fact is committed, so that a release frees a full disk.
 void Inventory::ReleaseHolding(const CoflowSpec& spec, CoflowKey key, const Outcome& outcome) {
   Holding& holding = *GetHolding(spec, key);
-  if (holding.state == HoldingState::kReleased) return;
+  if (holding.state == HoldingState::kReleased) {
+    if (std::exchange(holding.has_expired_unsealed, false)) WriteFact(holding);
+    return;
+  }
   if (!holding.outcome.IsFinal(spec)) holding.outcome = outcome;
   holding.is_moved |= outcome.IsMoved(services_.options.host);
   holding.end_time = std::max(holding.deadline, services_.now);
@@ -285,11 +290,11 @@ void Inventory::EnterState(Holding& holding, HoldingState state) {
 void Inventory::WriteFact(const Holding& holding) {
   if (holding.spec.recomputable) return;
   std::vector<ClockTime> end_time{{services_.options.clock_id, holding.end_time}};
-  facts_.WriteFact(
-      {holding.key, FactKind::kReceiver, 0},
-      ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
-                   holding.state == HoldingState::kReleased, std::move(end_time), holding.is_moved,
-                   holding.assigned_flow_count, holding.quarantine, holding.legacy_sequence});
+  facts_.WriteFact({holding.key, FactKind::kReceiver, 0},
+                   ReceiverFact{holding.spec, holding.outcome, holding.digest, holding.was_sealed,
+                                holding.state == HoldingState::kReleased, std::move(end_time),
+                                holding.is_moved, holding.assigned_flow_count, holding.quarantine,
+                                holding.legacy_sequence, holding.has_expired_unsealed});
 }
 
 void Inventory::ScheduleExpiry(Holding& holding) {
@@ -318,6 +323,7 @@ void Inventory::ScheduleExpiry(Holding& holding) {
 
 void Inventory::HandleExpiry(Holding& holding) {
   if (holding.state != HoldingState::kReleased) {
+    holding.has_expired_unsealed = !holding.was_sealed && !holding.outcome.IsFailure(holding.spec);
     return ReleaseHolding(holding.spec, holding.key, holding.outcome);
   }
   // A cluster file that omits the other hosts can hide an earlier history with the coflow's flows.

@@ -56,6 +56,11 @@ struct Holding {
   [[nodiscard]] bool NeedsCopies() const {
     return !spec.recomputable && state >= HoldingState::kOpen && state <= HoldingState::kRetained;
   }
+  // Whether the job has released each flow of a sealed manifest by its id.
+  [[nodiscard]] bool AreAllFlowsReleased() const {
+    return was_sealed && digest.flow_count > 0 &&
+           manifest->CountFlows(FlowState::kReleased) == digest.flow_count;
+  }
   [[nodiscard]] size_t CountListedFlows() const {
     return manifest->GetFlows().size() + (missing_flows ? missing_flows->size() : 0);
   }
@@ -68,6 +73,7 @@ struct Holding {
   bool was_sealed = false;                                // As ReceiverFact::is_sealed.
   bool is_moved = false;                                  // As ReceiverFact::is_moved.
   uint32_t assigned_flow_count = 0;                       // As in ReceiverFact.
+  bool has_expired_unsealed = false;                      // As in ReceiverFact.
   Quarantine quarantine = Quarantine::kNone;
   LogSequence legacy_sequence = 0;  // As in ReceiverFact.
   ManifestDigest digest;            // As last recorded. It outlasts `manifest`.

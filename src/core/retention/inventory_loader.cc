@@ -123,6 +123,7 @@ bool InventoryLoader::LoadHolding(CoflowKey key) {
   holding->outcome = fact->outcome;
   holding->was_sealed = fact->is_sealed;
   holding->is_moved = fact->is_moved;
+  holding->has_expired_unsealed = fact->has_expired_unsealed;
   holding->quarantine = fact->quarantine;
   holding->legacy_sequence = fact->GetLegacySequence();
   // A reboot starts the retention again, since a conversion through other clocks can be early.

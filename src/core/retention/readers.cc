@@ -242,7 +242,8 @@ std::optional<NodeReply> Readers::AdvanceRead(Operation& operation) {
         .value();
   }
   const bool has_record =
-      holding != nullptr && (holding->was_sealed || holding->state == HoldingState::kReleased);
+      holding != nullptr && (holding->was_sealed || (holding->state == HoldingState::kReleased &&
+                                                     !holding->has_expired_unsealed));
   if (outcome.IsSuccess() && !has_record && spec.recomputable) {
     return MakeError(ErrorCode::kDataLoss,
                      "host {} no longer has the flows of coflow {}, which is recomputable and so "

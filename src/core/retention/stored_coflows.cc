@@ -29,10 +29,12 @@ StoredCoflows::StoredCoflows(Ports& ports, Store& store)
                },
            .has_no_flows =
                [this] { return inventory_.IsRecovered() && inventory_.GetUnreleasedCount() == 0; },
-           .on_clock_change = [this] { lead_.HandleClockChange(); }}),
+           .on_clock_change = [this] { lead_.HandleClockChange(); },
+           .on_unmerged_fact = [this](const FactChange& fact) { release_adopter_.AddFact(fact); }}),
       timing_(services_, transmitter_.GetRtt(), log_, facts_),
       announcer_(services_, transmitter_, peers_),
-      lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder()),
+      lead_(services_, transmitter_, peers_, log_, facts_, timing_, announcer_, ports.GetShedder(),
+            [this](CoflowKey key) { return inventory_.FindHolding(key) != nullptr; }),
       follower_(services_, transmitter_, peers_, timing_),
       watchers_(services_, peers_, facts_, lead_),
       shedder_(services_, ports.GetShedder()),
@@ -161,6 +163,7 @@ void StoredCoflows::HandleCaughtUp() {
 
 void StoredCoflows::LoadHoldings() {
   loader_.StartRecovery([this] {
+    release_adopter_.HandleRecovery();
     receiver_.HandleRecovery();
     readers_.HandleRecovery();
     list_requests_.HandleRecovery();
@@ -240,6 +243,18 @@ void StoredCoflows::HandleFrame(HostId peer, const StatusFrame& frame) {
   if (holding->outcome.IsFinal(holding->spec) && !facts_.GetWriteError()) {
     facts_.WaitUntilCommitted(was_recorded || IsBulk(holding->spec) ? kLazyDelay : kLazySync,
                               acknowledge);
+  }
+}
+
+void StoredCoflows::HandleFrame(HostId peer, const OutcomeCheckFrame& frame) {
+  if (!frame.absent_receiver) {
+    frame.is_ack ? witness_.HandleAck(peer, frame) : outcome_search_.HandleCheck(peer, frame);
+  } else if (frame.is_ack) {
+    announcer_.StopAnnouncement(frame.key, *frame.absent_receiver);
+  } else if (witness_.HasAbsentOwnerRecordedOutcome(*frame.absent_receiver, frame.key)) {
+    transmitter_.Post(
+        peer, OutcomeCheckFrame{frame.lead, frame.key, /*is_ack=*/true, frame.absent_receiver},
+        kPacedDelay);
   }
 }
 

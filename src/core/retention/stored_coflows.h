@@ -15,6 +15,7 @@
 #include "core/retention/migration.h"
 #include "core/retention/readers.h"
 #include "core/retention/receiver.h"
+#include "core/retention/release_adopter.h"
 #include "core/retention/sender.h"
 #include "core/status/stored_shedding.h"
 #include "core/status/watchers.h"
@@ -45,9 +46,7 @@ class StoredCoflows {
   void HandleFrame(HostId peer, const LeadFactFrame& frame) {
     outcome_search_.HandleResponse(peer, frame);
   }
-  void HandleFrame(HostId peer, const OutcomeCheckFrame& frame) {
-    frame.is_ack ? witness_.HandleAck(peer, frame) : outcome_search_.HandleCheck(peer, frame);
-  }
+  void HandleFrame(HostId peer, const OutcomeCheckFrame& frame);
   void HandleFrame(HostId peer, const CopyOfferFrame& frame);
   void HandleFrame(HostId peer, const CopyRequestFrame& frame);
   void HandleFrame(HostId peer, const CopyResultFrame& frame);
@@ -135,6 +134,7 @@ class StoredCoflows {
   Inventory inventory_;
   InventoryLoader loader_;
   DirectoryOwnerCheck owner_check_{services_, inventory_, [this] { migration_.DropRecords(); }};
+  ReleaseAdopter release_adopter_{services_, inventory_};
   Migration migration_;
   PeerMonitor receiver_monitor_;
   CopyStore copies_;

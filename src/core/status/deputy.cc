@@ -18,6 +18,7 @@ bool HasLeftWithoutFlows(const Membership& membership, HostId owner, const FactT
 Deputy::Deputy(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
                HostId owner, FactTable& table, std::function<void()> on_resigned)
     : options_(services.options),
+      store_(log.GetStore()),
       host_(services.options.host),
       owner_(owner),
       table_(table),
@@ -70,6 +71,8 @@ void Deputy::SendValues(WitnessLink& link, std::vector<FactChange> changes) {
 }
 
 void Deputy::HandleProgress() {
+  // It cannot merge into its replica, and its heartbeats would keep the others from taking over.
+  if (store_.GetWriteError()) return on_resigned_();
   if (is_caught_up_) return EraseSliceIfAgreed();
   if (!group_.HasReadQuorum()) return;
   is_caught_up_ = true;

@@ -39,6 +39,7 @@ class Deputy final : private WitnessGroup::Delegate {
   void SendValues(WitnessLink& link, std::vector<FactChange> changes);
 
   const NodeOptions& options_;
+  const Store& store_;
   HostId host_;
   HostId owner_;
   FactTable& table_;

@@ -228,6 +228,7 @@ void FactLog::HandleScanEnd(WitnessLink& link, const std::vector<FactChange>& di
       link.response.watermark > table_.GetWatermark() ? link.response.watermark : FactVersion{};
   for (const FactChange& change : differences) {
     if (state_ != CatchUpState::kMerging) {
+      callbacks_.on_unmerged_fact(change);
       link.stream.AppendChange(table_.GetCurrentValue(change.id));
       continue;
     }
@@ -279,7 +280,7 @@ void FactLog::AdvanceCatchUp() {
   if (state_ == CatchUpState::kMerging) {
     SetState(state_, CatchUpState::kRewriting);
     group_.StartFencing();
-    may_have_lost_commits_ = group_.MayHaveLostCommits();
+    empty_witnesses_ = group_.ListEmptyWitnesses();
     claims_.clear();
     has_merged_ = true;
     merged_sequence_ = last_sequence_;
@@ -320,6 +321,13 @@ void FactLog::AdvanceCatchUp() {
   ApplyDeferredErasures();
   group_.ScheduleUpdate();
   callbacks_.on_caught_up();
+}
+
+bool FactLog::MayHaveLostCommits(const std::vector<HostId>& unfilled_witnesses) const {
+  const auto was_filled = [&](HostId host) {
+    return std::ranges::count(unfilled_witnesses, host) == 0;
+  };
+  return std::ranges::count_if(empty_witnesses_, was_filled) >= 2;
 }
 
 bool FactLog::IsBacklogged() const {
@@ -401,7 +409,10 @@ std::vector<ClockTime> FactLog::ExportTime(Time time) const {
 void FactLog::CheckClocks() {
   uint64_t sum = 0;
   for (const ClockTime& time : ExportTime(services_.now)) sum += time.clock_id;
-  if (std::exchange(clock_id_sum_, sum) != sum) callbacks_.on_clock_change();
+  std::vector<HostId> unfilled_witnesses = group_.ListUnfilledWitnesses();
+  if (std::exchange(clock_id_sum_, sum) == sum && unfilled_witnesses == unfilled_witnesses_) return;
+  unfilled_witnesses_ = std::move(unfilled_witnesses);
+  callbacks_.on_clock_change();
 }
 
 double FactLog::GetExportErrorRate() const {

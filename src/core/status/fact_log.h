@@ -31,7 +31,10 @@ class FactLog final : private WitnessGroup::Delegate {
     std::function<void()> on_new_history;
     std::function<void()> on_only_history;  // IsOnlyHistory has become true.
     std::function<bool()> has_no_flows;     // Whether this host is known to hold no flows.
-    std::function<void()> on_clock_change;  // ExportTime now returns other clocks.
+    // ExportTime now returns other clocks, or other witnesses are unfilled.
+    std::function<void()> on_clock_change;
+    // Gets each differing fact of a replica that is compared after the merge.
+    std::function<void(const FactChange&)> on_unmerged_fact;
   };
 
   FactLog(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
@@ -52,8 +55,10 @@ class FactLog final : private WitnessGroup::Delegate {
   // Unless this holds too, a host that has caught up may lack the facts from before a disk loss.
   [[nodiscard]] bool IsOnlyHistory() const { return group_.IsOnlyHistory(); }
   [[nodiscard]] bool IsCaughtUp() const override { return state_ == CatchUpState::kCaughtUp; }
-  // Whether the catch-up has found that the table may lack committed changes.
-  [[nodiscard]] bool MayHaveLostCommits() const { return may_have_lost_commits_; }
+  // Whether the catch-up has found that two witnesses have lost their disks since a fact was
+  // written. A later commit can then be on no replica. `unfilled_witnesses` is the result of
+  // WitnessGroup::ListUnfilledWitnesses at that time.
+  [[nodiscard]] bool MayHaveLostCommits(const std::vector<HostId>& unfilled_witnesses) const;
   // The caller knows that nothing depends on what earlier incarnations wrote under this key and
   // kind. Catching up then ignores their facts, so that the caller may write before it has ended.
   void ClaimFacts(CoflowKey key, FactKind kind);
@@ -150,7 +155,8 @@ class FactLog final : private WitnessGroup::Delegate {
   std::vector<FactChange> rewrites_;  // The next one is last.
   bool has_history_ = false;          // A merged replica had a watermark.
   bool has_merged_ = false;  // In any history. That ends the claims of the running coflows.
-  bool may_have_lost_commits_ = false;
+  std::vector<HostId> empty_witnesses_;     // At the end of the merge.
+  std::vector<HostId> unfilled_witnesses_;  // At the last CheckClocks.
   bool is_draining_ = false;
   uint64_t merged_sequence_ = 0;
   uint64_t rewritten_sequence_ = 0;

@@ -166,10 +166,12 @@ void CoflowView::HandleLeadStatus(const StatusFrame& frame) {
     if (state_ == ViewState::kLeadSilent) SetState(state_, ViewState::kQuerying);
   }
   if (is_response) response_time_ = std::max(response_time_, query_time);
-  if (frame.time_since_end) {
-    latest_end_time_ =
-        std::min(latest_end_time_,
-                 follower_.services_.now - Scale(*frame.time_since_end, 1 - kClockRateTolerance));
+  if (frame.time_since_end && !outcome_.HasEnded()) {
+    if (spec.lead == follower_.services_.options.host) {
+      earliest_end_time_ = follower_.services_.now - *frame.time_since_end;
+    } else if (is_response) {
+      earliest_end_time_ = query_time - Scale(*frame.time_since_end, 1 + kClockRateTolerance);
+    }
   }
   if (is_response && frame.time_left && !IsCurrentLead(follower_.services_, spec)) {
     // The lead measured time_left after the query left, so this is never late.

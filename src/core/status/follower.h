@@ -39,8 +39,8 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   [[nodiscard]] std::optional<Time> GetSafeDeadline() const { return safe_deadline_; }
   // The outcome is at least as recent as this time.
   [[nodiscard]] Time GetResponseTime() const { return response_time_; }
-  // The coflow ended no later than this; kNever until the lead itself has said so.
-  [[nodiscard]] Time GetLatestEndTime() const { return latest_end_time_; }
+  // The coflow ended no earlier than this; Time::min() until the lead itself has said so.
+  [[nodiscard]] Time GetEarliestEndTime() const { return earliest_end_time_; }
   // See StatusFrame.
   [[nodiscard]] std::optional<uint32_t> GetFlowCount() const { return flow_count_; }
   [[nodiscard]] std::optional<HostId> GetUnreachableReceiver() const {
@@ -93,7 +93,7 @@ class CoflowView : public std::enable_shared_from_this<CoflowView> {
   Time change_time_ = Time::min();  // Of the last change of `host_state`.
   Time response_time_ = Time::min();
   Time heard_time_;
-  Time latest_end_time_ = kNever;
+  Time earliest_end_time_ = Time::min();
   // A sum of steps, so that a pause or a backlog of this host does not count as the lead's silence.
   Duration silence_{};
   Duration silence_step_{};  // The one that `silence_timer_` awaits.

@@ -17,7 +17,8 @@ Time GetCreationTime(const CoflowSpec& spec) { return Time(Duration(spec.rank)) 
 }  // namespace
 
 Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-           FactLog& facts, const Timing& timing, StatusAnnouncer& announcer, LoadShedder& shedder)
+           FactLog& facts, const Timing& timing, StatusAnnouncer& announcer, LoadShedder& shedder,
+           std::function<bool(CoflowKey)> has_holding)
     : services_(services),
       transmitter_(transmitter),
       peers_(peers),
@@ -26,6 +27,7 @@ Lead::Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWr
       timing_(timing),
       announcer_(announcer),
       shedder_(shedder),
+      has_holding_(std::move(has_holding)),
       receiver_monitor_(services, peers, services.options.outcome_timeout,
                         std::bind_front(&Lead::UpdateReachability, this),
                         std::bind_front(&Lead::UpdateReachability, this)),
@@ -364,7 +366,8 @@ void Lead::RecoverSlice() {
     if (!key || coflows_.contains(*key)) continue;
     const auto fact = facts_.ReadFact<LeadFact>({*key, FactKind::kLead, 0});
     const CoflowKey list_owner = GetFlowListKey(*key);
-    if (fact && !fact->outcome.IsFinal(fact->spec) && facts_.MayHaveLostCommits()) {
+    if (fact && !fact->outcome.IsFinal(fact->spec) &&
+        facts_.MayHaveLostCommits(fact->unfilled_witnesses)) {
       // The coflow may have ended, so its outcome is unknown for good.
       EraseFlowList(facts_, *key);
       facts_.EraseFacts(*key, FactKind::kLead);

@@ -15,7 +15,8 @@ class Lead {
   using ResultCallback = std::function<void(Result<>)>;
 
   Lead(NodeServices& services, Transmitter& transmitter, Peers& peers, LogWriter& log,
-       FactLog& facts, const Timing& timing, StatusAnnouncer& announcer, LoadShedder& shedder);
+       FactLog& facts, const Timing& timing, StatusAnnouncer& announcer, LoadShedder& shedder,
+       std::function<bool(CoflowKey)> has_holding);
 
   void RestoreFlowList(CoflowKey key, const PayloadRef& payload);
   // FlowList::digest of a restored list, or 0.
@@ -106,6 +107,7 @@ class Lead {
   const Timing& timing_;
   StatusAnnouncer& announcer_;
   LoadShedder& shedder_;
+  std::function<bool(CoflowKey)> has_holding_;  // On this host, released or not.
   PeerMonitor receiver_monitor_;
   absl::btree_set<CoflowKey> running_keys_;  // Of the coflows that are not finished.
   std::map<CoflowKey, LedCoflow> coflows_;

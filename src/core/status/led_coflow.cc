@@ -39,6 +39,7 @@ LedCoflow::LedCoflow(Lead& lead, const LeadFact& fact, CoflowKey key)
   list_.digest = fact.flow_list_digest;
   moves_ = fact.moves;
   recorded_move_mask_ = fact.recorded_move_mask;
+  unfilled_witnesses_ = fact.unfilled_witnesses;
   announced_.Merge(DescribeMoves(moves_));
   if (!announced_.IsFinal(spec_) && IsResumable()) {
     state_ = LeadState::kPolling;
@@ -61,9 +62,13 @@ void LedCoflow::ScheduleDeadlineCorrection() {
 }
 
 void LedCoflow::HandleClockChange() {
-  if (!IsResumable() || decided_.HasEnded() || !deadline_record_.LacksClock()) return;
-  deadline_record_.RestartMeasurement();
-  CorrectDeadline();
+  if (!IsResumable() || decided_.IsFinal(spec_)) return;
+  if (!decided_.HasEnded() && deadline_record_.LacksClock()) {
+    deadline_record_.RestartMeasurement();
+    CorrectDeadline();
+  } else if (unfilled_witnesses_ != lead_.facts_.GetWitnessGroup().ListUnfilledWitnesses()) {
+    WriteFact();
+  }
 }
 
 // A commit yields fresh readings of the witnesses' clocks.
@@ -469,10 +474,13 @@ void LedCoflow::WriteFact() {
   std::vector<ClockTime> deadline = deadline_record_.ExportDeadline(deadline_);
   // Only a coflow that can resume needs the deadline after a reboot.
   if (decided_.IsFinal(spec_)) deadline.resize(1);
+  unfilled_witnesses_ = decided_.IsFinal(spec_) || !CanResume(spec_)
+                            ? std::vector<HostId>()
+                            : facts.GetWitnessGroup().ListUnfilledWitnesses();
   facts.ClaimFacts(key_, FactKind::kLead);
   facts.WriteFact({key_, FactKind::kLead, 0},
                   LeadFact{spec_, decided_, list_.digest, is_acknowledged_, deadline, moves_,
-                           is_demotion_announced_, recorded_move_mask_});
+                           is_demotion_announced_, recorded_move_mask_, unfilled_witnesses_});
 }
 
 void LedCoflow::WriteReceiverFacts() {
@@ -658,9 +666,13 @@ void LedCoflow::HandleTimeout() {
   const NodeServices& services = GetServices();
   const bool needs_acks = (announced_.IsSuccess() || !moves_.empty()) && !is_acknowledged_;
   if (needs_acks && lead_.announcer_.IsAwaitingReceiver(key_)) {
+    lead_.announcer_.QueryDeputies(key_);
     const Duration interval = lead_.is_draining_ ? Duration(1s) : services.options.retry_period / 4;
     return timer_.Set(RoundUpToSecond(services.now + interval));
   }
+  // This host reports the miss for as long as it has a holding, and late_flows needs the list.
+  if (services.now >= expiry_ && announced_.IsFailure(spec_) && lead_.has_holding_(key_))
+    expiry_ = RoundUpToSecond(services.now + services.options.retry_period / 16);
   if (services.now >= expiry_) return lead_.ForgetCoflow(key_);
   if (needs_acks) {
     const bool needs_fact = HasUnwrittenAcknowledgement();

@@ -1,6 +1,8 @@
 #include "core/status/status_announcer.h"
 
 #include "core/status/log_writer.h"
+#include "core/status/timing.h"
+#include "core/status/witness_search.h"
 
 namespace coflow {
 namespace {
@@ -57,6 +59,25 @@ void StatusAnnouncer::HandleAck(HostId peer, const StatusAckFrame& frame) {
   if (found != announcements_.end() && frame.outcome.Covers(found->second.frame.outcome) &&
       frame.flow_count == found->second.frame.flow_count) {
     announcements_.erase(found);
+  }
+}
+
+void StatusAnnouncer::QueryDeputies(CoflowKey key) {
+  const Membership& membership = *services_.options.membership;
+  const auto end = announcements_.upper_bound({key, kUnknownHost});
+  for (auto entry = announcements_.lower_bound({key, 0}); entry != end; ++entry) {
+    const HostId receiver = entry->first.second;
+    // A moved receiver can have flows without any fact.
+    if (entry->second.expiry != kNever || membership.Contains(receiver) ||
+        entry->second.frame.outcome.IsMoved(receiver))
+      continue;
+    const OutcomeCheckFrame frame{
+        .lead = services_.options.host, .key = key, .absent_receiver = receiver};
+    size_t host_count = 0;
+    VisitRing(membership, receiver, 1, [&](HostId host) {
+      transmitter_.Post(host, frame, kPacedDelay);
+      return ++host_count < kWitnessCount + kSpareCount;
+    });
   }
 }
 

@@ -26,6 +26,10 @@ class StatusAnnouncer {
   // Merges with an unacknowledged announcement of the same coflow to `host`.
   void AnnounceStatus(HostId host, StatusFrame frame, const Schedule& schedule);
   void HandleAck(HostId peer, const StatusAckFrame& frame);
+  void StopAnnouncement(CoflowKey key, HostId host) { announcements_.erase({key, host}); }
+  // An awaited receiver that has left the cluster file may have acknowledged to an earlier
+  // incarnation, or drained without the lead. Sends an OutcomeCheckFrame to its possible deputies.
+  void QueryDeputies(CoflowKey key);
 
   [[nodiscard]] bool IsAnnouncing(CoflowKey key, HostId host) const {
     return announcements_.contains({key, host});

@@ -82,7 +82,7 @@ StatusUpdate Watchers::MakeUpdate(const CoflowView& view) const {
   StatusUpdate update = view.GetOutcome().ToUpdate();
   update.deadline = view.GetSafeDeadline();
   if (update.status == Status::kMissed) update.late_flows = lead_.ListLateFlows(view.key);
-  if (!IsTerminal(update.status)) {
+  if (!IsFinalUpdate(view.spec, update)) {
     update.unreachable_host = view.GetUnreachableReceiver().value_or(kUnknownHost);
     update.at_risk = update.unreachable_host != kUnknownHost;
   }
@@ -120,20 +120,19 @@ bool Watchers::UpdateWatch(RequestHandle handle, Watcher& watcher) {
   const std::optional<StatusUpdate>& last = watcher.last_update;
   const bool is_final = outcome.IsFinal(view.spec);
   if (!is_final && last && last->status == outcome.GetStatus() &&
-      (outcome.HasEnded() ||
-       (last->deadline == view.GetSafeDeadline() &&
-        last->unreachable_host == view.GetUnreachableReceiver().value_or(kUnknownHost)))) {
+      (outcome.HasEnded() || last->deadline == view.GetSafeDeadline()) &&
+      last->unreachable_host == view.GetUnreachableReceiver().value_or(kUnknownHost)) {
     return false;
   }
   // The decision and the ending can arrive together, and the watcher still sees both steps.
-  // But a watch that starts late gets only the ending, which a restarted job may already have seen.
+  // But a watch that may have started late gets only the ending, which its job may have seen.
   // With finish_late, it may have seen a miss before any final reason.
   const bool is_late =
       !watcher.has_seen_running &&
       (services_.now >= view.GetDeadline() || (view.spec.finish_late && !view.GetSafeDeadline()));
   const bool lacks_decision =
       watcher.was_running &&
-      (watcher.has_seen_running || watcher.start_time < view.GetLatestEndTime()) && !is_late &&
+      (watcher.has_seen_running || watcher.start_time < view.GetEarliestEndTime()) && !is_late &&
       (last ? last->status == Status::kPending : is_final || view.GetSafeDeadline());
   if (outcome.HasEnded() && lacks_decision) {
     environment.SendReply(

@@ -68,6 +68,20 @@ WitnessGroup* Witness::FindDeputyGroup(HostId owner) {
   return &found->second.deputy->GetWitnessGroup();
 }
 
+bool Witness::HasAbsentOwnerRecordedOutcome(HostId owner, CoflowKey key) const {
+  const auto replica = replicas_.find(owner);
+  if (services_.options.membership->Contains(owner) || replica == replicas_.end() ||
+      !replica->second.deputy ||
+      replica->second.deputy->GetWitnessGroup().CountLaggingWitnesses() > 0) {
+    return false;
+  }
+  const PayloadRef value =
+      replica->second.table.GetCurrentValue({key, FactKind::kReceiver, 0}).value;
+  if (!value) return true;
+  const auto fact = DecodeValue<ReceiverFact>(value->GetResidentBytes());
+  return fact && (fact->is_released || fact->outcome.IsFinal(fact->spec));
+}
+
 Duration Witness::ConvertTicks(int tick_count) const {
   return tick_count * GetWitnessTickInterval(services_.options);
 }
@@ -306,6 +320,7 @@ void Witness::HandleTakeoverTimeout(Replica& replica) {
   const int min_notice_count =
       services_.options.membership->Contains(replica.coordinator) ? kNoticesBeforeTakeover : 0;
   if (replica.deputy || ++replica.notice_count <= min_notice_count + index) return;
+  if (log_.GetStore().GetWriteError()) return;
   replica.takeover_time = services_.now;
   replica.deputy =
       std::make_unique<Deputy>(services_, transmitter_, peers_, log_, replica.owner, replica.table,

@@ -172,13 +172,28 @@ bool WitnessGroup::HasReadQuorum() {
   return false;
 }
 
-bool WitnessGroup::MayHaveLostCommits() const {
-  const auto empty_count = std::ranges::count_if(links_, [&](const WitnessLink& link) {
-    return ContainsHost(GetWitnesses(), link.host) && link.state == WitnessState::kScanned &&
-           link.response.watermark == FactVersion{};
+std::vector<HostId> WitnessGroup::ListEmptyWitnesses() const {
+  std::vector<HostId> hosts = GetWitnesses();
+  if (hosts.size() != kWitnessCount || GetWitnessSet().erased_version == FactVersion{}) return {};
+  std::erase_if(hosts, [&](HostId host) {
+    const WitnessLink* link = FindLink(host);
+    return link == nullptr || link->state != WitnessState::kScanned ||
+           link->response.watermark != FactVersion{};
   });
-  return GetWitnesses().size() == kWitnessCount && empty_count >= 2 &&
-         GetWitnessSet().erased_version != FactVersion{};
+  return hosts;
+}
+
+std::vector<HostId> WitnessGroup::ListUnfilledWitnesses() const {
+  // IsLost does not suffice, because an owner monitors nobody before its first fact.
+  const Time min_response_time =
+      services_.now - WitnessTicks::kLoss * GetWitnessTickInterval(services_.options);
+  std::vector<HostId> hosts;
+  for (const HostId host : GetWitnesses()) {
+    const WitnessLink* link = FindLink(host);
+    if (link == nullptr || !link->has_watermark || link->GetResponseTime() < min_response_time)
+      hosts.push_back(host);
+  }
+  return hosts;
 }
 
 bool WitnessGroup::IsOnlyStoringHost() const {
@@ -476,9 +491,11 @@ WitnessLink& WitnessGroup::AddLink(HostId host) {
   return link;
 }
 
-// A replaced witness keeps its replica until the new ones have stored their set.
+// A replaced witness keeps its replica until the new ones have stored their set, and until the
+// owner has compared it; see ReleaseAdopter.
 bool WitnessGroup::NeedsSession(const WitnessLink& link) const {
   return IsWitness(GetWitnessSet(), link.host) || ContainsHost(target_.witnesses, link.host) ||
+         (IsOwner() && link.needs_session && !link.was_scanned) ||
          (link.HasSession() &&
           !HasLinkQuorum(Quorum::kWrite, GetWitnesses(), &WitnessLink::HasStoredSet));
 }
@@ -670,6 +687,7 @@ void WitnessGroup::HandleFrame(HostId peer, const WitnessAckFrame& frame) {
   if (link == nullptr) return;
   const bool was_filled = link->IsFilled();
   link->HandleAck(frame);
+  link->has_watermark |= link->IsFilled() && delegate_.IsCaughtUp();
   if (link->IsFilled() != was_filled) ScheduleUpdate();
   delegate_.HandleProgress();
 }

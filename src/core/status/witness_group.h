@@ -114,9 +114,11 @@ class WitnessGroup {
   [[nodiscard]] uint64_t GetQuorumSequence(uint64_t last_sequence) const;
   // Whether the replicas that were compared have every committed change.
   bool HasReadQuorum();
-  // Whether most of three witnesses had no watermark when they were compared. A commit can then be
-  // on no replica, which takes several lost disks.
-  [[nodiscard]] bool MayHaveLostCommits() const;
+  // Those of three witnesses that had no watermark when they were compared, although the owner has
+  // had facts.
+  [[nodiscard]] std::vector<HostId> ListEmptyWitnesses() const;
+  // The witnesses that may be lost, or are not known to have a watermark.
+  [[nodiscard]] std::vector<HostId> ListUnfilledWitnesses() const;
   // Whether the owner has no witness, and every other host runs without a data directory.
   [[nodiscard]] bool IsOnlyStoringHost() const;
   [[nodiscard]] size_t CountLaggingWitnesses() const;

@@ -117,6 +117,7 @@ bool WitnessLink::HandleState(const WitnessStateFrame& frame) {
   }
   if (state != WitnessState::kOpening) return false;
   response = frame;
+  has_watermark = frame.watermark != FactVersion{};
   first_reading_time_ = clock_offset_time_ = coordination_.services.now;
   clock_offset = frame.clock.time - clock_offset_time_;
   max_first_offset_ = frame.clock.time - request_time;
@@ -150,6 +151,7 @@ std::optional<std::vector<FactChange>> WitnessLink::HandlePage(const WitnessPage
   }
   scan_retry_.Stop();
   SetState(state, WitnessState::kScanned);
+  was_scanned = true;
   std::vector<FactChange> changes;
   for (const auto& [id, change] : std::exchange(differences, {})) changes.push_back(change);
   SortChanges(changes);

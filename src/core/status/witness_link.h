@@ -42,6 +42,8 @@ class WitnessLink {
   [[nodiscard]] bool IsFilled() const;
   // Whether a request or a change has no response yet.
   [[nodiscard]] bool IsWaiting() const;
+  // When the session began, or the host last acknowledged a change.
+  [[nodiscard]] Time GetResponseTime() const { return clock_offset_time_; }
   // At most this share of this host's time does not pass on the host's clock.
   [[nodiscard]] double BoundClockLagRate() const;
   // `time` on the host's clock. It errs on the early side, also if that clock is the slower one.
@@ -68,7 +70,9 @@ class WitnessLink {
   const HostId host;
   WitnessState state = WitnessState::kOpening;
   bool needs_session = false;
-  bool has_voted = false;  // For any ballot of this coordinator.
+  bool has_voted = false;      // For any ballot of this coordinator.
+  bool was_scanned = false;    // In any session.
+  bool has_watermark = false;  // By the first response of the session, or a later acknowledgement.
   bool is_draining = false;
   bool may_erase_facts = false;  // See WitnessStateFrame.
   bool may_leave = false;        // See WitnessOpenFrame.

@@ -1,0 +1,50 @@
+#include "core/retention/release_adopter.h"
+
+namespace coflow {
+
+void ReleaseAdopter::AddFact(const FactChange& fact) {
+  if (!fact.value || fact.id.kind != FactKind::kReceiver) return;
+  facts_.push_back(fact);
+  timer_.SetIfEarlier(services_.now);
+}
+
+void ReleaseAdopter::AdoptSlice() {
+  if (!inventory_.IsRecovered()) return;
+  for (size_t count = 0; count < kSliceSize / 4 && !facts_.empty(); ++count, facts_.pop_front()) {
+    const FactChange& fact = facts_.front();
+    Holding* holding = inventory_.FindHolding(fact.id.key);
+    if (holding == nullptr || holding->state < HoldingState::kSealed ||
+        holding->state == HoldingState::kReleased) {
+      continue;
+    }
+    const Bytes value = fact.value->GetResidentBytes();
+    fact.id.index == 0 ? AdoptRelease(*holding, value) : AdoptFlowReleases(*holding, value);
+  }
+  if (!facts_.empty()) timer_.Set(services_.now + kSliceInterval);
+}
+
+// Without a success, the release can be an expiry after which the flows were received again.
+void ReleaseAdopter::AdoptRelease(Holding& holding, Bytes value) {
+  const auto fact = DecodeValue<ReceiverFact>(value);
+  if (!fact || !fact->is_released || fact->is_moved || fact->digest != holding.digest) return;
+  if ((fact->is_sealed && fact->outcome.IsSuccess()) ||
+      (fact->outcome.IsFailure(holding.spec) && holding.outcome.IsFailure(holding.spec))) {
+    inventory_.ReleaseHolding(holding.spec, holding.key, fact->outcome);
+  }
+}
+
+void ReleaseAdopter::AdoptFlowReleases(Holding& holding, Bytes value) {
+  const auto entries = DecodeValue<std::vector<ManifestEntry>>(value);
+  if (!entries) return;
+  std::vector<FlowId> flow_ids;
+  for (const ManifestEntry& entry : *entries) {
+    const ManifestFlow* flow = holding.manifest->FindFlow(entry.attempt.flow_id);
+    if (entry.is_released && flow != nullptr && flow->attempt == entry.attempt &&
+        flow->state != FlowState::kReleased) {
+      flow_ids.push_back(entry.attempt.flow_id);
+    }
+  }
+  if (!flow_ids.empty()) inventory_.ReleaseFlows(holding, flow_ids);
+}
+
+}  // namespace coflow

@@ -1,0 +1,33 @@
+// Repeats the releases that only a witness outside the catch-up's read quorum has recorded. Beyond
+// the fault model, this host and that quorum can have lost a committed release. An uncommitted one
+// is adopted too, which is harmless: a Release may take effect although it has failed.
+#pragma once
+
+#include <deque>
+
+#include "core/retention/inventory.h"
+
+namespace coflow {
+
+class ReleaseAdopter {
+ public:
+  ReleaseAdopter(NodeServices& services, Inventory& inventory)
+      : services_(services), inventory_(inventory) {}
+
+  // `fact` is a witness's value, which this host is about to overwrite.
+  void AddFact(const FactChange& fact);
+  // Call once the holdings are loaded.
+  void HandleRecovery() { AdoptSlice(); }
+
+ private:
+  void AdoptSlice();
+  void AdoptRelease(Holding& holding, Bytes value);
+  void AdoptFlowReleases(Holding& holding, Bytes value);
+
+  NodeServices& services_;
+  Inventory& inventory_;
+  std::deque<FactChange> facts_;
+  Timer timer_{services_.timers, [this] { AdoptSlice(); }};
+};
+
+}  // namespace coflow

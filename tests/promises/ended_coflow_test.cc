@@ -1,0 +1,94 @@
+// What watches and GetStatus report after the deadline or the end of a coflow.
+#include "core/scenario.h"
+
+namespace coflow {
+namespace {
+
+using EndedCoflowTest = ScenarioTest;
+
+TEST_F(EndedCoflowTest, WatchWhoseResponseIsDelayedGetsOnlyTheEnding) {
+  enum class Delay : uint8_t { kRestart, kPause, kPartition };
+  for (const Delay delay : {Delay::kRestart, Delay::kPause, Delay::kPartition}) {
+    for (const HostId host : {0, 1, 2, 5}) {
+      SCOPED_TRACE(testing::Message() << "delay " << static_cast<int>(delay) << ", host " << host);
+      Start({.host_count = 8});
+      const Coflow coflow = Launch(0, {.timeout = 60s, .flows = {{0, 2, 1}}}, 1000);
+      ExpectOnTime(coflow);
+      if (delay == Delay::kRestart) GetHost(host).Kill();
+      if (delay == Delay::kPause) GetHost(host).Pause();
+      if (delay == Delay::kPartition) cluster->GetFabric().Partition({host});
+      // The receiver then takes the ending from its restored holding.
+      if (host == 2) GetHost(0).Kill();
+      cluster->RunFor(10ms);
+      const Log watch = GetHost(host).Submit(WatchRequest{coflow.spec});
+      cluster->RunFor(3s);
+      cluster->GetFabric().HealPartitions();
+      ASSERT_TRUE(GetHost(host).Start());
+      GetHost(host).Resume();
+      EXPECT_THAT(GetStatuses(watch), testing::ElementsAre(Status::kComplete));
+    }
+  }
+}
+
+TEST_F(EndedCoflowTest, LeadNamesTheLateFlowsForAsLongAsItReportsTheMiss) {
+  for (const bool is_recomputable : {false, true}) {
+    Coflow coflow = Create(0, {.timeout = 2s,
+                               .flows = {{0, 0, 1}, {1, 0, 1}, {2, 3, 1}},
+                               .retention = 3600s,
+                               .recomputable = is_recomputable});
+    Open(coflow);
+    ASSERT_EQ(GetError(Send(coflow, coflow.flows[0], 1000)), ErrorCode::kMissed);
+    cluster->RunFor(100s);
+    const Log status = GetHost(0).Submit(StatusRequest{coflow.spec});
+    ASSERT_EQ(GetError(status), std::nullopt);
+    EXPECT_THAT(status->GetLast<StatusUpdate>()->late_flows,
+                testing::ElementsAre(testing::Field(&ExpectedFlow::id, 1),
+                                     testing::Field(&ExpectedFlow::id, 2)));
+    ASSERT_EQ(GetError(GetHost(0).Submit(ReleaseRequest{coflow.spec})), std::nullopt);
+    cluster->RunFor(70s);
+    EXPECT_EQ(GetHost(0).GetMetrics().lead_coflows, 0U);
+  }
+}
+
+TEST_F(EndedCoflowTest, CoflowThatFinishesLateNamesASilentReceiverOnce) {
+  Coflow coflow = Create(0, {.timeout = 3s, .finish_late = true, .flows = {{0, 5, 1}}});
+  Open(coflow);
+  const Log remote_watch = GetHost(1).Submit(WatchRequest{coflow.spec});
+  cluster->RunFor(4s);
+  GetHost(5).Kill();
+  cluster->RunFor(15s);
+  const Log status = GetHost(0).Submit(StatusRequest{coflow.spec});
+  Finish(status);
+  for (const Log& log : {coflow.watch, remote_watch, status}) {
+    const auto names_receiver = [](const NodeReply& reply) {
+      const auto* update = std::get_if<StatusUpdate>(&reply);
+      return update != nullptr && update->at_risk && update->unreachable_host == 5;
+    };
+    EXPECT_EQ(std::ranges::count_if(log->replies, names_receiver), 1);
+  }
+  ASSERT_EQ(GetError(GetHost(0).Submit(MoveRequest{coflow.spec, 5, 6})), std::nullopt);
+  EXPECT_EQ(GetError(Send(coflow, {0, 6, 1}, 1000)), std::nullopt);
+}
+
+TEST_F(EndedCoflowTest, ReleasesOfAllSingleFlowsLetTheCoflowFinishLate) {
+  for (const bool restarts_receiver : {false, true}) {
+    Coflow coflow =
+        Create(0, {.timeout = 2s, .finish_late = true, .flows = {{0, 4, 1}, {1, 4, 1}, {2, 5, 1}}});
+    Open(coflow);
+    for (const size_t index : {0, 1}) Send(coflow, coflow.flows[index], 1000);
+    cluster->RunFor(3s);
+    GetHost(0).Kill();
+    for (const FlowId id : {0, 1})
+      ASSERT_EQ(GetError(GetHost(4).Submit(ReleaseRequest{coflow.spec, {id}})), std::nullopt);
+    if (restarts_receiver) Restart(4);
+    ASSERT_TRUE(GetHost(0).Start());
+    cluster->RunFor(3s);
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[2], 1000)), std::nullopt);
+    cluster->RunFor(1s);
+    EXPECT_EQ(GetError(GetHost(4).Submit(ReadRequest{coflow.spec})), ErrorCode::kNotFound);
+    EXPECT_EQ(GetHost(4).GetMetrics().stored_bytes, 0U);
+  }
+}
+
+}  // namespace
+}  // namespace coflow

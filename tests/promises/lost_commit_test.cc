@@ -1,0 +1,94 @@
+// An owner whose witnesses may have lost commits, inside the fault model and beyond it.
+#include "promises/quorum_fixture.h"
+
+namespace coflow {
+namespace {
+
+class LostCommitTest : public QuorumTest {
+ protected:
+  Snapshots TakeSnapshots(const std::vector<HostId>& hosts) {
+    Snapshots snapshots;
+    for (const HostId host : hosts) snapshots[host] = GetHost(host).GetFileSystem().TakeSnapshot();
+    return snapshots;
+  }
+  void RestoreTogether(const Snapshots& snapshots) {
+    for (const auto& [host, snapshot] : snapshots) GetHost(host).Kill();
+    RestoreSnapshots(snapshots);
+  }
+  std::optional<ErrorCode> GetReadError(const Coflow& coflow) {
+    return GetError(GetHost(0).Submit(ReadRequest{coflow.spec}));
+  }
+};
+
+TEST_F(LostCommitTest, LostManifestIsNotReportedAsARelease) {
+  Coflow coflow = Create(4, {.timeout = 5s, .flows = {{0, 0, sender}, {1, 0, sender}}});
+  Open(coflow);
+  Send(coflow, coflow.flows[0], kFlowBytes);
+  cluster->RunFor(2s);
+  const Snapshots snapshots = TakeSnapshots({0, 1, 2, 3});
+  ASSERT_EQ(GetError(Send(coflow, coflow.flows[1], kFlowBytes)), std::nullopt);
+  RestoreTogether(snapshots);
+  cluster->RunFor(20s);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+  Restart(0);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kOutcomeUnknown);
+  ASSERT_EQ(ReleaseCoflow(coflow), std::nullopt);
+  Restart(0);
+  EXPECT_EQ(GetReadError(coflow), ErrorCode::kNotFound);
+}
+
+TEST_F(LostCommitTest, UnfilledWitnessAndOneLostDiskDoNotEndARunningCoflow) {
+  for (const bool is_lost_before_open : {true, false}) {
+    SCOPED_TRACE(is_lost_before_open);
+    StartCluster(4);
+    if (is_lost_before_open) LoseHost(1);
+    cluster->RunFor(40s);
+    Coflow coflow = Create(0, {.timeout = 300s, .flows = {{0, 0, sender}}});
+    Open(coflow);
+    cluster->RunFor(3s);
+    if (!is_lost_before_open) {
+      LoseHost(1);
+      cluster->RunFor(40s);
+    }
+    GetHost(0).Kill();
+    LoseHost(2);
+    StartHosts({0, 1, 2});
+    cluster->RunFor(2s);
+    EXPECT_EQ(GetError(Send(coflow, coflow.flows[0], kFlowBytes)), std::nullopt);
+    EXPECT_TRUE(IsReadable(coflow));
+  }
+}
+
+TEST_F(LostCommitTest, WitnessThatReturnsAfterTheCatchUpRestoresARelease) {
+  for (const bool is_partial : {false, true}) {
+    for (const Duration outage : {3s, 20s}) {
+      SCOPED_TRACE(testing::Message() << is_partial << ", " << outage / 1s << " s");
+      StartCluster(6);
+      const Coflow coflow =
+          Launch(0, {.timeout = 900ms, .flows = {{0, 0, sender}, {1, 0, sender}}}, kFlowBytes);
+      ExpectOnTime(coflow);
+      cluster->RunFor(3s);
+      const Snapshots snapshots = TakeSnapshots({0, 1, 2});
+      ReleaseRequest release{coflow.spec};
+      if (is_partial) release.flow_ids = {0};
+      ASSERT_EQ(GetError(GetHost(0).Submit(release)), std::nullopt);
+      cluster->RunFor(3s);
+      GetHost(3).Kill();
+      RestoreTogether(snapshots);
+      cluster->RunFor(outage);
+      StartHosts({3});
+      cluster->RunFor(1s);
+      for (int start_count = 0; start_count < 2; ++start_count) {
+        if (is_partial) {
+          EXPECT_THAT(ReadVerified(coflow, 0, kFlowBytes), testing::ElementsAre(1));
+        } else {
+          EXPECT_EQ(GetReadError(coflow), ErrorCode::kNotFound);
+        }
+        Restart(0);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace coflow
